@@ -1,0 +1,5 @@
+// The whole C++ API.
+#pragma once
+
+#include "pullwire/receiver.hpp"
+#include "pullwire/sender.hpp"

@@ -1,0 +1,82 @@
+// The receiver's record of what its application has settled.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "pullwire/types.hpp"
+
+namespace pullwire {
+
+/// The values are stored and must not change.
+enum class Verdict : std::uint8_t {
+  consumed = 0,
+  rejected = 1,
+  forgotten = 2,  ///< Settled, but the verdict is no longer known. Senders hear `unknown`.
+};
+
+/// One verdict for consecutive messages. A store keeps every field and interprets none.
+/// The key is (`sender_name`, `stream_id`, `sequences.begin`, `sequences.end`); ranges may overlap.
+struct Receipt {
+  std::string sender_name;
+  StreamId stream_id;
+  /// Orders the streams of one sender name by age.
+  std::uint64_t stream_index = 0;
+  SequenceRange sequences;
+  Verdict verdict = Verdict::consumed;
+  /// The tag of the last message in `sequences`.
+  std::optional<std::uint64_t> tag;
+  std::uint32_t rejection_code = 0;
+  /// Arbitrary bytes.
+  std::string rejection_reason;
+  bool operator==(const Receipt&) const = default;
+};
+
+struct SenderReceipts {
+  std::uint64_t epoch = 0;
+  /// In any order.
+  std::vector<Receipt> receipts;
+};
+
+/// Replaces the receipts of one stream whose `sequences.end <= below` with `summary`.
+struct ReceiptCompaction {
+  std::string sender_name;
+  StreamId stream_id;
+  std::uint64_t below = 0;
+  std::vector<Receipt> summary;
+};
+
+/// Storage for receipts. Implement it to keep them in the application's own database.
+/// Methods may block, and are called from several threads but never from an I/O thread.
+/// A failed call is retried, so each must be idempotent.
+class PULLWIRE_API ReceiptStore {
+ public:
+  /// Receipts end with the process: after a restart, unconfirmed messages come again, flagged.
+  static std::shared_ptr<ReceiptStore> in_memory();
+  /// Opens or creates a checksummed log in `directory`, and locks it against other processes.
+  static Result<std::shared_ptr<ReceiptStore>> in_directory(const std::filesystem::path& directory);
+
+  virtual ~ReceiptStore() = default;
+
+  /// Returns the random identifier drawn when the store was created.
+  virtual UniqueId get_id() const = 0;
+  /// Whether receipts outlive the process.
+  virtual bool is_durable() const = 0;
+
+  /// Makes `receiver_id` the owner of `sender_name`, raising its epoch if the owner changes, and
+  /// then reads its receipts. No transaction that checked an older epoch may commit afterwards.
+  /// A store that only one process can open may return a constant epoch.
+  virtual Result<SenderReceipts> attach_sender(const std::string& sender_name,
+                                               const UniqueId& receiver_id) = 0;
+  /// Reads the current epoch and receipts of `sender_name`.
+  virtual Result<SenderReceipts> load_sender(const std::string& sender_name) = 0;
+  /// Adds `receipts`, skipping existing keys, then applies each of `compactions` atomically.
+  /// Returns success only when all of it is durable.
+  virtual Status commit_receipts(std::span<const Receipt> receipts,
+                                 std::span<const ReceiptCompaction> compactions) = 0;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,151 @@
+// The receiving end. Every method of Receiver is thread-safe.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "pullwire/credentials.hpp"
+#include "pullwire/receipts.hpp"
+#include "pullwire/statistics.hpp"
+#include "pullwire/types.hpp"
+
+namespace pullwire {
+
+class ReceiverRuntime;
+struct Delivery;
+
+/// How the receiver treats one sender name.
+struct SenderPolicy {
+  /// Share of a contended link and of contended memory, from 1 to 1000.
+  std::uint32_t weight = 1;
+  /// Wire bytes per second; 0 is unlimited.
+  std::uint64_t rate_cap = 0;
+  /// Bound on unconsumed bytes; 0 is unlimited. One message at a time may exceed it.
+  std::uint64_t memory_quota = 0;
+  /// No further message is admitted while true.
+  bool paused = false;
+};
+
+struct ReceiverOptions {
+  Credentials credentials;
+  /// Each is "address:port" or "[ipv6]:port". Port 0 picks a free port.
+  std::vector<std::string> listen;
+  /// This receiver's share of its ingress link in bytes per second; a ceiling.
+  std::uint64_t link_rate = 8_gbit;
+  /// This receiver's share of the buffer in front of that link.
+  std::uint64_t link_buffer = 4_MiB;
+  /// Bound on partial, queued and unsettled messages. At least `max_message_size`.
+  std::uint64_t memory_budget = 256_MiB;
+  /// Required.
+  std::shared_ptr<ReceiptStore> receipts;
+  std::uint64_t max_message_size = 4_MiB;
+  /// Credit that idle senders hold, summed over all of them. The default is derived from
+  /// `link_buffer`; more lowers latency and lets a synchronised burst overflow that buffer.
+  std::optional<std::uint64_t> standing_credit;
+  /// 0 derives the count from `link_rate` and the available cores. At most 64.
+  std::uint32_t io_threads = 0;
+  std::uint32_t max_connections = 20'000;
+  /// Decides whether a verified sender name may connect; without it, all may.
+  /// Called from library threads.
+  std::function<bool(std::string_view sender_name)> authorize;
+  LogCallback log;
+  KeyLogCallback key_log;
+};
+
+/// One received message. Move-only; may be settled from any thread and outlive its Receiver.
+/// Settling empties the handle: further settling does nothing, and accessors must not be called.
+class PULLWIRE_API Message {
+ public:
+  Message(std::unique_ptr<Delivery> delivery, std::shared_ptr<ReceiverRuntime> runtime);
+  Message(Message&&) noexcept;
+  Message& operator=(Message&&) noexcept;
+  /// Calls `release`.
+  ~Message();
+
+  /// Whether the message is still unsettled.
+  explicit operator bool() const { return delivery_ != nullptr; }
+
+  /// Valid until the message is settled.
+  std::span<const std::byte> payload() const;
+  const MessageId& id() const;
+  /// The name in the sender's verified certificate.
+  const std::string& sender_name() const;
+  std::uint64_t tag() const;
+  /// Whether this or another receiver may have handed the message over before.
+  bool redelivered() const;
+
+  /// Takes the message. The sender hears `delivered` once the receipt is in the store.
+  void consume();
+  /// Refuses the message for good. The sender hears `rejected`, with `code` and `reason`.
+  void reject(std::uint32_t code, std::string_view reason);
+  /// Returns the message, to come again, flagged, before any later one not yet handed over.
+  void release();
+  /// Consumes each of `messages`, with less locking than single calls.
+  static void consume_all(std::span<Message> messages);
+
+  /// Returns the receipt that the application writes to its own store, in the transaction that
+  /// applies the message. That transaction must check that the sender's epoch is `epoch()`.
+  Receipt make_receipt() const;
+  Receipt make_rejection_receipt(std::uint32_t code, std::string_view reason) const;
+  std::uint64_t epoch() const;
+  /// Settles the message with the verdict of `receipt`, which the application has committed.
+  void settle_committed(const Receipt& receipt);
+
+ private:
+  std::unique_ptr<Delivery> delivery_;
+  std::shared_ptr<ReceiverRuntime> runtime_;
+};
+
+/// Owns the sockets, the budget and the I/O threads. Move-only.
+class PULLWIRE_API Receiver {
+ public:
+  static Result<Receiver> open(ReceiverOptions options);
+
+  Receiver(Receiver&&) noexcept;
+  Receiver& operator=(Receiver&&) noexcept;
+  /// Calls `close` with no time to drain.
+  ~Receiver();
+
+  /// Returns the bound addresses, in the order of `listen`.
+  std::vector<std::string> get_addresses() const;
+
+  /// Returns up to `max_count` messages, waiting up to `timeout` for one.
+  /// Returns early, possibly empty, when an event arrives or the receiver closes.
+  std::vector<Message> receive_batch(Duration timeout, std::size_t max_count = 256);
+  /// Returns the next message, or nothing after `timeout` or `close`.
+  std::optional<Message> receive(Duration timeout);
+  /// Returns the available events without waiting.
+  std::vector<Event> poll_events();
+  /// Returns a descriptor that is readable while messages or events are available.
+  /// The receiver owns it; do not read or close it.
+  int get_descriptor() const;
+
+  /// Resumes a sender that waits because a durable store reported EventKind::receipts_lost.
+  void acknowledge_lost_receipts(const std::string& sender_name);
+
+  Status set_sender_policy(const std::string& sender_name, const SenderPolicy& policy);
+  Status set_link_rate(std::uint64_t link_rate);
+  Status set_memory_budget(std::uint64_t memory_budget);
+  /// While paused, no message is admitted; connections stay open.
+  void pause();
+  void resume();
+  /// Later handshakes use `credentials`. A sender that they no longer trust is disconnected.
+  Status set_credentials(Credentials credentials);
+
+  ReceiverStatistics get_statistics(bool include_connections = false) const;
+
+  /// Stops handing over, waits up to `timeout` for the application to settle what it holds and
+  /// for the receipts, tells the senders and stops. The senders keep everything else.
+  /// Returns `timeout` if a message was left unsettled.
+  Status close(Duration timeout);
+
+ private:
+  explicit Receiver(std::shared_ptr<ReceiverRuntime> runtime);
+  std::shared_ptr<ReceiverRuntime> runtime_;
+};
+
+}  // namespace pullwire

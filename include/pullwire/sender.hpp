@@ -1,0 +1,193 @@
+// The sending end. Every method is thread-safe.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "pullwire/credentials.hpp"
+#include "pullwire/statistics.hpp"
+#include "pullwire/types.hpp"
+
+namespace pullwire {
+
+class SenderRuntime;
+
+/// Where a sender keeps messages until their outcomes are acknowledged.
+struct Outbox {
+  /// Messages end with the process.
+  static Outbox in_memory() { return {}; }
+  /// Messages survive kills and power loss. One process at a time can open `path`.
+  static Outbox in_directory(std::filesystem::path path) { return {std::move(path)}; }
+
+  std::optional<std::filesystem::path> directory;
+};
+
+/// One way out of this host. With both fields empty, the routing table decides.
+struct Uplink {
+  std::string interface;
+  std::string local_address;
+  /// Carries payload only while no other uplink works.
+  bool backup = false;
+  bool operator==(const Uplink&) const = default;
+};
+
+struct SenderOptions {
+  Credentials credentials;
+  /// At most 8. Empty means one default uplink.
+  std::vector<Uplink> uplinks;
+  /// Required.
+  std::optional<Outbox> outbox;
+  std::uint64_t max_message_size = 4_MiB;
+  LogCallback log;
+  KeyLogCallback key_log;
+};
+
+struct ReceiverAddress {
+  /// The name that the receiver's certificate must have.
+  std::string name;
+  /// Each is "host:port" or "[ipv6]:port". Names are resolved again on reconnect.
+  std::vector<std::string> addresses;
+};
+
+struct ConnectOptions {
+  /// The name that the receiver's certificate must have; also this connection's key in the outbox.
+  std::string name;
+  std::vector<std::string> addresses;
+  /// Receivers that share the primary's receipt store and take over when it is silent.
+  std::vector<ReceiverAddress> standbys;
+  /// Bound on messages without an acknowledged outcome; each counts as at least 256 bytes.
+  /// At least `max_message_size`.
+  std::uint64_t send_buffer = 16_MiB;
+};
+
+struct SendOptions {
+  /// The application's own key. It travels with the message and is kept in its receipt.
+  std::uint64_t tag = 0;
+  /// With false, the message is handed over as soon as it is complete and delays no other.
+  bool ordered = true;
+};
+
+/// What a durable outbox held for one connection when the sender was opened.
+/// Its unacknowledged outcomes come again through `poll_completions`.
+struct RecoveredState {
+  /// Tags of messages without an outcome, in send order.
+  std::vector<std::uint64_t> pending_tags;
+  std::optional<std::uint64_t> last_stored_tag;
+};
+
+/// The outcome of one message. Move-only; may outlive its Sender.
+class PULLWIRE_API Completion {
+ public:
+  struct Data {
+    MessageId id;
+    std::uint64_t tag = 0;
+    Outcome outcome = Outcome::unknown;
+    std::uint32_t rejection_code = 0;
+    std::string rejection_reason;
+    std::uint32_t connection_index = 0;
+  };
+
+  Completion(Data data, std::shared_ptr<SenderRuntime> runtime);
+  Completion(Completion&&) noexcept = default;
+  Completion& operator=(Completion&&) noexcept = default;
+
+  const MessageId& id() const { return data_.id; }
+  std::uint64_t tag() const { return data_.tag; }
+  Outcome outcome() const { return data_.outcome; }
+  std::uint32_t rejection_code() const { return data_.rejection_code; }
+  const std::string& rejection_reason() const { return data_.rejection_reason; }
+  /// Equals `Connection::index()` of the connection that sent the message.
+  std::uint32_t connection_index() const { return data_.connection_index; }
+
+  /// Lets the outbox forget the outcome. Until then it counts against `send_buffer`, and a
+  /// durable outbox reports it again after a restart. Further calls do nothing.
+  void acknowledge();
+
+ private:
+  Data data_;
+  std::shared_ptr<SenderRuntime> runtime_;
+};
+
+/// A handle to the messages for one receiver. Copyable; returns `closed` once its Sender is.
+class PULLWIRE_API Connection {
+ public:
+  Connection(std::uint32_t index, std::shared_ptr<SenderRuntime> runtime);
+
+  /// Counts the sender's connections from 0, in the order of `connect` calls.
+  std::uint32_t index() const { return index_; }
+
+  /// Copies `payload`, waiting up to `timeout` for buffer space. With a durable outbox it returns
+  /// once the message is synced. An error means that the message was not accepted.
+  Result<MessageId> send(std::span<const std::byte> payload, const SendOptions& options = {},
+                         Duration timeout = kNoTimeout);
+  /// As above, without a copy: the sender holds `payload.owner` until the outcome.
+  Result<MessageId> send(SharedPayload payload, const SendOptions& options = {},
+                         Duration timeout = kNoTimeout);
+
+  /// Never blocks. Returns `would_block` when the buffer is full, and EventKind::writable follows.
+  /// With a durable outbox, EventKind::stored follows a success.
+  Result<MessageId> try_send(std::span<const std::byte> payload, const SendOptions& options = {});
+  Result<MessageId> try_send(SharedPayload payload, const SendOptions& options = {});
+
+  /// Requests link credit for a message of about `size` bytes that will be sent after `delay`.
+  void announce(std::uint64_t size, Duration delay);
+
+  /// Waits until every message accepted before the call has an outcome.
+  Status flush(Duration timeout);
+
+  RecoveredState get_recovered_state() const;
+
+ private:
+  std::uint32_t index_;
+  std::shared_ptr<SenderRuntime> runtime_;
+};
+
+/// Owns the uplinks, the outbox and one I/O thread. Move-only.
+class PULLWIRE_API Sender {
+ public:
+  static Result<Sender> open(SenderOptions options);
+
+  Sender(Sender&&) noexcept;
+  Sender& operator=(Sender&&) noexcept;
+  /// Calls `close` with no time to drain.
+  ~Sender();
+
+  /// Returns at once; the handshake runs in the background and is retried until `close`.
+  /// Each `options.name` can be connected once.
+  Result<Connection> connect(const ConnectOptions& options);
+  /// Returns the connection names that the outbox holds messages or outcomes for.
+  std::vector<std::string> get_recovered_names() const;
+
+  /// Returns the available outcomes, waiting up to `timeout` for one.
+  /// Returns early, possibly empty, when an event arrives or the sender closes.
+  std::vector<Completion> poll_completions(Duration timeout);
+  /// Returns the available events without waiting.
+  std::vector<Event> poll_events();
+  /// Returns a descriptor that is readable while completions or events are available.
+  /// The sender owns it; do not read or close it.
+  int get_descriptor() const;
+
+  Status add_uplink(const Uplink& uplink);
+  Status remove_uplink(const Uplink& uplink);
+  /// Later handshakes use `credentials`. A receiver that they no longer trust is disconnected.
+  Status set_credentials(Credentials credentials);
+
+  SenderStatistics get_statistics() const;
+
+  /// Waits until every message accepted before the call has an outcome.
+  Status flush(Duration timeout);
+  /// Refuses new messages, drains for up to `timeout` and stops. What is left stays in a durable
+  /// outbox, or gets `not_delivered` or `unknown`; `poll_completions` and `acknowledge` still
+  /// work afterwards. Returns `timeout` if anything was left.
+  Status close(Duration timeout);
+
+ private:
+  explicit Sender(std::shared_ptr<SenderRuntime> runtime);
+  std::shared_ptr<SenderRuntime> runtime_;
+};
+
+}  // namespace pullwire

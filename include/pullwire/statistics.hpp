@@ -1,0 +1,98 @@
+// Snapshots of counters. Counters are cumulative since `open` unless stated.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "pullwire/types.hpp"
+
+namespace pullwire {
+
+/// What holds back a connection's oldest unconfirmed message.
+enum class Limiter : std::uint8_t {
+  none,
+  application,
+  memory,
+  link_budget,
+  uplink,
+  no_path,
+  storage,
+};
+
+PULLWIRE_API std::string_view to_string(Limiter limiter);
+
+/// Counters cover the current session. `rate`, `mtu` and `lost_packets` are known to the sender.
+struct PathStatistics {
+  std::uint32_t index = 0;
+  std::string remote_address;
+  bool usable = false;
+  Duration round_trip_time{};
+  std::uint64_t rate = 0;
+  std::uint32_t mtu = 0;
+  std::uint64_t packets = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t lost_packets = 0;
+};
+
+/// One connection, as seen from either end.
+struct ConnectionStatistics {
+  std::string peer_name;
+  bool connected = false;
+  Limiter limiter = Limiter::none;
+  Duration oldest_unconfirmed_age{};
+  /// Sender: bytes that count against `send_buffer`. Receiver: reserved bytes of this name.
+  std::uint64_t buffered_bytes = 0;
+  std::uint64_t pending_messages = 0;
+  std::uint64_t delivered_messages = 0;
+  std::uint64_t rejected_messages = 0;
+  std::uint64_t delivered_bytes = 0;
+  std::uint64_t reconnects = 0;
+  std::vector<PathStatistics> paths;
+};
+
+/// Link credit in wire bytes:
+/// `granted == arrived + lost + written_off + expired + outstanding`.
+struct CreditStatistics {
+  std::uint64_t granted = 0;
+  std::uint64_t arrived = 0;
+  std::uint64_t lost = 0;
+  std::uint64_t written_off = 0;
+  std::uint64_t expired = 0;
+  std::uint64_t outstanding = 0;
+  /// Arrived after being counted as lost or written off; not part of the equation.
+  std::uint64_t late = 0;
+};
+
+struct SenderStatistics {
+  std::uint64_t packets_sent = 0;
+  std::uint64_t packets_received = 0;
+  std::uint64_t invalid_packets = 0;
+  std::uint64_t retransmitted_bytes = 0;
+  std::vector<ConnectionStatistics> connections;
+};
+
+struct ReceiverStatistics {
+  std::uint64_t packets_received = 0;
+  std::uint64_t packets_sent = 0;
+  std::uint64_t invalid_packets = 0;
+  std::uint64_t trimmed_packets = 0;
+  std::uint64_t socket_drops = 0;
+  std::uint64_t revocations = 0;
+  std::uint64_t handshakes = 0;
+  std::uint64_t failed_handshakes = 0;
+  std::uint64_t consumed_messages = 0;
+  std::uint64_t rejected_messages = 0;
+  std::uint64_t connection_count = 0;
+  /// Reserved for messages that are partial, queued or held by the application.
+  std::uint64_t unconsumed_bytes = 0;
+  /// The maximum of `unconsumed_bytes` since the previous snapshot.
+  std::uint64_t peak_unconsumed_bytes = 0;
+  std::uint64_t memory_budget = 0;
+  /// The estimate of the link's available rate; at most `link_rate`.
+  std::uint64_t link_estimate = 0;
+  CreditStatistics credit;
+  /// Empty unless requested.
+  std::vector<ConnectionStatistics> connections;
+};
+
+}  // namespace pullwire

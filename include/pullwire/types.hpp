@@ -1,0 +1,127 @@
+// Value types that both ends share.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "pullwire/result.hpp"
+
+namespace pullwire {
+
+using Duration = std::chrono::nanoseconds;
+/// A timeout that never expires.
+inline constexpr Duration kNoTimeout = Duration::max();
+
+/// Sizes are in bytes and rates in bytes per second.
+inline namespace literals {
+constexpr std::uint64_t operator""_KiB(unsigned long long count) {
+  return count << 10U;
+}
+constexpr std::uint64_t operator""_MiB(unsigned long long count) {
+  return count << 20U;
+}
+constexpr std::uint64_t operator""_mbit(unsigned long long count) {
+  return count * 125'000;
+}
+constexpr std::uint64_t operator""_gbit(unsigned long long count) {
+  return count * 125'000'000;
+}
+}  // namespace literals
+
+/// The largest value of `max_message_size`.
+inline constexpr std::uint64_t kMessageSizeLimit = 1024_MiB;
+/// A longer rejection reason is truncated to this many bytes.
+inline constexpr std::size_t kMaxReasonSize = 256;
+
+/// A random 128-bit identifier.
+struct UniqueId {
+  std::array<std::uint8_t, 16> bytes{};
+  auto operator<=>(const UniqueId&) const = default;
+};
+using StreamId = UniqueId;
+
+/// Returns 32 lowercase hexadecimal digits.
+PULLWIRE_API std::string to_string(const UniqueId& id);
+
+/// Identifies a message among those of one sender name, across reconnects and restarts.
+struct MessageId {
+  StreamId stream_id;
+  std::uint64_t sequence = 0;
+  auto operator<=>(const MessageId&) const = default;
+};
+
+/// The sequence numbers `[begin, end)`.
+struct SequenceRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+  bool operator==(const SequenceRange&) const = default;
+};
+
+enum class Outcome : std::uint8_t {
+  delivered,      ///< The receiving application took the message.
+  rejected,       ///< The receiving application refused it, with a code and a reason.
+  not_delivered,  ///< Never stored and never fully transmitted: safe to resubmit.
+  unknown,        ///< The receiving application may or may not have taken it.
+};
+
+PULLWIRE_API std::string_view to_string(Outcome outcome);
+
+/// Immutable bytes that `owner` keeps alive.
+struct SharedPayload {
+  std::span<const std::byte> bytes;
+  std::shared_ptr<const void> owner;
+};
+
+enum class LogLevel : std::uint8_t { debug, info, warning, error };
+/// Called from library threads; must not block or call into the library.
+/// Control characters in a peer's text are escaped.
+using LogCallback = std::function<void(LogLevel, std::string_view)>;
+
+enum class EventKind : std::uint8_t {
+  connected,
+  disconnected,       ///< `error` has the cause. The sender reconnects by itself.
+  connect_failed,     ///< `error` has the cause. The sender keeps trying.
+  writable,           ///< Sender: a message refused with `would_block` now fits.
+  stored,             ///< Sender: the outbox has synced `ranges`.
+  storage_failed,     ///< `error` has the cause. The write is retried until it succeeds.
+  storage_recovered,  ///< A write succeeded after `storage_failed`.
+  receipts_lost,      ///< The receipt store lacks `ranges`, which it had confirmed.
+  outbox_behind,      ///< The outbox is older than the receipts, or empty; see `settled_tags`.
+};
+
+PULLWIRE_API std::string_view to_string(EventKind kind);
+
+struct StreamRange {
+  StreamId stream_id;
+  SequenceRange sequences;
+};
+
+/// The tags most recently settled in one stream.
+struct SettledTags {
+  StreamId stream_id;
+  /// The tag of the last message that was settled together with all earlier ones.
+  std::optional<std::uint64_t> through_tag;
+  /// Tags of messages settled after the first unsettled one, in send order.
+  std::vector<std::uint64_t> later_tags;
+};
+
+struct Event {
+  EventKind kind;
+  /// The receiver's name at a sender, and the sender's name at a receiver.
+  std::string peer_name;
+  std::optional<Error> error;
+  std::vector<StreamRange> ranges;
+  /// Oldest stream first.
+  std::vector<SettledTags> settled_tags;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,48 @@
+#include "base/buffer_pool.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace pullwire {
+namespace {
+
+struct SizeClass {
+  std::size_t index;
+  std::size_t capacity;
+};
+
+// Four classes per power of two, so a buffer is at most 25% larger than its contents.
+SizeClass get_size_class(std::size_t size) {
+  const std::size_t last_offset = std::max<std::size_t>(size, 64) - 1;
+  const auto shift = static_cast<std::size_t>(std::bit_width(last_offset)) - 3;
+  const std::size_t step_count = last_offset >> shift;
+  return {4 * shift + step_count - 4, (step_count + 1) << shift};
+}
+
+}  // namespace
+
+Buffer BufferPool::allocate_buffer(std::size_t size) {
+  const SizeClass size_class = get_size_class(size);
+  Buffer buffer;
+  buffer.size_ = size;
+  if (size_class.index < free_lists_.size() && !free_lists_[size_class.index].empty()) {
+    buffer.storage_ = std::move(free_lists_[size_class.index].back());
+    free_lists_[size_class.index].pop_back();
+    cached_bytes_ -= size_class.capacity;
+  } else {
+    buffer.storage_ = std::make_unique_for_overwrite<std::byte[]>(size_class.capacity);
+  }
+  return buffer;
+}
+
+void BufferPool::recycle_buffer(Buffer buffer) {
+  const SizeClass size_class = get_size_class(buffer.size_);
+  if (!buffer.storage_ || cached_bytes_ + size_class.capacity > max_cached_bytes_) {
+    return;
+  }
+  free_lists_.resize(std::max(free_lists_.size(), size_class.index + 1));
+  free_lists_[size_class.index].push_back(std::move(buffer.storage_));
+  cached_bytes_ += size_class.capacity;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,26 @@
+// Authenticated encryption of a session's packets.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace pullwire {
+
+/// Holds both directions' keys and updates them by itself. Not thread-safe.
+/// `packet` is the cleartext header (kPacketHeaderSize), the body and kAuthenticationTagSize bytes.
+class PacketProtector {
+ public:
+  virtual ~PacketProtector() = default;
+
+  /// Encrypts the body in place, writes the tag and sets the low 4 bits of byte 0.
+  /// Each (`path_index`, `packet_number`) may be sealed once.
+  virtual void seal_packet(std::uint8_t path_index, std::uint64_t packet_number,
+                           std::span<std::byte> packet) = 0;
+  /// Decrypts the body in place. Returns false, leaving it undefined, if it is not authentic.
+  [[nodiscard]] virtual bool open_packet(std::uint8_t path_index, std::uint64_t packet_number,
+                                         std::span<std::byte> packet) = 0;
+  /// Whether a usage limit of the cipher was reached, so that the session must end.
+  virtual bool is_exhausted() const = 0;
+};
+
+}  // namespace pullwire

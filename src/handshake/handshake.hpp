@@ -1,0 +1,74 @@
+// The interface between the handshake and the rest of the protocol core.
+//
+// A handshake authenticates both ends and reliably carries one opaque request to the receiver,
+// with the sender's last TLS flight, and one opaque reply back. Both are encrypted.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/datagram.hpp"
+#include "crypto/packet_protector.hpp"
+
+namespace pullwire {
+
+/// The bound on a handshake's request and on its reply.
+inline constexpr std::size_t kMaxHandshakePayloadSize = 192 * 1024;
+
+/// The verified certificate chain of a peer, kept so that new credentials can check it again.
+class PeerIdentity {
+ public:
+  virtual ~PeerIdentity() = default;
+};
+
+struct AuthenticatedPeer {
+  std::string name;
+  std::shared_ptr<const PeerIdentity> identity;
+  std::unique_ptr<PacketProtector> protector;
+  /// The route of the latest handshake exchange; its remote address is validated.
+  Route route;
+};
+
+struct CompletedHandshake {
+  AuthenticatedPeer peer;
+  std::vector<std::byte> reply;
+  Duration round_trip_time{};
+};
+
+/// One attempt by a sender. It tries all its routes, so a dead one does not stall it, and
+/// retransmits until it is destroyed.
+class ClientHandshake {
+ public:
+  virtual ~ClientHandshake() = default;
+
+  /// Returns false if the handshake packet `datagram` belongs to another handshake.
+  virtual bool handle_datagram(Instant now, const Datagram& datagram) = 0;
+  /// Queues what is due and returns the time of the next call. Call it after `handle_datagram`.
+  virtual Instant poll_transmit(Instant now, TransmitQueue& output) = 0;
+  /// Whether the receiver has answered at all.
+  virtual bool has_response() const = 0;
+  /// Returns the result once, when the handshake has ended.
+  virtual std::optional<Result<CompletedHandshake>> take_result() = 0;
+};
+
+class ClientHandshakeFactory {
+ public:
+  virtual ~ClientHandshakeFactory() = default;
+  /// `routes` is not empty and is in order of preference.
+  virtual std::unique_ptr<ClientHandshake> start_handshake(Instant now,
+                                                           const std::string& receiver_name,
+                                                           std::vector<Route> routes,
+                                                           std::vector<std::byte> request) = 0;
+};
+
+/// An authenticated sender whose handshake waits for the reply.
+struct IncomingHandshake {
+  /// Identifies the handshake to the server that produced it.
+  std::uint64_t handshake_id = 0;
+  AuthenticatedPeer peer;
+  std::vector<std::byte> request;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,44 @@
+// Complete messages in the order in which the application gets them.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "receiver/delivery.hpp"
+
+namespace pullwire {
+
+class MemoryLedger;
+
+/// Thread-safe.
+class DeliveryQueue {
+ public:
+  DeliveryQueue(ReceiptStore& store, MemoryLedger& memory) : store_(store), memory_(memory) {}
+
+  /// Appends and empties `deliveries`.
+  void push_deliveries(DeliveryList& deliveries);
+  /// Puts a message that the application released before all later ones.
+  void release_delivery(std::unique_ptr<Delivery> delivery);
+
+  /// Appends up to `max_count` messages to `handed`. A possible repeat is first looked up in the
+  /// receipt store, which may block; if it has a receipt or is fenced it goes to `settled`
+  /// instead, which the caller passes to the shards. Returns the store's error if that read
+  /// failed; the message then stays first in the queue.
+  Status pop_deliveries(Instant now, std::size_t max_count, DeliveryList& handed,
+                        DeliveryList& settled);
+  /// Appends every queued message to `settled`, discarded.
+  void discard_deliveries(DeliveryList& settled);
+  bool empty() const;
+
+ private:
+  ReceiptStore& store_;
+  MemoryLedger& memory_;
+  /// Held across a store read, so that no later message overtakes the one being looked up.
+  std::mutex pop_mutex_;
+  mutable std::mutex queue_mutex_;
+  /// Sorted by ticket.
+  std::deque<std::unique_ptr<Delivery>> queue_;
+  std::uint64_t next_ticket_ = 0;
+};
+
+}  // namespace pullwire

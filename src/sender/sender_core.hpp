@@ -1,0 +1,110 @@
+// The whole sending protocol, without sockets, threads, clocks or disks.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/random.hpp"
+#include "handshake/handshake.hpp"
+#include "pullwire/sender.hpp"
+#include "store/outbox_store.hpp"
+
+namespace pullwire {
+
+class SenderConnection;
+struct SenderContext;
+
+struct SenderConfig {
+  std::uint64_t max_message_size = 4_MiB;
+  /// Set for a durable outbox.
+  std::optional<RecoveredOutbox> recovered_outbox;
+};
+
+struct UplinkConfig {
+  bool is_backup = false;
+  bool supports_ipv4 = true;
+  bool supports_ipv6 = true;
+};
+
+struct ResolvedReceiver {
+  std::string name;
+  /// May be empty until `set_addresses`.
+  std::vector<Address> addresses;
+};
+
+struct ConnectionConfig {
+  /// The primary, whose name is the connection's, then the standbys.
+  std::vector<ResolvedReceiver> receivers;
+  std::uint64_t send_buffer = 16_MiB;
+};
+
+/// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect
+/// completions, events and outbox records.
+class SenderCore {
+ public:
+  SenderCore(SenderConfig config, RandomSource& random, ClientHandshakeFactory& handshakes);
+  ~SenderCore();
+
+  /// Returns the uplink's `Route::socket_index`, which is below kMaxPathCount and is reused
+  /// after `remove_uplink`.
+  Result<std::uint32_t> add_uplink(Instant now, const UplinkConfig& config);
+  void remove_uplink(Instant now, std::uint32_t uplink_index);
+
+  /// Returns the connection's index.
+  Result<std::uint32_t> add_connection(Instant now, ConnectionConfig config);
+  void set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
+                     std::vector<Address> addresses);
+  /// Ends each session for which `verify` fails; its connection starts a new handshake.
+  void verify_peers(Instant now, const std::function<Status(const PeerIdentity&)>& verify);
+
+  /// Returns the error that `submit_message` would return for `size` bytes. After
+  /// `would_block`, EventKind::writable follows.
+  Status check_capacity(std::uint32_t connection_index, std::uint64_t size);
+  Result<MessageId> submit_message(Instant now, std::uint32_t connection_index,
+                                   SharedPayload payload, const SendOptions& options);
+  void announce_message(Instant now, std::uint32_t connection_index, std::uint64_t size,
+                        Duration delay);
+  void acknowledge_outcome(Instant now, std::uint32_t connection_index, std::uint64_t sequence);
+
+  void handle_datagram(Instant now, const Datagram& datagram);
+  /// Runs timers, queues datagrams and returns the time of the next call, which is `now` if
+  /// `output` must be flushed first.
+  Instant poll_transmit(Instant now, TransmitQueue& output);
+
+  /// Appends to `output`.
+  void take_completions(std::vector<Completion::Data>& output);
+  void take_events(std::vector<Event>& output);
+
+  /// Returns the records to commit next; empty if none is due or a batch is still out.
+  /// They stay valid and unchanged until `handle_outbox_result`. A failed batch comes again.
+  std::span<const OutboxRecord> take_outbox_batch(Instant now);
+  void handle_outbox_result(Instant now, const Status& status);
+  /// Whether records are waiting for, or in, a batch.
+  bool has_outbox_records() const;
+
+  struct Progress {
+    /// The sequence of the next message to be accepted.
+    std::uint64_t next_sequence = 0;
+    /// Every message below this is stored.
+    std::uint64_t stored_sequence = 0;
+    /// Every message below this has a reported outcome.
+    std::uint64_t completed_sequence = 0;
+  };
+  Progress get_progress(std::uint32_t connection_index) const;
+  RecoveredState get_recovered_state(std::uint32_t connection_index) const;
+  std::vector<std::string> get_recovered_names() const;
+  SenderStatistics get_statistics(Instant now) const;
+
+  /// Tells the receivers, and gives each message that is not stored its final outcome. Call it
+  /// while no batch is out. Afterwards only `acknowledge_outcome`, the `take_` methods and
+  /// `handle_outbox_result` have any effect, and every outbox record is due at once.
+  void close(Instant now, TransmitQueue& output);
+
+ private:
+  std::unique_ptr<SenderContext> context_;
+  std::vector<std::unique_ptr<SenderConnection>> connections_;
+  RecoveredOutbox recovered_outbox_;
+  std::size_t next_connection_index_ = 0;
+};
+
+}  // namespace pullwire
