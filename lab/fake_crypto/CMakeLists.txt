@@ -1,0 +1,3 @@
+add_library(lab_fake_crypto STATIC checksum_protector.cpp fake_tls_engine.cpp)
+target_include_directories(lab_fake_crypto PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(lab_fake_crypto PUBLIC pullwire_internal)

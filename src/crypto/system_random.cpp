@@ -1,0 +1,14 @@
+#include "crypto/system_random.hpp"
+
+#include <openssl/rand.h>
+
+#include "base/check.hpp"
+
+namespace pullwire {
+
+void SystemRandom::fill_bytes(std::span<std::byte> output) {
+  PW_CHECK(RAND_bytes_ex(nullptr, reinterpret_cast<unsigned char*>(output.data()), output.size(),
+                         0) == 1);
+}
+
+}  // namespace pullwire
