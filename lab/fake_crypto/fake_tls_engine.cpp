@@ -66,7 +66,7 @@ class FakeTlsSession final : public TlsSession {
 
   void write_flight(std::size_t size) {
     output_.resize(output_.size() + size);
-    ByteWriter writer(std::span(output_).last(size));
+    ByteWriter writer{std::span(output_).last(size)};
     writer.write_fixed(key_);
     writer.write_string(name_);
     writer.write_fixed(peer_key_);
@@ -74,7 +74,7 @@ class FakeTlsSession final : public TlsSession {
 
   Status read_flight() {
     const std::size_t size = get_expected_size();
-    ByteReader reader(std::span(input_).first(size));
+    ByteReader reader{std::span(input_).first(size)};
     peer_key_ = reader.read_fixed<std::uint64_t>();
     peer_name_ = reader.read_string(kMaxPeerNameSize);
     const auto echoed_key = reader.read_fixed<std::uint64_t>();
