@@ -1,0 +1,15 @@
+// The `kind` strings of the file format.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+namespace pullwire::lab {
+
+/// Indexed by EventKind.
+inline constexpr std::array<std::string_view, 13> kEventNames = {
+    "burst",          "set_load",        "cut_path",     "set_path",       "rebind_path",
+    "set_link",       "cross_traffic",   "set_consumer", "stall_consumer", "pause_aggregator",
+    "pause_gateways", "kill_aggregator", "kill_gateways"};
+
+}  // namespace pullwire::lab

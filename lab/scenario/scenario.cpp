@@ -1,0 +1,103 @@
+#include "lab/scenario/scenario.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/scenario/event_names.hpp"
+
+namespace pullwire::lab {
+namespace {
+
+/// Multiplies times and divides rates.
+class Dilation {
+ public:
+  explicit Dilation(double factor) : factor_(factor) {}
+
+  template <typename... Values>
+  void apply_to_all(Values&... values) const {
+    (apply_to(values), ...);
+  }
+
+ private:
+  void apply_to(Duration& time) const {
+    time = Duration(std::llround(static_cast<double>(time.count()) * factor_));
+  }
+  void apply_to(double& rate) const { rate /= factor_; }
+  template <typename T>
+  void apply_to(std::optional<T>& value) const {
+    if (value) {
+      apply_to(*value);
+    }
+  }
+
+  double factor_;
+};
+
+}  // namespace
+
+std::string_view to_string(EventKind kind) {
+  return kEventNames.at(static_cast<std::size_t>(kind));
+}
+
+bool Event::selects_gateway(std::uint32_t gateway) const {
+  return std::binary_search(gateways.begin(), gateways.end(), gateway);
+}
+
+bool Event::selects_aggregator(std::uint32_t aggregator) const {
+  return std::binary_search(aggregators.begin(), aggregators.end(), aggregator);
+}
+
+Scenario dilate_time(Scenario scenario, double factor) {
+  const Dilation dilation(factor);
+  const auto dilate_path = [&](auto& path) {
+    dilation.apply_to_all(path.rtt, path.up_bits_per_second, path.down_bits_per_second, path.buffer,
+                          path.jitter);
+  };
+  AggregatorSpec& aggregators = scenario.aggregators;
+  scenario.time_dilation *= factor;
+  dilation.apply_to_all(scenario.duration, scenario.warmup, scenario.drain_timeout,
+                        scenario.stale_age, scenario.load.messages_per_second, scenario.load.notice,
+                        aggregators.link_bits_per_second, aggregators.consume_per_second,
+                        aggregators.consume_delay, aggregators.consume_jitter);
+  for (GatewaySpec& gateway : scenario.gateways) {
+    for (PathSpec& path : gateway.paths) {
+      dilate_path(path);
+      dilation.apply_to_all(path.reorder_delay);
+    }
+  }
+  for (Event& event : scenario.events) {
+    dilation.apply_to_all(event.at, event.length, event.messages_per_second, event.bits_per_second,
+                          event.consume_per_second, event.consume_delay);
+    std::for_each(event.path_changes.begin(), event.path_changes.end(), dilate_path);
+  }
+  return scenario;
+}
+
+Scenario scale_load(Scenario scenario, double factor) {
+  scenario.load.messages_per_second *= factor;
+  for (Event& event : scenario.events) {
+    event.messages_per_second *= factor;
+  }
+  return scenario;
+}
+
+PathSpec apply_path_change(PathSpec path, const PathChange& change) {
+  // A symmetric path stays symmetric, as `down_mbit` defaults to `mbit`.
+  const bool is_symmetric = path.down_bits_per_second == path.up_bits_per_second;
+  path.rtt = change.rtt.value_or(path.rtt);
+  path.up_bits_per_second = change.up_bits_per_second.value_or(path.up_bits_per_second);
+  path.down_bits_per_second = change.down_bits_per_second.value_or(
+      is_symmetric ? path.up_bits_per_second : path.down_bits_per_second);
+  path.buffer = change.buffer.value_or(path.buffer);
+  path.loss = change.loss.value_or(path.loss);
+  path.loss_burst = change.loss_burst.value_or(path.loss_burst);
+  path.jitter = change.jitter.value_or(path.jitter);
+  path.reorder = change.reorder.value_or(path.reorder);
+  path.duplicate = change.duplicate.value_or(path.duplicate);
+  path.corrupt = change.corrupt.value_or(path.corrupt);
+  path.mtu = change.mtu.value_or(path.mtu);
+  path.backup = change.backup.value_or(path.backup);
+  return path;
+}
+
+}  // namespace pullwire::lab

@@ -1,0 +1,180 @@
+// A scenario with every random draw already made. docs/lab.md describes the file format.
+// Times are offsets from t=0, sizes are bytes, and link rates are bits of IP packets per second.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+#include "pullwire/result.hpp"
+
+namespace pullwire::lab {
+
+/// The access link of one gateway path.
+struct PathSpec {
+  Duration rtt{};
+  double up_bits_per_second = 0;
+  double down_bits_per_second = 0;
+  bool backup = false;
+  /// The drop-tail buffer, in time at `up_bits_per_second`.
+  Duration buffer = 20ms;
+  double loss = 0;
+  double loss_burst = 1;
+  Duration jitter{};
+  double reorder = 0;
+  /// How long a reordered packet is held. Only time dilation changes it.
+  Duration reorder_delay = 3ms;
+  double duplicate = 0;
+  double corrupt = 0;
+  std::uint32_t mtu = 1500;
+};
+
+/// The keys that a `set_path` event replaces.
+struct PathChange {
+  std::optional<Duration> rtt;
+  std::optional<double> up_bits_per_second;
+  std::optional<double> down_bits_per_second;
+  std::optional<Duration> buffer;
+  std::optional<double> loss;
+  std::optional<double> loss_burst;
+  std::optional<Duration> jitter;
+  std::optional<double> reorder;
+  std::optional<double> duplicate;
+  std::optional<double> corrupt;
+  std::optional<std::uint32_t> mtu;
+  std::optional<bool> backup;
+};
+
+struct GatewaySpec {
+  std::uint32_t group = 0;
+  std::uint64_t send_buffer_bytes = 16U << 20U;
+  std::vector<PathSpec> paths;
+};
+
+struct AggregatorSpec {
+  std::uint32_t count = 1;
+  double link_bits_per_second = 8e9;
+  bool standby = false;
+  std::uint64_t link_buffer_bytes = 4U << 20U;
+  bool shared_link = false;
+  bool trimming = false;
+  /// 0 is unlimited.
+  double consume_per_second = 0;
+  Duration consume_delay{};
+  Duration consume_jitter{};
+  double reject_fraction = 0;
+  double release_fraction = 0;
+  std::uint64_t memory_budget_bytes = 256U << 20U;
+};
+
+struct SizeBand {
+  double weight = 1;
+  std::uint32_t min_bytes = 0;
+  std::uint32_t max_bytes = 0;
+};
+
+struct LoadSpec {
+  /// Into each aggregator, over all gateways.
+  double messages_per_second = 0;
+  double zipf = 0;
+  std::vector<SizeBand> sizes;
+  Duration notice{};
+  bool ordered = true;
+};
+
+enum class EventKind : std::uint8_t {
+  burst,
+  set_load,
+  cut_path,
+  set_path,
+  rebind_path,
+  set_link,
+  cross_traffic,
+  set_consumer,
+  stall_consumer,
+  pause_aggregator,
+  pause_gateways,
+  kill_aggregator,
+  kill_gateways,
+};
+
+/// Returns the name that the file format uses, such as "cut_path".
+std::string_view to_string(EventKind kind);
+
+/// `up` is gateway to aggregator.
+enum class CutDirection : std::uint8_t { both, up, down };
+enum class DiskState : std::uint8_t { kept, stale, empty };
+
+/// One `[[events]]` table. Each member after `aggregators` names the kinds that use it.
+struct Event {
+  EventKind kind = EventKind::burst;
+  Duration at{};
+  /// `for_s`. Without it the event lasts.
+  std::optional<Duration> length;
+  /// The selected gateways, ascending. Gateways that lack `path` are left out.
+  std::vector<std::uint32_t> gateways;
+  /// The selected aggregators, ascending.
+  std::vector<std::uint32_t> aggregators;
+
+  std::uint32_t path = 0;                       // cut_path, set_path, rebind_path
+  CutDirection direction = CutDirection::both;  // cut_path
+  std::vector<PathChange> path_changes;         // set_path; one per element of `gateways`
+  std::uint32_t burst_count = 1;                // burst
+  std::uint32_t burst_size = 0;                 // burst
+  double messages_per_second = 0;               // set_load
+  double bits_per_second = 0;                   // set_link, cross_traffic
+  std::optional<double> consume_per_second;     // set_consumer
+  std::optional<Duration> consume_delay;        // set_consumer
+  DiskState disk = DiskState::kept;             // kill_aggregator, kill_gateways
+
+  /// Returns when the event is undone, or Duration::max().
+  Duration get_end() const { return length ? at + *length : Duration::max(); }
+  bool is_active_at(Duration time) const { return at <= time && time < get_end(); }
+  bool selects_gateway(std::uint32_t gateway) const;
+  bool selects_aggregator(std::uint32_t aggregator) const;
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  Duration duration{};
+  Duration warmup{};
+  Duration drain_timeout = 30s;
+  bool cold_start = false;
+  bool durable = false;
+  /// How old the state is that `disk = "stale"` restores.
+  Duration stale_age = 2s;
+  /// The factor that dilate_time() has applied to every time and rate in this object.
+  double time_dilation = 1;
+
+  AggregatorSpec aggregators;
+  std::uint32_t group_count = 0;
+  std::vector<GatewaySpec> gateways;
+  LoadSpec load;
+  /// Sorted by `at`; ties keep file order.
+  std::vector<Event> events;
+};
+
+/// Parses TOML text. Each of `overrides` is KEY=VALUE with a dotted key, such as
+/// "load.ordered=false" or "gateways.0.paths.1.loss=0.02". Errors name `file_name`, line and key.
+Result<Scenario> parse_scenario(std::string_view text, std::string_view file_name,
+                                const std::vector<std::string>& overrides = {});
+
+/// Reads and parses the file at `path`.
+Result<Scenario> load_scenario(const std::filesystem::path& path,
+                               const std::vector<std::string>& overrides = {});
+
+/// Returns `scenario` with times multiplied and rates divided by `factor`.
+Scenario dilate_time(Scenario scenario, double factor);
+
+/// Returns `scenario` with the Poisson rates, `set_load` included, multiplied by `factor`.
+Scenario scale_load(Scenario scenario, double factor);
+
+/// Returns `path` with the keys of `change` replaced.
+PathSpec apply_path_change(PathSpec path, const PathChange& change);
+
+}  // namespace pullwire::lab
