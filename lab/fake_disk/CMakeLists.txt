@@ -1,0 +1,2 @@
+add_library(lab_fake_disk STATIC fake_disk.cpp)
+target_link_libraries(lab_fake_disk PUBLIC pullwire_internal)

@@ -1,0 +1,61 @@
+// The stores' only access to a disk.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "pullwire/result.hpp"
+
+namespace pullwire {
+
+using ByteSpan = std::span<const std::byte>;
+
+/// Changes survive a power loss only after `sync_data`.
+class File {
+ public:
+  virtual ~File() = default;
+  virtual Result<std::uint64_t> get_size() = 0;
+  /// Fills `output`. Reading past the end of the file is an error.
+  virtual Status read_bytes(std::uint64_t offset, std::span<std::byte> output) = 0;
+  /// Writes the concatenation of `pieces`. A failure may leave any prefix written.
+  virtual Status write_bytes(std::uint64_t offset, std::span<const ByteSpan> pieces) = 0;
+  virtual Status truncate_to(std::uint64_t size) = 0;
+  /// After a failure, the unsynced writes may stay readable and yet never reach the disk, even if
+  /// a later call succeeds: they must be written again.
+  virtual Status sync_data() = 0;
+};
+
+/// New and renamed entries survive a power loss only after `sync_entries`.
+class Directory {
+ public:
+  virtual ~Directory() = default;
+  /// Returns null if `name` does not exist.
+  virtual Result<std::unique_ptr<File>> open_file(const std::string& name) = 0;
+  /// Returns an empty file, replacing the contents of an existing one.
+  virtual Result<std::unique_ptr<File>> create_file(const std::string& name) = 0;
+  virtual Status rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  virtual Status sync_entries() = 0;
+};
+
+enum class DirectoryAccess : std::uint8_t {
+  /// Takes no lock and changes nothing.
+  read_only,
+  /// Durably creates the directory if needed, and locks it while the Directory exists.
+  exclusive,
+};
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  /// Returns `storage_locked` if `access` is exclusive and the directory is locked already.
+  virtual Result<std::unique_ptr<Directory>> open_directory(const std::filesystem::path& path,
+                                                            DirectoryAccess access) = 0;
+};
+
+/// Returns the operating system's file system. Thread-safe.
+FileSystem& get_posix_file_system();
+
+}  // namespace pullwire

@@ -1,0 +1,206 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <climits>
+#include <system_error>
+#include <vector>
+
+#include "store/file_system.hpp"
+
+namespace pullwire {
+namespace {
+
+Error describe_errno(std::string_view operation, const std::filesystem::path& path) {
+  const std::string cause = std::generic_category().message(errno);
+  return {ErrorCode::storage, fmt::format("cannot {} {}: {}", operation, path.string(), cause)};
+}
+
+/// An open descriptor and the path that its errors name.
+class Handle {
+ public:
+  Handle(int descriptor, std::filesystem::path path)
+      : descriptor_(descriptor), path_(std::move(path)) {}
+  Handle(const Handle&) = delete;
+  Handle& operator=(const Handle&) = delete;
+  ~Handle() { ::close(descriptor_); }
+
+  int get_descriptor() const { return descriptor_; }
+  const std::filesystem::path& get_path() const { return path_; }
+
+  Status check_call(std::int64_t result, std::string_view operation) const {
+    return result < 0 ? Status(describe_errno(operation, path_)) : Status();
+  }
+
+ private:
+  int descriptor_;
+  std::filesystem::path path_;
+};
+
+class PosixFile final : public File, Handle {
+ public:
+  using Handle::Handle;
+
+  Result<std::uint64_t> get_size() override {
+    struct stat attributes {};
+    if (::fstat(get_descriptor(), &attributes) < 0) {
+      return describe_errno("stat", get_path());
+    }
+    return static_cast<std::uint64_t>(attributes.st_size);
+  }
+
+  Status read_bytes(std::uint64_t offset, std::span<std::byte> output) override {
+    while (!output.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          ::pread(get_descriptor(), output.data(), output.size(), static_cast<off_t>(offset)));
+      if (count <= 0) {
+        errno = count == 0 ? ENODATA : errno;
+        return describe_errno("read", get_path());
+      }
+      offset += static_cast<std::size_t>(count);
+      output = output.subspan(static_cast<std::size_t>(count));
+    }
+    return {};
+  }
+
+  Status write_bytes(std::uint64_t offset, std::span<const ByteSpan> pieces) override {
+    std::vector<iovec> vectors;
+    vectors.reserve(pieces.size());
+    for (const ByteSpan piece : pieces) {
+      vectors.push_back({const_cast<std::byte*>(piece.data()), piece.size()});
+    }
+    for (std::span<iovec> remaining = vectors; !remaining.empty();) {
+      const int vector_count = static_cast<int>(std::min<std::size_t>(remaining.size(), IOV_MAX));
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          ::pwritev(get_descriptor(), remaining.data(), vector_count, static_cast<off_t>(offset)));
+      if (count < 0) {
+        return describe_errno("write", get_path());
+      }
+      offset += static_cast<std::size_t>(count);
+      remaining = skip_bytes(remaining, static_cast<std::size_t>(count));
+    }
+    return {};
+  }
+
+  Status truncate_to(std::uint64_t size) override {
+    return check_call(::ftruncate(get_descriptor(), static_cast<off_t>(size)), "truncate");
+  }
+
+  Status sync_data() override { return check_call(::fdatasync(get_descriptor()), "sync"); }
+
+ private:
+  static std::span<iovec> skip_bytes(std::span<iovec> vectors, std::size_t count) {
+    for (; !vectors.empty() && vectors.front().iov_len <= count; vectors = vectors.subspan(1)) {
+      count -= vectors.front().iov_len;
+    }
+    if (!vectors.empty()) {
+      vectors.front().iov_base = static_cast<std::byte*>(vectors.front().iov_base) + count;
+      vectors.front().iov_len -= count;
+    }
+    return vectors;
+  }
+};
+
+class PosixDirectory final : public Directory, Handle {
+ public:
+  PosixDirectory(int descriptor, std::filesystem::path path, DirectoryAccess access)
+      : Handle(descriptor, std::move(path)), access_(access) {}
+
+  Result<std::unique_ptr<File>> open_file(const std::string& name) override {
+    return open_entry(name, access_ == DirectoryAccess::exclusive ? O_RDWR : O_RDONLY);
+  }
+
+  Result<std::unique_ptr<File>> create_file(const std::string& name) override {
+    return open_entry(name, O_RDWR | O_CREAT | O_TRUNC);
+  }
+
+  Status rename_file(const std::string& old_name, const std::string& new_name) override {
+    return check_call(
+        ::renameat(get_descriptor(), old_name.c_str(), get_descriptor(), new_name.c_str()),
+        "rename a file in");
+  }
+
+  Status sync_entries() override { return check_call(::fsync(get_descriptor()), "sync"); }
+
+ private:
+  Result<std::unique_ptr<File>> open_entry(const std::string& name, int flags) {
+    const std::filesystem::path path = get_path() / name;
+    const int descriptor = ::openat(get_descriptor(), name.c_str(), flags | O_CLOEXEC, 0600);
+    if (descriptor >= 0) {
+      return std::unique_ptr<File>(std::make_unique<PosixFile>(descriptor, path));
+    }
+    if (errno == ENOENT && (flags & O_CREAT) == 0) {
+      return std::unique_ptr<File>();
+    }
+    return describe_errno("open", path);
+  }
+
+  DirectoryAccess access_;
+};
+
+int open_directory_descriptor(const std::filesystem::path& path) {
+  return ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+}
+
+/// Creates `path`, and syncs the entry of each of its components. Existing ones are synced too,
+/// because the process that created them may have been killed before it did.
+Status create_durable_directories(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  std::filesystem::path ancestor = error ? path : std::filesystem::canonical(path, error);
+  if (error) {
+    errno = error.value();
+    return describe_errno("create the directory", path);
+  }
+  while (ancestor.has_relative_path()) {
+    ancestor = ancestor.parent_path();
+    if (::access(ancestor.c_str(), R_OK | W_OK) < 0) {
+      break;  // This user cannot have created an entry here.
+    }
+    const Handle parent(open_directory_descriptor(ancestor), ancestor);
+    if (Status status = parent.check_call(::fsync(parent.get_descriptor()), "sync"); !status) {
+      return status;
+    }
+  }
+  return {};
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<std::unique_ptr<Directory>> open_directory(const std::filesystem::path& path,
+                                                    DirectoryAccess access) override {
+    if (access == DirectoryAccess::exclusive) {
+      if (Status status = create_durable_directories(path); !status) {
+        return status.error();
+      }
+    }
+    const int descriptor = open_directory_descriptor(path);
+    if (descriptor < 0) {
+      return describe_errno("open the directory", path);
+    }
+    std::unique_ptr<Directory> directory =
+        std::make_unique<PosixDirectory>(descriptor, path, access);
+    if (access == DirectoryAccess::exclusive && ::flock(descriptor, LOCK_EX | LOCK_NB) < 0) {
+      if (errno != EWOULDBLOCK) {
+        return describe_errno("lock", path);
+      }
+      return Error{ErrorCode::storage_locked,
+                   fmt::format("{} is in use by another sender or receiver", path.string())};
+    }
+    return directory;
+  }
+};
+
+}  // namespace
+
+FileSystem& get_posix_file_system() {
+  static PosixFileSystem file_system;
+  return file_system;
+}
+
+}  // namespace pullwire

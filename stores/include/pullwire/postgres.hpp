@@ -1,0 +1,36 @@
+// Receipts in the application's PostgreSQL database. Link pullwire::postgres.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "pullwire/transaction.hpp"
+
+struct pg_conn;
+
+namespace pullwire::postgres {
+
+struct StoreOptions {
+  /// A libpq connection string or URI.
+  std::string connection_string;
+  /// A statement with no reply after this long fails, and its connection is replaced.
+  Duration statement_timeout = std::chrono::seconds(10);
+  /// How long a takeover waits for the former owner's open transaction before it terminates that
+  /// server process. This needs the same database role, or membership of `pg_signal_backend`.
+  Duration takeover_timeout = std::chrono::milliseconds(500);
+};
+
+/// Connects and creates the `pullwire_*` tables. The store has its own connections, and replaces
+/// broken ones. Any number of receivers may share the database.
+PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(StoreOptions options);
+
+/// Checks the epoch and writes the receipt of each of `claims` in one round trip, and returns one
+/// result for each. `connection` is the application's, inside a transaction, with
+/// `synchronous_commit` not off. After an error, roll back.
+PULLWIRE_API Result<std::vector<ClaimResult>> claim_receipts(
+    pg_conn* connection, std::span<const ReceiptClaim> claims,
+    Duration timeout = std::chrono::seconds(10));
+
+}  // namespace pullwire::postgres
