@@ -1,0 +1,1 @@
+add_test_program(link_tests lab_link)

@@ -1,0 +1,1 @@
+add_test_program(scenario_tests lab_scenario)
