@@ -71,6 +71,9 @@ class PULLWIRE_API Message {
 
   /// Valid until the message is settled.
   std::span<const std::byte> payload() const;
+  /// Returns the payload, without a copy, with an owner that keeps it valid after settlement.
+  /// From then on those bytes are the application's and are outside `memory_budget`.
+  SharedPayload share_payload() const;
   const MessageId& id() const;
   /// The name in the sender's verified certificate.
   const std::string& sender_name() const;

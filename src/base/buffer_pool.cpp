@@ -30,7 +30,7 @@ Buffer BufferPool::allocate_buffer(std::size_t size) {
     free_lists_[size_class.index].pop_back();
     cached_bytes_ -= size_class.capacity;
   } else {
-    buffer.storage_ = std::make_unique_for_overwrite<std::byte[]>(size_class.capacity);
+    buffer.storage_ = std::make_shared_for_overwrite<std::byte[]>(size_class.capacity);
   }
   return buffer;
 }
@@ -40,6 +40,11 @@ void BufferPool::recycle_buffer(Buffer buffer) {
   if (!buffer.storage_ || cached_bytes_ + size_class.capacity > max_cached_bytes_) {
     return;
   }
+  if (buffer.storage_.use_count() > 1) {
+    return;
+  }
+  // use_count() is a relaxed load; this decrement synchronises with the last other owner's.
+  buffer.share_ownership().reset();
   free_lists_.resize(std::max(free_lists_.size(), size_class.index + 1));
   free_lists_[size_class.index].push_back(std::move(buffer.storage_));
   cached_bytes_ += size_class.capacity;

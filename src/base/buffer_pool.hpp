@@ -12,10 +12,12 @@ namespace pullwire {
 class Buffer {
  public:
   std::span<std::byte> get_bytes() const { return {storage_.get(), storage_ ? size_ : 0}; }
+  /// Keeps the bytes alive. The pool does not reuse a buffer that has another owner.
+  std::shared_ptr<const void> share_ownership() const { return storage_; }
 
  private:
   friend class BufferPool;
-  std::unique_ptr<std::byte[]> storage_;
+  std::shared_ptr<std::byte[]> storage_;
   std::size_t size_ = 0;
 };
 
@@ -30,7 +32,7 @@ class BufferPool {
  private:
   std::size_t max_cached_bytes_;
   std::size_t cached_bytes_ = 0;
-  std::vector<std::vector<std::unique_ptr<std::byte[]>>> free_lists_;
+  std::vector<std::vector<std::shared_ptr<std::byte[]>>> free_lists_;
 };
 
 }  // namespace pullwire
