@@ -28,6 +28,8 @@ enum class ViolationKind : std::uint8_t {
 inline constexpr std::size_t kViolationKindCount = 8;
 
 std::string_view to_string(ViolationKind kind);
+/// Returns an empty string for `none`.
+std::string_view to_string(RecordedOutcome outcome);
 
 struct Violations {
   std::array<std::uint64_t, kViolationKindCount> counts{};

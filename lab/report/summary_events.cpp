@@ -1,0 +1,148 @@
+// Figures about bursts, outages and backlogs.
+#include "lab/report/floor.hpp"
+#include "lab/report/summary.hpp"
+
+namespace pullwire::lab {
+namespace {
+
+/// Time dilation may round a due time by this much.
+constexpr std::int64_t kDueToleranceNs = 2;
+/// How much later than scheduled a signal may take effect.
+constexpr Duration kSignalDelay = 50ms;
+
+Json summarize_burst(const SummaryInput& input, const Event& event) {
+  const std::int64_t due_ns = event.at.count();
+  std::uint64_t message_count = 0;
+  std::int64_t duration_ns = 0;
+  std::int64_t floor_ns = 0;
+  for (std::size_t index = 0; index < input.run.messages.size(); ++index) {
+    const MessageRow& row = input.run.messages[index];
+    if (std::abs(row.due_ns - due_ns) <= kDueToleranceNs && row.size == event.burst_size) {
+      ++message_count;
+      duration_ns = std::max(duration_ns, row.get_latency_ns());
+      floor_ns = input.floor_latencies.empty() ? kNoTime
+                                               : std::max(floor_ns, input.floor_latencies[index]);
+    }
+  }
+  std::uint64_t packet_count = 0;
+  std::uint64_t drop_count = 0;
+  for (const TimelineSample& sample : input.run.timeline) {
+    const std::int64_t offset_ns = sample.interval * kSampleIntervalNs - due_ns;
+    if (offset_ns > -kSampleIntervalNs && offset_ns < duration_ns) {
+      packet_count += sample.ingress_packets;
+      drop_count += sample.buffer_drops + sample.socket_drops;
+    }
+  }
+  const AggregatorSpec& aggregators = input.scenario.aggregators;
+  const double link_bytes =
+      get_ideal_wire_bytes(static_cast<double>(message_count * event.burst_size), PathSpec().mtu) /
+      (aggregators.shared_link ? 1 : aggregators.count);
+  return {{"at_s", to_seconds(event.at)},
+          {"size_bytes", event.burst_size},
+          {"message_count", message_count},
+          {"duration_ms", to_milliseconds(message_count > 0 ? duration_ns : kNoTime)},
+          {"link_limit_ms", link_bytes * 8e3 / aggregators.link_bits_per_second},
+          {"floor_ms", to_milliseconds(floor_ns)},
+          {"ingress_drops", drop_count},
+          {"ingress_drop_percent", to_ratio(drop_count * 100, packet_count)}};
+}
+
+/// Returns how long after a process stopped one of its confirmations can still reach `gateway`.
+Duration get_in_flight_bound(const GatewaySpec& gateway) {
+  Duration bound{};
+  for (const PathSpec& path : gateway.paths) {
+    bound = std::max(bound, path.rtt / 2 + path.jitter + path.reorder_delay);
+  }
+  return bound + kSignalDelay;
+}
+
+/// Measures from `origin` to each affected gateway's next confirmation. Gateways that have no
+/// message left are not counted.
+Json summarize_recovery(const SummaryInput& input, const Event& event, Duration origin,
+                        bool is_aggregator_event) {
+  std::vector<std::int64_t> delays;
+  visit_gateways(input.run.messages, [&](std::span<const MessageRow> rows) {
+    const std::uint32_t gateway = rows.front().key.gateway;
+    if (!is_aggregator_event && !event.selects_gateway(gateway)) {
+      return;
+    }
+    const std::int64_t earliest_ns =
+        std::max(origin, event.at + get_in_flight_bound(input.scenario.gateways[gateway])).count();
+    std::optional<std::int64_t> first_ns;
+    for (const MessageRow& row : rows) {
+      if (row.confirmed_ns >= earliest_ns && !row.copy_destroyed &&
+          (!is_aggregator_event || event.selects_aggregator(row.key.aggregator))) {
+        first_ns = std::min(first_ns.value_or(kNoTime), row.confirmed_ns);
+      }
+    }
+    if (first_ns) {
+      delays.push_back(*first_ns == kNoTime ? kNoTime : *first_ns - origin.count());
+    }
+  });
+  return {{"kind", to_string(event.kind)},
+          {"at_s", to_seconds(event.at)},
+          {"measured_from_s", to_seconds(origin)},
+          {"gateway_count", delays.size()},
+          {"p50_ms", to_milliseconds(select_percentile(delays, 0.5))},
+          {"p99_ms", to_milliseconds(select_percentile(delays, 0.99))},
+          {"max_ms", to_milliseconds(select_percentile(delays, 1))}};
+}
+
+/// Finds the longest time for which a gateway had a message due and heard no confirmation.
+Json summarize_confirmation_gap(const SummaryInput& input) {
+  Json longest;
+  std::int64_t longest_ns = -1;
+  std::vector<std::pair<std::int64_t, std::int64_t>> confirmed_and_due;
+  visit_gateways(input.run.messages, [&](std::span<const MessageRow> rows) {
+    confirmed_and_due.clear();
+    for (const MessageRow& row : rows) {
+      if (!row.copy_destroyed) {
+        confirmed_and_due.emplace_back(row.confirmed_ns, row.due_ns);
+      }
+    }
+    std::ranges::sort(confirmed_and_due);
+    std::int64_t oldest_due_ns = kNoTime;
+    for (std::size_t index = confirmed_and_due.size(); index-- > 0;) {
+      const auto [confirmed_ns, due_ns] = confirmed_and_due[index];
+      oldest_due_ns = std::min(oldest_due_ns, due_ns);
+      const std::int64_t start_ns =
+          std::max(oldest_due_ns, index > 0 ? confirmed_and_due[index - 1].first : 0);
+      const std::int64_t gap_ns = confirmed_ns == kNoTime ? kNoTime : confirmed_ns - start_ns;
+      if (start_ns != kNoTime && gap_ns > longest_ns) {
+        longest_ns = gap_ns;
+        longest = {{"duration_ms", to_milliseconds(gap_ns)},
+                   {"gateway", rows.front().key.gateway},
+                   {"start_s", to_seconds(Duration(start_ns))}};
+      }
+    }
+  });
+  return longest;
+}
+
+}  // namespace
+
+Json summarize_events(const SummaryInput& input) {
+  Json bursts = Json::array();
+  Json recoveries = Json::array();
+  for (const Event& event : input.scenario.events) {
+    const bool is_aggregator_event =
+        event.kind == EventKind::kill_aggregator || event.kind == EventKind::pause_aggregator;
+    const bool is_gateway_event =
+        event.kind == EventKind::kill_gateways || event.kind == EventKind::pause_gateways;
+    if (event.at >= input.scenario.duration) {
+      continue;
+    }
+    if (event.kind == EventKind::burst) {
+      bursts.push_back(summarize_burst(input, event));
+    } else if (is_aggregator_event && input.scenario.aggregators.standby) {
+      recoveries.push_back(summarize_recovery(input, event, event.at, true));
+    } else if ((is_aggregator_event || is_gateway_event) && event.length) {
+      recoveries.push_back(summarize_recovery(input, event, event.get_end(), is_aggregator_event));
+    }
+  }
+  return {{"bursts", bursts},
+          {"recoveries", recoveries},
+          {"longest_confirmation_gap", summarize_confirmation_gap(input)}};
+}
+
+}  // namespace pullwire::lab
