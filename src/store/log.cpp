@@ -1,0 +1,159 @@
+#include "store/log.hpp"
+
+#include <algorithm>
+
+namespace pullwire {
+namespace {
+
+/// A checkpoint is due when the active file is this many times the size of the state.
+constexpr std::uint64_t kCheckpointRatio = 4;
+
+Status write_durable_frame(File& file, FrameHeader& header, std::span<const ByteSpan> body) {
+  const Status status = write_frame(file, header, body);
+  return status ? file.sync_data() : status;
+}
+
+/// The log exists from the moment at which file 0 appears under its name, complete.
+Status create_log(LogFiles& log, const LogFormat& format, const UniqueId& log_id) {
+  const std::string temporary_name = format.get_file_name(0) + ".new";
+  const std::array names{temporary_name, format.get_file_name(1)};
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    auto file = log.directory->create_file(names[index]);
+    if (!file) {
+      return file.error();
+    }
+    log.files[index] = std::move(*file);
+  }
+  FrameHeader header{.magic = format.magic,
+                     .version = format.version,
+                     .kind = FrameKind::checkpoint,
+                     .log_id = log_id,
+                     .generation = 1};
+  Status status = write_durable_frame(*log.files[0], header, {});
+  if (status) {
+    status = log.directory->sync_entries();
+  }
+  if (status) {
+    status = log.directory->rename_file(temporary_name, format.get_file_name(0));
+  }
+  if (!status) {
+    return status;
+  }
+  auto file = log.directory->open_file(format.get_file_name(0));
+  if (!file) {
+    return file.error();
+  }
+  log.files[0] = std::move(*file);
+  return {};
+}
+
+}  // namespace
+
+Result<Log> Log::open(FileSystem& file_system, RandomSource& random,
+                      const std::filesystem::path& path, const LogFormat& format,
+                      const LogOptions& options, const ReplayCallback& replay) {
+  auto files = open_log_files(file_system, path, format, DirectoryAccess::exclusive);
+  const Result<bool> exists = files ? has_log(*files) : files.error();
+  if (!exists) {
+    return exists.error();
+  }
+  if (!*exists) {
+    if (Status status = create_log(*files, format, random.draw_value<UniqueId>()); !status) {
+      return status.error();
+    }
+  }
+  const Result<RecoveredLog> recovered = recover_log(*files, format, replay);
+  if (!recovered) {
+    return recovered.error();
+  }
+  Log log(std::move(*files), options, *recovered);
+  if (Status status = log.make_recovery_durable(*recovered); !status) {
+    return status.error();
+  }
+  return log;
+}
+
+/// What was read may exist only in the page cache. If the previous process saw its sync fail,
+/// those pages are no longer dirty, and a sync alone would not write them.
+Status Log::make_recovery_durable(const RecoveredLog& recovered) {
+  Status status = log_.directory->sync_entries();
+  if (status && !recovered.is_sealed) {
+    const std::array body{ByteSpan(recovered.last_body)};
+    status = write_durable_frame(get_active_file(), last_header_, body);
+  }
+  // The disk may hold a newer checkpoint that a later, incomplete attempt hides in the cache.
+  if (status) {
+    status = write_retirement();
+  }
+  if (status) {
+    status = get_spare_file().sync_data();
+  }
+  if (status) {
+    write_seal();
+  }
+  return status;
+}
+
+Status Log::commit_changes(const FrameBody& changes, std::uint64_t state_size,
+                           const std::function<void(FrameBody&)>& write_state) {
+  is_checkpoint_pending_ |=
+      get_end_offset() >= std::max(options_.min_checkpoint_offset, kCheckpointRatio * state_size);
+  if (is_checkpoint_pending_) {
+    FrameBody state;
+    write_state(state);
+    return write_checkpoint(state, changes);
+  }
+  std::vector<ByteSpan> body;
+  changes.append_pieces(body);
+  FrameHeader header = make_header(FrameKind::commit, get_end_offset());
+  Status status = write_durable_frame(get_active_file(), header, body);
+  if (status) {
+    last_header_ = header;
+    write_seal();
+  }
+  return status;
+}
+
+Status Log::write_checkpoint(const FrameBody& state, const FrameBody& changes) {
+  std::vector<ByteSpan> body;
+  state.append_pieces(body);
+  changes.append_pieces(body);
+  FrameHeader header = make_header(FrameKind::checkpoint, 0);
+  ++header.generation;
+  if (Status status = write_durable_frame(get_spare_file(), header, body); !status) {
+    return status;
+  }
+  last_header_ = header;
+  active_index_ = 1 - active_index_;
+  is_checkpoint_pending_ = false;
+  write_seal();
+  // The commit is durable whether or not these succeed: the higher generation wins.
+  std::ignore = write_retirement();
+  if (const auto size = get_spare_file().get_size(); size && *size > options_.retained_file_size) {
+    std::ignore = get_spare_file().truncate_to(options_.retained_file_size);
+  }
+  return {};
+}
+
+Status Log::write_retirement() {
+  FrameHeader header = make_header(FrameKind::retirement, 0);
+  return write_frame(get_spare_file(), header, {});
+}
+
+void Log::write_seal() {
+  FrameHeader header = make_header(FrameKind::seal, get_end_offset());
+  std::ignore = write_frame(get_active_file(), header, {});
+}
+
+FrameHeader Log::make_header(FrameKind kind, std::uint64_t offset) const {
+  FrameHeader header = last_header_;
+  header.kind = kind;
+  header.offset = offset;
+  return header;
+}
+
+std::uint64_t Log::get_end_offset() const {
+  return last_header_.offset + last_header_.get_frame_size();
+}
+
+}  // namespace pullwire

@@ -1,0 +1,53 @@
+// A durable log in two files that take turns. journal/log-format.md gives the reasons.
+#pragma once
+
+#include "base/random.hpp"
+#include "store/log_recovery.hpp"
+
+namespace pullwire {
+
+/// The active file holds a checkpoint and later commits. When most of it is obsolete, a new
+/// checkpoint goes to the start of the other file. Not thread-safe.
+class Log {
+ public:
+  /// Locks the directory, creates the log if there is none, replays it and makes it durable.
+  static Result<Log> open(FileSystem& file_system, RandomSource& random,
+                          const std::filesystem::path& path, const LogFormat& format,
+                          const LogOptions& options, const ReplayCallback& replay);
+
+  const UniqueId& get_id() const { return last_header_.log_id; }
+
+  /// Makes `changes` durable, atomically. After a failure they may or may not be recovered, and
+  /// the next commit replaces them. `write_state` encodes the state before `changes`, which takes
+  /// about `state_size` bytes; it is called only when a checkpoint is due.
+  Status commit_changes(const FrameBody& changes, std::uint64_t state_size,
+                        const std::function<void(FrameBody&)>& write_state);
+
+ private:
+  Log(LogFiles log, const LogOptions& options, const RecoveredLog& recovered)
+      : log_(std::move(log)),
+        options_(options),
+        active_index_(recovered.active_index),
+        last_header_(recovered.last_header) {}
+
+  Status make_recovery_durable(const RecoveredLog& recovered);
+  Status write_checkpoint(const FrameBody& state, const FrameBody& changes);
+  Status write_retirement();
+  /// A seal only improves the detection of damage, so it is not synced and may fail.
+  void write_seal();
+  FrameHeader make_header(FrameKind kind, std::uint64_t offset) const;
+  std::uint64_t get_end_offset() const;
+  File& get_active_file() const { return *log_.files[active_index_]; }
+  File& get_spare_file() const { return *log_.files[1 - active_index_]; }
+
+  LogFiles log_;
+  LogOptions options_;
+  std::size_t active_index_;
+  /// Of the last durable frame.
+  FrameHeader last_header_;
+  /// A checkpoint that failed may be on the disk all the same, and would then supersede whatever
+  /// is appended to the active file. So it is repeated until it succeeds.
+  bool is_checkpoint_pending_ = false;
+};
+
+}  // namespace pullwire

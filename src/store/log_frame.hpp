@@ -1,0 +1,96 @@
+// The unit of writing and checksumming in a log file. docs/storage.md describes the format.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/byte_io.hpp"
+#include "pullwire/types.hpp"
+#include "store/file_system.hpp"
+
+namespace pullwire {
+
+/// Frames start at multiples of this, so that no write touches a sector of an earlier frame.
+inline constexpr std::uint64_t kLogBlockSize = 4096;
+
+/// Tells the logs of different stores apart.
+struct LogFormat {
+  /// The files are `<name>.0.log` and `<name>.1.log`.
+  std::string_view name;
+  std::array<char, 4> magic;
+  std::uint16_t version;
+
+  std::string get_file_name(std::size_t index) const;
+};
+
+/// The values are stored and must not change.
+enum class FrameKind : std::uint16_t {
+  /// At offset 0: the whole state.
+  checkpoint = 1,
+  /// Changes to the state.
+  commit = 2,
+  /// States that all earlier frames are durable. The next commit overwrites it.
+  seal = 3,
+  /// At offset 0: states that the other file's checkpoint of `generation` is durable.
+  retirement = 4,
+};
+
+/// Every format version keeps this layout.
+struct FrameHeader {
+  std::array<char, 4> magic{};
+  std::uint16_t version = 0;
+  FrameKind kind = FrameKind::commit;
+  UniqueId log_id;
+  std::uint64_t generation = 0;
+  /// The frame's own offset in its file.
+  std::uint64_t offset = 0;
+  std::uint64_t body_size = 0;
+  std::uint32_t body_checksum = 0;
+  /// Covers the fields above.
+  std::uint32_t header_checksum = 0;
+
+  /// Returns the size with header and padding.
+  std::uint64_t get_frame_size() const;
+};
+static_assert(sizeof(FrameHeader) == 56);
+
+/// Accumulates a frame's body without copying payloads.
+class FrameBody {
+ public:
+  template <typename T>
+  void write_fixed(const T& value) {
+    copy_bytes(std::as_bytes(std::span(&value, 1)));
+  }
+  void write_varint(std::uint64_t value);
+  void write_optional(const std::optional<std::uint64_t>& value);
+  void write_string(std::string_view text);
+  /// Writes a varint length and `payload`, which must stay valid until the frame is written.
+  void write_payload(ByteSpan payload);
+
+  void append_pieces(std::vector<ByteSpan>& pieces) const;
+
+ private:
+  struct PayloadReference {
+    /// The payload follows this many of `bytes_`.
+    std::size_t offset;
+    ByteSpan payload;
+  };
+
+  void copy_bytes(ByteSpan bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
+
+  std::vector<std::byte> bytes_;
+  std::vector<PayloadReference> payloads_;
+};
+
+/// Reads what `FrameBody::write_optional` wrote.
+std::optional<std::uint64_t> read_optional(ByteReader& reader);
+
+/// Sets the body size and the checksums of `header`, and writes the frame at `header.offset`.
+Status write_frame(File& file, FrameHeader& header, std::span<const ByteSpan> body);
+
+/// Returns the header that `bytes` begin with, if it is intact and was written at `offset`.
+std::optional<FrameHeader> parse_frame_header(ByteSpan bytes, std::uint64_t offset);
+
+}  // namespace pullwire

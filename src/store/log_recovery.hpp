@@ -1,0 +1,46 @@
+// Reads a log, and tells a torn tail from damage.
+#pragma once
+
+#include <functional>
+
+#include "store/log_frame.hpp"
+#include "store/log_types.hpp"
+
+namespace pullwire {
+
+/// Applies one frame's records to the store's state; a checkpoint first resets that state.
+/// Calls `ByteReader::mark_invalid` on a malformed record.
+using ReplayCallback = std::function<void(FrameKind kind, ByteReader& body)>;
+
+struct LogFiles {
+  std::filesystem::path path;
+  std::unique_ptr<Directory> directory;
+  /// Null where a file does not exist.
+  std::array<std::unique_ptr<File>, 2> files;
+};
+
+struct RecoveredLog {
+  LogDescription description;
+  std::size_t active_index = 0;
+  FrameHeader last_header;
+  std::vector<std::byte> last_body;
+  /// Whether the last frame is known to be durable.
+  bool is_sealed = false;
+};
+
+Result<LogFiles> open_log_files(FileSystem& file_system, const std::filesystem::path& path,
+                                const LogFormat& format, DirectoryAccess access);
+
+/// Whether the creation of a log was ever completed in this directory.
+Result<bool> has_log(const LogFiles& log);
+
+/// Replays the newest intact checkpoint and the commits after it. Changes nothing.
+/// Returns `corrupt_storage` if any frame header proves that more than that was once durable.
+Result<RecoveredLog> recover_log(const LogFiles& log, const LogFormat& format,
+                                 const ReplayCallback& replay);
+
+/// Like `recover_log`, for a log that another process may be writing.
+Result<LogDescription> inspect_log(FileSystem& file_system, const std::filesystem::path& path,
+                                   const LogFormat& format, const ReplayCallback& replay);
+
+}  // namespace pullwire
