@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(pullwire VERSION 0.1.0 LANGUAGES C CXX)
 
 option(PULLWIRE_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(PULLWIRE_BUILD_STORES "Build pullwire::sqlite and pullwire::postgres" ${PROJECT_IS_TOP_LEVEL})
 option(PULLWIRE_BUILD_LAB "Build pullwire-lab" ${PROJECT_IS_TOP_LEVEL})
 
 set(CMAKE_CXX_STANDARD 20)
@@ -12,6 +13,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 
 add_subdirectory(src)
+if(PULLWIRE_BUILD_STORES)
+  add_subdirectory(stores)
+endif()
 if(PULLWIRE_BUILD_LAB)
   add_subdirectory(lab)
 endif()

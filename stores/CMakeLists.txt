@@ -1,0 +1,19 @@
+# Receipt stores in the application's own database. They use only the library's public headers.
+add_library(pullwire_sql OBJECT sql_receipt_store.cpp)
+target_include_directories(pullwire_sql PUBLIC include)
+target_link_libraries(pullwire_sql PUBLIC pullwire::pullwire)
+
+# Defines pullwire::<name> from <name>_store.cpp and the database's client library.
+function(add_sql_store name client_library)
+  add_library(pullwire_${name} STATIC ${name}_store.cpp $<TARGET_OBJECTS:pullwire_sql>)
+  target_include_directories(pullwire_${name}
+                             PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include>)
+  target_link_libraries(pullwire_${name} PUBLIC pullwire::pullwire ${client_library})
+  add_library(pullwire::${name} ALIAS pullwire_${name})
+endfunction()
+
+find_package(SQLite3 3.34 REQUIRED GLOBAL)
+add_sql_store(sqlite SQLite::SQLite3)
+# Pipeline mode needs libpq 14.
+find_package(PostgreSQL 14 REQUIRED GLOBAL)
+add_sql_store(postgres PostgreSQL::PostgreSQL)
