@@ -1,0 +1,1 @@
+add_test_program(check_tests lab_report)
