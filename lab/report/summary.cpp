@@ -121,20 +121,21 @@ Json summarize_resources(const SummaryInput& input, const MessageTotals& totals)
   const GatewayTotals& gateways = input.run.gateway_totals;
   const std::uint64_t message_count = input.run.messages.size();
   const std::int64_t window_ns = (input.scenario.duration - input.scenario.warmup).count();
-  Json cpu = {
+  Json resources = {
       {"aggregator_cpu_us_per_message", to_ratio(window_cpu_ns, totals.window_taken_count * 1000)},
       {"aggregator_cores", to_ratio(window_cpu_ns, window_ns * input.scenario.aggregators.count)},
       {"gateway_cpu_us_per_message", to_ratio(gateways.cpu_ns, message_count * 1000)},
-      {"softirq_us_per_message", to_ratio(input.metadata.softirq_ns, message_count * 1000)}};
-  Json rss = {{"max_aggregator_rss_bytes", max_rss_bytes},
-              {"max_gateway_rss_bytes", gateways.max_rss_bytes}};
-  cpu.update(rss);
+      {"softirq_us_per_message", to_ratio(input.metadata.softirq_ns, message_count * 1000)},
+      {"max_aggregator_rss_bytes", max_rss_bytes},
+      {"max_gateway_rss_bytes", gateways.max_rss_bytes}};
   if (input.metadata.simulated) {
-    std::ranges::fill(cpu, nullptr);
+    for (Json& kernel_figure : resources) {
+      kernel_figure = nullptr;
+    }
   }
-  cpu.update({{"max_unconsumed_bytes", max_unconsumed_bytes},
-              {"max_send_buffer_bytes", gateways.max_send_buffer_bytes}});
-  return cpu;
+  resources["max_unconsumed_bytes"] = max_unconsumed_bytes;
+  resources["max_send_buffer_bytes"] = gateways.max_send_buffer_bytes;
+  return resources;
 }
 
 Json summarize_lateness(const SummaryInput& input) {
