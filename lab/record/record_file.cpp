@@ -131,6 +131,7 @@ template class RecordFile<SendRecord>;
 template class RecordFile<ReceiveRecord>;
 template class RecordFile<TimelineSample>;
 template class RecordFile<GatewayTotals>;
+template class RecordFile<ControlSlot>;
 
 Result<Records> read_records(const std::filesystem::path& directory) {
   Records records;

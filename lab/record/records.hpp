@@ -41,6 +41,10 @@ struct SendRecord {
   bool accepted = false;
   RecordedOutcome outcome = RecordedOutcome::none;
   bool conflicting_outcome = false;
+  /// For the gateway's own restart: the outbox reported the message as stored; a kill destroyed
+  /// the transport's copy and the gateway does not resubmit it.
+  bool stored = false;
+  bool abandoned = false;
 
   static SendRecord create(MessageKey key, std::uint32_t size, std::int64_t due_ns) {
     return {.key = key, .size = size, .due_ns = due_ns, .used = true};
@@ -115,6 +119,13 @@ struct GatewayTotals {
   /// From a message's due time until the load generator noticed it, without back-pressure,
   /// pauses and downtime.
   Histogram lateness;
+};
+
+/// One element of the RunControl file, which the checker does not read.
+struct ControlSlot {
+  std::int64_t value = 0;
+  bool is_ready = false;
+  bool is_finished = false;
 };
 
 struct Records {
