@@ -1,0 +1,73 @@
+#include "lab/sim/commands.hpp"
+
+#include <fmt/core.h>
+
+#include "lab/report/report.hpp"
+#include "lab/sim/scenario_simulation.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+struct SimulateArguments {
+  std::string scenario_path;
+  std::string output_directory;
+  std::vector<std::string> overrides;
+  std::string transport;
+  double time_dilation = 1;
+  SimulationOptions options;
+};
+
+Result<lab::Verdict> simulate_file(const SimulateArguments& arguments) {
+  const auto scenario = lab::load_scenario(arguments.scenario_path, arguments.overrides);
+  if (!scenario) {
+    return scenario.error();
+  }
+  SimulationResult result =
+      simulate_scenario(lab::dilate_time(*scenario, arguments.time_dilation), arguments.options);
+  result.metadata.notes = arguments.overrides;
+  return lab::write_report(*scenario, result.metadata, std::move(result.records),
+                           arguments.output_directory);
+}
+
+void add_simulate_command(CLI::App& app, int& exit_status) {
+  const auto arguments = std::make_shared<SimulateArguments>();
+  DeploymentOptions& deployment = arguments->options.deployment;
+  CLI::App* command =
+      app.add_subcommand("simulate", "Run a scenario on the protocol core in virtual time");
+  command->add_option("FILE", arguments->scenario_path, "The scenario")->required();
+  command->add_option("--output", arguments->output_directory, "Receives the four output files")
+      ->required();
+  command->add_option("--set", arguments->overrides, "KEY=VALUE overrides a scenario key")
+      ->allow_extra_args(false);
+  command->add_option("--transport", arguments->transport, "The TCP peers need `run`")
+      ->check(CLI::IsMember({"pullwire"}));
+  command->add_option("--time-dilation", arguments->time_dilation, "Run this many times slower")
+      ->check(CLI::Range(1.0, 100.0));
+  command->add_option("--io-threads", deployment.shard_count, "Shards of each receiver")
+      ->check(CLI::Range(1, 64))
+      ->capture_default_str();
+  command->add_option("--socket-buffer", deployment.socket_buffer, "Bytes, over all shards")
+      ->capture_default_str();
+  command->add_option("--standing-credit", deployment.standing_credit,
+                      "Bytes; ReceiverOptions::standing_credit");
+  command->add_flag("--ipv6", deployment.uses_ipv6, "Use IPv6 addresses");
+  command->add_flag("--trace", arguments->options.is_tracing,
+                    "Print the receivers' statistics every 100 ms");
+  command->callback([arguments, &exit_status] {
+    const Result<lab::Verdict> verdict = simulate_file(*arguments);
+    if (verdict) {
+      fmt::print("{}", verdict->text);
+    } else {
+      fmt::print(stderr, "error: {}\n", verdict.error().message);
+    }
+    exit_status = verdict ? verdict->get_exit_status() : 2;
+  });
+}
+
+}  // namespace
+
+void add_simulator_commands(CLI::App& app, int& exit_status) {
+  add_simulate_command(app, exit_status);
+}
+
+}  // namespace pullwire::sim

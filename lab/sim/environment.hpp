@@ -1,0 +1,75 @@
+// What all hosts of one simulation share.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "lab/sim/event_loop.hpp"
+#include "lab/sim/fabric.hpp"
+#include "lab/sim/random_source.hpp"
+#include "store/log_types.hpp"
+
+namespace pullwire::sim {
+
+struct DurationRange {
+  Duration low{};
+  Duration high{};
+};
+
+/// How hosts behave outside the protocol core.
+struct HostModel {
+  /// The shortest time between two iterations of a thread.
+  Duration sender_tick = 50us;
+  Duration receiver_tick = 250us;
+  /// From the start of a store call until its effect, and again until its return.
+  DurationRange disk_delay{200us, 600us};
+  /// The same for a store that is in memory.
+  DurationRange memory_store_delay{5us, 20us};
+  std::uint64_t sender_socket_buffer = 2_MiB;
+  LogOptions log_options{.retained_file_size = 1_MiB};
+};
+
+class Environment {
+ public:
+  /// `scenario` describes the links. t=0 is `lead_time` after the start.
+  Environment(const lab::Scenario& scenario, const HostModel& model, Duration lead_time);
+
+  EventLoop& get_loop() { return loop_; }
+  Fabric& get_fabric() { return fabric_; }
+  const HostModel& get_host_model() const { return model_; }
+  /// Returns the time since t=0.
+  Duration get_elapsed() const { return loop_.get_time() - origin_; }
+  Instant get_origin() const { return origin_; }
+  /// Runs `callback` at `time` after t=0.
+  void schedule_at(Duration time, Callback callback) {
+    loop_.schedule_at(origin_ + time, std::move(callback));
+  }
+
+  /// Returns a sequence that is independent of all those returned before.
+  SeededSource make_random() { return {seed_, {kRandomStream, random_count_++}}; }
+  /// Returns an offset of up to 1000 hours in either direction.
+  Duration draw_clock_offset() { return make_random().draw_duration(-999h, 999h); }
+
+  /// Records the first violation and stops the loop.
+  void report_violation(std::string_view description);
+  const std::optional<std::string>& get_violation() const { return violation_; }
+
+  /// With tracing, `trace_line` prints to standard output.
+  void set_tracing(bool is_tracing) { is_tracing_ = is_tracing; }
+  bool is_tracing() const { return is_tracing_; }
+  void trace_line(std::string_view line) const;
+
+ private:
+  static constexpr std::uint64_t kRandomStream = 0x51;
+
+  HostModel model_;
+  std::uint64_t seed_;
+  std::uint64_t random_count_ = 0;
+  EventLoop loop_;
+  Fabric fabric_;
+  Instant origin_;
+  bool is_tracing_ = false;
+  std::optional<std::string> violation_;
+};
+
+}  // namespace pullwire::sim

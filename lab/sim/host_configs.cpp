@@ -1,0 +1,67 @@
+#include "lab/sim/host_configs.hpp"
+
+#include <charconv>
+
+namespace pullwire::sim {
+namespace {
+
+constexpr std::string_view kSenderPrefix = "gateway-";
+
+std::string make_receiver_name(const lab::Scenario& scenario, std::uint32_t receiver) {
+  const std::uint32_t count = scenario.aggregators.count;
+  return (receiver < count ? "aggregator-" : "standby-") + std::to_string(receiver % count);
+}
+
+}  // namespace
+
+std::string make_sender_name(std::uint32_t index) {
+  return std::string(kSenderPrefix) + std::to_string(index);
+}
+
+std::uint32_t parse_sender_index(std::string_view name) {
+  std::uint32_t index = 0;
+  std::from_chars(name.begin() + kSenderPrefix.size(), name.end(), index);
+  return index;
+}
+
+std::uint32_t count_receiver_hosts(const lab::Scenario& scenario) {
+  return scenario.aggregators.count * (scenario.aggregators.standby ? 2 : 1);
+}
+
+SenderHostConfig make_sender_config(const lab::Scenario& scenario, const DeploymentOptions& options,
+                                    std::uint32_t gateway) {
+  const lab::GatewaySpec& spec = scenario.gateways[gateway];
+  SenderHostConfig config{.name = make_sender_name(gateway),
+                          .gateway = gateway,
+                          .max_message_size = options.max_message_size,
+                          .is_durable = scenario.durable};
+  for (const lab::PathSpec& path : spec.paths) {
+    config.uplinks.push_back({.is_backup = path.backup});
+  }
+  config.connections.resize(scenario.aggregators.count, {.send_buffer = spec.send_buffer_bytes});
+  for (std::uint32_t receiver = 0; receiver < count_receiver_hosts(scenario); ++receiver) {
+    config.connections[receiver % scenario.aggregators.count].receivers.push_back(
+        {make_receiver_name(scenario, receiver),
+         {make_receiver_address(receiver, options.uses_ipv6)}});
+  }
+  return config;
+}
+
+ReceiverHostConfig make_receiver_config(const lab::Scenario& scenario,
+                                        const DeploymentOptions& options, std::uint32_t receiver) {
+  const lab::AggregatorSpec& spec = scenario.aggregators;
+  const std::uint32_t share_count = spec.shared_link ? spec.count : 1;
+  return {.name = make_receiver_name(scenario, receiver),
+          .index = receiver,
+          .budget = {.link_rate =
+                         static_cast<std::uint64_t>(spec.link_bits_per_second / 8) / share_count,
+                     .link_buffer = spec.link_buffer_bytes / share_count,
+                     .socket_buffer = options.socket_buffer,
+                     .memory_budget = spec.memory_budget_bytes,
+                     .max_message_size = options.max_message_size,
+                     .standing_credit = options.standing_credit,
+                     .shard_count = options.shard_count},
+          .is_durable = scenario.durable};
+}
+
+}  // namespace pullwire::sim

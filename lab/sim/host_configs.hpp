@@ -1,0 +1,30 @@
+// The hosts of a scenario, configured with only what an operator would know.
+#pragma once
+
+#include "lab/scenario/scenario.hpp"
+#include "lab/sim/receiver_host.hpp"
+#include "lab/sim/sender_host.hpp"
+
+namespace pullwire::sim {
+
+struct DeploymentOptions {
+  std::uint32_t shard_count = 2;
+  /// Of each receiver, over all its shards.
+  std::uint64_t socket_buffer = 16_MiB;
+  std::optional<std::uint64_t> standing_credit;
+  std::uint64_t max_message_size = 4_MiB;
+  bool uses_ipv6 = false;
+};
+
+std::string make_sender_name(std::uint32_t index);
+/// The inverse of `make_sender_name`.
+std::uint32_t parse_sender_index(std::string_view name);
+
+/// The primaries come first, then the standbys.
+std::uint32_t count_receiver_hosts(const lab::Scenario& scenario);
+SenderHostConfig make_sender_config(const lab::Scenario& scenario, const DeploymentOptions& options,
+                                    std::uint32_t gateway);
+ReceiverHostConfig make_receiver_config(const lab::Scenario& scenario,
+                                        const DeploymentOptions& options, std::uint32_t receiver);
+
+}  // namespace pullwire::sim

@@ -1,0 +1,39 @@
+// Payloads that cost no time to generate.
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+
+#include "lab/load/payload.hpp"
+#include "lab/scenario/seeded_random.hpp"
+
+namespace pullwire::sim {
+
+/// Each payload is a view into one random buffer, at an offset that depends on its message.
+class PayloadSource {
+ public:
+  explicit PayloadSource(std::uint32_t max_size)
+      : buffer_(lab::generate_payload(1, {}, max_size + kOffsetCount)) {}
+
+  SharedPayload get_payload(lab::MessageKey key, std::uint32_t size) const {
+    return {get_bytes(key, size), buffer_.owner};
+  }
+
+  bool is_payload_of(lab::MessageKey key, std::uint32_t size,
+                     std::span<const std::byte> payload) const {
+    return payload.size() == size &&
+           (size == 0 || std::memcmp(payload.data(), get_bytes(key, size).data(), size) == 0);
+  }
+
+ private:
+  static constexpr std::uint32_t kOffsetCount = 64 * 1024;
+
+  std::span<const std::byte> get_bytes(lab::MessageKey key, std::uint32_t size) const {
+    lab::SeededRandom random(key.gateway, {key.aggregator, key.index});
+    return buffer_.bytes.subspan(random.draw_below(kOffsetCount), size);
+  }
+
+  SharedPayload buffer_;
+};
+
+}  // namespace pullwire::sim

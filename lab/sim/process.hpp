@@ -1,0 +1,111 @@
+// Operating-system processes and threads in virtual time.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "lab/sim/event_loop.hpp"
+#include "lab/sim/packet.hpp"
+
+namespace pullwire::sim {
+
+/// A process that can be paused, killed and started again. It has its own clock.
+class Process {
+ public:
+  Process(EventLoop& loop, Duration clock_offset) : loop_(loop), clock_offset_(clock_offset) {}
+
+  EventLoop& get_loop() const { return loop_; }
+  Instant read_clock() const { return to_local_time(loop_.get_time()); }
+  Instant to_local_time(Instant global) const { return global + clock_offset_; }
+  Instant to_global_time(Instant local) const {
+    return local == kNever ? kNever : std::max(local, read_clock()) - clock_offset_;
+  }
+
+  bool is_alive() const { return is_alive_; }
+  bool is_running() const { return is_alive_ && pause_count_ == 0; }
+  /// Counts the starts.
+  std::uint32_t get_incarnation() const { return incarnation_; }
+
+  void start();
+  void kill();
+  /// Pauses nest, and last across a restart.
+  void pause() { ++pause_count_; }
+  void resume();
+
+  /// Runs `callback` after `delay`: later if the process is paused, and never if it dies first.
+  void post(Duration delay, Callback callback);
+
+ private:
+  EventLoop& loop_;
+  Duration clock_offset_;
+  bool is_alive_ = false;
+  std::uint32_t pause_count_ = 0;
+  std::uint32_t incarnation_ = 0;
+  std::vector<Callback> postponed_;
+};
+
+/// A thread that sleeps until a deadline, a wake-up or a packet, and then runs one iteration.
+class Thread {
+ public:
+  /// `iterate` returns the next deadline on the process's clock. Iterations are at least `tick`
+  /// apart, so a busy thread works in batches and an idle one reacts at once.
+  Thread(Process& process, Duration tick, std::function<Instant()> iterate)
+      : process_(process), tick_(tick), iterate_(std::move(iterate)) {}
+  Thread(const Thread&) = delete;
+  Thread& operator=(const Thread&) = delete;
+
+  void wake() { wake_at(process_.get_loop().get_time()); }
+  /// `time` is global.
+  void wake_at(Instant time);
+
+ private:
+  void handle_timer();
+
+  Process& process_;
+  Duration tick_;
+  std::function<Instant()> iterate_;
+  Instant last_iteration_;
+  Instant deadline_ = kNever;
+  /// The times of this thread's events in the loop, descending. Events cannot be cancelled, so one
+  /// is added only for a deadline before all the others.
+  std::vector<Instant> timers_;
+};
+
+/// A socket's receive buffer. It also holds the packets that are still on their last link, which
+/// saves one event per packet.
+class Socket {
+ public:
+  Socket(PacketPool& pool, std::uint64_t capacity) : pool_(pool), capacity_(capacity) {}
+
+  void push_packet(Packet* packet);
+  /// Returns the global time of the next arrival.
+  Instant get_next_arrival() const { return packets_.empty() ? kNever : packets_.front()->arrival; }
+  void clear();
+  std::uint64_t get_drop_count() const { return drop_count_; }
+
+  /// Passes `handle_packet` what has arrived by `now`, except what overflowed since the last call.
+  template <typename Handler>
+  void read_packets(Instant now, Handler handle_packet) {
+    std::uint64_t buffered_size = 0;
+    while (get_next_arrival() <= now) {
+      Packet* packet = packets_.front();
+      packets_.pop_front();
+      buffered_size += packet->bytes.size();
+      if (buffered_size <= capacity_) {
+        handle_packet(*packet);
+      } else {
+        ++drop_count_;
+      }
+      pool_.recycle_packet(packet);
+    }
+  }
+
+ private:
+  PacketPool& pool_;
+  std::uint64_t capacity_;
+  std::uint64_t drop_count_ = 0;
+  /// Sorted by arrival.
+  std::deque<Packet*> packets_;
+};
+
+}  // namespace pullwire::sim

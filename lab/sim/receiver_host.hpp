@@ -1,0 +1,129 @@
+// A machine that runs one ReceiverCore, as the runtime's I/O, handshake and receipt threads do.
+#pragma once
+
+#include <deque>
+
+#include "handshake/handshake_server.hpp"
+#include "lab/fake_crypto/fake_tls_engine.hpp"
+#include "lab/fake_disk/fake_disk.hpp"
+#include "lab/sim/credit_audit.hpp"
+#include "lab/sim/environment.hpp"
+#include "lab/sim/process.hpp"
+#include "receiver/receiver_core.hpp"
+
+namespace pullwire::sim {
+
+struct ReceiverHostConfig {
+  std::string name;
+  /// The `Flow::receiver` that reaches this host.
+  std::uint32_t index = 0;
+  BudgetConfig budget;
+  /// If null, the host has its own store: on its disk if `is_durable`, otherwise in memory.
+  std::shared_ptr<ReceiptStore> shared_store;
+  bool is_durable = false;
+  /// The budget is audited after a shard's iteration once this long has passed.
+  Duration audit_interval{};
+};
+
+class ReceiverApplication {
+ public:
+  virtual ~ReceiverApplication() = default;
+  /// Runs one iteration of the application's thread, and returns when the next is due as a time
+  /// since t=0, or Duration::max(). It is also called when messages become available.
+  virtual Duration process_messages() = 0;
+  virtual void handle_event(const Event& event) = 0;
+  /// The process has ended, and with it every Delivery that the application holds.
+  virtual void handle_stop() = 0;
+};
+
+class ReceiverHost final : public Endpoint {
+ public:
+  /// Hosts are created in the order of `config.index`.
+  ReceiverHost(Environment& environment, ReceiverHostConfig config,
+               ReceiverApplication& application);
+
+  /// Opens the receipt store. After an error the process stays dead.
+  Status start_process();
+  /// Ends the process at once. Its unsynced writes stay in the page cache.
+  void kill_process();
+  /// Stops handing over. Once everything is settled and stored, tells the senders and exits.
+  void begin_drain();
+
+  /// Appends up to `max_count` messages to `handed`.
+  void receive_messages(std::size_t max_count, DeliveryList& handed);
+  /// `delivery` has a settlement.
+  void settle_message(std::unique_ptr<Delivery> delivery);
+  void release_message(std::unique_ptr<Delivery> delivery);
+  void wake_application() { application_thread_.wake(); }
+
+  /// Both require a live process, and wake the threads that take up what the caller changes.
+  ReceiverCore& access_core();
+  ReceiverShard& access_shard(const std::string& sender_name);
+
+  /// Requires a live process. Audits the budget, too.
+  ReceiverStatistics collect_statistics(bool include_connections = false);
+  /// Runs the loop until no memory is reserved and no credit is outstanding. Reports a violation
+  /// if that takes longer than `timeout`.
+  void expect_whole_budget(Duration timeout);
+  /// Returns the maximum of `unconsumed_bytes` since the previous call.
+  std::uint64_t take_peak_unconsumed_bytes();
+  std::uint64_t get_socket_drop_count() const;
+
+  const ReceiverHostConfig& get_config() const { return config_; }
+  Process& get_process() { return process_; }
+  const Process& get_process() const { return process_; }
+  Instant read_clock() const { return process_.read_clock(); }
+  lab::FakeDisk& get_disk() { return disk_; }
+
+  void accept_packet(Packet* packet) override;
+
+ private:
+  struct IoThread {
+    IoThread(ReceiverHost& host, std::uint64_t socket_buffer, std::function<Instant()> iterate);
+
+    Thread thread;
+    Socket socket;
+    DeliveryList settlements;
+  };
+
+  /// What ends with the process.
+  struct Instance {
+    Instance(ReceiverHost& host, std::shared_ptr<ReceiptStore> receipt_store);
+
+    std::shared_ptr<ReceiptStore> store;
+    ReceiverCore core;
+    HandshakeServer handshake_server;
+    CreditAudit audit;
+    bool is_draining = false;
+  };
+
+  Result<std::shared_ptr<ReceiptStore>> open_store();
+  Duration draw_store_delay();
+  Datagram make_datagram(Packet& packet) const;
+  void flush_transmit_queue();
+  Instant run_handshake_iteration();
+  void attach_sender(IncomingHandshake handshake);
+  Instant run_shard_iteration(std::uint32_t index);
+  void start_receipt_commit(std::uint32_t index);
+  void forward_shard_output(ReceiverShard& shard);
+  Instant run_application_iteration();
+  void return_settlements(DeliveryList& deliveries);
+  void continue_drain();
+
+  Environment& environment_;
+  ReceiverHostConfig config_;
+  ReceiverApplication& application_;
+  SeededSource random_;
+  lab::FakeDisk disk_;
+  FakeTlsEngine tls_engine_;
+  Process process_;
+  IoThread handshake_thread_;
+  std::deque<IoThread> shard_threads_;
+  Thread application_thread_;
+  std::unique_ptr<Instance> instance_;
+  Instant next_audit_;
+  std::uint64_t peak_unconsumed_bytes_ = 0;
+  DeliveryList deliveries_;
+};
+
+}  // namespace pullwire::sim

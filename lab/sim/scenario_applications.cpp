@@ -1,0 +1,251 @@
+#include "lab/sim/scenario_applications.hpp"
+
+#include <fmt/core.h>
+
+#include <limits>
+
+#include "lab/load/workload.hpp"
+#include "lab/sim/host_configs.hpp"
+
+namespace pullwire::sim {
+
+Ledger::Ledger(const lab::Scenario& scenario)
+    : aggregator_count_(scenario.aggregators.count),
+      payloads_(lab::Workload(scenario).get_max_size()),
+      offsets_{0} {
+  const lab::Workload workload(scenario);
+  for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {
+    for (std::uint32_t aggregator = 0; aggregator < aggregator_count_; ++aggregator) {
+      lab::MessageKey key{gateway, aggregator, 0};
+      for (const auto& [due, size] : workload.generate_messages(gateway, aggregator)) {
+        records_.sends.push_back(lab::SendRecord::create(key, size, due.count()));
+        ++key.index;
+      }
+      offsets_.push_back(records_.sends.size());
+    }
+  }
+  records_.receives.resize(records_.sends.size());
+}
+
+std::span<lab::SendRecord> Ledger::get_sends(std::uint32_t gateway, std::uint32_t aggregator) {
+  const std::size_t index = std::size_t{gateway} * aggregator_count_ + aggregator;
+  return std::span(records_.sends).subspan(offsets_[index], offsets_[index + 1] - offsets_[index]);
+}
+
+std::span<lab::ReceiveRecord> Ledger::get_receives(std::uint32_t gateway,
+                                                   std::uint32_t aggregator) {
+  const std::span<lab::SendRecord> sends = get_sends(gateway, aggregator);
+  return std::span(records_.receives).subspan(sends.data() - records_.sends.data(), sends.size());
+}
+
+lab::Records Ledger::copy_records() const {
+  lab::Records records = records_;
+  std::erase_if(records.receives,
+                [](const lab::ReceiveRecord& record) { return record.get_handed_count() == 0; });
+  return records;
+}
+
+Gateway::Gateway(Environment& environment, const lab::Scenario& scenario, SenderHostConfig config,
+                 Ledger& ledger)
+    : environment_(environment),
+      notice_(scenario.load.notice),
+      is_ordered_(scenario.load.ordered),
+      payloads_(ledger.get_payloads()),
+      host_(environment, std::move(config), *this),
+      thread_(host_.get_process(), {}, [this] { return submit_due_messages(); }),
+      totals_{.gateway = host_.get_config().gateway} {
+  for (std::uint32_t aggregator = 0; aggregator < scenario.aggregators.count; ++aggregator) {
+    connections_.push_back({.sends = ledger.get_sends(totals_.gateway, aggregator)});
+  }
+}
+
+bool Gateway::is_finished() const {
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    const Connection& connection = connections_[index];
+    if (connection.next_index < connection.sends.size() || !host_.get_process().is_alive()) {
+      return false;
+    }
+    const SenderCore::Progress progress = host_.get_core().get_progress(index);
+    if (progress.completed_sequence < progress.next_sequence) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Gateway::abandon_accepted_messages() {
+  for (Connection& connection : connections_) {
+    connection.first_recoverable_index = connection.next_index;
+  }
+}
+
+void Gateway::handle_start() {
+  unconfirmed_bytes_.assign(connections_.size(), 0);
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    Connection& connection = connections_[index];
+    const RecoveredState recovered = host_.get_core().get_recovered_state(index);
+    // What the outbox did not store was never transmitted, so it is safe to resubmit.
+    connection.next_index =
+        std::max(connection.first_recoverable_index,
+                 recovered.last_stored_tag ? *recovered.last_stored_tag + 1 : 0);
+    connection.next_notice_index = connection.next_index;
+    connection.is_blocked = false;
+    for (const std::uint64_t tag : recovered.pending_tags) {
+      unconfirmed_bytes_[index] += connection.sends[tag].size;
+    }
+  }
+  thread_.wake();
+}
+
+void Gateway::handle_completion(const Completion::Data& completion) {
+  lab::SendRecord& record = connections_[completion.connection_index].sends[completion.tag];
+  record.record_outcome(environment_.get_elapsed().count(),
+                        lab::to_recorded_outcome(completion.outcome));
+  // A recovered outcome was not counted.
+  std::uint64_t& unconfirmed_bytes = unconfirmed_bytes_[completion.connection_index];
+  unconfirmed_bytes -= std::min<std::uint64_t>(unconfirmed_bytes, record.size);
+  host_.access_core().acknowledge_outcome(host_.read_clock(), completion.connection_index,
+                                          completion.id.sequence);
+}
+
+void Gateway::handle_event(const Event& event) {
+  if (event.kind == EventKind::disconnected) {
+    ++totals_.reconnects;
+  } else if (event.kind == EventKind::writable) {
+    for (Connection& connection : connections_) {
+      connection.is_blocked = false;
+    }
+    thread_.wake();
+  }
+}
+
+Instant Gateway::submit_due_messages() {
+  Duration next_time = Duration::max();
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    next_time = std::min({next_time, submit_to_connection(index), announce_messages(index)});
+  }
+  return next_time == Duration::max()
+             ? kNever
+             : host_.get_process().to_local_time(environment_.get_origin() + next_time);
+}
+
+Duration Gateway::submit_to_connection(std::uint32_t index) {
+  Connection& connection = connections_[index];
+  const Duration now = environment_.get_elapsed();
+  for (; !connection.is_blocked && connection.next_index < connection.sends.size();
+       ++connection.next_index) {
+    lab::SendRecord& record = connection.sends[connection.next_index];
+    if (Duration(record.due_ns) > now) {
+      return Duration(record.due_ns);
+    }
+    const Result<MessageId> id = host_.access_core().submit_message(
+        host_.read_clock(), index, payloads_.get_payload(record.key, record.size),
+        {.tag = record.key.index, .ordered = is_ordered_});
+    if (!id) {
+      if (id.error().code != ErrorCode::would_block) {
+        environment_.report_violation("submit_message failed: " + id.error().message);
+      }
+      connection.is_blocked = true;
+      break;
+    }
+    record.record_acceptance(now.count());
+    unconfirmed_bytes_[index] += record.size;
+    totals_.max_send_buffer_bytes =
+        std::max(totals_.max_send_buffer_bytes, unconfirmed_bytes_[index]);
+  }
+  return Duration::max();
+}
+
+Duration Gateway::announce_messages(std::uint32_t index) {
+  Connection& connection = connections_[index];
+  const Duration now = environment_.get_elapsed();
+  for (; notice_ > 0s && connection.next_notice_index < connection.sends.size();
+       ++connection.next_notice_index) {
+    const lab::SendRecord& record = connection.sends[connection.next_notice_index];
+    const Duration delay = Duration(record.due_ns) - now;
+    if (delay > notice_) {
+      return Duration(record.due_ns) - notice_;
+    }
+    if (delay > 0s) {
+      host_.access_core().announce_message(host_.read_clock(), index, record.size, delay);
+    }
+  }
+  return Duration::max();
+}
+
+Aggregator::Aggregator(Environment& environment, const lab::Scenario& scenario,
+                       ReceiverHostConfig config, Ledger& ledger, ApplicationStore* store)
+    : environment_(environment),
+      index_(config.index % scenario.aggregators.count),
+      ledger_(ledger),
+      store_(store),
+      model_(scenario, index_),
+      held_(model_),
+      host_(environment, std::move(config), *this) {}
+
+Duration Aggregator::process_messages() {
+  const Duration now = environment_.get_elapsed();
+  host_.receive_messages(std::numeric_limits<std::uint32_t>::max(), handed_);
+  for (std::unique_ptr<Delivery>& delivery : handed_) {
+    record_hand_over(std::move(delivery));
+  }
+  handed_.clear();
+  while (auto delivery = held_->pop_message(now)) {
+    take_message(std::move(*delivery));
+  }
+  return held_->get_next_time(now);
+}
+
+void Aggregator::handle_event(const Event& event) {
+  if (event.kind == EventKind::receipts_lost) {
+    host_.access_shard(event.peer_name)
+        .acknowledge_lost_receipts(host_.read_clock(), event.peer_name);
+  }
+}
+
+lab::MessageKey Aggregator::get_key(const Delivery& delivery) const {
+  return {parse_sender_index(delivery.sender->name), index_,
+          static_cast<std::uint32_t>(delivery.tag)};
+}
+
+void Aggregator::record_hand_over(std::unique_ptr<Delivery> delivery) {
+  const Duration now = environment_.get_elapsed();
+  const lab::MessageKey key = get_key(*delivery);
+  const std::span<lab::SendRecord> sends = ledger_.get_sends(key.gateway, index_);
+  if (delivery->tag >= sends.size()) {
+    environment_.report_violation(
+        fmt::format("{} never sent tag {}", delivery->sender->name, delivery->tag));
+    return;
+  }
+  const bool is_intact = ledger_.get_payloads().is_payload_of(key, sends[key.index].size,
+                                                              delivery->payload.get_bytes());
+  ledger_.get_receives(key.gateway, index_)[key.index].record_hand_over(
+      key, now.count(), handed_count_++, delivery->is_redelivered, is_intact);
+  held_->push_message(std::move(delivery), key, now);
+}
+
+void Aggregator::take_message(std::unique_ptr<Delivery> delivery) {
+  const lab::MessageKey key = get_key(*delivery);
+  lab::ReceiveRecord& record = ledger_.get_receives(key.gateway, index_)[key.index];
+  const lab::Decision decision = model_.get_decision(key, record.get_handed_count());
+  const bool is_rejected = decision == lab::Decision::reject;
+  const Verdict verdict = is_rejected ? Verdict::rejected : Verdict::consumed;
+  if (decision == lab::Decision::release ||
+      (store_ != nullptr &&
+       !store_->commit_transaction(delivery->make_receipt(verdict), delivery->epoch))) {
+    host_.release_message(std::move(delivery));
+    return;
+  }
+  record.record_decision(environment_.get_elapsed().count(), is_rejected
+                                                                 ? lab::RecordedOutcome::rejected
+                                                                 : lab::RecordedOutcome::delivered);
+  // Without a shared transaction, the application skips a flagged repeat that its ledger has.
+  const bool is_known = store_ == nullptr && delivery->is_redelivered && record.applied_count > 0;
+  if (!is_rejected && !is_known) {
+    record.record_application();
+  }
+  delivery->settle(store_ != nullptr ? Settlement::committed : Settlement::needs_receipt, verdict);
+  host_.settle_message(std::move(delivery));
+}
+
+}  // namespace pullwire::sim

@@ -1,0 +1,106 @@
+// The gateway and aggregator applications of a scenario.
+#pragma once
+
+#include "lab/load/consumer_model.hpp"
+#include "lab/record/records.hpp"
+#include "lab/record/run_metadata.hpp"
+#include "lab/sim/application_store.hpp"
+#include "lab/sim/payload_source.hpp"
+#include "lab/sim/receiver_host.hpp"
+#include "lab/sim/sender_host.hpp"
+
+namespace pullwire::sim {
+
+/// The applications' own records, which survive every kill. A message's tag is its index.
+class Ledger {
+ public:
+  explicit Ledger(const lab::Scenario& scenario);
+
+  /// Both are in send order.
+  std::span<lab::SendRecord> get_sends(std::uint32_t gateway, std::uint32_t aggregator);
+  std::span<lab::ReceiveRecord> get_receives(std::uint32_t gateway, std::uint32_t aggregator);
+  const PayloadSource& get_payloads() const { return payloads_; }
+  lab::Records copy_records() const;
+
+ private:
+  std::uint32_t aggregator_count_;
+  PayloadSource payloads_;
+  lab::Records records_;
+  /// The index of each connection's first record, and the end.
+  std::vector<std::size_t> offsets_;
+};
+
+/// Offers the scenario's messages, open loop.
+class Gateway final : public SenderApplication {
+ public:
+  Gateway(Environment& environment, const lab::Scenario& scenario, SenderHostConfig config,
+          Ledger& ledger);
+
+  SenderHost& get_host() { return host_; }
+  const lab::GatewayTotals& get_totals() const { return totals_; }
+  /// Whether every message has an outcome or was destroyed.
+  bool is_finished() const;
+  /// Call it after a kill that destroyed the copies of accepted messages: they are not resubmitted.
+  void abandon_accepted_messages();
+
+  void handle_start() override;
+  void handle_completion(const Completion::Data& completion) override;
+  void handle_event(const Event& event) override;
+
+ private:
+  struct Connection {
+    std::span<lab::SendRecord> sends;
+    std::size_t next_index = 0;
+    std::size_t next_notice_index = 0;
+    /// No earlier message is resubmitted.
+    std::size_t first_recoverable_index = 0;
+    bool is_blocked = false;
+  };
+
+  Instant submit_due_messages();
+  /// Returns when the next message is due, as a time since t=0.
+  Duration submit_to_connection(std::uint32_t index);
+  Duration announce_messages(std::uint32_t index);
+
+  Environment& environment_;
+  Duration notice_;
+  bool is_ordered_;
+  const PayloadSource& payloads_;
+  SenderHost host_;
+  Thread thread_;
+  std::vector<Connection> connections_;
+  /// Of each connection, in the current process.
+  std::vector<std::uint64_t> unconfirmed_bytes_;
+  lab::GatewayTotals totals_;
+};
+
+/// Takes messages as the scenario's consumer model says.
+class Aggregator final : public ReceiverApplication {
+ public:
+  /// With `store`, each effect is committed together with its receipt.
+  Aggregator(Environment& environment, const lab::Scenario& scenario, ReceiverHostConfig config,
+             Ledger& ledger, ApplicationStore* store);
+
+  ReceiverHost& get_host() { return host_; }
+
+  Duration process_messages() override;
+  void handle_event(const Event& event) override;
+  void handle_stop() override { held_.emplace(model_); }
+
+ private:
+  lab::MessageKey get_key(const Delivery& delivery) const;
+  void record_hand_over(std::unique_ptr<Delivery> delivery);
+  void take_message(std::unique_ptr<Delivery> delivery);
+
+  Environment& environment_;
+  std::uint32_t index_;
+  Ledger& ledger_;
+  ApplicationStore* store_;
+  lab::ConsumerModel model_;
+  std::optional<lab::ConsumerQueue<std::unique_ptr<Delivery>>> held_;
+  ReceiverHost host_;
+  DeliveryList handed_;
+  std::uint32_t handed_count_ = 0;
+};
+
+}  // namespace pullwire::sim

@@ -1,0 +1,275 @@
+#include "lab/sim/scenario_simulation.hpp"
+
+#include <fmt/core.h>
+
+#include <deque>
+
+#include "lab/load/workload.hpp"
+#include "lab/sim/scenario_applications.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+/// Without `cold_start`, the gateways start this long before t=0.
+constexpr Duration kLeadTime = 3s;
+/// Long enough for a receiver to time out a session whose closing packet was lost.
+constexpr Duration kCloseTimeout = 120s;
+constexpr Duration kAuditInterval = 5ms;
+
+class ScenarioSimulation {
+ public:
+  ScenarioSimulation(const lab::Scenario& scenario, const SimulationOptions& options)
+      : scenario_(scenario),
+        interval_(from_seconds(to_seconds(lab::kTimelineInterval) * scenario.time_dilation)),
+        environment_(scenario, options.host_model, get_lead_time()),
+        ledger_(scenario) {
+    environment_.set_tracing(options.is_tracing);
+    DeploymentOptions deployment = options.deployment;
+    deployment.max_message_size = lab::Workload(scenario).get_max_size();
+    create_aggregators(deployment);
+    for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {
+      gateways_.emplace_back(environment_, scenario,
+                             make_sender_config(scenario, deployment, gateway), ledger_);
+    }
+  }
+
+  SimulationResult run_scenario() {
+    start_processes();
+    for (const lab::Event& event : scenario_.events) {
+      schedule_process_event(event);
+    }
+    run_until({});
+    Duration time{};
+    for (std::uint32_t interval = 0; !environment_.get_violation() && !is_finished(time) &&
+                                     time < scenario_.duration + scenario_.drain_timeout;
+         ++interval) {
+      time += interval_;
+      run_until(time);
+      sample_aggregators(interval);
+    }
+    SimulationResult result = collect_result();
+    if (is_finished(time)) {
+      close_gateways();
+    }
+    if (const auto& violation = environment_.get_violation()) {
+      result.metadata.invalid_reasons.push_back(*violation);
+    }
+    return result;
+  }
+
+ private:
+  Duration get_lead_time() const {
+    return from_seconds(to_seconds(kLeadTime) * scenario_.time_dilation);
+  }
+
+  void run_until(Duration time) {
+    environment_.get_loop().run_until(environment_.get_origin() + time);
+  }
+
+  void create_aggregators(const DeploymentOptions& deployment) {
+    std::vector<std::shared_ptr<ApplicationStore>> stores(scenario_.aggregators.count);
+    for (std::uint32_t receiver = 0; receiver < count_receiver_hosts(scenario_); ++receiver) {
+      std::shared_ptr<ApplicationStore>& store = stores[receiver % stores.size()];
+      if (scenario_.aggregators.standby && !store) {
+        SeededSource random = environment_.make_random();
+        store = std::make_shared<ApplicationStore>(random);
+      }
+      ReceiverHostConfig config = make_receiver_config(scenario_, deployment, receiver);
+      config.shared_store = store;
+      config.audit_interval = kAuditInterval;
+      aggregators_.emplace_back(environment_, scenario_, config, ledger_, store.get());
+    }
+    socket_drop_counts_.resize(aggregators_.size());
+  }
+
+  template <typename Host>
+  void start_host(Host& host) {
+    if (const Status status = host.start_process(); !status) {
+      environment_.report_violation(
+          fmt::format("{} did not start: {}", host.get_config().name, status.error().message));
+    }
+  }
+
+  void start_processes() {
+    for (Aggregator& aggregator : aggregators_) {
+      start_host(aggregator.get_host());
+    }
+    SeededSource random = environment_.make_random();
+    for (Gateway& gateway : gateways_) {
+      const Duration lead_time = get_lead_time();
+      environment_.schedule_at(
+          scenario_.cold_start ? 0s : random.draw_duration(-lead_time, -lead_time * 5 / 6),
+          [this, &gateway] { start_host(gateway.get_host()); });
+    }
+  }
+
+  /// The links, the workload and the consumer model apply the other kinds by themselves.
+  void schedule_process_event(const lab::Event& event) {
+    for (const std::uint32_t index : event.aggregators) {
+      ReceiverHost& host = aggregators_[index].get_host();
+      if (event.kind == lab::EventKind::pause_aggregator) {
+        schedule_pause(event, host.get_process());
+      } else if (event.kind == lab::EventKind::kill_aggregator) {
+        schedule_kill(event, host, [] {});
+      }
+    }
+    for (const std::uint32_t index : event.gateways) {
+      SenderHost& host = gateways_[index].get_host();
+      if (event.kind == lab::EventKind::pause_gateways) {
+        schedule_pause(event, host.get_process());
+      } else if (event.kind == lab::EventKind::kill_gateways) {
+        schedule_kill(event, host, [this, &event, index] { record_copy_loss(event, index); });
+      }
+    }
+  }
+
+  void schedule_pause(const lab::Event& event, Process& process) {
+    environment_.schedule_at(event.at, [&process] { process.pause(); });
+    if (event.length) {
+      environment_.schedule_at(event.get_end(), [&process] { process.resume(); });
+    }
+  }
+
+  template <typename Host>
+  void schedule_kill(const lab::Event& event, Host& host, const Callback& handle_kill) {
+    const auto image = std::make_shared<lab::DiskImage>();
+    if (event.disk == lab::DiskState::stale) {
+      environment_.schedule_at(event.at - scenario_.stale_age,
+                               [&host, image] { *image = host.get_disk().take_snapshot(); });
+    }
+    environment_.schedule_at(event.at, [this, &event, &host, image, handle_kill] {
+      ++kill_counts_[&host];
+      host.kill_process();
+      if (event.disk != lab::DiskState::kept) {
+        host.get_disk().restore_snapshot(*image);
+      }
+      handle_kill();
+    });
+    if (event.length) {
+      environment_.schedule_at(event.get_end(), [this, &host] {
+        if (--kill_counts_[&host] == 0) {
+          start_host(host);
+        }
+      });
+    }
+  }
+
+  void record_copy_loss(const lab::Event& event, std::uint32_t gateway) {
+    if (scenario_.durable && event.disk == lab::DiskState::kept && event.length) {
+      return;
+    }
+    // A message that was accepted shortly before the snapshot may be missing from it.
+    const Duration commit_time = 4 * environment_.get_host_model().disk_delay.high;
+    const bool is_stale = scenario_.durable && event.disk == lab::DiskState::stale && event.length;
+    const Duration accepted_from = is_stale ? event.at - scenario_.stale_age - commit_time : 0s;
+    copy_losses_.push_back({gateway, accepted_from.count(), event.at.count()});
+    gateways_[gateway].abandon_accepted_messages();
+  }
+
+  bool is_finished(Duration time) const {
+    return time >= scenario_.duration && std::ranges::all_of(gateways_, &Gateway::is_finished);
+  }
+
+  void sample_aggregators(std::uint32_t interval) {
+    for (std::uint32_t receiver = 0; receiver < aggregators_.size(); ++receiver) {
+      ReceiverHost& host = aggregators_[receiver].get_host();
+      const std::uint64_t drop_count = host.get_socket_drop_count();
+      samples_.push_back(
+          {.interval = interval,
+           .aggregator = receiver % scenario_.aggregators.count,
+           .socket_drops = drop_count - std::exchange(socket_drop_counts_[receiver], drop_count),
+           .unconsumed_bytes = host.take_peak_unconsumed_bytes()});
+      if (environment_.is_tracing() && host.get_process().is_alive()) {
+        environment_.trace_line(host.get_config().name + " " +
+                                describe_statistics(host.collect_statistics()));
+      }
+    }
+  }
+
+  SimulationResult collect_result() {
+    SimulationResult result{.records = ledger_.copy_records(),
+                            .metadata = {.simulated = true,
+                                         .time_dilation = scenario_.time_dilation,
+                                         .copy_losses = copy_losses_}};
+    result.records.samples = samples_;
+    add_link_measurements(result);
+    std::map<std::string, double>& counters = result.metadata.counters;
+    const auto add_counter = [&](const char* name, std::uint64_t value) {
+      counters[name] += static_cast<double>(value);
+    };
+    for (Gateway& gateway : gateways_) {
+      result.records.gateways.push_back(gateway.get_totals());
+      if (const SenderHost& host = gateway.get_host(); host.get_process().is_alive()) {
+        add_counter("retransmitted_bytes",
+                    host.get_core().get_statistics(host.read_clock()).retransmitted_bytes);
+      }
+    }
+    for (Aggregator& aggregator : aggregators_) {
+      if (aggregator.get_host().get_process().is_alive()) {
+        for (const auto& [name, value] :
+             list_counters(aggregator.get_host().collect_statistics())) {
+          add_counter(name, value);
+        }
+      }
+    }
+    add_counter("simulator_events", environment_.get_loop().get_event_count());
+    return result;
+  }
+
+  void add_link_measurements(SimulationResult& result) {
+    const lab::Network& network = environment_.get_fabric().get_network();
+    for (std::uint32_t aggregator = 0; aggregator < scenario_.aggregators.count; ++aggregator) {
+      std::uint32_t interval = 0;
+      for (const lab::IngressCounters& counters : network.get_ingress_timeline(aggregator)) {
+        result.records.samples.push_back(
+            {.interval = interval++,
+             .aggregator = aggregator,
+             .ingress_packets = counters.packets,
+             .ingress_bytes = counters.bytes,
+             .buffer_drops = counters.drops + counters.trims,
+             .ingress_queue_max_ns = static_cast<std::uint64_t>(counters.max_queue_delay.count())});
+      }
+    }
+    const lab::AccessCounters up = network.sum_access_counters(lab::Direction::up);
+    const lab::AccessCounters down = network.sum_access_counters(lab::Direction::down);
+    result.metadata.return_packets = down.packets;
+    result.metadata.return_bytes = down.bytes;
+    result.metadata.drops_by_queue = {{"access_up", up.buffer_drops},
+                                      {"access_down", down.buffer_drops},
+                                      {"random_loss", up.random_losses + down.random_losses},
+                                      {"cut", up.cut_drops + down.cut_drops},
+                                      {"mtu", up.mtu_drops + down.mtu_drops},
+                                      {"nat", down.binding_drops}};
+  }
+
+  /// Closes every sender and requires each receiver's budget to become whole.
+  void close_gateways() {
+    for (Gateway& gateway : gateways_) {
+      gateway.get_host().begin_close();
+    }
+    for (Aggregator& aggregator : aggregators_) {
+      aggregator.get_host().expect_whole_budget(kCloseTimeout);
+    }
+  }
+
+  const lab::Scenario& scenario_;
+  Duration interval_;
+  Environment environment_;
+  Ledger ledger_;
+  std::deque<Aggregator> aggregators_;
+  std::deque<Gateway> gateways_;
+  /// The active kill events of each host. Never iterated, so the addresses decide nothing.
+  std::map<const Endpoint*, int> kill_counts_;
+  std::vector<lab::CopyLoss> copy_losses_;
+  std::vector<lab::TimelineSample> samples_;
+  std::vector<std::uint64_t> socket_drop_counts_;
+};
+
+}  // namespace
+
+SimulationResult simulate_scenario(const lab::Scenario& scenario,
+                                   const SimulationOptions& options) {
+  return ScenarioSimulation(scenario, options).run_scenario();
+}
+
+}  // namespace pullwire::sim

@@ -1,0 +1,163 @@
+#include "lab/sim/sender_host.hpp"
+
+#include "store/directory_outbox.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+/// Source ports are reused after this many restarts.
+constexpr std::uint32_t kPortCount = 3;
+/// A core that still asks for an immediate call after this many waits for the next tick.
+constexpr int kMaxFlushCount = 64;
+
+}  // namespace
+
+SenderHost::SenderHost(Environment& environment, SenderHostConfig config,
+                       SenderApplication& application)
+    : environment_(environment),
+      config_(std::move(config)),
+      application_(application),
+      random_(environment.make_random()),
+      disk_(random_.draw_value<std::uint64_t>()),
+      tls_engine_(config_.name, random_),
+      handshakes_(tls_engine_, random_),
+      process_(environment.get_loop(), environment.draw_clock_offset()),
+      thread_(process_, environment.get_host_model().sender_tick,
+              [this] { return run_iteration(); }),
+      socket_(environment.get_fabric().get_pool(),
+              environment.get_host_model().sender_socket_buffer) {
+  environment.get_fabric().add_gateway(*this);
+}
+
+Status SenderHost::start_process() {
+  SenderConfig core_config{.max_message_size = config_.max_message_size};
+  std::unique_ptr<OutboxStore> outbox;
+  if (config_.is_durable) {
+    Result<OpenedOutbox> opened =
+        open_directory_outbox(disk_, random_, "outbox", environment_.get_host_model().log_options);
+    if (!opened) {
+      return opened.error();
+    }
+    core_config.recovered_outbox = std::move(opened->recovered);
+    outbox = std::move(opened->store);
+  }
+  instance_ = std::make_unique<Instance>(std::move(core_config), random_, handshakes_);
+  instance_->outbox = std::move(outbox);
+  if (Status status = add_uplinks_and_connections(); !status) {
+    kill_process();
+    return status;
+  }
+  process_.start();
+  process_.post({}, [this] {
+    application_.handle_start();
+    thread_.wake();
+  });
+  return {};
+}
+
+Status SenderHost::add_uplinks_and_connections() {
+  for (const UplinkConfig& uplink : config_.uplinks) {
+    if (const auto index = instance_->core.add_uplink(read_clock(), uplink); !index) {
+      return index.error();
+    }
+  }
+  for (const ConnectionConfig& connection : config_.connections) {
+    if (const auto index = instance_->core.add_connection(read_clock(), connection); !index) {
+      return index.error();
+    }
+  }
+  return {};
+}
+
+void SenderHost::kill_process() {
+  process_.kill();
+  disk_.kill_process();
+  instance_.reset();
+  socket_.clear();
+}
+
+void SenderHost::begin_close() {
+  instance_->is_closing = true;
+  thread_.wake();
+}
+
+bool SenderHost::is_closed() const {
+  return instance_ && instance_->is_closed && !instance_->core.has_outbox_records();
+}
+
+SenderCore& SenderHost::access_core() {
+  thread_.wake();
+  return instance_->core;
+}
+
+void SenderHost::accept_packet(Packet* packet) {
+  if (!process_.is_alive() || packet->flow.port_index != get_port_index()) {
+    environment_.get_fabric().get_pool().recycle_packet(packet);
+    return;
+  }
+  socket_.push_packet(packet);
+  thread_.wake_at(packet->arrival);
+}
+
+std::uint32_t SenderHost::get_port_index() const {
+  return process_.get_incarnation() % kPortCount;
+}
+
+Instant SenderHost::run_iteration() {
+  const Instant now = read_clock();
+  socket_.read_packets(environment_.get_loop().get_time(), [&](Packet& packet) {
+    instance_->core.handle_datagram(now, {make_gateway_route(packet.flow), packet.bytes,
+                                          process_.to_local_time(packet.arrival)});
+  });
+  thread_.wake_at(socket_.get_next_arrival());
+  const Instant deadline = transmit_packets(now);
+  start_outbox_commit();
+  notify_application();
+  return deadline;
+}
+
+Instant SenderHost::transmit_packets(Instant now) {
+  Fabric& fabric = environment_.get_fabric();
+  TransmitQueue& queue = fabric.get_transmit_queue();
+  if (instance_->is_closing && !instance_->is_closed && !instance_->is_batch_out) {
+    instance_->core.close(now, queue);
+    instance_->is_closed = true;
+  }
+  Instant deadline = now;
+  for (int count = 0; deadline <= now && count < kMaxFlushCount; ++count) {
+    deadline = instance_->core.poll_transmit(now, queue);
+    fabric.send_from_gateway(config_.gateway, get_port_index(), queue);
+  }
+  return deadline;
+}
+
+void SenderHost::start_outbox_commit() {
+  const std::span<const OutboxRecord> records = instance_->core.take_outbox_batch(read_clock());
+  if (records.empty()) {
+    return;
+  }
+  instance_->is_batch_out = true;
+  const auto [low, high] = environment_.get_host_model().disk_delay;
+  const Duration return_delay = random_.draw_duration(low, high);
+  process_.post(random_.draw_duration(low, high), [this, records, return_delay] {
+    process_.post(return_delay, [this, status = instance_->outbox->commit_records(records)] {
+      instance_->is_batch_out = false;
+      access_core().handle_outbox_result(read_clock(), status);
+    });
+  });
+}
+
+void SenderHost::notify_application() {
+  instance_->core.take_events(events_);
+  instance_->core.take_completions(completions_);
+  for (const Event& event : events_) {
+    application_.handle_event(event);
+  }
+  for (const Completion::Data& completion : completions_) {
+    application_.handle_completion(completion);
+  }
+  events_.clear();
+  completions_.clear();
+}
+
+}  // namespace pullwire::sim

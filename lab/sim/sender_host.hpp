@@ -1,0 +1,95 @@
+// A machine that runs one SenderCore, as the runtime's I/O and outbox threads do.
+#pragma once
+
+#include <optional>
+
+#include "handshake/handshake_client.hpp"
+#include "lab/fake_crypto/fake_tls_engine.hpp"
+#include "lab/fake_disk/fake_disk.hpp"
+#include "lab/sim/environment.hpp"
+#include "lab/sim/process.hpp"
+#include "sender/sender_core.hpp"
+
+namespace pullwire::sim {
+
+struct SenderHostConfig {
+  std::string name;
+  /// The index of the scenario's gateway whose paths this host uses.
+  std::uint32_t gateway = 0;
+  std::vector<UplinkConfig> uplinks;
+  std::vector<ConnectionConfig> connections;
+  std::uint64_t max_message_size = 4_MiB;
+  bool is_durable = false;
+};
+
+/// Called only while the process runs. Each method may call the host.
+class SenderApplication {
+ public:
+  virtual ~SenderApplication() = default;
+  virtual void handle_start() = 0;
+  virtual void handle_completion(const Completion::Data& completion) = 0;
+  virtual void handle_event(const Event& event) = 0;
+};
+
+class SenderHost final : public Endpoint {
+ public:
+  /// Hosts are created in the order of `config.gateway`.
+  SenderHost(Environment& environment, SenderHostConfig config, SenderApplication& application);
+
+  /// Opens the outbox and every connection. After an error the process stays dead.
+  Status start_process();
+  /// Ends the process at once. Its unsynced writes stay in the page cache.
+  void kill_process();
+  /// Calls SenderCore::close as soon as no outbox batch is out.
+  void begin_close();
+  /// Whether the core is closed and its last outbox records are stored.
+  bool is_closed() const;
+
+  /// Requires a live process. Wakes the I/O thread, which takes up what the caller changes.
+  SenderCore& access_core();
+  const SenderCore& get_core() const { return instance_->core; }
+
+  const SenderHostConfig& get_config() const { return config_; }
+  Process& get_process() { return process_; }
+  const Process& get_process() const { return process_; }
+  Instant read_clock() const { return process_.read_clock(); }
+  lab::FakeDisk& get_disk() { return disk_; }
+
+  void accept_packet(Packet* packet) override;
+
+ private:
+  /// What ends with the process.
+  struct Instance {
+    Instance(SenderConfig config, RandomSource& random, ClientHandshakeFactory& handshakes)
+        : core(std::move(config), random, handshakes) {}
+
+    SenderCore core;
+    std::unique_ptr<OutboxStore> outbox;
+    bool is_batch_out = false;
+    bool is_closing = false;
+    bool is_closed = false;
+  };
+
+  Status add_uplinks_and_connections();
+  std::uint32_t get_port_index() const;
+  Instant run_iteration();
+  Instant transmit_packets(Instant now);
+  void start_outbox_commit();
+  void notify_application();
+
+  Environment& environment_;
+  SenderHostConfig config_;
+  SenderApplication& application_;
+  SeededSource random_;
+  lab::FakeDisk disk_;
+  FakeTlsEngine tls_engine_;
+  TlsClientHandshakeFactory handshakes_;
+  Process process_;
+  Thread thread_;
+  Socket socket_;
+  std::unique_ptr<Instance> instance_;
+  std::vector<Completion::Data> completions_;
+  std::vector<Event> events_;
+};
+
+}  // namespace pullwire::sim
