@@ -1,0 +1,7 @@
+add_test_program(store_test lab_fake_disk pullwire::sqlite pullwire::postgres)
+
+# Debian keeps the server's programs out of PATH.
+file(GLOB postgres_directories /usr/lib/postgresql/*/bin)
+find_path(POSTGRES_PROGRAM_DIRECTORY initdb HINTS ${postgres_directories} REQUIRED)
+target_compile_definitions(store_test
+                           PRIVATE POSTGRES_PROGRAM_DIRECTORY="${POSTGRES_PROGRAM_DIRECTORY}")

@@ -1,0 +1,95 @@
+// Each receipt store behind one interface, for the typed tests.
+#pragma once
+
+#include <libpq-fe.h>
+#include <sqlite3.h>
+
+#include "pullwire/postgres.hpp"
+#include "pullwire/sqlite.hpp"
+#include "tests/store/postgres_server.hpp"
+#include "tests/store/store_helpers.hpp"
+
+namespace pullwire {
+
+struct MemoryBackend {
+  static constexpr bool kIsDurable = false;
+  static Result<std::shared_ptr<ReceiptStore>> open_store() { return ReceiptStore::in_memory(); }
+};
+
+struct DirectoryBackend {
+  static constexpr bool kIsDurable = true;
+  Result<std::shared_ptr<ReceiptStore>> open_store() const {
+    return ReceiptStore::in_directory(directory.get_path());
+  }
+
+  TemporaryDirectory directory;
+};
+
+/// Has one connection in the role of the application's.
+class SqliteBackend {
+ public:
+  static constexpr bool kIsDurable = true;
+
+  SqliteBackend() {
+    sqlite3* handle = nullptr;
+    sqlite3_open(get_path().c_str(), &handle);
+    database_.reset(handle);
+  }
+
+  std::filesystem::path get_path() const { return directory_.get_path() / "ledger.db"; }
+  Result<std::shared_ptr<ReceiptStore>> open_store() const {
+    return sqlite::open_receipt_store(get_path(), std::chrono::seconds(60));
+  }
+  bool execute_sql(const char* text) const {
+    return sqlite3_exec(database_.get(), text, nullptr, nullptr, nullptr) == SQLITE_OK;
+  }
+  bool begin_transaction() const { return execute_sql("BEGIN IMMEDIATE"); }
+  Result<std::vector<ClaimResult>> claim_receipts(const std::vector<ReceiptClaim>& claims) const {
+    return sqlite::claim_receipts(database_.get(), claims);
+  }
+
+ private:
+  TemporaryDirectory directory_;
+  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};
+};
+
+/// Has one connection in the role of the application's.
+struct PostgresBackend {
+  static constexpr bool kIsDurable = true;
+
+  Result<std::shared_ptr<ReceiptStore>> open_store(
+      Duration takeover_timeout = std::chrono::seconds(60)) const {
+    return postgres::open_receipt_store({.connection_string = server.get_connection_string(),
+                                         .statement_timeout = std::chrono::seconds(60),
+                                         .takeover_timeout = takeover_timeout});
+  }
+  bool execute_sql(const char* text) const {
+    const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQexec(connection.get(), text),
+                                                               PQclear);
+    return PQresultStatus(result.get()) == PGRES_COMMAND_OK;
+  }
+  bool begin_transaction() const { return execute_sql("BEGIN"); }
+  Result<std::vector<ClaimResult>> claim_receipts(const std::vector<ReceiptClaim>& claims) const {
+    return postgres::claim_receipts(connection.get(), claims);
+  }
+
+  PostgresServer server;
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection{
+      PQconnectdb(server.get_connection_string().c_str()), PQfinish};
+};
+
+template <typename Backend>
+class StoreTest : public ::testing::Test {
+ protected:
+  std::vector<Receipt> load_receipts(const std::string& sender_name) {
+    return require_value(store_->load_sender(sender_name)).receipts;
+  }
+  std::uint64_t attach_sender(const std::string& sender_name, std::uint64_t receiver_number) {
+    return require_value(store_->attach_sender(sender_name, make_id(receiver_number))).epoch;
+  }
+
+  Backend backend_;
+  std::shared_ptr<ReceiptStore> store_ = require_value(backend_.open_store());
+};
+
+}  // namespace pullwire
