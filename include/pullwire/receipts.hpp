@@ -50,7 +50,8 @@ struct ReceiptCompaction {
 };
 
 /// Storage for receipts. Implement it to keep them in the application's own database.
-/// Methods may block, and are called from several threads but never from an I/O thread.
+/// Methods are called from several threads and may block, except for `commit_receipts` of a store
+/// that is not durable, which the I/O threads call.
 /// A failed call is retried, so each must be idempotent.
 class PULLWIRE_API ReceiptStore {
  public:

@@ -15,6 +15,7 @@
 
 namespace pullwire {
 
+class Inbox;
 class ReceiverRuntime;
 struct Delivery;
 
@@ -60,7 +61,8 @@ struct ReceiverOptions {
 /// Settling empties the handle: further settling does nothing, and accessors must not be called.
 class PULLWIRE_API Message {
  public:
-  Message(std::unique_ptr<Delivery> delivery, std::shared_ptr<ReceiverRuntime> runtime);
+  /// For use inside the library.
+  Message(std::unique_ptr<Delivery> delivery, std::shared_ptr<Inbox> inbox);
   Message(Message&&) noexcept;
   Message& operator=(Message&&) noexcept;
   /// Calls `release`.
@@ -99,8 +101,11 @@ class PULLWIRE_API Message {
   void settle_committed(const Receipt& receipt);
 
  private:
+  const Delivery& get_delivery() const;
+  void return_delivery();
+
   std::unique_ptr<Delivery> delivery_;
-  std::shared_ptr<ReceiverRuntime> runtime_;
+  std::shared_ptr<Inbox> inbox_;
 };
 
 /// Owns the sockets, the budget and the I/O threads. Move-only.
@@ -147,8 +152,8 @@ class PULLWIRE_API Receiver {
   Status close(Duration timeout);
 
  private:
-  explicit Receiver(std::shared_ptr<ReceiverRuntime> runtime);
-  std::shared_ptr<ReceiverRuntime> runtime_;
+  explicit Receiver(std::unique_ptr<ReceiverRuntime> runtime);
+  std::unique_ptr<ReceiverRuntime> runtime_;
 };
 
 }  // namespace pullwire

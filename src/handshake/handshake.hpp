@@ -18,7 +18,7 @@ namespace pullwire {
 inline constexpr std::size_t kMaxHandshakePayloadSize = 192 * 1024;
 
 /// The verified certificate chain of a peer, kept so that new credentials can check it again.
-class PeerIdentity {
+class PeerIdentity : public std::enable_shared_from_this<PeerIdentity> {
  public:
   virtual ~PeerIdentity() = default;
 };

@@ -1,0 +1,45 @@
+// Batched sends.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <set>
+#include <vector>
+
+#include "base/datagram.hpp"
+#include "runtime/socket_address.hpp"
+#include "runtime/udp_socket.hpp"
+
+namespace pullwire {
+
+/// Sends with `sendmmsg` and UDP_SEGMENT, and without the latter on routes that refuse it.
+/// Allocates nothing in the steady state. Not thread-safe.
+class DatagramWriter {
+ public:
+  /// Sends and clears `queue`. `sockets` is indexed by `Route::socket_index` and may hold nulls.
+  /// A datagram that the kernel refuses is lost, like one that the network drops.
+  /// Returns whether there was no such datagram.
+  bool write_datagrams(TransmitQueue& queue, std::span<const UdpSocket* const> sockets);
+
+ private:
+  struct Slot {
+    SocketAddress remote;
+    iovec buffer;
+    alignas(cmsghdr) std::array<std::byte, 64> control;
+  };
+
+  static msghdr make_header(const UdpSocket& socket, const Route& route,
+                            std::span<const std::byte> bytes, std::size_t segment_size, Slot& slot);
+  bool write_batch(const UdpSocket& socket, const TransmitQueue& queue);
+  /// Makes one system call per datagram and returns whether all of them succeeded.
+  static bool write_segments(const UdpSocket& socket, const TransmitQueue& queue,
+                             const Transmit& transmit);
+
+  /// The transmits of one socket.
+  std::vector<const Transmit*> batch_;
+  std::vector<Slot> slots_;
+  std::vector<mmsghdr> headers_;
+  std::set<Route> unsegmented_routes_;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,80 @@
+#include "runtime/event_queue.hpp"
+
+#include <algorithm>
+
+namespace pullwire {
+namespace {
+
+// An honest peer has a few streams. This bounds what one that invents streams can queue.
+constexpr std::size_t kMaxMergedRangeCount = 4096;
+
+bool is_state_event(EventKind kind) {
+  return kind != EventKind::writable && kind != EventKind::stored &&
+         kind != EventKind::receipts_lost && kind != EventKind::outbox_behind;
+}
+
+void merge_range(std::vector<StreamRange>& ranges, const StreamRange& added) {
+  for (StreamRange& range : ranges) {
+    if (range.stream_id == added.stream_id && added.sequences.begin <= range.sequences.end &&
+        range.sequences.begin <= added.sequences.end) {
+      range.sequences = {std::min(range.sequences.begin, added.sequences.begin),
+                         std::max(range.sequences.end, added.sequences.end)};
+      return;
+    }
+  }
+  if (ranges.size() < kMaxMergedRangeCount) {
+    ranges.push_back(added);
+  }
+}
+
+void merge_event(Event& queued, Event added) {
+  for (const StreamRange& range : added.ranges) {
+    merge_range(queued.ranges, range);
+  }
+  for (SettledTags& tags : added.settled_tags) {
+    const auto same_stream =
+        std::ranges::find(queued.settled_tags, tags.stream_id, &SettledTags::stream_id);
+    if (same_stream != queued.settled_tags.end()) {
+      *same_stream = std::move(tags);
+    } else if (queued.settled_tags.size() < kMaxMergedRangeCount) {
+      queued.settled_tags.push_back(std::move(tags));
+    }
+  }
+}
+
+}  // namespace
+
+void EventQueue::push_event(Event event) {
+  has_unseen_event_ = true;
+  if (is_state_event(event.kind)) {
+    if (state_events_.size() == kMaxStateEventCount) {
+      state_events_.pop_front();
+    }
+    state_events_.push_back({next_position_++, std::move(event)});
+    return;
+  }
+  const auto [entry, is_new] = merged_events_.try_emplace({event.kind, event.peer_name});
+  if (is_new) {
+    entry->second = {next_position_++, std::move(event)};
+  } else {
+    merge_event(entry->second.event, std::move(event));
+  }
+}
+
+std::vector<Event> EventQueue::take_events() {
+  for (auto& [key, entry] : merged_events_) {
+    state_events_.push_back(std::move(entry));
+  }
+  std::ranges::sort(state_events_, {}, &Entry::position);
+  std::vector<Event> events;
+  events.reserve(state_events_.size());
+  for (Entry& entry : state_events_) {
+    events.push_back(std::move(entry.event));
+  }
+  state_events_.clear();
+  merged_events_.clear();
+  has_unseen_event_ = false;
+  return events;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,40 @@
+// Events that wait for the application.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "pullwire/types.hpp"
+
+namespace pullwire {
+
+/// The bound on queued events that only report a state, such as `connected`.
+inline constexpr std::size_t kMaxStateEventCount = 4096;
+
+/// Beyond kMaxStateEventCount, the oldest state event is dropped. An event that the application
+/// must act on (`writable`, `stored`, `receipts_lost`, `outbox_behind`) is never dropped, but is
+/// merged with a queued one of the same kind and peer. Not thread-safe.
+class EventQueue {
+ public:
+  void push_event(Event event);
+  /// Returns the events in the order in which they were first queued.
+  std::vector<Event> take_events();
+  bool empty() const { return state_events_.empty() && merged_events_.empty(); }
+
+  /// Whether an event came since the last `mark_seen` or `take_events`.
+  bool has_unseen_event() const { return has_unseen_event_; }
+  void mark_seen() { has_unseen_event_ = false; }
+
+ private:
+  struct Entry {
+    std::uint64_t position = 0;
+    Event event;
+  };
+
+  std::deque<Entry> state_events_;
+  std::map<std::pair<EventKind, std::string>, Entry> merged_events_;
+  std::uint64_t next_position_ = 0;
+  bool has_unseen_event_ = false;
+};
+
+}  // namespace pullwire

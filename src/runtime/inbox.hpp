@@ -1,0 +1,77 @@
+// The part of a receiver that application threads touch for every message.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <shared_mutex>
+
+#include "receiver/delivery_queue.hpp"
+#include "runtime/event_queue.hpp"
+#include "runtime/level_signal.hpp"
+#include "runtime/logger.hpp"
+#include "runtime/shard_mailbox.hpp"
+#include "runtime/worker.hpp"
+
+namespace pullwire {
+
+/// Passes messages and events to the application, and settlements back to the I/O threads.
+/// Messages share its ownership, so it may outlive the receiver. Thread-safe.
+class Inbox {
+ public:
+  /// `queue` and `logger` are not used after `close`.
+  static Result<std::shared_ptr<Inbox>> open(DeliveryQueue& queue, const Logger& logger,
+                                             std::uint32_t shard_count);
+  Inbox(DeliveryQueue& queue, const Logger& logger, UniqueDescriptor descriptor);
+
+  ShardMailbox& get_mailbox(std::uint32_t shard_index) { return *mailboxes_[shard_index]; }
+  std::uint32_t get_shard_count() const { return static_cast<std::uint32_t>(mailboxes_.size()); }
+
+  /// Both empty their argument.
+  void publish_deliveries(DeliveryList& deliveries);
+  void publish_events(std::vector<Event>& events);
+
+  /// Returns nothing at `deadline`, after `stop_deliveries` and, with `stops_at_event`, once for
+  /// each arrival of events.
+  DeliveryList wait_for_deliveries(Instant deadline, std::size_t max_count, bool stops_at_event);
+  std::vector<Event> take_events();
+  int observe_descriptor();
+
+  /// Moves settled deliveries to their shards, reordering `deliveries`.
+  void return_deliveries(std::span<std::unique_ptr<Delivery>> deliveries);
+  void release_delivery(std::unique_ptr<Delivery> delivery);
+
+  /// Hands over nothing more, and returns what is queued, now or later, to the shards.
+  void stop_deliveries();
+  /// Call it after `stop_deliveries`, once the I/O threads have ended.
+  void close();
+
+ private:
+  void pop_deliveries(std::size_t max_count, DeliveryList& handed);
+  void handle_store_result(const Status& status);
+  void discard_deliveries();
+  /// Both require `mutex_`.
+  bool has_deliveries() const { return !is_stopped_ && !is_backing_off_ && !queue_.empty(); }
+  void update_signal() { signal_.set_level(has_deliveries() || !events_.empty()); }
+  /// Call it after a change that may end a wait.
+  void notify_application();
+
+  DeliveryQueue& queue_;
+  const Logger& logger_;
+  std::vector<std::unique_ptr<ShardMailbox>> mailboxes_;
+
+  /// Held shared while an application thread uses `queue_` outside `mutex_`.
+  std::shared_mutex queue_lifetime_mutex_;
+  bool is_closed_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  EventQueue events_;
+  LevelSignal signal_;
+  std::atomic<bool> is_stopped_ = false;
+  /// The receipt store failed a read, and the next attempt is not yet due.
+  bool is_backing_off_ = false;
+  std::atomic<bool> has_store_failed_ = false;
+  Worker retry_worker_{"pullwire-retry"};
+};
+
+}  // namespace pullwire

@@ -1,0 +1,90 @@
+#include "runtime/listeners.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "runtime/socket_address.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kMaxListenCount = 16;
+
+Result<std::vector<Address>> parse_listen_addresses(const std::vector<std::string>& listen) {
+  if (listen.empty() || listen.size() > kMaxListenCount) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("listen has {} addresses; expected 1 to {}", listen.size(),
+                             kMaxListenCount)};
+  }
+  std::vector<Address> addresses;
+  for (const std::string& text : listen) {
+    const auto endpoint = parse_host_and_port(text);
+    if (!endpoint) {
+      return Error{ErrorCode::invalid_argument, "listen " + endpoint.error().message};
+    }
+    const auto address = parse_numeric_address(*endpoint);
+    if (!address) {
+      return Error{ErrorCode::invalid_argument,
+                   fmt::format("listen address '{}' has a host name; expected an IP address", text)};
+    }
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+}  // namespace
+
+Result<Listeners> Listeners::open(const std::vector<std::string>& listen,
+                                  std::uint32_t shard_count) {
+  const auto addresses = parse_listen_addresses(listen);
+  if (!addresses) {
+    return addresses.error();
+  }
+  Listeners listeners;
+  for (const Address& address : *addresses) {
+    // "[::]:port" also takes IPv4, unless another entry does.
+    const bool is_ipv6_only = std::ranges::any_of(*addresses, [&](const Address& other) {
+      return other.is_ipv4() && other.port == address.port;
+    });
+    auto sockets = UdpSocket::open_listeners(address, is_ipv6_only, shard_count);
+    if (!sockets) {
+      return sockets.error();
+    }
+    listeners.sockets_.push_back(std::move(*sockets));
+  }
+  return listeners;
+}
+
+std::vector<const UdpSocket*> Listeners::get_sockets(std::uint32_t shard_index) const {
+  std::vector<const UdpSocket*> sockets;
+  sockets.reserve(sockets_.size());
+  for (const auto& group : sockets_) {
+    sockets.push_back(&group[shard_index]);
+  }
+  return sockets;
+}
+
+std::vector<std::string> Listeners::get_addresses() const {
+  std::vector<std::string> addresses;
+  for (const UdpSocket* socket : get_sockets(0)) {
+    addresses.push_back(to_string(socket->get_local_address()));
+  }
+  return addresses;
+}
+
+std::uint64_t Listeners::read_receive_capacity() const {
+  return sockets_.front().size() * sockets_.front().front().read_receive_capacity();
+}
+
+std::uint64_t Listeners::read_drop_count() const {
+  std::uint64_t drop_count = 0;
+  for (const auto& group : sockets_) {
+    for (const UdpSocket& socket : group) {
+      drop_count += socket.read_drop_count();
+    }
+  }
+  return drop_count;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,114 @@
+#include "base/check.hpp"
+#include "pullwire/receiver.hpp"
+#include "runtime/inbox.hpp"
+
+namespace pullwire {
+
+Message::Message(std::unique_ptr<Delivery> delivery, std::shared_ptr<Inbox> inbox)
+    : delivery_(std::move(delivery)), inbox_(std::move(inbox)) {}
+
+Message::Message(Message&&) noexcept = default;
+
+Message& Message::operator=(Message&& other) noexcept {
+  if (this != &other) {
+    release();
+    delivery_ = std::move(other.delivery_);
+    inbox_ = std::move(other.inbox_);
+  }
+  return *this;
+}
+
+Message::~Message() {
+  release();
+}
+
+std::span<const std::byte> Message::payload() const {
+  return get_delivery().payload.get_bytes();
+}
+
+const MessageId& Message::id() const {
+  return get_delivery().id;
+}
+
+const std::string& Message::sender_name() const {
+  return get_delivery().sender->name;
+}
+
+std::uint64_t Message::tag() const {
+  return get_delivery().tag;
+}
+
+bool Message::redelivered() const {
+  return get_delivery().is_redelivered;
+}
+
+std::uint64_t Message::epoch() const {
+  return get_delivery().epoch;
+}
+
+void Message::consume() {
+  if (delivery_) {
+    delivery_->settle(Settlement::needs_receipt, Verdict::consumed);
+    return_delivery();
+  }
+}
+
+void Message::reject(std::uint32_t code, std::string_view reason) {
+  if (delivery_) {
+    delivery_->settle(Settlement::needs_receipt, Verdict::rejected, code, reason);
+    return_delivery();
+  }
+}
+
+void Message::release() {
+  if (delivery_) {
+    inbox_->release_delivery(std::move(delivery_));
+  }
+}
+
+void Message::consume_all(std::span<Message> messages) {
+  DeliveryList deliveries;
+  deliveries.reserve(messages.size());
+  while (!messages.empty()) {
+    Inbox* inbox = messages.front().inbox_.get();
+    for (; !messages.empty() && messages.front().inbox_.get() == inbox;
+         messages = messages.subspan(1)) {
+      if (auto& delivery = messages.front().delivery_) {
+        delivery->settle(Settlement::needs_receipt, Verdict::consumed);
+        deliveries.push_back(std::move(delivery));
+      }
+    }
+    if (!deliveries.empty()) {
+      inbox->return_deliveries(deliveries);
+      deliveries.clear();
+    }
+  }
+}
+
+Receipt Message::make_receipt() const {
+  return get_delivery().make_receipt(Verdict::consumed);
+}
+
+Receipt Message::make_rejection_receipt(std::uint32_t code, std::string_view reason) const {
+  return get_delivery().make_receipt(Verdict::rejected, code, reason);
+}
+
+void Message::settle_committed(const Receipt& receipt) {
+  if (delivery_) {
+    delivery_->settle(Settlement::committed, receipt.verdict, receipt.rejection_code,
+                      receipt.rejection_reason);
+    return_delivery();
+  }
+}
+
+const Delivery& Message::get_delivery() const {
+  PW_CHECK(delivery_ != nullptr && "the message was already settled");
+  return *delivery_;
+}
+
+void Message::return_delivery() {
+  std::unique_ptr<Delivery> delivery = std::move(delivery_);
+  inbox_->return_deliveries({&delivery, 1});
+}
+
+}  // namespace pullwire

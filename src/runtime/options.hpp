@@ -1,0 +1,16 @@
+// Checks of the options that senders and receivers have in common.
+#pragma once
+
+#include "pullwire/credentials.hpp"
+
+namespace pullwire {
+
+inline Status validate_credentials(const Credentials& credentials) {
+  if (!credentials.context()) {
+    return Error{ErrorCode::invalid_argument,
+                 "credentials holds no identity; use Credentials::load_files or parse_pem"};
+  }
+  return {};
+}
+
+}  // namespace pullwire

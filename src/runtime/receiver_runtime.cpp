@@ -1,0 +1,286 @@
+#include "runtime/receiver_runtime.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "runtime/options.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::uint32_t kMaxIoThreadCount = 64;
+// The share of `link_rate` that one I/O thread carries with headroom. See docs/sizing.md.
+constexpr std::uint64_t kRatePerIoThread = 3_gbit;
+constexpr std::uint32_t kMaxHandshakeThreadCount = 4;
+constexpr std::size_t kAttachWorkerCount = 4;
+// A sender whose attach does not fit is refused, and tries again.
+constexpr std::size_t kMaxQueuedAttachCount = 1024;
+// Anyone can make a handshake fail, so the reports are limited.
+constexpr std::size_t kMaxFailureReportsPerSecond = 20;
+constexpr Duration kDrainPollInterval = 1ms;
+
+Status validate_options(const ReceiverOptions& options) {
+  if (!options.receipts) {
+    return Error{ErrorCode::invalid_argument,
+                 "receipts is required; use ReceiptStore::in_directory, ReceiptStore::in_memory or "
+                 "the application's own store"};
+  }
+  if (options.io_threads > kMaxIoThreadCount) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("io_threads is {}; expected at most {}", options.io_threads,
+                             kMaxIoThreadCount)};
+  }
+  return validate_credentials(options.credentials);
+}
+
+std::uint32_t select_shard_count(const ReceiverOptions& options) {
+  if (options.io_threads != 0) {
+    return options.io_threads;
+  }
+  const std::uint32_t limit = std::clamp(count_available_cores() / 2, 1U, kMaxIoThreadCount);
+  return static_cast<std::uint32_t>(
+      std::min<std::uint64_t>(options.link_rate / kRatePerIoThread + 1, limit));
+}
+
+Error make_closed_error() {
+  return {ErrorCode::closed, "the receiver is closed"};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions options) {
+  if (const Status status = validate_options(options); !status) {
+    return status.error();
+  }
+  BudgetConfig config{.link_rate = options.link_rate,
+                      .link_buffer = options.link_buffer,
+                      .memory_budget = options.memory_budget,
+                      .max_message_size = options.max_message_size,
+                      .standing_credit = options.standing_credit,
+                      .max_connections = options.max_connections,
+                      .shard_count = select_shard_count(options)};
+  if (const Status status = ReceiverCore::validate_config(config); !status) {
+    return status.error();
+  }
+  auto listeners = Listeners::open(options.listen, config.shard_count);
+  if (!listeners) {
+    return listeners.error();
+  }
+  config.socket_buffer = listeners->read_receive_capacity();
+  auto runtime =
+      std::make_unique<ReceiverRuntime>(std::move(options), config, std::move(*listeners));
+  if (config.socket_buffer < config.link_buffer) {
+    runtime->logger_.write_line(
+        LogLevel::warning,
+        fmt::format("the socket buffers hold {} bytes, less than link_buffer ({}), which reduces "
+                    "the standing credit; raise net.core.rmem_max",
+                    config.socket_buffer, config.link_buffer));
+  }
+  if (const Status status = runtime->start_threads(config.shard_count); !status) {
+    return status.error();
+  }
+  return runtime;
+}
+
+ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& config,
+                                 Listeners listeners)
+    : store_(std::move(options.receipts)),
+      authorize_(std::move(options.authorize)),
+      logger_(std::move(options.log)),
+      engine_(std::move(options.credentials), std::move(options.key_log)),
+      core_(config, *store_, random_),
+      addresses_(listeners.get_addresses()),
+      listeners_(std::move(listeners)) {}
+
+ReceiverRuntime::~ReceiverRuntime() {
+  if (inbox_) {
+    static_cast<void>(close(Duration::zero()));
+  }
+}
+
+Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
+  auto inbox = Inbox::open(core_.get_delivery_queue(), logger_, shard_count);
+  if (!inbox) {
+    return inbox.error();
+  }
+  inbox_ = std::move(*inbox);
+  while (attach_workers_.size() < kAttachWorkerCount) {
+    attach_workers_.push_back(std::make_unique<Worker>("pullwire-attach"));
+  }
+  const HandshakeThread::Callbacks callbacks{
+      std::bind_front(&ReceiverRuntime::queue_attach, this),
+      std::bind_front(&ReceiverRuntime::report_failure, this)};
+  while (handshake_threads_.size() < std::min(count_available_cores(), kMaxHandshakeThreadCount)) {
+    handshake_threads_.push_back(
+        std::make_unique<HandshakeThread>(engine_, random_, listeners_.get_sockets(0), callbacks));
+  }
+  const auto post_handshake = [this](const Datagram& datagram) {
+    handshake_threads_[get_handshake_server_index(datagram.bytes, handshake_threads_.size())]
+        ->post_datagram(datagram);
+  };
+  for (std::uint32_t index = 0; index < shard_count; ++index) {
+    shard_threads_.push_back(std::make_unique<ShardThread>(index, core_.get_shard(index),
+                                                           listeners_.get_sockets(index), *inbox_,
+                                                           *store_, post_handshake));
+  }
+  std::ranges::for_each(handshake_threads_, &HandshakeThread::start);
+  std::ranges::for_each(shard_threads_, &ShardThread::start);
+  return {};
+}
+
+void ReceiverRuntime::queue_attach(HandshakeThread& thread, IncomingHandshake handshake) {
+  ++handshake_count_;
+  const std::uint64_t handshake_id = handshake.handshake_id;
+  const std::string& name = handshake.peer.name;
+  Worker& worker = *attach_workers_[std::hash<std::string>()(name) % attach_workers_.size()];
+  if (worker.count_tasks() >= kMaxQueuedAttachCount) {
+    const Error error{ErrorCode::limit_exceeded, "too many senders wait for the receipt store"};
+    thread.post_reply(handshake_id,
+                      get_shard_thread(name).update_shard([&](ReceiverShard& shard, Instant now) {
+                        return shard.attach_sender(now, std::move(handshake), error);
+                      }));
+    return;
+  }
+  // A task must be copyable.
+  auto shared = std::make_shared<IncomingHandshake>(std::move(handshake));
+  worker.post_task([this, &thread, handshake_id, shared] {
+    thread.post_reply(handshake_id, attach_sender(std::move(*shared)));
+  });
+}
+
+std::vector<std::byte> ReceiverRuntime::attach_sender(IncomingHandshake handshake) {
+  Result<SenderReceipts> receipts = admit_sender(handshake.peer);
+  return get_shard_thread(handshake.peer.name).update_shard([&](ReceiverShard& shard, Instant now) {
+    // `set_credentials` may have checked this shard since `admit_sender`.
+    if (const Status status = engine_.verify_peer(*handshake.peer.identity); !status) {
+      receipts = status.error();
+    }
+    return shard.attach_sender(now, std::move(handshake), receipts);
+  });
+}
+
+Result<SenderReceipts> ReceiverRuntime::admit_sender(const AuthenticatedPeer& peer) {
+  if (is_closing_) {
+    return make_closed_error();
+  }
+  if (const Status status = engine_.verify_peer(*peer.identity); !status) {
+    return status.error();
+  }
+  if (authorize_ && !authorize_(peer.name)) {
+    return Error{ErrorCode::unauthorized, fmt::format("sender '{}' is not authorized", peer.name)};
+  }
+  return store_->attach_sender(peer.name, core_.get_id());
+}
+
+void ReceiverRuntime::report_failure(const HandshakeFailure& failure) {
+  ++failed_handshake_count_;
+  {
+    const std::lock_guard lock(mutex_);
+    if (const Instant now = read_clock(); now >= failure_window_end_) {
+      failure_window_end_ = now + 1s;
+      reported_failure_count_ = 0;
+    }
+    if (++reported_failure_count_ > kMaxFailureReportsPerSecond) {
+      return;
+    }
+  }
+  std::vector<Event> events = {
+      {.kind = EventKind::connect_failed,
+       .error = Error{failure.error.code, fmt::format("handshake with {}: {}",
+                                                      to_string(failure.remote),
+                                                      failure.error.message)}}};
+  inbox_->publish_events(events);
+}
+
+Status ReceiverRuntime::update_core(const std::function<Status(ReceiverCore&)>& change) {
+  if (is_closing_) {
+    return make_closed_error();
+  }
+  Status status = change(core_);
+  for (std::uint32_t index = 0; index < shard_threads_.size(); ++index) {
+    inbox_->get_mailbox(index).wake_thread();
+  }
+  return status;
+}
+
+Status ReceiverRuntime::set_credentials(Credentials credentials) {
+  if (is_closing_) {
+    return make_closed_error();
+  }
+  if (Status status = validate_credentials(credentials); !status) {
+    return status;
+  }
+  engine_.set_credentials(std::move(credentials));
+  const auto verify = std::bind_front(&OpenSslEngine::verify_peer, &engine_);
+  for (const auto& thread : shard_threads_) {
+    // The engine caches each success, so checking copies here first keeps the signature
+    // verifications from stalling the I/O thread.
+    std::vector<std::shared_ptr<const PeerIdentity>> identities;
+    thread->inspect_shard([&](ReceiverShard& shard, Instant now) {
+      shard.verify_peers(now, [&](const PeerIdentity& identity) {
+        identities.push_back(identity.shared_from_this());
+        return Status();
+      });
+    });
+    for (const auto& identity : identities) {
+      static_cast<void>(verify(*identity));
+    }
+    thread->update_shard([&](ReceiverShard& shard, Instant now) { shard.verify_peers(now, verify); });
+  }
+  return {};
+}
+
+ReceiverStatistics ReceiverRuntime::get_statistics(bool include_connections) {
+  ReceiverStatistics statistics;
+  core_.add_statistics(statistics);
+  for (const auto& thread : shard_threads_) {
+    thread->inspect_shard([&](const ReceiverShard& shard, Instant now) {
+      shard.add_statistics(now, include_connections, statistics);
+    });
+  }
+  statistics.handshakes = handshake_count_;
+  statistics.failed_handshakes += failed_handshake_count_;
+  const std::lock_guard lock(mutex_);
+  statistics.socket_drops = final_drop_count_ + listeners_.read_drop_count();
+  return statistics;
+}
+
+bool ReceiverRuntime::is_drained() {
+  return std::ranges::all_of(shard_threads_, [](const auto& thread) {
+    return thread->inspect_shard(
+        [](const ReceiverShard& shard, Instant /*now*/) { return shard.is_drained(); });
+  });
+}
+
+Status ReceiverRuntime::close(Duration timeout) {
+  const Instant deadline = make_deadline(timeout);
+  const std::lock_guard close_lock(close_mutex_);
+  if (close_status_) {
+    return *close_status_;
+  }
+  is_closing_ = true;
+  for (const auto& thread : shard_threads_) {
+    thread->update_shard([](ReceiverShard& shard, Instant now) { shard.begin_drain(now); });
+  }
+  inbox_->stop_deliveries();
+  while (!is_drained() && read_clock() < deadline) {
+    std::this_thread::sleep_until(std::min(deadline, make_deadline(kDrainPollInterval)));
+  }
+  std::ranges::for_each(handshake_threads_, &HandshakeThread::stop);
+  std::ranges::for_each(attach_workers_, &Worker::stop);
+  bool is_complete = true;
+  for (const auto& thread : shard_threads_) {
+    is_complete &= thread->stop();
+  }
+  inbox_->close();
+  close_status_ = is_complete ? Status()
+                              : Error{ErrorCode::timeout,
+                                      "a message was still unsettled, or its receipt unstored"};
+  const std::lock_guard lock(mutex_);
+  final_drop_count_ = listeners_.read_drop_count();
+  listeners_ = {};
+  return *close_status_;
+}
+
+}  // namespace pullwire

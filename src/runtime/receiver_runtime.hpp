@@ -1,0 +1,70 @@
+// The threads and sockets around a ReceiverCore.
+#pragma once
+
+#include "crypto/system_random.hpp"
+#include "handshake/openssl_engine.hpp"
+#include "receiver/receiver_core.hpp"
+#include "runtime/handshake_thread.hpp"
+#include "runtime/listeners.hpp"
+#include "runtime/shard_thread.hpp"
+
+namespace pullwire {
+
+/// Implements Receiver. Thread-safe.
+class ReceiverRuntime {
+ public:
+  static Result<std::unique_ptr<ReceiverRuntime>> open(ReceiverOptions options);
+  ReceiverRuntime(ReceiverOptions options, const BudgetConfig& config, Listeners listeners);
+  ~ReceiverRuntime();
+
+  const std::shared_ptr<Inbox>& get_inbox() const { return inbox_; }
+  const std::vector<std::string>& get_addresses() const { return addresses_; }
+  ShardThread& get_shard_thread(std::string_view sender_name) {
+    return *shard_threads_[core_.get_shard_index(sender_name)];
+  }
+
+  /// Calls `change`, which uses a setter of the core, and lets every shard act on it.
+  Status update_core(const std::function<Status(ReceiverCore&)>& change);
+  Status set_credentials(Credentials credentials);
+  ReceiverStatistics get_statistics(bool include_connections);
+  Status close(Duration timeout);
+
+ private:
+  Status start_threads(std::uint32_t shard_count);
+  void queue_attach(HandshakeThread& thread, IncomingHandshake handshake);
+  /// Runs on an attach worker and returns the handshake's reply.
+  std::vector<std::byte> attach_sender(IncomingHandshake handshake);
+  Result<SenderReceipts> admit_sender(const AuthenticatedPeer& peer);
+  void report_failure(const HandshakeFailure& failure);
+  bool is_drained();
+
+  const std::shared_ptr<ReceiptStore> store_;
+  const std::function<bool(std::string_view)> authorize_;
+  const Logger logger_;
+  SystemRandom random_;
+  OpenSslEngine engine_;
+  ReceiverCore core_;
+  const std::vector<std::string> addresses_;
+  std::shared_ptr<Inbox> inbox_;
+  std::vector<std::unique_ptr<ShardThread>> shard_threads_;
+  std::vector<std::unique_ptr<HandshakeThread>> handshake_threads_;
+  /// Each sender name has one worker, so that its attaches keep their order.
+  std::vector<std::unique_ptr<Worker>> attach_workers_;
+
+  std::atomic<std::uint64_t> handshake_count_ = 0;
+  std::atomic<std::uint64_t> failed_handshake_count_ = 0;
+
+  /// Guards the members below it up to `close_mutex_`.
+  std::mutex mutex_;
+  /// Empty once closed.
+  Listeners listeners_;
+  std::uint64_t final_drop_count_ = 0;
+  Instant failure_window_end_;
+  std::size_t reported_failure_count_ = 0;
+
+  std::mutex close_mutex_;
+  std::optional<Status> close_status_;
+  std::atomic<bool> is_closing_ = false;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,83 @@
+// One of a receiver's I/O threads.
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "receiver/receiver_shard.hpp"
+#include "runtime/datagram_reader.hpp"
+#include "runtime/datagram_writer.hpp"
+#include "runtime/inbox.hpp"
+
+namespace pullwire {
+
+/// Drives one ReceiverShard. Its public methods are thread-safe, except `start` and `stop`.
+class ShardThread {
+ public:
+  using HandshakeSink = std::function<void(const Datagram&)>;
+
+  /// `sockets` is indexed by `Route::socket_index`. The references outlive this object.
+  ShardThread(std::uint32_t index, ReceiverShard& shard, std::vector<const UdpSocket*> sockets,
+              Inbox& inbox, ReceiptStore& store, HandshakeSink handshake_sink);
+
+  void start();
+  /// Ends the thread, stores the remaining receipts and closes the shard.
+  /// Returns whether the shard was drained.
+  bool stop();
+
+  /// Calls `function(shard, now)` while the I/O thread is not using the shard.
+  template <typename Function>
+  auto inspect_shard(const Function& function) {
+    const std::lock_guard lock(mutex_);
+    return function(shard_, read_clock());
+  }
+
+  /// As `inspect_shard`; the I/O thread then acts on the change.
+  template <typename Function>
+  auto update_shard(const Function& function) {
+    const std::lock_guard lock(mutex_);
+    mailbox_.wake_thread();
+    return function(shard_, read_clock());
+  }
+
+ private:
+  void run_loop();
+  /// Both return the number of inputs.
+  std::size_t handle_mailbox();
+  std::size_t read_sockets();
+  void dispatch_datagram(Instant now, const Datagram& datagram);
+  /// Returns the time of the next call.
+  Instant produce_output();
+  /// Requires `mutex_`. Returns whether the shard was given a result.
+  bool start_commit(Instant now);
+  void commit_batch();
+
+  const std::uint32_t index_;
+  const std::vector<const UdpSocket*> sockets_;
+  Inbox& inbox_;
+  ShardMailbox& mailbox_;
+  ReceiptStore& store_;
+  const bool is_store_durable_;
+  const HandshakeSink handshake_sink_;
+
+  /// Guards `shard_` and `pending_batch_`; never held across a socket call or a durable commit.
+  std::mutex mutex_;
+  ReceiverShard& shard_;
+  const ReceiptBatch* pending_batch_ = nullptr;
+
+  // Used by the I/O thread only.
+  DatagramReader reader_;
+  DatagramWriter writer_;
+  TransmitQueue output_;
+  DatagramBacklog forwarded_;
+  DeliveryList settlements_;
+  DeliveryList deliveries_;
+  std::vector<Event> events_;
+  bool has_unread_datagrams_ = false;
+
+  std::atomic<bool> is_stopping_ = false;
+  Worker commit_worker_{"pullwire-commit"};
+  std::thread thread_;
+};
+
+}  // namespace pullwire

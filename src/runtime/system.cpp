@@ -1,0 +1,74 @@
+#include "runtime/system.hpp"
+
+#include <fmt/core.h>
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <system_error>
+
+namespace pullwire {
+
+UniqueDescriptor::~UniqueDescriptor() {
+  if (value_ >= 0) {
+    ::close(value_);
+  }
+}
+
+Error make_errno_error(std::string_view operation) {
+  return {ErrorCode::network,
+          fmt::format("{}: {}", operation, std::generic_category().message(errno))};
+}
+
+Result<UniqueDescriptor> adopt_descriptor(int value, std::string_view operation) {
+  if (value < 0) {
+    return make_errno_error(operation);
+  }
+  return UniqueDescriptor(value);
+}
+
+Result<UniqueDescriptor> open_event_descriptor() {
+  return adopt_descriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd");
+}
+
+void set_event_descriptor(const UniqueDescriptor& descriptor) {
+  eventfd_write(descriptor.get(), 1);
+}
+
+void clear_event_descriptor(const UniqueDescriptor& descriptor) {
+  eventfd_t count = 0;
+  eventfd_read(descriptor.get(), &count);
+}
+
+Instant make_deadline(Duration timeout) {
+  const Instant now = read_clock();
+  return timeout >= kNever - now ? kNever : now + std::max(timeout, Duration::zero());
+}
+
+timespec to_timespec(Duration duration) {
+  duration = std::max(duration, Duration::zero());
+  return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
+}
+
+std::uint32_t count_available_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return static_cast<std::uint32_t>(std::max(CPU_COUNT(&cores), 1));
+}
+
+std::thread start_thread(const char* name, std::function<void()> function) {
+  sigset_t all_signals{};
+  sigset_t previous_signals{};
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::thread thread([name, function = std::move(function)] {
+    pthread_setname_np(pthread_self(), name);
+    function();
+  });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
+}
+
+}  // namespace pullwire
