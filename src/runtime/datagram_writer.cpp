@@ -92,8 +92,8 @@ bool DatagramWriter::write_batch(const UdpSocket& socket, const TransmitQueue& q
   }
   bool is_complete = true;
   for (std::size_t index = 0; index < count;) {
-    const int sent_count =
-        sendmmsg(socket.get_descriptor(), &headers_[index], static_cast<unsigned>(count - index), 0);
+    const int sent_count = sendmmsg(socket.get_descriptor(), &headers_[index],
+                                    static_cast<unsigned>(count - index), 0);
     if (sent_count > 0) {
       index += static_cast<std::size_t>(sent_count);
       continue;

@@ -13,9 +13,9 @@ constexpr std::size_t kMaxListenCount = 16;
 
 Result<std::vector<Address>> parse_listen_addresses(const std::vector<std::string>& listen) {
   if (listen.empty() || listen.size() > kMaxListenCount) {
-    return Error{ErrorCode::invalid_argument,
-                 fmt::format("listen has {} addresses; expected 1 to {}", listen.size(),
-                             kMaxListenCount)};
+    return Error{
+        ErrorCode::invalid_argument,
+        fmt::format("listen has {} addresses; expected 1 to {}", listen.size(), kMaxListenCount)};
   }
   std::vector<Address> addresses;
   for (const std::string& text : listen) {
@@ -25,8 +25,9 @@ Result<std::vector<Address>> parse_listen_addresses(const std::vector<std::strin
     }
     const auto address = parse_numeric_address(*endpoint);
     if (!address) {
-      return Error{ErrorCode::invalid_argument,
-                   fmt::format("listen address '{}' has a host name; expected an IP address", text)};
+      return Error{
+          ErrorCode::invalid_argument,
+          fmt::format("listen address '{}' has a host name; expected an IP address", text)};
     }
     addresses.push_back(*address);
   }

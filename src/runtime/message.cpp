@@ -26,6 +26,10 @@ std::span<const std::byte> Message::payload() const {
   return get_delivery().payload.get_bytes();
 }
 
+SharedPayload Message::share_payload() const {
+  return {payload(), delivery_->payload.share_ownership()};
+}
+
 const MessageId& Message::id() const {
   return get_delivery().id;
 }

@@ -27,9 +27,8 @@ Status validate_options(const ReceiverOptions& options) {
                  "the application's own store"};
   }
   if (options.io_threads > kMaxIoThreadCount) {
-    return Error{ErrorCode::invalid_argument,
-                 fmt::format("io_threads is {}; expected at most {}", options.io_threads,
-                             kMaxIoThreadCount)};
+    return Error{ErrorCode::invalid_argument, fmt::format("io_threads is {}; expected at most {}",
+                                                          options.io_threads, kMaxIoThreadCount)};
   }
   return validate_credentials(options.credentials);
 }
@@ -187,9 +186,9 @@ void ReceiverRuntime::report_failure(const HandshakeFailure& failure) {
   }
   std::vector<Event> events = {
       {.kind = EventKind::connect_failed,
-       .error = Error{failure.error.code, fmt::format("handshake with {}: {}",
-                                                      to_string(failure.remote),
-                                                      failure.error.message)}}};
+       .error =
+           Error{failure.error.code, fmt::format("handshake with {}: {}", to_string(failure.remote),
+                                                 failure.error.message)}}};
   inbox_->publish_events(events);
 }
 
@@ -226,7 +225,8 @@ Status ReceiverRuntime::set_credentials(Credentials credentials) {
     for (const auto& identity : identities) {
       static_cast<void>(verify(*identity));
     }
-    thread->update_shard([&](ReceiverShard& shard, Instant now) { shard.verify_peers(now, verify); });
+    thread->update_shard(
+        [&](ReceiverShard& shard, Instant now) { shard.verify_peers(now, verify); });
   }
   return {};
 }

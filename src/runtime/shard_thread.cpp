@@ -186,11 +186,13 @@ bool ShardThread::start_commit(Instant now) {
 }
 
 void ShardThread::commit_batch() {
-  const ReceiptBatch* batch = inspect_shard(
-      [this](ReceiverShard& /*shard*/, Instant /*now*/) { return std::exchange(pending_batch_, {}); });
+  const ReceiptBatch* batch = inspect_shard([this](ReceiverShard& /*shard*/, Instant /*now*/) {
+    return std::exchange(pending_batch_, {});
+  });
   if (batch != nullptr) {
     const Status status = store_.commit_receipts(batch->receipts, batch->compactions);
-    update_shard([&](ReceiverShard& shard, Instant now) { shard.handle_receipt_result(now, status); });
+    update_shard(
+        [&](ReceiverShard& shard, Instant now) { shard.handle_receipt_result(now, status); });
   }
 }
 

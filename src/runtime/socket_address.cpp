@@ -72,9 +72,9 @@ bool is_wildcard(const Address& address) {
 
 Result<HostAndPort> parse_host_and_port(std::string_view text) {
   const auto make_error = [text](std::string_view cause) {
-    return Error{ErrorCode::invalid_argument,
-                 fmt::format(R"(address '{}' {}; expected "host:port" or "[ipv6]:port")", text,
-                             cause)};
+    return Error{
+        ErrorCode::invalid_argument,
+        fmt::format(R"(address '{}' {}; expected "host:port" or "[ipv6]:port")", text, cause)};
   };
   const std::size_t colon_index = text.rfind(':');
   if (colon_index == std::string::npos) {

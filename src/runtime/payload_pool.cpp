@@ -1,0 +1,46 @@
+#include "runtime/payload_pool.hpp"
+
+#include <algorithm>
+
+namespace pullwire {
+namespace {
+
+constexpr Duration kTrimInterval = 2s;
+
+}  // namespace
+
+struct PayloadPool::Owner {
+  Owner(PayloadPool& owning_pool, std::size_t size) : pool(owning_pool) {
+    const std::lock_guard lock(pool.mutex_);
+    pool.was_used_ = true;
+    buffer = pool.pool_.allocate_buffer(size);
+  }
+  Owner(const Owner&) = delete;
+  Owner& operator=(const Owner&) = delete;
+  ~Owner() {
+    const std::lock_guard lock(pool.mutex_);
+    pool.pool_.recycle_buffer(std::move(buffer));
+  }
+
+  PayloadPool& pool;
+  Buffer buffer;
+};
+
+SharedPayload PayloadPool::copy_payload(std::span<const std::byte> bytes) {
+  auto owner = std::make_shared<Owner>(*this, bytes.size());
+  const std::span<std::byte> copy = owner->buffer.get_bytes();
+  std::ranges::copy(bytes, copy.begin());
+  return {copy, std::move(owner)};
+}
+
+void PayloadPool::trim_cache(Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (now >= next_trim_time_) {
+    next_trim_time_ = now + kTrimInterval;
+    if (!std::exchange(was_used_, false)) {
+      pool_ = BufferPool(kMaxCachedBytes);
+    }
+  }
+}
+
+}  // namespace pullwire

@@ -1,0 +1,29 @@
+// A sender's copies of payloads.
+#pragma once
+
+#include <mutex>
+
+#include "base/buffer_pool.hpp"
+#include "base/time.hpp"
+
+namespace pullwire {
+
+/// Thread-safe. Outlives the payloads that it returns.
+class PayloadPool {
+ public:
+  /// Copies outside the pool's lock. The buffer returns to the pool with the last owner.
+  SharedPayload copy_payload(std::span<const std::byte> bytes);
+  /// Frees the cached buffers if none was needed for a while.
+  void trim_cache(Instant now);
+
+ private:
+  struct Owner;
+  static constexpr std::size_t kMaxCachedBytes = 16_MiB;
+
+  std::mutex mutex_;
+  BufferPool pool_{kMaxCachedBytes};
+  bool was_used_ = false;
+  Instant next_trim_time_;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,129 @@
+#include "pullwire/sender.hpp"
+
+#include "runtime/sender_runtime.hpp"
+
+namespace pullwire {
+
+Completion::Completion(Data data, std::shared_ptr<SenderRuntime> runtime)
+    : data_(std::move(data)), runtime_(std::move(runtime)) {}
+
+void Completion::acknowledge() {
+  if (const std::shared_ptr<SenderRuntime> runtime = std::move(runtime_)) {
+    runtime->acknowledge_outcome(data_.connection_index, data_.id.sequence);
+  }
+}
+
+Connection::Connection(std::uint32_t index, std::shared_ptr<SenderRuntime> runtime)
+    : index_(index), runtime_(std::move(runtime)) {}
+
+Result<MessageId> Connection::send(std::span<const std::byte> payload, const SendOptions& options,
+                                   Duration timeout) {
+  return runtime_->send_message(index_, payload, options, timeout);
+}
+
+Result<MessageId> Connection::send(SharedPayload payload, const SendOptions& options,
+                                   Duration timeout) {
+  return runtime_->send_message(index_, std::move(payload), options, timeout);
+}
+
+Result<MessageId> Connection::try_send(std::span<const std::byte> payload,
+                                       const SendOptions& options) {
+  return runtime_->send_message(index_, payload, options, std::nullopt);
+}
+
+Result<MessageId> Connection::try_send(SharedPayload payload, const SendOptions& options) {
+  return runtime_->send_message(index_, std::move(payload), options, std::nullopt);
+}
+
+void Connection::announce(std::uint64_t size, Duration delay) {
+  runtime_->announce_message(index_, size, delay);
+}
+
+Status Connection::flush(Duration timeout) {
+  return runtime_->flush(index_, timeout);
+}
+
+RecoveredState Connection::get_recovered_state() const {
+  return runtime_->inspect_core(
+      [this](const SenderCore& core) { return core.get_recovered_state(index_); });
+}
+
+Result<Sender> Sender::open(SenderOptions options) {
+  auto runtime = SenderRuntime::open(std::move(options));
+  if (!runtime) {
+    return runtime.error();
+  }
+  return Sender(std::move(*runtime));
+}
+
+Sender::Sender(std::shared_ptr<SenderRuntime> runtime) : runtime_(std::move(runtime)) {}
+Sender::Sender(Sender&&) noexcept = default;
+
+Sender& Sender::operator=(Sender&& other) noexcept {
+  Sender replaced(std::move(other));
+  runtime_.swap(replaced.runtime_);
+  return *this;
+}
+
+Sender::~Sender() {
+  if (runtime_) {
+    runtime_->shut_down();
+  }
+}
+
+Result<Connection> Sender::connect(const ConnectOptions& options) {
+  const auto index = runtime_->connect(options);
+  if (!index) {
+    return index.error();
+  }
+  return Connection(*index, runtime_);
+}
+
+std::vector<std::string> Sender::get_recovered_names() const {
+  return runtime_->inspect_core([](const SenderCore& core) { return core.get_recovered_names(); });
+}
+
+std::vector<Completion> Sender::poll_completions(Duration timeout) {
+  std::vector<Completion::Data> outcomes = runtime_->wait_for_completions(timeout);
+  std::vector<Completion> completions;
+  completions.reserve(outcomes.size());
+  for (Completion::Data& outcome : outcomes) {
+    completions.emplace_back(std::move(outcome), runtime_);
+  }
+  return completions;
+}
+
+std::vector<Event> Sender::poll_events() {
+  return runtime_->take_events();
+}
+
+int Sender::get_descriptor() const {
+  return runtime_->observe_descriptor();
+}
+
+Status Sender::add_uplink(const Uplink& uplink) {
+  return runtime_->add_uplink(uplink);
+}
+
+Status Sender::remove_uplink(const Uplink& uplink) {
+  return runtime_->remove_uplink(uplink);
+}
+
+Status Sender::set_credentials(Credentials credentials) {
+  return runtime_->set_credentials(std::move(credentials));
+}
+
+SenderStatistics Sender::get_statistics() const {
+  return runtime_->inspect_core(
+      [](const SenderCore& core) { return core.get_statistics(read_clock()); });
+}
+
+Status Sender::flush(Duration timeout) {
+  return runtime_->flush(std::nullopt, timeout);
+}
+
+Status Sender::close(Duration timeout) {
+  return runtime_->close(timeout);
+}
+
+}  // namespace pullwire

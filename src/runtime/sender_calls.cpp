@@ -1,0 +1,192 @@
+// The methods of SenderRuntime that run on application threads.
+#include <fmt/core.h>
+
+#include "runtime/options.hpp"
+#include "runtime/sender_runtime.hpp"
+
+namespace pullwire {
+namespace {
+
+Error make_closed_error() {
+  return {ErrorCode::closed, "the sender is closed"};
+}
+
+}  // namespace
+
+Status SenderRuntime::update_if_open(const std::function<Status(Instant)>& change) {
+  Lock lock(mutex_);
+  if (state_ != State::open) {
+    return make_closed_error();
+  }
+  Status status = change(read_clock());
+  finish_update(lock);
+  return status;
+}
+
+Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) {
+  auto parsed = parse_connect_options(options);
+  if (!parsed) {
+    return parsed.error();
+  }
+  Lock lock(mutex_);
+  if (state_ != State::open) {
+    return make_closed_error();
+  }
+  const Instant now = read_clock();
+  auto index = core_.add_connection(now, std::move(parsed->config));
+  if (index) {
+    connections_.push_back({.name = options.name});
+    resolver_.add_connection(parsed->endpoints);
+    // The handshake's public-key work is left to the I/O thread.
+    poller_.set_timer(now);
+  }
+  return index;
+}
+
+Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Payload payload,
+                                              const SendOptions& options,
+                                              std::optional<Duration> timeout) {
+  const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
+  Lock lock(mutex_);
+  if (const auto* bytes = std::get_if<std::span<const std::byte>>(&payload)) {
+    if (const Status status = wait_for_capacity(lock, connection_index, bytes->size(), deadline);
+        !status) {
+      return status.error();
+    }
+    lock.unlock();
+    payload = payload_pool_.copy_payload(*bytes);
+    lock.lock();
+  }
+  auto& shared = std::get<SharedPayload>(payload);
+  if (const Status status =
+          wait_for_capacity(lock, connection_index, shared.bytes.size(), deadline);
+      !status) {
+    return status.error();
+  }
+  auto id = core_.submit_message(read_clock(), connection_index, std::move(shared), options);
+  finish_update(lock);
+  if (id && is_durable_ && timeout) {
+    if (const Status status = wait_until_stored(connection_index, id->sequence); !status) {
+      return status.error();
+    }
+  }
+  return id;
+}
+
+Status SenderRuntime::wait_for_capacity(Lock& lock, std::uint32_t connection_index,
+                                        std::uint64_t size, std::optional<Instant> deadline) {
+  while (state_ == State::open) {
+    Status status = core_.check_capacity(connection_index, size);
+    if (status || status.error().code != ErrorCode::would_block) {
+      return status;
+    }
+    if (!deadline) {
+      connections_[connection_index].expects_writable = true;
+      return status;
+    }
+    if (read_clock() >= *deadline) {
+      return Error{ErrorCode::timeout, "timed out: " + status.error().message};
+    }
+    progress_condition_.wait_until(lock, *deadline);
+  }
+  return make_closed_error();
+}
+
+Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence) {
+  const auto is_stored = [&] {
+    return core_.get_progress(connection_index).stored_sequence > sequence;
+  };
+  Lock lock(mutex_);
+  progress_condition_.wait(lock, [&] { return is_stored() || state_ >= State::closed; });
+  if (!is_stored()) {
+    return Error{ErrorCode::closed, "the sender was closed before the outbox stored the message"};
+  }
+  return {};
+}
+
+void SenderRuntime::announce_message(std::uint32_t connection_index, std::uint64_t size,
+                                     Duration delay) {
+  // An announcement is a hint, so a closed sender just ignores it.
+  static_cast<void>(update_if_open([&](Instant now) {
+    core_.announce_message(now, connection_index, size, std::clamp<Duration>(delay, 0s, 1h));
+    return Status();
+  }));
+}
+
+void SenderRuntime::acknowledge_outcome(std::uint32_t connection_index, std::uint64_t sequence) {
+  Lock lock(mutex_);
+  if (state_ == State::shut_down) {
+    return;
+  }
+  core_.acknowledge_outcome(read_clock(), connection_index, sequence);
+  has_progress_ = true;
+  finish_update(lock);
+}
+
+Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Duration timeout) {
+  const Instant deadline = make_deadline(timeout);
+  Lock lock(mutex_);
+  std::vector<std::pair<std::uint32_t, std::uint64_t>> targets;
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (connection_index.value_or(index) == index) {
+      targets.emplace_back(index, core_.get_progress(index).next_sequence);
+    }
+  }
+  for (const auto& [index, next_sequence] : targets) {
+    while (core_.get_progress(index).completed_sequence < next_sequence) {
+      if (state_ >= State::closed) {
+        return make_closed_error();
+      }
+      if (read_clock() >= deadline) {
+        return Error{ErrorCode::timeout,
+                     fmt::format("a message for '{}' has no outcome", connections_[index].name)};
+      }
+      progress_condition_.wait_until(lock, deadline);
+    }
+  }
+  return {};
+}
+
+std::vector<Completion::Data> SenderRuntime::wait_for_completions(Duration timeout) {
+  const Instant deadline = make_deadline(timeout);
+  Lock lock(mutex_);
+  while (completions_.empty() && !events_.has_unseen_event() && state_ < State::closed &&
+         read_clock() < deadline) {
+    output_condition_.wait_until(lock, deadline);
+  }
+  events_.mark_seen();
+  signal_.set_level(!events_.empty());
+  return std::exchange(completions_, {});
+}
+
+std::vector<Event> SenderRuntime::take_events() {
+  const std::lock_guard lock(mutex_);
+  signal_.set_level(!completions_.empty());
+  return events_.take_events();
+}
+
+int SenderRuntime::observe_descriptor() {
+  const std::lock_guard lock(mutex_);
+  return signal_.observe_descriptor();
+}
+
+Status SenderRuntime::add_uplink(const Uplink& uplink) {
+  return update_if_open([&](Instant now) { return uplinks_.add_uplink(now, uplink); });
+}
+
+Status SenderRuntime::remove_uplink(const Uplink& uplink) {
+  return update_if_open([&](Instant now) { return uplinks_.remove_uplink(now, uplink); });
+}
+
+Status SenderRuntime::set_credentials(Credentials credentials) {
+  if (Status status = validate_credentials(credentials); !status) {
+    return status;
+  }
+  return update_if_open([&](Instant now) {
+    engine_.set_credentials(std::move(credentials));
+    core_.verify_peers(now, std::bind_front(&OpenSslEngine::verify_peer, &engine_));
+    return Status();
+  });
+}
+
+}  // namespace pullwire

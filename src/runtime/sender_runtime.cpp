@@ -1,0 +1,268 @@
+// Opening, closing and the I/O loop. The application's other calls are in sender_calls.cpp.
+#include "runtime/sender_runtime.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "runtime/options.hpp"
+#include "store/directory_outbox.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kReadBufferCount = 16;
+// Bounds the time for which reading holds up transmission.
+constexpr std::size_t kMaxReadsPerSocket = 4;
+
+Status validate_options(const SenderOptions& options) {
+  if (!options.outbox) {
+    return Error{ErrorCode::invalid_argument,
+                 "outbox is required; use Outbox::in_directory or Outbox::in_memory"};
+  }
+  if (options.outbox->directory && options.outbox->directory->empty()) {
+    return Error{ErrorCode::invalid_argument, "the outbox directory is an empty path"};
+  }
+  if (options.max_message_size == 0 || options.max_message_size > kMessageSizeLimit) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("max_message_size is {}; expected 1 to {}", options.max_message_size,
+                             kMessageSizeLimit)};
+  }
+  if (options.uplinks.size() > kMaxPathCount) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("uplinks has {} entries; expected at most {}", options.uplinks.size(),
+                             kMaxPathCount)};
+  }
+  return validate_credentials(options.credentials);
+}
+
+Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
+                                                const Outbox& outbox) {
+  auto poller = SenderPoller::open();
+  auto descriptor = open_event_descriptor();
+  if (!poller || !descriptor) {
+    return poller ? descriptor.error() : poller.error();
+  }
+  SenderRuntime::Resources resources{.config = {.max_message_size = options.max_message_size},
+                                     .poller = std::move(*poller),
+                                     .signal_descriptor = std::move(*descriptor)};
+  if (outbox.directory) {
+    static SystemRandom random;
+    auto opened = open_directory_outbox(get_posix_file_system(), random, *outbox.directory);
+    if (!opened) {
+      return opened.error();
+    }
+    resources.outbox = std::move(opened->store);
+    resources.config.recovered_outbox = std::move(opened->recovered);
+  }
+  return resources;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<SenderRuntime>> SenderRuntime::open(SenderOptions options) {
+  if (const Status status = validate_options(options); !status) {
+    return status.error();
+  }
+  auto resources = open_resources(options, options.outbox.value_or(Outbox()));
+  if (!resources) {
+    return resources.error();
+  }
+  auto runtime = std::make_shared<SenderRuntime>(options, std::move(*resources));
+  if (options.uplinks.empty()) {
+    options.uplinks.emplace_back();
+  }
+  for (const Uplink& uplink : options.uplinks) {
+    if (const Status status = runtime->uplinks_.add_uplink(read_clock(), uplink); !status) {
+      return status.error();
+    }
+  }
+  runtime->thread_ = start_thread("pullwire-sender", [self = runtime.get()] { self->run_loop(); });
+  return runtime;
+}
+
+SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
+    : logger_(std::move(options.log)),
+      engine_(std::move(options.credentials), std::move(options.key_log)),
+      is_durable_(resources.outbox != nullptr),
+      outbox_(std::move(resources.outbox)),
+      core_(std::move(resources.config), random_, handshakes_),
+      poller_(std::move(resources.poller)),
+      reader_(kReadBufferCount, kMaxDatagramSize),
+      signal_(std::move(resources.signal_descriptor)),
+      resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)) {}
+
+void SenderRuntime::run_loop() {
+  SenderPoller::ReadySet ready;
+  while (true) {
+    Lock lock(mutex_);
+    if (state_ >= State::closed) {
+      return;
+    }
+    read_sockets(ready);
+    const Instant deadline = poll_core();
+    const Instant now = read_clock();
+    const bool may_block = deadline > now;
+    if (may_block) {
+      poller_.set_timer(deadline);
+    }
+    payload_pool_.trim_cache(now);
+    notify_application(lock);
+    ready = poller_.wait_for_input(may_block);
+  }
+}
+
+void SenderRuntime::read_sockets(const SenderPoller::ReadySet& ready) {
+  for (std::uint32_t index = 0; index < kMaxPathCount; ++index) {
+    const UdpSocket* socket = ready[index] ? uplinks_.get_socket(index) : nullptr;
+    for (std::size_t count = 0; socket != nullptr && count < kMaxReadsPerSocket; ++count) {
+      const std::span<Datagram> datagrams = reader_.read_datagrams(*socket, index);
+      const Instant now = read_clock();
+      for (Datagram& datagram : datagrams) {
+        datagram.route.local = {};
+        core_.handle_datagram(now, datagram);
+      }
+      if (!reader_.is_full()) {
+        break;
+      }
+    }
+  }
+}
+
+Instant SenderRuntime::poll_core() {
+  const Instant now = read_clock();
+  const Instant deadline = core_.poll_transmit(now, output_);
+  uplinks_.write_datagrams(now, output_);
+  collect_output(now);
+  return deadline;
+}
+
+void SenderRuntime::collect_output(Instant now) {
+  const std::size_t previous_count = completions_.size();
+  core_.take_completions(completions_);
+  has_progress_ |= completions_.size() > previous_count;
+  core_.take_events(new_events_);
+  for (Event& event : new_events_) {
+    publish_event(std::move(event));
+  }
+  new_events_.clear();
+  // A closed core has no timer for retries, so after a failure only the application causes one.
+  if (is_durable_ && !is_batch_out_ && (state_ < State::closed || commit_status_)) {
+    if (const auto records = core_.take_outbox_batch(now); !records.empty()) {
+      is_batch_out_ = true;
+      outbox_worker_.post_task([this, records] { commit_batch(records); });
+    }
+  }
+}
+
+void SenderRuntime::publish_event(Event event) {
+  const auto connection = std::ranges::find(connections_, event.peer_name, &ConnectionState::name);
+  if (connection != connections_.end()) {
+    if (event.kind == EventKind::writable && !std::exchange(connection->expects_writable, false)) {
+      return;
+    }
+    if (event.kind == EventKind::connect_failed || event.kind == EventKind::disconnected) {
+      resolver_.refresh_connection(static_cast<std::uint32_t>(connection - connections_.begin()));
+    }
+  }
+  logger_.write_event(event);
+  events_.push_event(std::move(event));
+}
+
+void SenderRuntime::finish_update(Lock& lock) {
+  if (state_ < State::closed) {
+    poller_.set_timer(poll_core());
+  } else {
+    collect_output(read_clock());
+  }
+  notify_application(lock);
+}
+
+void SenderRuntime::notify_application(Lock& lock) {
+  signal_.set_level(!completions_.empty() || !events_.empty());
+  const bool has_output =
+      !completions_.empty() || events_.has_unseen_event() || state_ >= State::closed;
+  const bool has_progress = std::exchange(has_progress_, false);
+  lock.unlock();
+  if (has_output) {
+    output_condition_.notify_all();
+  }
+  if (has_progress) {
+    progress_condition_.notify_all();
+  }
+}
+
+void SenderRuntime::commit_batch(std::span<const OutboxRecord> records) {
+  Status status = outbox_->commit_records(records);
+  Lock lock(mutex_);
+  core_.handle_outbox_result(read_clock(), status);
+  commit_status_ = std::move(status);
+  is_batch_out_ = false;
+  has_progress_ = true;
+  finish_update(lock);
+}
+
+Status SenderRuntime::commit_remaining_records(Lock& lock) {
+  commit_status_ = {};
+  has_progress_ = true;
+  finish_update(lock);
+  lock.lock();
+  progress_condition_.wait(lock, [this] { return !is_batch_out_; });
+  return commit_status_;
+}
+
+void SenderRuntime::apply_resolution(NameResolver::Resolution resolution) {
+  Lock lock(mutex_);
+  if (state_ >= State::closed) {
+    return;
+  }
+  core_.set_addresses(resolution.connection_index, resolution.receiver_index,
+                      std::move(resolution.addresses));
+  if (!resolution.status) {
+    publish_event({.kind = EventKind::connect_failed,
+                   .peer_name = connections_[resolution.connection_index].name,
+                   .error = resolution.status.error()});
+  }
+  finish_update(lock);
+}
+
+Status SenderRuntime::close(Duration timeout) {
+  const Instant deadline = make_deadline(timeout);
+  const std::lock_guard close_lock(close_mutex_);
+  if (close_status_) {
+    return *close_status_;
+  }
+  Lock lock(mutex_);
+  state_ = State::draining;
+  has_progress_ = true;
+  notify_application(lock);
+  const Status drain_status = flush(std::nullopt, deadline - read_clock());
+
+  lock.lock();
+  progress_condition_.wait(lock, [this] { return !is_batch_out_; });
+  state_ = State::closed;
+  const Instant now = read_clock();
+  core_.close(now, output_);
+  uplinks_.write_datagrams(now, output_);
+  uplinks_.close_sockets();
+  poller_.set_timer(now);
+  const Status commit_status = commit_remaining_records(lock);
+  lock.unlock();
+  thread_.join();
+  resolver_.stop();
+  close_status_ = commit_status ? drain_status : commit_status;
+  return *close_status_;
+}
+
+void SenderRuntime::shut_down() {
+  static_cast<void>(close(Duration::zero()));
+  Lock lock(mutex_);
+  // After a failure the outcomes come again at the next start, which is safe.
+  static_cast<void>(commit_remaining_records(lock));
+  state_ = State::shut_down;
+  lock.unlock();
+  outbox_worker_.stop();
+  outbox_.reset();
+}
+
+}  // namespace pullwire

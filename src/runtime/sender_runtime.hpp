@@ -1,0 +1,133 @@
+// The threads and sockets around a SenderCore.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "crypto/system_random.hpp"
+#include "handshake/handshake_client.hpp"
+#include "handshake/openssl_engine.hpp"
+#include "runtime/datagram_reader.hpp"
+#include "runtime/event_queue.hpp"
+#include "runtime/level_signal.hpp"
+#include "runtime/name_resolver.hpp"
+#include "runtime/payload_pool.hpp"
+#include "runtime/uplink_set.hpp"
+
+namespace pullwire {
+
+/// Implements Sender, Connection and Completion. Thread-safe: one lock guards the core, and
+/// whichever thread changes the core also transmits the result.
+class SenderRuntime {
+ public:
+  struct Resources {
+    SenderConfig config;
+    /// Null for an outbox in memory.
+    std::unique_ptr<OutboxStore> outbox;
+    SenderPoller poller;
+    UniqueDescriptor signal_descriptor;
+  };
+
+  /// A payload to copy or to share.
+  using Payload = std::variant<std::span<const std::byte>, SharedPayload>;
+
+  static Result<std::shared_ptr<SenderRuntime>> open(SenderOptions options);
+  SenderRuntime(SenderOptions& options, Resources resources);
+
+  Result<std::uint32_t> connect(const ConnectOptions& options);
+  /// Never blocks without a `timeout`.
+  Result<MessageId> send_message(std::uint32_t connection_index, Payload payload,
+                                 const SendOptions& options, std::optional<Duration> timeout);
+  void announce_message(std::uint32_t connection_index, std::uint64_t size, Duration delay);
+  void acknowledge_outcome(std::uint32_t connection_index, std::uint64_t sequence);
+  /// Covers every connection if `connection_index` is empty.
+  Status flush(std::optional<std::uint32_t> connection_index, Duration timeout);
+
+  std::vector<Completion::Data> wait_for_completions(Duration timeout);
+  std::vector<Event> take_events();
+  int observe_descriptor();
+
+  Status add_uplink(const Uplink& uplink);
+  Status remove_uplink(const Uplink& uplink);
+  Status set_credentials(Credentials credentials);
+
+  /// Returns `function(core)`.
+  template <typename Function>
+  auto inspect_core(const Function& function) {
+    const std::lock_guard lock(mutex_);
+    return function(std::as_const(core_));
+  }
+
+  Status close(Duration timeout);
+  /// Closes, then releases the outbox and ends the last thread. No callback runs afterwards.
+  void shut_down();
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  enum class State : std::uint8_t { open, draining, closed, shut_down };
+
+  struct ConnectionState {
+    std::string name;
+    /// A `try_send` was refused. Blocking sends need no EventKind::writable.
+    bool expects_writable = false;
+  };
+
+  void run_loop();
+  void read_sockets(const SenderPoller::ReadySet& ready);
+  /// Transmits and collects the core's output, and returns the time of the next call.
+  Instant poll_core();
+  void collect_output(Instant now);
+  void publish_event(Event event);
+  /// Follows every input to the core: polls it, sets the timer and releases `lock`.
+  void finish_update(Lock& lock);
+  /// Releases `lock` and wakes the application threads whose wait may be over.
+  void notify_application(Lock& lock);
+  /// Runs `change(now)` and `finish_update` unless the sender is closing.
+  Status update_if_open(const std::function<Status(Instant)>& change);
+
+  Status wait_for_capacity(Lock& lock, std::uint32_t connection_index, std::uint64_t size,
+                           std::optional<Instant> deadline);
+  Status wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence);
+  void commit_batch(std::span<const OutboxRecord> records);
+  /// Requires a closed core. Returns the result of one more commit of what is due.
+  Status commit_remaining_records(Lock& lock);
+  void apply_resolution(NameResolver::Resolution resolution);
+
+  const Logger logger_;
+  SystemRandom random_;
+  OpenSslEngine engine_;
+  TlsClientHandshakeFactory handshakes_{engine_, random_};
+  PayloadPool payload_pool_;
+  const bool is_durable_;
+  /// Used by `outbox_worker_` only.
+  std::unique_ptr<OutboxStore> outbox_;
+
+  std::mutex mutex_;
+  SenderCore core_;
+  SenderPoller poller_;
+  UplinkSet uplinks_{core_, poller_, logger_};
+  DatagramReader reader_;
+  TransmitQueue output_;
+  std::vector<ConnectionState> connections_;
+  State state_ = State::open;
+  bool is_batch_out_ = false;
+  Status commit_status_;
+
+  std::vector<Completion::Data> completions_;
+  std::vector<Event> new_events_;
+  EventQueue events_;
+  LevelSignal signal_;
+  /// Signals completions, events and `close`.
+  std::condition_variable output_condition_;
+  /// Signals what `send`, `flush` and `close` wait for, after `has_progress_` was set.
+  std::condition_variable progress_condition_;
+  bool has_progress_ = false;
+
+  std::mutex close_mutex_;
+  std::optional<Status> close_status_;
+  NameResolver resolver_;
+  Worker outbox_worker_{"pullwire-outbox"};
+  std::thread thread_;
+};
+
+}  // namespace pullwire
