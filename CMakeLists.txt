@@ -1,5 +1,8 @@
 cmake_minimum_required(VERSION 3.25)
-project(pullwire VERSION 0.1.0 LANGUAGES C CXX)
+project(pullwire VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Multipath message transport with confirmation on consumption")
+include(GNUInstallDirs)
+option(PULLWIRE_INSTALL "Define the installation rules" ${PROJECT_IS_TOP_LEVEL})
 
 option(PULLWIRE_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 option(PULLWIRE_BUILD_STORES "Build pullwire::sqlite and pullwire::postgres" ${PROJECT_IS_TOP_LEVEL})
@@ -22,4 +25,7 @@ endif()
 if(PULLWIRE_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
+endif()
+if(PULLWIRE_INSTALL)
+  include(cmake/install.cmake)
 endif()

@@ -1,10 +1,50 @@
-find_package(Threads REQUIRED)
-find_package(OpenSSL 3.0 REQUIRED)
-find_package(fmt REQUIRED)
+string(COMPARE EQUAL "${CMAKE_SYSTEM_PROCESSOR}" x86_64 is_x86_64)
+option(PULLWIRE_USE_IPSEC_MB "Protect packets with ipsec-mb instead of OpenSSL" ${is_x86_64})
 
-# The whole library with its internal headers visible, for the simulator and the tests.
+find_package(Threads REQUIRED GLOBAL)
+find_package(OpenSSL 3.0 REQUIRED GLOBAL)
+find_package(fmt REQUIRED GLOBAL)
+set(dependencies fmt::fmt OpenSSL::SSL Threads::Threads)
+if(PULLWIRE_USE_IPSEC_MB)
+  find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+  list(APPEND dependencies ${IPSEC_MB_LIBRARY})
+  add_compile_definitions(PULLWIRE_USE_IPSEC_MB)
+endif()
+
+# The sources are compiled once, for both libraries. Only PULLWIRE_API symbols are visible.
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS *.cpp)
-add_library(pullwire_internal STATIC ${library_sources})
-target_include_directories(pullwire_internal PUBLIC ${PROJECT_SOURCE_DIR}/include .)
-target_link_libraries(pullwire_internal PUBLIC fmt::fmt OpenSSL::SSL Threads::Threads)
-add_library(pullwire::pullwire ALIAS pullwire_internal)
+add_library(pullwire_objects OBJECT ${library_sources})
+target_include_directories(pullwire_objects PRIVATE ${PROJECT_SOURCE_DIR}/include .)
+target_link_libraries(pullwire_objects PRIVATE ${dependencies})
+set_target_properties(pullwire_objects PROPERTIES
+  CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+
+foreach(kind shared static)
+  string(TOUPPER ${kind} library_type)
+  add_library(pullwire_${kind} ${library_type} $<TARGET_OBJECTS:pullwire_objects>)
+  target_include_directories(pullwire_${kind}
+                             INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  target_compile_features(pullwire_${kind} INTERFACE cxx_std_20)
+  target_link_libraries(pullwire_${kind} PRIVATE ${dependencies})
+  set_target_properties(pullwire_${kind} PROPERTIES OUTPUT_NAME pullwire)
+endforeach()
+
+# Before version 1.0, a minor release may change the ABI.
+set_target_properties(pullwire_shared PROPERTIES
+  EXPORT_NAME pullwire
+  VERSION ${PROJECT_VERSION}
+  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_link_options(pullwire_shared PRIVATE
+  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(pullwire_static PROPERTIES EXPORT_NAME static)
+
+# In a build tree, FetchContent included, both names are the static library. In an installation,
+# pullwire::pullwire is the shared one.
+add_library(pullwire::pullwire ALIAS pullwire_static)
+add_library(pullwire::static ALIAS pullwire_static)
+
+# The static library with its internal headers, for the tools, the lab and the tests.
+add_library(pullwire_internal INTERFACE)
+target_include_directories(pullwire_internal INTERFACE .)
+target_link_libraries(pullwire_internal INTERFACE pullwire_static ${dependencies})

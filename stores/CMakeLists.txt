@@ -8,7 +8,10 @@ function(add_sql_store name client_library)
   add_library(pullwire_${name} STATIC ${name}_store.cpp $<TARGET_OBJECTS:pullwire_sql>)
   target_include_directories(pullwire_${name}
                              PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include>)
-  target_link_libraries(pullwire_${name} PUBLIC pullwire::pullwire ${client_library})
+  # The package configuration links an installed store to the shared library.
+  target_link_libraries(pullwire_${name}
+                        PUBLIC $<BUILD_INTERFACE:pullwire::pullwire> ${client_library})
+  set_target_properties(pullwire_${name} PROPERTIES EXPORT_NAME ${name})
   add_library(pullwire::${name} ALIAS pullwire_${name})
 endfunction()
 

@@ -1,0 +1,51 @@
+# Wraps the presets of CMakePresets.json. Each target first installs the packages that it lacks.
+
+# release, asan (with UBSan) or tsan.
+PRESET ?= release
+JOBS ?= $(shell nproc)
+
+list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1)))
+CPP_SOURCES = $(call list_files,'*.cpp' '*.c')
+CPP_FILES = $(CPP_SOURCES) $(call list_files,'*.hpp' '*.h')
+PYTHON_FILES = $(call list_files,'*.py' '*.pyi')
+SHELL_FILES = .ci/run $(call list_files,'*.sh')
+
+.PHONY: build test demo lint format package clean configure
+.NOTPARALLEL:
+
+build: configure
+	cmake --build --preset $(PRESET) --parallel $(JOBS)
+
+test: install-test-packages build
+	ctest --preset $(PRESET) --parallel $(JOBS) --no-tests=error
+
+demo: configure
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire-lab
+	build/$(PRESET)/bin/pullwire-lab run scenarios/peak.toml --output output/demo
+
+lint: install-lint-packages configure
+	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)
+	@echo black; black --quiet --check --diff --line-length 100 $(PYTHON_FILES)
+	@echo flake8; flake8 --max-line-length 100 --extend-ignore E203 $(PYTHON_FILES)
+	@echo mypy; mypy --strict $(PYTHON_FILES)
+	@echo shellcheck; shellcheck $(SHELL_FILES)
+	@echo clang-tidy; echo $(CPP_SOURCES) | \
+	  xargs --max-procs $(JOBS) --max-args 1 clang-tidy-19 --quiet -p build/$(PRESET) \
+	  --extra-arg=-fno-caret-diagnostics
+
+format: install-lint-packages
+	@clang-format -i $(CPP_FILES)
+	@black --quiet --line-length 100 $(PYTHON_FILES)
+
+package: install-deb-packages build
+	cpack --config build/$(PRESET)/CPackConfig.cmake -B dist
+
+clean:
+	rm -rf build dist
+
+configure:
+	@scripts/install-packages.sh
+	cmake --preset $(PRESET)
+
+install-%-packages:
+	@scripts/install-packages.sh $*

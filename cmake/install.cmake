@@ -1,0 +1,47 @@
+# Rules for `cmake --install` and the Debian package.
+include(CMakePackageConfigHelpers)
+set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/pullwire)
+
+# Each component has its own export file, so a consumer needs only that component's dependencies.
+function(install_component name)
+  install(TARGETS pullwire_${name} EXPORT pullwire-${name}
+          INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+  install(EXPORT pullwire-${name} NAMESPACE pullwire:: DESTINATION ${package_directory}
+          FILE pullwire_${name}.cmake)
+endfunction()
+
+install_component(shared)
+install_component(static)
+install(DIRECTORY include/ TYPE INCLUDE)
+if(PULLWIRE_BUILD_STORES)
+  install_component(sqlite)
+  install_component(postgres)
+  install(DIRECTORY stores/include/ TYPE INCLUDE)
+endif()
+
+configure_file(cmake/pullwire-config.cmake.in pullwire-config.cmake @ONLY)
+write_basic_package_version_file(pullwire-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/pullwire-config.cmake
+              ${PROJECT_BINARY_DIR}/pullwire-config-version.cmake
+        DESTINATION ${package_directory})
+
+# pullwire.pc locates the headers relative to itself, so any installation prefix works.
+file(RELATIVE_PATH include_from_library ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+if(PULLWIRE_USE_IPSEC_MB)
+  set(ipsec_mb_flag -lIPSec_MB)
+endif()
+configure_file(cmake/pullwire.pc.in pullwire.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/pullwire.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_MAINTAINER "The pullwire developers")
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS
+    "libfmt-dev, libipsec-mb-dev, libpq-dev, libsqlite3-dev, libssl-dev")
+set(CPACK_PACKAGE_DESCRIPTION
+    "The shared and static libraries, the C++ and C headers, and the pullwire command.")
+include(CPack)
