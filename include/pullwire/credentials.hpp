@@ -46,6 +46,9 @@ class PULLWIRE_API Credentials {
   const std::shared_ptr<const TlsContext>& context() const { return context_; }
 
  private:
+  static Result<Credentials> parse_sources(const CredentialPem& pem,
+                                           const CredentialFiles& sources);
+
   std::shared_ptr<const TlsContext> context_;
 };
 

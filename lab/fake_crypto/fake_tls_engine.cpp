@@ -2,17 +2,22 @@
 
 #include <fmt/format.h>
 
-#include "base/byte_io.hpp"
+#include <algorithm>
+
 #include "crypto/peer_name.hpp"
 #include "lab/fake_crypto/checksum_protector.hpp"
+#include "wire/packet_header.hpp"
 
 namespace pullwire {
 namespace {
 
-// A flight is a key and a name, padded to about the size of its TLS counterpart.
+// A flight is two keys and a name, padded to about the size of its TLS counterpart.
 constexpr std::size_t kClientHelloSize = 280;
-constexpr std::size_t kServerFlightSize = 900;
-constexpr std::size_t kClientFlightSize = 620;
+constexpr std::size_t kServerFlightSize = 800;
+constexpr std::size_t kClientFlightSize = 600;
+
+// A record has the layout of a protected packet, with the body's size in its header.
+constexpr std::size_t kRecordOverhead = kPacketHeaderSize + kAuthenticationTagSize;
 
 class FakeTlsSession final : public TlsSession {
  public:
@@ -27,22 +32,29 @@ class FakeTlsSession final : public TlsSession {
   Status read_records(std::span<const std::byte> records,
                       std::vector<std::byte>& plaintext) override {
     input_.insert(input_.end(), records.begin(), records.end());
-    while (!is_established_ && input_.size() >= get_expected_size()) {
-      if (Status status = read_flight(); !status) {
+    while (true) {
+      const std::size_t size = ByteReader(input_).read_fixed<std::uint32_t>() + kRecordOverhead;
+      if (input_.size() < size) {
+        return {};
+      }
+      const auto record = std::span(input_).first(size);
+      if (!record_protector_.open_packet(0, 0, record)) {
+        return Error{ErrorCode::protocol, "a record failed its checksum"};
+      }
+      const auto body = record.subspan(kPacketHeaderSize, size - kRecordOverhead);
+      if (is_established_) {
+        plaintext.insert(plaintext.end(), body.begin(), body.end());
+      } else if (Status status = read_flight(body); !status) {
         return status;
       }
+      input_.erase(input_.begin(), input_.begin() + static_cast<std::ptrdiff_t>(size));
     }
-    if (is_established_) {
-      plaintext.insert(plaintext.end(), input_.begin(), input_.end());
-      input_.clear();
-    }
-    return {};
   }
 
   bool is_established() const override { return is_established_; }
 
   Status write_plaintext(std::span<const std::byte> plaintext) override {
-    output_.insert(output_.end(), plaintext.begin(), plaintext.end());
+    write_record(plaintext);
     return {};
   }
 
@@ -57,32 +69,33 @@ class FakeTlsSession final : public TlsSession {
   }
 
  private:
-  std::size_t get_expected_size() const {
-    if (server_name_) {
-      return kServerFlightSize;
-    }
-    return peer_name_.empty() ? kClientHelloSize : kClientFlightSize;
+  void write_record(std::span<const std::byte> body) {
+    output_.resize(output_.size() + body.size() + kRecordOverhead);
+    const auto record = std::span(output_).last(body.size() + kRecordOverhead);
+    ByteWriter(record).write_fixed(static_cast<std::uint32_t>(body.size()));
+    std::ranges::copy(body, record.begin() + kPacketHeaderSize);
+    record_protector_.seal_packet(0, 0, record);
   }
 
   void write_flight(std::size_t size) {
-    output_.resize(output_.size() + size);
-    ByteWriter writer{std::span(output_).last(size)};
+    std::vector<std::byte> flight(size);
+    ByteWriter writer(flight);
     writer.write_fixed(key_);
-    writer.write_string(name_);
     writer.write_fixed(peer_key_);
+    writer.write_string(name_);
+    write_record(flight);
   }
 
-  Status read_flight() {
-    const std::size_t size = get_expected_size();
-    ByteReader reader{std::span(input_).first(size)};
+  Status read_flight(std::span<const std::byte> flight) {
+    const bool is_hello = !server_name_ && peer_name_.empty();
+    ByteReader reader(flight);
     peer_key_ = reader.read_fixed<std::uint64_t>();
-    peer_name_ = reader.read_string(kMaxPeerNameSize);
     const auto echoed_key = reader.read_fixed<std::uint64_t>();
-    input_.erase(input_.begin(), input_.begin() + static_cast<std::ptrdiff_t>(size));
+    peer_name_ = reader.read_string(kMaxPeerNameSize);
     if (Status status = validate_peer_name(peer_name_); !status) {
       return Error{ErrorCode::authentication, status.error().message};
     }
-    if (size == kClientHelloSize) {
+    if (is_hello) {
       write_flight(kServerFlightSize);
       return {};
     }
@@ -105,6 +118,7 @@ class FakeTlsSession final : public TlsSession {
   std::string peer_name_;
   std::uint64_t key_;
   std::uint64_t peer_key_ = 0;
+  ChecksumProtector record_protector_{0, 0};
   std::vector<std::byte> input_;
   std::vector<std::byte> output_;
   bool is_established_ = false;

@@ -1,0 +1,61 @@
+// AES-128-GCM over one packet, from two libraries. Both produce the same bytes.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "crypto/openssl_support.hpp"
+#include "wire/packet_header.hpp"
+
+#ifdef PULLWIRE_USE_IPSEC_MB
+#include <intel-ipsec-mb.h>
+#endif
+
+namespace pullwire {
+
+using AesKey = std::span<const std::byte, 16>;
+using GcmNonce = std::array<std::uint8_t, 12>;
+
+/// A packet, split for authenticated encryption in place.
+struct PacketParts {
+  /// `packet` has room for a header and a tag.
+  explicit PacketParts(std::span<std::byte> packet)
+      : header(reinterpret_cast<std::uint8_t*>(packet.data())),
+        body(header + kPacketHeaderSize),
+        body_size(packet.size() - kPacketHeaderSize - kAuthenticationTagSize),
+        tag(body + body_size) {}
+
+  std::uint8_t* header;
+  std::uint8_t* body;
+  std::size_t body_size;
+  std::uint8_t* tag;
+};
+
+class OpenSslAesGcm {
+ public:
+  void set_key(AesKey key);
+  void encrypt_packet(const GcmNonce& nonce, const PacketParts& packet);
+  [[nodiscard]] bool decrypt_packet(const GcmNonce& nonce, const PacketParts& packet);
+
+ private:
+  void transform_body(const GcmNonce& nonce, const PacketParts& packet, bool is_encrypting);
+
+  OpenSslPointer<EVP_CIPHER_CTX> context_ = adopt_object(EVP_CIPHER_CTX_new());
+};
+
+#ifdef PULLWIRE_USE_IPSEC_MB
+class IpsecMbAesGcm {
+ public:
+  ~IpsecMbAesGcm() { OPENSSL_cleanse(&key_, sizeof(key_)); }
+
+  void set_key(AesKey key);
+  void encrypt_packet(const GcmNonce& nonce, const PacketParts& packet);
+  [[nodiscard]] bool decrypt_packet(const GcmNonce& nonce, const PacketParts& packet);
+
+ private:
+  alignas(64) gcm_key_data key_{};
+};
+#endif
+
+}  // namespace pullwire

@@ -1,0 +1,148 @@
+#include "crypto/aes_gcm_protector.hpp"
+
+#include <cstring>
+#include <string>
+#include <utility>
+
+#include "crypto/aes_gcm.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::uint8_t kKeyPhaseMask = 0x0f;
+
+// HKDF-Expand (RFC 5869) for one block of output.
+Secret expand_secret(const Secret& secret, std::string label) {
+  label.push_back('\x01');
+  return compute_hmac(secret, std::as_bytes(std::span(label)));
+}
+
+// One generation of one direction's keys.
+template <typename Cipher>
+class PacketKey {
+ public:
+  PacketKey(const Secret& secret, std::uint8_t phase) { derive_key(secret, phase); }
+  ~PacketKey() { OPENSSL_cleanse(&next_secret_, sizeof(next_secret_)); }
+
+  std::uint8_t get_phase() const { return phase_; }
+  std::uint8_t get_next_phase() const { return (phase_ + 1U) & kKeyPhaseMask; }
+  void advance_generation() { derive_key(next_secret_, get_next_phase()); }
+  std::unique_ptr<PacketKey> derive_successor() const {
+    return std::make_unique<PacketKey>(next_secret_, get_next_phase());
+  }
+
+  void seal_packet(std::uint8_t path_index, std::uint64_t number, const PacketParts& packet) {
+    cipher_.encrypt_packet(make_nonce(path_index, number), packet);
+  }
+  bool open_packet(std::uint8_t path_index, std::uint64_t number, const PacketParts& packet) {
+    return cipher_.decrypt_packet(make_nonce(path_index, number), packet);
+  }
+
+ private:
+  void derive_key(const Secret& secret, std::uint8_t phase) {
+    Secret key = expand_secret(secret, "pullwire key");
+    cipher_.set_key(AesKey(key.data(), AesKey::extent));
+    OPENSSL_cleanse(key.data(), key.size());
+    const Secret mask = expand_secret(secret, "pullwire iv");
+    std::memcpy(&path_mask_, mask.data(), sizeof(path_mask_));
+    std::memcpy(&number_mask_, &mask[sizeof(path_mask_)], sizeof(number_mask_));
+    next_secret_ = expand_secret(secret, "pullwire update");
+    phase_ = phase;
+  }
+
+  GcmNonce make_nonce(std::uint8_t path_index, std::uint64_t number) const {
+    GcmNonce nonce;
+    ByteWriter writer{std::as_writable_bytes(std::span(nonce))};
+    writer.write_fixed<std::uint32_t>(path_mask_ ^ path_index);
+    writer.write_fixed<std::uint64_t>(number_mask_ ^ number);
+    return nonce;
+  }
+
+  std::uint64_t number_mask_ = 0;
+  std::uint32_t path_mask_ = 0;
+  std::uint8_t phase_ = 0;
+  Secret next_secret_{};
+  Cipher cipher_;
+};
+
+// Each direction updates its key alone. A peer cannot miss a whole generation, because a session
+// ends long before `packets_per_key` consecutive packets are lost.
+template <typename Cipher>
+class AesGcmProtector final : public PacketProtector {
+ public:
+  AesGcmProtector(const Secret& seal_secret, const Secret& open_secret,
+                  const ProtectorOptions& options)
+      : options_(options),
+        open_key_(std::make_unique<Key>(open_secret, 0)),
+        seal_key_(seal_secret, 0) {}
+
+  void seal_packet(std::uint8_t path_index, std::uint64_t packet_number,
+                   std::span<std::byte> packet) override {
+    PW_CHECK(packet.size() >= kPacketHeaderSize + kAuthenticationTagSize);
+    if (sealed_count_ == options_.packets_per_key) {
+      seal_key_.advance_generation();
+      sealed_count_ = 0;
+    }
+    ++sealed_count_;
+    packet[0] = (packet[0] & ~std::byte{kKeyPhaseMask}) | std::byte{seal_key_.get_phase()};
+    seal_key_.seal_packet(path_index, packet_number, PacketParts(packet));
+  }
+
+  bool open_packet(std::uint8_t path_index, std::uint64_t packet_number,
+                   std::span<std::byte> packet) override {
+    if (packet.size() < kPacketHeaderSize + kAuthenticationTagSize) {
+      return false;
+    }
+    Key* key = select_open_key(static_cast<std::uint8_t>(packet[0]) & kKeyPhaseMask);
+    if (key == nullptr || !key->open_packet(path_index, packet_number, PacketParts(packet))) {
+      ++forgery_count_;
+      return false;
+    }
+    if (key == next_open_key_.get()) {
+      previous_open_key_ = std::exchange(open_key_, std::move(next_open_key_));
+    }
+    return true;
+  }
+
+  bool is_exhausted() const override { return forgery_count_ >= options_.max_forgery_count; }
+
+ private:
+  using Key = PacketKey<Cipher>;
+
+  Key* select_open_key(std::uint8_t phase) {
+    if (phase == open_key_->get_phase()) [[likely]] {
+      return open_key_.get();
+    }
+    if (phase == open_key_->get_next_phase()) {
+      if (!next_open_key_) {
+        next_open_key_ = open_key_->derive_successor();
+      }
+      return next_open_key_.get();
+    }
+    const bool is_previous = previous_open_key_ && phase == previous_open_key_->get_phase();
+    return is_previous ? previous_open_key_.get() : nullptr;
+  }
+
+  ProtectorOptions options_;
+  std::uint64_t sealed_count_ = 0;
+  std::uint64_t forgery_count_ = 0;
+  std::unique_ptr<Key> open_key_;
+  std::unique_ptr<Key> next_open_key_;
+  std::unique_ptr<Key> previous_open_key_;
+  Key seal_key_;
+};
+
+}  // namespace
+
+std::unique_ptr<PacketProtector> create_aes_gcm_protector(const Secret& seal_secret,
+                                                          const Secret& open_secret,
+                                                          const ProtectorOptions& options) {
+#ifdef PULLWIRE_USE_IPSEC_MB
+  if (options.library == CipherLibrary::preferred) {
+    return std::make_unique<AesGcmProtector<IpsecMbAesGcm>>(seal_secret, open_secret, options);
+  }
+#endif
+  return std::make_unique<AesGcmProtector<OpenSslAesGcm>>(seal_secret, open_secret, options);
+}
+
+}  // namespace pullwire

@@ -1,0 +1,115 @@
+#include "crypto/openssl_support.hpp"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+
+#include "crypto/peer_name.hpp"
+
+namespace pullwire {
+namespace {
+
+Error make_pem_error(std::string_view source, std::string_view cause) {
+  ERR_clear_error();
+  return {ErrorCode::authentication, fmt::format("{}: {}", source, cause)};
+}
+
+// Concatenated files have a byte-order mark before each block, and OpenSSL skips only the first.
+OpenSslPointer<BIO> open_pem(std::string_view pem) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  ERR_clear_error();
+  auto stream = adopt_object(BIO_new(BIO_s_mem()));
+  BIO_set_mem_eof_return(stream.get(), 0);
+  while (!pem.empty()) {
+    const std::string_view part = pem.substr(0, pem.find(kByteOrderMark));
+    BIO_write(stream.get(), part.data(), static_cast<int>(part.size()));
+    pem.remove_prefix(std::min(pem.size(), part.size() + kByteOrderMark.size()));
+  }
+  return stream;
+}
+
+Error make_absent_error(std::string_view pem, std::string_view source, std::string_view type) {
+  const bool is_binary = pem.find('\0') != std::string_view::npos;
+  return make_pem_error(source,
+                        fmt::format("contains no valid PEM {}{}", type,
+                                    is_binary ? "; convert DER or UTF-16 to ASCII PEM" : ""));
+}
+
+// The default callback would prompt on the terminal.
+int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*context*/) {
+  return -1;
+}
+
+template <typename T>
+Result<std::vector<OpenSslPointer<T>>> parse_objects(std::string_view pem, std::string_view source,
+                                                     std::string_view type,
+                                                     T* (*read_object)(BIO*, T**, pem_password_cb*,
+                                                                       void*)) {
+  const auto stream = open_pem(pem);
+  std::vector<OpenSslPointer<T>> objects;
+  while (T* object = read_object(stream.get(), nullptr, refuse_passphrase, nullptr)) {
+    objects.emplace_back(object);
+  }
+  if (ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE) {
+    return make_pem_error(source, fmt::format("{} {} is malformed: {}", type, objects.size() + 1,
+                                              take_openssl_error()));
+  }
+  if (objects.empty()) {
+    return make_absent_error(pem, source, type);
+  }
+  ERR_clear_error();
+  return objects;
+}
+
+}  // namespace
+
+std::string take_openssl_error() {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return reason != nullptr ? reason : "unknown OpenSSL error";
+}
+
+std::string_view get_asn1_bytes(const ASN1_STRING* value) {
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<std::size_t>(ASN1_STRING_length(value))};
+}
+
+Result<std::vector<OpenSslPointer<X509>>> parse_certificates(std::string_view pem,
+                                                             std::string_view source) {
+  return parse_objects(pem, source, "certificate", PEM_read_bio_X509);
+}
+
+Result<std::vector<OpenSslPointer<X509_CRL>>> parse_revocation_lists(std::string_view pem,
+                                                                     std::string_view source) {
+  return parse_objects(pem, source, "revocation list", PEM_read_bio_X509_CRL);
+}
+
+Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem, std::string_view source) {
+  OpenSslPointer<EVP_PKEY> key(
+      PEM_read_bio_PrivateKey(open_pem(pem).get(), nullptr, refuse_passphrase, nullptr));
+  if (key) {
+    return key;
+  }
+  if (pem.find("ENCRYPTED") != std::string_view::npos) {
+    return make_pem_error(source, "the private key is encrypted; decrypt it with `openssl pkey`");
+  }
+  return make_absent_error(pem, source, "private key");
+}
+
+Result<std::string> get_certificate_name(const X509* certificate) {
+  const OpenSslPointer<GENERAL_NAMES> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)));
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    int type = 0;
+    const void* value = GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), index), &type);
+    if (type == GEN_DNS) {
+      const std::string_view name = get_asn1_bytes(static_cast<const ASN1_STRING*>(value));
+      if (const Status status = validate_peer_name(name); !status) {
+        return Error{ErrorCode::authentication, status.error().message};
+      }
+      return std::string(name);
+    }
+  }
+  return Error{ErrorCode::authentication, "the certificate has no DNS subject alternative name"};
+}
+
+}  // namespace pullwire

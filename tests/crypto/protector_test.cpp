@@ -1,0 +1,130 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "crypto/aes_gcm_protector.hpp"
+#include "lab/fake_crypto/checksum_protector.hpp"
+#include "lab/fake_crypto/fake_random.hpp"
+#include "wire/packet_header.hpp"
+
+namespace pullwire {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+constexpr std::size_t kOverhead = kPacketHeaderSize + kAuthenticationTagSize;
+constexpr Secret kFirstSecret{std::byte{1}};
+constexpr Secret kSecondSecret{std::byte{2}};
+
+struct ProtectorPair {
+  std::unique_ptr<PacketProtector> sealer;
+  std::unique_ptr<PacketProtector> opener;
+};
+
+ProtectorPair create_pair(const ProtectorOptions& options) {
+  return {create_aes_gcm_protector(kFirstSecret, kSecondSecret, options),
+          create_aes_gcm_protector(kSecondSecret, kFirstSecret, options)};
+}
+
+Bytes seal_copy(const ProtectorPair& pair, std::uint8_t path_index, std::uint64_t number,
+                Bytes packet) {
+  pair.sealer->seal_packet(path_index, number, packet);
+  return packet;
+}
+
+bool open_copy(const ProtectorPair& pair, std::uint8_t path_index, std::uint64_t number,
+               Bytes packet) {
+  return pair.opener->open_packet(path_index, number, packet);
+}
+
+void expect_tampering_is_detected(const ProtectorPair& pair) {
+  const Bytes packet = seal_copy(pair, 3, 77, FakeRandom(1).draw_bytes(100));
+  for (std::size_t bit = 0; bit < 8 * packet.size(); ++bit) {
+    Bytes corrupt_packet = packet;
+    corrupt_packet[bit / 8] ^= std::byte{1} << (bit % 8);
+    ASSERT_FALSE(open_copy(pair, 3, 77, corrupt_packet)) << "bit " << bit;
+  }
+  for (Bytes truncated_packet = packet; !truncated_packet.empty();) {
+    truncated_packet.pop_back();
+    ASSERT_FALSE(open_copy(pair, 3, 77, truncated_packet));
+  }
+  EXPECT_FALSE(open_copy(pair, 2, 77, packet));
+  EXPECT_FALSE(open_copy(pair, 3, 77 + (std::uint64_t{1} << 32U), packet));
+  EXPECT_TRUE(open_copy(pair, 3, 77, packet));
+}
+
+TEST(Protector, DetectsEveryFlippedBitTruncationAndWrongNonce) {
+  expect_tampering_is_detected(create_pair({.library = CipherLibrary::preferred}));
+  expect_tampering_is_detected(create_pair({.library = CipherLibrary::openssl}));
+  expect_tampering_is_detected(
+      {std::make_unique<ChecksumProtector>(1, 2), std::make_unique<ChecksumProtector>(2, 1)});
+}
+
+TEST(Protector, BothLibrariesProduceTheSameBytesAtEverySizeAcrossKeyUpdates) {
+  FakeRandom random(2);
+  const ProtectorPair preferred = create_pair({.packets_per_key = 50});
+  const ProtectorPair openssl =
+      create_pair({.packets_per_key = 50, .library = CipherLibrary::openssl});
+  for (std::size_t body_size = 0; body_size < 9000; body_size += body_size < 1600 ? 1 : 97) {
+    const auto path_index = static_cast<std::uint8_t>(body_size % kMaxPathCount);
+    const auto number = random.draw_value<std::uint64_t>();
+    const Bytes plaintext = random.draw_bytes(kOverhead + body_size);
+    const Bytes sealed = seal_copy(preferred, path_index, number, plaintext);
+    ASSERT_EQ(sealed, seal_copy(openssl, path_index, number, plaintext));
+    for (const ProtectorPair* pair : {&preferred, &openssl}) {
+      Bytes opened = sealed;
+      ASSERT_TRUE(pair->opener->open_packet(path_index, number, opened));
+      ASSERT_TRUE(std::equal(opened.begin() + 1, opened.end() - kAuthenticationTagSize,
+                             plaintext.begin() + 1));
+    }
+  }
+}
+
+// The expected values come from Python's `cryptography` package and docs/handshake.md.
+TEST(Protector, MatchesAnIndependentImplementation) {
+  const ProtectorPair pair = create_pair({.packets_per_key = 1});
+  const Bytes plaintext(kOverhead + 4, std::byte{0x40});
+  for (const char* expected : {"4040404040404040404040a16c0fc75aa2e8b07650934bfecfd03abe8a70d8",
+                               "4140404040404040404040f36b81b768a93d58c9a2fd8c440b986d3ae41d12"}) {
+    EXPECT_EQ(fmt::format("{:02x}", fmt::join(seal_copy(pair, 2, 0x0102030405, plaintext), "")),
+              expected);
+  }
+}
+
+TEST(Protector, KeyUpdateSurvivesLossAndReordering) {
+  FakeRandom random(3);
+  const ProtectorPair pair = create_pair({.packets_per_key = 40});
+  std::multimap<double, std::pair<std::uint64_t, Bytes>> arrivals;
+  std::set<std::byte> first_bytes;
+  for (std::uint64_t number = 0; number < 4000; ++number) {
+    const Bytes packet = seal_copy(pair, 0, number, Bytes(64));
+    first_bytes.insert(packet[0]);
+    if (random.draw_fraction() < 0.6) {
+      arrivals.emplace(static_cast<double>(number) + 30 * random.draw_fraction(),
+                       std::pair(number, packet));
+    }
+  }
+  EXPECT_EQ(first_bytes.size(), 16);
+  for (const auto& [time, arrival] : arrivals) {
+    ASSERT_TRUE(open_copy(pair, 0, arrival.first, arrival.second)) << arrival.first;
+  }
+}
+
+TEST(Protector, KeysOlderThanThePreviousGenerationAreGone) {
+  const ProtectorPair pair = create_pair({.packets_per_key = 1});
+  const Bytes first_packet = seal_copy(pair, 0, 0, Bytes(64));
+  for (std::uint64_t number = 1; number < 40; ++number) {
+    ASSERT_TRUE(open_copy(pair, 0, number, seal_copy(pair, 0, number, Bytes(64))));
+    EXPECT_EQ(open_copy(pair, 0, 0, first_packet), number == 1);
+  }
+}
+
+TEST(Protector, IsExhaustedAtTheForgeryLimit) {
+  const ProtectorPair pair = create_pair({.max_forgery_count = 3});
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_FALSE(pair.opener->is_exhausted());
+    EXPECT_FALSE(open_copy(pair, 0, 0, Bytes(64)));
+  }
+  EXPECT_TRUE(pair.opener->is_exhausted());
+}
+
+}  // namespace
+}  // namespace pullwire
