@@ -56,7 +56,7 @@ class HandshakeServer {
   std::vector<IncomingHandshake> take_incoming();
   /// Does nothing if the handshake has expired. `reply` has at most kMaxHandshakePayloadSize
   /// bytes. Call `poll_transmit` afterwards.
-  void send_reply(Instant now, std::uint64_t handshake_id, std::vector<std::byte> reply);
+  void send_reply(Instant now, std::uint64_t handshake_id, const std::vector<std::byte>& reply);
   /// Returns the failures since the last call, 256 at most.
   std::vector<HandshakeFailure> take_failures();
 

@@ -21,8 +21,7 @@ class OpenSslEngine final : public TlsEngine {
 
   std::unique_ptr<TlsSession> create_client(const std::string& server_name) override;
   std::unique_ptr<TlsSession> create_server() override;
-  /// Costs a signature verification per certificate, unless `identity` was last verified with
-  /// the current credentials.
+  /// Costs under a microsecond for a peer that is still trusted through the same CA certificate.
   Status verify_peer(const PeerIdentity& identity) const override;
 
  private:

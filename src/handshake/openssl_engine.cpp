@@ -1,0 +1,205 @@
+#include "handshake/openssl_engine.hpp"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+
+#include <array>
+
+#include "crypto/aes_gcm_protector.hpp"
+#include "crypto/peer_name.hpp"
+#include "crypto/tls_context.hpp"
+#include "wire/packet_header.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::string_view kExporterLabel = "EXPORTER-pullwire packet secrets";
+
+struct CertificateIdentity final : PeerIdentity {
+  explicit CertificateIdentity(VerifiedChain verified_chain) : chain(std::move(verified_chain)) {}
+  VerifiedChain chain;
+};
+
+class OpenSslSession final : public TlsSession {
+ public:
+  /// `server_name` is set at a client.
+  OpenSslSession(std::shared_ptr<const TlsContext> context, KeyLogCallback key_log,
+                 std::optional<std::string> server_name)
+      : context_(std::move(context)),
+        callbacks_{std::move(key_log)},
+        server_name_(std::move(server_name)),
+        connection_(adopt_object(SSL_new(context_->get_handle()))) {
+    SSL* connection = connection_.get();
+    SSL_set_bio(connection, adopt_object(BIO_new(BIO_s_mem())).release(),
+                adopt_object(BIO_new(BIO_s_mem())).release());
+    SSL_set_ex_data(connection, 0, &callbacks_);
+    if (server_name_) {
+      SSL_set_connect_state(connection);
+      SSL_set_tlsext_host_name(connection, server_name_->c_str());
+      SSL_set_hostflags(connection,
+                        X509_CHECK_FLAG_NO_WILDCARDS | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+      has_expected_name_ =
+          X509_VERIFY_PARAM_set1_host(SSL_get0_param(connection), server_name_->data(),
+                                      server_name_->size()) == 1;
+    } else {
+      SSL_set_accept_state(connection);
+    }
+  }
+
+  Status read_records(std::span<const std::byte> records,
+                      std::vector<std::byte>& plaintext) override {
+    if (server_name_) {
+      // OpenSSL would treat an empty name as no name check, and a leading dot as a wildcard.
+      if (Status status = validate_peer_name(*server_name_); !status) {
+        return status;
+      }
+      PW_CHECK(has_expected_name_);
+    }
+    ERR_clear_error();
+    BIO_write(SSL_get_rbio(connection_.get()), records.data(), static_cast<int>(records.size()));
+    std::array<std::byte, 4096> block{};
+    int size = 0;
+    while ((size = SSL_read(connection_.get(), block.data(), block.size())) > 0) {
+      plaintext.insert(plaintext.end(), block.begin(), block.begin() + size);
+    }
+    return SSL_get_error(connection_.get(), size) == SSL_ERROR_WANT_READ ? Status() : make_error();
+  }
+
+  bool is_established() const override { return SSL_is_init_finished(connection_.get()) == 1; }
+
+  Status write_plaintext(std::span<const std::byte> plaintext) override {
+    ERR_clear_error();
+    std::size_t size = 0;
+    return SSL_write_ex(connection_.get(), plaintext.data(), plaintext.size(), &size) == 1
+               ? Status()
+               : make_error();
+  }
+
+  void drain_output(std::vector<std::byte>& records) override {
+    BIO* output = SSL_get_wbio(connection_.get());
+    const std::size_t size = BIO_ctrl_pending(output);
+    if (size > 0) {
+      records.resize(records.size() + size);
+      BIO_read(output, std::span(records).last(size).data(), static_cast<int>(size));
+    }
+  }
+
+  Result<AuthenticatedPeer> export_peer() override {
+    const auto* chain = SSL_get0_verified_chain(connection_.get());
+    if (sk_X509_num(chain) <= 0 || SSL_get_verify_result(connection_.get()) != X509_V_OK) {
+      return Error{ErrorCode::authentication, "the peer presented no verified certificate"};
+    }
+    auto name = get_certificate_name(sk_X509_value(chain, 0));
+    if (!name) {
+      return name.error();
+    }
+    // The exporter's context binds the keys to the version that the cleartext headers stated.
+    std::array<Secret, 2> secrets{};
+    if (SSL_export_keying_material(connection_.get(),
+                                   reinterpret_cast<unsigned char*>(secrets.data()),
+                                   sizeof(secrets), kExporterLabel.data(), kExporterLabel.size(),
+                                   reinterpret_cast<const unsigned char*>(&kProtocolVersion),
+                                   sizeof(kProtocolVersion), 1) != 1) {
+      return make_error();
+    }
+    const auto& [sender_secret, receiver_secret] = secrets;
+    log_secret("PULLWIRE_SENDER_SECRET", sender_secret);
+    log_secret("PULLWIRE_RECEIVER_SECRET", receiver_secret);
+    auto protector = server_name_ ? create_aes_gcm_protector(sender_secret, receiver_secret)
+                                  : create_aes_gcm_protector(receiver_secret, sender_secret);
+    OPENSSL_cleanse(secrets.data(), sizeof(secrets));
+    return AuthenticatedPeer{std::move(*name),
+                             std::make_shared<CertificateIdentity>(summarize_chain(chain)),
+                             std::move(protector)};
+  }
+
+ private:
+  void log_secret(std::string_view label, const Secret& secret) const {
+    if (callbacks_.key_log) {
+      std::array<unsigned char, SSL3_RANDOM_SIZE> client_random{};
+      SSL_get_client_random(connection_.get(), client_random.data(), client_random.size());
+      callbacks_.key_log(fmt::format("{} {:02x} {:02x}", label, fmt::join(client_random, ""),
+                                     fmt::join(secret, "")));
+    }
+  }
+
+  // Returns the cause that the peer's alert stands for, or nothing if it is not about certificates.
+  std::string describe_alert(int reason) const {
+    const char* expected_name = SSL_get_servername(connection_.get(), TLSEXT_NAMETYPE_host_name);
+    switch (reason - SSL_AD_REASON_OFFSET) {
+      case SSL_AD_CERTIFICATE_EXPIRED:
+        return "expired certificate";
+      case SSL_AD_CERTIFICATE_REVOKED:
+        return "revoked certificate";
+      case SSL_AD_UNKNOWN_CA:
+      case SSL_AD_DECRYPT_ERROR:
+        return "wrong CA";
+      case SSL_AD_BAD_CERTIFICATE:
+        if (!server_name_ && expected_name != nullptr && expected_name != context_->get_name() &&
+            validate_peer_name(expected_name)) {
+          return fmt::format("wrong name (expected {})", expected_name);
+        }
+        return "certificate not yet valid (check both clocks) or malformed";
+      case SSL_AD_UNSUPPORTED_CERTIFICATE:
+        return "invalid certificate (check its extended key usage)";
+      default:
+        return {};
+    }
+  }
+
+  Error make_error() const {
+    const std::string cause = describe_alert(ERR_GET_REASON(ERR_peek_error()));
+    const std::string reason = take_openssl_error();
+    if (callbacks_.verification_error) {
+      Error error = *callbacks_.verification_error;
+      error.message += server_name_ ? fmt::format(" (connecting to {})", *server_name_) : "";
+      return error;
+    }
+    if (cause.empty()) {
+      return {ErrorCode::protocol, "the TLS handshake failed: " + reason};
+    }
+    return {ErrorCode::authentication,
+            fmt::format("{}: {} refused the local certificate of {}", cause,
+                        server_name_.value_or("the sender"), context_->get_name())};
+  }
+
+  std::shared_ptr<const TlsContext> context_;
+  TlsCallbackState callbacks_;
+  std::optional<std::string> server_name_;
+  bool has_expected_name_ = false;
+  OpenSslPointer<SSL> connection_;
+};
+
+}  // namespace
+
+OpenSslEngine::OpenSslEngine(Credentials credentials, KeyLogCallback key_log)
+    : key_log_(std::move(key_log)) {
+  set_credentials(std::move(credentials));
+}
+
+void OpenSslEngine::set_credentials(Credentials credentials) {
+  PW_CHECK(credentials.context() != nullptr);
+  const std::scoped_lock lock(mutex_);
+  credentials_ = std::move(credentials);
+}
+
+Credentials OpenSslEngine::get_credentials() const {
+  const std::scoped_lock lock(mutex_);
+  return credentials_;
+}
+
+std::unique_ptr<TlsSession> OpenSslEngine::create_client(const std::string& server_name) {
+  return std::make_unique<OpenSslSession>(get_credentials().context(), key_log_, server_name);
+}
+
+std::unique_ptr<TlsSession> OpenSslEngine::create_server() {
+  return std::make_unique<OpenSslSession>(get_credentials().context(), key_log_, std::nullopt);
+}
+
+Status OpenSslEngine::verify_peer(const PeerIdentity& identity) const {
+  const auto* certificate_identity = dynamic_cast<const CertificateIdentity*>(&identity);
+  PW_CHECK(certificate_identity != nullptr);
+  return get_credentials().context()->verify_chain(certificate_identity->chain);
+}
+
+}  // namespace pullwire

@@ -1,0 +1,1 @@
+add_test_program(handshake_test lab_fake_crypto)
