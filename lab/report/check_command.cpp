@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "lab/load/workload.hpp"
 #include "lab/record/record_file.hpp"
 #include "lab/report/report.hpp"
 
@@ -44,6 +45,27 @@ RunMetadata make_metadata(const CheckOptions& options) {
   return metadata;
 }
 
+/// Returns the gateways whose send records do not end where the scenario's workload does. The
+/// checker cannot tell a gateway whose files are missing from one that had nothing to send.
+std::set<std::uint32_t> find_incomplete_gateways(const Scenario& scenario, const Records& records) {
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> recorded_counts;
+  for (const SendRecord& send : records.sends) {
+    std::size_t& count = recorded_counts[{send.key.gateway, send.key.aggregator}];
+    count = std::max(count, std::size_t{send.key.index} + 1);
+  }
+  const Workload workload(scenario);
+  std::set<std::uint32_t> gateways;
+  for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {
+    for (std::uint32_t aggregator = 0; aggregator < scenario.aggregators.count; ++aggregator) {
+      if (recorded_counts[{gateway, aggregator}] !=
+          workload.generate_messages(gateway, aggregator).size()) {
+        gateways.insert(gateway);
+      }
+    }
+  }
+  return gateways;
+}
+
 Result<Verdict> check_directory(const CheckOptions& options) {
   const auto scenario = load_scenario(options.scenario_path, options.overrides);
   if (!scenario) {
@@ -58,8 +80,16 @@ Result<Verdict> check_directory(const CheckOptions& options) {
   };
   std::erase_if(records->sends, is_excluded);
   std::erase_if(records->receives, is_excluded);
-  return write_report(*scenario, make_metadata(options), *std::move(records),
-                      options.output_directory);
+  RunMetadata metadata = make_metadata(options);
+  auto incomplete = find_incomplete_gateways(*scenario, *records);
+  std::erase_if(incomplete,
+                [&](std::uint32_t gateway) { return options.excluded_gateways.contains(gateway); });
+  if (!incomplete.empty()) {
+    metadata.invalid_reasons.push_back(
+        fmt::format("the records of {} gateways, the first being {}, do not match the scenario's load",
+                    incomplete.size(), *incomplete.begin()));
+  }
+  return write_report(*scenario, metadata, *std::move(records), options.output_directory);
 }
 
 }  // namespace

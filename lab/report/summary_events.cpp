@@ -56,22 +56,16 @@ Duration get_in_flight_bound(const GatewaySpec& gateway) {
   return bound + kSignalDelay;
 }
 
-/// Measures from `origin` to each affected gateway's next confirmation. Gateways that have no
-/// message left are not counted.
-Json summarize_recovery(const SummaryInput& input, const Event& event, Duration origin,
-                        bool is_aggregator_event) {
+/// Measures from `origin` to each gateway's first confirmation of a message for which
+/// `is_counted(row)` holds. Gateways without such a message are left out.
+template <typename Predicate>
+Json summarize_recovery(const SummaryInput& input, std::string_view kind, Duration at,
+                        Duration origin, Predicate is_counted) {
   std::vector<std::int64_t> delays;
   visit_gateways(input.run.messages, [&](std::span<const MessageRow> rows) {
-    const std::uint32_t gateway = rows.front().key.gateway;
-    if (!is_aggregator_event && !event.selects_gateway(gateway)) {
-      return;
-    }
-    const std::int64_t earliest_ns =
-        std::max(origin, event.at + get_in_flight_bound(input.scenario.gateways[gateway])).count();
     std::optional<std::int64_t> first_ns;
     for (const MessageRow& row : rows) {
-      if (row.confirmed_ns >= earliest_ns && !row.copy_destroyed &&
-          (!is_aggregator_event || event.selects_aggregator(row.key.aggregator))) {
+      if (row.confirmed_ns >= origin.count() && !row.copy_destroyed && is_counted(row)) {
         first_ns = std::min(first_ns.value_or(kNoTime), row.confirmed_ns);
       }
     }
@@ -79,13 +73,24 @@ Json summarize_recovery(const SummaryInput& input, const Event& event, Duration 
       delays.push_back(*first_ns == kNoTime ? kNoTime : *first_ns - origin.count());
     }
   });
-  return {{"kind", to_string(event.kind)},
-          {"at_s", to_seconds(event.at)},
+  return {{"kind", kind},
+          {"at_s", to_seconds(at)},
           {"measured_from_s", to_seconds(origin)},
           {"gateway_count", delays.size()},
           {"p50_ms", to_milliseconds(select_percentile(delays, 0.5))},
           {"p99_ms", to_milliseconds(select_percentile(delays, 0.99))},
           {"max_ms", to_milliseconds(select_percentile(delays, 1))}};
+}
+
+Json summarize_outage(const SummaryInput& input, const Event& event, Duration origin,
+                      bool is_aggregator_event) {
+  return summarize_recovery(
+      input, to_string(event.kind), event.at, origin, [&](const MessageRow& row) {
+        const GatewaySpec& gateway = input.scenario.gateways[row.key.gateway];
+        return row.confirmed_ns >= (event.at + get_in_flight_bound(gateway)).count() &&
+               (is_aggregator_event ? event.selects_aggregator(row.key.aggregator)
+                                    : event.selects_gateway(row.key.gateway));
+      });
 }
 
 /// Finds the longest time for which a gateway had a message due and heard no confirmation.
@@ -124,6 +129,9 @@ Json summarize_confirmation_gap(const SummaryInput& input) {
 Json summarize_events(const SummaryInput& input) {
   Json bursts = Json::array();
   Json recoveries = Json::array();
+  if (input.scenario.cold_start) {
+    recoveries.push_back(summarize_recovery(input, "cold_start", 0s, 0s, [](const MessageRow&) { return true; }));
+  }
   for (const Event& event : input.scenario.events) {
     const bool is_aggregator_event =
         event.kind == EventKind::kill_aggregator || event.kind == EventKind::pause_aggregator;
@@ -135,9 +143,9 @@ Json summarize_events(const SummaryInput& input) {
     if (event.kind == EventKind::burst) {
       bursts.push_back(summarize_burst(input, event));
     } else if (is_aggregator_event && input.scenario.aggregators.standby) {
-      recoveries.push_back(summarize_recovery(input, event, event.at, true));
+      recoveries.push_back(summarize_outage(input, event, event.at, true));
     } else if ((is_aggregator_event || is_gateway_event) && event.length) {
-      recoveries.push_back(summarize_recovery(input, event, event.get_end(), is_aggregator_event));
+      recoveries.push_back(summarize_outage(input, event, event.get_end(), is_aggregator_event));
     }
   }
   return {{"bursts", bursts},

@@ -138,6 +138,15 @@ TEST_F(ReportTest, RecoveryRunsFromReturnOrFromKillWithStandby) {
   EXPECT_EQ(recovery["p99_ms"], 1400);
 }
 
+TEST_F(ReportTest, ColdStartLastsUntilEveryGatewayHasConfirmation) {
+  scenario.cold_start = true;
+  add_message({0, 0, 0}, 0, 30 * kMs);
+  add_message({1, 0, 0}, 100 * kMs, 400 * kMs);
+  const Json recovery = write_summary()["recoveries"][0];
+  EXPECT_EQ(recovery["p50_ms"], 30);
+  EXPECT_EQ(recovery["max_ms"], 500);
+}
+
 TEST_F(ReportTest, LabelsSimulationAndEscapesText) {
   scenario.name = "<script>\xff";
   metadata = {.simulated = true, .counters = {{"<script>", 1}}, .notes = {"<script>"}};
@@ -169,11 +178,14 @@ TEST_F(ReportTest, CheckCommandMergesMachines) {
     int exit_status = -1;
     add_check_command(app, exit_status);
     app.parse("check " + (root / "scenario.toml").string() + " --records " + root.string() +
-              " --output " + root.string() + " " + options);
+              " --output " + root.string() + " --set load.messages_per_s=0" +
+              " --set \"events=[{at_s=0, kind='burst', size_kib=2}]\" " + options);
     return exit_status;
   };
   EXPECT_EQ(run_command("--copy-loss 0 0 1.5"), 1);
   EXPECT_EQ(run_command("--clock-uncertainty-ms 2"), 0);
+  EXPECT_EQ(run_command("--clock-uncertainty-ms 2 --set gateways.0.count=2"), 1);
+  EXPECT_EQ(run_command("--clock-uncertainty-ms 2 --set gateways.0.count=2 --exclude-gateway 1"), 0);
   EXPECT_EQ(run_command("--set unknown_key=1"), 2);
 }
 
