@@ -85,9 +85,9 @@ Result<Verdict> check_directory(const CheckOptions& options) {
   std::erase_if(incomplete,
                 [&](std::uint32_t gateway) { return options.excluded_gateways.contains(gateway); });
   if (!incomplete.empty()) {
-    metadata.invalid_reasons.push_back(
-        fmt::format("the records of {} gateways, the first being {}, do not match the scenario's load",
-                    incomplete.size(), *incomplete.begin()));
+    metadata.invalid_reasons.push_back(fmt::format(
+        "the records of {} gateways, the first being {}, do not match the scenario's load",
+        incomplete.size(), *incomplete.begin()));
   }
   return write_report(*scenario, metadata, *std::move(records), options.output_directory);
 }

@@ -130,7 +130,8 @@ Json summarize_events(const SummaryInput& input) {
   Json bursts = Json::array();
   Json recoveries = Json::array();
   if (input.scenario.cold_start) {
-    recoveries.push_back(summarize_recovery(input, "cold_start", 0s, 0s, [](const MessageRow&) { return true; }));
+    recoveries.push_back(
+        summarize_recovery(input, "cold_start", 0s, 0s, [](const MessageRow&) { return true; }));
   }
   for (const Event& event : input.scenario.events) {
     const bool is_aggregator_event =

@@ -185,7 +185,8 @@ TEST_F(ReportTest, CheckCommandMergesMachines) {
   EXPECT_EQ(run_command("--copy-loss 0 0 1.5"), 1);
   EXPECT_EQ(run_command("--clock-uncertainty-ms 2"), 0);
   EXPECT_EQ(run_command("--clock-uncertainty-ms 2 --set gateways.0.count=2"), 1);
-  EXPECT_EQ(run_command("--clock-uncertainty-ms 2 --set gateways.0.count=2 --exclude-gateway 1"), 0);
+  EXPECT_EQ(run_command("--clock-uncertainty-ms 2 --set gateways.0.count=2 --exclude-gateway 1"),
+            0);
   EXPECT_EQ(run_command("--set unknown_key=1"), 2);
 }
 
