@@ -1,0 +1,155 @@
+#include "lab/emulator/emulator.hpp"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <cmath>
+#include <deque>
+#include <thread>
+
+#include "lab/emulator/cpu_affinity.hpp"
+#include "lab/emulator/ingress_stage.hpp"
+
+namespace pullwire::lab {
+namespace {
+
+constexpr double kTypicalPacketSize = 1400;
+/// How much traffic the arenas hold from the start, in time at the expected rate.
+constexpr Duration kInitialArenaTime = 150ms;
+constexpr double kMaxInitialArenaBytes = 512 << 20;
+constexpr Duration kMaxSleep = 20ms;
+constexpr int kEmulatorNiceValue = -20;
+
+double get_mean_message_size(const LoadSpec& load) {
+  double weight_sum = 0;
+  double size_sum = 0;
+  for (const SizeBand& band : load.sizes) {
+    const double low = std::max(1U, band.min_bytes);
+    const double high = band.max_bytes;
+    weight_sum += band.weight;
+    size_sum += band.weight * (high > low ? (high - low) / std::log(high / low) : low);
+  }
+  return size_sum / weight_sum;
+}
+
+template <typename Stage>
+std::jthread start_polling_thread(Stage& stage, unsigned cpu, const EmulatorControl& control) {
+  return std::jthread([&stage, cpu, &control] {
+    set_cpu_affinity({&cpu, 1});
+    while (!control.should_stop.load(std::memory_order_relaxed)) {
+      stage.poll(control.origin.load(std::memory_order_relaxed));
+    }
+  });
+}
+
+void run_polling_threads(std::deque<Lane>& lanes, IngressStage& ingress,
+                         std::span<const unsigned> cpus, const EmulatorControl& control) {
+  std::vector<std::jthread> threads;
+  threads.reserve(cpus.size());
+  for (Lane& lane : lanes) {
+    threads.push_back(start_polling_thread(lane, cpus[threads.size()], control));
+  }
+  threads.push_back(start_polling_thread(ingress, cpus.back(), control));
+}
+
+void run_sleeping_loop(std::deque<Lane>& lanes, IngressStage& ingress,
+                       const EmulatorControl& control) {
+  ::prctl(PR_SET_TIMERSLACK, 1);
+  std::vector<pollfd> inputs;
+  inputs.reserve(lanes.size());
+  for (const Lane& lane : lanes) {
+    inputs.push_back({.fd = lane.get_input_descriptor(), .events = POLLIN});
+  }
+  while (!control.should_stop) {
+    // Packets that the lanes read in this pass reach the ingress stage in the next.
+    ingress.poll(control.origin);
+    const Instant start = read_clock();
+    Instant deadline = std::min(ingress.get_deadline(), start + kMaxSleep);
+    bool has_read = false;
+    for (Lane& lane : lanes) {
+      has_read = lane.poll(control.origin) || has_read;
+      deadline = std::min(deadline, lane.get_deadline());
+    }
+    const Duration timeout = deadline - read_clock();
+    if (!has_read && timeout > Duration::zero()) {
+      const timespec interval{.tv_sec = 0, .tv_nsec = timeout.count()};
+      ::ppoll(inputs.data(), inputs.size(), &interval, nullptr);
+      for (Lane& lane : lanes) {
+        lane.mark_input_empty(read_clock());
+      }
+    }
+  }
+}
+
+}  // namespace
+
+double estimate_poisson_packet_rate(const Scenario& scenario) {
+  double message_rate = scenario.load.messages_per_second;
+  for (const Event& event : scenario.events) {
+    message_rate = std::max(message_rate, event.messages_per_second);
+  }
+  const double packets_per_message = get_mean_message_size(scenario.load) / kTypicalPacketSize + 1;
+  return message_rate * scenario.aggregators.count * packets_per_message;
+}
+
+double estimate_packet_rate(const Scenario& scenario) {
+  const AggregatorSpec& aggregators = scenario.aggregators;
+  const bool has_burst = std::ranges::any_of(
+      scenario.events, [](const Event& event) { return event.kind == EventKind::burst; });
+  const double burst_bits_per_second =
+      has_burst
+          ? aggregators.link_bits_per_second * (aggregators.shared_link ? 1 : aggregators.count)
+          : 0;
+  double access_bits_per_second = 0;
+  for (const GatewaySpec& gateway : scenario.gateways) {
+    for (const PathSpec& path : gateway.paths) {
+      access_bits_per_second += path.up_bits_per_second;
+    }
+  }
+  constexpr double kPacketBits = 8 * kTypicalPacketSize;
+  return std::min(
+      access_bits_per_second / kPacketBits,
+      std::max(burst_bits_per_second / kPacketBits, estimate_poisson_packet_rate(scenario)));
+}
+
+EmulatorStatistics run_emulator(const Scenario& scenario, Network& network,
+                                std::span<const ShardDevices> shards,
+                                std::span<const unsigned> polling_cpus, EmulatorControl& control) {
+  // The higher priority needs CAP_SYS_NICE. Without it, the measured lateness shows any effect.
+  ::setpriority(PRIO_PROCESS, 0, kEmulatorNiceValue);
+  const auto shard_count = static_cast<std::uint32_t>(shards.size());
+  const double arena_bytes =
+      std::min(kMaxInitialArenaBytes, estimate_packet_rate(scenario) * kTypicalPacketSize *
+                                          to_seconds(kInitialArenaTime) * scenario.time_dilation);
+
+  // The arenas are declared first because everything after them holds packets.
+  std::deque<FrameArena> arenas;
+  std::vector<IngressChannels> channels(shards.size());
+  std::deque<Lane> lanes;
+  for (std::uint32_t shard = 0; shard < shards.size(); ++shard) {
+    const ShardDevices& devices = shards[shard];
+    const auto up_bytes = static_cast<std::size_t>(arena_bytes) / shards.size();
+    lanes.emplace_back(LaneConfig{scenario, network, shard, shard_count, Direction::up,
+                                  devices.gateway_side, devices.aggregator_side,
+                                  arenas.emplace_back(up_bytes), channels[shard]});
+    lanes.emplace_back(LaneConfig{scenario, network, shard, shard_count, Direction::down,
+                                  devices.aggregator_side, devices.gateway_side,
+                                  arenas.emplace_back(up_bytes / 8), channels[shard]});
+  }
+  IngressStage ingress(scenario, network, channels);
+  control.is_ready = true;
+  if (polling_cpus.empty()) {
+    run_sleeping_loop(lanes, ingress, control);
+  } else {
+    run_polling_threads(lanes, ingress, polling_cpus, control);
+  }
+
+  EmulatorStatistics statistics;
+  for (std::size_t index = 0; index < lanes.size(); ++index) {
+    (index % 2 == 0 ? statistics.up : statistics.down).merge(lanes[index].get_statistics());
+  }
+  return statistics;
+}
+
+}  // namespace pullwire::lab
