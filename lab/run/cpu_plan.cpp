@@ -1,0 +1,71 @@
+#include "lab/run/cpu_plan.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/emulator/emulator.hpp"
+
+namespace pullwire::lab {
+namespace {
+
+// journal/emulator.md has the measurements behind these rates.
+constexpr double kPacketRatePerShard = 90'000;
+constexpr double kMaxSleepingPacketRate = 20'000;
+constexpr double kPacketRatePerCpu = 18'000;
+
+constexpr std::size_t kMinPollingCpuCount = 8;
+constexpr std::size_t kCpusPerAggregator = 6;
+
+std::vector<unsigned> take_last_cpus(std::vector<unsigned>& cpus, std::size_t count) {
+  std::vector<unsigned> taken(cpus.end() - static_cast<std::ptrdiff_t>(count), cpus.end());
+  cpus.resize(cpus.size() - count);
+  return taken;
+}
+
+}  // namespace
+
+std::vector<unsigned> list_usable_cpus() {
+  cpu_set_t set{};
+  ::sched_getaffinity(0, sizeof set, &set);
+  std::vector<unsigned> cpus;
+  for (unsigned cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &set)) {
+      cpus.push_back(cpu);
+    }
+  }
+  return cpus;
+}
+
+Result<CpuPlan> make_cpu_plan(const Scenario& scenario, std::vector<unsigned> cpus,
+                              std::uint32_t shard_count) {
+  if (shard_count == 0) {
+    const double packet_rate = estimate_packet_rate(scenario);
+    if (cpus.size() < kMinPollingCpuCount || packet_rate < kMaxSleepingPacketRate) {
+      return CpuPlan{};
+    }
+    shard_count = std::min(static_cast<std::uint32_t>(std::ceil(packet_rate / kPacketRatePerShard)),
+                           static_cast<std::uint32_t>((cpus.size() / 2 - 1) / 2));
+  }
+  const std::size_t thread_count = get_polling_thread_count(shard_count);
+  if (thread_count + 2 > cpus.size()) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("--emulator-shards {} needs {} CPUs; this process may use {}",
+                             shard_count, thread_count + 2, cpus.size())};
+  }
+  CpuPlan plan{.shard_count = shard_count, .emulator = take_last_cpus(cpus, thread_count)};
+  plan.aggregators = take_last_cpus(
+      cpus, std::min(kCpusPerAggregator * scenario.aggregators.count, cpus.size() / 2));
+  plan.gateways = std::move(cpus);
+  return plan;
+}
+
+double compute_load_scale(const Scenario& scenario, std::size_t cpu_count) {
+  // One CPU is set aside for what does not shrink with the load, such as 600 processes' timers.
+  const double capacity = kPacketRatePerCpu * std::max(0.5, static_cast<double>(cpu_count) - 1);
+  return std::min(1.0, capacity / std::max(1.0, estimate_poisson_packet_rate(scenario)));
+}
+
+}  // namespace pullwire::lab

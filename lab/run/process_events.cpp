@@ -1,0 +1,149 @@
+#include "lab/run/process_events.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+namespace pullwire::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_kill(const Event& event) {
+  return event.kind == EventKind::kill_aggregator || event.kind == EventKind::kill_gateways;
+}
+
+bool is_pause(const Event& event) {
+  return event.kind == EventKind::pause_aggregator || event.kind == EventKind::pause_gateways;
+}
+
+bool affects_gateway_processes(const Event& event) {
+  return event.kind == EventKind::kill_gateways || event.kind == EventKind::pause_gateways;
+}
+
+fs::path get_snapshot_path(const Node& node, std::size_t event_index) {
+  return fmt::format("{}.snapshot{}", node.state_directory.native(), event_index);
+}
+
+Status convert_file_error(const std::error_code& error, const fs::path& path) {
+  return error ? Error{ErrorCode::storage, fmt::format("{}: {}", path.native(), error.message())}
+               : Status();
+}
+
+}  // namespace
+
+Status check_process_events(const Scenario& scenario, const RunOptions& options) {
+  for (const Event& event : scenario.events) {
+    if (affects_gateway_processes(event) && options.gateways_per_process > 1) {
+      return Error{ErrorCode::invalid_argument,
+                   fmt::format("{} needs --gateways-per-process 1", to_string(event.kind))};
+    }
+    if (event.kind == EventKind::kill_aggregator && event.disk != DiskState::kept &&
+        scenario.aggregators.standby) {
+      return Error{ErrorCode::invalid_argument,
+                   "kill_aggregator needs disk = \"kept\" when a standby has the same store open"};
+    }
+  }
+  return {};
+}
+
+ProcessEvents::ProcessEvents(const Scenario& scenario, Instant origin, NodeSet& nodes,
+                             std::vector<CopyLoss>& copy_losses)
+    : scenario_(scenario), origin_(origin), nodes_(nodes), copy_losses_(copy_losses) {
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    const Event& event = scenario.events[index];
+    if (!is_kill(event) && !is_pause(event)) {
+      continue;
+    }
+    if (event.disk == DiskState::stale) {
+      actions_.push_back({origin + event.at - scenario.stale_age, Step::snapshot, index});
+    }
+    actions_.push_back({origin + event.at, is_kill(event) ? Step::kill : Step::pause, index});
+    if (event.length) {
+      actions_.push_back(
+          {origin + event.get_end(), is_kill(event) ? Step::restart : Step::resume, index});
+    }
+  }
+  std::stable_sort(actions_.begin(), actions_.end(),
+                   [](const Action& left, const Action& right) { return left.time < right.time; });
+}
+
+Status ProcessEvents::apply_due_actions() {
+  for (; get_next_time() <= read_clock(); actions_.pop_front()) {
+    if (Status status = apply_action(actions_.front()); !status) {
+      return status;
+    }
+  }
+  return {};
+}
+
+Status ProcessEvents::apply_action(const Action& action) {
+  const Event& event = scenario_.events[action.event_index];
+  const bool has_gateways = affects_gateway_processes(event);
+  std::vector<Node>& nodes = has_gateways ? nodes_.gateways : nodes_.aggregators;
+  const std::vector<std::uint32_t>& indexes = has_gateways ? event.gateways : event.aggregators;
+  if (action.step == Step::kill) {
+    // Every signal is sent before the first wait, so that the processes die together.
+    for (const std::uint32_t index : indexes) {
+      nodes[index].process.send_signal(SIGKILL);
+    }
+  }
+  for (const std::uint32_t index : indexes) {
+    Node& node = nodes[index];
+    Status status;
+    if (action.step == Step::snapshot) {
+      status = take_snapshot(node, action.event_index);
+    } else if (action.step == Step::kill) {
+      status = finish_kill(node, index, action.event_index);
+    } else if (action.step == Step::restart && --node.kill_count == 0) {
+      status = node.start_process();
+    } else if (action.step == Step::pause && ++node.pause_count == 1) {
+      node.process.send_signal(SIGSTOP);
+    } else if (action.step == Step::resume && --node.pause_count == 0) {
+      node.process.send_signal(SIGCONT);
+    }
+    if (!status) {
+      return status;
+    }
+  }
+  return {};
+}
+
+Status ProcessEvents::take_snapshot(Node& node, std::size_t event_index) {
+  const fs::path snapshot = get_snapshot_path(node, event_index);
+  snapshot_times_[snapshot] = read_clock() - origin_;
+  std::error_code error;
+  if (fs::exists(node.state_directory, error)) {
+    // Stopping the process makes the copy an image of one instant, as a disk snapshot is.
+    node.process.stop_and_wait();
+    fs::copy(node.state_directory, snapshot, fs::copy_options::recursive, error);
+    if (node.pause_count == 0) {
+      node.process.send_signal(SIGCONT);
+    }
+  }
+  return convert_file_error(error, snapshot);
+}
+
+Status ProcessEvents::finish_kill(Node& node, std::uint32_t node_index, std::size_t event_index) {
+  const Event& event = scenario_.events[event_index];
+  const fs::path snapshot = get_snapshot_path(node, event_index);
+  node.process.kill_and_wait();
+  ++node.kill_count;
+  if (affects_gateway_processes(event) && (!scenario_.durable || event.disk != DiskState::kept)) {
+    const Duration accepted_from = scenario_.durable ? snapshot_times_[snapshot] : 0ns;
+    copy_losses_.push_back({.gateway = node_index,
+                            .accepted_from_ns = std::max(accepted_from, 0ns).count(),
+                            .killed_ns = (read_clock() - origin_).count()});
+  }
+  std::error_code error;
+  if (event.disk != DiskState::kept) {
+    fs::remove_all(node.state_directory, error);
+  }
+  if (!error && fs::exists(snapshot, error)) {
+    fs::rename(snapshot, node.state_directory, error);
+  }
+  return convert_file_error(error, node.state_directory);
+}
+
+}  // namespace pullwire::lab
