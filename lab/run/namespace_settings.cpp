@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::uint32_t kEthernetMtu = 1500;
 /// Frames that a device holds until the emulator reads them.
-constexpr std::uint32_t kDeviceQueueLength = 65'536;
+constexpr std::uint32_t kDeviceQueueLength = 32'000;
 constexpr std::uint32_t kFirstRoutingTable = 100;
 
 template <typename... Arguments>

@@ -1,0 +1,1 @@
+add_test_program(emulator_tests lab_emulator)
