@@ -100,6 +100,16 @@ Status check_transport_support(const Scenario& scenario, Transport transport) {
   return {};
 }
 
+Status create_directory_tree(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) {
+    return Error{ErrorCode::storage,
+                 fmt::format("cannot create directory {}: {}", path.string(), error.message())};
+  }
+  return {};
+}
+
 std::filesystem::path get_record_directory(const std::filesystem::path& run_directory) {
   return run_directory / "records";
 }

@@ -51,7 +51,6 @@ struct CommonLaunch {
   bool verbose = false;
 };
 
-/// In each address, "{high}" and "{low}" stand for the two bytes of the gateway's index.
 struct GatewayLaunch {
   CommonLaunch common;
   std::uint32_t first_gateway = 0;
@@ -59,9 +58,10 @@ struct GatewayLaunch {
   /// The local IP address of each path; a gateway uses as many as it has paths.
   /// Empty means one path, chosen by the routing table.
   std::vector<std::string> uplinks;
-  /// The "address:port" of each aggregator.
+  /// The "address:port" of each aggregator: one list for all gateways of the process, or one list
+  /// per gateway, concatenated.
   std::vector<std::string> aggregators;
-  /// The "address:port" of each aggregator's standby; required with `standby`.
+  /// The same for the standbys; empty without `standby`.
   std::vector<std::string> standbys;
   /// Whether the scenario's paths are emulated. Otherwise the TCP peers ignore their rate and MTU.
   bool emulated = true;
@@ -88,6 +88,9 @@ Result<Scenario> load_launch_scenario(const CommonLaunch& launch);
 
 /// Returns an error if `transport` cannot run `scenario`: the TCP peers keep no durable state.
 Status check_transport_support(const Scenario& scenario, Transport transport);
+
+/// Creates `path` and its missing parents.
+Status create_directory_tree(const std::filesystem::path& path);
 
 /// The directory to pass to read_records().
 std::filesystem::path get_record_directory(const std::filesystem::path& run_directory);

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 #include <optional>
 #include <span>
 
+#include "lab/record/record_file.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace pullwire::lab {
@@ -24,6 +24,9 @@ class RunControl {
   void set_start_time(Instant start_time) const;
   std::optional<Instant> get_start_time() const;
 
+  /// Returns false if the directory was used with another `start_time` on the Unix clock.
+  bool claim_unix_start_time(Duration start_time) const;
+
   void mark_aggregator_ready(std::uint32_t aggregator, bool is_standby) const;
   void mark_gateway_ready(std::uint32_t gateway) const;
   /// Each of the gateway's messages has an outcome, or a kill destroyed its only copy.
@@ -38,12 +41,9 @@ class RunControl {
   std::uint64_t count_confirmed_messages() const;
 
  private:
-  struct Slot;
-
-  std::shared_ptr<void> mapping_;
-  Slot* run_ = nullptr;
-  std::span<Slot> aggregators_;
-  std::span<Slot> gateways_;
+  RecordFile<ControlSlot> file_;
+  std::span<ControlSlot> aggregators_;
+  std::span<ControlSlot> gateways_;
 };
 
 }  // namespace pullwire::lab

@@ -1,0 +1,70 @@
+// The receiving application: it verifies each message, decides its outcome and keeps the ledger.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "lab/load/consumer_model.hpp"
+#include "lab/load/run_context.hpp"
+#include "lab/record/record_file.hpp"
+
+namespace pullwire::lab {
+
+struct HandOver {
+  MessageKey key;
+  Decision decision = Decision::consume;
+  bool redelivered = false;
+};
+
+/// Thread-safe. An aggregator, its standby and their restarts share one ledger.
+class AggregatorApplication {
+ public:
+  static Result<std::unique_ptr<AggregatorApplication>> open(const RunContext& context,
+                                                             std::uint32_t aggregator);
+  AggregatorApplication(const RunContext& context, std::uint32_t aggregator);
+
+  /// Verifies and records a hand-over. Returns nothing if the run has no such message.
+  std::optional<HandOver> record_hand_over(std::optional<std::uint32_t> gateway,
+                                           std::uint64_t index, std::span<const std::byte> payload,
+                                           bool redelivered);
+  /// Call just before telling the transport that the message is consumed or rejected.
+  /// A consumed message is applied to the ledger, unless it is a flagged repeat that is there.
+  void record_settlement(const HandOver& hand_over);
+
+  /// Returns how long a thread that holds `queue` may wait for more messages.
+  template <typename Handle>
+  Duration get_wait_timeout(const ConsumerQueue<Handle>& queue) const {
+    if (queue.empty()) {
+      return kMaxWait;
+    }
+    const Duration now = context_.get_time();
+    return std::clamp(queue.get_next_time(now), now + kMinWait, now + kMaxWait) - now;
+  }
+
+  const RunContext& get_context() const { return context_; }
+  ConsumerModel& get_model() { return model_; }
+  /// Returns how many hand-overs named no message since the previous call.
+  std::uint64_t take_unidentified_count() { return unidentified_count_.exchange(0); }
+
+ private:
+  /// A slow application settles messages in batches this far apart.
+  static constexpr Duration kMinWait = 200us;
+  /// Bounds the time to notice a stop request.
+  static constexpr Duration kMaxWait = 100ms;
+
+  ReceiveRecord& get_record(MessageKey key) const {
+    return ledger_[first_records_[key.gateway] + key.index];
+  }
+
+  const RunContext& context_;
+  std::uint32_t aggregator_;
+  ConsumerModel model_;
+  RecordFile<ReceiveRecord> ledger_;
+  /// The position in `ledger_` of each gateway's first record, then the ledger's size.
+  std::vector<std::size_t> first_records_{0};
+  std::atomic<std::uint64_t> unidentified_count_{0};
+};
+
+}  // namespace pullwire::lab

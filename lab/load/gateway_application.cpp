@@ -1,0 +1,147 @@
+#include "lab/load/gateway_application.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "lab/load/message_flow.hpp"
+
+namespace pullwire::lab {
+namespace {
+
+/// The longest wait; it bounds the time to notice a stop request.
+constexpr Duration kMaxWait = 500ms;
+/// The longest wait while the start time is unknown.
+constexpr Duration kStartPollInterval = RunControl::kMinStartNotice / 2;
+
+class GatewayApplication final : public GatewayListener {
+ public:
+  GatewayApplication(const RunContext& context, std::uint32_t gateway, GatewayTransport& transport,
+                     GatewayTotals& totals, std::vector<MessageFlow> flows)
+      : context_(context),
+        gateway_(gateway),
+        transport_(transport),
+        totals_(totals),
+        flows_(std::move(flows)) {}
+
+  Status run_until(const std::stop_token& stop) {
+    if (context_.get_scenario().cold_start) {
+      wait_for_start(stop);
+    }
+    if (Status status = transport_.connect_all(); !status) {
+      return status;
+    }
+    for (std::uint32_t aggregator = 0; aggregator < flows_.size(); ++aggregator) {
+      flows_[aggregator].resume_from(transport_.get_outbox_contents(aggregator));
+    }
+    // Collects the outcomes that a recovered outbox holds.
+    transport_.poll_events(Duration::zero(), *this);
+    while (!stop.stop_requested()) {
+      const Result<Duration> next_time = submit_due_messages();
+      if (!next_time) {
+        return next_time.error();
+      }
+      publish_progress();
+      if (is_finished_ && context_.get_launch().start_time) {
+        break;
+      }
+      transport_.poll_events(get_timeout(*next_time), *this);
+    }
+    return {};
+  }
+
+  void handle_connected(std::uint32_t aggregator) override {
+    flows_[aggregator].handle_connected();
+    if (std::ranges::all_of(flows_, &MessageFlow::was_connected)) {
+      context_.get_control().mark_gateway_ready(gateway_);
+    }
+  }
+  void handle_disconnected(std::uint32_t /*aggregator*/) override {
+    totals_.reconnects += is_finished_ ? 0 : 1;
+  }
+  void handle_outcome(std::uint32_t aggregator, std::uint64_t index, Outcome outcome) override {
+    flows_[aggregator].handle_outcome(index, outcome);
+  }
+  void handle_stored(std::uint32_t aggregator, std::uint64_t end_index) override {
+    flows_[aggregator].handle_stored(end_index);
+  }
+  void handle_outbox_behind(std::uint32_t aggregator, std::uint64_t settled_index) override {
+    flows_[aggregator].handle_outbox_behind(settled_index);
+  }
+
+ private:
+  void wait_for_start(const std::stop_token& stop) {
+    std::ranges::for_each(flows_, &MessageFlow::prepare_payload);
+    context_.get_control().mark_gateway_ready(gateway_);
+    while (!stop.stop_requested() && context_.get_time() < Duration::zero()) {
+      std::this_thread::sleep_for(get_timeout(Duration::zero()));
+    }
+  }
+
+  Result<Duration> submit_due_messages() {
+    Duration next_time = Duration::max();
+    for (MessageFlow& flow : flows_) {
+      const Result<Duration> flow_time = flow.submit_due_messages(transport_);
+      if (!flow_time) {
+        return flow_time.error();
+      }
+      next_time = std::min(next_time, *flow_time);
+    }
+    transport_.flush_sends();
+    std::ranges::for_each(flows_, &MessageFlow::prepare_payload);
+    return next_time;
+  }
+
+  void publish_progress() {
+    std::uint64_t confirmed_count = 0;
+    for (const MessageFlow& flow : flows_) {
+      confirmed_count += flow.get_confirmed_count();
+    }
+    if (std::exchange(published_count_, confirmed_count) != confirmed_count) {
+      context_.get_control().set_confirmed_count(gateway_, confirmed_count);
+    }
+    if (!is_finished_ && std::ranges::all_of(flows_, &MessageFlow::is_finished) &&
+        context_.get_time() >= context_.get_scenario().duration) {
+      is_finished_ = true;
+      context_.get_control().mark_gateway_finished(gateway_);
+    }
+  }
+
+  Duration get_timeout(Duration next_time) const {
+    const Duration now = context_.get_time();
+    if (now == RunContext::kBeforeStart) {
+      return kStartPollInterval;
+    }
+    if (const Duration end = context_.get_scenario().duration; now < end) {
+      next_time = std::min(next_time, end);
+    }
+    return std::clamp(next_time, now, now + kMaxWait) - now;
+  }
+
+  const RunContext& context_;
+  std::uint32_t gateway_;
+  GatewayTransport& transport_;
+  GatewayTotals& totals_;
+  /// By aggregator.
+  std::vector<MessageFlow> flows_;
+  std::uint64_t published_count_ = 0;
+  bool is_finished_ = false;
+};
+
+}  // namespace
+
+Status run_gateway_application(const RunContext& context, std::uint32_t gateway,
+                               GatewayTransport& transport, GatewayTotals& totals,
+                               const std::stop_token& stop) {
+  totals.gateway = gateway;
+  std::vector<MessageFlow> flows;
+  for (std::uint32_t index = 0; index < context.get_scenario().aggregators.count; ++index) {
+    auto flow = MessageFlow::open(context, gateway, index, totals);
+    if (!flow) {
+      return flow.error();
+    }
+    flows.push_back(*std::move(flow));
+  }
+  return GatewayApplication(context, gateway, transport, totals, std::move(flows)).run_until(stop);
+}
+
+}  // namespace pullwire::lab

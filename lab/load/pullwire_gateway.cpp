@@ -1,0 +1,145 @@
+#include <algorithm>
+#include <map>
+
+#include "lab/load/identities.hpp"
+#include "lab/load/pullwire_transport.hpp"
+#include "pullwire/sender.hpp"
+
+namespace pullwire::lab {
+namespace {
+
+/// A message's tag is its index.
+class PullwireGateway final : public GatewayTransport {
+ public:
+  PullwireGateway(const Scenario& scenario, GatewayEndpoints endpoints, Sender sender)
+      : scenario_(scenario), endpoints_(std::move(endpoints)), sender_(std::move(sender)) {}
+
+  Status connect_all() override {
+    for (std::uint32_t aggregator = 0; aggregator < endpoints_.aggregators.size(); ++aggregator) {
+      ConnectOptions options{
+          .name = get_aggregator_name(aggregator),
+          .addresses = {endpoints_.aggregators[aggregator]},
+          .send_buffer = scenario_.gateways[endpoints_.gateway].send_buffer_bytes};
+      if (scenario_.aggregators.standby) {
+        options.standbys = {
+            {get_aggregator_name(aggregator, true), {endpoints_.standbys[aggregator]}}};
+      }
+      auto connection = sender_.connect(options);
+      if (!connection) {
+        return connection.error();
+      }
+      peers_.push_back({*std::move(connection)});
+      aggregator_indexes_[get_aggregator_name(aggregator, false)] = aggregator;
+      aggregator_indexes_[get_aggregator_name(aggregator, true)] = aggregator;
+    }
+    return {};
+  }
+
+  Status try_send(std::uint32_t aggregator, std::uint32_t index,
+                  const SharedPayload& payload) override {
+    Peer& peer = peers_[aggregator];
+    const auto id =
+        peer.connection.try_send(payload, {.tag = index, .ordered = scenario_.load.ordered});
+    if (!id) {
+      return id.error();
+    }
+    peer.stream_id = id->stream_id;
+    peer.index_offset = index - id->sequence;
+    return {};
+  }
+
+  void poll_events(Duration timeout, GatewayListener& listener) override {
+    for (Completion& completion : sender_.poll_completions(timeout)) {
+      listener.handle_outcome(completion.connection_index(), completion.tag(),
+                              completion.outcome());
+      completion.acknowledge();
+    }
+    for (const pullwire::Event& event : sender_.poll_events()) {
+      if (const auto found = aggregator_indexes_.find(event.peer_name);
+          found != aggregator_indexes_.end()) {
+        forward_event(event, found->second, listener);
+      }
+    }
+  }
+
+  void announce_message(std::uint32_t aggregator, std::uint32_t size, Duration delay) override {
+    peers_[aggregator].connection.announce(size, delay);
+  }
+
+  OutboxContents get_outbox_contents(std::uint32_t aggregator) const override {
+    RecoveredState state = peers_[aggregator].connection.get_recovered_state();
+    return {state.last_stored_tag ? *state.last_stored_tag + 1 : 0, std::move(state.pending_tags)};
+  }
+
+ private:
+  struct Peer {
+    Connection connection;
+    /// In this stream, a message's index is its sequence plus `index_offset`, modulo 2^64.
+    StreamId stream_id;
+    std::uint64_t index_offset = 0;
+  };
+
+  void forward_event(const pullwire::Event& event, std::uint32_t aggregator,
+                     GatewayListener& listener) const {
+    if (event.kind == pullwire::EventKind::connected) {
+      listener.handle_connected(aggregator);
+    } else if (event.kind == pullwire::EventKind::disconnected) {
+      listener.handle_disconnected(aggregator);
+    } else if (event.kind == pullwire::EventKind::stored) {
+      const Peer& peer = peers_[aggregator];
+      for (const StreamRange& range : event.ranges) {
+        if (range.stream_id == peer.stream_id) {
+          listener.handle_stored(aggregator, range.sequences.end + peer.index_offset);
+        }
+      }
+    } else if (event.kind == pullwire::EventKind::outbox_behind) {
+      for (const SettledTags& tags : event.settled_tags) {
+        if (const auto last = tags.later_tags.empty() ? tags.through_tag : tags.later_tags.back()) {
+          listener.handle_outbox_behind(aggregator, *last);
+        }
+      }
+    }
+  }
+
+  const Scenario& scenario_;
+  GatewayEndpoints endpoints_;
+  Sender sender_;
+  /// By aggregator.
+  std::vector<Peer> peers_;
+  std::map<std::string, std::uint32_t> aggregator_indexes_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<GatewayTransport>> open_pullwire_gateway(const RunContext& context,
+                                                                const GatewayEndpoints& endpoints) {
+  const Scenario& scenario = context.get_scenario();
+  const CommonLaunch& launch = context.get_launch();
+  const std::string name = get_gateway_name(endpoints.gateway);
+  auto credentials = context.load_credentials(name);
+  if (!credentials) {
+    return credentials.error();
+  }
+  SenderOptions options{.credentials = *std::move(credentials),
+                        .outbox = Outbox::in_memory(),
+                        .max_message_size = context.get_workload().get_max_size(),
+                        .log = context.make_logger(name)};
+  for (std::size_t path = 0; path < endpoints.uplinks.size(); ++path) {
+    options.uplinks.push_back({.local_address = endpoints.uplinks[path],
+                               .backup = scenario.gateways[endpoints.gateway].paths[path].backup});
+  }
+  if (scenario.durable) {
+    const auto directory = get_gateway_state_directory(launch.state_directory, endpoints.gateway);
+    if (const Status created = create_directory_tree(directory); !created) {
+      return created.error();
+    }
+    options.outbox = Outbox::in_directory(directory);
+  }
+  auto sender = Sender::open(std::move(options));
+  if (!sender) {
+    return sender.error();
+  }
+  return {std::make_unique<PullwireGateway>(scenario, endpoints, *std::move(sender))};
+}
+
+}  // namespace pullwire::lab

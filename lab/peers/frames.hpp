@@ -1,0 +1,27 @@
+// The TCP peers' wire format. Frames are little-endian and never span TLS records.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace pullwire::lab {
+
+inline constexpr std::size_t kMaxRecordSize = 16'384;
+
+/// Gateway to aggregator; `length` payload bytes follow. A chunk may arrive more than once.
+struct ChunkHeader {
+  std::uint32_t index = 0;
+  std::uint32_t message_size = 0;
+  std::uint32_t offset = 0;
+  std::uint32_t length = 0;
+};
+
+inline constexpr std::uint32_t kMaxChunkLength = kMaxRecordSize - sizeof(ChunkHeader);
+
+/// Aggregator to gateway: the application has settled the message. It may arrive more than once.
+struct AckFrame {
+  std::uint32_t index = 0;
+  std::uint32_t is_rejected = 0;
+};
+
+}  // namespace pullwire::lab

@@ -1,0 +1,69 @@
+#include "lab/peers/message_queue.hpp"
+
+#include <algorithm>
+
+namespace pullwire::lab {
+
+bool MessageQueue::push_message(std::uint32_t index, const SharedPayload& payload) {
+  if (total_bytes_ + payload.bytes.size() > capacity_bytes_ && !messages_.empty()) {
+    return false;
+  }
+  const Entry& entry = messages_.emplace_hint(messages_.end(), index, Entry{payload})->second;
+  unsent_.insert(get_priority(index, entry));
+  total_bytes_ += entry.get_size();
+  unsent_bytes_ += entry.get_size();
+  return true;
+}
+
+bool MessageQueue::erase_message(std::uint32_t index) {
+  const auto node = messages_.extract(index);
+  if (!node) {
+    return false;
+  }
+  unsent_.erase(get_priority(index, node.mapped()));
+  total_bytes_ -= node.mapped().get_size();
+  unsent_bytes_ -= node.mapped().get_remainder();
+  return true;
+}
+
+void MessageQueue::rewind_messages() {
+  unsent_.clear();
+  for (auto& [index, entry] : messages_) {
+    entry.sent_bytes = 0;
+    unsent_.insert(get_priority(index, entry));
+  }
+  unsent_bytes_ = total_bytes_;
+}
+
+std::optional<ChunkHeader> MessageQueue::peek_chunk() const {
+  if (unsent_.empty()) {
+    return std::nullopt;
+  }
+  const std::uint32_t index = unsent_.begin()->second;
+  const Entry& entry = messages_.at(index);
+  return ChunkHeader{index, entry.get_size(), entry.sent_bytes,
+                     std::min(entry.get_remainder(), kMaxChunkLength)};
+}
+
+void MessageQueue::pop_chunk() {
+  auto node = unsent_.extract(unsent_.begin());
+  const std::uint32_t index = node.value().second;
+  Entry& entry = messages_.at(index);
+  const std::uint32_t length = std::min(entry.get_remainder(), kMaxChunkLength);
+  entry.sent_bytes += length;
+  unsent_bytes_ -= length;
+  if (entry.get_remainder() > 0) {
+    node.value() = get_priority(index, entry);
+    unsent_.insert(unsent_.begin(), std::move(node));
+  }
+}
+
+std::span<const std::byte> MessageQueue::get_bytes(const ChunkHeader& chunk) const {
+  return messages_.at(chunk.index).payload.bytes.subspan(chunk.offset, chunk.length);
+}
+
+std::uint64_t MessageQueue::get_backlog_bytes() const {
+  return is_ordered_ || unsent_.empty() ? unsent_bytes_ : unsent_.begin()->first;
+}
+
+}  // namespace pullwire::lab

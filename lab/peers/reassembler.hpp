@@ -1,0 +1,54 @@
+// Rebuilds one gateway's messages from chunks that arrive in any order, and any number of times.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/interval_set.hpp"
+#include "lab/peers/frames.hpp"
+
+namespace pullwire::lab {
+
+struct AssembledMessage {
+  std::uint32_t index = 0;
+  std::uint32_t size = 0;
+  std::unique_ptr<std::byte[]> bytes;
+
+  std::span<std::byte> get_payload() const { return {bytes.get(), size}; }
+};
+
+class Reassembler {
+ public:
+  explicit Reassembler(bool is_ordered) : is_ordered_(is_ordered) {}
+
+  /// Returns where the chunk's bytes belong, or nothing if they are not needed. The chunk must lie
+  /// within `message_size`. Call `commit_chunk` once they are there.
+  std::optional<std::span<std::byte>> locate_chunk(const ChunkHeader& chunk);
+  /// Returns how many of the chunk's bytes were new.
+  std::uint64_t commit_chunk(const ChunkHeader& chunk);
+  /// Returns the next message to hand over. Call it until it returns nothing after each commit.
+  std::optional<AssembledMessage> pop_message();
+
+  void record_ack(const AckFrame& ack);
+  /// Returns the ack of a message that the application has settled.
+  std::optional<AckFrame> find_ack(std::uint32_t index) const;
+
+ private:
+  struct PartialMessage {
+    AssembledMessage message;
+    IntervalSet received;
+    std::uint64_t received_bytes = 0;
+  };
+
+  bool is_ordered_;
+  std::map<std::uint32_t, PartialMessage> partial_;
+  std::uint32_t last_committed_index_ = 0;
+  IntervalSet complete_;
+  /// If ordered, the next message to hand over.
+  std::uint32_t next_index_ = 0;
+  IntervalSet settled_;
+  IntervalSet rejected_;
+};
+
+}  // namespace pullwire::lab
