@@ -2,11 +2,12 @@ cmake_minimum_required(VERSION 3.25)
 project(pullwire VERSION 0.1.0 LANGUAGES C CXX
         DESCRIPTION "Multipath message transport with confirmation on consumption")
 include(GNUInstallDirs)
-option(PULLWIRE_INSTALL "Define the installation rules" ${PROJECT_IS_TOP_LEVEL})
 
-option(PULLWIRE_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
-option(PULLWIRE_BUILD_STORES "Build pullwire::sqlite and pullwire::postgres" ${PROJECT_IS_TOP_LEVEL})
-option(PULLWIRE_BUILD_LAB "Build pullwire-lab" ${PROJECT_IS_TOP_LEVEL})
+option(PULLWIRE_INSTALL "Define the installation rules" ${PROJECT_IS_TOP_LEVEL})
+option(PULLWIRE_BUILD_ALL "The initial value of the options below" ${PROJECT_IS_TOP_LEVEL})
+option(PULLWIRE_BUILD_TESTS "Build the tests" ${PULLWIRE_BUILD_ALL})
+option(PULLWIRE_BUILD_STORES "Build pullwire::sqlite and pullwire::postgres" ${PULLWIRE_BUILD_ALL})
+option(PULLWIRE_BUILD_LAB "Build pullwire-lab" ${PULLWIRE_BUILD_ALL})
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
