@@ -1,7 +1,7 @@
 add_test_program(store_test lab_fake_disk pullwire::sqlite pullwire::postgres)
 
-# Debian keeps the server's programs out of PATH.
+# Debian keeps the server's programs out of PATH. Only running the tests needs them.
 file(GLOB postgres_directories /usr/lib/postgresql/*/bin)
-find_path(POSTGRES_PROGRAM_DIRECTORY initdb HINTS ${postgres_directories} REQUIRED)
+find_path(POSTGRES_PROGRAM_DIRECTORY initdb HINTS ${postgres_directories})
 target_compile_definitions(store_test
                            PRIVATE POSTGRES_PROGRAM_DIRECTORY="${POSTGRES_PROGRAM_DIRECTORY}")
