@@ -2,7 +2,6 @@
 
 #include <poll.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <cmath>
 #include <deque>
@@ -19,7 +18,6 @@ constexpr double kTypicalPacketSize = 1400;
 constexpr Duration kInitialArenaTime = 150ms;
 constexpr double kMaxInitialArenaBytes = 512 << 20;
 constexpr Duration kMaxSleep = 20ms;
-constexpr int kEmulatorNiceValue = -20;
 
 double get_mean_message_size(const LoadSpec& load) {
   double weight_sum = 0;
@@ -55,6 +53,10 @@ void run_polling_threads(std::deque<Lane>& lanes, IngressStage& ingress,
 
 void run_sleeping_loop(std::deque<Lane>& lanes, IngressStage& ingress,
                        const EmulatorControl& control) {
+  // A thread that shares its CPU has to preempt on wake-up; a nice value does not ensure that.
+  // The call needs CAP_SYS_NICE. Without it, the measured lateness shows the effect.
+  const sched_param lowest_priority{.sched_priority = 1};
+  ::sched_setscheduler(0, SCHED_FIFO, &lowest_priority);
   ::prctl(PR_SET_TIMERSLACK, 1);
   std::vector<pollfd> inputs;
   inputs.reserve(lanes.size());
@@ -116,8 +118,6 @@ double estimate_packet_rate(const Scenario& scenario) {
 EmulatorStatistics run_emulator(const Scenario& scenario, Network& network,
                                 std::span<const ShardDevices> shards,
                                 std::span<const unsigned> polling_cpus, EmulatorControl& control) {
-  // The higher priority needs CAP_SYS_NICE. Without it, the measured lateness shows any effect.
-  ::setpriority(PRIO_PROCESS, 0, kEmulatorNiceValue);
   const auto shard_count = static_cast<std::uint32_t>(shards.size());
   const double arena_bytes =
       std::min(kMaxInitialArenaBytes, estimate_packet_rate(scenario) * kTypicalPacketSize *

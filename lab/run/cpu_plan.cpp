@@ -12,9 +12,9 @@ namespace pullwire::lab {
 namespace {
 
 // journal/emulator.md has the measurements behind these rates.
-constexpr double kPacketRatePerShard = 90'000;
+constexpr double kPacketRatePerShard = 80'000;
 constexpr double kMaxSleepingPacketRate = 20'000;
-constexpr double kPacketRatePerCpu = 18'000;
+constexpr double kSleepingPacketRatePerCpu = 5'000;
 
 constexpr std::size_t kMinPollingCpuCount = 8;
 constexpr std::size_t kCpusPerAggregator = 6;
@@ -23,6 +23,10 @@ std::vector<unsigned> take_last_cpus(std::vector<unsigned>& cpus, std::size_t co
   std::vector<unsigned> taken(cpus.end() - static_cast<std::ptrdiff_t>(count), cpus.end());
   cpus.resize(cpus.size() - count);
   return taken;
+}
+
+std::uint32_t get_max_shard_count(std::size_t cpu_count) {
+  return cpu_count < kMinPollingCpuCount ? 0 : static_cast<std::uint32_t>((cpu_count / 2 - 1) / 2);
 }
 
 }  // namespace
@@ -43,11 +47,11 @@ Result<CpuPlan> make_cpu_plan(const Scenario& scenario, std::vector<unsigned> cp
                               std::uint32_t shard_count) {
   if (shard_count == 0) {
     const double packet_rate = estimate_packet_rate(scenario);
-    if (cpus.size() < kMinPollingCpuCount || packet_rate < kMaxSleepingPacketRate) {
+    if (cpus.size() < kMinPollingCpuCount || packet_rate <= kMaxSleepingPacketRate) {
       return CpuPlan{};
     }
     shard_count = std::min(static_cast<std::uint32_t>(std::ceil(packet_rate / kPacketRatePerShard)),
-                           static_cast<std::uint32_t>((cpus.size() / 2 - 1) / 2));
+                           get_max_shard_count(cpus.size()));
   }
   const std::size_t thread_count = get_polling_thread_count(shard_count);
   if (thread_count + 2 > cpus.size()) {
@@ -63,8 +67,9 @@ Result<CpuPlan> make_cpu_plan(const Scenario& scenario, std::vector<unsigned> cp
 }
 
 double compute_load_scale(const Scenario& scenario, std::size_t cpu_count) {
-  // One CPU is set aside for what does not shrink with the load, such as 600 processes' timers.
-  const double capacity = kPacketRatePerCpu * std::max(0.5, static_cast<double>(cpu_count) - 1);
+  const double capacity = std::max(
+      kPacketRatePerShard * get_max_shard_count(cpu_count),
+      std::min(kMaxSleepingPacketRate, kSleepingPacketRatePerCpu * static_cast<double>(cpu_count)));
   return std::min(1.0, capacity / std::max(1.0, estimate_poisson_packet_rate(scenario)));
 }
 

@@ -20,6 +20,8 @@ struct EmulatedNetwork::SharedState {
 namespace {
 
 constexpr Duration kStopTimeout = 20s;
+/// Looser than the limit on lateness, as the measured wait is an upper bound.
+constexpr double kMaxReadWaitMs = 5;
 
 Result<UniqueDescriptor> create_side(std::vector<ShardDevices>& shards,
                                      TunDevice ShardDevices::*side,
@@ -75,7 +77,14 @@ void add_direction_figures(std::string_view direction, const DirectionStatistics
   set_counter("writes", statistics.write_count);
   set_counter("written_packets", statistics.written_packets);
   set_counter("write_seconds", to_seconds(statistics.write_time));
-  set_counter("read_wait_p99_us", statistics.read_wait.get_percentile_ns(0.99) / 1000);
+  const double read_wait_ms = static_cast<double>(statistics.read_wait.get_percentile_ns(0.99)) /
+                              1e6 / metadata.time_dilation;
+  set_counter("read_wait_p99_us", read_wait_ms * 1000);
+  if (read_wait_ms > kMaxReadWaitMs) {
+    metadata.invalid_reasons.push_back(
+        fmt::format("the emulator read late ({}): p99 up to {:.2f} ms; the limit is {} ms",
+                    direction, read_wait_ms, kMaxReadWaitMs));
+  }
   metadata.accidental_drops += statistics.failed_packets;
   metadata.drops_by_queue[fmt::format("access_{}", direction)] = links.buffer_drops;
   metadata.drops_by_queue["random_loss"] += links.random_losses;
