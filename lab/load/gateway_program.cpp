@@ -66,15 +66,15 @@ Status run_gateway(const RunContext& context, const GatewayLaunch& launch, std::
 
 /// Records the process's usage from t=0 until it must stop or `is_running` returns false.
 void record_usage(const RunContext& context, GatewayTotals& totals, const StopWaiter& wait_for_stop,
-                  const std::function<bool()>& is_running) {
+                  Duration phase, const std::function<bool()>& is_running) {
   std::uint64_t initial_cpu_ns = 0;
   bool must_stop = false;
   while (!must_stop) {
     const Duration now = context.get_time();
     const bool has_started = now >= Duration::zero();
-    must_stop =
-        wait_for_stop(has_started ? kUsageInterval : std::min(-now, RunControl::kMinStartNotice)) ||
-        !is_running() || context.has_expired();
+    must_stop = wait_for_stop(has_started ? kUsageInterval - (now + phase) % kUsageInterval
+                                          : std::min(-now, RunControl::kMinStartNotice)) ||
+                !is_running() || context.has_expired();
     if (has_started) {
       totals.cpu_ns = read_cpu_ns() - initial_cpu_ns;
       totals.max_rss_bytes = read_peak_rss_bytes();
@@ -115,7 +115,10 @@ Status run_gateways(const GatewayLaunch& launch, const StopWaiter& wait_for_stop
       --running_count;
     });
   }
-  record_usage(context, (*totals)[0], wait_for_stop, [&] { return running_count > 0; });
+  // Processes that all sampled at the same instant would delay the load.
+  const Duration phase =
+      kUsageInterval * launch.first_gateway / std::ssize(context.get_scenario().gateways);
+  record_usage(context, (*totals)[0], wait_for_stop, phase, [&] { return running_count > 0; });
   stop.request_stop();
   threads.clear();
   const auto failure = std::ranges::find_if(statuses, std::logical_not());
