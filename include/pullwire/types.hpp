@@ -42,6 +42,9 @@ inline constexpr std::uint64_t kMessageSizeLimit = 1024_MiB;
 /// A longer rejection reason is truncated to this many bytes.
 inline constexpr std::size_t kMaxReasonSize = 256;
 
+/// The rejection code of a message above the receiver's `max_message_size`.
+inline constexpr std::uint32_t kRejectedTooLarge = UINT32_MAX;
+
 /// A random 128-bit identifier.
 struct UniqueId {
   std::array<std::uint8_t, 16> bytes{};

@@ -57,11 +57,18 @@ std::uint64_t IntervalSet::find_absent(std::uint64_t from) const {
   return found != intervals_.end() && found->begin <= from ? found->end : from;
 }
 
+std::optional<Interval> IntervalSet::find_first(Interval interval) const {
+  const auto found = std::ranges::upper_bound(intervals_, interval.begin, {}, &Interval::end);
+  if (found == intervals_.end() || std::max(found->begin, interval.begin) >= interval.end) {
+    return std::nullopt;
+  }
+  return Interval{std::max(found->begin, interval.begin), std::min(found->end, interval.end)};
+}
+
 IntervalSet IntervalSet::intersect(Interval interval) const {
   IntervalSet result;
-  for (auto found = std::ranges::upper_bound(intervals_, interval.begin, {}, &Interval::end);
-       found != intervals_.end() && found->begin < interval.end; ++found) {
-    result.insert({std::max(found->begin, interval.begin), std::min(found->end, interval.end)});
+  for (auto part = find_first(interval); part; part = find_first({part->end, interval.end})) {
+    result.intervals_.push_back(*part);
   }
   return result;
 }

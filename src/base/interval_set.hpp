@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "pullwire/types.hpp"
@@ -22,6 +23,8 @@ class IntervalSet {
   bool contains(std::uint64_t value) const { return find_absent(value) != value; }
   /// Returns the smallest value at or above `from` that is not in the set.
   std::uint64_t find_absent(std::uint64_t from) const;
+  /// Returns the lowest part of `interval` that is in the set.
+  std::optional<Interval> find_first(Interval interval) const;
   /// Returns the parts of `interval` that are in the set.
   IntervalSet intersect(Interval interval) const;
   /// Returns the values of this set that are not in `other`.

@@ -104,6 +104,7 @@ class SenderCore {
   std::unique_ptr<SenderContext> context_;
   std::vector<std::unique_ptr<SenderConnection>> connections_;
   RecoveredOutbox recovered_outbox_;
+  std::vector<std::string> recovered_names_;
   std::size_t next_connection_index_ = 0;
 };
 

@@ -1,0 +1,131 @@
+#include "path/sent_packets.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Bounds the history of a path whose receiver never answers.
+constexpr std::size_t kMaxResolvedPackets = 8192;
+
+void mark_lost(SentPacket& packet, PacketObserver& observer) {
+  if (packet.state == SentPacket::State::in_flight) {
+    observer.handle_packet_lost(packet);
+    packet.state = SentPacket::State::lost;
+  }
+}
+
+}  // namespace
+
+void SentPackets::add_packet(const SentPacket& packet) {
+  unacked_numbers_.insert_value(get_next_number());
+  packets_.push_back(packet);
+}
+
+std::optional<SentPacket> SentPackets::handle_ack(Instant now, const AckFrame& frame,
+                                                  Duration round_trip_time,
+                                                  PacketObserver& observer) {
+  const std::uint64_t highest_end = frame.ranges[0].end;
+  if (highest_end > get_next_number()) {
+    return std::nullopt;
+  }
+  std::optional<SentPacket> highest;
+  if (highest_end > std::max(acked_end_, first_number_)) {
+    highest = get_packet(highest_end - 1);
+  }
+  bool was_reordered = false;
+  for (std::size_t index = frame.range_count; index-- != 0;) {
+    const Interval range = frame.ranges[index];
+    for (auto unacked = unacked_numbers_.find_first(range); unacked;
+         unacked = unacked_numbers_.find_first(range)) {
+      for (std::uint64_t number = unacked->begin; number < unacked->end; ++number) {
+        SentPacket& packet = get_packet(number);
+        was_reordered |= packet.state == SentPacket::State::lost && number < acked_end_;
+        observer.handle_packet_acked(packet);
+        packet.state = SentPacket::State::acked;
+      }
+      unacked_numbers_.erase(*unacked);
+    }
+  }
+  if (was_reordered) {
+    reordering_window_ = std::min(reordering_window_ + round_trip_time / 8, round_trip_time);
+  }
+  if (highest_end > acked_end_) {
+    acked_end_ = highest_end;
+    overtakings_.push_back({highest_end, now});
+  }
+  detect_losses(now, observer);
+  drop_resolved_packets(now, round_trip_time);
+  return highest;
+}
+
+void SentPackets::detect_losses(Instant now, PacketObserver& observer) {
+  for (; !overtakings_.empty(); overtakings_.pop_front()) {
+    const Overtaking& overtaking = overtakings_.front();
+    if (unacked_numbers_.find_first({resolved_end_, overtaking.end_number})) {
+      if (now < overtaking.time + reordering_window_) {
+        return;
+      }
+      // Real losses shrink the window, so that a past episode of reordering stops costing time.
+      reordering_window_ -= reordering_window_ / 32;
+      declare_lost_below(overtaking.end_number, observer);
+    }
+    resolved_end_ = std::max(resolved_end_, overtaking.end_number);
+  }
+}
+
+Instant SentPackets::get_loss_deadline() const {
+  return overtakings_.empty() ? kNever : overtakings_.front().time + reordering_window_;
+}
+
+void SentPackets::declare_lost(std::uint32_t truncated_number, PacketObserver& observer) {
+  const std::uint64_t number = expand_truncated(truncated_number, get_next_number());
+  if (number >= first_number_ && number < get_next_number()) {
+    mark_lost(get_packet(number), observer);
+  }
+}
+
+void SentPackets::declare_all_lost(PacketObserver& observer) {
+  declare_lost_below(get_next_number(), observer);
+  overtakings_.clear();
+  for (; packets_.size() > kMaxResolvedPackets; ++first_number_) {
+    packets_.pop_front();
+  }
+  unacked_numbers_.erase({0, first_number_});
+}
+
+const SentPacket* SentPackets::find_oldest_unanswered() const {
+  for (std::size_t index = std::max(resolved_end_, acked_end_) - first_number_;
+       index < packets_.size(); ++index) {
+    if (packets_[index].state == SentPacket::State::in_flight && !packets_[index].is_mtu_probe) {
+      return &packets_[index];
+    }
+  }
+  return nullptr;
+}
+
+void SentPackets::clip_positions(std::uint64_t position) {
+  for (std::size_t index = 0; index < packets_.size(); ++index) {
+    Interval& positions = packets_[index].positions;
+    positions = {std::min(positions.begin, position), std::min(positions.end, position)};
+  }
+}
+
+void SentPackets::declare_lost_below(std::uint64_t end_number, PacketObserver& observer) {
+  for (; resolved_end_ < end_number; ++resolved_end_) {
+    mark_lost(get_packet(resolved_end_), observer);
+  }
+}
+
+void SentPackets::drop_resolved_packets(Instant now, Duration round_trip_time) {
+  // A lost packet stays for a while, so that a late ack can cancel its retransmission.
+  for (; first_number_ < resolved_end_; ++first_number_) {
+    const SentPacket& packet = packets_.front();
+    if (packet.state == SentPacket::State::lost &&
+        (first_number_ >= acked_end_ || now < packet.send_time + 3 * round_trip_time)) {
+      break;
+    }
+    packets_.pop_front();
+  }
+  unacked_numbers_.erase({0, first_number_});
+}
+
+}  // namespace pullwire

@@ -1,0 +1,87 @@
+// The packets in flight on one path, and loss detection from the gaps in their acks.
+#pragma once
+
+#include <optional>
+
+#include "base/ring_buffer.hpp"
+#include "wire/frames.hpp"
+
+namespace pullwire {
+
+/// The state of an uplink's model when a packet was sent.
+struct UplinkMark {
+  /// Cumulative wire bytes through the uplink, this packet included.
+  std::uint64_t sent_bytes = 0;
+  /// The start of the period in which the model's queue was never empty, and `sent_bytes` then.
+  Instant busy_start_time;
+  std::uint64_t busy_start_bytes = 0;
+  /// How long the model expected the packet to wait in, and pass through, the bottleneck.
+  Duration expected_delay{};
+};
+
+struct SentPacket {
+  enum class State : std::uint8_t { in_flight, acked, lost };
+
+  Instant send_time;
+  /// The positions of the send queue that it carried; empty for a control packet.
+  Interval positions;
+  UplinkMark uplink_mark;
+  std::uint32_t wire_size = 0;
+  bool is_mtu_probe = false;
+  State state = State::in_flight;
+};
+
+/// Receives each packet's transitions. A lost packet may be acked later.
+class PacketObserver {
+ public:
+  virtual ~PacketObserver() = default;
+  /// `packet.state` is still the previous one.
+  virtual void handle_packet_acked(const SentPacket& packet) = 0;
+  virtual void handle_packet_lost(const SentPacket& packet) = 0;
+};
+
+class SentPackets {
+ public:
+  std::uint64_t get_next_number() const { return first_number_ + packets_.size(); }
+  void add_packet(const SentPacket& packet);
+
+  /// Returns the frame's highest packet if this ack is its first.
+  std::optional<SentPacket> handle_ack(Instant now, const AckFrame& frame,
+                                       Duration round_trip_time, PacketObserver& observer);
+  /// Declares lost what a later packet overtook more than the reordering window ago.
+  void detect_losses(Instant now, PacketObserver& observer);
+  /// Returns when `detect_losses` is due.
+  Instant get_loss_deadline() const;
+  void declare_lost(std::uint32_t truncated_number, PacketObserver& observer);
+  void declare_all_lost(PacketObserver& observer);
+
+  /// Returns the oldest packet in flight that no later packet has overtaken; MTU probes excepted.
+  const SentPacket* find_oldest_unanswered() const;
+  /// Voids every ack, past or future, for the positions from `position` on.
+  void clip_positions(std::uint64_t position);
+
+ private:
+  /// An ack showed that every packet below `end_number` should have arrived by `time`.
+  struct Overtaking {
+    std::uint64_t end_number = 0;
+    Instant time;
+  };
+
+  SentPacket& get_packet(std::uint64_t number) { return packets_[number - first_number_]; }
+  void declare_lost_below(std::uint64_t end_number, PacketObserver& observer);
+  void drop_resolved_packets(Instant now, Duration round_trip_time);
+
+  RingBuffer<SentPacket> packets_;
+  std::uint64_t first_number_ = 0;
+  /// No packet below this is in flight.
+  std::uint64_t resolved_end_ = 0;
+  /// One past the highest acked packet.
+  std::uint64_t acked_end_ = 0;
+  /// The numbers at or above `first_number_` that are not acked.
+  IntervalSet unacked_numbers_;
+  RingBuffer<Overtaking> overtakings_;
+  /// Zero until the path shows reordering.
+  Duration reordering_window_{};
+};
+
+}  // namespace pullwire

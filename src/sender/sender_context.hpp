@@ -1,0 +1,41 @@
+// What all connections of one sender share.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/storage_health.hpp"
+#include "sender/outbox_writer.hpp"
+#include "sender/sender_core.hpp"
+#include "sender/uplink_model.hpp"
+
+namespace pullwire {
+
+struct UplinkState {
+  UplinkConfig config;
+  UplinkModel model;
+};
+
+struct SenderContext {
+  RandomSource& random;
+  ClientHandshakeFactory& handshakes;
+  std::uint64_t max_message_size;
+  bool is_durable;
+  UniqueId instance_id;
+
+  /// By `Route::socket_index`; null where there is none.
+  std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;
+  /// How many connections had data to send in the previous poll.
+  std::uint32_t backlogged_count = 0;
+  OutboxWriter outbox;
+  StorageHealth storage_health;
+  bool is_closed = false;
+
+  std::vector<Completion::Data> completions;
+  std::vector<Event> events;
+  SenderStatistics statistics;
+  /// Storage for the packet being parsed.
+  ReceiverPacket packet;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,209 @@
+#include "sender/sender_core.hpp"
+
+#include <fmt/core.h>
+
+#include "base/containers.hpp"
+#include "sender/sender_connection.hpp"
+
+namespace pullwire {
+
+SenderCore::SenderCore(SenderConfig config, RandomSource& random,
+                       ClientHandshakeFactory& handshakes)
+    : context_(std::make_unique<SenderContext>(
+          SenderContext{random, handshakes, config.max_message_size,
+                        config.recovered_outbox.has_value(), random.draw_value<UniqueId>()})),
+      recovered_outbox_(std::move(config.recovered_outbox).value_or(RecoveredOutbox())) {
+  for (const auto& [name, recovered] : recovered_outbox_) {
+    if (!recovered.pending_messages.empty() || !recovered.outcomes.empty()) {
+      recovered_names_.push_back(name);
+    }
+  }
+}
+
+SenderCore::~SenderCore() = default;
+
+Result<std::uint32_t> SenderCore::add_uplink(Instant now, const UplinkConfig& config) {
+  const auto slot = std::ranges::find(context_->uplinks, nullptr);
+  if (slot == context_->uplinks.end()) {
+    return Error{ErrorCode::limit_exceeded,
+                 fmt::format("a sender has at most {} uplinks", kMaxPathCount)};
+  }
+  *slot = std::make_shared<UplinkState>(UplinkState{config});
+  for (const auto& connection : connections_) {
+    connection->update_routes(now);
+  }
+  return static_cast<std::uint32_t>(slot - context_->uplinks.begin());
+}
+
+void SenderCore::remove_uplink(Instant now, std::uint32_t uplink_index) {
+  context_->uplinks.at(uplink_index).reset();
+  for (const auto& connection : connections_) {
+    connection->update_routes(now);
+  }
+}
+
+Result<std::uint32_t> SenderCore::add_connection(Instant now, ConnectionConfig config) {
+  PW_CHECK(!config.receivers.empty());
+  const std::string& name = config.receivers[0].name;
+  if (context_->is_closed) {
+    return Error{ErrorCode::closed, "the sender is closed"};
+  }
+  if (config.send_buffer < context_->max_message_size) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("send_buffer is {}, which is less than max_message_size {}",
+                             config.send_buffer, context_->max_message_size)};
+  }
+  if (std::ranges::find(connections_, name, &SenderConnection::get_name) != connections_.end()) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("a connection named \"{}\" already exists", name)};
+  }
+  RecoveredConnection recovered;
+  if (const auto found = recovered_outbox_.find(name); found != recovered_outbox_.end()) {
+    recovered = std::exchange(found->second, {});
+  }
+  const auto index = static_cast<std::uint32_t>(connections_.size());
+  connections_.push_back(std::make_unique<SenderConnection>(now, *context_, index,
+                                                            std::move(config), std::move(recovered)));
+  return index;
+}
+
+void SenderCore::set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
+                               std::vector<Address> addresses) {
+  connections_.at(connection_index)->set_addresses(receiver_index, std::move(addresses));
+}
+
+void SenderCore::verify_peers(Instant now,
+                              const std::function<Status(const PeerIdentity&)>& verify) {
+  for (const auto& connection : connections_) {
+    if (const SenderSession* session = connection->get_session()) {
+      if (const Status status = verify(session->get_peer_identity()); !status) {
+        connection->end_session(now, status.error());
+      }
+    }
+    // Restarts a handshake that began with the old credentials.
+    connection->update_routes(now);
+  }
+}
+
+Status SenderCore::check_capacity(std::uint32_t connection_index, std::uint64_t size) {
+  return connections_.at(connection_index)->get_ledger().check_capacity(size);
+}
+
+Result<MessageId> SenderCore::submit_message(Instant now, std::uint32_t connection_index,
+                                             SharedPayload payload, const SendOptions& options) {
+  SenderConnection& connection = *connections_.at(connection_index);
+  Result<MessageId> id = connection.get_ledger().submit_message(now, std::move(payload), options);
+  if (id && connection.get_session() != nullptr) {
+    connection.get_session()->finish_announcement();
+  }
+  return id;
+}
+
+void SenderCore::announce_message(Instant now, std::uint32_t connection_index, std::uint64_t size,
+                                  Duration delay) {
+  if (SenderSession* session = connections_.at(connection_index)->get_session()) {
+    session->announce_message(now, std::min(size, context_->max_message_size), delay);
+  }
+}
+
+void SenderCore::acknowledge_outcome(Instant now, std::uint32_t connection_index,
+                                     std::uint64_t sequence) {
+  connections_.at(connection_index)->get_ledger().acknowledge_outcome(now, sequence);
+}
+
+void SenderCore::handle_datagram(Instant now, const Datagram& datagram) {
+  const bool is_valid = std::ranges::any_of(connections_, [&](const auto& connection) {
+    return connection->handle_datagram(now, datagram);
+  });
+  ++(is_valid ? context_->statistics.packets_received : context_->statistics.invalid_packets);
+}
+
+Instant SenderCore::poll_transmit(Instant now, TransmitQueue& output) {
+  if (context_->is_closed) {
+    return kNever;
+  }
+  Instant deadline = context_->outbox.get_deadline(now);
+  std::uint32_t backlogged_count = 0;
+  const std::size_t first_index = next_connection_index_;
+  for (std::size_t offset = 0; offset < connections_.size(); ++offset) {
+    const std::size_t index = (first_index + offset) % connections_.size();
+    SenderConnection& connection = *connections_[index];
+    const std::size_t previous_byte_count = output.get_byte_count();
+    deadline = std::min(deadline, connection.poll_transmit(now, output));
+    if (connection.get_session() != nullptr && connection.get_session()->is_backlogged()) {
+      ++backlogged_count;
+      // Round robin: a connection that got a burst out comes last for the next one.
+      if (output.get_byte_count() > previous_byte_count + kBaseDatagramSize / 2 &&
+          next_connection_index_ == first_index) {
+        next_connection_index_ = index + 1;
+      }
+    }
+  }
+  context_->backlogged_count = backlogged_count;
+  return std::max(deadline, now);
+}
+
+void SenderCore::take_completions(std::vector<Completion::Data>& output) {
+  move_elements(context_->completions, output);
+}
+
+void SenderCore::take_events(std::vector<Event>& output) {
+  move_elements(context_->events, output);
+}
+
+std::span<const OutboxRecord> SenderCore::take_outbox_batch(Instant now) {
+  return context_->outbox.take_batch(now);
+}
+
+void SenderCore::handle_outbox_result(Instant now, const Status& status) {
+  context_->storage_health.report_result(status, context_->events);
+  if (!status) {
+    context_->outbox.fail_batch(now);
+    return;
+  }
+  const OutboxWriter::Batch batch = context_->outbox.finish_batch();
+  for (std::size_t index = 0; index < batch.records.size(); ++index) {
+    connections_[batch.connection_indexes[index]]->get_ledger().handle_committed_record(
+        batch.records[index]);
+  }
+  for (const auto& connection : connections_) {
+    connection->get_ledger().report_stored_messages();
+  }
+}
+
+bool SenderCore::has_outbox_records() const {
+  return context_->outbox.has_records();
+}
+
+SenderCore::Progress SenderCore::get_progress(std::uint32_t connection_index) const {
+  const SendQueue& queue = connections_.at(connection_index)->get_ledger().get_queue();
+  return {queue.get_next_sequence(), queue.get_stored_sequence(), queue.get_first_sequence()};
+}
+
+RecoveredState SenderCore::get_recovered_state(std::uint32_t connection_index) const {
+  return connections_.at(connection_index)->get_ledger().get_recovered_state();
+}
+
+std::vector<std::string> SenderCore::get_recovered_names() const {
+  return recovered_names_;
+}
+
+SenderStatistics SenderCore::get_statistics(Instant now) const {
+  SenderStatistics statistics = context_->statistics;
+  for (const auto& connection : connections_) {
+    statistics.connections.push_back(connection->get_statistics(now));
+  }
+  return statistics;
+}
+
+void SenderCore::close(Instant now, TransmitQueue& output) {
+  if (std::exchange(context_->is_closed, true)) {
+    return;
+  }
+  for (const auto& connection : connections_) {
+    connection->close(now, output);
+  }
+  context_->outbox.close();
+}
+
+}  // namespace pullwire

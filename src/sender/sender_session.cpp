@@ -1,0 +1,151 @@
+// The session's state and its handling of packets from the receiver.
+#include "sender/sender_session.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kMaxAnnouncements = 4096;
+constexpr Duration kMaxAnnouncementDelay = 1h;
+constexpr Duration kCreditLifetime = 50ms;
+constexpr Duration kMaxSpendingTime = 500ms;
+
+}  // namespace
+
+SenderSession::SenderSession(Instant now, SenderContext& context, SendQueue& queue,
+                             CompletedHandshake handshake, const AttachReply& reply)
+    : context_(context),
+      queue_(queue),
+      id_(reply.session_id),
+      peer_(std::move(handshake.peer)),
+      start_time_(now),
+      paths_(now, context, queue, peer_.route,
+             std::clamp<Duration>(handshake.round_trip_time, 100us, kMaxRoundTripTime)),
+      credit_(reply.first_window),
+      window_{.is_open = reply.is_open},
+      receive_time_(now),
+      data_send_time_(now),
+      poll_base_time_(now) {}
+
+Instant SenderSession::get_silence_start() const {
+  // Counting timeouts keeps a pause of the sender itself from looking like silence.
+  const bool have_all_failed = std::ranges::all_of(paths_, [](const auto& path) {
+    return path->is_retired() || path->get_timeout_count() >= 3;
+  });
+  return have_all_failed ? std::min(unanswered_time_, receive_time_ + kKeepAliveInterval) : kNever;
+}
+
+Limiter SenderSession::get_limiter(Instant now) const {
+  const std::uint64_t first_sequence = queue_.get_first_sequence();
+  if (first_sequence == queue_.get_next_sequence()) {
+    return Limiter::none;
+  }
+  if (!queue_.has_stored_messages() ||
+      queue_.get_message(first_sequence).state == OutgoingMessage::State::answered) {
+    return Limiter::storage;
+  }
+  if (paths_.get_control_path() == nullptr) {
+    return Limiter::no_path;
+  }
+  if (queue_.is_first_message_acked()) {
+    return Limiter::application;
+  }
+  if (!window_.is_open && window_.admitted_sequence <= first_sequence) {
+    return Limiter::memory;
+  }
+  const bool lacks_credit =
+      credit_.get_available(now) < std::min<std::uint64_t>(get_backlog(), kMaxDatagramSize);
+  return lacks_credit ? Limiter::link_budget : Limiter::uplink;
+}
+
+void SenderSession::announce_message(Instant now, std::uint64_t size, Duration delay) {
+  if (announcements_.size() < kMaxAnnouncements) {
+    announcements_.push_back({size, now + std::clamp(delay, Duration(), kMaxAnnouncementDelay)});
+  }
+}
+
+void SenderSession::finish_announcement() {
+  if (!announcements_.empty()) {
+    announcements_.pop_front();
+  }
+}
+
+const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram& datagram) {
+  const PacketHeader header = read_packet_header(datagram.bytes);
+  SenderPath* arrival_path = paths_.find_path(header.path_index);
+  ReceiverPacket& packet = context_.packet;
+  const auto arrival = arrival_path == nullptr
+                           ? std::nullopt
+                           : received_packets_.open_packet(*peer_.protector, header, datagram.bytes);
+  if (!arrival || !parse_packet(get_packet_body(datagram.bytes), packet)) {
+    return nullptr;
+  }
+  receive_time_ = now;
+  unanswered_time_ = kNever;
+  if (packet.path_challenge) {
+    arrival_path->pending_challenge = packet.path_challenge;
+  }
+  if (packet.window) {
+    const Instant receiver_time = start_time_ + packet.window->timestamp;
+    arrival_path->handle_reply(now, datagram.arrival_time - receiver_time);
+    for (const AckFrame& ack : packet.acks) {
+      if (SenderPath* path = paths_.find_path(ack.path_index)) {
+        path->handle_ack(now, ack, receiver_time - ack.delay, paths_.get_reply_path());
+      }
+    }
+    if (arrival->is_highest) {
+      apply_window(now, *packet.window);
+    }
+  }
+  for (const TrimmedFrame& trimmed : packet.trimmed) {
+    if (SenderPath* path = paths_.find_path(trimmed.path_index)) {
+      path->handle_trimmed(now, trimmed.truncated_number);
+    }
+  }
+  if (!packet.outcomes.runs.empty()) {
+    if (packet.outcomes.first_index > outcome_index_) {
+      is_status_due_ = true;
+    } else if (packet.outcomes.end_index > outcome_index_) {
+      outcome_index_ = packet.outcomes.end_index;
+      poll_count_ = 0;
+      poll_base_time_ = now;
+    }
+  }
+  return &packet;
+}
+
+void SenderSession::apply_window(Instant now, const WindowFrame& window) {
+  if (window.window_epoch > window_.window_epoch) {
+    for (const auto& path : paths_) {
+      path->clip_positions(queue_.get_position(window.revoked_sequence));
+    }
+    queue_.rewind_to(window.revoked_sequence);
+    listed_sequence_ = 0;
+    is_status_due_ = true;
+  }
+  if (window.credit_limit > window_.credit_limit ||
+      window.admitted_sequence > window_.admitted_sequence) {
+    poll_count_ = 0;
+    poll_base_time_ = now;
+  }
+  // The receiver gives standing credit to another sender only once it hears of the reduction.
+  is_status_due_ |= window.standing_credit < window_.standing_credit;
+  // The expiry is on the sender's own clock, so a window that waited through a pause is stale.
+  const auto held = static_cast<double>(window.credit_limit -
+                                        std::min(window.credit_limit, credit_.get_spent()));
+  const double spending_seconds =
+      std::min(to_seconds(kMaxSpendingTime), held / std::max(1.0, paths_.get_offered_rate()));
+  const Instant issue_time = start_time_ + std::min(window.echoed_timestamp, now - start_time_);
+  credit_.apply_window(window, issue_time + 3 * get_round_trip_time() + kCreditLifetime +
+                                   from_seconds(spending_seconds));
+  window_ = window;
+}
+
+void SenderSession::add_statistics(ConnectionStatistics& statistics) const {
+  for (const auto& path : paths_) {
+    if (!path->is_retired()) {
+      statistics.paths.push_back(path->get_statistics(paths_.get_reply_path()));
+    }
+  }
+}
+
+}  // namespace pullwire

@@ -1,0 +1,105 @@
+// One attached session of a connection: decides what to transmit, and when.
+#pragma once
+
+#include <functional>
+
+#include "path/packet_builder.hpp"
+#include "path/received_packets.hpp"
+#include "sender/path_set.hpp"
+#include "sender/sender_credit.hpp"
+#include "wire/attach.hpp"
+
+namespace pullwire {
+
+/// The receiver never retransmits. Each of its packets is a snapshot, and the sender asks for
+/// another when it has waited too long for an ack, credit, admission or an outcome.
+class SenderSession {
+ public:
+  SenderSession(Instant now, SenderContext& context, SendQueue& queue, CompletedHandshake handshake,
+                const AttachReply& reply);
+
+  SessionId get_id() const { return id_; }
+  const PeerIdentity& get_peer_identity() const { return *peer_.identity; }
+  bool is_exhausted() const { return peer_.protector->is_exhausted(); }
+  Duration get_round_trip_time() const { return paths_.get_round_trip_time(); }
+  std::uint64_t get_outcome_index() const { return outcome_index_; }
+  /// Returns since when no path has answered its probes, or kNever.
+  Instant get_silence_start() const;
+  /// Returns whether data waited for an uplink or credit at the end of the last poll.
+  bool is_backlogged() const { return is_backlogged_; }
+  Limiter get_limiter(Instant now) const;
+  void set_routes(Instant now, std::span<const Route> routes) { paths_.set_routes(now, routes); }
+
+  void announce_message(Instant now, std::uint64_t size, Duration delay);
+  /// Ends the oldest announcement, as its message has been submitted.
+  void finish_announcement();
+
+  /// Returns the packet, for its outcomes and close frame, or null if it is not valid.
+  const ReceiverPacket* handle_datagram(Instant now, const Datagram& datagram);
+  Instant poll_transmit(Instant now, TransmitQueue& output);
+  void send_close(Instant now, const Error& error, TransmitQueue& output);
+
+  void add_statistics(ConnectionStatistics& statistics) const;
+
+ private:
+  struct Announcement {
+    std::uint64_t size = 0;
+    Instant due_time;
+  };
+
+  void apply_window(Instant now, const WindowFrame& window);
+  /// Returns the end of the positions that the receiver lets the sender transmit.
+  std::uint64_t get_sendable_end() const;
+  std::uint64_t get_backlog() const;
+  /// Returns the announced bytes to ask for now, and lowers `deadline` to the next change.
+  std::uint64_t update_announcements(Instant now, Instant& deadline);
+  Instant get_poll_time() const;
+  bool is_waiting_list_due() const;
+
+  PacketBuilder start_packet(const SenderPath& path, std::size_t max_size, TransmitQueue& output);
+  void finish_packet(Instant now, SenderPath& path, PacketBuilder& builder, Interval positions,
+                     bool is_mtu_probe = false);
+  void write_status(Instant now, ByteWriter& writer);
+  void write_waiting_list(ByteWriter& writer);
+  /// These return when they should next be called.
+  Instant send_data(Instant now, TransmitQueue& output);
+  Instant send_probes(Instant now, TransmitQueue& output);
+  /// Returns the wire size of the packet, or 0 if there is no data or credit for one.
+  std::uint32_t send_data_packet(Instant now, SenderPath& path, bool with_status,
+                                 TransmitQueue& output);
+  void send_control_packet(Instant now, SenderPath& path, bool is_probe, TransmitQueue& output);
+
+  SenderContext& context_;
+  SendQueue& queue_;
+  SessionId id_;
+  AuthenticatedPeer peer_;
+  /// The zero of the session clock.
+  Instant start_time_;
+  PathSet paths_;
+  SenderCredit credit_;
+  ReceivedPackets received_packets_;
+  /// The newest window.
+  WindowFrame window_;
+  std::uint64_t outcome_index_ = 0;
+
+  std::uint64_t status_number_ = 0;
+  bool is_status_due_ = true;
+  /// `spent + backlog` and the reply path of the last status.
+  std::uint64_t reported_demand_ = 0;
+  std::uint8_t reported_reply_path_ = 0;
+  /// The receiver was told the sizes of the messages below this.
+  std::uint64_t listed_sequence_ = 0;
+  RingBuffer<Announcement> announcements_;
+  std::uint64_t announced_bytes_ = 0;
+
+  Instant receive_time_;
+  Instant data_send_time_;
+  /// The last status, or the last progress; polls back off from here.
+  Instant poll_base_time_;
+  std::uint32_t poll_count_ = 0;
+  /// The first packet since `receive_time_`, or kNever.
+  Instant unanswered_time_ = kNever;
+  bool is_backlogged_ = false;
+};
+
+}  // namespace pullwire

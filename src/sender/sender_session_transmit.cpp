@@ -1,0 +1,303 @@
+// The session's choice and encoding of the packets to send.
+#include "sender/sender_session.hpp"
+
+namespace pullwire {
+namespace {
+
+/// An upper bound on a data packet's wire bytes other than positions, with IPv6 and a status.
+constexpr std::uint64_t kMaxPacketOverhead = 320;
+/// Flushing the queue at this size bounds its memory and keeps it in the cache.
+constexpr std::size_t kMaxQueuedBytes = 256_KiB;
+constexpr std::uint64_t kMaxListedPerPacket = 128;
+/// A backlog up to this size may go ahead of other connections' bursts.
+constexpr std::uint64_t kShortBacklog = 32_KiB;
+constexpr Duration kAnnouncementMargin = 5ms;
+constexpr Duration kAnnouncementLifetime = 100ms;
+
+/// Includes the headers of full packets at the smallest MTU.
+constexpr std::uint64_t estimate_wire_size(std::uint64_t position_count) {
+  return position_count == 0 ? 0 : position_count + position_count / 16 + kMaxPacketOverhead;
+}
+
+/// Longer bursts mean fewer wake-ups, and a longer queue at the bottleneck.
+Duration get_burst_time(Duration round_trip_time) {
+  return std::clamp<Duration>(round_trip_time / 6, 1ms, 10ms);
+}
+
+}  // namespace
+
+std::uint64_t SenderSession::get_sendable_end() const {
+  return window_.is_open ? UINT64_MAX : queue_.get_position(window_.admitted_sequence);
+}
+
+std::uint64_t SenderSession::get_backlog() const {
+  return estimate_wire_size(queue_.count_unsent(get_sendable_end()));
+}
+
+std::uint64_t SenderSession::update_announcements(Instant now, Instant& deadline) {
+  while (!announcements_.empty() && now >= announcements_.front().due_time + kAnnouncementLifetime) {
+    announcements_.pop_front();
+  }
+  // Asking one round trip ahead makes the grants arrive when the receiver expects them used.
+  std::uint64_t bytes = 0;
+  for (std::size_t index = 0; index < announcements_.size(); ++index) {
+    const Instant request_time =
+        announcements_[index].due_time - get_round_trip_time() - kAnnouncementMargin;
+    if (request_time > now) {
+      deadline = std::min(deadline, request_time);
+      break;
+    }
+    bytes += estimate_wire_size(announcements_[index].size);
+  }
+  return bytes;
+}
+
+Instant SenderSession::get_poll_time() const {
+  const SenderPath* path = paths_.get_control_path();
+  if (path == nullptr || !queue_.has_stored_messages() ||
+      std::ranges::any_of(paths_, [](const auto& candidate) {
+        return candidate->is_usable() && candidate->has_unanswered_packet();
+      })) {
+    return kNever;
+  }
+  const Duration interval = get_round_trip_time() +
+                            path->get_delay_margin(paths_.get_reply_path()) +
+                            2 * get_max_ack_delay(get_round_trip_time());
+  return poll_base_time_ + std::min(kMaxPollInterval, interval * (1U << std::min(poll_count_, 8U)));
+}
+
+bool SenderSession::is_waiting_list_due() const {
+  if (window_.is_open) {
+    return false;
+  }
+  const std::uint64_t first = std::max(window_.admitted_sequence, queue_.get_first_sequence());
+  const std::uint64_t end = std::min(queue_.get_stored_sequence(), first + kMaxWaitingMessages);
+  const std::uint64_t listed = std::max(first, listed_sequence_);
+  // While the receiver still has a long list, new entries can wait and share a packet.
+  return end > listed && end - listed >= std::min((listed - first) / 2, kMaxListedPerPacket);
+}
+
+Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
+  const Duration ack_delay = get_max_ack_delay(get_round_trip_time());
+  for (const auto& path : paths_) {
+    const bool was_usable = path->is_usable();
+    path->run_timers(now, paths_.get_reply_path(), ack_delay);
+    if (path->take_loss_flag() && was_usable) {
+      is_status_due_ = true;
+      listed_sequence_ = 0;
+    }
+  }
+  paths_.select_paths();
+  Instant deadline = kNever;
+  announced_bytes_ = update_announcements(now, deadline);
+  is_status_due_ |= credit_.forfeit_expired(now);
+  is_status_due_ |= paths_.get_reply_path().get_index() != reported_reply_path_ &&
+                    queue_.has_stored_messages();
+  if (now >= get_poll_time()) {
+    is_status_due_ = true;
+    listed_sequence_ = 0;
+    ++poll_count_;
+  }
+
+  deadline = std::min(deadline, send_data(now, output));
+  const std::uint64_t demand = get_backlog() + announced_bytes_;
+  is_status_due_ |= demand > credit_.get_held() && credit_.get_spent() + demand > reported_demand_;
+  if (SenderPath* path = paths_.get_control_path()) {
+    while (is_status_due_ || is_waiting_list_due()) {
+      send_control_packet(now, *path, false, output);
+    }
+  }
+  deadline = std::min({deadline, send_probes(now, output), credit_.get_deadline(now), get_poll_time()});
+  for (const auto& path : paths_) {
+    deadline = std::min(deadline, path->get_deadline(paths_.get_reply_path(), ack_delay));
+  }
+  return deadline;
+}
+
+Instant SenderSession::send_data(Instant now, TransmitQueue& output) {
+  const std::uint64_t backlog = get_backlog();
+  credit_.set_backlog(now, backlog);
+  is_backlogged_ = backlog != 0;
+  if (backlog == 0) {
+    return kNever;
+  }
+  // On a congested link, later credit comes too slowly to need the slower paths.
+  const std::uint64_t plan_bytes =
+      window_.is_congested ? std::min(backlog, credit_.get_available(now)) : backlog;
+  const Duration burst_time =
+      get_burst_time(get_round_trip_time()) * (backlog <= kShortBacklog ? 3 : 1);
+  Instant deadline = kNever;
+  for (const PathShare& share : paths_.split_over_paths(now, plan_bytes)) {
+    if (share.bytes == 0) {
+      break;
+    }
+    SenderPath& path = *share.path;
+    const UplinkModel& uplink = path.get_uplink();
+    const Duration round_trip_time = path.get_round_trip_time(paths_.get_reply_path());
+    const std::uint64_t allowance = uplink.get_allowance(now, burst_time, round_trip_time);
+    std::uint64_t sent_bytes = 0;
+    while (sent_bytes < std::min(allowance, share.bytes)) {
+      if (output.get_byte_count() >= kMaxQueuedBytes) {
+        return now;
+      }
+      const std::uint32_t wire_size = send_data_packet(now, path, sent_bytes == 0, output);
+      if (wire_size == 0) {
+        is_backlogged_ = get_backlog() != 0;
+        return kNever;
+      }
+      sent_bytes += wire_size;
+    }
+    if (sent_bytes < share.bytes) {
+      deadline = std::min(deadline, uplink.get_next_send_time(burst_time, round_trip_time));
+    }
+  }
+  is_backlogged_ = get_backlog() != 0;
+  return is_backlogged_ ? std::max(deadline, now + 1us) : kNever;
+}
+
+std::uint32_t SenderSession::send_data_packet(Instant now, SenderPath& path, bool with_status,
+                                              TransmitQueue& output) {
+  const std::uint64_t backlog = get_backlog();
+  const std::uint64_t credit = credit_.get_available(now);
+  if (backlog == 0 || credit < std::min<std::uint64_t>(backlog, kBaseDatagramSize)) {
+    return 0;
+  }
+  const std::uint32_t header_size = path.get_route().remote.get_header_size();
+  PacketBuilder builder =
+      start_packet(path, std::min<std::uint64_t>(path.get_mtu(), credit) - header_size, output);
+  ByteWriter& writer = builder.get_writer();
+  if (with_status && credit >= kBaseDatagramSize) {
+    write_status(now, writer);
+  }
+  ByteWriter spend_writer(writer.claim_bytes(kSpendFrameSize));
+  const Interval positions = queue_.write_data_frames(writer, get_sendable_end());
+  PW_CHECK(positions.begin != positions.end);
+  const auto wire_size = static_cast<std::uint32_t>(builder.get_size() + header_size);
+  write_frame(spend_writer, FrameType::spend,
+              static_cast<std::uint32_t>(path.get_spend() + wire_size));
+  credit_.spend(wire_size);
+  finish_packet(now, path, builder, positions);
+  data_send_time_ = now;
+  poll_count_ = 0;
+  return wire_size;
+}
+
+Instant SenderSession::send_probes(Instant now, TransmitQueue& output) {
+  const bool is_active = queue_.has_stored_messages() || now < data_send_time_ + 1s;
+  Instant deadline = kNever;
+  for (const auto& path : paths_) {
+    if (now >= path->get_probe_time(is_active)) {
+      send_control_packet(now, *path, true, output);
+    }
+    deadline = std::min(deadline, path->get_probe_time(is_active));
+    if (!path->is_usable()) {
+      continue;
+    }
+    MtuSearch& search = path->get_mtu_search();
+    if (now >= search.get_probe_time()) {
+      const Duration timeout = 3 * path->get_round_trip_time(paths_.get_reply_path()) + 20ms;
+      if (const std::uint32_t size = search.start_probe(now, timeout); size != 0) {
+        PacketBuilder builder =
+            start_packet(*path, size - path->get_route().remote.get_header_size(), output);
+        ByteWriter& writer = builder.get_writer();
+        std::ranges::fill(writer.claim_bytes(writer.get_remaining()), std::byte{});
+        finish_packet(now, *path, builder, {}, true);
+      }
+    }
+    deadline = std::min(deadline, search.get_probe_time());
+  }
+  return deadline;
+}
+
+void SenderSession::send_control_packet(Instant now, SenderPath& path, bool is_probe,
+                                        TransmitQueue& output) {
+  PacketBuilder builder = start_packet(path, kBaseDatagramSize, output);
+  ByteWriter& writer = builder.get_writer();
+  if (is_probe) {
+    writer.write_fixed(FrameType::ping);
+    path.mark_probe_sent(now);
+    if (const auto token = std::exchange(path.pending_challenge, std::nullopt)) {
+      write_frame(writer, FrameType::path_response, *token);
+    }
+  }
+  const bool was_status_due = is_status_due_;
+  write_status(now, writer);
+  if (is_probe) {
+    // The path may be dead, so its status does not replace one that is due.
+    is_status_due_ = was_status_due;
+  } else if (is_waiting_list_due()) {
+    write_waiting_list(writer);
+  }
+  finish_packet(now, path, builder, {});
+}
+
+void SenderSession::send_close(Instant now, const Error& error, TransmitQueue& output) {
+  for (const auto& path : paths_) {
+    if (!path->is_retired()) {
+      PacketBuilder builder = start_packet(*path, kBaseDatagramSize, output);
+      write_status(now, builder.get_writer());
+      write_frame(builder.get_writer(), CloseFrame{.error = error});
+      finish_packet(now, *path, builder, {});
+    }
+  }
+}
+
+void SenderSession::write_status(Instant now, ByteWriter& writer) {
+  const std::uint64_t first_sequence = queue_.get_first_sequence();
+  const StatusFrame status{
+      .number = ++status_number_,
+      .timestamp = now - start_time_,
+      .spent = credit_.get_spent(),
+      .forfeited = credit_.get_forfeited(),
+      .backlog = get_backlog() + announced_bytes_,
+      .rate = static_cast<std::uint64_t>(paths_.get_offered_rate()),
+      .round_trip_time = get_round_trip_time(),
+      .reply_path = paths_.get_reply_path().get_index(),
+      .outcome_index = outcome_index_,
+      .completed_sequence = first_sequence,
+      .window_epoch = window_.window_epoch,
+      .oldest_age = first_sequence == queue_.get_next_sequence()
+                        ? Duration()
+                        : now - queue_.get_message(first_sequence).submit_time,
+      .limiter = get_limiter(now)};
+  write_frame(writer, status);
+  for (const auto& path : paths_) {
+    if (const std::optional<WriteOffFrame> write_off = path->take_write_off()) {
+      write_frame(writer, *write_off);
+    }
+  }
+  reported_demand_ = status.spent + status.backlog;
+  reported_reply_path_ = status.reply_path;
+  is_status_due_ = false;
+}
+
+void SenderSession::write_waiting_list(ByteWriter& writer) {
+  const std::uint64_t first = std::max(window_.admitted_sequence, queue_.get_first_sequence());
+  WaitingFrame frame{.first_sequence = std::max(first, listed_sequence_)};
+  listed_sequence_ = std::min({queue_.get_stored_sequence(), first + kMaxWaitingMessages,
+                               frame.first_sequence + kMaxListedPerPacket});
+  for (std::uint64_t sequence = frame.first_sequence; sequence < listed_sequence_; ++sequence) {
+    frame.sizes.push_back(queue_.get_message(sequence).size);
+  }
+  write_frame(writer, frame);
+}
+
+PacketBuilder SenderSession::start_packet(const SenderPath& path, std::size_t max_size,
+                                          TransmitQueue& output) {
+  return {output, max_size, id_, path.get_index(), path.get_next_packet_number()};
+}
+
+void SenderSession::finish_packet(Instant now, SenderPath& path, PacketBuilder& builder,
+                                  Interval positions, bool is_mtu_probe) {
+  builder.commit_packet(*peer_.protector, path.get_route(), is_mtu_probe);
+  path.add_packet(
+      now, positions,
+      static_cast<std::uint32_t>(builder.get_size() + path.get_route().remote.get_header_size()),
+      is_mtu_probe);
+  if (path.is_usable() && !is_mtu_probe) {
+    poll_base_time_ = now;
+  }
+  unanswered_time_ = std::min(unanswered_time_, now);
+}
+
+}  // namespace pullwire

@@ -1,0 +1,208 @@
+// The frames inside protected packets. See docs/wire-protocol.md.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/byte_io.hpp"
+#include "base/interval_set.hpp"
+#include "pullwire/receipts.hpp"
+#include "pullwire/statistics.hpp"
+#include "wire/packet_header.hpp"
+#include "wire/protocol_limits.hpp"
+
+namespace pullwire {
+
+enum class FrameType : std::uint8_t {
+  padding = 0x00,
+  ping = 0x01,
+  status = 0x02,
+  spend = 0x03,
+  write_off = 0x04,
+  waiting = 0x05,
+  path_response = 0x06,
+  close = 0x07,
+  window = 0x08,
+  ack = 0x09,
+  outcomes = 0x0a,
+  trimmed = 0x0b,
+  path_challenge = 0x0c,
+  repair = 0x0d,
+  /// The low 4 bits are flags.
+  data = 0x10,
+};
+
+/// Part of one message. Any one frame lets the receiver reserve the whole message.
+struct DataFrame {
+  std::uint64_t sequence = 0;
+  std::uint32_t message_size = 0;
+  std::uint32_t offset = 0;
+  /// Present if and only if `offset` is 0.
+  std::uint64_t tag = 0;
+  /// How many messages directly before this ordered one are unordered.
+  std::uint32_t unordered_run = 0;
+  bool is_ordered = true;
+  bool may_repeat = false;
+  std::span<const std::byte> bytes;
+};
+
+/// A snapshot of the sender's state. The one with the highest `number` holds.
+struct StatusFrame {
+  std::uint64_t number = 0;
+  /// The sender's session clock.
+  Duration timestamp{};
+  /// Cumulative link credit that was spent or forfeited, and the forfeited part of it.
+  std::uint64_t spent = 0;
+  std::uint64_t forfeited = 0;
+  /// Wire bytes that the sender could send if it had credit.
+  std::uint64_t backlog = 0;
+  /// Bytes per second that the uplinks can offer this connection; a multiple of 1024.
+  std::uint64_t rate = 0;
+  Duration round_trip_time{};
+  std::uint8_t reply_path = 0;
+  /// Every outcome run below this index was received.
+  std::uint64_t outcome_index = 0;
+  /// Every message below this has an outcome that the sender will not lose.
+  std::uint64_t completed_sequence = 0;
+  std::uint64_t window_epoch = 0;
+  /// For statistics only.
+  Duration oldest_age{};
+  Limiter limiter = Limiter::none;
+};
+
+/// The sizes of consecutive messages that wait for admission.
+struct WaitingFrame {
+  std::uint64_t first_sequence = 0;
+  std::vector<std::uint32_t> sizes;
+};
+
+/// The sender no longer expects anything up to `path_spend` on that path to arrive.
+struct WriteOffFrame {
+  std::uint8_t path_index = 0;
+  std::uint64_t path_spend = 0;
+};
+
+struct CloseFrame {
+  Error error;
+  /// Set by a drained receiver: its application saw no message but those whose outcomes are in
+  /// the runs below this index.
+  std::optional<std::uint64_t> final_outcome_index;
+};
+
+/// A snapshot of the receiver's state. The one with the highest packet number holds.
+struct WindowFrame {
+  /// The receiver's session clock.
+  Duration timestamp{};
+  /// The latest StatusFrame::timestamp plus the time since it arrived.
+  Duration echoed_timestamp{};
+  /// Cumulative link credit.
+  std::uint64_t credit_limit = 0;
+  /// The amount of unspent credit that does not expire.
+  std::uint64_t standing_credit = 0;
+  /// What the sender may spend beyond `credit_limit` once it has waited `conditional_delay`.
+  std::uint64_t conditional_credit = 0;
+  Duration conditional_delay{};
+  /// Memory is reserved for every message below this.
+  std::uint64_t admitted_sequence = 0;
+  /// Whether later messages may be sent without waiting for admission.
+  bool is_open = false;
+  /// Whether grants are limited by the receiver's link rather than by the sender's rate.
+  bool is_congested = false;
+  /// Rises when the receiver discards what it has of the messages from `revoked_sequence` on.
+  std::uint64_t window_epoch = 0;
+  std::uint64_t revoked_sequence = 0;
+};
+
+inline constexpr std::size_t kMaxAckRanges = 20;
+
+struct AckFrame {
+  std::uint8_t path_index = 0;
+  /// From the arrival of the highest packet to WindowFrame::timestamp.
+  Duration delay{};
+  /// Packet numbers, highest range first; at least one.
+  std::array<Interval, kMaxAckRanges> ranges;
+  std::size_t range_count = 0;
+};
+
+/// One verdict for consecutive messages. A rejection covers exactly one.
+struct OutcomeRun {
+  SequenceRange sequences;
+  Verdict verdict = Verdict::consumed;
+  std::uint32_t rejection_code = 0;
+  std::string rejection_reason;
+};
+
+/// The runs `[first_index, end_index)` of the session's outcome log, adjacent ones merged.
+struct OutcomesFrame {
+  std::uint64_t first_index = 0;
+  std::uint64_t end_index = 0;
+  std::vector<OutcomeRun> runs;
+};
+
+/// The network cut this packet short.
+struct TrimmedFrame {
+  std::uint8_t path_index = 0;
+  std::uint32_t truncated_number = 0;
+};
+
+/// The frames of one packet from a sender. Reused between packets to keep its storage.
+struct SenderPacket {
+  /// The low 32 bits of the path's cumulative spending, this packet included. Required with data.
+  std::optional<std::uint32_t> truncated_spend;
+  std::vector<DataFrame> data;
+  std::optional<StatusFrame> status;
+  WaitingFrame waiting;
+  std::vector<WriteOffFrame> write_offs;
+  /// Asks for a reply on the path that this packet took.
+  bool has_ping = false;
+  std::optional<std::uint64_t> path_response;
+  std::optional<CloseFrame> close;
+};
+
+/// The frames of one packet from a receiver. Reused between packets to keep its storage.
+struct ReceiverPacket {
+  std::optional<WindowFrame> window;
+  std::vector<AckFrame> acks;
+  OutcomesFrame outcomes;
+  std::vector<TrimmedFrame> trimmed;
+  std::optional<std::uint64_t> path_challenge;
+  std::optional<CloseFrame> close;
+};
+
+/// Return false if `body` is malformed. `packet` refers to `body`.
+[[nodiscard]] bool parse_packet(std::span<const std::byte> body, SenderPacket& packet);
+[[nodiscard]] bool parse_packet(std::span<const std::byte> body, ReceiverPacket& packet);
+
+inline constexpr std::size_t kSpendFrameSize = 5;
+inline constexpr std::size_t kMaxOutcomesHeaderSize = 1 + 3 * kMaxVarintSize;
+
+/// Returns the size of `frame` without its payload bytes.
+std::size_t get_header_size(const DataFrame& frame);
+/// Returns an upper bound on the encoded size.
+std::size_t get_max_size(const AckFrame& frame);
+std::size_t get_max_size(const OutcomeRun& run);
+
+void write_frame(ByteWriter& writer, const DataFrame& frame);
+void write_frame(ByteWriter& writer, const StatusFrame& frame);
+void write_frame(ByteWriter& writer, const WaitingFrame& frame);
+void write_frame(ByteWriter& writer, const WriteOffFrame& frame);
+void write_frame(ByteWriter& writer, const CloseFrame& frame);
+void write_frame(ByteWriter& writer, const WindowFrame& frame);
+void write_frame(ByteWriter& writer, const AckFrame& frame);
+void write_frame(ByteWriter& writer, const OutcomesFrame& frame);
+void write_frame(ByteWriter& writer, const TrimmedFrame& frame);
+
+/// Writes a frame whose body is one fixed-size integer: spend, path challenge or path response.
+template <typename T>
+void write_frame(ByteWriter& writer, FrameType type, T value) {
+  writer.write_fixed(type);
+  writer.write_fixed(value);
+}
+
+void write_error(ByteWriter& writer, const Error& error);
+Error read_error(ByteReader& reader);
+
+}  // namespace pullwire

@@ -1,0 +1,40 @@
+// Limits and timing rules on which both ends must agree.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.hpp"
+
+namespace pullwire {
+
+/// Bound on every counter and timestamp on the wire, so that sums cannot overflow.
+inline constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 60U;
+inline constexpr std::uint64_t kMaxTimestampMicroseconds = std::uint64_t{1} << 50U;
+inline constexpr Duration kMaxRoundTripTime = 4s;
+
+/// Bound on the distance from a connection's oldest message without an outcome to its newest.
+inline constexpr std::uint64_t kMaxPendingMessages = 65'536;
+/// Bound on the message sizes that a sender lists ahead of admission.
+inline constexpr std::uint64_t kMaxWaitingMessages = 1024;
+inline constexpr std::size_t kMaxAttachStreams = 1024;
+inline constexpr std::size_t kMaxErrorTextSize = 512;
+
+/// A sender with no traffic probes each path this often.
+inline constexpr Duration kKeepAliveInterval = 5s;
+/// A sender that waits for an outcome, credit or admission polls at least this often.
+inline constexpr Duration kMaxPollInterval = 200ms;
+/// A receiver forgets a session after this much silence.
+inline constexpr Duration kReceiverIdleTimeout = 30s;
+
+/// A sender attaches to another receiver no sooner than kFailoverQuietTime after its last packet
+/// to the previous one, which therefore knows for kReceiverLease that it is the only receiver.
+inline constexpr Duration kReceiverLease = 400ms;
+inline constexpr Duration kFailoverQuietTime = 500ms;
+
+/// Returns how long a receiver may hold back a packet acknowledgement.
+constexpr Duration get_max_ack_delay(Duration round_trip_time) {
+  return std::clamp<Duration>(round_trip_time / 6, 1ms, 25ms);
+}
+
+}  // namespace pullwire
