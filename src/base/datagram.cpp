@@ -36,6 +36,17 @@ void TransmitQueue::push_datagram(const Route& route, std::span<const std::byte>
   commit_datagram(route, bytes.size());
 }
 
+void TransmitQueue::move_datagrams(TransmitQueue& source) {
+  for (const Transmit& transmit : source.transmits_) {
+    const std::span<const std::byte> bytes = source.get_bytes(transmit);
+    for (std::size_t offset = 0; offset < bytes.size(); offset += transmit.segment_size) {
+      push_datagram(transmit.route,
+                    bytes.subspan(offset, std::min(transmit.segment_size, bytes.size() - offset)));
+    }
+  }
+  source.clear();
+}
+
 void TransmitQueue::clear() {
   used_size_ = 0;
   transmits_.clear();

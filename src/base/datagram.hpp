@@ -41,6 +41,8 @@ class TransmitQueue {
   /// With `is_separate`, the datagram is merged with no other, as an MTU probe requires.
   void commit_datagram(const Route& route, std::size_t size, bool is_separate = false);
   void push_datagram(const Route& route, std::span<const std::byte> bytes);
+  /// Appends and clears `source`.
+  void move_datagrams(TransmitQueue& source);
 
   std::span<const Transmit> get_transmits() const { return transmits_; }
   std::span<const std::byte> get_bytes(const Transmit& transmit) const {

@@ -46,8 +46,8 @@ class SentPackets {
   void add_packet(const SentPacket& packet);
 
   /// Returns the frame's highest packet if this ack is its first.
-  std::optional<SentPacket> handle_ack(Instant now, const AckFrame& frame,
-                                       Duration round_trip_time, PacketObserver& observer);
+  std::optional<SentPacket> handle_ack(Instant now, const AckFrame& frame, Duration round_trip_time,
+                                       PacketObserver& observer);
   /// Declares lost what a later packet overtook more than the reordering window ago.
   void detect_losses(Instant now, PacketObserver& observer);
   /// Returns when `detect_losses` is due.

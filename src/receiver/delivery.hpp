@@ -11,12 +11,16 @@
 
 namespace pullwire {
 
+struct StreamRecord;
+
 /// What application threads may read about one sender name.
 struct SenderIdentity {
   std::string name;
   std::uint32_t shard_index = 0;
   /// The epoch that this receiver last obtained from the receipt store.
   std::atomic<std::uint64_t> epoch = 0;
+  /// Rises when a message is discarded; deliveries of earlier generations are discarded too.
+  std::atomic<std::uint32_t> generation = 0;
   /// Until when the sender cannot have moved to a standby receiver.
   std::atomic<Instant> lease_expiry = kNever;
 };
@@ -33,10 +37,13 @@ enum class Settlement : std::uint8_t {
 
 struct Delivery {
   std::shared_ptr<SenderIdentity> sender;
+  /// For the shard's thread only.
+  StreamRecord* stream = nullptr;
   MessageId id;
   std::uint64_t stream_index = 0;
   std::uint64_t tag = 0;
   std::uint64_t epoch = 0;
+  std::uint32_t generation = 0;
   Buffer payload;
   bool is_redelivered = false;
   /// Whether this receiver's application has seen the message.

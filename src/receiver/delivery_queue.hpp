@@ -31,6 +31,13 @@ class DeliveryQueue {
   bool empty() const;
 
  private:
+  /// Hands over until `handed` has `end_count` entries. Stops early at, and returns, a message
+  /// that must be looked up in the store.
+  std::unique_ptr<Delivery> pop_first_transmissions(Instant now, std::size_t end_count,
+                                                    DeliveryList& handed);
+  /// A null `sender` matches every message.
+  void discard_matching(const SenderIdentity* sender, DeliveryList& settled);
+
   ReceiptStore& store_;
   MemoryLedger& memory_;
   /// Held across a store read, so that no later message overtakes the one being looked up.

@@ -1,17 +1,26 @@
 // The sessions and senders of one I/O thread.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <unordered_map>
 #include <vector>
 
 #include "base/random.hpp"
+#include "base/storage_health.hpp"
 #include "handshake/handshake.hpp"
 #include "pullwire/receiver.hpp"
 #include "receiver/delivery.hpp"
+#include "wire/attach.hpp"
 
 namespace pullwire {
 
 class Budget;
+class ReceiverSession;
+struct Grant;
+struct PositionComparison;
+struct SenderRecord;
+struct ShardContext;
 
 struct ReceiptBatch {
   std::vector<Receipt> receipts;
@@ -63,8 +72,44 @@ class ReceiverShard {
   void add_statistics(Instant now, bool include_connections, ReceiverStatistics& statistics) const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  Result<AttachReply> open_session(Instant now, IncomingHandshake handshake,
+                                   const SenderReceipts& receipts);
+  SenderRecord& find_or_create_sender(const std::string& sender_name);
+  /// Ends the sessions that hold the request's streams, or returns why they keep them.
+  Status supersede_sessions(Instant now, SenderRecord& sender, const AttachRequest& request);
+  /// Frees a session slot of the sender name, or returns why there is none.
+  Status limit_sessions(Instant now, SenderRecord& sender);
+  void report_comparison(SenderRecord& sender, const AttachRequest& request,
+                         const PositionComparison& comparison, AttachReply& reply);
+
+  ReceiverSession* find_session(std::uint32_t number);
+  /// Queues a close frame with `error` and destroys the session.
+  void end_session(Instant now, ReceiverSession& session, const Error& error,
+                   bool is_drained = false);
+  /// Ends each session for which `check` fails.
+  void check_sessions(Instant now, const std::function<Status(ReceiverSession&)>& check);
+  void settle_delivery(Instant now, Delivery& delivery);
+  void exchange_with_budget(Instant now);
+  void forget_idle_senders(Instant now);
+
+  std::uint32_t index_;
+  UniqueId store_id_;
+  bool is_store_durable_;
+  std::unique_ptr<ShardContext> context_;
+  /// The time of the call in progress.
+  Instant now_;
+  std::map<std::string, SenderPolicy, std::less<>> policies_;
+  std::map<std::string, std::unique_ptr<SenderRecord>, std::less<>> senders_;
+  std::unordered_map<std::uint32_t, std::unique_ptr<ReceiverSession>> sessions_;
+  /// Caches the result of `find_session`.
+  ReceiverSession* recent_session_ = nullptr;
+  /// Close frames that wait for the next `poll_transmit`.
+  TransmitQueue close_packets_;
+  std::vector<Grant> grants_;
+  StorageHealth storage_health_;
+  Instant check_time_;
+  Instant forget_time_;
+  std::uint32_t reset_hint_allowance_ = 0;
 };
 
 }  // namespace pullwire

@@ -90,8 +90,8 @@ Status MessageLedger::check_capacity(std::uint64_t size) {
   }
   if (!has_room_for(size)) {
     blocked_size_ = std::min(size, blocked_size_.value_or(size));
-    return Error{ErrorCode::would_block,
-                 fmt::format("the send buffer holds {} of {} bytes", buffered_bytes_, send_buffer_)};
+    return Error{ErrorCode::would_block, fmt::format("the send buffer holds {} of {} bytes",
+                                                     buffered_bytes_, send_buffer_)};
   }
   return {};
 }

@@ -20,7 +20,8 @@ void OutboxWriter::add_record(Instant now, std::uint32_t connection_index, Outbo
 }
 
 std::span<const OutboxRecord> OutboxWriter::take_batch(Instant now) {
-  if (is_batch_out_ || (!is_closed_ && now < (current_.records.empty() ? due_time_ : retry_time_))) {
+  if (is_batch_out_ ||
+      (!is_closed_ && now < (current_.records.empty() ? due_time_ : retry_time_))) {
     return {};
   }
   if (current_.records.empty()) {

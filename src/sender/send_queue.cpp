@@ -82,15 +82,15 @@ std::uint64_t SendQueue::find_sequence(std::uint64_t position) {
       position < get_positions(cursor_sequence_).begin ||
       position >= get_positions(cursor_sequence_).end) {
     const auto sequences = std::views::iota(first_sequence_, get_next_sequence());
-    cursor_sequence_ = *std::ranges::partition_point(sequences, [&](std::uint64_t sequence) {
-      return get_positions(sequence).end <= position;
-    });
+    cursor_sequence_ = *std::ranges::partition_point(
+        sequences, [&](std::uint64_t sequence) { return get_positions(sequence).end <= position; });
   }
   return cursor_sequence_;
 }
 
 Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_position) {
-  IntervalSet& source = !urgent_.empty() && urgent_.front().begin < end_position ? urgent_ : unsent_;
+  IntervalSet& source =
+      !urgent_.empty() && urgent_.front().begin < end_position ? urgent_ : unsent_;
   const std::optional<Interval> available = source.find_first({0, end_position});
   if (!available) {
     return {};
@@ -113,7 +113,8 @@ Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_posi
     if (writer.get_remaining() <= header_size) {
       break;
     }
-    position = std::min({available->end, positions.end, begin + writer.get_remaining() - header_size});
+    position =
+        std::min({available->end, positions.end, begin + writer.get_remaining() - header_size});
     frame.bytes = message.payload.bytes.subspan(frame.offset, position - begin);
     write_frame(writer, frame);
     if (position != positions.end) {

@@ -136,8 +136,8 @@ Instant SenderConnection::check_silence(Instant now) {
   if (now < deadline) {
     return deadline;
   }
-  end_session(now, {ErrorCode::timeout, fmt::format("no path answered for {:.1f} s",
-                                                    to_seconds(now - silence_start))});
+  end_session(now, {ErrorCode::timeout,
+                    fmt::format("no path answered for {:.1f} s", to_seconds(now - silence_start))});
   return kNever;
 }
 
@@ -166,21 +166,22 @@ Instant SenderConnection::poll_handshake(Instant now, TransmitQueue& output) {
     return now;
   }
   // The time allowed for each of several receivers grows with every round, to reach distant ones.
-  const Duration rotation_timeout = std::max(kFailoverQuietTime, 3 * last_round_trip_time_) *
-                                    (1 + std::min<std::size_t>(failure_count_ / receivers_.size(), 4));
+  const Duration rotation_timeout =
+      std::max(kFailoverQuietTime, 3 * last_round_trip_time_) *
+      (1 + std::min<std::size_t>(failure_count_ / receivers_.size(), 4));
   const Duration timeout = handshake_->has_response() ? kHandshakeTimeout
                            : receivers_.size() > 1    ? rotation_timeout
                                                       : kResponseTimeout;
   if (now < handshake_start_time_ + timeout) {
     return std::min(retransmit_time, handshake_start_time_ + timeout);
   }
-  fail_handshake(now,
-                 {ErrorCode::timeout,
-                  fmt::format("the handshake with {} {} within {:.1f} s",
-                              receivers_[receiver_index_].name,
-                              handshake_->has_response() ? "did not finish" : "got no answer",
-                              to_seconds(timeout))},
-                 false);
+  fail_handshake(
+      now,
+      {ErrorCode::timeout,
+       fmt::format("the handshake with {} {} within {:.1f} s", receivers_[receiver_index_].name,
+                   handshake_->has_response() ? "did not finish" : "got no answer",
+                   to_seconds(timeout))},
+      false);
   return connect_time_;
 }
 
@@ -193,7 +194,8 @@ void SenderConnection::start_handshake(Instant now) {
       connect_time_ = failover_time_;
     } else {
       fail_handshake(
-          now, {ErrorCode::network, fmt::format("no uplink can reach an address of {}", receiver.name)},
+          now,
+          {ErrorCode::network, fmt::format("no uplink can reach an address of {}", receiver.name)},
           true);
     }
     return;
@@ -238,7 +240,8 @@ void SenderConnection::fail_handshake(Instant now, const Error& error, bool was_
   handshake_.reset();
   const std::size_t round = failure_count_++ / receivers_.size();
   const Duration backoff =
-      was_refused ? kRefusalBackoff * (1U << std::min<std::size_t>(round, kMaxBackoffExponent)) : 0s;
+      was_refused ? kRefusalBackoff * (1U << std::min<std::size_t>(round, kMaxBackoffExponent))
+                  : 0s;
   connect_time_ = now + backoff / 2 + draw_jitter(backoff / 2 + 1ms);
   if (receivers_.size() > 1) {
     if (session_) {

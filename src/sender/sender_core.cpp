@@ -62,8 +62,8 @@ Result<std::uint32_t> SenderCore::add_connection(Instant now, ConnectionConfig c
     recovered = std::exchange(found->second, {});
   }
   const auto index = static_cast<std::uint32_t>(connections_.size());
-  connections_.push_back(std::make_unique<SenderConnection>(now, *context_, index,
-                                                            std::move(config), std::move(recovered)));
+  connections_.push_back(std::make_unique<SenderConnection>(
+      now, *context_, index, std::move(config), std::move(recovered)));
   return index;
 }
 

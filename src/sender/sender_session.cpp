@@ -73,9 +73,9 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
   const PacketHeader header = read_packet_header(datagram.bytes);
   SenderPath* arrival_path = paths_.find_path(header.path_index);
   ReceiverPacket& packet = context_.packet;
-  const auto arrival = arrival_path == nullptr
-                           ? std::nullopt
-                           : received_packets_.open_packet(*peer_.protector, header, datagram.bytes);
+  const auto arrival = arrival_path == nullptr ? std::nullopt
+                                               : received_packets_.open_packet(
+                                                     *peer_.protector, header, datagram.bytes);
   if (!arrival || !parse_packet(get_packet_body(datagram.bytes), packet)) {
     return nullptr;
   }
@@ -130,8 +130,8 @@ void SenderSession::apply_window(Instant now, const WindowFrame& window) {
   // The receiver gives standing credit to another sender only once it hears of the reduction.
   is_status_due_ |= window.standing_credit < window_.standing_credit;
   // The expiry is on the sender's own clock, so a window that waited through a pause is stale.
-  const auto held = static_cast<double>(window.credit_limit -
-                                        std::min(window.credit_limit, credit_.get_spent()));
+  const auto held =
+      static_cast<double>(window.credit_limit - std::min(window.credit_limit, credit_.get_spent()));
   const double spending_seconds =
       std::min(to_seconds(kMaxSpendingTime), held / std::max(1.0, paths_.get_offered_rate()));
   const Instant issue_time = start_time_ + std::min(window.echoed_timestamp, now - start_time_);

@@ -35,7 +35,8 @@ std::uint64_t SenderSession::get_backlog() const {
 }
 
 std::uint64_t SenderSession::update_announcements(Instant now, Instant& deadline) {
-  while (!announcements_.empty() && now >= announcements_.front().due_time + kAnnouncementLifetime) {
+  while (!announcements_.empty() &&
+         now >= announcements_.front().due_time + kAnnouncementLifetime) {
     announcements_.pop_front();
   }
   // Asking one round trip ahead makes the grants arrive when the receiver expects them used.
@@ -91,8 +92,8 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
   Instant deadline = kNever;
   announced_bytes_ = update_announcements(now, deadline);
   is_status_due_ |= credit_.forfeit_expired(now);
-  is_status_due_ |= paths_.get_reply_path().get_index() != reported_reply_path_ &&
-                    queue_.has_stored_messages();
+  is_status_due_ |=
+      paths_.get_reply_path().get_index() != reported_reply_path_ && queue_.has_stored_messages();
   if (now >= get_poll_time()) {
     is_status_due_ = true;
     listed_sequence_ = 0;
@@ -107,7 +108,8 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
       send_control_packet(now, *path, false, output);
     }
   }
-  deadline = std::min({deadline, send_probes(now, output), credit_.get_deadline(now), get_poll_time()});
+  deadline =
+      std::min({deadline, send_probes(now, output), credit_.get_deadline(now), get_poll_time()});
   for (const auto& path : paths_) {
     deadline = std::min(deadline, path->get_deadline(paths_.get_reply_path(), ack_delay));
   }
@@ -244,22 +246,21 @@ void SenderSession::send_close(Instant now, const Error& error, TransmitQueue& o
 
 void SenderSession::write_status(Instant now, ByteWriter& writer) {
   const std::uint64_t first_sequence = queue_.get_first_sequence();
-  const StatusFrame status{
-      .number = ++status_number_,
-      .timestamp = now - start_time_,
-      .spent = credit_.get_spent(),
-      .forfeited = credit_.get_forfeited(),
-      .backlog = get_backlog() + announced_bytes_,
-      .rate = static_cast<std::uint64_t>(paths_.get_offered_rate()),
-      .round_trip_time = get_round_trip_time(),
-      .reply_path = paths_.get_reply_path().get_index(),
-      .outcome_index = outcome_index_,
-      .completed_sequence = first_sequence,
-      .window_epoch = window_.window_epoch,
-      .oldest_age = first_sequence == queue_.get_next_sequence()
-                        ? Duration()
-                        : now - queue_.get_message(first_sequence).submit_time,
-      .limiter = get_limiter(now)};
+  const StatusFrame status{.number = ++status_number_,
+                           .timestamp = now - start_time_,
+                           .spent = credit_.get_spent(),
+                           .forfeited = credit_.get_forfeited(),
+                           .backlog = get_backlog() + announced_bytes_,
+                           .rate = static_cast<std::uint64_t>(paths_.get_offered_rate()),
+                           .round_trip_time = get_round_trip_time(),
+                           .reply_path = paths_.get_reply_path().get_index(),
+                           .outcome_index = outcome_index_,
+                           .completed_sequence = first_sequence,
+                           .window_epoch = window_.window_epoch,
+                           .oldest_age = first_sequence == queue_.get_next_sequence()
+                                             ? Duration()
+                                             : now - queue_.get_message(first_sequence).submit_time,
+                           .limiter = get_limiter(now)};
   write_frame(writer, status);
   for (const auto& path : paths_) {
     if (const std::optional<WriteOffFrame> write_off = path->take_write_off()) {

@@ -29,7 +29,8 @@ std::uint64_t UplinkModel::get_allowance(Instant now, Duration burst_time,
   if (bytes_in_flight_ >= window || lead > burst_time / 2) {
     return 0;
   }
-  const auto burst_bytes = static_cast<std::uint64_t>(to_seconds(burst_time - lead) * get_pacing_rate());
+  const auto burst_bytes =
+      static_cast<std::uint64_t>(to_seconds(burst_time - lead) * get_pacing_rate());
   return std::min(window - bytes_in_flight_, burst_bytes + 1);
 }
 

@@ -229,10 +229,10 @@ std::size_t get_max_size(const OutcomeRun& run) {
 }
 
 void write_frame(ByteWriter& writer, const DataFrame& frame) {
-  writer.write_fixed(static_cast<std::uint8_t>(
-      static_cast<std::uint8_t>(FrameType::data) | (frame.is_ordered ? 0 : kUnorderedFlag) |
-      (frame.may_repeat ? kMayRepeatFlag : 0) |
-      (frame.unordered_run != 0 ? kUnorderedRunFlag : 0)));
+  writer.write_fixed(static_cast<std::uint8_t>(static_cast<std::uint8_t>(FrameType::data) |
+                                               (frame.is_ordered ? 0 : kUnorderedFlag) |
+                                               (frame.may_repeat ? kMayRepeatFlag : 0) |
+                                               (frame.unordered_run != 0 ? kUnorderedRunFlag : 0)));
   writer.write_varint(frame.sequence);
   writer.write_varint(frame.message_size);
   writer.write_varint(frame.offset);

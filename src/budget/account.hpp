@@ -1,0 +1,64 @@
+// A session as the budget sees it.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/time.hpp"
+#include "wire/packet_header.hpp"
+
+namespace pullwire {
+
+using AccountIndex = std::uint32_t;
+
+/// What a session last reported. Credit is cumulative, in wire bytes.
+struct Demand {
+  std::uint64_t spent = 0;
+  /// `spent` plus the backlog.
+  std::uint64_t target = 0;
+  /// Bytes per second that its paths can carry.
+  double rate = 0;
+  /// Zero until the sender has reported it.
+  Duration round_trip_time{};
+  std::uint32_t weight = 1;
+  /// Bytes per second; 0 is unlimited.
+  double rate_cap = 0;
+  /// What the sender may spend ahead of its grants, and after what wait.
+  std::uint64_t conditional_credit = 0;
+  Duration conditional_delay{};
+};
+
+struct Account {
+  SessionId session_id;
+  bool is_open = false;
+  Demand demand;
+  std::uint64_t credit_limit = 0;
+  std::uint64_t standing_credit = 0;
+  /// What it takes out of the standing pool; above `standing_credit` until it reports less held.
+  std::uint64_t standing_charge = 0;
+  /// Whether its fair share of the link, rather than its own rate, limits its grants.
+  bool is_congested = false;
+
+  /// When the data of its grants so far will have arrived.
+  Instant arrival_end_time;
+  /// When its fair share allows the next grant.
+  Instant fair_time;
+  /// When the pacer next considers it; kNever if it needs nothing.
+  Instant schedule_time = kNever;
+  /// When it last began to wait for a grant.
+  Instant request_time;
+  /// Conditional credit that is being spent and has no reservation yet.
+  std::uint64_t unreserved_credit = 0;
+  std::uint32_t refusal_count = 0;
+
+  std::uint64_t get_ungranted_demand() const {
+    return demand.target - std::min(demand.target, credit_limit);
+  }
+  std::uint64_t get_held_credit() const {
+    return credit_limit - std::min(credit_limit, demand.spent);
+  }
+};
+
+using AccountTable = std::vector<Account>;
+
+}  // namespace pullwire

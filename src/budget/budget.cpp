@@ -1,0 +1,192 @@
+#include "budget/budget.hpp"
+
+#include <fmt/core.h>
+
+namespace pullwire {
+namespace {
+
+/// A wake-up costs tens of microseconds of CPU, so grants are issued in ticks.
+constexpr Duration kMinTick = 250us;
+constexpr Duration kMemoryTick = 1ms;
+constexpr Duration kRebalanceInterval = 100ms;
+
+}  // namespace
+
+Budget::Budget(const BudgetConfig& config)
+    : config_(config),
+      memory_(config.memory_budget, config.max_message_size),
+      shards_(config.shard_count),
+      pacer_(std::in_place, accounts_, static_cast<double>(config.link_rate), get_buffer_bytes()),
+      standing_pool_(accounts_, config.standing_credit, get_buffer_bytes()),
+      link_estimator_(static_cast<double>(config.link_rate),
+                      static_cast<double>(config.link_buffer)) {}
+
+double Budget::get_buffer_bytes() const {
+  return static_cast<double>(std::min(config_.link_buffer, config_.socket_buffer));
+}
+
+BudgetConfig Budget::get_config() const {
+  const std::scoped_lock lock(mutex_);
+  BudgetConfig config = config_;
+  config.memory_budget = memory_.get_budget();
+  return config;
+}
+
+void Budget::set_link_rate(std::uint64_t link_rate) {
+  const std::scoped_lock lock(mutex_);
+  config_.link_rate = link_rate;
+  link_estimator_ = {static_cast<double>(link_rate), static_cast<double>(config_.link_buffer)};
+  pacer_.emplace(accounts_, static_cast<double>(link_rate), get_buffer_bytes());
+  for (AccountIndex index = 0; index < accounts_.size(); ++index) {
+    accounts_[index].schedule_time = kNever;
+    accounts_[index].fair_time = now_;
+    pacer_->schedule_account(now_, index);
+  }
+}
+
+Result<Budget::OpenedAccount> Budget::open_account(SessionId session_id) {
+  const std::scoped_lock lock(mutex_);
+  const std::size_t open_count = accounts_.size() - free_indexes_.size();
+  if (open_count >= config_.max_connections) {
+    return Error{ErrorCode::limit_exceeded,
+                 fmt::format("the receiver has reached max_connections, which is {}", open_count)};
+  }
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(static_cast<AccountIndex>(accounts_.size()));
+    accounts_.emplace_back();
+  }
+  const AccountIndex index = free_indexes_.back();
+  free_indexes_.pop_back();
+  Account& account = accounts_[index] = {.session_id = session_id, .is_open = true};
+  standing_pool_.open_account(account, open_count + 1);
+  return OpenedAccount{index, account.credit_limit};
+}
+
+void Budget::close_account(AccountIndex index) {
+  const std::scoped_lock lock(mutex_);
+  shards_[accounts_[index].session_id.shard_index].memory_request_count -= std::erase_if(
+      memory_requests_, [&](const MemoryRequest& request) { return request.index == index; });
+  standing_pool_.close_account(accounts_[index]);
+  accounts_[index] = {};
+  free_indexes_.push_back(index);
+}
+
+BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport& report,
+                             std::vector<Grant>& grants) {
+  const std::scoped_lock lock(mutex_);
+  // Shards read their clocks before they wait for the lock.
+  now_ = std::max(now_, now);
+  link_estimator_.add_observation(now_, std::exchange(report.observation, {}));
+  pacer_->set_available_rate(link_estimator_.get_rate());
+  memory_.update_consumption(now_);
+  for (const AccountUpdate& update : report.updates) {
+    apply_update(now_, update);
+  }
+  report.updates.clear();
+
+  if (now_ >= rebalance_time_) {
+    rebalance_time_ = now_ + kRebalanceInterval * (1 + accounts_.size() / 2048);
+    standing_pool_.rebalance(link_estimator_.get_rate(), changed_indexes_);
+    for (const AccountIndex index : changed_indexes_) {
+      pacer_->schedule_account(now_, index);
+    }
+  }
+  pacer_->issue_grants(now_, changed_indexes_);
+  for (const AccountIndex index : changed_indexes_) {
+    post_grant(index);
+  }
+  changed_indexes_.clear();
+  admit_messages();
+
+  const Duration detection_time = standing_pool_.get_detection_time();
+  if (pacer_->get_backlog_time() > detection_time * TUNE(blt, 8)) {
+    calm_time_ =
+        std::max(calm_time_, now_ + from_seconds(to_seconds(detection_time) * TUNE(calm, 20)));
+  }
+  ShardState& shard = shards_[shard_index];
+  grants.clear();
+  std::swap(grants, shard.grants);
+  return {.is_memory_open = memory_requests_.empty() && memory_.has_spare_memory(),
+          .is_memory_exhausted =
+              !memory_requests_.empty() && memory_.is_exhausted_for(memory_requests_.front().bytes),
+          .detection_time = now_ >= calm_time_ && TUNE(cond, 0) != 0 ? std::optional(detection_time)
+                                                                     : std::nullopt,
+          .deadline = get_shard_deadline(now, shard)};
+}
+
+void Budget::apply_update(Instant now, const AccountUpdate& update) {
+  Account& account = accounts_[update.index];
+  ShardState& shard = shards_[account.session_id.shard_index];
+  const bool was_waiting = account.get_ungranted_demand() != 0;
+  const std::uint64_t previous_target = account.demand.target;
+  account.demand = update.demand;
+  standing_pool_.settle_account(account);
+  if (!was_waiting && account.get_ungranted_demand() != 0) {
+    const std::uint64_t new_bytes =
+        account.demand.target - std::min(previous_target, account.credit_limit);
+    if (burst_detector_.add_request(now, new_bytes, link_estimator_.get_rate())) {
+      const Duration detection_time = standing_pool_.get_detection_time();
+      if (now >= calm_time_ && TUNE(pre, 1) != 0) {
+        pacer_->reserve_standing_credit(now, now - detection_time);
+      }
+      calm_time_ = now + from_seconds(to_seconds(detection_time) * TUNE(calm, 20));
+    }
+    if (now >= calm_time_) {
+      account.unreserved_credit = account.demand.conditional_credit;
+    }
+  }
+  pacer_->schedule_account(now, update.index);
+  if (account.schedule_time != kNever) {
+    shard.unsatisfied_indexes.push_back(update.index);
+  }
+  if (update.requested_memory != 0) {
+    memory_requests_.push_back({update.index, update.requested_memory});
+    ++shard.memory_request_count;
+  }
+}
+
+void Budget::admit_messages() {
+  while (!memory_requests_.empty()) {
+    MemoryRequest& request = memory_requests_.front();
+    // The budget may have been lowered since the request.
+    request.bytes = std::min(request.bytes, memory_.get_budget());
+    if (!memory_.try_reserve_scheduled(request.bytes)) {
+      return;
+    }
+    post_grant(request.index, request.bytes);
+    --shards_[accounts_[request.index].session_id.shard_index].memory_request_count;
+    memory_requests_.pop_front();
+  }
+}
+
+void Budget::post_grant(AccountIndex index, std::uint64_t memory) {
+  const Account& account = accounts_[index];
+  shards_[account.session_id.shard_index].grants.push_back(
+      {account.session_id.number, account.credit_limit, account.standing_credit,
+       account.is_congested, memory});
+}
+
+Instant Budget::get_shard_deadline(Instant now, ShardState& shard) {
+  std::vector<AccountIndex>& indexes = shard.unsatisfied_indexes;
+  if (indexes.size() > 2 * accounts_.size()) {
+    std::ranges::sort(indexes);
+    indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  }
+  while (!indexes.empty() && accounts_[indexes.back()].schedule_time == kNever) {
+    indexes.pop_back();
+  }
+  const Instant link_deadline =
+      indexes.empty() ? kNever : std::max(pacer_->get_deadline(), now + kMinTick);
+  return std::min(link_deadline, shard.memory_request_count != 0 ? now + kMemoryTick : kNever);
+}
+
+void Budget::add_statistics(ReceiverStatistics& statistics) {
+  const std::scoped_lock lock(mutex_);
+  statistics.connection_count = accounts_.size() - free_indexes_.size();
+  statistics.unconsumed_bytes = memory_.get_reserved();
+  statistics.peak_unconsumed_bytes = std::max(statistics.unconsumed_bytes, memory_.take_peak());
+  statistics.memory_budget = memory_.get_budget();
+  statistics.link_estimate = static_cast<std::uint64_t>(link_estimator_.get_rate());
+}
+
+}  // namespace pullwire

@@ -1,0 +1,113 @@
+// The one owner of a receiver's link credit and memory.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <optional>
+
+#include "budget/budget_config.hpp"
+#include "budget/burst_detector.hpp"
+#include "budget/link_estimator.hpp"
+#include "budget/memory_ledger.hpp"
+#include "budget/pull_pacer.hpp"
+#include "budget/standing_pool.hpp"
+#include "pullwire/statistics.hpp"
+
+namespace pullwire {
+
+struct AccountUpdate {
+  AccountIndex index = 0;
+  Demand demand;
+  /// Memory for the session's next whole messages; at most one request may be unanswered.
+  std::uint64_t requested_memory = 0;
+};
+
+/// What a shard brings to an exchange.
+struct ShardReport {
+  std::vector<AccountUpdate> updates;
+  LinkObservation observation;
+};
+
+struct Grant {
+  std::uint32_t session_number = 0;
+  std::uint64_t credit_limit = 0;
+  std::uint64_t standing_credit = 0;
+  bool is_congested = false;
+  /// Reserved in the MemoryLedger; the shard now owns it.
+  std::uint64_t memory = 0;
+};
+
+/// What holds for all sessions after an exchange.
+struct BudgetState {
+  bool is_memory_open = true;
+  /// Whether a request waits because the memory budget is full.
+  bool is_memory_exhausted = false;
+  /// Set while conditional credit is on offer: how long a burst takes to become evident.
+  std::optional<Duration> detection_time;
+  /// When the shard should exchange again.
+  Instant deadline = kNever;
+};
+
+/// Thread-safe. A shard reaches it once per batch of packets, never per packet.
+class Budget {
+ public:
+  explicit Budget(const BudgetConfig& config);
+
+  std::uint64_t get_max_message_size() const { return config_.max_message_size; }
+  std::uint32_t get_shard_count() const { return config_.shard_count; }
+  MemoryLedger& get_memory() { return memory_; }
+  BudgetConfig get_config() const;
+  void set_link_rate(std::uint64_t link_rate);
+
+  struct OpenedAccount {
+    AccountIndex index;
+    std::uint64_t first_window;
+  };
+  Result<OpenedAccount> open_account(SessionId session_id);
+  void close_account(AccountIndex index);
+
+  /// Takes and empties `report`, runs the pacer and admission for all shards, and replaces
+  /// `grants` with those for this shard.
+  BudgetState exchange(Instant now, std::uint32_t shard_index, ShardReport& report,
+                       std::vector<Grant>& grants);
+
+  void add_statistics(ReceiverStatistics& statistics);
+
+ private:
+  struct MemoryRequest {
+    AccountIndex index;
+    std::uint64_t bytes;
+  };
+  struct ShardState {
+    std::vector<Grant> grants;
+    /// The shard keeps exchanging while it has such accounts, so none of its grants waits long.
+    std::vector<AccountIndex> unsatisfied_indexes;
+    std::size_t memory_request_count = 0;
+  };
+
+  double get_buffer_bytes() const;
+  void apply_update(Instant now, const AccountUpdate& update);
+  void admit_messages();
+  void post_grant(AccountIndex index, std::uint64_t memory = 0);
+  Instant get_shard_deadline(Instant now, ShardState& shard);
+
+  mutable std::mutex mutex_;
+  BudgetConfig config_;
+  MemoryLedger memory_;
+  AccountTable accounts_;
+  std::vector<AccountIndex> free_indexes_;
+  std::vector<ShardState> shards_;
+  std::optional<PullPacer> pacer_;
+  StandingPool standing_pool_;
+  LinkEstimator link_estimator_;
+  BurstDetector burst_detector_;
+  /// Served in order; a session asks again after each grant, which makes it a round robin.
+  std::deque<MemoryRequest> memory_requests_;
+  std::vector<AccountIndex> changed_indexes_;
+  Instant now_;
+  Instant rebalance_time_;
+  /// Conditional credit is withdrawn until this time.
+  Instant calm_time_;
+};
+
+}  // namespace pullwire

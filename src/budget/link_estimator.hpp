@@ -1,0 +1,46 @@
+// Estimates how much of the configured link rate is really available.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.hpp"
+
+namespace pullwire {
+
+/// What a shard saw since its previous exchange with the budget.
+struct LinkObservation {
+  std::uint64_t arrived_bytes = 0;
+  std::uint64_t lost_bytes = 0;
+  /// How often a gap in spending was found.
+  std::uint32_t loss_event_count = 0;
+  /// The smallest one-way delay above its path's minimum, over all paths.
+  Duration min_queue_delay = Duration::max();
+  /// How many delay samples came from another session than the one before.
+  std::uint32_t session_change_count = 0;
+};
+
+/// Delay or loss that all paths share is the link's: foreign traffic, a degraded link or other
+/// receivers. That of one path is its sender's concern.
+class LinkEstimator {
+ public:
+  LinkEstimator(double link_rate, double buffer_bytes);
+
+  /// Returns bytes per second.
+  double get_rate() const { return rate_; }
+  void add_observation(Instant now, const LinkObservation& observation);
+
+ private:
+  void finish_interval(Instant now);
+
+  double link_rate_;
+  Duration buffer_time_;
+  double rate_;
+  LinkObservation interval_;
+  Instant interval_start_;
+  Instant congestion_time_;
+  /// What the paths show whatever the load.
+  double baseline_delay_seconds_ = 0;
+  double baseline_loss_fraction_ = 0;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,78 @@
+// The receiver's memory, reserved per whole message and returned on consumption.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+
+#include "base/time.hpp"
+
+namespace pullwire {
+
+/// Returns what a message of `size` bytes counts against the budget.
+constexpr std::uint64_t get_memory_charge(std::uint64_t size) {
+  return std::max<std::uint64_t>(size, 512);
+}
+
+/// Thread-safe, except that `update_consumption` needs one caller at a time.
+///
+/// A message that arrives unasked may be out of order, and is then of no use until earlier ones
+/// come. Such reservations always leave room for one largest message, so they cannot deadlock.
+class MemoryLedger {
+ public:
+  MemoryLedger(std::uint64_t budget, std::uint64_t max_message_size)
+      : budget_(budget), max_charge_(get_memory_charge(max_message_size)) {}
+
+  void set_budget(std::uint64_t budget) { budget_ = budget; }
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  std::uint64_t get_budget() const { return budget_; }
+  std::uint64_t get_reserved() const { return reserved_; }
+  /// Returns the maximum of `get_reserved` since the previous call.
+  std::uint64_t take_peak() { return peak_.exchange(reserved_); }
+  /// Returns the bound on one sender name's incomplete messages.
+  std::uint64_t get_incomplete_limit() const { return std::max(max_charge_, budget_ / 8); }
+  /// Returns whether senders may send messages without waiting for admission.
+  bool has_spare_memory() const;
+  /// Returns whether a request for `bytes` waits for free memory, not for the application.
+  bool is_exhausted_for(std::uint64_t bytes) const { return reserved_ + bytes > budget_; }
+
+  bool try_reserve_unscheduled(std::uint64_t bytes);
+  /// For messages that are next in their session's order.
+  bool try_reserve_scheduled(std::uint64_t bytes);
+  /// Returns the reservation of a message that was not completed.
+  void release_incomplete(std::uint64_t bytes);
+  /// Returns the reservation of a message that left the delivery queue.
+  void release_fetched(std::uint64_t bytes) { reserved_ -= bytes; }
+
+  /// Senders that need seconds for a message share half of the budget.
+  bool try_reserve_slow(std::uint64_t bytes);
+  void release_slow(std::uint64_t bytes) { slow_bytes_ -= bytes; }
+
+  /// These follow the delivery queue.
+  void count_queued(std::uint64_t bytes, bool is_repeat);
+  void count_fetched(std::uint64_t bytes);
+  /// Measures the application's rate, and limits admission to it while the queue is long.
+  void update_consumption(Instant now);
+
+ private:
+  bool try_reserve(std::uint64_t bytes, std::uint64_t headroom);
+
+  std::atomic<std::uint64_t> budget_;
+  std::uint64_t max_charge_;
+  std::atomic<bool> is_paused_ = false;
+  std::atomic<std::uint64_t> reserved_ = 0;
+  std::atomic<std::uint64_t> peak_ = 0;
+  std::atomic<std::uint64_t> slow_bytes_ = 0;
+  /// Incomplete and queued bytes, and their bound while the application lags.
+  std::atomic<std::uint64_t> unfetched_bytes_ = 0;
+  std::atomic<std::uint64_t> unfetched_limit_ = UINT64_MAX;
+  std::atomic<std::uint64_t> queued_bytes_ = 0;
+  /// Since the last update.
+  std::atomic<std::uint64_t> fetched_bytes_ = 0;
+  std::atomic<bool> was_queue_empty_ = true;
+  double fetch_rate_ = 0;
+  Instant update_time_;
+  Instant empty_time_;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,54 @@
+// Decides who gets link credit, and when.
+#pragma once
+
+#include <queue>
+
+#include "budget/account.hpp"
+#include "budget/arrival_calendar.hpp"
+
+namespace pullwire {
+
+/// A grant needs three things: the account's weighted max-min share of the link allows it, its
+/// paths can carry it, and the arrival calendar has room for it one round trip from now.
+class PullPacer {
+ public:
+  /// `buffer_bytes` is the smallest buffer between the link and the application.
+  PullPacer(AccountTable& accounts, double link_rate, double buffer_bytes);
+
+  /// Sets the part of `link_rate` that is available.
+  void set_available_rate(double rate);
+  /// Considers the account anew after its demand or standing credit changed.
+  void schedule_account(Instant now, AccountIndex index);
+  /// Appends to `granted` the accounts whose `credit_limit` it raised.
+  void issue_grants(Instant now, std::vector<AccountIndex>& granted);
+  /// Reserves link time for the standing credit of every sender, as if all had sent at `start`.
+  void reserve_standing_credit(Instant now, Instant start);
+
+  Instant get_deadline() const { return schedule_.empty() ? kNever : schedule_.top().first; }
+  /// Returns how long the link needs for the demand that only the link holds back.
+  Duration get_backlog_time() const { return backlog_time_; }
+
+ private:
+  using ScheduleEntry = std::pair<Instant, AccountIndex>;
+
+  void set_schedule_time(AccountIndex index, Instant time);
+  /// Returns when to consider the account again.
+  Instant grant_credit(Instant now, Account& account);
+  void update_fair_rate(Instant now);
+
+  AccountTable& accounts_;
+  double buffer_bytes_;
+  double capacity_ = 0;
+  ArrivalCalendar calendar_;
+  /// Entries whose time is not the account's `schedule_time` are stale.
+  std::priority_queue<ScheduleEntry, std::vector<ScheduleEntry>, std::greater<>> schedule_;
+  /// The accounts with ungranted demand, and some that had it at the last update.
+  std::vector<AccountIndex> waiting_indexes_;
+  std::vector<bool> is_waiting_;
+  /// Bytes per second and unit of weight.
+  double fair_rate_ = 0;
+  Instant fair_rate_time_;
+  Duration backlog_time_{};
+};
+
+}  // namespace pullwire

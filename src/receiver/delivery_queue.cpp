@@ -1,0 +1,126 @@
+#include "receiver/delivery_queue.hpp"
+
+#include <algorithm>
+
+#include "budget/memory_ledger.hpp"
+#include "receiver/stream_receipts.hpp"
+
+namespace pullwire {
+namespace {
+
+std::uint64_t get_charge(const Delivery& delivery) {
+  return get_memory_charge(delivery.payload.get_bytes().size());
+}
+
+/// A released message may have a receipt that the application committed. So may one from before
+/// another receiver had the sender.
+bool needs_lookup(const Delivery& delivery) {
+  return delivery.was_handed_over || delivery.epoch != delivery.sender->epoch ||
+         delivery.generation != delivery.sender->generation;
+}
+
+void hand_over(Instant now, std::unique_ptr<Delivery> delivery, DeliveryList& handed) {
+  delivery->is_redelivered |= now > delivery->sender->lease_expiry.load();
+  delivery->was_handed_over = true;
+  handed.push_back(std::move(delivery));
+}
+
+}  // namespace
+
+void DeliveryQueue::push_deliveries(DeliveryList& deliveries) {
+  const std::scoped_lock lock(queue_mutex_);
+  std::uint64_t bytes = 0;
+  for (auto& delivery : deliveries) {
+    bytes += get_charge(*delivery);
+    delivery->ticket = next_ticket_++;
+    queue_.push_back(std::move(delivery));
+  }
+  memory_.count_queued(bytes, false);
+  deliveries.clear();
+}
+
+void DeliveryQueue::release_delivery(std::unique_ptr<Delivery> delivery) {
+  const std::scoped_lock lock(queue_mutex_);
+  memory_.count_queued(get_charge(*delivery), true);
+  const auto position = std::ranges::upper_bound(queue_, delivery->ticket, {}, &Delivery::ticket);
+  queue_.insert(position, std::move(delivery));
+}
+
+std::unique_ptr<Delivery> DeliveryQueue::pop_first_transmissions(Instant now, std::size_t end_count,
+                                                                 DeliveryList& handed) {
+  const std::scoped_lock lock(queue_mutex_);
+  std::unique_ptr<Delivery> repeat;
+  std::uint64_t bytes = 0;
+  for (; !repeat && !queue_.empty() && handed.size() < end_count; queue_.pop_front()) {
+    bytes += get_charge(*queue_.front());
+    if (needs_lookup(*queue_.front())) {
+      repeat = std::move(queue_.front());
+    } else {
+      hand_over(now, std::move(queue_.front()), handed);
+    }
+  }
+  memory_.count_fetched(bytes);
+  return repeat;
+}
+
+Status DeliveryQueue::pop_deliveries(Instant now, std::size_t max_count, DeliveryList& handed,
+                                     DeliveryList& settled) {
+  const std::scoped_lock lock(pop_mutex_);
+  const std::size_t end_count = handed.size() + std::min(max_count, SIZE_MAX - handed.size());
+  while (auto delivery = pop_first_transmissions(now, end_count, handed)) {
+    SenderIdentity& sender = *delivery->sender;
+    const Result<SenderReceipts> stored = store_.load_sender(sender.name);
+    if (!stored) {
+      release_delivery(std::move(delivery));
+      return stored.error();
+    }
+    StreamReceipts receipts;
+    for (const Receipt& receipt : stored->receipts) {
+      if (receipt.stream_id == delivery->id.stream_id) {
+        receipts.add_receipt(receipt);
+      }
+    }
+    const std::vector<OutcomeRun> runs =
+        receipts.list_outcomes({delivery->id.sequence, delivery->id.sequence + 1});
+    if (!runs.empty()) {
+      delivery->settle(Settlement::committed, runs[0].verdict, runs[0].rejection_code,
+                       runs[0].rejection_reason);
+      settled.push_back(std::move(delivery));
+    } else if (stored->epoch != sender.epoch || delivery->generation != sender.generation) {
+      // Once one message is dropped, no later one of that sender may be handed over.
+      ++sender.generation;
+      delivery->settlement = Settlement::discarded;
+      settled.push_back(std::move(delivery));
+      discard_matching(&sender, settled);
+    } else {
+      delivery->epoch = stored->epoch;
+      delivery->is_redelivered = true;
+      hand_over(now, std::move(delivery), handed);
+    }
+  }
+  return {};
+}
+
+void DeliveryQueue::discard_deliveries(DeliveryList& settled) {
+  const std::scoped_lock lock(pop_mutex_);
+  discard_matching(nullptr, settled);
+}
+
+void DeliveryQueue::discard_matching(const SenderIdentity* sender, DeliveryList& settled) {
+  const std::scoped_lock lock(queue_mutex_);
+  for (auto& delivery : queue_) {
+    if (sender == nullptr || delivery->sender.get() == sender) {
+      memory_.count_fetched(get_charge(*delivery));
+      delivery->settlement = Settlement::discarded;
+      settled.push_back(std::move(delivery));
+    }
+  }
+  std::erase(queue_, nullptr);
+}
+
+bool DeliveryQueue::empty() const {
+  const std::scoped_lock lock(queue_mutex_);
+  return queue_.empty();
+}
+
+}  // namespace pullwire

@@ -1,0 +1,66 @@
+#include "receiver/outcome_log.hpp"
+
+namespace pullwire {
+namespace {
+
+bool try_extend(OutcomeRun& run, const OutcomeRun& next) {
+  if (run.verdict != next.verdict || run.verdict == Verdict::rejected ||
+      run.sequences.end != next.sequences.begin) {
+    return false;
+  }
+  run.sequences.end = next.sequences.end;
+  return true;
+}
+
+}  // namespace
+
+void OutcomeLog::append_run(OutcomeRun run) {
+  if (frozen_index_ == get_end_index() || !try_extend(runs_.back(), run)) {
+    runs_.push_back(std::move(run));
+  }
+}
+
+void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Duration timeout) {
+  for (; first_index_ < std::min(index, frozen_index_); ++first_index_) {
+    runs_.pop_front();
+    progress_time_ = now;
+  }
+  if (unsent_index_ < first_index_ || now > progress_time_ + timeout) {
+    unsent_index_ = first_index_;
+  }
+}
+
+void OutcomeLog::fill_frame(std::uint64_t first_index, std::size_t max_size,
+                            OutcomesFrame& frame) const {
+  frame.runs.clear();
+  frame.first_index = first_index;
+  std::size_t size = kMaxOutcomesHeaderSize;
+  for (frame.end_index = first_index; frame.end_index < get_end_index(); ++frame.end_index) {
+    const OutcomeRun& run = runs_[frame.end_index - first_index_];
+    if (frame.runs.empty() || !try_extend(frame.runs.back(), run)) {
+      size += get_max_size(run);
+      if (size > max_size) {
+        return;
+      }
+      frame.runs.push_back(run);
+    }
+  }
+}
+
+void OutcomeLog::write_runs(Instant now, ByteWriter& writer, OutcomesFrame& frame) {
+  fill_frame(first_index_, writer.get_remaining(), frame);
+  if (has_unsent_runs() && frame.end_index <= unsent_index_) {
+    fill_frame(unsent_index_, writer.get_remaining(), frame);
+  }
+  if (frame.runs.empty()) {
+    return;
+  }
+  if (unsent_index_ == first_index_) {
+    progress_time_ = now;
+  }
+  unsent_index_ = std::max(unsent_index_, frame.end_index);
+  frozen_index_ = std::max(frozen_index_, frame.end_index);
+  write_frame(writer, frame);
+}
+
+}  // namespace pullwire

@@ -1,0 +1,29 @@
+// Compares, at attach, what a sender says was confirmed with what the receipt store has.
+#pragma once
+
+#include "receiver/reassembly.hpp"
+#include "wire/attach.hpp"
+
+namespace pullwire {
+
+struct PositionComparison {
+  /// The request's streams.
+  std::vector<SessionStream> streams;
+  /// Confirmed ranges that the store lacks.
+  std::vector<StreamRange> lost_ranges;
+  /// Not empty if the store has receipts for messages that the outbox does not know.
+  std::vector<SettledTags> settled_tags;
+};
+
+/// Merges `stored` into `sender`, creates the request's streams and marks the lost ranges in them
+/// as decided, unrestored and unreported.
+PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& request,
+                                     const SenderReceipts& stored);
+
+/// Queues receipts that mark the unrestored ranges as settled with a forgotten verdict.
+void restore_lost_ranges(SenderRecord& sender, ReceiptWriter& writer);
+
+/// Deletes the oldest streams that are not in use, down to the number kept per sender name.
+void evict_old_streams(SenderRecord& sender, ReceiptWriter& writer);
+
+}  // namespace pullwire

@@ -1,0 +1,168 @@
+#include "receiver/reassembly.hpp"
+
+#include <fmt/core.h>
+
+#include <cstring>
+
+namespace pullwire {
+namespace {
+
+/// Honest packets carry about 1,100 bytes or more, so they cannot leave this many gaps.
+constexpr std::size_t get_max_fragment_count(std::uint32_t message_size) {
+  return 16 + message_size / 512;
+}
+
+}  // namespace
+
+Reassembly::Reassembly(ShardContext& context, SenderRecord& sender,
+                       std::vector<SessionStream> streams, IntervalSet done)
+    : context_(context),
+      sender_(sender),
+      generation_(sender.identity->generation),
+      streams_(std::move(streams)),
+      done_(std::move(done)),
+      passable_(done_),
+      admitted_sequence_(done_.find_absent(0)) {}
+
+Reassembly::SlotMap::iterator Reassembly::find_slot(std::uint64_t sequence) {
+  if (recent_slot_ == slots_.end() || recent_slot_->first != sequence) {
+    recent_slot_ = slots_.find(sequence);
+  }
+  return recent_slot_;
+}
+
+StreamRecord& Reassembly::find_stream(std::uint64_t sequence) const {
+  return *std::ranges::partition_point(streams_, [&](const SessionStream& stream) {
+            return stream.sequences.end <= sequence;
+          })->record;
+}
+
+bool Reassembly::has_unordered_reservations() const {
+  return !slots_.empty() && slots_.rbegin()->first >= admitted_sequence_;
+}
+
+bool Reassembly::needs_admission(std::uint64_t sequence) {
+  return sequence >= admitted_sequence_ && find_slot(sequence) == slots_.end() &&
+         !done_.contains(sequence);
+}
+
+void Reassembly::advance_admitted_sequence() {
+  admitted_sequence_ = done_.find_absent(admitted_sequence_);
+  for (auto slot = slots_.lower_bound(admitted_sequence_);
+       slot != slots_.end() && slot->first == admitted_sequence_; ++slot) {
+    admitted_sequence_ = done_.find_absent(admitted_sequence_ + 1);
+  }
+}
+
+void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size) {
+  auto delivery = std::make_unique<Delivery>();
+  delivery->payload = context_.buffer_pool.allocate_buffer(size);
+  recent_slot_ = slots_.emplace(sequence, Slot{std::move(delivery), {}, size}).first;
+  const std::uint64_t charge = get_memory_charge(size);
+  incomplete_bytes_ += charge;
+  sender_.incomplete_bytes += charge;
+  sender_.reserved_bytes += charge;
+  advance_admitted_sequence();
+}
+
+void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size) {
+  StreamRecord& stream = find_stream(sequence);
+  Receipt receipt = stream.make_receipt({sequence, sequence + 1}, Verdict::rejected);
+  receipt.rejection_code = kRejectedTooLarge;
+  receipt.rejection_reason =
+      fmt::format("the message has {} bytes, but the receiver's max_message_size is {}", size,
+                  context_.budget.get_max_message_size());
+  context_.receipt_writer.add_receipt(stream, std::move(receipt));
+  done_.insert_value(sequence);
+  passable_.insert_value(sequence);
+  advance_admitted_sequence();
+  deliver_in_order();
+}
+
+bool Reassembly::add_frame(const DataFrame& frame) {
+  const auto found = find_slot(frame.sequence);
+  if (found == slots_.end()) {
+    return true;
+  }
+  Slot& slot = found->second;
+  const std::span<std::byte> payload = slot.delivery->payload.get_bytes();
+  if (payload.size() != frame.message_size ||
+      slot.received.size() > get_max_fragment_count(frame.message_size)) {
+    return false;
+  }
+  const std::uint64_t new_bytes =
+      slot.received.insert({frame.offset, frame.offset + frame.bytes.size()});
+  if (new_bytes != 0) {
+    std::memcpy(&payload[frame.offset], frame.bytes.data(), frame.bytes.size());
+  }
+  slot.missing_bytes -= static_cast<std::uint32_t>(new_bytes);
+  slot.is_complete = slot.missing_bytes == 0;
+  slot.delivery->is_redelivered |= frame.may_repeat;
+  if (frame.offset == 0) {
+    slot.delivery->tag = frame.tag;
+  }
+  received_bytes_ += new_bytes + (slot.is_complete ? 1 : 0);
+
+  const Interval unordered = frame.is_ordered
+                                 ? Interval{frame.sequence - frame.unordered_run, frame.sequence}
+                                 : Interval{frame.sequence, frame.sequence + 1};
+  if (passable_.insert(unordered) != 0 || slot.is_complete) {
+    if (slot.is_complete && !frame.is_ordered) {
+      deliver_message(found);
+    }
+    deliver_in_order();
+  }
+  return true;
+}
+
+void Reassembly::deliver_in_order() {
+  for (auto slot = find_slot(passable_.find_absent(0));
+       slot != slots_.end() && slot->second.is_complete;
+       slot = find_slot(passable_.find_absent(0))) {
+    deliver_message(slot);
+  }
+}
+
+void Reassembly::deliver_message(SlotMap::iterator slot) {
+  const std::uint64_t sequence = slot->first;
+  std::unique_ptr<Delivery> delivery = std::move(slot->second.delivery);
+  slots_.erase(slot);
+  recent_slot_ = slots_.end();
+  done_.insert_value(sequence);
+  passable_.insert_value(sequence);
+  const std::uint64_t charge = get_memory_charge(delivery->payload.get_bytes().size());
+  incomplete_bytes_ -= charge;
+  sender_.incomplete_bytes -= charge;
+
+  StreamRecord& stream = find_stream(sequence);
+  if (stream.first_sequence != 0 && !stream.decided.contains(0)) {
+    // With this, the settled prefix of every stream starts at 0.
+    context_.receipt_writer.add_receipt(
+        stream, stream.make_receipt({0, stream.first_sequence}, Verdict::forgotten));
+  }
+  stream.handed.insert_value(sequence);
+  delivery->sender = sender_.identity;
+  delivery->stream = &stream;
+  delivery->id = {stream.id, sequence};
+  delivery->stream_index = stream.index;
+  delivery->epoch = sender_.identity->epoch;
+  delivery->generation = generation_;
+  context_.deliveries.push_back(std::move(delivery));
+  ++context_.unsettled_count;
+}
+
+void Reassembly::discard_from(std::uint64_t sequence) {
+  for (auto slot = slots_.lower_bound(sequence); slot != slots_.end(); slot = slots_.erase(slot)) {
+    Buffer& payload = slot->second.delivery->payload;
+    const std::uint64_t charge = get_memory_charge(payload.get_bytes().size());
+    incomplete_bytes_ -= charge;
+    sender_.incomplete_bytes -= charge;
+    sender_.reserved_bytes -= charge;
+    context_.memory.release_incomplete(charge);
+    context_.buffer_pool.recycle_buffer(std::move(payload));
+  }
+  recent_slot_ = slots_.end();
+  admitted_sequence_ = std::min(admitted_sequence_, done_.find_absent(sequence));
+}
+
+}  // namespace pullwire

@@ -1,0 +1,76 @@
+// Collects a session's messages from their frames, and completes them in send order.
+#pragma once
+
+#include <map>
+
+#include "receiver/shard_context.hpp"
+
+namespace pullwire {
+
+/// The part of a stream that a session sends.
+struct SessionStream {
+  StreamRecord* record;
+  SequenceRange sequences;
+};
+
+class Reassembly {
+ public:
+  /// `done` holds the sequences that must not be handed over: confirmed, settled or handed.
+  Reassembly(ShardContext& context, SenderRecord& sender, std::vector<SessionStream> streams,
+             IntervalSet done);
+  ~Reassembly() { discard_from(0); }
+  Reassembly(const Reassembly&) = delete;
+  Reassembly& operator=(const Reassembly&) = delete;
+
+  const std::vector<SessionStream>& get_streams() const { return streams_; }
+  /// Every message below this is done or has its memory.
+  std::uint64_t get_admitted_sequence() const { return admitted_sequence_; }
+  std::uint64_t get_incomplete_bytes() const { return incomplete_bytes_; }
+  /// Returns the payload bytes that were new, in total.
+  std::uint64_t get_received_bytes() const { return received_bytes_; }
+  /// Returns whether a message beyond `get_admitted_sequence` holds memory.
+  bool has_unordered_reservations() const;
+  bool needs_admission(std::uint64_t sequence);
+
+  /// Takes over the message's memory reservation. Requires `needs_admission(sequence)`.
+  void admit_message(std::uint64_t sequence, std::uint32_t size);
+  /// Rejects a message above the size limit. Requires `needs_admission(sequence)`.
+  void reject_oversized(std::uint64_t sequence, std::uint32_t size);
+  /// Requires `!needs_admission(frame.sequence)`. Returns false if the frame contradicts
+  /// earlier ones.
+  [[nodiscard]] bool add_frame(const DataFrame& frame);
+  /// Drops the incomplete messages from `sequence` on, and returns their memory.
+  void discard_from(std::uint64_t sequence);
+
+ private:
+  struct Slot {
+    std::unique_ptr<Delivery> delivery;
+    IntervalSet received;
+    std::uint32_t missing_bytes = 0;
+    bool is_complete = false;
+  };
+  using SlotMap = std::map<std::uint64_t, Slot>;
+
+  SlotMap::iterator find_slot(std::uint64_t sequence);
+  StreamRecord& find_stream(std::uint64_t sequence) const;
+  void deliver_message(SlotMap::iterator slot);
+  /// Delivers the complete ordered messages that nothing holds back any more.
+  void deliver_in_order();
+  void advance_admitted_sequence();
+
+  ShardContext& context_;
+  SenderRecord& sender_;
+  std::uint32_t generation_;
+  std::vector<SessionStream> streams_;
+  SlotMap slots_;
+  /// Caches the result of `find_slot`.
+  SlotMap::iterator recent_slot_ = slots_.end();
+  IntervalSet done_;
+  /// `done_` and the unordered messages: those that hold back no ordered message.
+  IntervalSet passable_;
+  std::uint64_t admitted_sequence_;
+  std::uint64_t incomplete_bytes_ = 0;
+  std::uint64_t received_bytes_ = 0;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,216 @@
+// The session's exchange with the budget, and its control packets.
+#include <fmt/core.h>
+
+#include "path/packet_builder.hpp"
+#include "receiver/receiver_session.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Room for the header, a challenge, a window and a short ack.
+constexpr std::size_t kMinControlSize = 176;
+constexpr std::size_t kMaxTrimmedFrameSize = 6;
+constexpr int kMaxPacketsPerControl = 8;
+constexpr Duration kWindowRepeatInterval = 500ms;
+/// A sender is judged by how it used each such amount of credit.
+constexpr std::uint64_t kEfficiencySampleBytes = 4_MiB;
+constexpr double kWastefulRate = 8_mbit;
+
+}  // namespace
+
+void ReceiverSession::mark_changed() {
+  if (!std::exchange(is_changed_, true)) {
+    context_.changed_sessions.push_back(id_.number);
+  }
+}
+
+void ReceiverSession::handle_memory_release() {
+  if (admission_.has_waiting_messages()) {
+    mark_changed();
+  }
+}
+
+AccountUpdate ReceiverSession::make_update(Instant now) {
+  is_changed_ = false;
+  const SenderPolicy& policy = sender_.policy;
+  const auto rate = static_cast<double>(status_.rate);
+  return {.index = account_index_,
+          .demand = {.spent = status_.spent,
+                     .target = status_.spent + status_.backlog + admitted_backlog_,
+                     .rate = is_wasteful_ ? std::min(rate, kWastefulRate) : rate,
+                     .round_trip_time = status_.round_trip_time,
+                     .weight = policy.weight,
+                     .rate_cap = static_cast<double>(policy.rate_cap) /
+                                 static_cast<double>(sender_.sessions.size()),
+                     .conditional_credit = window_.conditional_credit,
+                     .conditional_delay = window_.conditional_delay},
+          .requested_memory = admission_.take_request(now, receive_time_)};
+}
+
+void ReceiverSession::apply_grant(Instant now, const Grant& grant) {
+  const bool was_blocked =
+      status_.spent + status_.backlog + admitted_backlog_ > ledger_.get_limit();
+  ledger_.raise_limit(grant.credit_limit);
+  window_.standing_credit = grant.standing_credit;
+  window_.is_congested = grant.is_congested;
+  if (grant.memory != 0) {
+    const std::uint64_t bytes = admission_.apply_grant(grant.memory);
+    admitted_backlog_ += bytes + bytes / 16 + kBaseDatagramSize;
+    mark_changed();
+  }
+  schedule_control(
+      was_blocked || grant.memory != 0 ? now : now + get_max_ack_delay(status_.round_trip_time));
+}
+
+void ReceiverSession::withdraw_conditional_credit(Instant now) {
+  if (window_.conditional_credit != 0) {
+    schedule_control(now);
+    mark_changed();
+  }
+}
+
+Status ReceiverSession::run_checks(Instant now) {
+  if (now > receive_time_ + kReceiverIdleTimeout) {
+    return Error{ErrorCode::timeout,
+                 fmt::format("no packet arrived for {} s", kReceiverIdleTimeout / 1s)};
+  }
+  if (peer_.protector->is_exhausted()) {
+    return Error{ErrorCode::limit_exceeded, "the session keys reached their usage limit"};
+  }
+  const CreditStatistics& counters = ledger_.get_counters();
+  if (const std::uint64_t granted = counters.granted - checked_counters_.granted;
+      granted >
+          std::max(kEfficiencySampleBytes, 2 * counters.outstanding) / (is_wasteful_ ? 16 : 1) ||
+      status_.spent > counters.granted + kEfficiencySampleBytes) {
+    is_wasteful_ =
+        counters.arrived + counters.late - checked_counters_.arrived - checked_counters_.late <
+        granted / 8;
+    checked_counters_ = counters;
+  }
+  admission_.check_progress(now, ledger_.get_limit());
+  handle_memory_release();
+  const bool lacks_conditional_credit =
+      window_.conditional_credit == 0 && get_conditional_offer().credit != 0;
+  if (status_.number != 0 &&
+      (admission_.is_window_outdated() ||
+       (lacks_conditional_credit && now > control_send_time_ + kWindowRepeatInterval))) {
+    schedule_control(now);
+  }
+  return {};
+}
+
+void ReceiverSession::schedule_control(Instant time) {
+  if (time < control_time_) {
+    control_time_ = time;
+    context_.control_schedule.emplace(time, id_.number);
+  }
+}
+
+bool ReceiverSession::tell_first_window(Instant now) {
+  admission_.fill_window(now, window_);
+  return window_.is_open;
+}
+
+ReceiverSession::ConditionalOffer ReceiverSession::get_conditional_offer() const {
+  const std::optional<Duration>& detection_time = context_.budget_state.detection_time;
+  if (!detection_time || sender_.policy.rate_cap != 0 || is_wasteful_) {
+    return {};
+  }
+  // The sender waits for as long as a withdrawal would take to reach it.
+  const Duration delay =
+      from_seconds(to_seconds(*detection_time) * TUNE(dm, 1.2)) + status_.round_trip_time / 2;
+  const Duration gain = status_.round_trip_time - delay;
+  if (gain < *detection_time * TUNE(mg, 0.3)) {
+    return {};
+  }
+  return {static_cast<std::uint64_t>(
+              std::min(TUNE(cmax, 512e3), static_cast<double>(status_.rate) * to_seconds(gain))),
+          delay};
+}
+
+void ReceiverSession::fill_window(Instant now) {
+  window_.timestamp = now - start_time_;
+  window_.echoed_timestamp = status_.timestamp + (now - status_time_);
+  window_.credit_limit = ledger_.get_limit();
+  const ConditionalOffer offer = get_conditional_offer();
+  window_.conditional_credit = offer.credit;
+  window_.conditional_delay = offer.delay;
+  ledger_.allow_overdraft(offer.credit);
+  admission_.fill_window(now, window_);
+}
+
+std::uint8_t ReceiverSession::choose_reply_path() const {
+  const bool can_use_preferred = status_.reply_path < paths_.size() &&
+                                 paths_[status_.reply_path].get_send_allowance() >= kMinControlSize;
+  return can_use_preferred ? status_.reply_path : latest_path_index_;
+}
+
+void ReceiverSession::send_control(Instant now, TransmitQueue& output) {
+  control_time_ = kNever;
+  control_send_time_ = now;
+  unacked_packet_count_ = 0;
+  fill_window(now);
+  const std::uint8_t reply_path = choose_reply_path();
+  bool has_sent = send_control_packet(now, reply_path, output);
+  for (int count = 1; has_sent && outcome_log_.has_unsent_runs(); ++count) {
+    if (count == kMaxPacketsPerControl) {
+      schedule_control(now + 1ms);
+      break;
+    }
+    has_sent = paths_[reply_path].get_send_allowance() == kBaseDatagramSize &&
+               send_control_packet(now, reply_path, output);
+  }
+  for (std::uint8_t index = 0; probed_paths_ != 0; ++index, probed_paths_ >>= 1U) {
+    if ((probed_paths_ & 1U) != 0 && index != reply_path) {
+      send_control_packet(now, index, output);
+    }
+  }
+}
+
+void ReceiverSession::send_close(Instant now, const Error& error, bool is_drained,
+                                 TransmitQueue& output) {
+  fill_window(now);
+  const std::uint8_t reply_path = choose_reply_path();
+  while (outcome_log_.has_unsent_runs() &&
+         paths_[reply_path].get_send_allowance() == kBaseDatagramSize) {
+    send_control_packet(now, reply_path, output);
+  }
+  const CloseFrame close{error,
+                         is_drained ? std::optional(outcome_log_.get_end_index()) : std::nullopt};
+  for (std::uint8_t index = 0; index < paths_.size(); ++index) {
+    if (paths_[index].get_send_allowance() == kBaseDatagramSize) {
+      send_control_packet(now, index, output, &close);
+    }
+  }
+}
+
+bool ReceiverSession::send_control_packet(Instant now, std::uint8_t path_index,
+                                          TransmitQueue& output, const CloseFrame* close) {
+  ReceiverPath& path = paths_[path_index];
+  if (path.get_send_allowance() < kMinControlSize) {
+    return false;
+  }
+  PacketBuilder builder(output, path.get_send_allowance(), id_, path_index, next_packet_number_++);
+  ByteWriter& writer = builder.get_writer();
+  path.write_challenge(writer);
+  write_frame(writer, window_);
+  if (close != nullptr) {
+    write_frame(writer, *close);
+  }
+  // The path's own ack comes first, since a probe's reply may have room for no other.
+  for (std::size_t offset = 0; offset < paths_.size(); ++offset) {
+    const auto index = static_cast<std::uint8_t>((path_index + offset) % paths_.size());
+    paths_[index].write_ack(now, index, writer);
+  }
+  for (; !trimmed_packets_.empty() && writer.get_remaining() >= kMaxTrimmedFrameSize;
+       trimmed_packets_.pop_back()) {
+    write_frame(writer, trimmed_packets_.back());
+  }
+  outcome_log_.write_runs(now, writer, context_.outcomes);
+  path.count_sent_packet(builder.get_size());
+  builder.commit_packet(*peer_.protector, path.get_route());
+  ++context_.statistics.packets_sent;
+  return true;
+}
+
+}  // namespace pullwire

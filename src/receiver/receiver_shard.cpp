@@ -1,0 +1,304 @@
+// The shard's packet, settlement and timer handling.
+#include "receiver/receiver_shard.hpp"
+
+#include "base/containers.hpp"
+#include "receiver/position_comparison.hpp"
+#include "receiver/receiver_session.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr Duration kCheckInterval = 100ms;
+constexpr std::uint32_t kResetHintsPerInterval = 10'000;
+/// What a settled message still counts until its receipt is stored, so that a failing store
+/// becomes back-pressure.
+constexpr std::uint64_t kReceiptCharge = 256;
+/// Far longer than a read of the store takes, so that no attach works from an outdated one.
+constexpr Duration kSenderRetention = 10min;
+
+}  // namespace
+
+ReceiverShard::ReceiverShard(std::uint32_t index, Budget& budget, const ReceiptStore& store,
+                             RandomSource& random)
+    : index_(index),
+      store_id_(store.get_id()),
+      is_store_durable_(store.is_durable()),
+      context_(std::make_unique<ShardContext>(
+          ShardContext{budget, budget.get_memory(), random,
+                       BufferPool(budget.get_memory().get_budget() / 4 / budget.get_shard_count()),
+                       ReceiptWriter([this](StreamRecord& stream, const Receipt& receipt) {
+                         if (stream.owner != nullptr) {
+                           stream.owner->handle_receipt(now_, stream, receipt);
+                         }
+                       })})) {}
+
+ReceiverShard::~ReceiverShard() = default;
+
+ReceiverSession* ReceiverShard::find_session(std::uint32_t number) {
+  if (recent_session_ == nullptr || recent_session_->get_id().number != number) {
+    const auto found = sessions_.find(number);
+    recent_session_ = found == sessions_.end() ? nullptr : found->second.get();
+  }
+  return recent_session_;
+}
+
+void ReceiverShard::end_session(Instant now, ReceiverSession& session, const Error& error,
+                                bool is_drained) {
+  session.send_close(now, error, is_drained, close_packets_);
+  session.get_sender().active_time = now;
+  context_->events.push_back({EventKind::disconnected, session.get_sender().identity->name, error});
+  recent_session_ = nullptr;
+  sessions_.erase(session.get_id().number);
+}
+
+void ReceiverShard::check_sessions(Instant now,
+                                   const std::function<Status(ReceiverSession&)>& check) {
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    ReceiverSession& session = *(entry++)->second;
+    if (const Status status = check(session); !status) {
+      end_session(now, session, status.error());
+    }
+  }
+}
+
+void ReceiverShard::handle_datagram(Instant now, const Datagram& datagram, TransmitQueue& output) {
+  if (get_packet_kind(datagram.bytes) != PacketKind::protected_packet ||
+      datagram.bytes.size() > kMaxDatagramSize) {
+    ++context_->statistics.invalid_packets;
+    return;
+  }
+  const PacketHeader header = read_packet_header(datagram.bytes);
+  if (ReceiverSession* session = find_session(header.session_id.number)) {
+    if (const Status status = session->handle_datagram(now, datagram); !status) {
+      end_session(now, *session, status.error());
+    }
+    return;
+  }
+  ++context_->statistics.invalid_packets;
+  if (reset_hint_allowance_ != 0 && datagram.bytes.size() > 2 * kPacketHeaderSize) {
+    --reset_hint_allowance_;
+    ByteWriter writer(output.reserve_datagram(kPacketHeaderSize));
+    write_packet_header(writer, PacketKind::reset_hint, header);
+    output.commit_datagram(datagram.route, kPacketHeaderSize, true);
+  }
+}
+
+void ReceiverShard::handle_settlements(Instant now, DeliveryList& deliveries) {
+  now_ = now;
+  for (const auto& delivery : deliveries) {
+    settle_delivery(now, *delivery);
+  }
+  deliveries.clear();
+}
+
+void ReceiverShard::settle_delivery(Instant now, Delivery& delivery) {
+  PW_CHECK(delivery.settlement != Settlement::unsettled);
+  StreamRecord& stream = *delivery.stream;
+  SenderRecord& sender = *stream.sender;
+  const std::uint64_t sequence = delivery.id.sequence;
+  const std::uint64_t size = delivery.payload.get_bytes().size();
+  std::uint64_t charge = get_memory_charge(size);
+  stream.handed.erase({sequence, sequence + 1});
+  sender.reserved_bytes -= charge;
+  sender.active_time = now;
+  --context_->unsettled_count;
+  context_->buffer_pool.recycle_buffer(std::move(delivery.payload));
+
+  if (delivery.settlement == Settlement::discarded) {
+    sender.has_unsettled_handover |= delivery.was_handed_over;
+    if (!context_->is_draining) {
+      // Its sessions count the message as handed over; new ones will take it again.
+      ++sender.identity->generation;
+      while (!sender.sessions.empty()) {
+        end_session(now, *sender.sessions.back(),
+                    {ErrorCode::fenced, "another receiver has taken over this sender"});
+      }
+    }
+  } else if (!stream.decided.contains(sequence)) {
+    const bool is_consumed = delivery.verdict == Verdict::consumed;
+    ++(is_consumed ? sender.consumed_count : sender.rejected_count);
+    ++(is_consumed ? context_->statistics.consumed_messages
+                   : context_->statistics.rejected_messages);
+    sender.consumed_bytes += is_consumed ? size : 0;
+    Receipt receipt =
+        delivery.make_receipt(delivery.verdict, delivery.rejection_code, delivery.rejection_reason);
+    if (delivery.settlement == Settlement::committed) {
+      context_->receipt_writer.add_stored_receipt(stream, receipt);
+    } else {
+      context_->receipt_writer.add_receipt(stream, std::move(receipt), kReceiptCharge);
+      charge -= kReceiptCharge;
+    }
+  }
+  context_->memory.release_fetched(charge);
+  for (ReceiverSession* session : sender.sessions) {
+    session->handle_memory_release();
+  }
+}
+
+void ReceiverShard::exchange_with_budget(Instant now) {
+  for (const std::uint32_t number : context_->changed_sessions) {
+    if (ReceiverSession* session = find_session(number)) {
+      context_->report.updates.push_back(session->make_update(now));
+    }
+  }
+  context_->changed_sessions.clear();
+  const bool was_offering = context_->budget_state.detection_time.has_value();
+  context_->budget_state = context_->budget.exchange(now, index_, context_->report, grants_);
+  for (const Grant& grant : grants_) {
+    if (ReceiverSession* session = find_session(grant.session_number)) {
+      session->apply_grant(now, grant);
+    } else {
+      context_->memory.release_incomplete(grant.memory);
+    }
+  }
+  if (was_offering && !context_->budget_state.detection_time) {
+    for (const auto& [number, session] : sessions_) {
+      session->withdraw_conditional_credit(now);
+    }
+  }
+}
+
+Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
+  if (now >= check_time_) {
+    check_time_ = now + kCheckInterval;
+    reset_hint_allowance_ = kResetHintsPerInterval;
+    check_sessions(now, [&](ReceiverSession& session) { return session.run_checks(now); });
+    forget_idle_senders(now);
+  }
+  exchange_with_budget(now);
+  // An admission creates demand for link credit, which should leave in the same packet.
+  if (!context_->changed_sessions.empty()) {
+    exchange_with_budget(now);
+  }
+  auto& schedule = context_->control_schedule;
+  while (!schedule.empty()) {
+    const auto [time, number] = schedule.top();
+    ReceiverSession* session = find_session(number);
+    const bool is_current = session != nullptr && session->get_control_time() == time;
+    if (is_current && time > now) {
+      break;
+    }
+    schedule.pop();
+    if (is_current) {
+      session->send_control(now, output);
+    }
+  }
+  output.move_datagrams(close_packets_);
+  return std::min({context_->changed_sessions.empty() ? check_time_ : now + 100us,
+                   context_->budget_state.deadline, context_->receipt_writer.get_deadline(now),
+                   schedule.empty() ? kNever : schedule.top().first});
+}
+
+void ReceiverShard::forget_idle_senders(Instant now) {
+  if (now < forget_time_) {
+    return;
+  }
+  forget_time_ = now + 1min;
+  std::erase_if(senders_, [&](const auto& entry) {
+    const SenderRecord& sender = *entry.second;
+    return now > sender.active_time + kSenderRetention &&
+           std::ranges::none_of(sender.streams,
+                                [](const auto& stream) { return stream.second.is_in_use(); });
+  });
+}
+
+void ReceiverShard::take_deliveries(DeliveryList& output) {
+  move_elements(context_->deliveries, output);
+}
+
+void ReceiverShard::take_events(std::vector<Event>& output) {
+  move_elements(context_->events, output);
+}
+
+const ReceiptBatch* ReceiverShard::take_receipt_batch(Instant now) {
+  return context_->receipt_writer.take_batch(now);
+}
+
+void ReceiverShard::handle_receipt_result(Instant now, const Status& status) {
+  now_ = now;
+  storage_health_.report_result(status, context_->events);
+  if (status) {
+    context_->memory.release_fetched(context_->receipt_writer.finish_batch());
+  } else {
+    context_->receipt_writer.fail_batch(now);
+  }
+}
+
+void ReceiverShard::set_sender_policy(Instant now, const std::string& sender_name,
+                                      const SenderPolicy& policy) {
+  policies_[sender_name] = policy;
+  if (const auto found = senders_.find(sender_name); found != senders_.end()) {
+    found->second->policy = policy;
+    for (ReceiverSession* session : found->second->sessions) {
+      session->mark_changed();
+    }
+    check_time_ = now;
+  }
+}
+
+void ReceiverShard::acknowledge_lost_receipts(Instant now, const std::string& sender_name) {
+  if (const auto found = senders_.find(sender_name); found != senders_.end()) {
+    SenderRecord& sender = *found->second;
+    sender.is_held = false;
+    sender.active_time = now;
+    restore_lost_ranges(sender, context_->receipt_writer);
+    for (ReceiverSession* session : sender.sessions) {
+      session->mark_changed();
+    }
+  }
+}
+
+void ReceiverShard::verify_peers(Instant now,
+                                 const std::function<Status(const PeerIdentity&)>& verify) {
+  check_sessions(now,
+                 [&](ReceiverSession& session) { return verify(session.get_peer_identity()); });
+}
+
+void ReceiverShard::begin_drain(Instant now) {
+  context_->is_draining = true;
+  for (const auto& [number, session] : sessions_) {
+    session->revoke_window(now);
+  }
+}
+
+bool ReceiverShard::is_drained() const {
+  return context_->unsettled_count == 0 && context_->receipt_writer.empty();
+}
+
+void ReceiverShard::close(Instant now, TransmitQueue& output) {
+  context_->is_draining = true;
+  while (!sessions_.empty()) {
+    ReceiverSession& session = *sessions_.begin()->second;
+    const SenderRecord& sender = session.get_sender();
+    const bool is_drained =
+        !sender.has_unsettled_handover &&
+        std::ranges::all_of(sender.streams, [](const auto& entry) {
+          return entry.second.handed.empty() && entry.second.unstored_count == 0;
+        });
+    end_session(now, session, {ErrorCode::closed, "the receiver closed"}, is_drained);
+  }
+  output.move_datagrams(close_packets_);
+}
+
+void ReceiverShard::add_statistics(Instant now, bool include_connections,
+                                   ReceiverStatistics& statistics) const {
+  const ReceiverStatistics& own = context_->statistics;
+  using Total = ReceiverStatistics;
+  for (const auto counter : {&Total::packets_received, &Total::packets_sent,
+                             &Total::invalid_packets, &Total::trimmed_packets, &Total::revocations,
+                             &Total::consumed_messages, &Total::rejected_messages}) {
+    statistics.*counter += own.*counter;
+  }
+  using Credit = CreditStatistics;
+  for (const auto term : {&Credit::granted, &Credit::arrived, &Credit::lost, &Credit::written_off,
+                          &Credit::expired, &Credit::outstanding, &Credit::late}) {
+    statistics.credit.*term += own.credit.*term;
+  }
+  if (include_connections) {
+    for (const auto& [number, session] : sessions_) {
+      statistics.connections.push_back(session->get_statistics(now));
+    }
+  }
+}
+
+}  // namespace pullwire

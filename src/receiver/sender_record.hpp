@@ -1,0 +1,76 @@
+// What a receiver knows of one sender name, across its sessions.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "pullwire/receiver.hpp"
+#include "receiver/delivery.hpp"
+#include "receiver/stream_receipts.hpp"
+
+namespace pullwire {
+
+class ReceiverSession;
+struct SenderRecord;
+
+struct StreamRecord {
+  SenderRecord* sender = nullptr;
+  StreamId id;
+  std::uint64_t index = 0;
+  /// What the store has.
+  StreamReceipts receipts;
+  /// The sequences that have a verdict, stored or not.
+  IntervalSet decided;
+  /// The sequences in the delivery queue or with the application.
+  IntervalSet handed;
+  /// Confirmed sequences that the store had lost: those still to be written back, and those that
+  /// the sender may not have heard about.
+  IntervalSet unrestored;
+  IntervalSet unreported;
+
+  /// The session that may send its messages, and the instances that lost it to a copy.
+  ReceiverSession* owner = nullptr;
+  std::vector<UniqueId> superseded_instances;
+  /// Sequences below this belong to earlier streams.
+  std::uint64_t first_sequence = 0;
+  /// The sender has durable outcomes below this.
+  std::uint64_t completed_sequence = 0;
+
+  std::size_t uncompacted_count = 0;
+  /// Receipts that are not yet stored.
+  std::size_t unstored_count = 0;
+  /// The position of its latest receipt in the batch being collected, if it is there.
+  std::size_t batch_position = 0;
+
+  bool is_in_use() const {
+    return owner != nullptr || !handed.empty() || unstored_count != 0 || !unrestored.empty();
+  }
+  /// Returns a receipt with only the names set.
+  Receipt make_receipt(SequenceRange sequences = {}, Verdict verdict = Verdict::consumed) const;
+};
+
+struct SenderRecord {
+  std::shared_ptr<SenderIdentity> identity;
+  SenderPolicy policy;
+  std::map<StreamId, StreamRecord> streams;
+  std::vector<ReceiverSession*> sessions;
+  /// All memory that its messages hold, and the part for those not yet in the delivery queue.
+  std::uint64_t reserved_bytes = 0;
+  std::uint64_t incomplete_bytes = 0;
+  /// Set until the application acknowledges EventKind::receipts_lost.
+  bool is_held = false;
+  /// Whether the application saw a message that was then dropped without a verdict.
+  bool has_unsettled_handover = false;
+  Instant active_time;
+
+  std::uint64_t consumed_count = 0;
+  std::uint64_t rejected_count = 0;
+  std::uint64_t consumed_bytes = 0;
+  std::uint64_t reconnect_count = 0;
+};
+
+inline Receipt StreamRecord::make_receipt(SequenceRange sequences, Verdict verdict) const {
+  return {sender->identity->name, id, index, sequences, verdict};
+}
+
+}  // namespace pullwire
