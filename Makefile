@@ -21,7 +21,7 @@ test: install-test-packages build
 
 demo: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire-lab
-	build/$(PRESET)/bin/pullwire-lab run scenarios/peak.toml --output output/demo
+	build/$(PRESET)/bin/pullwire-lab run scenarios/peak.toml --scale-to-cores --output output/demo
 
 lint: install-lint-packages configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)
