@@ -2,6 +2,7 @@
 
 # release, asan (with UBSan) or tsan.
 PRESET ?= release
+FUZZ_SECONDS ?= 20
 JOBS ?= $(shell nproc)
 
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1)))
@@ -10,7 +11,7 @@ CPP_FILES = $(CPP_SOURCES) $(call list_files,'*.hpp' '*.h')
 PYTHON_FILES = $(call list_files,'*.py' '*.pyi')
 SHELL_FILES = .ci/run $(call list_files,'*.sh')
 
-.PHONY: build test demo lint format package clean configure
+.PHONY: build test demo fuzz lint format package clean configure
 .NOTPARALLEL:
 
 build: configure
@@ -22,6 +23,10 @@ test: install-test-packages build
 demo: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire-lab
 	build/$(PRESET)/bin/pullwire-lab run scenarios/peak.toml --scale-to-cores --output output/demo
+
+fuzz: install-fuzz-packages
+	$(MAKE) build PRESET=fuzz
+	fuzz/run.sh $(FUZZ_SECONDS)
 
 lint: install-lint-packages configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)

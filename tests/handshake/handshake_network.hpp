@@ -81,6 +81,8 @@ class HandshakeNetwork {
   /// While null, packets to the server are lost.
   std::unique_ptr<HandshakeServer> server;
   bool is_replying = true;
+  /// If set, it may change each datagram just before its delivery.
+  std::function<void(std::vector<std::byte>&)> tamper_with_datagram;
   /// Added to each port of a client, as by a NAT.
   std::uint16_t port_offset = 0;
   std::vector<IncomingHandshake> incoming;
@@ -113,6 +115,9 @@ class HandshakeNetwork {
 
   void deliver_packet(Packet packet) {
     TestClient& client = clients[packet.client_index];
+    if (tamper_with_datagram) {
+      tamper_with_datagram(packet.bytes);
+    }
     if (packet.is_for_server && server) {
       server->handle_datagram(now, {packet.route, packet.bytes, now}, server_output_);
     } else if (!packet.is_for_server) {

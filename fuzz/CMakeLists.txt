@@ -1,0 +1,17 @@
+# Each NAME_fuzzer.cpp becomes the program fuzz-NAME. With PULLWIRE_USE_LIBFUZZER it is a fuzzer;
+# otherwise it is a test that replays regressions/NAME and some seeded random inputs.
+file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)
+add_custom_target(fuzzers)
+foreach(source IN LISTS fuzzer_sources)
+  string(REGEX REPLACE "^.*/(.*)_fuzzer.cpp$" "\\1" name ${source})
+  add_executable(fuzz-${name} ${source})
+  add_dependencies(fuzzers fuzz-${name})
+  target_link_libraries(fuzz-${name} PRIVATE lab_fake_crypto lab_fake_disk lab_scenario)
+  if(PULLWIRE_USE_LIBFUZZER)
+    target_link_options(fuzz-${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    target_sources(fuzz-${name} PRIVATE replay_main.cpp)
+    file(GLOB regressions CONFIGURE_DEPENDS regressions/${name}/*)
+    add_test(NAME fuzz-${name} COMMAND fuzz-${name} ${regressions})
+  endif()
+endforeach()

@@ -1,0 +1,89 @@
+// The input describes the files of an outbox or a receipt store: frames with valid checksums and
+// arbitrary contents, and damage. A store is refused as corrupt, or it opens and accepts a commit.
+#include "fuzz/fuzz_input.hpp"
+#include "lab/fake_crypto/fake_random.hpp"
+#include "lab/fake_disk/fake_disk.hpp"
+#include "store/directory_outbox.hpp"
+#include "store/directory_receipts.hpp"
+#include "store/log_frame.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::string_view kDirectory = "/store";
+constexpr std::size_t kMaxStepCount = 12;
+constexpr LogOptions kOptions{.min_checkpoint_offset = 2 * kLogBlockSize,
+                              .retained_file_size = 4 * kLogBlockSize};
+
+// The empty store on `disk` supplies the file names and the header that identify the format.
+void write_files(FuzzInput& input, lab::FakeDisk& disk) {
+  const lab::DiskImage image = disk.take_snapshot();
+  const auto directory = *disk.open_directory(kDirectory, DirectoryAccess::exclusive);
+  std::vector<std::unique_ptr<File>> files;
+  for (const auto& [path, bytes] : image) {
+    files.push_back(*directory->create_file(path.filename()));
+  }
+  const FrameHeader first_header = parse_frame_header(image.begin()->second, 0).value();
+  PW_CHECK(files.size() == 2);
+  for (std::size_t step = 0; step < kMaxStepCount && !input.empty(); ++step) {
+    const std::uint8_t selector = input.take_byte();
+    File& file = *files.at(selector & 1U);
+    const std::uint64_t size = *file.get_size();
+    FrameHeader header = first_header;
+    if (selector < 192) {
+      header.offset = size;
+      header.kind = static_cast<FrameKind>(input.take_number(size == 0 ? 1 : 2));
+      header.generation = input.take_number(1);
+      header.version = static_cast<std::uint16_t>(input.take_number(header.version));
+      const ByteSpan body = input.take_bytes(input.take_byte());
+      PW_CHECK(write_frame(file, header, {&body, 1}));
+    } else if (selector < 240) {
+      const std::uint64_t offset = input.take_byte() % 8 * kLogBlockSize + input.take_byte();
+      const ByteSpan damage = input.take_bytes(input.take_byte());
+      PW_CHECK(file.write_bytes(offset, {&damage, 1}));
+    } else {
+      PW_CHECK(file.truncate_to(input.take_value<std::uint16_t>() % (size + 1)));
+    }
+  }
+}
+
+void fuzz_outbox(FuzzInput& input, lab::FakeDisk& disk, RandomSource& random) {
+  const auto open_outbox = [&] {
+    return open_directory_outbox(disk, random, kDirectory, kOptions);
+  };
+  PW_CHECK(open_outbox());
+  write_files(input, disk);
+  const bool is_readable = static_cast<bool>(inspect_outbox(disk, kDirectory));
+  if (const auto outbox = open_outbox()) {
+    const OutboxRecord record{"receiver", StoredReceiptStoreId{}};
+    PW_CHECK(is_readable && outbox->store->commit_records({&record, 1}));
+  } else {
+    PW_CHECK(!is_readable && outbox.error().code == ErrorCode::corrupt_storage);
+  }
+}
+
+void fuzz_receipts(FuzzInput& input, lab::FakeDisk& disk, RandomSource& random) {
+  const auto open_store = [&] {
+    return open_directory_receipts(disk, random, kDirectory, kOptions);
+  };
+  PW_CHECK(open_store());
+  write_files(input, disk);
+  const bool is_readable = static_cast<bool>(inspect_receipts(disk, kDirectory));
+  const Receipt receipt{"sender", random.draw_value<StreamId>(), 0, {0, 1}};
+  if (const auto store = open_store()) {
+    PW_CHECK(is_readable && (*store)->commit_receipts({&receipt, 1}, {}));
+  } else {
+    PW_CHECK(!is_readable && store.error().code == ErrorCode::corrupt_storage);
+  }
+}
+
+}  // namespace
+}  // namespace pullwire
+
+int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  pullwire::FuzzInput input(data, size);
+  pullwire::lab::FakeDisk disk(1);
+  pullwire::FakeRandom random(1);
+  (input.take_flag() ? pullwire::fuzz_outbox : pullwire::fuzz_receipts)(input, disk, random);
+  return 0;
+}
