@@ -96,9 +96,9 @@ Status Log::make_recovery_durable(const RecoveredLog& recovered) {
 
 Status Log::commit_changes(const FrameBody& changes, std::uint64_t state_size,
                            const std::function<void(FrameBody&)>& write_state) {
-  is_checkpoint_pending_ |=
-      get_end_offset() >= std::max(options_.min_checkpoint_offset, kCheckpointRatio * state_size);
-  if (is_checkpoint_pending_) {
+  // A checkpoint that failed may be on the disk all the same, and would supersede anything appended
+  // to the active file. Nothing is: a failure changes neither side of this condition.
+  if (get_end_offset() >= std::max(options_.min_checkpoint_offset, kCheckpointRatio * state_size)) {
     FrameBody state;
     write_state(state);
     return write_checkpoint(state, changes);
@@ -125,7 +125,6 @@ Status Log::write_checkpoint(const FrameBody& state, const FrameBody& changes) {
   }
   last_header_ = header;
   active_index_ = 1 - active_index_;
-  is_checkpoint_pending_ = false;
   write_seal();
   // The commit is durable whether or not these succeed: the higher generation wins.
   std::ignore = write_retirement();

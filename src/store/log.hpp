@@ -20,6 +20,7 @@ class Log {
   /// Makes `changes` durable, atomically. After a failure they may or may not be recovered, and
   /// the next commit replaces them. `write_state` encodes the state before `changes`, which takes
   /// about `state_size` bytes; it is called only when a checkpoint is due.
+  /// `state_size` may change only after a success.
   Status commit_changes(const FrameBody& changes, std::uint64_t state_size,
                         const std::function<void(FrameBody&)>& write_state);
 
@@ -45,9 +46,6 @@ class Log {
   std::size_t active_index_;
   /// Of the last durable frame.
   FrameHeader last_header_;
-  /// A checkpoint that failed may be on the disk all the same, and would then supersede whatever
-  /// is appended to the active file. So it is repeated until it succeeds.
-  bool is_checkpoint_pending_ = false;
 };
 
 }  // namespace pullwire

@@ -1,6 +1,7 @@
 #include "store/outbox_state.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace pullwire {
 namespace {
@@ -196,15 +197,15 @@ std::vector<StreamStart> OutboxState::Connection::get_retained_streams() const {
   std::vector<StreamStart> retained;
   std::size_t finished_count = 0;
   std::uint64_t end = next_sequence;
-  for (auto stream = streams.rbegin(); stream != streams.rend(); ++stream) {
-    if (stream->first_sequence >= end) {
+  for (const StreamStart& stream : std::views::reverse(streams)) {
+    if (stream.first_sequence >= end) {
       continue;
     }
     if (end <= oldest_live && ++finished_count > kFinishedStreamCount) {
       break;
     }
-    retained.push_back(*stream);
-    end = stream->first_sequence;
+    retained.push_back(stream);
+    end = stream.first_sequence;
   }
   std::reverse(retained.begin(), retained.end());
   return retained;

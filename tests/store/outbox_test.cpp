@@ -119,7 +119,7 @@ TEST_F(OutboxTest, NoFlippedByteChangesTheContentsSilently) {
         if (const auto outbox = open_outbox()) {
           ASSERT_EQ(describe_outbox(outbox->recovered), expected) << file << block << offset;
         } else {
-          ASSERT_THAT(outbox, FailsWith(ErrorCode::corrupt_storage, "/outbox/outbox."));
+          ASSERT_THAT(outbox, fails_with(ErrorCode::corrupt_storage, "/outbox/outbox."));
           ASSERT_EQ(disk_.take_snapshot(), image);
           ++error_count;
         }
@@ -135,13 +135,13 @@ TEST_F(OutboxTest, NamesTheOffsetOfAZeroedBlock) {
     std::fill_n(&image[kFirstFile][3 * kLogBlockSize], kLogBlockSize, std::byte{0});
   });
   EXPECT_THAT(open_outbox(),
-              FailsWith(ErrorCode::corrupt_storage, "outbox.0.log is damaged at offset 12288"));
+              fails_with(ErrorCode::corrupt_storage, "outbox.0.log is damaged at offset 12288"));
 }
 
 TEST_F(OutboxTest, DoesNotFallBackToTheOlderFile) {
   force_checkpoint();
   edit_image([](lab::DiskImage& image) { image[kSecondFile].clear(); });
-  EXPECT_THAT(open_outbox(), FailsWith(ErrorCode::corrupt_storage, "no intact checkpoint"));
+  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "no intact checkpoint"));
 }
 
 TEST_F(OutboxTest, ReportsAMissingFile) {
@@ -151,7 +151,7 @@ TEST_F(OutboxTest, ReportsAMissingFile) {
     disk_.restore_snapshot(original);
     edit_image([file](lab::DiskImage& image) { image.erase(file); });
     EXPECT_THAT(open_outbox(),
-                FailsWith(ErrorCode::corrupt_storage, fmt::format("{} is missing", file)));
+                fails_with(ErrorCode::corrupt_storage, fmt::format("{} is missing", file)));
   }
 }
 
@@ -161,7 +161,7 @@ TEST_F(OutboxTest, RefusesAFileOfAnotherOutbox) {
   disk_.restore_snapshot({});
   store_messages(1);
   edit_image([&](lab::DiskImage& image) { image[kSecondFile] = other.at(kSecondFile); });
-  EXPECT_THAT(open_outbox(), FailsWith(ErrorCode::corrupt_storage, "belongs to another store"));
+  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "belongs to another store"));
 }
 
 TEST_F(OutboxTest, RefusesALaterFormatVersion) {
@@ -171,7 +171,7 @@ TEST_F(OutboxTest, RefusesALaterFormatVersion) {
       parse_frame_header(disk_.take_snapshot()[kFirstFile], 0).value_or(FrameHeader());
   header.version = 200;
   require_success(write_frame(*require_value(directory->open_file("outbox.0.log")), header, {}));
-  EXPECT_THAT(open_outbox(), FailsWith(ErrorCode::corrupt_storage, "has format version 200"));
+  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "has format version 200"));
 }
 
 TEST_F(OutboxTest, OpensOnAFullDiskAndResumesWhenSpaceReturns) {
@@ -179,7 +179,7 @@ TEST_F(OutboxTest, OpensOnAFullDiskAndResumesWhenSpaceReturns) {
   disk_.set_faults({.capacity = disk_.get_used_bytes()});
   const OpenedOutbox outbox = require_value(open_outbox());
   const Records records{{"agg", make_message(2, 20'000)}};
-  EXPECT_THAT(outbox.store->commit_records(records), FailsWith(ErrorCode::storage, "no space"));
+  EXPECT_THAT(outbox.store->commit_records(records), fails_with(ErrorCode::storage, "no space"));
   disk_.set_faults({});
   require_success(outbox.store->commit_records(records));
   disk_.lose_power();
@@ -199,7 +199,7 @@ TEST(PosixOutbox, IsLockedWhileOpenAndCreatesParentDirectories) {
     records.push_back({"agg", make_message(sequence, sequence % 3)});
   }
   require_success(first.store->commit_records(records));
-  EXPECT_THAT(open_outbox(), FailsWith(ErrorCode::storage_locked, path.string()));
+  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::storage_locked, path.string()));
   first.store.reset();
   EXPECT_EQ(require_value(open_outbox()).recovered["agg"].pending_messages.size(), 2000U);
 }
@@ -208,11 +208,11 @@ TEST(PosixOutbox, ErrorsNameThePath) {
   const TemporaryDirectory root;
   SystemRandom random;
   EXPECT_THAT(inspect_outbox(get_posix_file_system(), root.get_path()),
-              FailsWith(ErrorCode::invalid_argument, "has no file outbox.0.log"));
+              fails_with(ErrorCode::invalid_argument, "has no file outbox.0.log"));
   require_value(open_directory_outbox(get_posix_file_system(), random, root.get_path()));
   EXPECT_THAT(
       open_directory_outbox(get_posix_file_system(), random, root.get_path() / "outbox.0.log"),
-      FailsWith(ErrorCode::storage, "outbox.0.log: Not a directory"));
+      fails_with(ErrorCode::storage, "outbox.0.log: Not a directory"));
 }
 
 TEST(PosixOutbox, CanBeInspectedWhileInUse) {

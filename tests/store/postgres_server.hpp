@@ -1,10 +1,10 @@
 // A PostgreSQL server for one test.
 #pragma once
 
-#include <sys/types.h>
-
+#include <optional>
 #include <string>
 
+#include "tests/store/child_process.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pullwire {
@@ -25,7 +25,7 @@ class PostgresServer {
 
  private:
   TemporaryDirectory directory_;
-  pid_t server_pid_ = 0;
+  std::optional<ChildProcess> server_;
 };
 
 }  // namespace pullwire

@@ -43,6 +43,16 @@ class SqliteBackend {
   bool execute_sql(const char* text) const {
     return sqlite3_exec(database_.get(), text, nullptr, nullptr, nullptr) == SQLITE_OK;
   }
+  /// Returns the first column of the last row.
+  std::string query_value(const char* text) const {
+    std::string value;
+    const auto keep_value = [](void* output, int /*count*/, char** values, char** /*names*/) {
+      *static_cast<std::string*>(output) = values[0];
+      return 0;
+    };
+    sqlite3_exec(database_.get(), text, keep_value, &value, nullptr);
+    return value;
+  }
   bool begin_transaction() const { return execute_sql("BEGIN IMMEDIATE"); }
   Result<std::vector<ClaimResult>> claim_receipts(const std::vector<ReceiptClaim>& claims) const {
     return sqlite::claim_receipts(database_.get(), claims);
@@ -63,10 +73,16 @@ struct PostgresBackend {
                                          .statement_timeout = std::chrono::seconds(60),
                                          .takeover_timeout = takeover_timeout});
   }
+  std::unique_ptr<PGresult, decltype(&PQclear)> run_query(const char* text) const {
+    return {PQexec(connection.get(), text), PQclear};
+  }
   bool execute_sql(const char* text) const {
-    const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQexec(connection.get(), text),
-                                                               PQclear);
-    return PQresultStatus(result.get()) == PGRES_COMMAND_OK;
+    return PQresultStatus(run_query(text).get()) == PGRES_COMMAND_OK;
+  }
+  /// Returns the first column of the first row.
+  std::string query_value(const char* text) const {
+    const auto result = run_query(text);
+    return PQntuples(result.get()) > 0 ? PQgetvalue(result.get(), 0, 0) : "";
   }
   bool begin_transaction() const { return execute_sql("BEGIN"); }
   Result<std::vector<ClaimResult>> claim_receipts(const std::vector<ReceiptClaim>& claims) const {

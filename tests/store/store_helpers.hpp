@@ -26,7 +26,7 @@ T require_value(Result<T> result) {
 }
 
 /// Matches a failed Result or Status.
-MATCHER_P2(FailsWith, code, text, "") {
+MATCHER_P2(fails_with, code, text, "") {
   if (arg) {
     return false;
   }

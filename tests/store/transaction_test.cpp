@@ -19,7 +19,7 @@ TYPED_TEST_SUITE(Transaction, Backends, );
 TYPED_TEST(Transaction, ReceiptsCommitAndRollBackWithIt) {
   const std::vector<ReceiptClaim> claims{{make_receipt("gw", 0, 1), this->attach_sender("gw", 1)}};
   EXPECT_THAT(this->backend_.claim_receipts(claims),
-              FailsWith(ErrorCode::invalid_argument, "claim_receipts"));
+              fails_with(ErrorCode::invalid_argument, "claim_receipts"));
   for (const char* ending : {"ROLLBACK", "COMMIT"}) {
     ASSERT_TRUE(this->backend_.begin_transaction());
     EXPECT_THAT(require_value(this->backend_.claim_receipts(claims)), ElementsAre(granted));
@@ -76,23 +76,23 @@ TYPED_TEST(Transaction, TakesABatchLargerThanTheSocketBuffers) {
 TYPED_TEST(Transaction, RefusesALaterSchemaVersion) {
   ASSERT_TRUE(this->backend_.execute_sql("UPDATE pullwire_store SET schema_version = 200"));
   EXPECT_THAT(this->backend_.open_store(),
-              FailsWith(ErrorCode::corrupt_storage, "schema_version 200"));
+              fails_with(ErrorCode::corrupt_storage, "schema_version 200"));
 }
 
 using SqliteStore = StoreTest<SqliteBackend>;
 
 TEST_F(SqliteStore, RefusesAConnectionWhoseCommitsAreNotDurable) {
   ASSERT_TRUE(backend_.execute_sql("PRAGMA synchronous = NORMAL; BEGIN IMMEDIATE"));
-  EXPECT_THAT(backend_.claim_receipts({}), FailsWith(ErrorCode::invalid_argument, "synchronous"));
+  EXPECT_THAT(backend_.claim_receipts({}), fails_with(ErrorCode::invalid_argument, "synchronous"));
   EXPECT_THAT(sqlite::open_receipt_store(":memory:"),
-              FailsWith(ErrorCode::invalid_argument, "WAL"));
+              fails_with(ErrorCode::invalid_argument, "WAL"));
 }
 
 TEST_F(SqliteStore, ReportsAWriteLockHeldPastTheTimeoutAndThenResumes) {
   store_ = require_value(sqlite::open_receipt_store(backend_.get_path(), Duration::zero()));
   ASSERT_TRUE(backend_.begin_transaction());
   EXPECT_THAT(commit_receipt(*store_, make_receipt("gw", 0, 1)),
-              FailsWith(ErrorCode::storage, "database is locked"));
+              fails_with(ErrorCode::storage, "database is locked"));
   ASSERT_TRUE(backend_.execute_sql("COMMIT"));
   EXPECT_TRUE(commit_receipt(*store_, make_receipt("gw", 0, 1)));
 }
@@ -117,7 +117,7 @@ TEST_F(PostgresStore, ResumesAfterAServerCrashWithEveryConfirmedReceipt) {
   ASSERT_TRUE(backend_.execute_sql("COMMIT"));
   backend_.server.crash_server();
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_THAT(store_->load_sender("gw"), FailsWith(ErrorCode::storage, "PostgreSQL: "));
+    EXPECT_THAT(store_->load_sender("gw"), fails_with(ErrorCode::storage, "PostgreSQL: "));
   }
   backend_.server.start_server();
   require_success(commit_receipt(*store_, make_receipt("gw", 1, 2)));
@@ -132,10 +132,10 @@ TEST_F(PostgresStore, TimesOutAndThenRefusesADatabaseWithAnotherStoreId) {
       postgres::open_receipt_store({.connection_string = backend_.server.get_connection_string(),
                                     .statement_timeout = std::chrono::seconds(2)}));
   ASSERT_TRUE(backend_.execute_sql("BEGIN; DROP TABLE pullwire_store, pullwire_receipts"));
-  EXPECT_THAT(store_->load_sender("gw"), FailsWith(ErrorCode::storage, "timeout"));
+  EXPECT_THAT(store_->load_sender("gw"), fails_with(ErrorCode::storage, "timeout"));
   ASSERT_TRUE(backend_.execute_sql("COMMIT"));
   require_value(backend_.open_store());
-  EXPECT_THAT(store_->load_sender("gw"), FailsWith(ErrorCode::store_mismatch, "receipt store"));
+  EXPECT_THAT(store_->load_sender("gw"), fails_with(ErrorCode::store_mismatch, "receipt store"));
 }
 
 }  // namespace
