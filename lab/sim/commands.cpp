@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include "lab/report/report.hpp"
+#include "lab/sim/fault_simulation.hpp"
 #include "lab/sim/scenario_simulation.hpp"
+#include "lab/sim/seed_runner.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -29,6 +31,14 @@ Result<lab::Verdict> simulate_file(const SimulateArguments& arguments) {
                            arguments.output_directory);
 }
 
+void add_trace_option(CLI::App& command, TraceLevel& level) {
+  command.add_flag_callback(
+      "--trace", [&level] { level = TraceLevel::applications; }, "Print what the applications see");
+  command.add_flag_callback(
+      "--trace-packets", [&level] { level = TraceLevel::packets; },
+      "Print every packet's frames, too");
+}
+
 void add_simulate_command(CLI::App& app, int& exit_status) {
   const auto arguments = std::make_shared<SimulateArguments>();
   DeploymentOptions& deployment = arguments->options.deployment;
@@ -51,8 +61,7 @@ void add_simulate_command(CLI::App& app, int& exit_status) {
   command->add_option("--standing-credit", deployment.standing_credit,
                       "Bytes; ReceiverOptions::standing_credit");
   command->add_flag("--ipv6", deployment.uses_ipv6, "Use IPv6 addresses");
-  command->add_flag("--trace", arguments->options.is_tracing,
-                    "Print the receivers' statistics every 100 ms");
+  add_trace_option(*command, arguments->options.trace_level);
   command->callback([arguments, &exit_status] {
     const Result<lab::Verdict> verdict = simulate_file(*arguments);
     if (verdict) {
@@ -64,10 +73,45 @@ void add_simulate_command(CLI::App& app, int& exit_status) {
   });
 }
 
+struct FaultArguments {
+  SeedRange range;
+  std::optional<std::uint64_t> seed;
+  TraceLevel trace_level = TraceLevel::none;
+};
+
+void add_faults_command(CLI::App& app, int& exit_status) {
+  const auto arguments = std::make_shared<FaultArguments>();
+  SeedRange& range = arguments->range;
+  CLI::App* command = app.add_subcommand(
+      "faults", "Check the guarantees in small simulated worlds with random faults");
+  command->option_defaults()->always_capture_default();
+  command->add_option("--first-seed", range.first_seed, "The first seed of the range");
+  command->add_option("--count", range.seed_count, "The number of seeds");
+  command->add_option("--jobs", range.job_count, "Seeds that run at once")
+      ->check(CLI::Range(1, 512));
+  command->add_option("--max-failures", range.max_failure_count, "Stop after this many")
+      ->check(CLI::PositiveNumber);
+  CLI::Option* seed =
+      command->add_option("--seed", arguments->seed, "Replay one seed in this process");
+  add_trace_option(*command, arguments->trace_level);
+  command->get_option("--trace")->needs(seed);
+  command->get_option("--trace-packets")->needs(seed);
+  command->callback([arguments, &exit_status] {
+    if (!arguments->seed) {
+      exit_status = run_seeds(arguments->range) == 0 ? 0 : 1;
+      return;
+    }
+    const FaultResult result = simulate_faults(*arguments->seed, arguments->trace_level);
+    fmt::print("seed {}: {}\n", *arguments->seed, result.violation.value_or("no violation"));
+    exit_status = result.violation ? 1 : 0;
+  });
+}
+
 }  // namespace
 
 void add_simulator_commands(CLI::App& app, int& exit_status) {
   add_simulate_command(app, exit_status);
+  add_faults_command(app, exit_status);
 }
 
 }  // namespace pullwire::sim

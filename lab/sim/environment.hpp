@@ -1,6 +1,8 @@
 // What all hosts of one simulation share.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <string>
 #include <vector>
 
@@ -10,6 +12,8 @@
 #include "store/log_types.hpp"
 
 namespace pullwire::sim {
+
+enum class TraceLevel : std::uint8_t { none, applications, packets };
 
 struct DurationRange {
   Duration low{};
@@ -54,13 +58,20 @@ class Environment {
   void report_violation(std::string_view description);
   const std::optional<std::string>& get_violation() const { return violation_; }
 
-  /// With tracing, `trace_line` prints to standard output.
-  void set_tracing(bool is_tracing) { is_tracing_ = is_tracing; }
-  bool is_tracing() const { return is_tracing_; }
-  void trace_line(std::string_view line) const;
+  void set_trace_level(TraceLevel level);
+  bool is_tracing() const { return trace_level_ != TraceLevel::none; }
+  /// Prints one line to standard output, unless the level is `none`.
+  template <typename... Arguments>
+  void trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    if (is_tracing()) {
+      print_line(fmt::format(format, std::forward<Arguments>(arguments)...));
+    }
+  }
 
  private:
   static constexpr std::uint64_t kRandomStream = 0x51;
+
+  void print_line(std::string_view line) const;
 
   HostModel model_;
   std::uint64_t seed_;
@@ -68,7 +79,7 @@ class Environment {
   EventLoop loop_;
   Fabric fabric_;
   Instant origin_;
-  bool is_tracing_ = false;
+  TraceLevel trace_level_ = TraceLevel::none;
   std::optional<std::string> violation_;
 };
 

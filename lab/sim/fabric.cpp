@@ -95,6 +95,9 @@ void Fabric::send_datagram(const Flow& flow, lab::Direction direction,
   const lab::Transit transit =
       network_.get_access_link(flow.gateway, flow.path, direction)
           .transmit(loop_.get_time(), get_ip_size(flow, bytes.size()), flow.binding);
+  if (observer_) {
+    observer_(flow, direction, bytes, transit);
+  }
   for (std::uint32_t copy = 0; copy < transit.copy_count; ++copy) {
     Packet* packet = pool_.allocate_packet();
     packet->flow = flow;

@@ -33,12 +33,16 @@ class Fabric {
  public:
   /// Sees each datagram before its first link, and returns false to drop it.
   using Filter = std::function<bool(const Flow&, lab::Direction, std::span<const std::byte>)>;
+  /// Sees each datagram that enters its first link.
+  using Observer = std::function<void(const Flow&, lab::Direction, std::span<const std::byte>,
+                                      const lab::Transit&)>;
 
   Fabric(const lab::Scenario& scenario, EventLoop& loop);
 
   void add_gateway(Endpoint& endpoint) { gateways_.push_back(&endpoint); }
   void add_receiver(Endpoint& endpoint) { receivers_.push_back(&endpoint); }
   void set_filter(Filter filter) { filter_ = std::move(filter); }
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
 
   /// Both send and clear `queue`.
   void send_from_gateway(std::uint32_t gateway, std::uint32_t port_index, TransmitQueue& queue);
@@ -61,6 +65,7 @@ class Fabric {
   PacketPool pool_;
   TransmitQueue transmit_queue_;
   Filter filter_;
+  Observer observer_;
   std::vector<Endpoint*> gateways_;
   std::vector<Endpoint*> receivers_;
 };

@@ -6,6 +6,7 @@
 
 #include "store/directory_receipts.hpp"
 #include "store/memory_receipts.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -72,10 +73,10 @@ Status ReceiverHost::start_process() {
   return {};
 }
 
-void ReceiverHost::kill_process() {
+void ReceiverHost::stop_process(bool is_drained) {
   process_.kill();
   disk_.kill_process();
-  application_.handle_stop();
+  application_.handle_stop(is_drained);
   handshake_thread_.socket.clear();
   for (IoThread& shard_thread : shard_threads_) {
     shard_thread.socket.clear();
@@ -108,7 +109,7 @@ void ReceiverHost::continue_drain() {
                                            environment_.get_fabric().get_transmit_queue());
   }
   flush_transmit_queue();
-  kill_process();
+  stop_process(true);
 }
 
 void ReceiverHost::receive_messages(std::size_t max_count, DeliveryList& handed) {
@@ -169,9 +170,15 @@ ReceiverStatistics ReceiverHost::collect_statistics(bool include_connections) {
   return statistics;
 }
 
-void ReceiverHost::expect_whole_budget(Duration timeout) {
+void ReceiverHost::trace_statistics() {
+  if (environment_.is_tracing() && instance_) {
+    environment_.trace("R{} {}", config_.index, describe_statistics(collect_statistics()));
+  }
+}
+
+void ReceiverHost::expect_whole_budget() {
   EventLoop& loop = environment_.get_loop();
-  const Instant deadline = loop.get_time() + timeout;
+  const Instant deadline = loop.get_time() + 2 * kReceiverIdleTimeout;
   while (process_.is_running() && !loop.is_stopped()) {
     const ReceiverStatistics statistics = collect_statistics();
     if (statistics.unconsumed_bytes == 0 && statistics.credit.outstanding == 0) {

@@ -33,7 +33,7 @@ class ReceiverApplication {
   virtual Duration process_messages() = 0;
   virtual void handle_event(const Event& event) = 0;
   /// The process has ended, and with it every Delivery that the application holds.
-  virtual void handle_stop() = 0;
+  virtual void handle_stop(bool is_drained) = 0;
 };
 
 class ReceiverHost final : public Endpoint {
@@ -45,9 +45,10 @@ class ReceiverHost final : public Endpoint {
   /// Opens the receipt store. After an error the process stays dead.
   Status start_process();
   /// Ends the process at once. Its unsynced writes stay in the page cache.
-  void kill_process();
+  void kill_process() { stop_process(false); }
   /// Stops handing over. Once everything is settled and stored, tells the senders and exits.
   void begin_drain();
+  bool is_draining() const { return instance_ && instance_->is_draining; }
 
   /// Appends up to `max_count` messages to `handed`.
   void receive_messages(std::size_t max_count, DeliveryList& handed);
@@ -63,8 +64,9 @@ class ReceiverHost final : public Endpoint {
   /// Requires a live process. Audits the budget, too.
   ReceiverStatistics collect_statistics(bool include_connections = false);
   /// Runs the loop until no memory is reserved and no credit is outstanding. Reports a violation
-  /// if that takes longer than `timeout`.
-  void expect_whole_budget(Duration timeout);
+  /// if that takes longer than a receiver keeps a silent session.
+  void expect_whole_budget();
+  void trace_statistics();
   /// Returns the maximum of `unconsumed_bytes` since the previous call.
   std::uint64_t take_peak_unconsumed_bytes();
   std::uint64_t get_socket_drop_count() const;
@@ -98,6 +100,7 @@ class ReceiverHost final : public Endpoint {
   };
 
   Result<std::shared_ptr<ReceiptStore>> open_store();
+  void stop_process(bool is_drained);
   Duration draw_store_delay();
   Datagram make_datagram(Packet& packet) const;
   void flush_transmit_queue();

@@ -12,8 +12,6 @@ namespace {
 
 /// Without `cold_start`, the gateways start this long before t=0.
 constexpr Duration kLeadTime = 3s;
-/// Long enough for a receiver to time out a session whose closing packet was lost.
-constexpr Duration kCloseTimeout = 120s;
 constexpr Duration kAuditInterval = 5ms;
 
 class ScenarioSimulation {
@@ -23,7 +21,7 @@ class ScenarioSimulation {
         interval_(from_seconds(to_seconds(lab::kTimelineInterval) * scenario.time_dilation)),
         environment_(scenario, options.host_model, get_lead_time()),
         ledger_(scenario) {
-    environment_.set_tracing(options.is_tracing);
+    environment_.set_trace_level(options.trace_level);
     DeploymentOptions deployment = options.deployment;
     deployment.max_message_size = lab::Workload(scenario).get_max_size();
     create_aggregators(deployment);
@@ -179,10 +177,7 @@ class ScenarioSimulation {
            .aggregator = receiver % scenario_.aggregators.count,
            .socket_drops = drop_count - std::exchange(socket_drop_counts_[receiver], drop_count),
            .unconsumed_bytes = host.take_peak_unconsumed_bytes()});
-      if (environment_.is_tracing() && host.get_process().is_alive()) {
-        environment_.trace_line(host.get_config().name + " " +
-                                describe_statistics(host.collect_statistics()));
-      }
+      host.trace_statistics();
     }
   }
 
@@ -248,7 +243,7 @@ class ScenarioSimulation {
       gateway.get_host().begin_close();
     }
     for (Aggregator& aggregator : aggregators_) {
-      aggregator.get_host().expect_whole_budget(kCloseTimeout);
+      aggregator.get_host().expect_whole_budget();
     }
   }
 

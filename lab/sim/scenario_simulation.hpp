@@ -10,8 +10,8 @@ namespace pullwire::sim {
 struct SimulationOptions {
   DeploymentOptions deployment;
   HostModel host_model;
-  /// Prints each receiver's statistics once per timeline interval.
-  bool is_tracing = false;
+  /// Any tracing prints each receiver's statistics once per timeline interval.
+  TraceLevel trace_level = TraceLevel::none;
 };
 
 struct SimulationResult {

@@ -1,0 +1,361 @@
+#include "lab/sim/fault_injector.hpp"
+
+#include "lab/sim/random_world.hpp"
+
+namespace pullwire::sim {
+
+FaultInjector::FaultInjector(World& world, SeededSource& random,
+                             std::map<std::string, std::uint64_t>& counts)
+    : world_(world),
+      random_(random),
+      counts_(counts),
+      sender_snapshots_(world.get_senders().size(), {DiskSnapshot()}),
+      receiver_snapshots_(world.get_receivers().size(), {DiskSnapshot()}) {
+  world.get_environment().get_fabric().set_filter(
+      [this](const Flow& flow, lab::Direction, std::span<const std::byte>) {
+        return !partitions_.contains({flow.gateway, flow.receiver});
+      });
+}
+
+std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
+  return {{"kill_sender", &FaultInjector::kill_sender},
+          {"close_sender", &FaultInjector::close_sender},
+          {"pause_sender", &FaultInjector::pause_sender},
+          {"cut_sender_power", &FaultInjector::cut_sender_power},
+          {"fail_sender_disk", &FaultInjector::fail_sender_disk},
+          {"restore_outbox", &FaultInjector::restore_outbox},
+          {"clone_outbox", &FaultInjector::clone_outbox},
+          {"announce_falsely", &FaultInjector::announce_falsely},
+          {"remove_uplink", &FaultInjector::remove_uplink},
+          {"kill_receiver", &FaultInjector::kill_receiver},
+          {"drain_receiver", &FaultInjector::drain_receiver},
+          {"pause_receiver", &FaultInjector::pause_receiver},
+          {"isolate_receiver", &FaultInjector::isolate_receiver},
+          {"cut_receiver_power", &FaultInjector::cut_receiver_power},
+          {"fail_receipt_store", &FaultInjector::fail_receipt_store},
+          {"restore_receipts", &FaultInjector::restore_receipts},
+          {"clone_receipts", &FaultInjector::clone_receipts},
+          {"restore_both_ends", &FaultInjector::restore_both_ends},
+          {"stall_application", &FaultInjector::stall_application},
+          {"pause_admission", &FaultInjector::pause_admission},
+          {"restrict_sender", &FaultInjector::restrict_sender},
+          {"shrink_budget", &FaultInjector::shrink_budget}};
+}
+
+void FaultInjector::schedule_faults() {
+  Environment& environment = world_.get_environment();
+  const double share = random_.draw_choice({0.1, 0.3, 1.0});
+  std::vector<FaultKind> kinds = list_fault_kinds();
+  std::erase_if(kinds, [&](const FaultKind&) { return !random_.draw_chance(share); });
+  if (world_.get_config().has_clone_host) {
+    kinds.push_back({"clone_outbox", &FaultInjector::clone_outbox});
+  }
+  schedule_snapshots();
+  for (std::uint32_t count = random_.draw_choice({2U, 6U, 15U, 40U}); count > 0 && !kinds.empty();
+       --count) {
+    environment.schedule_at(random_.draw_duration({}, world_.get_config().scenario.duration),
+                            [this, &environment, kind = kinds[random_.draw_index(kinds.size())]] {
+                              draw_targets();
+                              if ((this->*kind.inject)()) {
+                                environment.trace("fault {} (S{}, R{})", kind.name, sender_,
+                                                  receiver_);
+                                ++counts_[std::string("fault.") + kind.name];
+                              }
+                            });
+  }
+}
+
+void FaultInjector::schedule_snapshots() {
+  for (int count = 0; count < 6; ++count) {
+    world_.get_environment().schedule_at(
+        random_.draw_duration({}, world_.get_config().scenario.duration), [this] {
+          draw_targets();
+          sender_snapshots_[sender_].push_back(world_.take_snapshot(get_sender_host().get_disk()));
+          receiver_snapshots_[receiver_].push_back(
+              world_.take_snapshot(get_receiver_host().get_disk()));
+        });
+  }
+}
+
+void FaultInjector::draw_targets() {
+  sender_ = random_.draw_index(world_.get_senders().size() -
+                               (world_.get_config().has_clone_host ? 1 : 0));
+  receiver_ = random_.draw_index(world_.get_receivers().size());
+}
+
+void FaultInjector::schedule_undo(Callback undo) {
+  const std::uint32_t id = next_undo_id_++;
+  undos_[id] = std::move(undo);
+  world_.get_environment().get_loop().schedule_after(draw_fault_length(random_), [this, id] {
+    if (const auto entry = undos_.extract(id)) {
+      entry.mapped()();
+    }
+  });
+}
+
+void FaultInjector::heal_world() {
+  world_.get_environment().trace("healing");
+  while (!undos_.empty()) {
+    undos_.extract(undos_.begin()).mapped()();
+  }
+  leave_lasting_faults();
+}
+
+void FaultInjector::leave_lasting_faults() {
+  const WorldConfig& config = world_.get_config();
+  // Two clones that both run take the streams from each other, so the operator stops one.
+  if (config.has_clone_host) {
+    const auto clone = static_cast<std::uint32_t>(world_.get_senders().size() - 1);
+    const bool is_clone_alive = world_.get_senders()[clone].get_host().get_process().is_alive();
+    world_.kill_sender(is_clone_alive && random_.draw_chance(0.5) ? 0 : clone);
+  }
+  draw_targets();
+  if (random_.draw_chance(0.2)) {
+    world_.get_environment().trace("S{} is paused for good", sender_);
+    get_sender_host().get_process().pause();
+  }
+  if (config.scenario.aggregators.standby && random_.draw_chance(0.3)) {
+    world_.get_environment().trace("R{} is paused for good", receiver_);
+    get_receiver_host().get_process().pause();
+  }
+}
+
+void FaultInjector::schedule_sender_start(std::uint32_t index) {
+  schedule_undo([this, index] { world_.start_sender(index); });
+}
+
+void FaultInjector::schedule_receiver_start() {
+  schedule_undo([this, index = receiver_] { world_.start_receiver(index); });
+}
+
+void FaultInjector::pause_process(Process& process) {
+  process.pause();
+  schedule_undo([&process] { process.resume(); });
+}
+
+void FaultInjector::fail_disk(lab::FakeDisk& disk) {
+  disk.set_faults(random_.draw_choice<lab::DiskFaults>(
+      {{.capacity = disk.get_used_bytes() + random_.draw_index(2000)},
+       {.short_write_probability = 0.5},
+       {.sync_failure_probability = 0.5},
+       {.short_write_probability = 0.1, .sync_failure_probability = 1}}));
+  schedule_undo([&disk] { disk.set_faults({}); });
+}
+
+void FaultInjector::cut_power(lab::FakeDisk& disk, Callback kill) {
+  const auto finish = [&disk, kill_process = std::move(kill)] {
+    kill_process();
+    disk.lose_power();
+  };
+  if (random_.draw_chance(0.5)) {
+    finish();
+  } else {
+    disk.set_faults({.operations_until_crash = random_.draw_index(8)});
+    schedule_undo(finish);
+  }
+}
+
+const DiskSnapshot& FaultInjector::draw_snapshot(const std::vector<DiskSnapshot>& snapshots) {
+  return snapshots[random_.draw_index(snapshots.size())];
+}
+
+bool FaultInjector::kill_sender() {
+  world_.kill_sender(sender_);
+  schedule_sender_start(sender_);
+  return true;
+}
+
+bool FaultInjector::close_sender() {
+  if (!get_sender_host().get_process().is_running()) {
+    return false;
+  }
+  world_.close_sender(sender_);
+  schedule_sender_start(sender_);
+  return true;
+}
+
+bool FaultInjector::pause_sender() {
+  pause_process(get_sender_host().get_process());
+  return true;
+}
+
+bool FaultInjector::cut_sender_power() {
+  cut_power(get_sender_host().get_disk(), [this, index = sender_] {
+    world_.kill_sender(index);
+    schedule_sender_start(index);
+  });
+  return true;
+}
+
+bool FaultInjector::fail_sender_disk() {
+  fail_disk(get_sender_host().get_disk());
+  return world_.get_config().scenario.durable;
+}
+
+bool FaultInjector::restore_outbox() {
+  if (!world_.get_config().scenario.durable) {
+    return false;
+  }
+  world_.restore_outbox(sender_, draw_snapshot(sender_snapshots_[sender_]));
+  schedule_sender_start(sender_);
+  return true;
+}
+
+bool FaultInjector::clone_outbox() {
+  if (!world_.get_config().has_clone_host) {
+    return false;
+  }
+  world_.clone_outbox();
+  schedule_sender_start(static_cast<std::uint32_t>(world_.get_senders().size() - 1));
+  return true;
+}
+
+bool FaultInjector::announce_falsely() {
+  SenderHost& host = get_sender_host();
+  if (!host.get_process().is_running()) {
+    return false;
+  }
+  for (std::uint32_t count = random_.draw_between(1, 100); count > 0; --count) {
+    host.access_core().announce_message(host.read_clock(),
+                                        receiver_ % world_.get_config().scenario.aggregators.count,
+                                        random_.draw_index(1024_MiB), draw_fault_length(random_));
+  }
+  return true;
+}
+
+bool FaultInjector::remove_uplink() {
+  SenderHost& host = get_sender_host();
+  const std::pair process_id(sender_, host.get_process().get_incarnation());
+  // With one uplink missing at a time, `add_uplink` reuses its index, which selects the path.
+  if (!host.get_process().is_running() || !reduced_senders_.insert(process_id).second) {
+    return false;
+  }
+  const std::uint32_t uplink = random_.draw_index(host.get_config().uplinks.size());
+  host.access_core().remove_uplink(host.read_clock(), uplink);
+  schedule_undo([this, &host, process_id, uplink] {
+    reduced_senders_.erase(process_id);
+    if (host.get_process().is_alive() &&
+        host.get_process().get_incarnation() == process_id.second) {
+      PW_CHECK(*host.access_core().add_uplink(host.read_clock(),
+                                              host.get_config().uplinks[uplink]) == uplink);
+    }
+  });
+  return true;
+}
+
+bool FaultInjector::kill_receiver() {
+  world_.kill_receiver(receiver_);
+  schedule_receiver_start();
+  return true;
+}
+
+bool FaultInjector::drain_receiver() {
+  if (!get_receiver_host().get_process().is_running()) {
+    return false;
+  }
+  get_receiver_host().begin_drain();
+  schedule_receiver_start();
+  return true;
+}
+
+bool FaultInjector::pause_receiver() {
+  pause_process(get_receiver_host().get_process());
+  return true;
+}
+
+bool FaultInjector::isolate_receiver() {
+  schedule_undo(
+      [this, entry = partitions_.emplace(sender_, receiver_)] { partitions_.erase(entry); });
+  return true;
+}
+
+bool FaultInjector::cut_receiver_power() {
+  cut_power(get_receiver_host().get_disk(), [this, index = receiver_] {
+    receiver_ = index;
+    kill_receiver();
+  });
+  return true;
+}
+
+bool FaultInjector::fail_receipt_store() {
+  ApplicationStore* store =
+      world_.get_store(receiver_ % world_.get_config().scenario.aggregators.count);
+  if (store == nullptr) {
+    fail_disk(get_receiver_host().get_disk());
+    return world_.get_config().receipt_mode == ReceiptMode::directory;
+  }
+  store->set_available(false);
+  schedule_undo([store] { store->set_available(true); });
+  return true;
+}
+
+bool FaultInjector::restore_receipts() {
+  if (world_.get_config().receipt_mode != ReceiptMode::directory) {
+    return false;
+  }
+  world_.restore_receipts(receiver_, draw_snapshot(receiver_snapshots_[receiver_]));
+  schedule_receiver_start();
+  return true;
+}
+
+bool FaultInjector::clone_receipts() {
+  if (world_.get_config().receipt_mode != ReceiptMode::directory ||
+      world_.get_receivers().size() != 2) {
+    return false;
+  }
+  world_.clone_receipts(1 - receiver_, receiver_);
+  schedule_receiver_start();
+  return true;
+}
+
+bool FaultInjector::restore_both_ends() {
+  return restore_outbox() && restore_receipts();
+}
+
+bool FaultInjector::stall_application() {
+  ObservedReceiver& receiver = world_.get_receivers()[receiver_];
+  const auto flag =
+      random_.draw_choice({&ConsumerBehavior::is_receiving, &ConsumerBehavior::is_settling});
+  receiver.access_behavior().*flag = false;
+  schedule_undo([&receiver, flag] { receiver.access_behavior().*flag = true; });
+  return true;
+}
+
+bool FaultInjector::pause_admission() {
+  return change_setting(
+      [](ReceiverHost& host, bool is_active) { host.access_core().set_paused(is_active); });
+}
+
+bool FaultInjector::restrict_sender() {
+  const SenderPolicy policy{.weight = random_.draw_choice({1U, 7U, 1000U}),
+                            .rate_cap = random_.draw_choice({0U, 2'000U, 1'000'000U}),
+                            .memory_quota = random_.draw_choice({0U, 1U, 20'000U}),
+                            .paused = random_.draw_chance(0.3)};
+  return change_setting(
+      [policy, name = make_sender_name(sender_)](ReceiverHost& host, bool is_active) {
+        host.access_shard(name).set_sender_policy(host.read_clock(), name,
+                                                  is_active ? policy : SenderPolicy());
+      });
+}
+
+bool FaultInjector::shrink_budget() {
+  return change_setting([](ReceiverHost& host, bool is_active) {
+    const BudgetConfig& budget = host.get_config().budget;
+    PW_CHECK(host.access_core().set_link_rate(is_active ? 1_mbit : budget.link_rate));
+    PW_CHECK(host.access_core().set_memory_budget(is_active ? budget.max_message_size
+                                                            : budget.memory_budget));
+  });
+}
+
+bool FaultInjector::change_setting(const std::function<void(ReceiverHost&, bool)>& apply) {
+  ReceiverHost& host = get_receiver_host();
+  if (!host.get_process().is_running()) {
+    return false;
+  }
+  apply(host, true);
+  schedule_undo(
+      [&host, apply] { host.get_process().post({}, [&host, apply] { apply(host, false); }); });
+  return true;
+}
+
+}  // namespace pullwire::sim

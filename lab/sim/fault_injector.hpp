@@ -1,0 +1,87 @@
+// Random faults of processes, disks and applications.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "lab/sim/world.hpp"
+
+namespace pullwire::sim {
+
+class FaultInjector {
+ public:
+  /// Each injected fault is counted in `counts`.
+  FaultInjector(World& world, SeededSource& random, std::map<std::string, std::uint64_t>& counts);
+
+  /// Draws a subset of the fault kinds, and then faults of those kinds. Few kinds at a time reach
+  /// states that a mix of all would keep resetting.
+  void schedule_faults();
+  /// Undoes every fault. Afterwards one sender and one receiver of a standby pair may be dead or
+  /// paused for good.
+  void heal_world();
+
+ private:
+  struct FaultKind {
+    const char* name;
+    /// Returns false if the fault does not apply to the world or to its current state.
+    bool (FaultInjector::*inject)();
+  };
+  static std::vector<FaultKind> list_fault_kinds();
+
+  /// Runs `undo` after a random time, or when the world heals.
+  void schedule_undo(Callback undo);
+  void schedule_snapshots();
+  void draw_targets();
+  SenderHost& get_sender_host() { return world_.get_senders()[sender_].get_host(); }
+  ReceiverHost& get_receiver_host() { return world_.get_receivers()[receiver_].get_host(); }
+  void schedule_sender_start(std::uint32_t index);
+  void schedule_receiver_start();
+  void pause_process(Process& process);
+  void fail_disk(lab::FakeDisk& disk);
+  /// Lets a few more disk operations succeed, and then calls `kill` and cuts the power.
+  void cut_power(lab::FakeDisk& disk, Callback kill);
+  const DiskSnapshot& draw_snapshot(const std::vector<DiskSnapshot>& snapshots);
+  /// Calls `apply(host, true)` on the receiver now, and `apply(host, false)` later.
+  bool change_setting(const std::function<void(ReceiverHost&, bool)>& apply);
+  void leave_lasting_faults();
+
+  bool kill_sender();
+  bool close_sender();
+  bool pause_sender();
+  bool cut_sender_power();
+  bool fail_sender_disk();
+  bool restore_outbox();
+  bool clone_outbox();
+  bool announce_falsely();
+  bool remove_uplink();
+  bool kill_receiver();
+  bool drain_receiver();
+  bool pause_receiver();
+  bool isolate_receiver();
+  bool cut_receiver_power();
+  bool fail_receipt_store();
+  bool restore_receipts();
+  bool clone_receipts();
+  bool restore_both_ends();
+  bool stall_application();
+  bool pause_admission();
+  bool restrict_sender();
+  bool shrink_budget();
+
+  World& world_;
+  SeededSource& random_;
+  std::map<std::string, std::uint64_t>& counts_;
+  /// The targets of the fault that is being injected.
+  std::uint32_t sender_ = 0;
+  std::uint32_t receiver_ = 0;
+  std::map<std::uint32_t, Callback> undos_;
+  std::uint32_t next_undo_id_ = 0;
+  std::vector<std::vector<DiskSnapshot>> sender_snapshots_;
+  std::vector<std::vector<DiskSnapshot>> receiver_snapshots_;
+  /// The (sender, receiver) pairs that cannot reach each other.
+  std::multiset<std::pair<std::uint32_t, std::uint32_t>> partitions_;
+  /// The sender processes, by host and incarnation, that lack an uplink.
+  std::set<std::pair<std::uint32_t, std::uint32_t>> reduced_senders_;
+};
+
+}  // namespace pullwire::sim

@@ -1,0 +1,131 @@
+#include "lab/sim/fault_simulation.hpp"
+
+#include "lab/sim/fault_injector.hpp"
+#include "lab/sim/random_world.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+constexpr std::uint64_t kRandomStream = 0x53;
+/// Several times what the slowest path needs for a gateway's whole load.
+constexpr Duration kHealingTimeout = 300s;
+constexpr std::uint64_t kMaxBytesPerSender = 1_MiB;
+
+ConsumerBehavior draw_behavior(SeededSource& random) {
+  return {.hold_time = {{}, random.draw_choice<Duration>({0ms, 2ms, 50ms, 500ms})},
+          .batch_size = random.draw_choice({1U, 3U, 256U}),
+          .batch_interval = random.draw_choice<Duration>({100us, 1ms, 20ms}),
+          .reject_fraction = random.draw_choice({0.0, 0.05, 0.7}),
+          .release_probability = random.draw_choice({0.0, 0.0, 0.05, 0.4}),
+          .release_after_commit_probability = random.draw_choice({0.0, 0.2}),
+          .lost_receipts_delay = random.draw_choice<Duration>({0ms, 50ms, 2s})};
+}
+
+PlannedMessage draw_message(SeededSource& random, const WorldConfig& config,
+                            double unordered_fraction) {
+  const auto max_size = static_cast<std::uint32_t>(config.deployment.max_message_size);
+  const auto size = static_cast<std::uint32_t>(random.draw_log_uniform(1, max_size));
+  return {.size = random.draw_chance(0.1) ? random.draw_choice({0U, max_size}) : size,
+          .aggregator = random.draw_index(config.scenario.aggregators.count),
+          .is_ordered = !random.draw_chance(unordered_fraction)};
+}
+
+void schedule_load(SeededSource& random, World& world, ObservedSender& sender) {
+  const double unordered_fraction = random.draw_choice({0.0, 0.0, 0.3, 1.0});
+  sender.set_acknowledgement_delay(random.draw_choice<Duration>({0ms, 0ms, 20ms, 1s}));
+  std::uint64_t byte_count = 0;
+  Duration time{};
+  for (std::uint32_t count = random.draw_choice({3U, 30U, 100U, 300U});
+       count > 0 && byte_count < kMaxBytesPerSender; --count) {
+    if (random.draw_chance(0.3)) {
+      time = random.draw_duration({}, world.get_config().scenario.duration);
+    }
+    const PlannedMessage message = draw_message(random, world.get_config(), unordered_fraction);
+    byte_count += message.size;
+    world.get_environment().schedule_at(time, [&sender, message] { sender.send_message(message); });
+  }
+}
+
+void trace_world(World& world) {
+  const WorldConfig& config = world.get_config();
+  const lab::AggregatorSpec& spec = config.scenario.aggregators;
+  Environment& environment = world.get_environment();
+  environment.trace(
+      "world: durable={} receipt_mode={} aggregators={} standby={} shards={} link_mbit={:.0f} "
+      "memory_budget={} max_message_size={} standing_credit={} clone={} healing at {:.3f}",
+      config.scenario.durable, static_cast<int>(config.receipt_mode), spec.count, spec.standby,
+      config.deployment.shard_count, spec.link_bits_per_second / 1e6, spec.memory_budget_bytes,
+      config.deployment.max_message_size,
+      config.deployment.standing_credit ? std::to_string(*config.deployment.standing_credit)
+                                        : "default",
+      config.has_clone_host, to_seconds(config.scenario.duration));
+  for (std::size_t gateway = 0; gateway < config.scenario.gateways.size(); ++gateway) {
+    for (const lab::PathSpec& path : config.scenario.gateways[gateway].paths) {
+      environment.trace(
+          "S{} path: rtt={:.4f} mbit={:.1f}/{:.1f} buffer={:.3f} loss={} reorder={} mtu={} "
+          "backup={}",
+          gateway, to_seconds(path.rtt), path.up_bits_per_second / 1e6,
+          path.down_bits_per_second / 1e6, to_seconds(path.buffer), path.loss, path.reorder,
+          path.mtu, path.backup);
+    }
+  }
+  for (const lab::Event& event : config.scenario.events) {
+    environment.trace("S{} path {}: {} direction={} during [{:.3f}, {:.3f})", event.gateways[0],
+                      event.path, to_string(event.kind), static_cast<int>(event.direction),
+                      to_seconds(event.at), to_seconds(event.get_end()));
+  }
+}
+
+void count_observations(World& world, std::map<std::string, std::uint64_t>& counts) {
+  for (const lab::Event& event : world.get_config().scenario.events) {
+    ++counts[fmt::format("fault.{}", to_string(event.kind))];
+  }
+  for (const MessageHistory& message : world.get_messages()) {
+    ++counts[fmt::format("outcome.{}", message.outcome ? to_string(*message.outcome) : "none")];
+    counts["repeated_hand_overs"] += std::max(message.handed_count, 1U) - 1;
+  }
+  for (ObservedSender& sender : world.get_senders()) {
+    for (const EventKind kind :
+         {EventKind::disconnected, EventKind::writable, EventKind::storage_failed,
+          EventKind::receipts_lost, EventKind::outbox_behind}) {
+      counts[fmt::format("event.{}", to_string(kind))] += sender.get_event_count(kind);
+    }
+  }
+  for (const ObservedReceiver& receiver : world.get_receivers()) {
+    counts["fenced_transactions"] += receiver.get_fenced_count();
+  }
+  counts["simulator_events"] += world.get_environment().get_loop().get_event_count();
+}
+
+}  // namespace
+
+FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
+  WorldConfig config = draw_world_config(seed);
+  config.trace_level = trace_level;
+  World world(config);
+  trace_world(world);
+  SeededSource random(seed, {kRandomStream});
+  const ConsumerBehavior behavior = draw_behavior(random);
+  for (ObservedReceiver& receiver : world.get_receivers()) {
+    receiver.access_behavior() = behavior;
+  }
+  for (ObservedSender& sender : world.get_senders()) {
+    schedule_load(random, world, sender);
+  }
+  FaultResult result;
+  FaultInjector injector(world, random, result.counts);
+  injector.schedule_faults();
+  world.run_for(config.scenario.duration);
+
+  injector.heal_world();
+  for (ObservedSender& sender : world.get_senders()) {
+    sender.send_message(draw_message(random, config, 0));
+  }
+  world.finish_work(kHealingTimeout);
+  world.close_and_check_budgets();
+  count_observations(world, result.counts);
+  result.violation = world.get_environment().get_violation();
+  return result;
+}
+
+}  // namespace pullwire::sim

@@ -1,0 +1,22 @@
+// One seed of the random fault simulator.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "lab/sim/environment.hpp"
+
+namespace pullwire::sim {
+
+struct FaultResult {
+  std::optional<std::string> violation;
+  /// How often each fault, outcome and event occurred.
+  std::map<std::string, std::uint64_t> counts;
+};
+
+/// Draws a world, injects faults, heals it and requires all work to finish. The result depends
+/// only on `seed`.
+FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level = TraceLevel::none);
+
+}  // namespace pullwire::sim

@@ -1,0 +1,241 @@
+#include "lab/sim/observed_applications.hpp"
+
+#include <fmt/core.h>
+
+namespace pullwire::sim {
+namespace {
+
+lab::MessageKey make_payload_key(Tag tag) {
+  return {.index = static_cast<std::uint32_t>(tag)};
+}
+
+std::string describe_event(const Event& event) {
+  std::string text = fmt::format("event {} {}", to_string(event.kind), event.peer_name);
+  for (const StreamRange& range : event.ranges) {
+    text += fmt::format(" {:.6}[{},{})", to_string(range.stream_id), range.sequences.begin,
+                        range.sequences.end);
+  }
+  return event.error ? fmt::format("{}: {}", text, event.error->message) : text;
+}
+
+}  // namespace
+
+ObservedSender::ObservedSender(Environment& environment, SenderHostConfig config, Oracle& oracle,
+                               const PayloadSource& payloads)
+    : environment_(environment),
+      oracle_(oracle),
+      payloads_(payloads),
+      random_(environment.make_random()),
+      host_(environment, std::move(config), *this),
+      connections_(host_.get_config().connections.size()) {}
+
+void ObservedSender::send_message(const PlannedMessage& message) {
+  Connection& connection = connections_[message.aggregator];
+  connection.backlog.push_back(message);
+  host_.get_process().post({}, [this, &connection] { submit_backlog(connection); });
+}
+
+void ObservedSender::submit_backlog(Connection& connection) {
+  while (!connection.is_blocked && !connection.backlog.empty()) {
+    const PlannedMessage message = connection.backlog.front();
+    const Tag tag = oracle_.get_next_tag();
+    const Result<MessageId> id = host_.access_core().submit_message(
+        host_.read_clock(), message.aggregator,
+        payloads_.get_payload(make_payload_key(tag), message.size),
+        {.tag = tag, .ordered = message.is_ordered});
+    if (!id) {
+      connection.is_blocked = true;
+      if (id.error().code != ErrorCode::would_block && id.error().code != ErrorCode::closed) {
+        environment_.report_violation("submit_message failed: " + id.error().message);
+      }
+      return;
+    }
+    environment_.trace("S{} accepts tag {} for A{} as {:.6}:{} size={} ordered={}", get_index(),
+                       tag, message.aggregator, to_string(id->stream_id), id->sequence,
+                       message.size, message.is_ordered);
+    oracle_.record_acceptance({.sender = get_index(),
+                               .aggregator = message.aggregator,
+                               .size = message.size,
+                               .is_ordered = message.is_ordered,
+                               .id = *id});
+    connection.backlog.pop_front();
+  }
+}
+
+std::optional<std::string> ObservedSender::find_unfinished_work() const {
+  if (auto work = oracle_.find_unfinished_work(get_index())) {
+    return work;
+  }
+  if (std::ranges::all_of(connections_, [](const auto& other) { return other.backlog.empty(); })) {
+    return std::nullopt;
+  }
+  return host_.get_process().is_alive() ? "P7: no writable event followed would_block"
+                                        : "P8: the sender did not start";
+}
+
+void ObservedSender::handle_start() {
+  std::vector<Tag> pending_tags;
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    std::ranges::copy(host_.get_core().get_recovered_state(index).pending_tags,
+                      std::back_inserter(pending_tags));
+  }
+  std::vector<Completion::Data> outcomes;
+  host_.access_core().take_completions(outcomes);
+  environment_.trace("S{} starts with {} pending messages and {} outcomes", get_index(),
+                     pending_tags.size(), outcomes.size());
+  oracle_.record_sender_start(get_index(), pending_tags, outcomes);
+  for (const Completion::Data& completion : outcomes) {
+    handle_completion(completion);
+  }
+  for (Connection& connection : connections_) {
+    connection.is_blocked = false;
+    submit_backlog(connection);
+  }
+}
+
+void ObservedSender::handle_completion(const Completion::Data& completion) {
+  environment_.trace("S{} hears {} for tag {}", get_index(), to_string(completion.outcome),
+                     completion.tag);
+  oracle_.record_completion(get_index(), completion);
+  host_.get_process().post(
+      random_.draw_duration({}, max_acknowledgement_delay_), [this, completion] {
+        oracle_.record_acknowledgement(get_index(), completion.tag);
+        host_.access_core().acknowledge_outcome(host_.read_clock(), completion.connection_index,
+                                                completion.id.sequence);
+      });
+}
+
+void ObservedSender::handle_event(const Event& event) {
+  environment_.trace("S{} {}", get_index(), describe_event(event));
+  ++event_counts_[event.kind];
+  if (event.error && event.error->code == ErrorCode::protocol) {
+    environment_.report_violation("a protocol error between correct peers: " +
+                                  event.error->message);
+  }
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (host_.get_config().connections[index].receivers[0].name != event.peer_name) {
+      continue;
+    }
+    oracle_.record_sender_event(get_index(), index, event);
+    if (event.kind == EventKind::writable) {
+      // The completions of the same iteration come first.
+      host_.get_process().post({}, [this, &connection = connections_[index]] {
+        connection.is_blocked = false;
+        submit_backlog(connection);
+      });
+    }
+  }
+}
+
+ObservedReceiver::ObservedReceiver(Environment& environment, ReceiverHostConfig config,
+                                   Oracle& oracle, const PayloadSource& payloads,
+                                   ApplicationStore* store)
+    : environment_(environment),
+      oracle_(oracle),
+      payloads_(payloads),
+      store_(store),
+      random_(environment.make_random()),
+      host_(environment, std::move(config), *this) {}
+
+ConsumerBehavior& ObservedReceiver::access_behavior() {
+  host_.wake_application();
+  return behavior_;
+}
+
+ReceiverProcess ObservedReceiver::get_process_id() const {
+  return {host_.get_config().index, host_.get_process().get_incarnation()};
+}
+
+Duration ObservedReceiver::process_messages() {
+  const Duration now = environment_.get_elapsed();
+  if (behavior_.is_receiving && now >= next_batch_time_) {
+    receive_batch();
+  }
+  while (behavior_.is_settling && !held_.empty() && held_.begin()->first <= now) {
+    settle_message(std::move(held_.extract(held_.begin()).mapped()));
+  }
+  return std::min(now < next_batch_time_ ? next_batch_time_ : Duration::max(),
+                  behavior_.is_settling && !held_.empty() ? held_.begin()->first : Duration::max());
+}
+
+void ObservedReceiver::receive_batch() {
+  const Duration now = environment_.get_elapsed();
+  DeliveryList handed;
+  host_.receive_messages(behavior_.batch_size, handed);
+  for (std::unique_ptr<Delivery>& delivery : handed) {
+    const Tag tag = delivery->tag;
+    environment_.trace("R{} is handed tag {} redelivered={} epoch={}", get_process_id().host, tag,
+                       delivery->is_redelivered, delivery->epoch);
+    if (!oracle_.record_hand_over(get_process_id(), *delivery)) {
+      return;
+    }
+    if (!payloads_.is_payload_of(make_payload_key(tag), oracle_.get_messages()[tag].size,
+                                 delivery->payload.get_bytes())) {
+      environment_.report_violation(fmt::format("P1: the payload differs (tag {})", tag));
+    }
+    held_bytes_ += delivery->payload.get_bytes().size();
+    held_.emplace(now + random_.draw_duration(behavior_.hold_time.low, behavior_.hold_time.high),
+                  std::move(delivery));
+    next_batch_time_ = now + std::max<Duration>(behavior_.batch_interval, 1ns);
+  }
+  if (held_bytes_ > host_.get_config().budget.memory_budget) {
+    environment_.report_violation("P7: the application holds more than memory_budget");
+  }
+}
+
+void ObservedReceiver::settle_message(std::unique_ptr<Delivery> delivery) {
+  const Tag tag = delivery->tag;
+  held_bytes_ -= delivery->payload.get_bytes().size();
+  if (random_.draw_chance(behavior_.release_probability)) {
+    release_message(std::move(delivery));
+    return;
+  }
+  const bool is_rejected = lab::SeededRandom(tag, {}).draw_chance(behavior_.reject_fraction);
+  const Verdict verdict = is_rejected ? Verdict::rejected : Verdict::consumed;
+  const std::uint32_t code = is_rejected ? get_rejection_code(tag) : 0;
+  const std::string reason = is_rejected ? get_rejection_reason(tag) : "";
+  if (store_ != nullptr) {
+    const Status status =
+        store_->commit_transaction(delivery->make_receipt(verdict, code, reason), delivery->epoch);
+    if (!status) {
+      fenced_count_ += status.error().code == ErrorCode::fenced ? 1 : 0;
+      release_message(std::move(delivery));
+      return;
+    }
+  }
+  environment_.trace("R{} takes tag {} rejected={}", get_process_id().host, tag, is_rejected);
+  oracle_.record_verdict(tag, verdict, store_ != nullptr);
+  if (store_ != nullptr && random_.draw_chance(behavior_.release_after_commit_probability)) {
+    release_message(std::move(delivery));
+    return;
+  }
+  delivery->settle(store_ != nullptr ? Settlement::committed : Settlement::needs_receipt, verdict,
+                   code, reason);
+  host_.settle_message(std::move(delivery));
+}
+
+void ObservedReceiver::release_message(std::unique_ptr<Delivery> delivery) {
+  environment_.trace("R{} releases tag {}", get_process_id().host, delivery->tag);
+  oracle_.record_release(get_process_id(), *delivery);
+  host_.release_message(std::move(delivery));
+}
+
+void ObservedReceiver::handle_event(const Event& event) {
+  environment_.trace("R{} {}", get_process_id().host, describe_event(event));
+  ++event_counts_[event.kind];
+  oracle_.record_receiver_event(get_process_id(), event);
+  if (event.kind == EventKind::receipts_lost) {
+    host_.get_process().post(behavior_.lost_receipts_delay, [this, name = event.peer_name] {
+      host_.access_shard(name).acknowledge_lost_receipts(host_.read_clock(), name);
+    });
+  }
+}
+
+void ObservedReceiver::handle_stop(bool is_drained) {
+  environment_.trace("R{} stops drained={}", get_process_id().host, is_drained);
+  oracle_.record_receiver_stop(get_process_id(), is_drained);
+  held_.clear();
+  held_bytes_ = 0;
+}
+
+}  // namespace pullwire::sim

@@ -1,0 +1,211 @@
+#include "lab/sim/world.hpp"
+
+#include <fmt/core.h>
+
+namespace pullwire::sim {
+namespace {
+
+constexpr Duration kStartRetryDelay = 100ms;
+constexpr Duration kPollInterval = 10ms;
+
+std::uint32_t get_name_index(const WorldConfig& config, std::uint32_t gateway) {
+  return config.has_clone_host && gateway + 1 == config.scenario.gateways.size() ? 0 : gateway;
+}
+
+std::vector<SenderDescription> describe_senders(const WorldConfig& config) {
+  std::vector<SenderDescription> senders;
+  for (std::uint32_t gateway = 0; gateway < config.scenario.gateways.size(); ++gateway) {
+    senders.push_back({get_name_index(config, gateway),
+                       config.scenario.gateways[gateway].send_buffer_bytes,
+                       config.scenario.durable});
+  }
+  return senders;
+}
+
+}  // namespace
+
+World::World(WorldConfig config)
+    : config_(std::move(config)),
+      environment_(config_.scenario, config_.host_model, {}),
+      payloads_(static_cast<std::uint32_t>(config_.deployment.max_message_size)),
+      oracle_(environment_, describe_senders(config_), config_.scenario.aggregators.count,
+              config_.receipt_mode != ReceiptMode::memory),
+      stores_(config_.scenario.aggregators.count) {
+  environment_.set_trace_level(config_.trace_level);
+  create_receivers();
+  for (std::uint32_t gateway = 0; gateway < config_.scenario.gateways.size(); ++gateway) {
+    SenderHostConfig host_config =
+        make_sender_config(config_.scenario, config_.deployment, gateway);
+    host_config.name = make_sender_name(get_name_index(config_, gateway));
+    senders_.emplace_back(environment_, std::move(host_config), oracle_, payloads_);
+    if (get_name_index(config_, gateway) == gateway) {
+      start_sender(gateway);
+    }
+  }
+}
+
+void World::create_receivers() {
+  const ReceiptMode mode = config_.receipt_mode;
+  for (std::uint32_t index = 0; index < count_receiver_hosts(config_.scenario); ++index) {
+    std::shared_ptr<ApplicationStore>& store = stores_[index % stores_.size()];
+    if (!store && (mode == ReceiptMode::database || mode == ReceiptMode::transaction)) {
+      SeededSource random = environment_.make_random();
+      store = std::make_shared<ApplicationStore>(random);
+    }
+    ReceiverHostConfig host_config =
+        make_receiver_config(config_.scenario, config_.deployment, index);
+    host_config.shared_store = store;
+    host_config.is_durable = mode == ReceiptMode::directory;
+    receivers_.emplace_back(environment_, std::move(host_config), oracle_, payloads_,
+                            mode == ReceiptMode::transaction ? store.get() : nullptr);
+    start_receiver(index);
+  }
+}
+
+void World::run_for(Duration duration) {
+  environment_.get_loop().run_until(environment_.get_loop().get_time() + duration);
+}
+
+std::optional<std::string> World::find_unfinished_work() {
+  for (const std::uint32_t index : enabled_senders_) {
+    const Process& process = senders_[index].get_host().get_process();
+    if (process.is_running() || !process.is_alive()) {
+      if (const auto work = senders_[index].find_unfinished_work()) {
+        return fmt::format("{} at S{}", *work, index);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void World::finish_work(Duration timeout) {
+  const Duration deadline = environment_.get_elapsed() + timeout;
+  while (!environment_.get_violation()) {
+    run_for(kPollInterval);
+    const std::optional<std::string> work = find_unfinished_work();
+    if (!work) {
+      return;
+    }
+    if (environment_.get_elapsed() >= deadline) {
+      for (ObservedReceiver& receiver : receivers_) {
+        receiver.get_host().trace_statistics();
+      }
+      environment_.report_violation(*work);
+    }
+  }
+}
+
+void World::close_and_check_budgets() {
+  for (std::uint32_t index = 0; index < senders_.size(); ++index) {
+    close_sender(index);
+  }
+  for (ObservedReceiver& receiver : receivers_) {
+    receiver.get_host().expect_whole_budget();
+  }
+}
+
+bool World::handle_start_result(const std::string& name, const Status& status) {
+  if (!status && status.error().code != ErrorCode::storage) {
+    environment_.report_violation(
+        fmt::format("{} did not start: {}", name, status.error().message));
+  }
+  return !status;
+}
+
+void World::start_sender(std::uint32_t index) {
+  SenderHost& host = senders_[index].get_host();
+  enabled_senders_.insert(index);
+  if (!host.get_process().is_alive() &&
+      handle_start_result(host.get_config().name, host.start_process())) {
+    environment_.get_loop().schedule_after(kStartRetryDelay, [this, index] {
+      if (enabled_senders_.contains(index)) {
+        start_sender(index);
+      }
+    });
+  }
+}
+
+void World::kill_sender(std::uint32_t index) {
+  environment_.trace("S{} stops", index);
+  enabled_senders_.erase(index);
+  senders_[index].get_host().kill_process();
+  oracle_.record_sender_stop(index);
+}
+
+void World::close_sender(std::uint32_t index) {
+  senders_[index].get_host().get_process().post({}, [this, index] {
+    environment_.trace("S{} closes", index);
+    enabled_senders_.erase(index);
+    oracle_.record_sender_close(index);
+    senders_[index].get_host().begin_close();
+    wait_for_sender_exit(index);
+  });
+}
+
+void World::wait_for_sender_exit(std::uint32_t index) {
+  SenderHost& host = senders_[index].get_host();
+  host.get_process().post(kPollInterval, [this, index, &host] {
+    if (!host.is_closed()) {
+      wait_for_sender_exit(index);
+      return;
+    }
+    oracle_.check_closed_sender(index);
+    // `start_sender` may have been called while the process was closing.
+    const bool is_enabled = enabled_senders_.contains(index);
+    kill_sender(index);
+    if (is_enabled) {
+      start_sender(index);
+    }
+  });
+}
+
+void World::start_receiver(std::uint32_t index) {
+  ReceiverHost& host = receivers_[index].get_host();
+  const bool is_due =
+      host.is_draining() || (!host.get_process().is_alive() &&
+                             handle_start_result(host.get_config().name, host.start_process()));
+  if (is_due) {
+    environment_.get_loop().schedule_after(kStartRetryDelay,
+                                           [this, index] { start_receiver(index); });
+  }
+}
+
+void World::kill_receiver(std::uint32_t index) {
+  ReceiverHost& host = receivers_[index].get_host();
+  if (host.get_process().is_alive()) {
+    host.kill_process();
+  }
+}
+
+DiskSnapshot World::take_snapshot(const lab::FakeDisk& disk) const {
+  return {disk.take_snapshot(), environment_.get_elapsed()};
+}
+
+void World::restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot) {
+  kill_sender(sender);
+  senders_[sender].get_host().get_disk().restore_snapshot(snapshot.image);
+  oracle_.record_outbox_rollback(sender, snapshot.time);
+}
+
+void World::restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot) {
+  kill_receiver(receiver);
+  receivers_[receiver].get_host().get_disk().restore_snapshot(snapshot.image);
+  oracle_.record_receipt_rollback(receiver, snapshot.time);
+}
+
+void World::clone_outbox() {
+  const auto index = static_cast<std::uint32_t>(senders_.size() - 1);
+  kill_sender(index);
+  senders_[index].get_host().get_disk().restore_snapshot(
+      senders_[0].get_host().get_disk().take_snapshot());
+  oracle_.record_outbox_clone(index);
+}
+
+void World::clone_receipts(std::uint32_t source, std::uint32_t target) {
+  kill_receiver(target);
+  receivers_[target].get_host().get_disk().restore_snapshot(
+      receivers_[source].get_host().get_disk().take_snapshot());
+  oracle_.record_receipt_clone(target);
+}
+
+}  // namespace pullwire::sim

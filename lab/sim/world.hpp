@@ -1,0 +1,92 @@
+// Hosts with observed applications, the faults that can hit them, and the final checks.
+#pragma once
+
+#include <deque>
+
+#include "lab/sim/host_configs.hpp"
+#include "lab/sim/observed_applications.hpp"
+
+namespace pullwire::sim {
+
+enum class ReceiptMode : std::uint8_t {
+  memory,
+  directory,
+  /// The application's database, written by the library after `consume`.
+  database,
+  /// The application's database, written in the transaction that applies the message.
+  transaction,
+};
+
+struct WorldConfig {
+  /// Supplies the seed, the hosts, the links and the network events. `durable` selects the
+  /// outboxes. The load and the other events are not applied.
+  lab::Scenario scenario;
+  DeploymentOptions deployment;
+  HostModel host_model;
+  ReceiptMode receipt_mode = ReceiptMode::memory;
+  /// If true, the last gateway has the name of gateway 0 and is not started.
+  bool has_clone_host = false;
+  TraceLevel trace_level = TraceLevel::none;
+};
+
+struct DiskSnapshot {
+  lab::DiskImage image;
+  /// Since t=0. The default snapshot is an empty disk.
+  Duration time = Duration::min();
+};
+
+/// Every process starts at t=0. A process that cannot open its store tries again.
+class World {
+ public:
+  explicit World(WorldConfig config);
+
+  const WorldConfig& get_config() const { return config_; }
+  Environment& get_environment() { return environment_; }
+  const std::vector<MessageHistory>& get_messages() const { return oracle_.get_messages(); }
+  std::deque<ObservedSender>& get_senders() { return senders_; }
+  std::deque<ObservedReceiver>& get_receivers() { return receivers_; }
+  /// Null unless the receipts are in the application's database.
+  ApplicationStore* get_store(std::uint32_t aggregator) { return stores_[aggregator].get(); }
+
+  void run_for(Duration duration);
+  /// Runs until each sender that is running or due to start has all its outcomes and reports.
+  /// Reports a violation after `timeout`.
+  void finish_work(Duration timeout);
+  /// Closes every running sender, and requires each receiver's budget to become whole.
+  void close_and_check_budgets();
+
+  /// Each of these does nothing if the process is already in that state.
+  void start_sender(std::uint32_t index);
+  void kill_sender(std::uint32_t index);
+  /// Closes the sender with no time to drain. The process exits once its outbox is written.
+  void close_sender(std::uint32_t index);
+  void start_receiver(std::uint32_t index);
+  void kill_receiver(std::uint32_t index);
+
+  DiskSnapshot take_snapshot(const lab::FakeDisk& disk) const;
+  /// Each kills the process first.
+  void restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot);
+  void restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot);
+  /// Copies the disk of gateway 0 to the last gateway.
+  void clone_outbox();
+  void clone_receipts(std::uint32_t source, std::uint32_t target);
+
+ private:
+  void create_receivers();
+  /// Returns whether to try again.
+  bool handle_start_result(const std::string& name, const Status& status);
+  void wait_for_sender_exit(std::uint32_t index);
+  std::optional<std::string> find_unfinished_work();
+
+  WorldConfig config_;
+  Environment environment_;
+  PayloadSource payloads_;
+  Oracle oracle_;
+  std::vector<std::shared_ptr<ApplicationStore>> stores_;
+  std::deque<ObservedReceiver> receivers_;
+  std::deque<ObservedSender> senders_;
+  /// The senders that were started and not stopped since, even if opening the outbox failed.
+  std::set<std::uint32_t> enabled_senders_;
+};
+
+}  // namespace pullwire::sim
