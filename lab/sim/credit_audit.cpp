@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "lab/sim/fabric.hpp"
+#include "path/packet_builder.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -19,7 +20,7 @@ std::string describe_credit(const CreditStatistics& credit) {
 }  // namespace
 
 void CreditAudit::record_arrival(const Packet& packet) {
-  if (!packet.is_damaged) {
+  if (parse_packet(get_packet_body(packet.bytes), frames_) && !frames_.data.empty()) {
     crossed_bytes_ += get_ip_size(packet.flow, packet.bytes.size());
   }
 }
@@ -37,8 +38,8 @@ std::optional<std::string> CreditAudit::check_statistics(const ReceiverStatistic
     return fmt::format("a credit counter decreased from {} to {}", describe_credit(previous),
                        describe_credit(credit));
   }
-  if (credit.arrived + credit.late > crossed_bytes_) {
-    return fmt::format("only {} bytes crossed the links, but {}", crossed_bytes_,
+  if (credit.arrived + credit.late != crossed_bytes_) {
+    return fmt::format("{} bytes of data packets crossed the links, but {}", crossed_bytes_,
                        describe_credit(credit));
   }
   return std::nullopt;

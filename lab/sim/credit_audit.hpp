@@ -6,19 +6,22 @@
 
 #include "lab/sim/packet.hpp"
 #include "pullwire/statistics.hpp"
+#include "wire/frames.hpp"
 
 namespace pullwire::sim {
 
 /// Covers one receiver process.
 class CreditAudit {
  public:
-  /// Call it for each packet just before a shard gets it.
+  /// Call it for each packet that a shard found authentic and new.
   void record_arrival(const Packet& packet);
   /// Returns a description of the first broken invariant.
   std::optional<std::string> check_statistics(const ReceiverStatistics& statistics);
 
  private:
+  /// IP bytes of the packets that spent credit.
   std::uint64_t crossed_bytes_ = 0;
+  SenderPacket frames_;
   CreditStatistics previous_;
 };
 

@@ -102,7 +102,6 @@ void Fabric::send_datagram(const Flow& flow, lab::Direction direction,
     Packet* packet = pool_.allocate_packet();
     packet->flow = flow;
     packet->arrival = transit.arrival;
-    packet->is_damaged = transit.corruption.has_value();
     packet->bytes.assign(bytes.begin(), bytes.end());
     if (transit.corruption) {
       lab::flip_bit(packet->bytes, *transit.corruption);
@@ -127,7 +126,6 @@ void Fabric::enter_ingress(Packet* packet) {
   }
   if (result.verdict == lab::IngressVerdict::trimmed) {
     packet->bytes.resize(lab::kTrimmedPayloadSize);
-    packet->is_damaged = true;
   }
   packet->arrival = result.arrival;
   receivers_[packet->flow.receiver]->accept_packet(packet);

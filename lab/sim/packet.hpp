@@ -25,8 +25,6 @@ struct Flow {
 struct Packet {
   Flow flow;
   Instant arrival;
-  /// Whether the network corrupted or trimmed it.
-  bool is_damaged = false;
   /// The UDP payload.
   std::vector<std::byte> bytes;
 };

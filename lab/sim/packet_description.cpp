@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "path/packet_builder.hpp"
 #include "wire/frames.hpp"
 
 namespace pullwire::sim {
@@ -63,14 +64,6 @@ std::string describe_body(std::span<const std::byte> body) {
 }
 
 }  // namespace
-
-std::span<const std::byte> get_packet_body(std::span<const std::byte> datagram) {
-  constexpr std::size_t kOverhead = kPacketHeaderSize + kAuthenticationTagSize;
-  if (get_packet_kind(datagram) != PacketKind::protected_packet || datagram.size() < kOverhead) {
-    return {};
-  }
-  return datagram.subspan(kPacketHeaderSize, datagram.size() - kOverhead);
-}
 
 std::string describe_packet(lab::Direction direction, std::span<const std::byte> datagram) {
   const PacketKind kind = get_packet_kind(datagram);

@@ -8,8 +8,6 @@
 
 namespace pullwire::sim {
 
-/// Returns the frames of the protected packet `datagram`, or nothing for another kind.
-std::span<const std::byte> get_packet_body(std::span<const std::byte> datagram);
 std::string describe_packet(lab::Direction direction, std::span<const std::byte> datagram);
 
 }  // namespace pullwire::sim

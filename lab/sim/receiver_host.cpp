@@ -16,6 +16,12 @@ constexpr Duration kApplicationTick = 20us;
 constexpr Duration kStoreRetryDelay = 50ms;
 constexpr Duration kDrainPollInterval = 2ms;
 
+std::uint64_t count_valid_packets(Instant now, const ReceiverShard& shard) {
+  ReceiverStatistics statistics;
+  shard.add_statistics(now, false, statistics);
+  return statistics.packets_received;
+}
+
 }  // namespace
 
 ReceiverHost::IoThread::IoThread(ReceiverHost& host, std::uint64_t socket_buffer,
@@ -275,8 +281,11 @@ Instant ReceiverHost::run_shard_iteration(std::uint32_t index) {
   ReceiverShard& shard = instance_->core.get_shard(index);
   TransmitQueue& queue = environment_.get_fabric().get_transmit_queue();
   io.socket.read_packets(environment_.get_loop().get_time(), [&](Packet& packet) {
-    instance_->audit.record_arrival(packet);
+    const std::uint64_t previous_count = count_valid_packets(now, shard);
     shard.handle_datagram(now, make_datagram(packet), queue);
+    if (count_valid_packets(now, shard) != previous_count) {
+      instance_->audit.record_arrival(packet);
+    }
   });
   io.thread.wake_at(io.socket.get_next_arrival());
   if (!io.settlements.empty()) {
