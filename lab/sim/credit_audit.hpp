@@ -14,7 +14,7 @@ namespace pullwire::sim {
 class CreditAudit {
  public:
   /// Call it for each packet that a shard found authentic and new.
-  void record_arrival(const Packet& packet);
+  void record_arrival(Packet& packet);
   /// Returns a description of the first broken invariant.
   std::optional<std::string> check_statistics(const ReceiverStatistics& statistics);
 

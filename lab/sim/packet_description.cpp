@@ -72,7 +72,8 @@ std::string describe_packet(lab::Direction direction, std::span<const std::byte>
                        kind == PacketKind::handshake ? "handshake" : "reset_hint");
   }
   const PacketHeader header = read_packet_header(datagram);
-  const std::span<const std::byte> body = get_packet_body(datagram);
+  std::vector<std::byte> copy(datagram.begin(), datagram.end());
+  const std::span<const std::byte> body = get_packet_body(copy);
   return fmt::format("{}B session={:04x} path={} #{}{}", datagram.size(),
                      header.session_id.number & 0xffffU, header.path_index, header.truncated_number,
                      direction == lab::Direction::up ? describe_body<SenderPacket>(body)
