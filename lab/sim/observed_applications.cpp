@@ -108,7 +108,11 @@ void ObservedSender::handle_completion(const Completion::Data& completion) {
 void ObservedSender::handle_event(const Event& event) {
   environment_.trace("S{} {}", get_index(), describe_event(event));
   ++event_counts_[event.kind];
-  if (event.error && event.error->code == ErrorCode::protocol) {
+  // Corruption may fail a handshake, which TLS cannot tell from a protocol error.
+  if (event.kind == EventKind::connect_failed) {
+    last_handshake_error_ = event.error->message;
+  } else if (event.error && event.error->code == ErrorCode::protocol &&
+             event.error->message != last_handshake_error_) {
     environment_.report_violation("a protocol error between correct peers: " +
                                   event.error->message);
   }

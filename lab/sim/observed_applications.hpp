@@ -56,6 +56,7 @@ class ObservedSender final : public SenderApplication {
   SenderHost host_;
   std::vector<Connection> connections_;
   Duration max_acknowledgement_delay_{};
+  std::string last_handshake_error_;
   EventCounts event_counts_;
 };
 

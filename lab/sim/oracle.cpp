@@ -337,9 +337,11 @@ void Oracle::record_receipt_rollback(std::uint32_t aggregator, Duration snapshot
   }
 }
 
-void Oracle::record_receipt_clone(std::uint32_t aggregator) {
-  aggregators_[aggregator].has_foreign_receipts = true;
-  record_receipt_rollback(aggregator, Duration::min());
+void Oracle::record_receipt_clone(std::uint32_t source, std::uint32_t target) {
+  // A source that is itself a copy may give the target its own receipts back.
+  record_receipt_rollback(
+      target, aggregators_[source].has_foreign_receipts ? Duration::max() : Duration::min());
+  aggregators_[target].has_foreign_receipts = true;
 }
 
 std::optional<std::string> Oracle::find_unfinished_work(std::uint32_t sender) const {

@@ -97,8 +97,8 @@ class Oracle {
   void record_receiver_stop(ReceiverProcess process, bool is_drained);
   /// The store has no receipt from after `snapshot_time`.
   void record_receipt_rollback(std::uint32_t aggregator, Duration snapshot_time);
-  /// The store was replaced by a copy of another aggregator's.
-  void record_receipt_clone(std::uint32_t aggregator);
+  /// The store of the aggregator `target` was replaced by a copy of that of `source`.
+  void record_receipt_clone(std::uint32_t source, std::uint32_t target);
 
   /// Describes an outcome or a report that the live `sender` still waits for.
   std::optional<std::string> find_unfinished_work(std::uint32_t sender) const;

@@ -90,6 +90,13 @@ class Socket {
     while (get_next_arrival() <= now) {
       Packet* packet = packets_.front();
       packets_.pop_front();
+      // A packet has left the CPU's cache by the time it arrives.
+      if (packets_.size() > 1) {
+        __builtin_prefetch(packets_[1]);
+        for (std::size_t offset = 0; offset < packets_[0]->bytes.size(); offset += 64) {
+          __builtin_prefetch(&packets_[0]->bytes[offset]);
+        }
+      }
       buffered_size += packet->bytes.size();
       if (buffered_size <= capacity_) {
         handle_packet(*packet);

@@ -205,7 +205,7 @@ void World::clone_receipts(std::uint32_t source, std::uint32_t target) {
   kill_receiver(target);
   receivers_[target].get_host().get_disk().restore_snapshot(
       receivers_[source].get_host().get_disk().take_snapshot());
-  oracle_.record_receipt_clone(target);
+  oracle_.record_receipt_clone(source, target);
 }
 
 }  // namespace pullwire::sim

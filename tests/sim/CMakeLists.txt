@@ -1,0 +1,1 @@
+add_test_program(sim_tests lab_sim)

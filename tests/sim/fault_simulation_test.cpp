@@ -1,0 +1,31 @@
+#include "lab/sim/fault_simulation.hpp"
+
+#include <gtest/gtest.h>
+
+namespace pullwire::sim {
+namespace {
+
+constexpr std::uint64_t kSeedsPerTest = 50;
+
+/// The parameter is the first of kSeedsPerTest seeds.
+class QuickSeedsTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(QuickSeedsTest, KeepEveryGuarantee) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
+    EXPECT_EQ(simulate_faults(seed).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Ranges, QuickSeedsTest,
+                         testing::Range<std::uint64_t>(1, 6 * kSeedsPerTest, kSeedsPerTest),
+                         testing::PrintToStringParamName());
+
+TEST(FaultSimulationTest, SeedDeterminesTheRun) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_EQ(simulate_faults(seed).counts, simulate_faults(seed).counts);
+    EXPECT_NE(simulate_faults(seed).counts, simulate_faults(seed + 1).counts);
+  }
+}
+
+}  // namespace
+}  // namespace pullwire::sim

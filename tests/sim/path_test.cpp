@@ -1,0 +1,124 @@
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+using PathTest = WorldTest;
+
+TEST_F(PathTest, UnequalPathsAreStriped) {
+  add_gateways(1, {make_path(20ms, 60), make_path(45ms, 40)});
+  start_world();
+  send_messages(0, 30, 1_MiB);
+  // The faster path alone needs 4.2 s.
+  expect_all_delivered_once(3600ms);
+  EXPECT_GT(get_offered_bytes(1), 8_MiB);
+}
+
+TEST_F(PathTest, BackupPathCarriesPayloadOnlyWhileNoOtherWorks) {
+  lab::PathSpec backup = make_path(5ms, 100);
+  backup.backup = true;
+  add_gateways(1, {make_path(30ms, 50), backup});
+  add_event(lab::EventKind::cut_path, 3s, 2s);
+  start_world();
+  run_steady_load(2s, 16_KiB);
+  EXPECT_LT(get_offered_bytes(1), 16_KiB);
+  run_steady_load(5s, 16_KiB);
+  const std::uint64_t bytes_after_return = get_offered_bytes(1);
+  EXPECT_GT(bytes_after_return, 2_MiB);
+  run_steady_load(2s, 16_KiB);
+  EXPECT_LT(get_offered_bytes(1) - bytes_after_return, 16_KiB);
+  expect_all_delivered_once(1s);
+  expect_no_reconnect();
+}
+
+class CutTest : public WorldTest, public testing::WithParamInterface<lab::CutDirection> {};
+
+TEST_P(CutTest, TrafficFailsOverAndThePathReturns) {
+  add_gateways(1, {make_path(10ms, 100), make_path(40ms, 50)});
+  add_event(lab::EventKind::cut_path, 2s, 3s).direction = GetParam();
+  start_world();
+  run_steady_load(7s, 16_KiB);
+  const std::uint64_t bytes_after_return = get_offered_bytes(0);
+  run_steady_load(1s, 16_KiB);
+  EXPECT_GT(get_offered_bytes(0) - bytes_after_return, 1_MiB);
+  expect_all_delivered_once(1s);
+  EXPECT_LT(get_max_latency(), 500ms);
+  expect_no_reconnect();
+}
+
+TEST_P(CutTest, FirstPathMayBeDeadAtConnect) {
+  add_gateways(1, {make_path(10ms, 100), make_path(40ms, 50)});
+  add_event(lab::EventKind::cut_path, 0s, std::nullopt).direction = GetParam();
+  start_world();
+  expect_no_reconnect();
+  run_steady_load(1s, 16_KiB);
+  expect_all_delivered_once(1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, CutTest,
+                         testing::Values(lab::CutDirection::both, lab::CutDirection::up,
+                                         lab::CutDirection::down));
+
+TEST_F(PathTest, StrandedCreditIsWrittenOff) {
+  add_gateways(1, {make_path(20ms, 100), make_path(40ms, 50)});
+  add_event(lab::EventKind::cut_path, 1500ms, std::nullopt);
+  start_world();
+  send_messages(0, 12, 1_MiB);
+  expect_all_delivered_once(5s);
+  EXPECT_GT(get_statistics().credit.written_off, 64_KiB);
+  expect_no_reconnect();
+}
+
+TEST_F(PathTest, NatRebindingKeepsTheSession) {
+  add_gateways(1, {make_path(20ms, 100)});
+  add_event(lab::EventKind::rebind_path, 1500ms, std::nullopt);
+  add_event(lab::EventKind::rebind_path, 10s, std::nullopt);
+  start_world();
+  run_steady_load(1s, 16_KiB);
+  world_->run_for(9s);
+  run_steady_load(1s, 16_KiB);
+  expect_all_delivered_once(1s);
+  EXPECT_LT(get_max_latency(), 300ms);
+  expect_no_reconnect();
+}
+
+TEST_F(PathTest, ProbingFindsEachPathsMtu) {
+  std::vector<lab::PathSpec> paths(3, make_path(20ms, 20));
+  paths[1].mtu = 1400;
+  paths[2].mtu = 1280;
+  add_gateways(1, paths);
+  start_world();
+  send_messages(0, 24, 1_MiB);
+  expect_all_delivered_once(10s);
+  for (std::uint32_t index = 0; index < paths.size(); ++index) {
+    EXPECT_LE(get_path(index).mtu, paths[index].mtu);
+    EXPECT_GT(get_path(index).mtu, paths[index].mtu - 60);
+  }
+}
+
+TEST_F(PathTest, MtuBlackHoleIsDetected) {
+  add_gateways(1, {make_path(20ms, 100)});
+  add_event(lab::EventKind::set_path, 3s, std::nullopt).path_changes = {{.mtu = 1280}};
+  start_world();
+  run_steady_load(1900ms, 16_KiB);
+  ASSERT_GT(get_path(0).mtu, 1400U);
+  run_steady_load(3s, 16_KiB);
+  expect_all_delivered_once(1s);
+  EXPECT_LE(get_path(0).mtu, 1280U);
+  EXPECT_LT(get_max_latency(), 2s);
+  expect_no_reconnect();
+}
+
+TEST_F(PathTest, Ipv6WorksAtItsMinimumMtu) {
+  lab::PathSpec path = make_path(20ms, 100);
+  path.mtu = 1280;
+  add_gateways(1, {path});
+  config_.deployment.uses_ipv6 = true;
+  start_world();
+  send_messages(0, 2, 4_MiB);
+  expect_all_delivered_once(2s);
+  EXPECT_TRUE(get_path(0).remote_address.starts_with("[fd00:"));
+}
+
+}  // namespace
+}  // namespace pullwire::sim

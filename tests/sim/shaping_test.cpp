@@ -1,0 +1,72 @@
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+using ShapingTest = WorldTest;
+
+TEST_F(ShapingTest, WeightsDivideAContendedLink) {
+  add_gateways(2, {make_path(20ms, 200)});
+  config_.scenario.aggregators.link_bits_per_second = 40e6;
+  config_.scenario.aggregators.link_buffer_bytes = 256_KiB;
+  start_world();
+  set_policy(0, {.weight = 3});
+  send_messages(0, 500, 32_KiB);
+  send_messages(1, 500, 32_KiB);
+  world_->run_for(3s);
+  EXPECT_NEAR(static_cast<double>(count_delivered(0)) / static_cast<double>(count_delivered(1)), 3,
+              0.5);
+}
+
+TEST_F(ShapingTest, RateCapHoldsBackOneSenderOnly) {
+  add_gateways(2, {make_path(20ms, 100)});
+  config_.deployment.standing_credit = 64_KiB;
+  start_world();
+  set_policy(0, {.rate_cap = 1_MiB});
+  send_messages(0, 500, 16_KiB);
+  send_messages(1, 500, 16_KiB);
+  world_->run_for(4s);
+  EXPECT_NEAR(static_cast<double>(count_delivered(0)), 245, 20);
+  EXPECT_EQ(count_delivered(1), 500U);
+}
+
+TEST_F(ShapingTest, PausedSenderWaitsUntilItIsResumed) {
+  add_gateways(2, {make_path(20ms, 100)});
+  start_world();
+  set_policy(0, {.paused = true});
+  run_steady_load(1s, 2_KiB);
+  world_->run_for(60s);
+  EXPECT_EQ(count_delivered(0), 0U);
+  EXPECT_EQ(count_delivered(1), 100U);
+  set_policy(0, {});
+  expect_all_delivered_once(1s);
+  expect_no_reconnect();
+}
+
+TEST_F(ShapingTest, PausedReceiverAdmitsNothing) {
+  add_gateways(2, {make_path(20ms, 100)});
+  start_world();
+  get_receiver().get_host().access_core().set_paused(true);
+  run_steady_load(1s, 2_KiB);
+  world_->run_for(60s);
+  EXPECT_EQ(get_receiver().get_host().take_peak_unconsumed_bytes(), 0U);
+  get_receiver().get_host().access_core().set_paused(false);
+  expect_all_delivered_once(1s);
+  expect_no_reconnect();
+}
+
+TEST_F(ShapingTest, TrimmedPacketsAreReportedAndSentAgain) {
+  add_gateways(20, {make_path(20ms, 100)});
+  config_.scenario.aggregators = {
+      .link_bits_per_second = 100e6, .link_buffer_bytes = 64_KiB, .trimming = true};
+  config_.deployment.standing_credit = 4_MiB;
+  start_world();
+  for (std::size_t sender = 0; sender < 20; ++sender) {
+    send_messages(sender, 1, 64_KiB);
+  }
+  expect_all_delivered_once(3s);
+  EXPECT_GT(get_statistics().trimmed_packets, 20U);
+}
+
+}  // namespace
+}  // namespace pullwire::sim
