@@ -1,0 +1,112 @@
+#include "lab/sim/scenario_simulation.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "lab/check/checker.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+constexpr std::string_view kScenario = R"(
+name = "small"
+duration_s = 5
+[aggregators]
+count = 2
+link_mbit = 200
+consume_jitter_ms = 10
+[[gateways]]
+count = 6
+paths = [
+  { rtt_ms = [10, 40], mbit = 100, loss = 0.002, jitter_ms = 1 },
+  { rtt_ms = [40, 80], mbit = 30, loss = 0.01, reorder = 0.01, duplicate = 0.01, corrupt = 0.01 },
+]
+[load]
+messages_per_s = 200
+sizes = [{ weight = 1, min_kib = 2, max_kib = 64 }]
+)";
+
+std::string make_event(std::string_view kind, std::string_view keys = "") {
+  return fmt::format("[[events]]\nat_s = 3\nfor_s = 1\nkind = \"{}\"\n{}\n", kind, keys);
+}
+
+lab::CheckedRun simulate_and_check(const std::string& events,
+                                   const std::vector<std::string>& overrides = {}) {
+  const auto scenario = lab::parse_scenario(std::string(kScenario) + events, "test", overrides);
+  EXPECT_TRUE(scenario) << scenario.error().message;
+  SimulationResult result = simulate_scenario(*scenario);
+  lab::CheckedRun run = *lab::check_records(*scenario, result.metadata, std::move(result.records));
+  EXPECT_THAT(run.violations.examples, testing::IsEmpty());
+  EXPECT_THAT(run.invalid_reasons, testing::IsEmpty());
+  EXPECT_GT(run.messages.size(), 1500U);
+  return run;
+}
+
+std::vector<std::int64_t> list_latencies(const lab::CheckedRun& run) {
+  std::vector<std::int64_t> latencies;
+  for (const lab::MessageRow& row : run.messages) {
+    latencies.push_back(row.get_latency_ns());
+  }
+  return latencies;
+}
+
+Duration get_max_latency(const lab::CheckedRun& run) {
+  return Duration(std::ranges::max(list_latencies(run)));
+}
+
+TEST(ScenarioSimulationTest, SeedDeterminesTheRun) {
+  const std::vector<std::int64_t> latencies = list_latencies(simulate_and_check(""));
+  EXPECT_EQ(latencies, list_latencies(simulate_and_check("")));
+  EXPECT_NE(latencies, list_latencies(simulate_and_check("", {"seed=2"})));
+  EXPECT_GE(Duration(std::ranges::min(latencies)), 10ms);
+  EXPECT_LT(Duration(std::ranges::max(latencies)), 900ms);
+}
+
+TEST(ScenarioSimulationTest, PausesAndStallsDelayMessagesForTheirLength) {
+  for (const char* kind : {"pause_aggregator", "pause_gateways", "stall_consumer"}) {
+    const lab::CheckedRun run = simulate_and_check(make_event(kind));
+    EXPECT_GT(get_max_latency(run), 950ms) << kind;
+    EXPECT_EQ(run.gateway_totals.reconnects, 0U) << kind;
+  }
+}
+
+TEST(ScenarioSimulationTest, DurableEndsSurviveKills) {
+  for (const std::string& event : {make_event("kill_gateways"), make_event("kill_aggregator"),
+                                   make_event("kill_aggregator", "disk = \"stale\""),
+                                   make_event("kill_aggregator", "disk = \"empty\"")}) {
+    const lab::CheckedRun run = simulate_and_check(event, {"durable=true"});
+    EXPECT_GT(get_max_latency(run), 950ms) << event;
+    EXPECT_EQ(std::ranges::count(run.messages, 1, &lab::MessageRow::applied_count),
+              std::ssize(run.messages))
+        << event;
+  }
+}
+
+TEST(ScenarioSimulationTest, KillWithoutTheOutboxDestroysCopies) {
+  for (const auto& [durable, disk] : {std::pair("durable=false", "disk = \"kept\""),
+                                      std::pair("durable=true", "disk = \"stale\""),
+                                      std::pair("durable=true", "disk = \"empty\"")}) {
+    const lab::CheckedRun run = simulate_and_check(make_event("kill_gateways", disk), {durable});
+    EXPECT_GT(std::ranges::count(run.messages, true, &lab::MessageRow::copy_destroyed), 0) << disk;
+  }
+}
+
+TEST(ScenarioSimulationTest, StandbyReplacesAKilledAggregator) {
+  const lab::CheckedRun run = simulate_and_check("[[events]]\nat_s = 3\nkind = \"kill_aggregator\"",
+                                                 {"durable=true", "aggregators.standby=true"});
+  EXPECT_LT(get_max_latency(run), 2s);
+  EXPECT_EQ(run.gateway_totals.reconnects, 12U);
+}
+
+TEST(ScenarioSimulationTest, RejectionsReleasesNoticeAndColdStartWorkTogether) {
+  const lab::CheckedRun run = simulate_and_check(
+      "", {"cold_start=true", "load.notice_ms=50", "load.ordered=false",
+           "aggregators.reject_fraction=0.1", "aggregators.release_fraction=0.1"});
+  EXPECT_GT(
+      std::ranges::count(run.messages, lab::RecordedOutcome::rejected, &lab::MessageRow::outcome),
+      100);
+  EXPECT_GT(std::ranges::count(run.messages, 2U, &lab::MessageRow::handed_count), 100);
+}
+
+}  // namespace
+}  // namespace pullwire::sim
