@@ -25,7 +25,8 @@ void CreditAudit::record_arrival(Packet& packet) {
   }
 }
 
-std::optional<std::string> CreditAudit::check_statistics(const ReceiverStatistics& statistics) {
+std::optional<std::string> CreditAudit::check_statistics(const ReceiverStatistics& statistics,
+                                                         bool may_refuse_packets) {
   const CreditStatistics& credit = statistics.credit;
   const CreditStatistics previous = std::exchange(previous_, credit);
   const std::uint64_t returned = credit.arrived + credit.lost + credit.written_off + credit.expired;
@@ -38,7 +39,8 @@ std::optional<std::string> CreditAudit::check_statistics(const ReceiverStatistic
     return fmt::format("a credit counter decreased from {} to {}", describe_credit(previous),
                        describe_credit(credit));
   }
-  if (credit.arrived + credit.late != crossed_bytes_) {
+  const std::uint64_t counted_bytes = credit.arrived + credit.late;
+  if (counted_bytes > crossed_bytes_ || (counted_bytes < crossed_bytes_ && !may_refuse_packets)) {
     return fmt::format("{} bytes of data packets crossed the links, but {}", crossed_bytes_,
                        describe_credit(credit));
   }

@@ -15,8 +15,10 @@ class CreditAudit {
  public:
   /// Call it for each packet that a shard found authentic and new.
   void record_arrival(Packet& packet);
-  /// Returns a description of the first broken invariant.
-  std::optional<std::string> check_statistics(const ReceiverStatistics& statistics);
+  /// Returns a description of the first broken invariant. With `may_refuse_packets`, data
+  /// that was sent without credit may be left uncounted.
+  std::optional<std::string> check_statistics(const ReceiverStatistics& statistics,
+                                              bool may_refuse_packets);
 
  private:
   /// IP bytes of the packets that spent credit.

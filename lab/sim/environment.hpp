@@ -54,6 +54,10 @@ class Environment {
   /// Returns an offset of up to 1000 hours in either direction.
   Duration draw_clock_offset() { return make_random().draw_duration(-999h, 999h); }
 
+  /// Whether a sender may have broken the protocol, so that receivers may refuse its packets.
+  bool has_greedy_sender() const { return has_greedy_sender_; }
+  void record_greedy_sender() { has_greedy_sender_ = true; }
+
   /// Records the first violation and stops the loop.
   void report_violation(std::string_view description);
   const std::optional<std::string>& get_violation() const { return violation_; }
@@ -79,6 +83,7 @@ class Environment {
   EventLoop loop_;
   Fabric fabric_;
   Instant origin_;
+  bool has_greedy_sender_ = false;
   TraceLevel trace_level_ = TraceLevel::none;
   std::optional<std::string> violation_;
 };

@@ -26,6 +26,8 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           {"restore_outbox", &FaultInjector::restore_outbox},
           {"clone_outbox", &FaultInjector::clone_outbox},
           {"announce_falsely", &FaultInjector::announce_falsely},
+          {"ignore_windows", &FaultInjector::ignore_windows},
+          {"restart_repeatedly", &FaultInjector::restart_repeatedly},
           {"remove_uplink", &FaultInjector::remove_uplink},
           {"kill_receiver", &FaultInjector::kill_receiver},
           {"drain_receiver", &FaultInjector::drain_receiver},
@@ -113,6 +115,11 @@ void FaultInjector::leave_lasting_faults() {
   if (random_.draw_chance(0.2)) {
     world_.get_environment().trace("S{} is paused for good", sender_);
     get_sender_host().get_process().pause();
+    world_.excuse_sender(sender_);
+  } else if (random_.draw_chance(0.1)) {
+    world_.get_environment().trace("S{} is greedy for good", sender_);
+    make_sender_greedy();
+    world_.excuse_sender(sender_);
   }
   if (config.scenario.aggregators.standby && random_.draw_chance(0.3)) {
     world_.get_environment().trace("R{} is paused for good", receiver_);
@@ -216,9 +223,36 @@ bool FaultInjector::announce_falsely() {
     return false;
   }
   for (std::uint32_t count = random_.draw_between(1, 100); count > 0; --count) {
-    host.access_core().announce_message(host.read_clock(),
-                                        receiver_ % world_.get_config().scenario.aggregators.count,
+    host.access_core().announce_message(host.read_clock(), get_aggregator(),
                                         random_.draw_index(1024_MiB), draw_fault_length(random_));
+  }
+  return true;
+}
+
+void FaultInjector::make_sender_greedy() {
+  world_.get_environment().record_greedy_sender();
+  get_sender_host().set_greed(
+      random_.draw_choice<Greed>({{true, false}, {false, true}, {true, true}}));
+}
+
+bool FaultInjector::ignore_windows() {
+  make_sender_greedy();
+  schedule_undo([&host = get_sender_host()] { host.set_greed({}); });
+  return true;
+}
+
+bool FaultInjector::restart_repeatedly() {
+  Environment& environment = world_.get_environment();
+  const Duration interval = random_.draw_log_duration(5ms, 500ms);
+  const Duration end =
+      std::min(world_.get_config().scenario.duration,
+               environment.get_elapsed() + interval * random_.draw_choice({3, 12, 80}));
+  for (Duration time = environment.get_elapsed(); time < end; time += interval) {
+    environment.schedule_at(time, [this, index = sender_, aggregator = get_aggregator()] {
+      world_.kill_sender(index);
+      world_.start_sender(index);
+      world_.get_senders()[index].send_message({.size = 100, .aggregator = aggregator});
+    });
   }
   return true;
 }
@@ -278,8 +312,7 @@ bool FaultInjector::cut_receiver_power() {
 }
 
 bool FaultInjector::fail_receipt_store() {
-  ApplicationStore* store =
-      world_.get_store(receiver_ % world_.get_config().scenario.aggregators.count);
+  ApplicationStore* store = world_.get_store(get_aggregator());
   if (store == nullptr) {
     fail_disk(get_receiver_host().get_disk());
     return world_.get_config().receipt_mode == ReceiptMode::directory;

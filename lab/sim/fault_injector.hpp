@@ -16,8 +16,8 @@ class FaultInjector {
   /// Draws a subset of the fault kinds, and then faults of those kinds. Few kinds at a time reach
   /// states that a mix of all would keep resetting.
   void schedule_faults();
-  /// Undoes every fault. Afterwards one sender and one receiver of a standby pair may be dead or
-  /// paused for good.
+  /// Undoes every fault. Afterwards one sender may stay paused or greedy, and one receiver of a
+  /// standby pair paused.
   void heal_world();
 
  private:
@@ -34,6 +34,9 @@ class FaultInjector {
   void draw_targets();
   SenderHost& get_sender_host() { return world_.get_senders()[sender_].get_host(); }
   ReceiverHost& get_receiver_host() { return world_.get_receivers()[receiver_].get_host(); }
+  std::uint32_t get_aggregator() const {
+    return receiver_ % world_.get_config().scenario.aggregators.count;
+  }
   void schedule_sender_start(std::uint32_t index);
   void schedule_receiver_start();
   void pause_process(Process& process);
@@ -43,6 +46,7 @@ class FaultInjector {
   const DiskSnapshot& draw_snapshot(const std::vector<DiskSnapshot>& snapshots);
   /// Calls `apply(host, true)` on the receiver now, and `apply(host, false)` later.
   bool change_setting(const std::function<void(ReceiverHost&, bool)>& apply);
+  void make_sender_greedy();
   void leave_lasting_faults();
 
   bool kill_sender();
@@ -53,6 +57,8 @@ class FaultInjector {
   bool restore_outbox();
   bool clone_outbox();
   bool announce_falsely();
+  bool ignore_windows();
+  bool restart_repeatedly();
   bool remove_uplink();
   bool kill_receiver();
   bool drain_receiver();

@@ -1,5 +1,7 @@
 #include "lab/sim/fault_simulation.hpp"
 
+#include <bit>
+
 #include "lab/sim/fault_injector.hpp"
 #include "lab/sim/random_world.hpp"
 
@@ -8,7 +10,7 @@ namespace {
 
 constexpr std::uint64_t kRandomStream = 0x53;
 /// Several times what the slowest path needs for a gateway's whole load.
-constexpr Duration kHealingTimeout = 300s;
+constexpr Duration kHealingTimeout = 60s;
 constexpr std::uint64_t kMaxBytesPerSender = 1_MiB;
 
 ConsumerBehavior draw_behavior(SeededSource& random) {
@@ -35,7 +37,7 @@ void schedule_load(SeededSource& random, World& world, ObservedSender& sender) {
   sender.set_acknowledgement_delay(random.draw_choice<Duration>({0ms, 0ms, 20ms, 1s}));
   std::uint64_t byte_count = 0;
   Duration time{};
-  for (std::uint32_t count = random.draw_choice({3U, 30U, 100U, 300U});
+  for (std::uint32_t count = random.draw_choice({3U, 3U, 30U, 30U, 100U, 300U, 1000U});
        count > 0 && byte_count < kMaxBytesPerSender; --count) {
     if (random.draw_chance(0.3)) {
       time = random.draw_duration({}, world.get_config().scenario.duration);
@@ -122,6 +124,9 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
     sender.send_message(draw_message(random, config, 0));
   }
   world.finish_work(kHealingTimeout);
+  const Duration healing_time = world.get_environment().get_elapsed() - config.scenario.duration;
+  ++result.counts[fmt::format("finished_within_{:03}_s",
+                              std::bit_ceil<std::uint64_t>(healing_time / 1s + 1))];
   world.close_and_check_budgets();
   count_observations(world, result.counts);
   result.violation = world.get_environment().get_violation();

@@ -112,7 +112,7 @@ void ObservedSender::handle_event(const Event& event) {
   if (event.kind == EventKind::connect_failed) {
     last_handshake_error_ = event.error->message;
   } else if (event.error && event.error->code == ErrorCode::protocol &&
-             event.error->message != last_handshake_error_) {
+             event.error->message != last_handshake_error_ && !environment_.has_greedy_sender()) {
     environment_.report_violation("a protocol error between correct peers: " +
                                   event.error->message);
   }

@@ -17,9 +17,10 @@ std::string get_rejection_reason(Tag tag) {
 }
 
 Oracle::Oracle(Environment& environment, std::vector<SenderDescription> senders,
-               std::uint32_t aggregator_count, bool has_durable_receipts)
+               std::uint32_t aggregator_count, bool has_durable_receipts, bool has_standby)
     : environment_(environment),
       has_durable_receipts_(has_durable_receipts),
+      has_standby_(has_standby),
       aggregators_(aggregator_count) {
   for (const SenderDescription& description : senders) {
     senders_.push_back(
@@ -41,7 +42,8 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
   const std::map<Tag, Obligation> previous = std::exchange(state.obligations, {});
   state.is_closing = false;
   for (const Tag tag : pending_tags) {
-    const MessageHistory& message = messages_.at(tag);
+    MessageHistory& message = messages_.at(tag);
+    message.is_cloned |= message.sender != sender;
     Connection& connection = state.connections[message.aggregator];
     state.obligations[tag] = {.is_stored = true};
     connection.pending_bytes += message.size;
@@ -167,6 +169,13 @@ void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
     for (const StreamRange& range : event.ranges) {
       record_stored_range(state, aggregator, range);
     }
+  } else if (event.kind == EventKind::disconnected) {
+    for (const auto& [tag, obligation] : state.obligations) {
+      MessageHistory& message = messages_[tag];
+      message.has_outlived_session |= message.sender == sender &&
+                                      message.aggregator == aggregator &&
+                                      !aggregators_[aggregator].was_drained;
+    }
   } else if (event.kind == EventKind::receipts_lost) {
     state.connections[aggregator].expects_receipts_lost = false;
   } else if (event.kind == EventKind::outbox_behind) {
@@ -213,6 +222,13 @@ bool Oracle::record_hand_over(ReceiverProcess process, const Delivery& delivery)
 
 void Oracle::check_repeat(ReceiverProcess process, const Delivery& delivery) {
   const MessageHistory& message = messages_[delivery.tag];
+  // The documented limit: neither end can know what a running clone gave to another process.
+  const bool is_undetectable = message.is_cloned &&
+                               (has_standby_ || !message.has_outlived_session) &&
+                               !message.holders.contains(process);
+  if (is_undetectable && !delivery.is_redelivered) {
+    return;
+  }
   if (!delivery.is_redelivered) {
     report_violation("P3", delivery.tag, "a repeat is not flagged");
   } else if (message.holders.contains(process)) {
@@ -304,6 +320,7 @@ void Oracle::record_outbox_clone(std::uint32_t sender) {
 
 void Oracle::record_receiver_stop(ReceiverProcess process, bool is_drained) {
   const auto aggregator = static_cast<std::uint32_t>(process.host % aggregators_.size());
+  aggregators_[aggregator].was_drained |= is_drained;
   for (Sender& sender : senders_) {
     // The process may have stored its catch-up and died before its reply got through.
     Connection& connection = sender.connections[aggregator];

@@ -45,6 +45,11 @@ struct MessageHistory {
   /// Whether the receipt is known to be in the store as it is now.
   bool has_receipt = false;
 
+  /// Whether a clone got a copy while the accepting process kept running, and whether that process
+  /// has since lost a session in a way that may hide what the clone did.
+  bool is_cloned = false;
+  bool has_outlived_session = false;
+
   /// The first outcome.
   std::optional<Outcome> outcome;
   std::optional<Duration> outcome_time;
@@ -64,7 +69,7 @@ std::string get_rejection_reason(Tag tag);
 class Oracle {
  public:
   Oracle(Environment& environment, std::vector<SenderDescription> senders,
-         std::uint32_t aggregator_count, bool has_durable_receipts);
+         std::uint32_t aggregator_count, bool has_durable_receipts, bool has_standby);
 
   const std::vector<MessageHistory>& get_messages() const { return messages_; }
   Tag get_next_tag() const { return messages_.size(); }
@@ -134,6 +139,7 @@ class Oracle {
   struct Aggregator {
     bool has_lost_receipts = false;
     bool has_foreign_receipts = false;
+    bool was_drained = false;
   };
 
   struct Release {
@@ -152,6 +158,7 @@ class Oracle {
 
   Environment& environment_;
   bool has_durable_receipts_;
+  bool has_standby_;
   std::vector<MessageHistory> messages_;
   std::set<MessageId> used_ids_;
   std::vector<Sender> senders_;

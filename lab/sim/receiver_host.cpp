@@ -170,7 +170,11 @@ ReceiverStatistics ReceiverHost::collect_statistics(bool include_connections) {
     instance_->core.get_shard(index).add_statistics(read_clock(), include_connections, statistics);
   }
   peak_unconsumed_bytes_ = std::max(peak_unconsumed_bytes_, statistics.peak_unconsumed_bytes);
-  if (const auto violation = instance_->audit.check_statistics(statistics)) {
+  if (peak_unconsumed_bytes_ > config_.budget.memory_budget) {
+    environment_.report_violation("P7: unconsumed_bytes exceeds memory_budget");
+  }
+  if (const auto violation =
+          instance_->audit.check_statistics(statistics, environment_.has_greedy_sender())) {
     environment_.report_violation(fmt::format("{}: {}", config_.name, *violation));
   }
   return statistics;

@@ -7,6 +7,7 @@
 #include "lab/fake_crypto/fake_tls_engine.hpp"
 #include "lab/fake_disk/fake_disk.hpp"
 #include "lab/sim/environment.hpp"
+#include "lab/sim/greedy_sender.hpp"
 #include "lab/sim/process.hpp"
 #include "sender/sender_core.hpp"
 
@@ -42,6 +43,7 @@ class SenderHost final : public Endpoint {
   void kill_process();
   /// Calls SenderCore::close as soon as no outbox batch is out.
   void begin_close();
+  void set_greed(const Greed& greed) { greed_ = greed; }
   /// Whether the core is closed and its last outbox records are stored.
   bool is_closed() const;
 
@@ -83,7 +85,9 @@ class SenderHost final : public Endpoint {
   SeededSource random_;
   lab::FakeDisk disk_;
   FakeTlsEngine tls_engine_;
-  TlsClientHandshakeFactory handshakes_;
+  TlsClientHandshakeFactory tls_handshakes_;
+  Greed greed_;
+  GreedyHandshakeFactory handshakes_;
   Process process_;
   Thread thread_;
   Socket socket_;

@@ -29,7 +29,7 @@ World::World(WorldConfig config)
       environment_(config_.scenario, config_.host_model, {}),
       payloads_(static_cast<std::uint32_t>(config_.deployment.max_message_size)),
       oracle_(environment_, describe_senders(config_), config_.scenario.aggregators.count,
-              config_.receipt_mode != ReceiptMode::memory),
+              config_.receipt_mode != ReceiptMode::memory, config_.scenario.aggregators.standby),
       stores_(config_.scenario.aggregators.count) {
   environment_.set_trace_level(config_.trace_level);
   create_receivers();
@@ -68,8 +68,7 @@ void World::run_for(Duration duration) {
 
 std::optional<std::string> World::find_unfinished_work() {
   for (const std::uint32_t index : enabled_senders_) {
-    const Process& process = senders_[index].get_host().get_process();
-    if (process.is_running() || !process.is_alive()) {
+    if (!excused_senders_.contains(index)) {
       if (const auto work = senders_[index].find_unfinished_work()) {
         return fmt::format("{} at S{}", *work, index);
       }

@@ -52,6 +52,8 @@ class World {
   /// Runs until each sender that is running or due to start has all its outcomes and reports.
   /// Reports a violation after `timeout`.
   void finish_work(Duration timeout);
+  /// `finish_work` does not wait for this sender.
+  void excuse_sender(std::uint32_t index) { excused_senders_.insert(index); }
   /// Closes every running sender, and requires each receiver's budget to become whole.
   void close_and_check_budgets();
 
@@ -87,6 +89,7 @@ class World {
   std::deque<ObservedSender> senders_;
   /// The senders that were started and not stopped since, even if opening the outbox failed.
   std::set<std::uint32_t> enabled_senders_;
+  std::set<std::uint32_t> excused_senders_;
 };
 
 }  // namespace pullwire::sim

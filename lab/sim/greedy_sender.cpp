@@ -1,0 +1,93 @@
+#include "lab/sim/greedy_sender.hpp"
+
+#include <algorithm>
+
+#include "path/packet_builder.hpp"
+#include "wire/frames.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+std::vector<std::byte> encode_window(const WindowFrame& window) {
+  std::vector<std::byte> bytes(kBaseDatagramSize);
+  ByteWriter writer(bytes);
+  write_frame(writer, window);
+  bytes.resize(bytes.size() - writer.get_remaining());
+  return bytes;
+}
+
+/// Rewrites the window in `body`, unless that would change its size.
+void falsify_window(std::span<std::byte> body, const Greed& greed) {
+  ReceiverPacket packet;
+  if (!parse_packet(body, packet) || !packet.window) {
+    return;
+  }
+  WindowFrame window = *packet.window;
+  const auto position = std::ranges::search(body, encode_window(window));
+  window.credit_limit *= greed.ignores_link_credit ? 2 : 1;
+  window.is_open |= greed.ignores_admission;
+  if (const std::vector<std::byte> bytes = encode_window(window); bytes.size() == position.size()) {
+    std::ranges::copy(bytes, position.begin());
+  }
+}
+
+class GreedyProtector final : public PacketProtector {
+ public:
+  GreedyProtector(std::unique_ptr<PacketProtector> inner, const Greed& greed)
+      : inner_(std::move(inner)), greed_(greed) {}
+
+  void seal_packet(std::uint8_t path_index, std::uint64_t packet_number,
+                   std::span<std::byte> packet) override {
+    inner_->seal_packet(path_index, packet_number, packet);
+  }
+  bool open_packet(std::uint8_t path_index, std::uint64_t packet_number,
+                   std::span<std::byte> packet) override {
+    const bool is_authentic = inner_->open_packet(path_index, packet_number, packet);
+    if (is_authentic && (greed_.ignores_link_credit || greed_.ignores_admission)) {
+      falsify_window(get_packet_body(packet), greed_);
+    }
+    return is_authentic;
+  }
+  bool is_exhausted() const override { return inner_->is_exhausted(); }
+
+ private:
+  std::unique_ptr<PacketProtector> inner_;
+  const Greed& greed_;
+};
+
+class GreedyHandshake final : public ClientHandshake {
+ public:
+  GreedyHandshake(std::unique_ptr<ClientHandshake> inner, const Greed& greed)
+      : inner_(std::move(inner)), greed_(greed) {}
+
+  bool handle_datagram(Instant now, const Datagram& datagram) override {
+    return inner_->handle_datagram(now, datagram);
+  }
+  Instant poll_transmit(Instant now, TransmitQueue& output) override {
+    return inner_->poll_transmit(now, output);
+  }
+  bool has_response() const override { return inner_->has_response(); }
+  std::optional<Result<CompletedHandshake>> take_result() override {
+    std::optional<Result<CompletedHandshake>> result = inner_->take_result();
+    if (result && *result) {
+      std::unique_ptr<PacketProtector>& protector = (*result)->peer.protector;
+      protector = std::make_unique<GreedyProtector>(std::move(protector), greed_);
+    }
+    return result;
+  }
+
+ private:
+  std::unique_ptr<ClientHandshake> inner_;
+  const Greed& greed_;
+};
+
+}  // namespace
+
+std::unique_ptr<ClientHandshake> GreedyHandshakeFactory::start_handshake(
+    Instant now, const std::string& receiver_name, std::vector<Route> routes,
+    std::vector<std::byte> request) {
+  return std::make_unique<GreedyHandshake>(
+      inner_.start_handshake(now, receiver_name, std::move(routes), std::move(request)), greed_);
+}
+
+}  // namespace pullwire::sim
