@@ -237,7 +237,12 @@ void FaultInjector::make_sender_greedy() {
 
 bool FaultInjector::ignore_windows() {
   make_sender_greedy();
-  schedule_undo([&host = get_sender_host()] { host.set_greed({}); });
+  // The receiver drops what it did not ask for, so only a restart repairs the sender's state.
+  schedule_undo([this, index = sender_] {
+    world_.get_senders()[index].get_host().set_greed({});
+    world_.kill_sender(index);
+    world_.start_sender(index);
+  });
   return true;
 }
 

@@ -9,8 +9,6 @@ namespace pullwire::sim {
 namespace {
 
 constexpr std::uint64_t kRandomStream = 0x53;
-/// Several times what the slowest path needs for a gateway's whole load.
-constexpr Duration kHealingTimeout = 60s;
 constexpr std::uint64_t kMaxBytesPerSender = 1_MiB;
 
 ConsumerBehavior draw_behavior(SeededSource& random) {
@@ -123,10 +121,10 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
   for (ObservedSender& sender : world.get_senders()) {
     sender.send_message(draw_message(random, config, 0));
   }
-  world.finish_work(kHealingTimeout);
-  const Duration healing_time = world.get_environment().get_elapsed() - config.scenario.duration;
-  ++result.counts[fmt::format("finished_within_{:03}_s",
-                              std::bit_ceil<std::uint64_t>(healing_time / 1s + 1))];
+  const Duration max_stall = world.finish_work();
+  ++result.counts[fmt::format("longest_stall_below_{:02}_s",
+                              std::bit_ceil<std::uint64_t>(max_stall / 1s + 1))];
+  world.get_environment().trace("the longest stall took {:.1f} s", to_seconds(max_stall));
   world.close_and_check_budgets();
   count_observations(world, result.counts);
   result.violation = world.get_environment().get_violation();

@@ -96,6 +96,7 @@ void ObservedSender::handle_start() {
 void ObservedSender::handle_completion(const Completion::Data& completion) {
   environment_.trace("S{} hears {} for tag {}", get_index(), to_string(completion.outcome),
                      completion.tag);
+  outcome_time_ = environment_.get_elapsed();
   oracle_.record_completion(get_index(), completion);
   host_.get_process().post(
       random_.draw_duration({}, max_acknowledgement_delay_), [this, completion] {

@@ -32,6 +32,8 @@ class ObservedSender final : public SenderApplication {
   /// The message waits in the application until the process runs and has room for it.
   void send_message(const PlannedMessage& message);
   void set_acknowledgement_delay(Duration maximum) { max_acknowledgement_delay_ = maximum; }
+  /// Returns the time since t=0 of the latest outcome.
+  Duration get_outcome_time() const { return outcome_time_; }
   /// Describes what the application still waits for.
   std::optional<std::string> find_unfinished_work() const;
 
@@ -56,6 +58,7 @@ class ObservedSender final : public SenderApplication {
   SenderHost host_;
   std::vector<Connection> connections_;
   Duration max_acknowledgement_delay_{};
+  Duration outcome_time_{};
   std::string last_handshake_error_;
   EventCounts event_counts_;
 };

@@ -7,6 +7,12 @@
 #include "lab/sim/host_configs.hpp"
 
 namespace pullwire::sim {
+namespace {
+
+/// The documented number of finished streams whose receipts are kept for each sender name.
+constexpr std::uint32_t kKeptStreamCount = 64;
+
+}  // namespace
 
 std::uint32_t get_rejection_code(Tag tag) {
   return static_cast<std::uint32_t>(tag * 2'654'435'761U);
@@ -36,11 +42,16 @@ std::uint32_t Oracle::get_name_index(const MessageHistory& message) const {
   return senders_[message.sender].description.name_index;
 }
 
+bool Oracle::may_be_evicted(std::uint32_t name_index) const {
+  return rolled_back_names_.contains(name_index) && start_counts_.at(name_index) > kKeptStreamCount;
+}
+
 void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& pending_tags,
                                  const std::vector<Completion::Data>& recovered_outcomes) {
   Sender& state = senders_[sender];
   const std::map<Tag, Obligation> previous = std::exchange(state.obligations, {});
   state.is_closing = false;
+  ++start_counts_[state.description.name_index];
   for (const Tag tag : pending_tags) {
     MessageHistory& message = messages_.at(tag);
     message.is_cloned |= message.sender != sender;
@@ -222,11 +233,11 @@ bool Oracle::record_hand_over(ReceiverProcess process, const Delivery& delivery)
 
 void Oracle::check_repeat(ReceiverProcess process, const Delivery& delivery) {
   const MessageHistory& message = messages_[delivery.tag];
-  // The documented limit: neither end can know what a running clone gave to another process.
-  const bool is_undetectable = message.is_cloned &&
-                               (has_standby_ || !message.has_outlived_session) &&
-                               !message.holders.contains(process);
-  if (is_undetectable && !delivery.is_redelivered) {
+  // A documented limit: neither end knows what a running clone gives to another receiver process.
+  const bool is_undetectable =
+      message.is_cloned && !message.holders.contains(process) &&
+      (has_standby_ || (!message.has_outlived_session && !delivery.is_redelivered));
+  if (is_undetectable || (delivery.is_redelivered && may_be_evicted(get_name_index(message)))) {
     return;
   }
   if (!delivery.is_redelivered) {
@@ -270,7 +281,7 @@ void Oracle::record_release(ReceiverProcess process, const Delivery& delivery) {
 
 void Oracle::record_verdict(Tag tag, Verdict verdict, bool is_committed) {
   MessageHistory& message = messages_[tag];
-  if (is_committed && message.verdict) {
+  if (is_committed && message.verdict && !may_be_evicted(get_name_index(message))) {
     report_violation("P3", tag, "a second transaction committed");
   }
   message.verdict = verdict;
@@ -283,7 +294,8 @@ void Oracle::record_receiver_event(ReceiverProcess process, const Event& event) 
   if (event.kind != EventKind::receipts_lost) {
     return;
   }
-  if (!aggregators_[aggregator].has_lost_receipts) {
+  if (!aggregators_[aggregator].has_lost_receipts &&
+      !may_be_evicted(parse_sender_index(event.peer_name))) {
     environment_.report_violation("P5: receipts_lost, but the store was never rolled back");
   }
   for (Sender& sender : senders_) {

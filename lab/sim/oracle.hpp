@@ -155,6 +155,8 @@ class Oracle {
   void record_stored_range(Sender& sender, std::uint32_t aggregator, const StreamRange& range);
   void record_receipt_loss(std::uint32_t aggregator);
   std::uint32_t get_name_index(const MessageHistory& message) const;
+  /// Whether a restored outbox may be older than the oldest receipts that are kept.
+  bool may_be_evicted(std::uint32_t name_index) const;
 
   Environment& environment_;
   bool has_durable_receipts_;
@@ -165,6 +167,8 @@ class Oracle {
   std::vector<Aggregator> aggregators_;
   /// The names with an outbox that was rolled back, wiped or cloned.
   std::set<std::uint32_t> rolled_back_names_;
+  /// By name index.
+  std::map<std::uint32_t, std::uint32_t> start_counts_;
   /// Released messages that have not come again.
   std::vector<Release> releases_;
 };

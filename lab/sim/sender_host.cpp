@@ -144,6 +144,7 @@ void SenderHost::start_outbox_commit() {
     process_.post(return_delay, [this, status = instance_->outbox->commit_records(records)] {
       instance_->is_batch_out = false;
       access_core().handle_outbox_result(read_clock(), status);
+      notify_application();
     });
   });
 }

@@ -2,11 +2,15 @@
 
 #include <fmt/core.h>
 
+#include "wire/protocol_limits.hpp"
+
 namespace pullwire::sim {
 namespace {
 
 constexpr Duration kStartRetryDelay = 100ms;
 constexpr Duration kPollInterval = 10ms;
+/// Twice the protocol's longest timeout.
+constexpr Duration kStallTimeout = 2 * kReceiverIdleTimeout;
 
 std::uint32_t get_name_index(const WorldConfig& config, std::uint32_t gateway) {
   return config.has_clone_host && gateway + 1 == config.scenario.gateways.size() ? 0 : gateway;
@@ -66,32 +70,30 @@ void World::run_for(Duration duration) {
   environment_.get_loop().run_until(environment_.get_loop().get_time() + duration);
 }
 
-std::optional<std::string> World::find_unfinished_work() {
-  for (const std::uint32_t index : enabled_senders_) {
-    if (!excused_senders_.contains(index)) {
-      if (const auto work = senders_[index].find_unfinished_work()) {
-        return fmt::format("{} at S{}", *work, index);
-      }
-    }
-  }
-  return std::nullopt;
-}
-
-void World::finish_work(Duration timeout) {
-  const Duration deadline = environment_.get_elapsed() + timeout;
-  while (!environment_.get_violation()) {
+Duration World::finish_work(Duration timeout) {
+  const Duration start = environment_.get_elapsed();
+  Duration max_stall{};
+  for (bool is_finished = false; !is_finished && !environment_.get_violation();) {
     run_for(kPollInterval);
-    const std::optional<std::string> work = find_unfinished_work();
-    if (!work) {
-      return;
-    }
-    if (environment_.get_elapsed() >= deadline) {
-      for (ObservedReceiver& receiver : receivers_) {
-        receiver.get_host().trace_statistics();
+    is_finished = true;
+    const Duration now = environment_.get_elapsed();
+    for (const std::uint32_t index : enabled_senders_) {
+      const auto work = senders_[index].find_unfinished_work();
+      if (!work || excused_senders_.contains(index)) {
+        continue;
       }
-      environment_.report_violation(*work);
+      is_finished = false;
+      max_stall = std::max(max_stall, now - std::max(start, senders_[index].get_outcome_time()));
+      if (max_stall >= kStallTimeout || now - start >= timeout) {
+        for (ObservedReceiver& receiver : receivers_) {
+          receiver.get_host().trace_statistics();
+        }
+        environment_.report_violation(fmt::format("{} at S{}", *work, index));
+        break;
+      }
     }
   }
+  return max_stall;
 }
 
 void World::close_and_check_budgets() {

@@ -50,8 +50,9 @@ class World {
 
   void run_for(Duration duration);
   /// Runs until each sender that is running or due to start has all its outcomes and reports.
-  /// Reports a violation after `timeout`.
-  void finish_work(Duration timeout);
+  /// Reports a violation after `timeout`, or once any of them has heard no outcome for a minute.
+  /// Returns the longest time without an outcome.
+  Duration finish_work(Duration timeout = Duration::max());
   /// `finish_work` does not wait for this sender.
   void excuse_sender(std::uint32_t index) { excused_senders_.insert(index); }
   /// Closes every running sender, and requires each receiver's budget to become whole.
@@ -78,7 +79,6 @@ class World {
   /// Returns whether to try again.
   bool handle_start_result(const std::string& name, const Status& status);
   void wait_for_sender_exit(std::uint32_t index);
-  std::optional<std::string> find_unfinished_work();
 
   WorldConfig config_;
   Environment environment_;
