@@ -188,7 +188,11 @@ void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
                                       !aggregators_[aggregator].was_drained;
     }
   } else if (event.kind == EventKind::receipts_lost) {
-    state.connections[aggregator].expects_receipts_lost = false;
+    // A clone may hear the report instead of the original.
+    for (Sender& other : senders_) {
+      other.connections[aggregator].expects_receipts_lost &=
+          other.description.name_index != state.description.name_index;
+    }
   } else if (event.kind == EventKind::outbox_behind) {
     state.connections[aggregator].expects_outbox_behind = false;
     if (state.description.is_durable && !aggregators_[aggregator].has_foreign_receipts &&

@@ -50,6 +50,7 @@ Status SenderHost::start_process() {
   }
   process_.start();
   process_.post({}, [this] {
+    instance_->has_application_started = true;
     application_.handle_start();
     thread_.wake();
   });
@@ -150,6 +151,9 @@ void SenderHost::start_outbox_commit() {
 }
 
 void SenderHost::notify_application() {
+  if (!instance_->has_application_started) {
+    return;
+  }
   instance_->core.take_events(events_);
   instance_->core.take_completions(completions_);
   for (const Event& event : events_) {

@@ -67,6 +67,7 @@ class SenderHost final : public Endpoint {
 
     SenderCore core;
     std::unique_ptr<OutboxStore> outbox;
+    bool has_application_started = false;
     bool is_batch_out = false;
     bool is_closing = false;
     bool is_closed = false;
