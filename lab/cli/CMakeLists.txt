@@ -1,4 +1,4 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(pullwire-lab ${sources})
-target_link_libraries(pullwire-lab PRIVATE lab_run CLI11::CLI11)
+target_link_libraries(pullwire-lab PRIVATE lab_run lab_sim CLI11::CLI11)
