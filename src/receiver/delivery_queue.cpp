@@ -13,14 +13,14 @@ std::uint64_t get_charge(const Delivery& delivery) {
 }
 
 /// A released message may have a receipt that the application committed. So may one from before
-/// another receiver had the sender.
-bool needs_lookup(const Delivery& delivery) {
+/// another receiver had the sender, or one whose sender has had time to move to a standby.
+bool needs_lookup(Instant now, const Delivery& delivery) {
   return delivery.was_handed_over || delivery.epoch != delivery.sender->epoch ||
-         delivery.generation != delivery.sender->generation;
+         delivery.generation != delivery.sender->generation ||
+         now > delivery.sender->lease_expiry.load();
 }
 
-void hand_over(Instant now, std::unique_ptr<Delivery> delivery, DeliveryList& handed) {
-  delivery->is_redelivered |= now > delivery->sender->lease_expiry.load();
+void hand_over(std::unique_ptr<Delivery> delivery, DeliveryList& handed) {
   delivery->was_handed_over = true;
   handed.push_back(std::move(delivery));
 }
@@ -53,10 +53,10 @@ std::unique_ptr<Delivery> DeliveryQueue::pop_first_transmissions(Instant now, st
   std::uint64_t bytes = 0;
   for (; !repeat && !queue_.empty() && handed.size() < end_count; queue_.pop_front()) {
     bytes += get_charge(*queue_.front());
-    if (needs_lookup(*queue_.front())) {
+    if (needs_lookup(now, *queue_.front())) {
       repeat = std::move(queue_.front());
     } else {
-      hand_over(now, std::move(queue_.front()), handed);
+      hand_over(std::move(queue_.front()), handed);
     }
   }
   memory_.count_fetched(bytes);
@@ -95,7 +95,7 @@ Status DeliveryQueue::pop_deliveries(Instant now, std::size_t max_count, Deliver
     } else {
       delivery->epoch = stored->epoch;
       delivery->is_redelivered = true;
-      hand_over(now, std::move(delivery), handed);
+      hand_over(std::move(delivery), handed);
     }
   }
   return {};
