@@ -72,7 +72,7 @@ class SendQueue {
   /// Forgets that anything from `sequence` on was sent or acked.
   void rewind_to(std::uint64_t sequence);
   /// With `was_drained`, the receiver handed over no message that is still pending.
-  void end_session(bool was_drained);
+  void end_session(bool was_drained, bool is_durable);
 
   /// Returns whether the receiver has all bytes of the oldest message.
   bool is_first_message_acked() const;

@@ -70,7 +70,7 @@ void SenderConnection::update_routes(Instant now) {
 void SenderConnection::end_session(Instant now, const Error& error, bool was_drained) {
   last_round_trip_time_ = session_->get_round_trip_time();
   session_.reset();
-  ledger_.get_queue().end_session(was_drained);
+  ledger_.get_queue().end_session(was_drained, context_.is_durable);
   failover_time_ = now + kFailoverQuietTime;
   if (!handshake_) {
     connect_time_ = now + draw_jitter(kReconnectJitter);
