@@ -42,10 +42,14 @@ bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) 
       first_unknown_index = std::max(first_unknown_index, stream.index + 1);
     }
   }
+  // A store that knows none of the listed streams may itself be old, and then holds their
+  // predecessors, whose sequences are lower.
+  const Interval newer{first_unknown_index == 0 ? request.streams.front().sequences.begin : 0,
+                       kMaxCounter};
   return std::ranges::any_of(sender.streams, [&](const auto& entry) {
     const StreamRecord& stream = entry.second;
     return !listed_ids.contains(stream.id) && stream.index >= first_unknown_index &&
-           (!stream.decided.empty() || !stream.handed.empty());
+           (stream.decided.find_first(newer) || stream.handed.find_first(newer));
   });
 }
 
