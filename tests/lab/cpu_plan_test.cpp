@@ -1,0 +1,46 @@
+#include "lab/run/cpu_plan.hpp"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <set>
+
+namespace pullwire::lab {
+namespace {
+
+Scenario load_peak() {
+  return *load_scenario(PULLWIRE_SOURCE_DIR "/scenarios/peak.toml");
+}
+
+std::vector<unsigned> list_cpus(std::size_t count) {
+  std::vector<unsigned> cpus(count);
+  std::iota(cpus.begin(), cpus.end(), 0);
+  return cpus;
+}
+
+TEST(CpuPlanTest, GivesEachRoleItsOwnCpus) {
+  for (std::size_t count = 8; count <= 64; ++count) {
+    const CpuPlan plan = *make_cpu_plan(load_peak(), list_cpus(count), 0);
+    std::multiset<unsigned> used;
+    for (const auto* cpus : {&plan.emulator, &plan.aggregators, &plan.gateways}) {
+      EXPECT_FALSE(cpus->empty());
+      used.insert(cpus->begin(), cpus->end());
+    }
+    EXPECT_TRUE(std::ranges::equal(used, list_cpus(count)));
+    EXPECT_LE(plan.emulator.size(), count / 2);
+  }
+}
+
+TEST(CpuPlanTest, DoesNotPollOnSmallMachinesOrUnderLightLoad) {
+  EXPECT_TRUE(make_cpu_plan(load_peak(), list_cpus(2), 0)->emulator.empty());
+  EXPECT_TRUE(make_cpu_plan(scale_load(load_peak(), 0.01), list_cpus(32), 0)->emulator.empty());
+  EXPECT_FALSE(make_cpu_plan(load_peak(), list_cpus(2), 1));
+}
+
+TEST(CpuPlanTest, ScalesTheLoadDownButNeverUp) {
+  EXPECT_LT(compute_load_scale(load_peak(), 2), compute_load_scale(load_peak(), 8));
+  EXPECT_EQ(compute_load_scale(load_peak(), 256), 1);
+}
+
+}  // namespace
+}  // namespace pullwire::lab

@@ -1,0 +1,171 @@
+// Runs `pullwire-lab` on real sockets. No test requires a valid run: that depends on timing.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <regex>
+#include <thread>
+
+#include "lab/emulator/tun_device.hpp"
+#include "lab/run/child_process.hpp"
+#include "lab/run/network_namespace.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pullwire::lab {
+namespace {
+
+using Arguments = std::vector<std::string>;
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr Duration kTimeout = 200s;
+constexpr const char* kScenarioPath = PULLWIRE_SOURCE_DIR "/tests/lab/small.toml";
+
+class LabTest : public testing::Test {
+ protected:
+  ChildProcess start_lab(const Arguments& arguments) const {
+    const UniqueDescriptor log(::creat((directory_.get_path() / "terminal").c_str(), 0600));
+    return *ChildProcess::start_program({.log_descriptor = log.get()}, PULLWIRE_LAB_PROGRAM,
+                                        arguments);
+  }
+
+  ChildProcess start_run(Arguments arguments) const {
+    arguments.insert(arguments.begin(), {"run", kScenarioPath, "--output", directory_.get_path()});
+    return start_lab(arguments);
+  }
+
+  /// Returns what the process printed.
+  std::string wait_for_output(ChildProcess process) const {
+    std::ignore = process.wait_for_exit(read_clock() + kTimeout);
+    return directory_.read_file("terminal");
+  }
+
+  nlohmann::json read_summary() const {
+    return nlohmann::json::parse(directory_.read_file("summary.json"));
+  }
+
+  /// Expects no violation, and no process that failed.
+  nlohmann::json run_without_violation(const Arguments& arguments) const {
+    SCOPED_TRACE(wait_for_output(start_run(arguments)));
+    nlohmann::json summary = read_summary();
+    EXPECT_EQ(summary["violations"], 0);
+    EXPECT_EQ(summary["accidental_drops"], 0);
+    EXPECT_GT(summary["messages"]["delivered"], 50);
+    for (const nlohmann::json& reason : summary["invalid_reasons"]) {
+      EXPECT_THAT(reason.get<std::string>(), HasSubstr("late"));
+    }
+    return summary;
+  }
+
+  const TemporaryDirectory& get_directory() const { return directory_; }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+class EmulatedLabTest : public LabTest {
+ protected:
+  void SetUp() override {
+    ChildProcess probe = *ChildProcess::start_function({}, []() -> Status {
+      const Result<UniqueDescriptor> network_namespace = enter_new_network_namespace();
+      const Result<TunDevice> device =
+          network_namespace ? create_tun_device("probe") : network_namespace.error();
+      return device ? Status() : device.error();
+    });
+    if (!probe.wait_for_exit(kNever)) {
+      GTEST_SKIP() << "this environment allows no network namespace with a TUN device";
+    }
+  }
+};
+
+class TransportTest : public EmulatedLabTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(TransportTest, DeliversEveryMessageOverImpairedPaths) {
+  const nlohmann::json summary = run_without_violation({"--transport", GetParam()});
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+  EXPECT_GT(summary["drops_by_queue"]["random_loss"], 0);
+  EXPECT_GT(summary["wire_bytes"], summary["payload_bytes"]);
+  EXPECT_GE(summary["latency_ms"]["p50"], 4) << "no path has a shorter round trip";
+}
+
+INSTANTIATE_TEST_SUITE_P(Lab, TransportTest,
+                         testing::Values("pullwire", "tcp-cubic", "tcp-bbr", "mptcp",
+                                         "tcp-striped"));
+
+TEST_F(EmulatedLabTest, SurvivesRebindingAndAPermanentCut) {
+  const nlohmann::json summary = run_without_violation({"--set", R"(events=[
+      {at_s=0.5, kind="rebind_path"}, {at_s=0.7, kind="cut_path", path=1}])"});
+  EXPECT_EQ(summary["reconnects"], 0);
+  EXPECT_GT(summary["drops_by_queue"]["path_cut"], 0);
+}
+
+TEST_F(EmulatedLabTest, TrimsAtAFullIngressBuffer) {
+  const nlohmann::json summary = run_without_violation(
+      {"--set", "aggregators.trimming=true", "--set", "aggregators.link_buffer_kib=64", "--set",
+       "events=[{at_s=0.5, for_s=0.5, kind='cross_traffic', mbit=400}]"});
+  EXPECT_GT(summary["drops_by_queue"]["ingress_buffer"], 0);
+}
+
+TEST_F(EmulatedLabTest, RestartsKilledProcessesFromTheirDisks) {
+  const nlohmann::json summary =
+      run_without_violation({"--set", "durable=true", "--set", "duration_s=3", "--set", R"(events=[
+      {at_s=0.5, for_s=0.2, kind="kill_gateways", fraction=0.5},
+      {at_s=1.0, for_s=0.2, kind="kill_aggregator", aggregator=0, disk="empty"},
+      {at_s=1.5, for_s=0.5, kind="pause_gateways"},
+      {at_s=2.5, for_s=0.2, kind="kill_aggregator", aggregator=1, disk="stale"}])"});
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+  EXPECT_GT(summary["reconnects"], 0);
+  EXPECT_GE(summary["latency_ms"]["max"], 200) << "a kill delays messages by its length";
+}
+
+TEST_F(EmulatedLabTest, CompetingFlowIsBoundedByTheAccessLink) {
+  const nlohmann::json summary = run_without_violation({"--competing-flow", "1"});
+  EXPECT_GT(summary["counters"]["competing_flow_1_mbit"], 0);
+  EXPECT_LT(summary["counters"]["competing_flow_1_mbit"], 50);
+}
+
+TEST_F(EmulatedLabTest, SocketsSeeTheConfiguredDelayAndLoss) {
+  const std::string output = wait_for_output(
+      start_lab({"calibrate", kScenarioPath, "--set",
+                 "gateways.0.paths=[{rtt_ms=20, mbit=5, buffer_ms=200, loss=0.2, loss_burst=3}]"}));
+  const auto get_measured = [&](const std::string& key) {
+    std::smatch match;
+    EXPECT_TRUE(std::regex_search(output, match, std::regex(key + R"( +\S+ +(\S+))"))) << output;
+    return std::stod(match[1]);
+  };
+  EXPECT_GE(get_measured("min_rtt_ms"), 20);
+  EXPECT_NEAR(get_measured("loss"), 0.2, 0.06);
+  EXPECT_NEAR(get_measured("loss_burst"), 3, 0.7);
+}
+
+TEST_F(LabTest, DirectModeHostsSeveralGatewaysPerProcess) {
+  const nlohmann::json summary = run_without_violation({"--direct", "--gateways-per-process", "2"});
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+  EXPECT_EQ(summary["direct"], true);
+}
+
+TEST_F(LabTest, InterruptGivesAnInvalidReportAndRemovesTheState) {
+  ChildProcess lab = start_run({"--direct", "--set", "duration_s=100", "--set", "durable=true"});
+  while (lab.is_running() &&
+         get_directory().read_file("terminal").find("confirmed") == std::string::npos) {
+    std::this_thread::sleep_for(20ms);
+  }
+  lab.send_signal(SIGINT);
+  EXPECT_FALSE(lab.wait_for_exit(read_clock() + kTimeout));
+  EXPECT_THAT(read_summary()["invalid_reasons"].get<Arguments>(), Contains("interrupted"));
+  for (const auto& entry : std::filesystem::directory_iterator(get_directory().get_path())) {
+    EXPECT_FALSE(entry.is_directory()) << entry.path();
+  }
+}
+
+TEST_F(LabTest, RefusesBadInputBeforeStartingProcesses) {
+  EXPECT_THAT(wait_for_output(start_run({"--set", "load.rate=1"})), HasSubstr("unknown key"));
+  EXPECT_THAT(wait_for_output(start_run({"--competing-flow", "3"})), HasSubstr("below 3"));
+  EXPECT_THAT(wait_for_output(start_run({"--gateways-per-process", "2", "--set",
+                                         "events=[{at_s=1, kind='pause_gateways'}]"})),
+              HasSubstr("needs --gateways-per-process 1"));
+}
+
+}  // namespace
+}  // namespace pullwire::lab
