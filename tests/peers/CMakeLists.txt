@@ -1,0 +1,1 @@
+add_test_program(peers_test lab_peers)
