@@ -5,28 +5,25 @@
 namespace pullwire::lab {
 namespace {
 
-/// TCP's acknowledgements wake nobody, so stalled subflows are polled while chunks wait for them.
-constexpr Duration kStallPollInterval = 5ms;
-
-/// Only the subflows of the lowest rank carry chunks.
-int get_rank(const Subflow& subflow) {
-  if (!subflow.is_established()) {
-    return 4;
-  }
-  return (subflow.is_stalled() ? 2 : 0) + (subflow.is_backup() ? 1 : 0);
-}
+/// A subflow takes a chunk only while its backlog is shorter than this. TCP's rate changes quickly,
+/// so a chunk that is assigned late goes to a better subflow.
+constexpr Duration kMaxBacklogTime = 10ms;
+/// TCP's progress causes no wake-up, so it is polled while chunks wait.
+constexpr Duration kPollInterval = kMaxBacklogTime / 2;
 
 }  // namespace
 
 Instant ChunkScheduler::transmit_chunks(Instant now) {
   if (is_striped() &&
       (queue_.peek_chunk() || !reinjections_.empty() || find_next_deadline() <= now)) {
-    std::ranges::for_each(subflows_, &Subflow::refresh_state);
+    for (Subflow& subflow : subflows_) {
+      subflow.refresh_state(now);
+    }
     collect_overdue_chunks(now);
     reinject_chunks(now);
   }
   while (const auto chunk = queue_.peek_chunk()) {
-    Subflow* subflow = select_subflow(chunk->length, queue_.get_backlog_bytes());
+    Subflow* subflow = select_subflow(chunk->length, queue_.get_backlog_bytes(), now);
     if (subflow == nullptr) {
       break;
     }
@@ -43,9 +40,9 @@ Instant ChunkScheduler::transmit_chunks(Instant now) {
   Instant next_time = has_lost_subflow ? now : find_next_deadline();
   for (const Subflow& subflow : subflows_) {
     next_time = std::min(next_time, subflow.get_reconnect_time());
-    if (subflow.is_stalled() && (!reinjections_.empty() || queue_.peek_chunk())) {
-      next_time = std::min(next_time, now + kStallPollInterval);
-    }
+  }
+  if (is_striped() && is_connected() && (!reinjections_.empty() || queue_.peek_chunk())) {
+    next_time = std::min(next_time, now + kPollInterval);
   }
   return next_time;
 }
@@ -95,31 +92,36 @@ void ChunkScheduler::reinject_chunks(Instant now) {
     if (origin->has_acknowledged(chunk) || !queue_.contains_message(chunk.header.index)) {
       continue;
     }
-    Subflow* subflow = select_subflow(chunk.header.length, reinjections_.size() * kMaxChunkLength);
-    if (subflow == nullptr || subflow->is_stalled()) {
+    Subflow* subflow =
+        select_subflow(chunk.header.length, reinjections_.size() * kMaxChunkLength, now);
+    if (subflow == nullptr || subflow == origin || subflow->is_stalled()) {
       break;
     }
     write_chunk(*subflow, chunk.header, now);
   }
 }
 
-Subflow* ChunkScheduler::select_subflow(std::uint32_t length, std::uint64_t backlog_bytes) {
+Subflow* ChunkScheduler::select_subflow(std::uint32_t length, std::uint64_t backlog_bytes,
+                                        Instant now) {
   if (!is_striped()) {
     return subflows_.front().can_accept_chunk() ? &subflows_.front() : nullptr;
   }
-  const int rank = get_rank(*std::ranges::min_element(subflows_, {}, get_rank));
+  const bool needs_backup = std::ranges::none_of(subflows_, [](const Subflow& subflow) {
+    return subflow.is_established() && !subflow.is_backup() && !subflow.is_stalled();
+  });
   Subflow* selected = nullptr;
-  double earliest = std::numeric_limits<double>::infinity();
+  Duration earliest = Duration::max();
   for (Subflow& subflow : subflows_) {
-    if (!subflow.is_established() || get_rank(subflow) != rank) {
+    if (!subflow.is_established() || (subflow.is_backup() && !needs_backup)) {
       continue;
     }
     // Waiting for a full subflow is better only if it would deliver the whole backlog sooner.
-    const bool can_accept = subflow.can_accept_chunk();
-    const double arrival = subflow.estimate_arrival(can_accept ? length : backlog_bytes);
+    const bool has_room =
+        subflow.can_accept_chunk() && subflow.estimate_departure(0) < kMaxBacklogTime;
+    const Duration arrival = subflow.estimate_arrival(has_room ? length : backlog_bytes, now);
     if (arrival < earliest) {
       earliest = arrival;
-      selected = can_accept ? &subflow : nullptr;
+      selected = has_room ? &subflow : nullptr;
     }
   }
   return selected;

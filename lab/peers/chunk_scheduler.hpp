@@ -39,7 +39,7 @@ class ChunkScheduler {
   void collect_overdue_chunks(Instant now);
   void reinject_chunks(Instant now);
   /// Returns the subflow for a chunk of `length` bytes out of `backlog_bytes`, or null to wait.
-  Subflow* select_subflow(std::uint32_t length, std::uint64_t backlog_bytes);
+  Subflow* select_subflow(std::uint32_t length, std::uint64_t backlog_bytes, Instant now);
   void write_chunk(Subflow& subflow, const ChunkHeader& chunk, Instant now);
 
   MessageQueue queue_;

@@ -13,6 +13,11 @@ constexpr std::size_t kMaxBatchSize = 64_KiB;
 /// A chunk is overdue this long after its estimated departure.
 constexpr double kOverdueRoundTrips = 2;
 constexpr Duration kOverdueMargin = 5ms;
+/// BBR's rate estimate collapses on a mostly idle connection and takes seconds to recover. Below
+/// this share of the path's rate, an idle subflow returns to BBR's startup phase
+/// (journal/peers.md).
+constexpr double kRestartRateFraction = 0.25;
+constexpr Duration kMinRestartInterval = 1s;
 
 }  // namespace
 
@@ -85,11 +90,18 @@ void Subflow::flush_output() {
   }
 }
 
-void Subflow::refresh_state() {
+void Subflow::refresh_state(Instant now) {
   if (!is_established()) {
     return;
   }
   state_ = read_tcp_state(stream_->get_descriptor());
+  const auto path_rate = static_cast<double>(config_.options.max_pacing_rate);
+  if (state_.unsent_bytes == 0 && state_.pacing_rate < path_rate * kRestartRateFraction &&
+      now >= next_restart_time_) {
+    next_restart_time_ = now + kMinRestartInterval;
+    restart_bbr(stream_->get_descriptor());
+    state_ = read_tcp_state(stream_->get_descriptor());
+  }
   transmitted_offset_ =
       stream_->get_output_offset() - stream_->get_pending_size() - state_.unsent_bytes;
   while (!sent_chunks_.empty() && has_acknowledged(sent_chunks_.front())) {
@@ -97,28 +109,29 @@ void Subflow::refresh_state() {
   }
 }
 
-double Subflow::estimate_arrival(std::uint64_t size) const {
-  return estimate_departure(size) + to_seconds(state_.round_trip_time) / 2;
-}
-
-void Subflow::track_chunk(const ChunkHeader& header, Instant now) {
-  const double seconds =
-      estimate_departure(0) + kOverdueRoundTrips * to_seconds(state_.round_trip_time);
-  sent_chunks_.push_back(
-      {header, stream_->get_output_offset(), now + from_seconds(seconds) + kOverdueMargin});
-}
-
-double Subflow::estimate_departure(std::uint64_t size) const {
+Duration Subflow::estimate_departure(std::uint64_t size) const {
   const auto backlog =
       static_cast<double>(stream_->get_output_offset() - transmitted_offset_ + size);
   const double paced_seconds = backlog / std::max(state_.pacing_rate, 1.0);
   const double excess = state_.bytes_in_flight + backlog - state_.congestion_window;
   if (excess <= 0) {
-    return paced_seconds;
+    return from_seconds(paced_seconds);
   }
-  // The window opens after half a round trip on average, and then once per round trip.
-  const double round_trips = 0.5 + excess / std::max(state_.congestion_window, 1.0);
-  return std::max(paced_seconds, round_trips * to_seconds(state_.round_trip_time));
+  // A full window drains at one window per round trip.
+  const double round_trips = excess / std::max(state_.congestion_window, 1.0);
+  return from_seconds(std::max(paced_seconds, round_trips * to_seconds(state_.round_trip_time)));
+}
+
+Duration Subflow::estimate_arrival(std::uint64_t size, Instant now) const {
+  const Duration stall = is_stalled() ? now - overdue_chunk_.departure : Duration::zero();
+  return stall + estimate_departure(size) + state_.round_trip_time / 2;
+}
+
+void Subflow::track_chunk(const ChunkHeader& header, Instant now) {
+  const Instant departure = now + estimate_departure(0);
+  const Duration timeout = from_seconds(kOverdueRoundTrips * to_seconds(state_.round_trip_time));
+  sent_chunks_.push_back(
+      {header, stream_->get_output_offset(), departure, departure + timeout + kOverdueMargin});
 }
 
 }  // namespace pullwire::lab

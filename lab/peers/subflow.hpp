@@ -26,6 +26,8 @@ struct SentChunk {
   ChunkHeader header;
   /// The stream offset after its record.
   std::uint64_t end_offset = 0;
+  /// Estimated when it was written.
+  Instant departure;
   Instant deadline;
 };
 
@@ -53,9 +55,12 @@ class Subflow {
   // The rest serves striping.
 
   /// Reads TCP_INFO, on which the following methods depend.
-  void refresh_state();
-  /// Returns how long `size` more bytes would take to arrive, in seconds.
-  double estimate_arrival(std::uint64_t size) const;
+  void refresh_state(Instant now);
+  /// Returns how long TCP needs to transmit the backlog and `size` more bytes.
+  Duration estimate_departure(std::uint64_t size) const;
+  /// Returns how long those bytes would take to arrive. A stall is expected to last as long again
+  /// as it has so far.
+  Duration estimate_arrival(std::uint64_t size, Instant now) const;
   /// Starts the reinjection timer of the chunk that was written last.
   void track_chunk(const ChunkHeader& header, Instant now);
   /// The tracked chunks, oldest first.
@@ -64,14 +69,13 @@ class Subflow {
     return chunk.end_offset <= state_.acknowledged_bytes;
   }
   /// The subflow is stalled until TCP acknowledges `chunk`.
-  void mark_overdue(const SentChunk& chunk) { overdue_offset_ = chunk.end_offset; }
-  bool is_stalled() const { return state_.acknowledged_bytes < overdue_offset_; }
+  void mark_overdue(const SentChunk& chunk) {
+    overdue_chunk_ = is_stalled() ? overdue_chunk_ : chunk;
+  }
+  bool is_stalled() const { return !has_acknowledged(overdue_chunk_); }
   bool is_backup() const { return config_.is_backup; }
 
  private:
-  /// Returns how long TCP needs to transmit the backlog and `size` more bytes, in seconds.
-  double estimate_departure(std::uint64_t size) const;
-
   SubflowConfig config_;
   std::unique_ptr<TlsStream> stream_;
   Instant reconnect_time_;
@@ -79,9 +83,10 @@ class Subflow {
   bool is_blocked_ = false;
 
   TcpState state_;
+  Instant next_restart_time_;
   /// The stream offset up to which TCP had transmitted at `refresh_state`.
   std::uint64_t transmitted_offset_ = 0;
-  std::uint64_t overdue_offset_ = 0;
+  SentChunk overdue_chunk_;
   std::deque<SentChunk> sent_chunks_;
 };
 

@@ -29,14 +29,17 @@ Status bind_socket(const UniqueDescriptor& socket, const Address& address) {
   return {};
 }
 
+bool set_congestion_control(int socket, std::string_view algorithm) {
+  return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) == 0;
+}
+
 Result<UniqueDescriptor> open_socket(const Address& address, Transport transport) {
   const int protocol = transport == Transport::mptcp ? IPPROTO_MPTCP : IPPROTO_TCP;
   auto opened = adopt_descriptor(
       socket(get_family(address), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol),
       fmt::format("open a socket for {}", to_string(transport)));
   const std::string_view algorithm = transport == Transport::tcp_cubic ? "cubic" : "bbr";
-  if (opened && (setsockopt(opened->get(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
-                            algorithm.size()) != 0 ||
+  if (opened && (!set_congestion_control(opened->get(), algorithm) ||
                  !set_option(*opened, IPPROTO_TCP, TCP_NODELAY, 1))) {
     return make_errno_error(fmt::format("select the congestion control {}", algorithm));
   }
@@ -111,6 +114,12 @@ TcpState read_tcp_state(int socket) {
           // The count of a connecting socket includes its SYN.
           .acknowledged_bytes = std::max<std::uint64_t>(info.tcpi_bytes_acked, 1) - 1,
           .unsent_bytes = info.tcpi_notsent_bytes};
+}
+
+void restart_bbr(int socket) {
+  // The kernel initialises an algorithm only when it replaces another.
+  set_congestion_control(socket, "reno");
+  set_congestion_control(socket, "bbr");
 }
 
 }  // namespace pullwire::lab

@@ -40,5 +40,7 @@ Result<UniqueDescriptor> open_tcp_connection(const Address& remote, const TcpOpt
 Result<UniqueDescriptor> open_tcp_listener(const Address& local, Transport transport);
 
 TcpState read_tcp_state(int socket);
+/// Discards the connection's BBR model, and keeps its congestion window.
+void restart_bbr(int socket);
 
 }  // namespace pullwire::lab
