@@ -33,12 +33,12 @@ bool set_congestion_control(int socket, std::string_view algorithm) {
   return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) == 0;
 }
 
-Result<UniqueDescriptor> open_socket(const Address& address, Transport transport) {
+Result<UniqueDescriptor> open_socket(const Address& address, Transport transport,
+                                     std::string_view algorithm) {
   const int protocol = transport == Transport::mptcp ? IPPROTO_MPTCP : IPPROTO_TCP;
   auto opened = adopt_descriptor(
       socket(get_family(address), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol),
       fmt::format("open a socket for {}", to_string(transport)));
-  const std::string_view algorithm = transport == Transport::tcp_cubic ? "cubic" : "bbr";
   if (opened && (!set_congestion_control(opened->get(), algorithm) ||
                  !set_option(*opened, IPPROTO_TCP, TCP_NODELAY, 1))) {
     return make_errno_error(fmt::format("select the congestion control {}", algorithm));
@@ -61,7 +61,8 @@ Result<Address> resolve_endpoint(const std::string& endpoint) {
 }
 
 Result<UniqueDescriptor> open_tcp_connection(const Address& remote, const TcpOptions& options) {
-  auto opened = open_socket(remote, options.transport);
+  auto opened = open_socket(remote, options.transport,
+                            options.transport == Transport::tcp_cubic ? "cubic" : "bbr");
   if (!opened) {
     return opened;
   }
@@ -86,7 +87,8 @@ Result<UniqueDescriptor> open_tcp_connection(const Address& remote, const TcpOpt
 }
 
 Result<UniqueDescriptor> open_tcp_listener(const Address& local, Transport transport) {
-  auto opened = open_socket(local, transport);
+  // BBR would pace the acks at the tiny rate that it measures for them, and delay some by seconds.
+  auto opened = open_socket(local, transport, "cubic");
   if (!opened) {
     return opened;
   }

@@ -36,7 +36,6 @@ Result<Address> resolve_endpoint(const std::string& endpoint);
 
 /// Starts connecting. A failure to connect shows in a later read or write.
 Result<UniqueDescriptor> open_tcp_connection(const Address& remote, const TcpOptions& options);
-/// Accepted sockets inherit the congestion control and TCP_NODELAY.
 Result<UniqueDescriptor> open_tcp_listener(const Address& local, Transport transport);
 
 TcpState read_tcp_state(int socket);

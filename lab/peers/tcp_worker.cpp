@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::size_t kScratchSize = 256_KiB;
 constexpr std::size_t kMaxEventCount = 16;
+/// An ack goes on this many streams: those that last brought a chunk.
+constexpr std::size_t kAckCopyCount = 2;
 
 bool watch_descriptor(const UniqueDescriptor& poller, int descriptor, std::uint32_t events) {
   epoll_event event{.events = events, .data = {.fd = descriptor}};
@@ -101,7 +103,6 @@ std::unique_ptr<TlsStream> TcpWorker::remove_connection(int descriptor) {
   auto [stream, session] = std::move(connections_.extract(descriptor).mapped());
   if (session != nullptr) {
     std::erase(session->streams, stream.get());
-    session->active_stream = session->streams.empty() ? nullptr : session->streams.back();
   }
   return std::move(stream);
 }
@@ -170,7 +171,8 @@ bool TcpWorker::read_chunk(TlsStream& stream, Session& session, const ChunkHeade
   if (!output.empty() && stream.read_plaintext(output) != output.size()) {
     return false;
   }
-  session.active_stream = &stream;
+  const auto position = std::ranges::find(session.streams, &stream);
+  std::rotate(session.streams.begin(), position, position + 1);
   if (!destination) {
     if (const auto ack = session.reassembler.find_ack(chunk.index)) {
       queue_ack(session, *ack);
@@ -226,15 +228,12 @@ void TcpWorker::queue_ack(Session& session, const AckFrame& ack) {
   }
 }
 
-// Acks go on the stream that last brought data, which works, and on the first other one.
 void TcpWorker::flush_acks() {
   for (Session* session : sessions_with_output_) {
     session->has_output = false;
-    bool has_second_copy = false;
+    std::size_t copy_count = 0;
     for (TlsStream* stream : session->streams) {
-      const bool is_selected =
-          stream == session->active_stream || !std::exchange(has_second_copy, true);
-      if (is_selected && !session->acks.empty()) {
+      if (copy_count++ < kAckCopyCount && !session->acks.empty()) {
         stream->write_plaintext(std::as_bytes(std::span(session->acks)));
       }
       stream->flush_output();

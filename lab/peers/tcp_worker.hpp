@@ -37,10 +37,8 @@ class TcpWorker {
   struct Session {
     std::uint32_t gateway = 0;
     Reassembler reassembler;
-    /// In the order in which their handshakes ended, which favours short round trips.
+    /// The stream that last brought a chunk is first.
     std::vector<TlsStream*> streams;
-    /// The stream that last brought a chunk.
-    TlsStream* active_stream = nullptr;
     std::vector<AckFrame> acks;
     bool has_output = false;
   };
