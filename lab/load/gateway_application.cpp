@@ -44,7 +44,7 @@ class GatewayApplication final : public GatewayListener {
       if (is_finished_ && context_.get_launch().start_time) {
         break;
       }
-      transport_.poll_events(get_timeout(*next_time), *this);
+      poll_transport(get_timeout(*next_time));
     }
     return {};
   }
@@ -89,6 +89,20 @@ class GatewayApplication final : public GatewayListener {
     transport_.flush_sends();
     std::ranges::for_each(flows_, &MessageFlow::prepare_payload);
     return next_time;
+  }
+
+  // A transport frees a message's buffer space when its outcome is ready to be polled, so a new
+  // maximum counts only after the ready outcomes have been collected.
+  void poll_transport(Duration timeout) {
+    std::uint64_t& maximum = totals_.max_send_buffer_bytes;
+    transport_.poll_events(get_fullest_buffer_bytes() > maximum ? Duration::zero() : timeout,
+                           *this);
+    maximum = std::max(maximum, get_fullest_buffer_bytes());
+  }
+
+  std::uint64_t get_fullest_buffer_bytes() const {
+    return std::ranges::max_element(flows_, {}, &MessageFlow::get_unconfirmed_bytes)
+        ->get_unconfirmed_bytes();
   }
 
   void publish_progress() {

@@ -166,7 +166,6 @@ void MessageFlow::await_outcome(std::size_t index) {
   is_awaited_[index] = true;
   ++awaited_count_;
   awaited_bytes_ += records_[index].size;
-  totals_->max_send_buffer_bytes = std::max(totals_->max_send_buffer_bytes, awaited_bytes_);
 }
 
 void MessageFlow::abandon_doubtful_messages() {

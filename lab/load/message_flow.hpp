@@ -13,7 +13,7 @@ namespace pullwire::lab {
 /// again continues from it. Used by one thread.
 class MessageFlow {
  public:
-  /// `totals` receives the lateness and the send buffer's maximum.
+  /// `totals` receives the lateness.
   static Result<MessageFlow> open(const RunContext& context, std::uint32_t gateway,
                                   std::uint32_t aggregator, GatewayTotals& totals);
 
@@ -31,6 +31,7 @@ class MessageFlow {
 
   bool was_connected() const { return was_connected_; }
   bool is_finished() const { return next_index_ == records_.size() && awaited_count_ == 0; }
+  std::uint64_t get_unconfirmed_bytes() const { return awaited_bytes_; }
   std::uint64_t get_confirmed_count() const { return confirmed_count_; }
 
  private:
