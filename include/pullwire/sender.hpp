@@ -173,7 +173,8 @@ class PULLWIRE_API Sender {
 
   Status add_uplink(const Uplink& uplink);
   Status remove_uplink(const Uplink& uplink);
-  /// Later handshakes use `credentials`. A receiver that they no longer trust is disconnected.
+  /// Later handshakes use `credentials`, which must have the same name. A receiver that they no
+  /// longer trust is disconnected.
   Status set_credentials(Credentials credentials);
 
   SenderStatistics get_statistics() const;

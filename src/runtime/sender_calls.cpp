@@ -182,6 +182,12 @@ Status SenderRuntime::set_credentials(Credentials credentials) {
   if (Status status = validate_credentials(credentials); !status) {
     return status;
   }
+  // Receipts are kept by sender name, so under a new one pending messages would come again.
+  if (const std::string name = engine_.get_credentials().name(); credentials.name() != name) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("credentials has the name '{}'; expected the sender's name '{}'",
+                             credentials.name(), name)};
+  }
   return update_if_open([&](Instant now) {
     engine_.set_credentials(std::move(credentials));
     core_.verify_peers(now, std::bind_front(&OpenSslEngine::verify_peer, &engine_));

@@ -1,0 +1,59 @@
+#include "tests/runtime/udp_relay.hpp"
+
+#include "runtime/datagram_reader.hpp"
+#include "runtime/datagram_writer.hpp"
+#include "tests/runtime/endpoints.hpp"
+
+namespace pullwire {
+namespace {
+
+UdpSocket open_loopback_socket() {
+  return unwrap_result(UdpSocket::open_uplink("", Address::from_ipv4(INADDR_LOOPBACK, 0)));
+}
+
+}  // namespace
+
+UdpRelay::UdpRelay(const std::string& target)
+    : target_(parse_numeric_address(unwrap_result(parse_host_and_port(target))).value()),
+      front_(open_loopback_socket()),
+      thread_([this] { run_loop(); }) {}
+
+UdpRelay::~UdpRelay() {
+  is_stopping_ = true;
+  thread_.join();
+}
+
+void UdpRelay::run_loop() {
+  UdpSocket back = open_loopback_socket();
+  std::uint32_t rebind_count = 0;
+  Address sender;
+  std::mt19937 generator(1);
+  DatagramReader reader(64, kMaxDatagramSize);
+  DatagramWriter writer;
+  TransmitQueue output;
+  const auto forward_datagram = [&](const Datagram& datagram, const Route& route, bool is_cut) {
+    if (!is_cut && datagram.bytes.size() <= faults_.max_size &&
+        !std::bernoulli_distribution(faults_.loss)(generator)) {
+      output.push_datagram(route, datagram.bytes);
+    }
+  };
+  while (!is_stopping_) {
+    if (const std::uint32_t count = faults_.rebind_count; count != rebind_count) {
+      rebind_count = count;
+      back = open_loopback_socket();
+    }
+    std::array<pollfd, 2> entries = {
+        {{front_.get_descriptor(), POLLIN, 0}, {back.get_descriptor(), POLLIN, 0}}};
+    poll(entries.data(), entries.size(), 5);
+    for (const Datagram& datagram : reader.read_datagrams(front_, 0)) {
+      sender = datagram.route.remote;
+      forward_datagram(datagram, {1, target_}, faults_.is_upstream_cut);
+    }
+    for (const Datagram& datagram : reader.read_datagrams(back, 1)) {
+      forward_datagram(datagram, {0, sender}, faults_.is_downstream_cut);
+    }
+    writer.write_datagrams(output, std::array<const UdpSocket*, 2>{&front_, &back});
+  }
+}
+
+}  // namespace pullwire
