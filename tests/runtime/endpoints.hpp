@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include <cstring>
 #include <random>
 
 #include "base/check.hpp"
