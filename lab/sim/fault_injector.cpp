@@ -29,6 +29,8 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           {"ignore_windows", &FaultInjector::ignore_windows},
           {"restart_repeatedly", &FaultInjector::restart_repeatedly},
           {"remove_uplink", &FaultInjector::remove_uplink},
+          {"change_addresses", &FaultInjector::change_addresses},
+          {"end_sessions", &FaultInjector::end_sessions},
           {"kill_receiver", &FaultInjector::kill_receiver},
           {"drain_receiver", &FaultInjector::drain_receiver},
           {"pause_receiver", &FaultInjector::pause_receiver},
@@ -88,11 +90,12 @@ void FaultInjector::draw_targets() {
 void FaultInjector::schedule_undo(Callback undo) {
   const std::uint32_t id = next_undo_id_++;
   undos_[id] = std::move(undo);
-  world_.get_environment().get_loop().schedule_after(draw_fault_length(random_), [this, id] {
-    if (const auto entry = undos_.extract(id)) {
-      entry.mapped()();
-    }
-  });
+  world_.get_environment().get_loop().schedule_after(
+      draw_fault_length(random_, world_.get_config().scenario), [this, id] {
+        if (const auto entry = undos_.extract(id)) {
+          entry.mapped()();
+        }
+      });
 }
 
 void FaultInjector::heal_world() {
@@ -224,7 +227,8 @@ bool FaultInjector::announce_falsely() {
   }
   for (std::uint32_t count = random_.draw_between(1, 100); count > 0; --count) {
     host.access_core().announce_message(host.read_clock(), get_aggregator(),
-                                        random_.draw_index(1024_MiB), draw_fault_length(random_));
+                                        random_.draw_index(1024_MiB),
+                                        draw_fault_length(random_, world_.get_config().scenario));
   }
   return true;
 }
@@ -282,6 +286,36 @@ bool FaultInjector::remove_uplink() {
   return true;
 }
 
+bool FaultInjector::change_addresses() {
+  SenderHost& host = get_sender_host();
+  if (!host.get_process().is_running()) {
+    return false;
+  }
+  const Address ipv4 = make_receiver_address(receiver_, false);
+  const Address ipv6 = make_receiver_address(receiver_, true);
+  host.access_core().set_addresses(
+      get_aggregator(), receiver_ / world_.get_config().scenario.aggregators.count,
+      random_.draw_choice<std::vector<Address>>({{ipv4}, {ipv6}, {ipv4, ipv6}}));
+  return true;
+}
+
+bool FaultInjector::end_sessions() {
+  const auto verify = [](const PeerIdentity&) -> Status {
+    return Error{ErrorCode::authentication, "the certificate was revoked"};
+  };
+  SenderHost& sender = get_sender_host();
+  ReceiverHost& receiver = get_receiver_host();
+  if (!sender.get_process().is_running() || !receiver.get_process().is_running()) {
+    return false;
+  }
+  if (random_.draw_chance(0.5)) {
+    sender.access_core().verify_peers(sender.read_clock(), verify);
+  } else {
+    receiver.access_shard(sender.get_config().name).verify_peers(receiver.read_clock(), verify);
+  }
+  return true;
+}
+
 bool FaultInjector::kill_receiver() {
   world_.kill_receiver(receiver_);
   schedule_receiver_start();
@@ -292,7 +326,7 @@ bool FaultInjector::drain_receiver() {
   if (!get_receiver_host().get_process().is_running()) {
     return false;
   }
-  get_receiver_host().begin_drain();
+  get_receiver_host().begin_drain(random_.draw_choice<Duration>({0s, 20ms, 24h}));
   schedule_receiver_start();
   return true;
 }

@@ -60,6 +60,8 @@ class FaultInjector {
   bool ignore_windows();
   bool restart_repeatedly();
   bool remove_uplink();
+  bool change_addresses();
+  bool end_sessions();
   bool kill_receiver();
   bool drain_receiver();
   bool pause_receiver();

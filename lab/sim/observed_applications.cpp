@@ -236,9 +236,9 @@ void ObservedReceiver::handle_event(const Event& event) {
   }
 }
 
-void ObservedReceiver::handle_stop(bool is_drained) {
-  environment_.trace("R{} stops drained={}", get_process_id().host, is_drained);
-  oracle_.record_receiver_stop(get_process_id(), is_drained);
+void ObservedReceiver::handle_stop(StopCause cause) {
+  environment_.trace("R{} stops drained={}", get_process_id().host, cause == StopCause::drain);
+  oracle_.record_receiver_stop(get_process_id(), cause);
   held_.clear();
   held_bytes_ = 0;
 }

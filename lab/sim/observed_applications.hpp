@@ -93,7 +93,7 @@ class ObservedReceiver final : public ReceiverApplication {
 
   Duration process_messages() override;
   void handle_event(const Event& event) override;
-  void handle_stop(bool is_drained) override;
+  void handle_stop(StopCause cause) override;
 
  private:
   ReceiverProcess get_process_id() const;

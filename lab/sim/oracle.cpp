@@ -185,7 +185,7 @@ void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
       MessageHistory& message = messages_[tag];
       message.has_outlived_session |= message.sender == sender &&
                                       message.aggregator == aggregator &&
-                                      !aggregators_[aggregator].was_drained;
+                                      !aggregators_[aggregator].has_closed;
     }
   } else if (event.kind == EventKind::receipts_lost) {
     // A clone may hear the report instead of the original.
@@ -334,9 +334,9 @@ void Oracle::record_outbox_clone(std::uint32_t sender) {
   rolled_back_names_.insert(senders_[sender].description.name_index);
 }
 
-void Oracle::record_receiver_stop(ReceiverProcess process, bool is_drained) {
+void Oracle::record_receiver_stop(ReceiverProcess process, StopCause cause) {
   const auto aggregator = static_cast<std::uint32_t>(process.host % aggregators_.size());
-  aggregators_[aggregator].was_drained |= is_drained;
+  aggregators_[aggregator].has_closed |= cause != StopCause::kill;
   for (Sender& sender : senders_) {
     // The process may have stored its catch-up and died before its reply got through.
     Connection& connection = sender.connections[aggregator];
@@ -347,7 +347,7 @@ void Oracle::record_receiver_stop(ReceiverProcess process, bool is_drained) {
     return;
   }
   for (MessageHistory& message : messages_) {
-    message.has_receipt |= is_drained && message.holders.contains(process);
+    message.has_receipt |= cause == StopCause::drain && message.holders.contains(process);
   }
 }
 

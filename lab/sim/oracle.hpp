@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "lab/sim/environment.hpp"
+#include "lab/sim/receiver_host.hpp"
 #include "pullwire/sender.hpp"
-#include "receiver/delivery.hpp"
 
 namespace pullwire::sim {
 
@@ -98,8 +98,7 @@ class Oracle {
   /// The outbox now holds what some outbox held at `snapshot_time`, or nothing.
   void record_outbox_rollback(std::uint32_t sender, Duration snapshot_time);
   void record_outbox_clone(std::uint32_t sender);
-  /// `is_drained` says that every verdict of the process was stored.
-  void record_receiver_stop(ReceiverProcess process, bool is_drained);
+  void record_receiver_stop(ReceiverProcess process, StopCause cause);
   /// The store has no receipt from after `snapshot_time`.
   void record_receipt_rollback(std::uint32_t aggregator, Duration snapshot_time);
   /// The store of the aggregator `target` was replaced by a copy of that of `source`.
@@ -139,7 +138,7 @@ class Oracle {
   struct Aggregator {
     bool has_lost_receipts = false;
     bool has_foreign_receipts = false;
-    bool was_drained = false;
+    bool has_closed = false;
   };
 
   struct Release {

@@ -4,6 +4,8 @@ namespace pullwire::sim {
 namespace {
 
 constexpr std::uint64_t kRandomStream = 0x52;
+/// In half of this time, a receiver forgets an idle sender.
+constexpr Duration kLongDuration = 30min;
 
 lab::PathSpec draw_path(SeededSource& random) {
   const double rate = random.draw_log_uniform(1e6, 1e9);
@@ -57,7 +59,7 @@ void add_network_fault(SeededSource& random, lab::Scenario& scenario) {
       .path_changes = {draw_path_change(random)},
       .bits_per_second =
           scenario.aggregators.link_bits_per_second * random.draw_log_uniform(0.05, 1.5)};
-  event.length = std::min(draw_fault_length(random), scenario.duration - event.at);
+  event.length = std::min(draw_fault_length(random, scenario), scenario.duration - event.at);
   if (event.kind == lab::EventKind::rebind_path) {
     event.length.reset();
   } else if (event.kind == lab::EventKind::cross_traffic) {
@@ -94,7 +96,9 @@ lab::Scenario draw_scenario(SeededSource& random, const WorldConfig& config, std
   lab::Scenario scenario{
       .name = "random",
       .seed = seed,
-      .duration = random.draw_choice<Duration>({300ms, 2s, 2s, 6s, 6s, 60s}),
+      .duration = random.draw_chance(0.005)
+                      ? kLongDuration
+                      : random.draw_choice<Duration>({300ms, 2s, 2s, 6s, 6s, 60s}),
       .durable = config.has_clone_host || random.draw_chance(0.6),
       .aggregators = {
           .count = random.draw_choice({1U, 1U, 2U}),
@@ -123,7 +127,10 @@ lab::Scenario draw_scenario(SeededSource& random, const WorldConfig& config, std
 
 }  // namespace
 
-Duration draw_fault_length(SeededSource& random) {
+Duration draw_fault_length(SeededSource& random, const lab::Scenario& scenario) {
+  if (scenario.duration == kLongDuration && random.draw_chance(0.2)) {
+    return kLongDuration / 2;
+  }
   return random.draw_chance(0.15) ? random.draw_duration(3s, 45s)
                                   : random.draw_log_duration(2ms, 3s);
 }

@@ -10,6 +10,6 @@ namespace pullwire::sim {
 WorldConfig draw_world_config(std::uint64_t seed);
 
 /// Returns a time for which a fault lasts: from much less to more than every protocol timeout.
-Duration draw_fault_length(SeededSource& random);
+Duration draw_fault_length(SeededSource& random, const lab::Scenario& scenario);
 
 }  // namespace pullwire::sim

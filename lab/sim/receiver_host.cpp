@@ -14,7 +14,7 @@ namespace {
 constexpr std::uint64_t kHandshakeSocketBuffer = 4_MiB;
 constexpr Duration kApplicationTick = 20us;
 constexpr Duration kStoreRetryDelay = 50ms;
-constexpr Duration kDrainPollInterval = 2ms;
+constexpr Duration kDrainPollInterval = 5ms;
 
 std::uint64_t count_valid_packets(Instant now, const ReceiverShard& shard) {
   ReceiverStatistics statistics;
@@ -79,10 +79,10 @@ Status ReceiverHost::start_process() {
   return {};
 }
 
-void ReceiverHost::stop_process(bool is_drained) {
+void ReceiverHost::stop_process(StopCause cause) {
   process_.kill();
   disk_.kill_process();
-  application_.handle_stop(is_drained);
+  application_.handle_stop(cause);
   handshake_thread_.socket.clear();
   for (IoThread& shard_thread : shard_threads_) {
     shard_thread.socket.clear();
@@ -91,31 +91,33 @@ void ReceiverHost::stop_process(bool is_drained) {
   instance_.reset();
 }
 
-void ReceiverHost::begin_drain() {
+void ReceiverHost::begin_drain(Duration timeout) {
   if (std::exchange(instance_->is_draining, true)) {
     return;
   }
   for (std::uint32_t index = 0; index < shard_threads_.size(); ++index) {
     access_core().get_shard(index).begin_drain(read_clock());
   }
-  process_.post({}, [this] { continue_drain(); });
+  process_.post({}, [this, deadline = read_clock() + timeout] { continue_drain(deadline); });
 }
 
-void ReceiverHost::continue_drain() {
+void ReceiverHost::continue_drain(Instant deadline) {
   instance_->core.get_delivery_queue().discard_deliveries(deliveries_);
   return_settlements(deliveries_);
+  bool is_drained = true;
   for (std::uint32_t index = 0; index < shard_threads_.size(); ++index) {
-    if (!instance_->core.get_shard(index).is_drained()) {
-      process_.post(kDrainPollInterval, [this] { continue_drain(); });
-      return;
-    }
+    is_drained &= instance_->core.get_shard(index).is_drained();
+  }
+  if (!is_drained && read_clock() < deadline) {
+    process_.post(kDrainPollInterval, [this, deadline] { continue_drain(deadline); });
+    return;
   }
   for (std::uint32_t index = 0; index < shard_threads_.size(); ++index) {
     instance_->core.get_shard(index).close(read_clock(),
                                            environment_.get_fabric().get_transmit_queue());
   }
   flush_transmit_queue();
-  stop_process(true);
+  stop_process(is_drained ? StopCause::drain : StopCause::drain_timeout);
 }
 
 void ReceiverHost::receive_messages(std::size_t max_count, DeliveryList& handed) {

@@ -25,6 +25,13 @@ struct ReceiverHostConfig {
   Duration audit_interval{};
 };
 
+enum class StopCause : std::uint8_t {
+  kill,
+  /// The receiver closed before every verdict was stored.
+  drain_timeout,
+  drain,
+};
+
 class ReceiverApplication {
  public:
   virtual ~ReceiverApplication() = default;
@@ -33,7 +40,7 @@ class ReceiverApplication {
   virtual Duration process_messages() = 0;
   virtual void handle_event(const Event& event) = 0;
   /// The process has ended, and with it every Delivery that the application holds.
-  virtual void handle_stop(bool is_drained) = 0;
+  virtual void handle_stop(StopCause cause) = 0;
 };
 
 class ReceiverHost final : public Endpoint {
@@ -45,9 +52,10 @@ class ReceiverHost final : public Endpoint {
   /// Opens the receipt store. After an error the process stays dead.
   Status start_process();
   /// Ends the process at once. Its unsynced writes stay in the page cache.
-  void kill_process() { stop_process(false); }
-  /// Stops handing over. Once everything is settled and stored, tells the senders and exits.
-  void begin_drain();
+  void kill_process() { stop_process(StopCause::kill); }
+  /// Stops handing over. Once everything is settled and stored, or after `timeout`, tells the
+  /// senders and exits.
+  void begin_drain(Duration timeout = 24h);
   bool is_draining() const { return instance_ && instance_->is_draining; }
 
   /// Appends up to `max_count` messages to `handed`.
@@ -100,7 +108,7 @@ class ReceiverHost final : public Endpoint {
   };
 
   Result<std::shared_ptr<ReceiptStore>> open_store();
-  void stop_process(bool is_drained);
+  void stop_process(StopCause cause);
   Duration draw_store_delay();
   Datagram make_datagram(Packet& packet) const;
   void flush_transmit_queue();
@@ -111,7 +119,7 @@ class ReceiverHost final : public Endpoint {
   void forward_shard_output(ReceiverShard& shard);
   Instant run_application_iteration();
   void return_settlements(DeliveryList& deliveries);
-  void continue_drain();
+  void continue_drain(Instant deadline);
 
   Environment& environment_;
   ReceiverHostConfig config_;

@@ -85,7 +85,7 @@ class Aggregator final : public ReceiverApplication {
 
   Duration process_messages() override;
   void handle_event(const Event& event) override;
-  void handle_stop(bool /*is_drained*/) override { held_.emplace(model_); }
+  void handle_stop(StopCause /*cause*/) override { held_.emplace(model_); }
 
  private:
   lab::MessageKey get_key(const Delivery& delivery) const;
