@@ -1,12 +1,14 @@
 # Each NAME_fuzzer.cpp becomes the program fuzz-NAME. With PULLWIRE_USE_LIBFUZZER it is a fuzzer;
 # otherwise it is a test that replays regressions/NAME and some seeded random inputs.
 file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cpp)
+add_library(fuzz_support STATIC core_network.cpp)
+target_link_libraries(fuzz_support PUBLIC lab_fake_crypto lab_fake_disk lab_scenario)
 add_custom_target(fuzzers)
 foreach(source IN LISTS fuzzer_sources)
   string(REGEX REPLACE "^.*/(.*)_fuzzer.cpp$" "\\1" name ${source})
   add_executable(fuzz-${name} ${source})
   add_dependencies(fuzzers fuzz-${name})
-  target_link_libraries(fuzz-${name} PRIVATE lab_fake_crypto lab_fake_disk lab_scenario)
+  target_link_libraries(fuzz-${name} PRIVATE fuzz_support)
   if(PULLWIRE_USE_LIBFUZZER)
     target_link_options(fuzz-${name} PRIVATE -fsanitize=fuzzer)
   else()

@@ -1,0 +1,82 @@
+// The input is the body of a protected packet. What parses is within its documented bounds, and
+// survives being written and parsed again.
+#include "base/datagram.hpp"
+#include "fuzz/fuzz_input.hpp"
+#include "wire/frames.hpp"
+
+namespace pullwire {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+
+template <typename Frame>
+void write_frames(ByteWriter& writer, const std::optional<Frame>& frame) {
+  if (frame) {
+    write_frame(writer, *frame);
+  }
+}
+
+template <typename Frame>
+void write_frames(ByteWriter& writer, const std::vector<Frame>& frames) {
+  for (const Frame& frame : frames) {
+    write_frame(writer, frame);
+  }
+}
+
+void write_packet(ByteWriter& writer, const SenderPacket& packet) {
+  for (const DataFrame& frame : packet.data) {
+    PW_CHECK(frame.offset + frame.bytes.size() <= frame.message_size);
+    PW_CHECK(frame.message_size <= kMessageSizeLimit && frame.unordered_run <= frame.sequence);
+  }
+  PW_CHECK(packet.waiting.sizes.size() <= kMaxWaitingMessages);
+  write_frame(writer, FrameType::spend, packet.truncated_spend.value_or(0));
+  write_frames(writer, packet.data);
+  write_frames(writer, packet.status);
+  write_frame(writer, packet.waiting);
+  write_frames(writer, packet.write_offs);
+  write_frames(writer, packet.close);
+}
+
+void write_packet(ByteWriter& writer, const ReceiverPacket& packet) {
+  for (const AckFrame& frame : packet.acks) {
+    PW_CHECK(frame.path_index < kMaxPathCount && frame.range_count <= kMaxAckRanges);
+    const std::size_t initial_size = writer.get_size();
+    write_frame(writer, frame);
+    PW_CHECK(writer.get_size() - initial_size <= get_max_size(frame));
+  }
+  write_frames(writer, packet.window);
+  write_frame(writer, packet.outcomes);
+  write_frames(writer, packet.trimmed);
+  write_frames(writer, packet.close);
+}
+
+// Returns nothing if `body` is malformed.
+template <typename Packet>
+std::optional<Bytes> normalize_packet(std::span<const std::byte> body) {
+  Packet packet;
+  if (!parse_packet(body, packet)) {
+    return std::nullopt;
+  }
+  Bytes bytes(body.size() + kBaseDatagramSize);
+  ByteWriter writer(bytes);
+  write_packet(writer, packet);
+  bytes.resize(writer.get_size());
+  return bytes;
+}
+
+template <typename Packet>
+void check_round_trip(std::span<const std::byte> body) {
+  if (const auto bytes = normalize_packet<Packet>(body)) {
+    PW_CHECK(normalize_packet<Packet>(*bytes) == bytes);
+  }
+}
+
+}  // namespace
+}  // namespace pullwire
+
+int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const auto body = std::as_bytes(std::span(data, size));
+  pullwire::check_round_trip<pullwire::SenderPacket>(body);
+  pullwire::check_round_trip<pullwire::ReceiverPacket>(body);
+  return 0;
+}
