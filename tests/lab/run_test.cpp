@@ -4,7 +4,7 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
-#include <regex>
+#include <sstream>
 #include <thread>
 
 #include "lab/emulator/tun_device.hpp"
@@ -130,9 +130,11 @@ TEST_F(EmulatedLabTest, SocketsSeeTheConfiguredDelayAndLoss) {
       start_lab({"calibrate", kScenarioPath, "--set",
                  "gateways.0.paths=[{rtt_ms=20, mbit=5, buffer_ms=200, loss=0.2, loss_burst=3}]"}));
   const auto get_measured = [&](const std::string& key) {
-    std::smatch match;
-    EXPECT_TRUE(std::regex_search(output, match, std::regex(key + R"( +\S+ +(\S+))"))) << output;
-    return std::stod(match[1]);
+    std::istringstream row(output.substr(output.find(key + " ") + key.size()));
+    double configured = 0;
+    double measured = 0;
+    EXPECT_TRUE(row >> configured >> measured) << output;
+    return measured;
   };
   EXPECT_GE(get_measured("min_rtt_ms"), 20);
   EXPECT_NEAR(get_measured("loss"), 0.2, 0.06);

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include <regex>
 #include <set>
 
 #include "lab/scenario/schedule.hpp"
@@ -19,7 +18,12 @@ std::string get_parse_error(std::string_view text, const std::vector<std::string
 }
 
 std::string replace_text(const std::string& pattern, const std::string& replacement) {
-  return std::regex_replace(std::string(kMinimalScenario), std::regex(pattern), replacement);
+  std::string text(kMinimalScenario);
+  for (std::size_t index = text.find(pattern); index != std::string::npos;
+       index = text.find(pattern, index + replacement.size())) {
+    text.replace(index, pattern.size(), replacement);
+  }
+  return text;
 }
 
 TEST(ScenarioTest, LoadsEveryScenarioOfTheRepository) {
