@@ -2,6 +2,7 @@
 #include "lab/peers/chunk_scheduler.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <set>
@@ -83,10 +84,17 @@ class ChunkSchedulerTest : public testing::Test {
 };
 
 TEST_F(ChunkSchedulerTest, ReinjectsTheChunksOfAStalledSubflow) {
+  unread_stream_count_ = 2;
+  exchange_until(
+      [this] { return std::ranges::all_of(scheduler_->get_subflows(), &Subflow::is_stalled); });
   unread_stream_count_ = 1;
-  // Only what the unread socket has acknowledged stays behind.
-  exchange_until([this] { return offsets_.size() >= kChunkCount - 2; });
-  EXPECT_TRUE(std::ranges::any_of(scheduler_->get_subflows(), &Subflow::is_stalled));
+  // Every chunk arrives but those that the unread socket has received and acknowledged.
+  exchange_until([this] {
+    int unread_bytes = 0;
+    ioctl(streams_[0]->get_descriptor(), FIONREAD, &unread_bytes);
+    return offsets_.size() + unread_bytes / kMaxRecordSize >= kChunkCount;
+  });
+  EXPECT_FALSE(scheduler_->get_queue().peek_chunk());
 }
 
 TEST_F(ChunkSchedulerTest, ReconnectsAndResendsAfterAReset) {
