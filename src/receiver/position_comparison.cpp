@@ -18,9 +18,14 @@ std::vector<StreamRecord*> sort_by_age(SenderRecord& sender) {
   return streams;
 }
 
-StreamRecord& find_or_create_stream(SenderRecord& sender, const StreamId& id, std::uint64_t index) {
-  return sender.streams.try_emplace(id, StreamRecord{.sender = &sender, .id = id, .index = index})
-      .first->second;
+/// Raises an existing stream's index to `min_index`: two receivers that share a store may have
+/// numbered the stream differently.
+StreamRecord& find_or_create_stream(SenderRecord& sender, const StreamId& id,
+                                    std::uint64_t min_index) {
+  StreamRecord& stream =
+      sender.streams.try_emplace(id, StreamRecord{.sender = &sender, .id = id}).first->second;
+  stream.index = std::max(stream.index, min_index);
+  return stream;
 }
 
 /// Returns whether the receiver has seen messages that the request's outbox never stored.
@@ -80,9 +85,14 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
   if (request.is_first_attach && is_outbox_behind(sender, request)) {
     comparison.settled_tags = list_settled_tags(sender);
   }
-  std::uint64_t next_index = sender.streams.empty() ? 0 : sort_by_age(sender).back()->index + 1;
+  const std::uint64_t new_index =
+      sender.streams.empty() ? 0 : sort_by_age(sender).back()->index + 1;
+  std::uint64_t min_index = 0;
   for (const StreamRange& listed : request.streams) {
-    StreamRecord& stream = find_or_create_stream(sender, listed.stream_id, next_index++);
+    StreamRecord& stream = find_or_create_stream(
+        sender, listed.stream_id,
+        std::max(min_index, sender.streams.contains(listed.stream_id) ? 0 : new_index));
+    min_index = stream.index + 1;
     stream.first_sequence = listed.sequences.begin;
     comparison.streams.push_back({&stream, listed.sequences});
     const IntervalSet lost =
