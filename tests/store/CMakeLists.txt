@@ -5,3 +5,9 @@ file(GLOB postgres_directories /usr/lib/postgresql/*/bin)
 find_path(POSTGRES_PROGRAM_DIRECTORY initdb HINTS ${postgres_directories})
 target_compile_definitions(store_test
                            PRIVATE POSTGRES_PROGRAM_DIRECTORY="${POSTGRES_PROGRAM_DIRECTORY}")
+
+foreach(program IN ITEMS durable_gateway sqlite_aggregator postgres_aggregator)
+  string(TOUPPER ${program} macro_prefix)
+  target_compile_definitions(store_test PRIVATE ${macro_prefix}_PROGRAM="$<TARGET_FILE:${program}>")
+  add_dependencies(store_test ${program})
+endforeach()
