@@ -98,7 +98,7 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
   changed_indexes_.clear();
   admit_messages();
 
-  const Duration detection_time = standing_pool_.get_detection_time();
+  const Duration detection_time = standing_pool_.get_profile().detection_time;
   if (pacer_->get_backlog_time() > detection_time * TUNE(blt, 8)) {
     calm_time_ =
         std::max(calm_time_, now_ + from_seconds(to_seconds(detection_time) * TUNE(calm, 20)));
@@ -109,8 +109,8 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
   return {.is_memory_open = memory_requests_.empty() && memory_.has_spare_memory(),
           .is_memory_exhausted =
               !memory_requests_.empty() && memory_.is_exhausted_for(memory_requests_.front().bytes),
-          .detection_time = now_ >= calm_time_ && TUNE(cond, 0) != 0 ? std::optional(detection_time)
-                                                                     : std::nullopt,
+          .offers_conditional_credit = now_ >= calm_time_ && TUNE(cond, 1) != 0,
+          .delay_profile = standing_pool_.get_profile(),
           .deadline = get_shard_deadline(now, shard)};
 }
 
@@ -118,24 +118,21 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
   Account& account = accounts_[update.index];
   ShardState& shard = shards_[account.session_id.shard_index];
   const bool was_waiting = account.get_ungranted_demand() != 0;
-  const std::uint64_t previous_target = account.demand.target;
-  account.demand = update.demand;
+  const std::uint64_t new_bytes =
+      update.demand.target - std::min(update.demand.target, account.demand.target);
+  pacer_->update_demand(now, update.index, update.demand);
   standing_pool_.settle_account(account);
-  if (!was_waiting && account.get_ungranted_demand() != 0) {
-    const std::uint64_t new_bytes =
-        account.demand.target - std::min(previous_target, account.credit_limit);
-    if (burst_detector_.add_request(now, new_bytes, link_estimator_.get_rate())) {
-      const Duration detection_time = standing_pool_.get_detection_time();
-      if (now >= calm_time_ && TUNE(pre, 1) != 0) {
-        pacer_->reserve_standing_credit(now, now - detection_time);
-      }
-      calm_time_ = now + from_seconds(to_seconds(detection_time) * TUNE(calm, 20));
+  const Duration detection_time = standing_pool_.get_profile().detection_time;
+  if (!was_waiting &&
+      burst_detector_.add_request(now, new_bytes, link_estimator_.get_rate(), detection_time)) {
+    if (now >= calm_time_ && TUNE(pre, 1) != 0) {
+      pacer_->reserve_standing_credit(now, now - detection_time);
     }
-    if (now >= calm_time_) {
-      account.unreserved_credit = account.demand.conditional_credit;
-    }
+    calm_time_ = now + from_seconds(to_seconds(detection_time) * TUNE(calm, 20));
   }
-  pacer_->schedule_account(now, update.index);
+  if (!was_waiting && account.get_ungranted_demand() != 0 && now >= calm_time_) {
+    account.unreserved_credit = account.demand.conditional_credit;
+  }
   if (account.schedule_time != kNever) {
     shard.unsatisfied_indexes.push_back(update.index);
   }

@@ -42,8 +42,8 @@ struct BudgetState {
   bool is_memory_open = true;
   /// Whether a request waits because the memory budget is full.
   bool is_memory_exhausted = false;
-  /// Set while conditional credit is on offer: how long a burst takes to become evident.
-  std::optional<Duration> detection_time;
+  bool offers_conditional_credit = false;
+  DelayProfile delay_profile;
   /// When the shard should exchange again.
   Instant deadline = kNever;
 };

@@ -13,10 +13,11 @@ namespace pullwire {
 class BurstDetector {
  public:
   /// Returns whether the bucket is full.
-  bool add_request(Instant now, std::uint64_t bytes, double link_rate) {
+  bool add_request(Instant now, std::uint64_t bytes, double link_rate, Duration detection_time) {
     level_ = std::max(0.0, level_ - to_seconds(now - std::min(now, update_time_)) * link_rate);
     update_time_ = now;
-    const double capacity = TUNE(bcap, 1.2e6);
+    const double capacity =
+        std::max(8 * TUNE(breq, 96e3), link_rate * to_seconds(detection_time) * TUNE(bcap, 0.25));
     level_ =
         std::min(2 * capacity, level_ + std::min(static_cast<double>(bytes), TUNE(breq, 96e3)));
     return level_ > capacity;

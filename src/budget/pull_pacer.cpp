@@ -51,6 +51,21 @@ void PullPacer::set_schedule_time(AccountIndex index, Instant time) {
   }
 }
 
+void PullPacer::update_demand(Instant now, AccountIndex index, const Demand& demand) {
+  Account& account = accounts_[index];
+  // Earlier grants will be spent at the new rate, so they must not delay the next one.
+  const double speedup = std::max(kMinRate, demand.rate) / std::max(kMinRate, account.demand.rate);
+  const Instant earliest_arrival = now + demand.round_trip_time;
+  if (speedup > 1.5 && account.arrival_end_time > earliest_arrival) {
+    account.arrival_end_time =
+        earliest_arrival +
+        from_seconds(to_seconds(account.arrival_end_time - earliest_arrival) / speedup);
+    account.schedule_time = kNever;
+  }
+  account.demand = demand;
+  schedule_account(now, index);
+}
+
 void PullPacer::schedule_account(Instant now, AccountIndex index) {
   const Account& account = accounts_[index];
   if (account.schedule_time == kNever &&

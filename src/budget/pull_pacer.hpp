@@ -17,7 +17,8 @@ class PullPacer {
 
   /// Sets the part of `link_rate` that is available.
   void set_available_rate(double rate);
-  /// Considers the account anew after its demand or standing credit changed.
+  void update_demand(Instant now, AccountIndex index, const Demand& demand);
+  /// Considers the account anew after its standing credit changed.
   void schedule_account(Instant now, AccountIndex index);
   /// Appends to `granted` the accounts whose `credit_limit` it raised.
   void issue_grants(Instant now, std::vector<AccountIndex>& granted);

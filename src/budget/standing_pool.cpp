@@ -1,6 +1,7 @@
 #include "budget/standing_pool.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/tune.hpp"
 
@@ -10,12 +11,13 @@ namespace {
 /// The parts of the buffer and of the link that a burst of standing credit may take on top of
 /// the scheduled traffic.
 const double kBufferFraction = TUNE(sbf, 0.7);
-const double kLinkFraction = TUNE(slf, 0.3);
+const double kFreeLinkFraction = TUNE(slf, 0.2);
+constexpr double kDistantQuantile = 0.9;
 /// Shares are computed for at least this many senders, so that newcomers find some credit free.
 constexpr std::size_t kMinShareCount = 8;
 /// A burst is evident once this part of the senders, and at least this many, were heard.
 const double kDetectionFraction = TUNE(df, 0.05);
-constexpr std::size_t kMinDetectionCount = 24;
+constexpr double kMinDetectionCount = 24;
 
 }  // namespace
 
@@ -43,20 +45,50 @@ void StandingPool::settle_account(Account& account) {
   charged_bytes_ -= std::exchange(account.standing_charge, charge) - charge;
 }
 
-double StandingPool::find_safe_share(double link_rate) const {
+double StandingPool::get_weight(Duration round_trip_time) const {
+  const double ratio =
+      to_seconds(round_trip_time + 1us) / to_seconds(profile_.distant_round_trip_time + 1us);
+  return std::clamp(std::pow(ratio / TUNE(wr, 0.85), TUNE(wk, 4)), TUNE(wmin, 0.2), 1.0);
+}
+
+void StandingPool::update_members(double link_rate) {
+  std::ranges::sort(members_, {}, &Member::delay_seconds);
+  const auto count = static_cast<double>(members_.size());
+  const auto get_delay = [&](double rank) {
+    return from_seconds(
+        members_[static_cast<std::size_t>(std::min(rank, count - 1))].delay_seconds);
+  };
+  profile_ = {get_delay(std::max(kMinDetectionCount, kDetectionFraction * count)),
+              2 * get_delay(kDistantQuantile * count)};
+  // The ordinary traffic of a sender ends when its part of the burst arrives, or for granted
+  // traffic at most a round trip after the burst is detected.
+  Member previous;
+  for (std::size_t index = 0; index < members_.size(); ++index) {
+    Member& member = members_[index];
+    const double free_fraction =
+        kFreeLinkFraction + TUNE(slg, 0.5) * static_cast<double>(index) / count;
+    member.weight = get_weight(2 * from_seconds(member.delay_seconds));
+    member.drained_bytes =
+        previous.drained_bytes +
+        (member.delay_seconds - previous.delay_seconds) * link_rate * free_fraction;
+    previous = member;
+  }
+}
+
+double StandingPool::find_safe_share() const {
   const auto fits_buffer = [&](double share) {
     double queue_bytes = 0;
-    double previous_delay = 0;
-    return std::ranges::all_of(delays_, [&](double delay) {
+    double previous_drained = 0;
+    return std::ranges::all_of(members_, [&](const Member& member) {
       const double drained =
-          (delay - std::exchange(previous_delay, delay)) * link_rate * kLinkFraction;
-      queue_bytes = std::max(0.0, queue_bytes - drained) + share;
+          member.drained_bytes - std::exchange(previous_drained, member.drained_bytes);
+      queue_bytes = std::max(0.0, queue_bytes - drained) + share * member.weight;
       return queue_bytes <= buffer_bytes_;
     });
   };
   double low = 0;
   double high = buffer_bytes_ / kMinShareCount;
-  while (high - low > 64) {
+  while (high - low > 1 + low / 64) {
     const double middle = (low + high) / 2;
     (fits_buffer(middle) ? low : high) = middle;
   }
@@ -64,34 +96,31 @@ double StandingPool::find_safe_share(double link_rate) const {
 }
 
 void StandingPool::rebalance(double link_rate, std::vector<AccountIndex>& changed) {
-  delays_.clear();
+  members_.clear();
   for (const Account& account : accounts_) {
     if (account.is_open) {
-      delays_.push_back(to_seconds(account.demand.round_trip_time) / 2);
+      members_.push_back({to_seconds(account.demand.round_trip_time) / 2});
     }
   }
-  if (delays_.empty()) {
+  if (members_.empty()) {
     return;
   }
-  std::ranges::sort(delays_);
-  const std::size_t detection_count =
-      std::max(kMinDetectionCount,
-               static_cast<std::size_t>(kDetectionFraction * static_cast<double>(delays_.size())));
-  detection_time_ = from_seconds(delays_[std::min(detection_count, delays_.size() - 1)]);
-
-  const std::size_t share_count = std::max(delays_.size(), kMinShareCount);
+  update_members(link_rate);
+  double total_weight =
+      static_cast<double>(kMinShareCount - std::min(kMinShareCount, members_.size()));
+  for (const Member& member : members_) {
+    total_weight += member.weight;
+  }
   total_ = configured_total_ ? *configured_total_
-                             : static_cast<std::uint64_t>(find_safe_share(link_rate)) * share_count;
-  const std::uint64_t share = total_ / share_count;
+                             : static_cast<std::uint64_t>(find_safe_share() * total_weight);
   for (AccountIndex index = 0; index < accounts_.size(); ++index) {
     Account& account = accounts_[index];
-    // Each change costs a control packet, so a share within 10% below its target stays.
-    const std::uint64_t target = share - share / 20;
-    if (!account.is_open ||
-        (account.standing_credit <= share && account.standing_credit >= share - share / 10)) {
-      continue;
-    }
-    if (target > account.standing_charge + get_free_bytes()) {
+    const auto share = static_cast<std::uint64_t>(static_cast<double>(total_) / total_weight *
+                                                  get_weight(account.demand.round_trip_time));
+    // Each change costs a control packet, so a share stays while it is within 20% of its target.
+    const std::uint64_t target = std::min(share, account.standing_charge + get_free_bytes());
+    if (!account.is_open || (account.standing_credit <= target + target / 5 &&
+                             account.standing_credit >= target - target / 5)) {
       continue;
     }
     account.standing_credit = target;

@@ -2,17 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <cstring>
-
 namespace pullwire {
-namespace {
-
-/// Honest packets carry about 1,100 bytes or more, so they cannot leave this many gaps.
-constexpr std::size_t get_max_fragment_count(std::uint32_t message_size) {
-  return 16 + message_size / 512;
-}
-
-}  // namespace
 
 Reassembly::Reassembly(ShardContext& context, SenderRecord& sender,
                        std::vector<SessionStream> streams, IntervalSet done)
@@ -57,7 +47,8 @@ void Reassembly::advance_admitted_sequence() {
 void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size) {
   auto delivery = std::make_unique<Delivery>();
   delivery->payload = context_.buffer_pool.allocate_buffer(size);
-  recent_slot_ = slots_.emplace(sequence, Slot{std::move(delivery), {}, size}).first;
+  PartialMessage contents(delivery->payload.get_bytes());
+  recent_slot_ = slots_.emplace(sequence, Slot{std::move(delivery), std::move(contents)}).first;
   const std::uint64_t charge = get_memory_charge(size);
   incomplete_bytes_ += charge;
   sender_.incomplete_bytes += charge;
@@ -85,29 +76,22 @@ bool Reassembly::add_frame(const DataFrame& frame) {
     return true;
   }
   Slot& slot = found->second;
-  const std::span<std::byte> payload = slot.delivery->payload.get_bytes();
-  if (payload.size() != frame.message_size ||
-      slot.received.size() > get_max_fragment_count(frame.message_size)) {
+  const std::uint64_t previous_bytes = slot.contents.get_received_bytes();
+  if (!slot.contents.add_frame(frame)) {
     return false;
   }
-  const std::uint64_t new_bytes =
-      slot.received.insert({frame.offset, frame.offset + frame.bytes.size()});
-  if (new_bytes != 0) {
-    std::memcpy(&payload[frame.offset], frame.bytes.data(), frame.bytes.size());
-  }
-  slot.missing_bytes -= static_cast<std::uint32_t>(new_bytes);
-  slot.is_complete = slot.missing_bytes == 0;
+  const bool is_complete = slot.contents.is_complete();
   slot.delivery->is_redelivered |= frame.may_repeat;
   if (frame.offset == 0) {
     slot.delivery->tag = frame.tag;
   }
-  received_bytes_ += new_bytes + (slot.is_complete ? 1 : 0);
+  received_bytes_ += slot.contents.get_received_bytes() - previous_bytes + (is_complete ? 1 : 0);
 
   const Interval unordered = frame.is_ordered
                                  ? Interval{frame.sequence - frame.unordered_run, frame.sequence}
                                  : Interval{frame.sequence, frame.sequence + 1};
-  if (passable_.insert(unordered) != 0 || slot.is_complete) {
-    if (slot.is_complete && !frame.is_ordered) {
+  if (passable_.insert(unordered) != 0 || is_complete) {
+    if (is_complete && !frame.is_ordered) {
       deliver_message(found);
     }
     deliver_in_order();
@@ -117,7 +101,7 @@ bool Reassembly::add_frame(const DataFrame& frame) {
 
 void Reassembly::deliver_in_order() {
   for (auto slot = find_slot(passable_.find_absent(0));
-       slot != slots_.end() && slot->second.is_complete;
+       slot != slots_.end() && slot->second.contents.is_complete();
        slot = find_slot(passable_.find_absent(0))) {
     deliver_message(slot);
   }

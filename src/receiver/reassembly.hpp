@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "receiver/partial_message.hpp"
 #include "receiver/shard_context.hpp"
 
 namespace pullwire {
@@ -45,9 +46,7 @@ class Reassembly {
  private:
   struct Slot {
     std::unique_ptr<Delivery> delivery;
-    IntervalSet received;
-    std::uint32_t missing_bytes = 0;
-    bool is_complete = false;
+    PartialMessage contents;
   };
   using SlotMap = std::map<std::uint64_t, Slot>;
 

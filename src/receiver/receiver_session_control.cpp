@@ -112,15 +112,16 @@ bool ReceiverSession::tell_first_window(Instant now) {
 }
 
 ReceiverSession::ConditionalOffer ReceiverSession::get_conditional_offer() const {
-  const std::optional<Duration>& detection_time = context_.budget_state.detection_time;
-  if (!detection_time || sender_.policy.rate_cap != 0 || is_wasteful_) {
+  const Duration detection_time = context_.budget_state.delay_profile.detection_time;
+  if (!context_.budget_state.offers_conditional_credit || sender_.policy.rate_cap != 0 ||
+      is_wasteful_) {
     return {};
   }
   // The sender waits for as long as a withdrawal would take to reach it.
   const Duration delay =
-      from_seconds(to_seconds(*detection_time) * TUNE(dm, 1.2)) + status_.round_trip_time / 2;
+      from_seconds(to_seconds(detection_time) * TUNE(dm, 1.2)) + status_.round_trip_time / 2;
   const Duration gain = status_.round_trip_time - delay;
-  if (gain < *detection_time * TUNE(mg, 0.3)) {
+  if (gain < detection_time * TUNE(mg, 0.3)) {
     return {};
   }
   return {static_cast<std::uint64_t>(
@@ -136,6 +137,8 @@ void ReceiverSession::fill_window(Instant now) {
   window_.conditional_credit = offer.credit;
   window_.conditional_delay = offer.delay;
   ledger_.allow_overdraft(offer.credit);
+  window_.latency_target = from_seconds(
+      to_seconds(context_.budget_state.delay_profile.distant_round_trip_time) * TUNE(lt, 1.6));
   admission_.fill_window(now, window_);
 }
 

@@ -142,7 +142,7 @@ void ReceiverShard::exchange_with_budget(Instant now) {
     }
   }
   context_->changed_sessions.clear();
-  const bool was_offering = context_->budget_state.detection_time.has_value();
+  const bool was_offering = context_->budget_state.offers_conditional_credit;
   context_->budget_state = context_->budget.exchange(now, index_, context_->report, grants_);
   for (const Grant& grant : grants_) {
     if (ReceiverSession* session = find_session(grant.session_number)) {
@@ -151,7 +151,7 @@ void ReceiverShard::exchange_with_budget(Instant now) {
       context_->memory.release_incomplete(grant.memory);
     }
   }
-  if (was_offering && !context_->budget_state.detection_time) {
+  if (was_offering && !context_->budget_state.offers_conditional_credit) {
     for (const auto& [number, session] : sessions_) {
       session->withdraw_conditional_credit(now);
     }

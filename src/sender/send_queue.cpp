@@ -88,7 +88,19 @@ std::uint64_t SendQueue::find_sequence(std::uint64_t position) {
   return cursor_sequence_;
 }
 
-Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_position) {
+DataFrame SendQueue::make_frame(std::uint64_t sequence, std::uint32_t offset) const {
+  const OutgoingMessage& message = get_message(sequence);
+  return {.sequence = sequence,
+          .message_size = message.size,
+          .offset = offset,
+          .tag = message.tag,
+          .unordered_run = message.unordered_run,
+          .is_ordered = message.is_ordered,
+          .may_repeat = message.may_repeat};
+}
+
+Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_position,
+                                      std::vector<std::uint64_t>& finished_sequences) {
   IntervalSet& source =
       !urgent_.empty() && urgent_.front().begin < end_position ? urgent_ : unsent_;
   const std::optional<Interval> available = source.find_first({0, end_position});
@@ -102,13 +114,7 @@ Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_posi
     const Interval positions = get_positions(sequence);
     const std::uint64_t payload_position = positions.begin + kHeaderPositions;
     const std::uint64_t begin = std::max(position, payload_position);
-    DataFrame frame{.sequence = sequence,
-                    .message_size = message.size,
-                    .offset = static_cast<std::uint32_t>(begin - payload_position),
-                    .tag = message.tag,
-                    .unordered_run = message.unordered_run,
-                    .is_ordered = message.is_ordered,
-                    .may_repeat = message.may_repeat};
+    DataFrame frame = make_frame(sequence, static_cast<std::uint32_t>(begin - payload_position));
     const std::size_t header_size = get_header_size(frame);
     if (writer.get_remaining() <= header_size) {
       break;
@@ -117,10 +123,14 @@ Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_posi
         std::min({available->end, positions.end, begin + writer.get_remaining() - header_size});
     frame.bytes = message.payload.bytes.subspan(frame.offset, position - begin);
     write_frame(writer, frame);
+    message.max_fragment_size =
+        std::max(message.max_fragment_size, static_cast<std::uint32_t>(frame.bytes.size()));
     if (position != positions.end) {
       break;
     }
-    message.was_transmitted = true;
+    if (!std::exchange(message.was_transmitted, true)) {
+      finished_sequences.push_back(sequence);
+    }
   }
   source.erase({available->begin, position});
   return {available->begin, position};
@@ -166,8 +176,11 @@ void SendQueue::end_session(bool was_drained, bool is_durable) {
   rewind_to(first_sequence_);
 }
 
-bool SendQueue::is_first_message_acked() const {
-  const Interval positions = get_positions(first_sequence_);
+bool SendQueue::is_acked(std::uint64_t sequence) const {
+  if (sequence < first_sequence_) {
+    return true;
+  }
+  const Interval positions = get_positions(sequence);
   return acked_.find_absent(positions.begin) >= positions.end;
 }
 

@@ -28,6 +28,8 @@ struct OutgoingMessage {
   bool was_transmitted = false;
   std::uint32_t size = 0;
   std::uint32_t unordered_run = 0;
+  /// The most payload bytes that one of its frames has carried.
+  std::uint32_t max_fragment_size = 0;
   std::uint64_t position = 0;
 };
 
@@ -64,8 +66,12 @@ class SendQueue {
 
   /// Returns how many positions below `end_position` wait to be sent.
   std::uint64_t count_unsent(std::uint64_t end_position) const;
+  /// Returns the header fields of the frame at `offset` of the message.
+  DataFrame make_frame(std::uint64_t sequence, std::uint32_t offset) const;
   /// Fills `writer` with data frames from below `end_position`, and returns their positions.
-  Interval write_data_frames(ByteWriter& writer, std::uint64_t end_position);
+  /// Appends to `finished_sequences` the messages whose last byte it writes for the first time.
+  Interval write_data_frames(ByteWriter& writer, std::uint64_t end_position,
+                             std::vector<std::uint64_t>& finished_sequences);
   void mark_acked(Interval positions);
   /// Queues the unacked part of `positions` ahead of new data, and returns its size.
   std::uint64_t mark_lost(Interval positions);
@@ -74,8 +80,8 @@ class SendQueue {
   /// With `was_drained`, the receiver handed over no message that is still pending.
   void end_session(bool was_drained, bool is_durable);
 
-  /// Returns whether the receiver has all bytes of the oldest message.
-  bool is_first_message_acked() const;
+  /// Returns whether the receiver has all bytes of a stored message, or had them.
+  bool is_acked(std::uint64_t sequence) const;
 
  private:
   Interval get_positions(std::uint64_t sequence) const;

@@ -3,7 +3,8 @@
 namespace pullwire {
 
 Instant SenderCredit::get_conditional_time() const {
-  return conditional_ == 0 || blocked_time_ == kNever ? kNever : blocked_time_ + conditional_delay_;
+  return !is_conditional_armed_ || blocked_time_ == kNever ? kNever
+                                                           : blocked_time_ + conditional_delay_;
 }
 
 std::uint64_t SenderCredit::get_available(Instant now) const {
@@ -19,10 +20,16 @@ void SenderCredit::apply_window(const WindowFrame& window, Instant expiry) {
   standing_ = window.standing_credit;
   conditional_ = window.conditional_credit;
   conditional_delay_ = window.conditional_delay;
+  is_conditional_armed_ &= conditional_ != 0;
 }
 
 void SenderCredit::set_backlog(Instant now, std::uint64_t backlog) {
-  blocked_time_ = backlog > get_held() ? std::min(blocked_time_, now) : kNever;
+  if (backlog <= get_held()) {
+    blocked_time_ = kNever;
+  } else if (blocked_time_ == kNever) {
+    blocked_time_ = now;
+    is_conditional_armed_ = conditional_ != 0;
+  }
 }
 
 bool SenderCredit::forfeit_expired(Instant now) {
@@ -32,8 +39,7 @@ bool SenderCredit::forfeit_expired(Instant now) {
   const std::uint64_t excess = get_held() - standing_;
   spent_ += excess;
   forfeited_ += excess;
-  // The burst that this credit was granted for is long past, and so is any stop signal's deadline.
-  blocked_time_ = kNever;
+
   return true;
 }
 

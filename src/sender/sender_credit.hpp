@@ -39,6 +39,9 @@ class SenderCredit {
   std::uint64_t conditional_ = 0;
   Duration conditional_delay_{};
   Instant blocked_time_ = kNever;
+  /// Whether the offer has stood since `blocked_time_`. An offer that comes later must not
+  /// release all waiting senders at once.
+  bool is_conditional_armed_ = false;
 };
 
 }  // namespace pullwire

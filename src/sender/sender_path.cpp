@@ -4,7 +4,7 @@ namespace pullwire {
 namespace {
 
 constexpr std::uint32_t kWriteOffRepeats = 3;
-constexpr double kLossRateGain = 1.0 / 512;
+constexpr double kLossRateGain = 1.0 / 4096;
 constexpr Duration kTimerGranularity = 1ms;
 /// How often an unused path of a busy connection is measured.
 constexpr Duration kActiveProbeInterval = 2500ms;
@@ -71,7 +71,7 @@ void SenderPath::add_packet(Instant now, Interval positions, std::uint32_t wire_
   // A probe that is too large never enters the bottleneck.
   const UplinkMark mark = is_mtu_probe ? UplinkMark() : get_uplink().add_packet(now, wire_size);
   sent_packets_.add_packet({now, positions, mark, wire_size, is_mtu_probe});
-  spend_ += positions.begin != positions.end ? wire_size : 0;
+
   send_time_ = now;
   ++statistics_.packets;
   statistics_.bytes += wire_size;

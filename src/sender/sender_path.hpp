@@ -27,7 +27,8 @@ class SenderPath final : private PacketObserver {
   bool is_backup() const { return uplink_->config.is_backup; }
   std::uint32_t get_mtu() const { return mtu_search_.get_mtu(); }
   std::uint64_t get_next_packet_number() const { return sent_packets_.get_next_number(); }
-  std::uint64_t get_spend() const { return spend_; }
+  /// Returns the cumulative link credit spent on this path.
+  std::uint64_t add_spending(std::uint32_t wire_size) { return spend_ += wire_size; }
 
   /// Whether its uplink or address was removed. Its numbers continue if it is reassigned.
   bool is_retired() const { return is_retired_; }
@@ -46,7 +47,6 @@ class SenderPath final : private PacketObserver {
   Duration get_delay_margin(const SenderPath& reply_path) const;
   double get_loss_rate() const { return loss_rate_; }
 
-  /// A packet that carries `positions` is charged to link credit.
   void add_packet(Instant now, Interval positions, std::uint32_t wire_size, bool is_mtu_probe);
   /// Notes a packet from the receiver that came over this path.
   void handle_reply(Instant now, Duration one_way_delay);
@@ -101,7 +101,8 @@ class SenderPath final : private PacketObserver {
   WindowedMinimum minimum_delay_;
   /// How far the latest packet's delay exceeded the mean.
   Duration excess_delay_{};
-  double loss_rate_ = 0;
+  /// Starts at what is typical of a broadband line.
+  double loss_rate_ = 0.002;
   std::uint64_t spend_ = 0;
   std::uint64_t written_off_spend_ = 0;
   std::uint32_t write_off_repeat_count_ = 0;

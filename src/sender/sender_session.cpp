@@ -46,7 +46,7 @@ Limiter SenderSession::get_limiter(Instant now) const {
   if (paths_.get_control_path() == nullptr) {
     return Limiter::no_path;
   }
-  if (queue_.is_first_message_acked()) {
+  if (queue_.is_acked(first_sequence)) {
     return Limiter::application;
   }
   if (!window_.is_open && window_.admitted_sequence <= first_sequence) {
@@ -119,6 +119,7 @@ void SenderSession::apply_window(Instant now, const WindowFrame& window) {
       path->clip_positions(queue_.get_position(window.revoked_sequence));
     }
     queue_.rewind_to(window.revoked_sequence);
+    repairs_.clear();
     listed_sequence_ = 0;
     is_status_due_ = true;
   }
@@ -132,8 +133,7 @@ void SenderSession::apply_window(Instant now, const WindowFrame& window) {
   // The expiry is on the sender's own clock, so a window that waited through a pause is stale.
   const auto held =
       static_cast<double>(window.credit_limit - std::min(window.credit_limit, credit_.get_spent()));
-  const double spending_seconds =
-      std::min(to_seconds(kMaxSpendingTime), held / std::max(1.0, paths_.get_offered_rate()));
+  const double spending_seconds = std::min(to_seconds(kMaxSpendingTime), held / offered_rate_);
   const Instant issue_time = start_time_ + std::min(window.echoed_timestamp, now - start_time_);
   credit_.apply_window(window, issue_time + 3 * get_round_trip_time() + kCreditLifetime +
                                    from_seconds(spending_seconds));

@@ -6,6 +6,7 @@
 #include "path/packet_builder.hpp"
 #include "path/received_packets.hpp"
 #include "sender/path_set.hpp"
+#include "sender/repair_queue.hpp"
 #include "sender/sender_credit.hpp"
 #include "wire/attach.hpp"
 
@@ -67,6 +68,12 @@ class SenderSession {
   /// Returns the wire size of the packet, or 0 if there is no data or credit for one.
   std::uint32_t send_data_packet(Instant now, SenderPath& path, bool with_status,
                                  TransmitQueue& output);
+  /// Returns the wire size of the packet.
+  std::uint32_t finish_charged_packet(Instant now, SenderPath& path, PacketBuilder& builder,
+                                      std::span<std::byte> spend_frame, Interval positions);
+  /// Returns 0 if no repair frame is queued that fits `max_size`.
+  std::uint32_t send_repair_packet(Instant now, SenderPath& path, std::size_t max_size,
+                                   TransmitQueue& output);
   void send_control_packet(Instant now, SenderPath& path, bool is_probe, TransmitQueue& output);
 
   SenderContext& context_;
@@ -77,6 +84,9 @@ class SenderSession {
   Instant start_time_;
   PathSet paths_;
   SenderCredit credit_;
+  RepairQueue repairs_;
+  /// Scratch storage of `send_data_packet`.
+  std::vector<std::uint64_t> finished_sequences_;
   ReceivedPackets received_packets_;
   /// The newest window.
   WindowFrame window_;
@@ -100,6 +110,8 @@ class SenderSession {
   /// The first packet since `receive_time_`, or kNever.
   Instant unanswered_time_ = kNever;
   bool is_backlogged_ = false;
+  /// Bytes per second.
+  double offered_rate_ = 1;
 };
 
 }  // namespace pullwire

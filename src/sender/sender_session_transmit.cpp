@@ -31,7 +31,7 @@ std::uint64_t SenderSession::get_sendable_end() const {
 }
 
 std::uint64_t SenderSession::get_backlog() const {
-  return estimate_wire_size(queue_.count_unsent(get_sendable_end()));
+  return estimate_wire_size(queue_.count_unsent(get_sendable_end()) + repairs_.get_queued_bytes());
 }
 
 std::uint64_t SenderSession::update_announcements(Instant now, Instant& deadline) {
@@ -89,6 +89,10 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
     }
   }
   paths_.select_paths();
+  // While no path is usable the last rate stands, since the next grant is spent on a working one.
+  if (const double rate = paths_.get_offered_rate(); rate != 0) {
+    offered_rate_ = rate;
+  }
   Instant deadline = kNever;
   announced_bytes_ = update_announcements(now, deadline);
   is_status_due_ |= credit_.forfeit_expired(now);
@@ -159,24 +163,62 @@ Instant SenderSession::send_data(Instant now, TransmitQueue& output) {
 
 std::uint32_t SenderSession::send_data_packet(Instant now, SenderPath& path, bool with_status,
                                               TransmitQueue& output) {
-  const std::uint64_t backlog = get_backlog();
   const std::uint64_t credit = credit_.get_available(now);
+  const std::uint32_t header_size = path.get_route().remote.get_header_size();
+  const std::uint64_t max_wire_size = std::min<std::uint64_t>(path.get_mtu(), credit);
+  if (const std::uint32_t wire_size = send_repair_packet(now, path, max_wire_size, output)) {
+    return wire_size;
+  }
+  const std::uint64_t backlog = get_backlog();
   if (backlog == 0 || credit < std::min<std::uint64_t>(backlog, kBaseDatagramSize)) {
     return 0;
   }
-  const std::uint32_t header_size = path.get_route().remote.get_header_size();
-  PacketBuilder builder =
-      start_packet(path, std::min<std::uint64_t>(path.get_mtu(), credit) - header_size, output);
+  const RepairConditions conditions{get_round_trip_time(), path.get_loss_rate(), offered_rate_,
+                                    window_.latency_target};
+  PacketBuilder builder = start_packet(
+      path, max_wire_size - header_size - (conditions.may_need_repair() ? kRepairHeaderExcess : 0),
+      output);
   ByteWriter& writer = builder.get_writer();
   if (with_status && credit >= kBaseDatagramSize) {
     write_status(now, writer);
   }
-  ByteWriter spend_writer(writer.claim_bytes(kSpendFrameSize));
-  const Interval positions = queue_.write_data_frames(writer, get_sendable_end());
+  const std::span<std::byte> spend_frame = writer.claim_bytes(kSpendFrameSize);
+  finished_sequences_.clear();
+  const Interval positions =
+      queue_.write_data_frames(writer, get_sendable_end(), finished_sequences_);
   PW_CHECK(positions.begin != positions.end);
-  const auto wire_size = static_cast<std::uint32_t>(builder.get_size() + header_size);
-  write_frame(spend_writer, FrameType::spend,
-              static_cast<std::uint32_t>(path.get_spend() + wire_size));
+  for (const std::uint64_t sequence : finished_sequences_) {
+    repairs_.protect_message(now, queue_, sequence, conditions);
+  }
+  return finish_charged_packet(now, path, builder, spend_frame, positions);
+}
+
+std::uint32_t SenderSession::send_repair_packet(Instant now, SenderPath& path, std::size_t max_size,
+                                                TransmitQueue& output) {
+  const std::size_t header_size = path.get_route().remote.get_header_size();
+  // A frame that would have to wait for credit or a larger MTU is dropped.
+  for (; const std::optional<DataFrame> frame = repairs_.peek_frame(queue_); repairs_.pop_frame()) {
+    const std::size_t size = kPacketHeaderSize + kSpendFrameSize + get_header_size(*frame) +
+                             frame->bytes.size() + kAuthenticationTagSize;
+    if (header_size + size <= max_size) {
+      PacketBuilder builder = start_packet(path, size, output);
+      const std::span<std::byte> spend_frame = builder.get_writer().claim_bytes(kSpendFrameSize);
+      write_frame(builder.get_writer(), *frame);
+      repairs_.pop_frame();
+      return finish_charged_packet(now, path, builder, spend_frame, {});
+    }
+  }
+  return 0;
+}
+
+std::uint32_t SenderSession::finish_charged_packet(Instant now, SenderPath& path,
+                                                   PacketBuilder& builder,
+                                                   std::span<std::byte> spend_frame,
+                                                   Interval positions) {
+  const auto wire_size =
+      static_cast<std::uint32_t>(builder.get_size() + path.get_route().remote.get_header_size());
+  ByteWriter writer(spend_frame);
+  write_frame(writer, FrameType::spend, static_cast<std::uint32_t>(path.add_spending(wire_size)));
   credit_.spend(wire_size);
   finish_packet(now, path, builder, positions);
   data_send_time_ = now;
@@ -251,7 +293,7 @@ void SenderSession::write_status(Instant now, ByteWriter& writer) {
                            .spent = credit_.get_spent(),
                            .forfeited = credit_.get_forfeited(),
                            .backlog = get_backlog() + announced_bytes_,
-                           .rate = static_cast<std::uint64_t>(paths_.get_offered_rate()),
+                           .rate = static_cast<std::uint64_t>(offered_rate_),
                            .round_trip_time = get_round_trip_time(),
                            .reply_path = paths_.get_reply_path().get_index(),
                            .outcome_index = outcome_index_,

@@ -1,5 +1,7 @@
 #include "wire/frames.hpp"
 
+#include "wire/erasure_code.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -7,6 +9,7 @@ constexpr std::uint8_t kDataTypeMask = 0xf0;
 constexpr std::uint8_t kUnorderedFlag = 1;
 constexpr std::uint8_t kMayRepeatFlag = 2;
 constexpr std::uint8_t kUnorderedRunFlag = 4;
+constexpr std::uint8_t kRepairFlag = 8;
 constexpr std::uint8_t kOpenFlag = 1;
 constexpr std::uint8_t kCongestedFlag = 2;
 constexpr std::uint64_t kRateUnit = 1024;
@@ -43,9 +46,13 @@ void read_data(ByteReader& reader, std::uint8_t type, DataFrame& frame) {
     frame.unordered_run = static_cast<std::uint32_t>(
         reader.read_varint(std::min(frame.sequence, kMaxPendingMessages)));
   }
+  if ((type & kRepairFlag) != 0) {
+    frame.repair_row = read_bounded<std::uint8_t>(reader, kMaxRepairRows - 1);
+  }
   frame.bytes = reader.read_bytes(reader.read_fixed<std::uint16_t>());
   if (frame.bytes.size() > frame.message_size - frame.offset ||
-      frame.bytes.empty() != (frame.message_size == 0)) {
+      frame.bytes.empty() != (frame.message_size == 0) ||
+      (frame.repair_row && frame.bytes.empty())) {
     reader.mark_invalid();
   }
 }
@@ -92,6 +99,7 @@ void read_window(ByteReader& reader, WindowFrame& frame) {
   frame.standing_credit = reader.read_varint(kMaxCounter);
   frame.conditional_credit = reader.read_varint(kMaxCounter);
   frame.conditional_delay = read_duration(reader, to_microseconds(kMaxRoundTripTime));
+  frame.latency_target = read_duration(reader, to_microseconds(4 * kMaxRoundTripTime));
   frame.admitted_sequence = reader.read_varint(2 * kMaxCounter);
   frame.window_epoch = reader.read_varint(kMaxCounter);
   frame.revoked_sequence = reader.read_varint(2 * kMaxCounter);
@@ -216,7 +224,7 @@ std::size_t get_header_size(const DataFrame& frame) {
   return 1 + get_varint_size(frame.sequence) + get_varint_size(frame.message_size) +
          get_varint_size(frame.offset) + (frame.offset == 0 ? get_varint_size(frame.tag) : 0) +
          (frame.unordered_run != 0 ? get_varint_size(frame.unordered_run) : 0) +
-         sizeof(std::uint16_t);
+         (frame.repair_row ? 1 : 0) + sizeof(std::uint16_t);
 }
 
 std::size_t get_max_size(const AckFrame& frame) {
@@ -229,10 +237,10 @@ std::size_t get_max_size(const OutcomeRun& run) {
 }
 
 void write_frame(ByteWriter& writer, const DataFrame& frame) {
-  writer.write_fixed(static_cast<std::uint8_t>(static_cast<std::uint8_t>(FrameType::data) |
-                                               (frame.is_ordered ? 0 : kUnorderedFlag) |
-                                               (frame.may_repeat ? kMayRepeatFlag : 0) |
-                                               (frame.unordered_run != 0 ? kUnorderedRunFlag : 0)));
+  writer.write_fixed(static_cast<std::uint8_t>(
+      static_cast<std::uint8_t>(FrameType::data) | (frame.is_ordered ? 0 : kUnorderedFlag) |
+      (frame.may_repeat ? kMayRepeatFlag : 0) | (frame.repair_row ? kRepairFlag : 0) |
+      (frame.unordered_run != 0 ? kUnorderedRunFlag : 0)));
   writer.write_varint(frame.sequence);
   writer.write_varint(frame.message_size);
   writer.write_varint(frame.offset);
@@ -241,6 +249,9 @@ void write_frame(ByteWriter& writer, const DataFrame& frame) {
   }
   if (frame.unordered_run != 0) {
     writer.write_varint(frame.unordered_run);
+  }
+  if (frame.repair_row) {
+    writer.write_varint(*frame.repair_row);
   }
   writer.write_fixed(static_cast<std::uint16_t>(frame.bytes.size()));
   writer.write_bytes(frame.bytes);
@@ -294,6 +305,7 @@ void write_frame(ByteWriter& writer, const WindowFrame& frame) {
   writer.write_varint(frame.standing_credit);
   writer.write_varint(frame.conditional_credit);
   write_duration(writer, frame.conditional_delay);
+  write_duration(writer, frame.latency_target);
   writer.write_varint(frame.admitted_sequence);
   writer.write_varint(frame.window_epoch);
   writer.write_varint(frame.revoked_sequence);

@@ -30,7 +30,7 @@ enum class FrameType : std::uint8_t {
   outcomes = 0x0a,
   trimmed = 0x0b,
   path_challenge = 0x0c,
-  repair = 0x0d,
+
   /// The low 4 bits are flags.
   data = 0x10,
 };
@@ -46,6 +46,8 @@ struct DataFrame {
   std::uint32_t unordered_run = 0;
   bool is_ordered = true;
   bool may_repeat = false;
+  /// When set, `bytes` is this row of the code for the block at `offset`; see erasure_code.hpp.
+  std::optional<std::uint8_t> repair_row;
   std::span<const std::byte> bytes;
 };
 
@@ -105,6 +107,8 @@ struct WindowFrame {
   /// What the sender may spend beyond `credit_limit` once it has waited `conditional_delay`.
   std::uint64_t conditional_credit = 0;
   Duration conditional_delay{};
+  /// A message that would take longer than this after a retransmission is worth repair frames.
+  Duration latency_target{};
   /// Memory is reserved for every message below this.
   std::uint64_t admitted_sequence = 0;
   /// Whether later messages may be sent without waiting for admission.

@@ -1,0 +1,40 @@
+// The bytes of one message as they arrive, directly or through repair frames.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "wire/erasure_code.hpp"
+#include "wire/frames.hpp"
+
+namespace pullwire {
+
+class PartialMessage {
+ public:
+  /// `payload` must outlive the object.
+  explicit PartialMessage(std::span<std::byte> payload) : payload_(payload) {}
+
+  /// Returns false if `frame` contradicts earlier ones or the message has too many gaps.
+  [[nodiscard]] bool add_frame(const DataFrame& frame);
+  std::uint64_t get_received_bytes() const { return received_bytes_; }
+  bool is_complete() const { return has_frame_ && received_bytes_ == payload_.size(); }
+
+ private:
+  struct RepairBlock {
+    Interval range;
+    std::vector<RepairRow> rows;
+  };
+
+  void store_repair_row(const DataFrame& frame);
+  /// Returns whether the block is no longer needed.
+  bool try_recover(RepairBlock& block);
+
+  std::span<std::byte> payload_;
+  IntervalSet received_;
+  std::uint64_t received_bytes_ = 0;
+  bool has_frame_ = false;
+  std::vector<RepairBlock> repair_blocks_;
+  std::uint64_t repair_bytes_ = 0;
+};
+
+}  // namespace pullwire
