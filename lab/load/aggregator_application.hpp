@@ -50,7 +50,7 @@ class AggregatorApplication {
 
  private:
   /// A slow application settles messages in batches this far apart.
-  static constexpr Duration kMinWait = 200us;
+  static constexpr Duration kMinWait = 1ms;
   /// Bounds the time to notice a stop request.
   static constexpr Duration kMaxWait = 100ms;
 
