@@ -34,8 +34,8 @@ SharedPayload PayloadPool::copy_payload(std::span<const std::byte> bytes) {
 }
 
 void PayloadPool::trim_cache(Instant now) {
-  const std::lock_guard lock(mutex_);
   if (now >= next_trim_time_) {
+    const std::lock_guard lock(mutex_);
     next_trim_time_ = now + kTrimInterval;
     if (!std::exchange(was_used_, false)) {
       pool_ = BufferPool(kMaxCachedBytes);

@@ -14,6 +14,7 @@ class PayloadPool {
   /// Copies outside the pool's lock. The buffer returns to the pool with the last owner.
   SharedPayload copy_payload(std::span<const std::byte> bytes);
   /// Frees the cached buffers if none was needed for a while.
+  /// Calls of this method must not overlap.
   void trim_cache(Instant now);
 
  private:

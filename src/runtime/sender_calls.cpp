@@ -38,7 +38,8 @@ Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) {
     connections_.push_back({.name = options.name});
     resolver_.add_connection(parsed->endpoints);
     // The handshake's public-key work is left to the I/O thread.
-    poller_.set_timer(now);
+    poll_time_ = now;
+    advance_timer();
   }
   return index;
 }
@@ -118,9 +119,16 @@ void SenderRuntime::acknowledge_outcome(std::uint32_t connection_index, std::uin
   if (state_ == State::shut_down) {
     return;
   }
-  core_.acknowledge_outcome(read_clock(), connection_index, sequence);
+  const Instant now = read_clock();
+  core_.acknowledge_outcome(now, connection_index, sequence);
   has_progress_ = true;
-  finish_update(lock);
+  if (is_durable_) {
+    finish_update(lock);
+  } else {
+    // Without an outbox record to schedule, nothing but a `writable` event can follow.
+    collect_output(now);
+    notify_application(lock);
+  }
 }
 
 Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Duration timeout) {
@@ -150,9 +158,15 @@ Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Durat
 std::vector<Completion::Data> SenderRuntime::wait_for_completions(Duration timeout) {
   const Instant deadline = make_deadline(timeout);
   Lock lock(mutex_);
-  while (completions_.empty() && !events_.has_unseen_event() && state_ < State::closed &&
-         read_clock() < deadline) {
-    output_condition_.wait_until(lock, deadline);
+  while (!has_output() && read_clock() < deadline) {
+    if (is_application_polling_ || !poller_.supports_application_wait()) {
+      output_condition_.wait_until(lock, deadline);
+    } else {
+      run_io_once(lock, deadline);
+      if (std::exchange(has_progress_, false)) {
+        progress_condition_.notify_all();
+      }
+    }
   }
   events_.mark_seen();
   signal_.set_level(!events_.empty());

@@ -7,34 +7,66 @@ namespace pullwire {
 namespace {
 
 constexpr std::uint32_t kTimerIndex = kMaxPathCount;
+constexpr std::uint32_t kWakeIndex = kMaxPathCount + 1;
 
-}  // namespace
+using EventArray = std::array<epoll_event, kWakeIndex + 1>;
 
-Result<SenderPoller> SenderPoller::open() {
-  auto epoll = adopt_descriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
-  auto timer = adopt_descriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create");
-  if (!epoll || !timer) {
-    return epoll ? timer.error() : epoll.error();
-  }
-  SenderPoller poller;
-  poller.epoll_ = std::move(*epoll);
-  poller.timer_ = std::move(*timer);
-  if (const Status status = poller.add_socket(poller.timer_.get(), kTimerIndex); !status) {
-    return status.error();
-  }
-  return poller;
-}
-
-Status SenderPoller::add_socket(int descriptor, std::uint32_t uplink_index) {
-  epoll_event event{.events = EPOLLIN, .data = {.u32 = uplink_index}};
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+Status add_descriptor(const UniqueDescriptor& epoll, int descriptor, std::uint32_t flags,
+                      std::uint32_t index) {
+  epoll_event event{.events = EPOLLIN | flags, .data = {.u32 = index}};
+  if (epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
     return make_errno_error("epoll_ctl");
   }
   return {};
 }
 
+SenderPoller::ReadySet to_ready_set(const EventArray& events, int count) {
+  SenderPoller::ReadySet ready;
+  if (count < 0) {
+    return ready.set();  // Interrupted, so any event may have been missed.
+  }
+  for (const epoll_event& event : std::span(events).first(count)) {
+    if (event.data.u32 != kWakeIndex) {
+      ready.set(event.data.u32);
+    }
+  }
+  return ready;
+}
+
+}  // namespace
+
+Result<SenderPoller> SenderPoller::open() {
+  SenderPoller poller;
+  poller.application_epoll_ = UniqueDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  poller.thread_epoll_ = UniqueDescriptor(epoll_create1(EPOLL_CLOEXEC));
+  poller.timer_ = UniqueDescriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  auto wake_descriptor = open_event_descriptor();
+  if (!poller.application_epoll_ || !poller.thread_epoll_ || !poller.timer_ || !wake_descriptor) {
+    return make_errno_error("create the sender's event descriptors");
+  }
+  poller.wake_descriptor_ = std::move(*wake_descriptor);
+  Status status =
+      add_descriptor(poller.application_epoll_, poller.wake_descriptor_.get(), EPOLLET, kWakeIndex);
+  if (status) {
+    status = poller.add_socket(poller.timer_.get(), kTimerIndex);
+  }
+  if (!status) {
+    return status.error();
+  }
+  poller.supports_application_wait_ = poller.wait_on_application_thread(0s).none();
+  return poller;
+}
+
+Status SenderPoller::add_socket(int descriptor, std::uint32_t uplink_index) {
+  // An exclusive event goes to the first epoll instance, in this order, that has a waiter.
+  const Status status =
+      add_descriptor(application_epoll_, descriptor, EPOLLEXCLUSIVE, uplink_index);
+  return status ? add_descriptor(thread_epoll_, descriptor, EPOLLEXCLUSIVE, uplink_index) : status;
+}
+
 void SenderPoller::remove_socket(int descriptor) {
-  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  epoll_ctl(application_epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  epoll_ctl(thread_epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
 void SenderPoller::set_timer(Instant deadline) {
@@ -45,14 +77,17 @@ void SenderPoller::set_timer(Instant deadline) {
   }
 }
 
-SenderPoller::ReadySet SenderPoller::wait_for_input(bool may_block) const {
-  std::array<epoll_event, kMaxPathCount + 1> events{};
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), may_block ? -1 : 0);
-  ReadySet ready;
-  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
-    ready.set(event.data.u32);
-  }
-  return ready;
+SenderPoller::ReadySet SenderPoller::wait_on_io_thread(bool may_block) const {
+  EventArray events{};
+  return to_ready_set(
+      events, epoll_wait(thread_epoll_.get(), events.data(), events.size(), may_block ? -1 : 0));
+}
+
+SenderPoller::ReadySet SenderPoller::wait_on_application_thread(Duration timeout) const {
+  EventArray events{};
+  const timespec limit = to_timespec(timeout);
+  return to_ready_set(events, epoll_pwait2(application_epoll_.get(), events.data(), events.size(),
+                                           &limit, nullptr));
 }
 
 }  // namespace pullwire

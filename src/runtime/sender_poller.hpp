@@ -1,4 +1,4 @@
-// What a sender's I/O thread waits for.
+// What a sender's threads wait for.
 #pragma once
 
 #include <bitset>
@@ -8,25 +8,40 @@
 
 namespace pullwire {
 
-/// An epoll instance with the uplinks' sockets and one timer. Any thread can move the timer
-/// without waking the thread that waits. Only `wait_for_input` may overlap other calls.
+/// The uplinks' sockets and one timer. Their events go to an application thread while one waits
+/// here, and otherwise to the I/O thread, so an outcome costs one wake-up instead of two.
+/// Any thread can move the timer without waking either. See journal/sender-wake-ups.md.
+///
+/// The waits and `wake_application` may overlap other calls; the rest is not thread-safe.
 class SenderPoller {
  public:
-  /// Bit `index` is set if that uplink's socket is readable.
+  /// Bit `index` is set if that uplink's socket is readable. The last bit is the timer's.
   using ReadySet = std::bitset<kMaxPathCount + 1>;
 
   static Result<SenderPoller> open();
 
   Status add_socket(int descriptor, std::uint32_t uplink_index);
   void remove_socket(int descriptor);
-  /// From `deadline` on, `wait_for_input` returns at once.
+  /// From `deadline` on, the waits return at once.
   void set_timer(Instant deadline);
-  ReadySet wait_for_input(bool may_block) const;
+  /// Returns the last argument of `set_timer`.
+  Instant get_timer() const { return deadline_; }
+
+  ReadySet wait_on_io_thread(bool may_block) const;
+  /// Whether the kernel has the system call that `wait_on_application_thread` needs.
+  bool supports_application_wait() const { return supports_application_wait_; }
+  /// The I/O thread is not told of the returned events, so the caller must handle all of them.
+  ReadySet wait_on_application_thread(Duration timeout) const;
+  /// Ends the current or the next `wait_on_application_thread`.
+  void wake_application() const { set_event_descriptor(wake_descriptor_); }
 
  private:
-  UniqueDescriptor epoll_;
+  UniqueDescriptor application_epoll_;
+  UniqueDescriptor thread_epoll_;
   UniqueDescriptor timer_;
+  UniqueDescriptor wake_descriptor_;
   Instant deadline_ = kNever;
+  bool supports_application_wait_ = false;
 };
 
 }  // namespace pullwire

@@ -11,9 +11,7 @@
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kReadBufferCount = 16;
-// Bounds the time for which reading holds up transmission.
-constexpr std::size_t kMaxReadsPerSocket = 4;
+constexpr std::size_t kReadBufferCount = 32;
 
 Status validate_options(const SenderOptions& options) {
   if (!options.outbox) {
@@ -100,41 +98,65 @@ void SenderRuntime::run_loop() {
       return;
     }
     read_sockets(ready);
-    const Instant deadline = poll_core();
-    const Instant now = read_clock();
-    const bool may_block = deadline > now;
+    poll_core();
+    const bool may_block = poll_time_ > read_clock();
     if (may_block) {
-      poller_.set_timer(deadline);
+      poller_.set_timer(poll_time_);
     }
-    payload_pool_.trim_cache(now);
     notify_application(lock);
-    ready = poller_.wait_for_input(may_block);
+    ready = poller_.wait_on_io_thread(may_block);
   }
 }
 
-void SenderRuntime::read_sockets(const SenderPoller::ReadySet& ready) {
+void SenderRuntime::run_io_once(Lock& lock, Instant deadline) {
+  poller_.set_timer(poll_time_);
+  is_application_polling_ = is_application_asleep_ = true;
+  lock.unlock();
+  const SenderPoller::ReadySet ready = poller_.wait_on_application_thread(deadline - read_clock());
+  lock.lock();
+  is_application_polling_ = is_application_asleep_ = false;
+  if (state_ >= State::closed) {
+    // This thread may have taken the timer event that was to end the I/O thread.
+    poller_.set_timer(read_clock());
+  } else if (ready.any()) {
+    read_sockets(ready);
+    poll_core();
+    advance_timer();
+  }
+}
+
+void SenderRuntime::read_sockets(SenderPoller::ReadySet ready) {
+  ready |= std::exchange(unread_sockets_, {});
   for (std::uint32_t index = 0; index < kMaxPathCount; ++index) {
     const UdpSocket* socket = ready[index] ? uplinks_.get_socket(index) : nullptr;
-    for (std::size_t count = 0; socket != nullptr && count < kMaxReadsPerSocket; ++count) {
-      const std::span<Datagram> datagrams = reader_.read_datagrams(*socket, index);
-      const Instant now = read_clock();
-      for (Datagram& datagram : datagrams) {
-        datagram.route.local = {};
-        core_.handle_datagram(now, datagram);
-      }
-      if (!reader_.is_full()) {
-        break;
-      }
+    if (socket == nullptr) {
+      continue;
     }
+    const std::span<Datagram> datagrams = reader_.read_datagrams(*socket, index);
+    const Instant now = read_clock();
+    for (Datagram& datagram : datagrams) {
+      datagram.route.local = {};
+      core_.handle_datagram(now, datagram);
+    }
+    unread_sockets_[index] = reader_.is_full();
   }
 }
 
-Instant SenderRuntime::poll_core() {
+void SenderRuntime::poll_core() {
   const Instant now = read_clock();
-  const Instant deadline = core_.poll_transmit(now, output_);
+  poll_time_ = core_.poll_transmit(now, output_);
+  if (unread_sockets_.any()) {
+    poll_time_ = now;
+  }
   uplinks_.write_datagrams(now, output_);
   collect_output(now);
-  return deadline;
+  payload_pool_.trim_cache(now);
+}
+
+void SenderRuntime::advance_timer() {
+  if (poll_time_ < poller_.get_timer() || poller_.get_timer() <= read_clock()) {
+    poller_.set_timer(poll_time_);
+  }
 }
 
 void SenderRuntime::collect_output(Instant now) {
@@ -171,7 +193,8 @@ void SenderRuntime::publish_event(Event event) {
 
 void SenderRuntime::finish_update(Lock& lock) {
   if (state_ < State::closed) {
-    poller_.set_timer(poll_core());
+    poll_core();
+    advance_timer();
   } else {
     collect_output(read_clock());
   }
@@ -180,11 +203,14 @@ void SenderRuntime::finish_update(Lock& lock) {
 
 void SenderRuntime::notify_application(Lock& lock) {
   signal_.set_level(!completions_.empty() || !events_.empty());
-  const bool has_output =
-      !completions_.empty() || events_.has_unseen_event() || state_ >= State::closed;
+  const bool ends_wait = has_output();
+  const bool ends_poll = ends_wait && std::exchange(is_application_asleep_, false);
   const bool has_progress = std::exchange(has_progress_, false);
   lock.unlock();
-  if (has_output) {
+  if (ends_poll) {
+    poller_.wake_application();
+  }
+  if (ends_wait) {
     output_condition_.notify_all();
   }
   if (has_progress) {

@@ -73,9 +73,17 @@ class SenderRuntime {
   };
 
   void run_loop();
-  void read_sockets(const SenderPoller::ReadySet& ready);
-  /// Transmits and collects the core's output, and returns the time of the next call.
-  Instant poll_core();
+  /// Does the I/O thread's work on the calling thread until the first input or `deadline`.
+  void run_io_once(Lock& lock, Instant deadline);
+  void read_sockets(SenderPoller::ReadySet ready);
+  /// Transmits and collects the core's output, and sets `poll_time_`.
+  void poll_core();
+  /// Makes sure that the timer fires by `poll_time_`. Only a thread that is about to wait moves
+  /// it to a later time, which saves system calls.
+  void advance_timer();
+  bool has_output() const {
+    return !completions_.empty() || events_.has_unseen_event() || state_ >= State::closed;
+  }
   void collect_output(Instant now);
   void publish_event(Event event);
   /// Follows every input to the core: polls it, sets the timer and releases `lock`.
@@ -110,6 +118,12 @@ class SenderRuntime {
   TransmitQueue output_;
   std::vector<ConnectionState> connections_;
   State state_ = State::open;
+  /// When the core or `unread_sockets_` next need attention.
+  Instant poll_time_ = kNever;
+  SenderPoller::ReadySet unread_sockets_;
+  /// An application thread is inside `run_io_once`; and nobody has woken it yet.
+  bool is_application_polling_ = false;
+  bool is_application_asleep_ = false;
   bool is_batch_out_ = false;
   Status commit_status_;
 
