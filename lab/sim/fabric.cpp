@@ -84,17 +84,18 @@ void Fabric::send_transmit(const Flow& flow, lab::Direction direction,
   while (!bytes.empty()) {
     const auto datagram = bytes.first(std::min(bytes.size(), segment_size));
     bytes = bytes.subspan(datagram.size());
-    if (!filter_ || filter_(flow, direction, datagram)) {
-      send_datagram(flow, direction, datagram);
+    if (const std::optional<Duration> extra_delay = filter_ ? filter_(flow) : Duration()) {
+      send_datagram(flow, direction, datagram, *extra_delay);
     }
   }
 }
 
 void Fabric::send_datagram(const Flow& flow, lab::Direction direction,
-                           std::span<const std::byte> bytes) {
-  const lab::Transit transit =
+                           std::span<const std::byte> bytes, Duration extra_delay) {
+  lab::Transit transit =
       network_.get_access_link(flow.gateway, flow.path, direction)
           .transmit(loop_.get_time(), get_ip_size(flow, bytes.size()), flow.binding);
+  transit.arrival += extra_delay;
   if (observer_) {
     observer_(flow, direction, bytes, transit);
   }

@@ -31,8 +31,9 @@ class Endpoint {
 /// Receiver host `r` is behind the ingress link of aggregator `r % aggregators.count`.
 class Fabric {
  public:
-  /// Sees each datagram before its first link, and returns false to drop it.
-  using Filter = std::function<bool(const Flow&, lab::Direction, std::span<const std::byte>)>;
+  /// Returns how much longer than its links the next datagram of a flow takes, or nothing to drop
+  /// it.
+  using Filter = std::function<std::optional<Duration>(const Flow&)>;
   /// Sees each datagram that enters its first link.
   using Observer = std::function<void(const Flow&, lab::Direction, std::span<const std::byte>,
                                       const lab::Transit&)>;
@@ -56,7 +57,8 @@ class Fabric {
  private:
   void send_transmit(const Flow& flow, lab::Direction direction, std::span<const std::byte> bytes,
                      std::size_t segment_size);
-  void send_datagram(const Flow& flow, lab::Direction direction, std::span<const std::byte> bytes);
+  void send_datagram(const Flow& flow, lab::Direction direction, std::span<const std::byte> bytes,
+                     Duration extra_delay);
   void enter_ingress(Packet* packet);
 
   EventLoop& loop_;

@@ -12,8 +12,13 @@ FaultInjector::FaultInjector(World& world, SeededSource& random,
       sender_snapshots_(world.get_senders().size(), {DiskSnapshot()}),
       receiver_snapshots_(world.get_receivers().size(), {DiskSnapshot()}) {
   world.get_environment().get_fabric().set_filter(
-      [this](const Flow& flow, lab::Direction, std::span<const std::byte>) {
-        return !partitions_.contains({flow.gateway, flow.receiver});
+      [this](const Flow& flow) -> std::optional<Duration> {
+        const auto found = extra_delays_.find({flow.gateway, flow.receiver});
+        if (found == extra_delays_.end()) {
+          return Duration();
+        }
+        const std::optional<DurationRange>& range = found->second;
+        return range ? std::optional(random_.draw_duration(range->low, range->high)) : std::nullopt;
       });
 }
 
@@ -35,6 +40,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           {"drain_receiver", &FaultInjector::drain_receiver},
           {"pause_receiver", &FaultInjector::pause_receiver},
           {"isolate_receiver", &FaultInjector::isolate_receiver},
+          {"delay_packets", &FaultInjector::delay_packets},
           {"cut_receiver_power", &FaultInjector::cut_receiver_power},
           {"fail_receipt_store", &FaultInjector::fail_receipt_store},
           {"restore_receipts", &FaultInjector::restore_receipts},
@@ -336,9 +342,19 @@ bool FaultInjector::pause_receiver() {
   return true;
 }
 
+void FaultInjector::disturb_flows(std::optional<DurationRange> extra_delay) {
+  const auto entry = extra_delays_.emplace(std::pair(sender_, receiver_), extra_delay);
+  schedule_undo([this, entry] { extra_delays_.erase(entry); });
+}
+
 bool FaultInjector::isolate_receiver() {
-  schedule_undo(
-      [this, entry = partitions_.emplace(sender_, receiver_)] { partitions_.erase(entry); });
+  disturb_flows(std::nullopt);
+  return true;
+}
+
+bool FaultInjector::delay_packets() {
+  const Duration delay = random_.draw_log_duration(50ms, 20s);
+  disturb_flows(DurationRange{random_.draw_choice({Duration(), delay}), delay});
   return true;
 }
 

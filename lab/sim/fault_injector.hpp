@@ -40,6 +40,7 @@ class FaultInjector {
   void schedule_sender_start(std::uint32_t index);
   void schedule_receiver_start();
   void pause_process(Process& process);
+  void disturb_flows(std::optional<DurationRange> extra_delay);
   void fail_disk(lab::FakeDisk& disk);
   /// Lets a few more disk operations succeed, and then calls `kill` and cuts the power.
   void cut_power(lab::FakeDisk& disk, Callback kill);
@@ -66,6 +67,7 @@ class FaultInjector {
   bool drain_receiver();
   bool pause_receiver();
   bool isolate_receiver();
+  bool delay_packets();
   bool cut_receiver_power();
   bool fail_receipt_store();
   bool restore_receipts();
@@ -86,8 +88,9 @@ class FaultInjector {
   std::uint32_t next_undo_id_ = 0;
   std::vector<std::vector<DiskSnapshot>> sender_snapshots_;
   std::vector<std::vector<DiskSnapshot>> receiver_snapshots_;
-  /// The (sender, receiver) pairs that cannot reach each other.
-  std::multiset<std::pair<std::uint32_t, std::uint32_t>> partitions_;
+  /// By (sender, receiver). Nothing means that the two cannot reach each other.
+  std::multimap<std::pair<std::uint32_t, std::uint32_t>, std::optional<DurationRange>>
+      extra_delays_;
   /// The sender processes, by host and incarnation, that lack an uplink.
   std::set<std::pair<std::uint32_t, std::uint32_t>> reduced_senders_;
 };

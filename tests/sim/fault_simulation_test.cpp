@@ -20,6 +20,16 @@ INSTANTIATE_TEST_SUITE_P(Ranges, QuickSeedsTest,
                          testing::Range<std::uint64_t>(1, 6 * kSeedsPerTest, kSeedsPerTest),
                          testing::PrintToStringParamName());
 
+class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(RegressionSeedTest, KeepsEveryGuarantee) {
+  EXPECT_EQ(simulate_faults(GetParam()).violation, std::nullopt);
+}
+
+// Each of these found a bug: see journal/simulator-bugs.md.
+INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest, testing::Values(3457),
+                         testing::PrintToStringParamName());
+
 TEST(FaultSimulationTest, SeedDeterminesTheRun) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(simulate_faults(seed).counts, simulate_faults(seed).counts);

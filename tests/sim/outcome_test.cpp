@@ -125,5 +125,17 @@ TEST_F(OutcomeTest, StandbyTakesOverAndFencesAPausedPrimary) {
   EXPECT_GT(get_receiver().get_fenced_count(), 0U);
 }
 
+TEST_F(OutcomeTest, DelayedPacketDoesNotRenewTheLeaseOfAFormerPrimary) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.receipt_mode = ReceiptMode::transaction;
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  world_->get_environment().get_fabric().set_filter(
+      [](const Flow& flow) { return flow.receiver == 0 ? 5s : 0s; });
+  send_messages(0, 1, 2_KiB);
+  world_->run_for(10s);
+  expect_all_delivered_once(1s);
+}
+
 }  // namespace
 }  // namespace pullwire::sim

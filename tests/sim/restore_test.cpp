@@ -1,0 +1,90 @@
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+class RestoreTest : public WorldTest {
+ protected:
+  RestoreTest() {
+    config_.scenario.durable = true;
+    config_.receipt_mode = ReceiptMode::directory;
+    add_gateways(1, {make_path(20ms, 100)});
+  }
+
+  void deliver_messages(std::size_t count) {
+    send_messages(0, count, 2_KiB);
+    world_->finish_work(5s);
+    world_->run_for(1s);
+  }
+
+  void restart_sender_and_deliver(int start_count) {
+    for (int start = 0; start < start_count; ++start) {
+      world_->kill_sender(0);
+      world_->start_sender(0);
+      deliver_messages(1);
+    }
+  }
+};
+
+TEST_F(RestoreTest, OldOutboxIsReportedAndRepeatsNothing) {
+  start_world();
+  send_messages(0, 5, 2_KiB);
+  world_->run_for(5ms);
+  const DiskSnapshot snapshot = world_->take_snapshot(get_sender().get_host().get_disk());
+  deliver_messages(5);
+  world_->restore_outbox(0, snapshot);
+  world_->start_sender(0);
+  deliver_messages(5);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+  EXPECT_EQ(get_receiver().get_event_count(EventKind::outbox_behind), 1U);
+  expect_all_delivered_once(1s);
+}
+
+TEST_F(RestoreTest, SenderWaitsUntilLostReceiptsAreAcknowledged) {
+  start_world();
+  deliver_messages(5);
+  get_receiver().access_behavior().lost_receipts_delay = 10s;
+  world_->restore_receipts(0, {});
+  world_->start_receiver(0);
+  send_messages(0, 1, 2_KiB);
+  world_->run_for(9s);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
+  EXPECT_EQ(get_messages().back().handed_count, 0U);
+  expect_all_delivered_once(3s);
+}
+
+TEST_F(RestoreTest, OldStoreDoesNotMakeTheOutboxLookOld) {
+  start_world();
+  deliver_messages(1);
+  const DiskSnapshot snapshot = world_->take_snapshot(get_receiver().get_host().get_disk());
+  restart_sender_and_deliver(2 * kFinishedStreamCount);
+  world_->restore_receipts(0, snapshot);
+  world_->start_receiver(0);
+  restart_sender_and_deliver(1);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 0U);
+}
+
+TEST_F(RestoreTest, WhatOnlyACloneTransmittedComesAgainFlagged) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.has_clone_host = true;
+  add_event(lab::EventKind::cut_path, 1s, 2s);
+  config_.deployment.standing_credit = 0;
+  start_world();
+  get_receiver().access_behavior().is_settling = false;
+  send_messages(0, 1, 2_KiB);
+  world_->run_for(100ms);
+  world_->clone_outbox();
+  world_->start_sender(1);
+  world_->run_for(1s);
+  ASSERT_EQ(get_messages().at(0).handed_count, 1U);
+  world_->kill_sender(1);
+  world_->kill_receiver(0);
+  world_->start_receiver(0);
+  get_receiver().access_behavior().is_settling = true;
+  world_->finish_work(5s);
+  EXPECT_EQ(get_messages().at(0).flagged_count, 2U);
+}
+
+}  // namespace
+}  // namespace pullwire::sim
