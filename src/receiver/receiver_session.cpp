@@ -109,9 +109,11 @@ Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
   ++context_.statistics.packets_received;
   receive_time_ = now;
   latest_path_index_ = header.path_index;
-  if (has_standby_) {
-    sender_.identity->lease_expiry.store(datagram.arrival_time + kReceiverLease,
-                                         std::memory_order_relaxed);
+  if (has_standby_ && packet.status) {
+    const Instant expiry =
+        start_time_ + lease_.compute_expiry(*packet.status, datagram.arrival_time - start_time_);
+    std::atomic<Instant>& lease_expiry = sender_.identity->lease_expiry;
+    lease_expiry.store(std::max(expiry, lease_expiry.load()), std::memory_order_relaxed);
   }
   const auto wire_size =
       static_cast<std::uint32_t>(datagram.bytes.size() + datagram.route.remote.get_header_size());

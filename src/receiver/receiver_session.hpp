@@ -4,6 +4,7 @@
 #include "budget/credit_ledger.hpp"
 #include "handshake/handshake.hpp"
 #include "receiver/admission.hpp"
+#include "receiver/lease_estimator.hpp"
 #include "receiver/outcome_log.hpp"
 #include "receiver/receiver_path.hpp"
 #include "wire/attach.hpp"
@@ -96,6 +97,7 @@ class ReceiverSession {
   /// The zero of the session clock.
   Instant start_time_;
   Instant receive_time_;
+  LeaseEstimator lease_;
 
   std::vector<ReceiverPath> paths_;
   CreditLedger ledger_;

@@ -1,0 +1,31 @@
+// Until when a sender cannot have moved to a standby receiver.
+#pragma once
+
+#include "wire/frames.hpp"
+
+namespace pullwire {
+
+/// The sender's quiet time runs from when it sent its last packet, so the lease must not run from
+/// that packet's arrival: a packet that the network held back would revive an ended lease.
+class LeaseEstimator {
+ public:
+  /// `arrival` and the result are on the receiver's session clock.
+  Duration compute_expiry(const StatusFrame& status, Duration arrival) {
+    const Duration drift = std::max(Duration(), arrival - last_arrival_) / kInverseMaxDrift;
+    last_arrival_ = std::max(last_arrival_, arrival);
+    min_offset_ = std::min(min_offset_ + drift, arrival - status.timestamp);
+    // The first packets may all be late. The session clocks start half a round trip apart, unless
+    // the handshake's reply was lost, which the second term allows for in time.
+    const Duration offset = std::min(min_offset_, status.round_trip_time + status.timestamp / 8);
+    return status.timestamp + offset - status.round_trip_time / 2 + kReceiverLease;
+  }
+
+ private:
+  static constexpr int kInverseMaxDrift = 1000;
+
+  /// The offset between the session clocks plus the shortest one-way delay.
+  Duration min_offset_ = 24h;
+  Duration last_arrival_{};
+};
+
+}  // namespace pullwire
