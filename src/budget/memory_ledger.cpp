@@ -44,15 +44,6 @@ void MemoryLedger::release_incomplete(std::uint64_t bytes) {
   reserved_ -= bytes;
 }
 
-bool MemoryLedger::try_reserve_slow(std::uint64_t bytes) {
-  const std::uint64_t previous = slow_bytes_.fetch_add(bytes);
-  if (previous != 0 && previous + bytes > budget_ / 2) {
-    slow_bytes_ -= bytes;
-    return false;
-  }
-  return true;
-}
-
 void MemoryLedger::count_queued(std::uint64_t bytes, bool is_repeat) {
   queued_bytes_ += bytes;
   if (is_repeat) {

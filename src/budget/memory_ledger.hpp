@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/time.hpp"
+#include "budget/slow_pool.hpp"
 
 namespace pullwire {
 
@@ -45,8 +46,10 @@ class MemoryLedger {
   void release_fetched(std::uint64_t bytes) { reserved_ -= bytes; }
 
   /// Senders that need seconds for a message share half of the budget.
-  bool try_reserve_slow(std::uint64_t bytes);
-  void release_slow(std::uint64_t bytes) { slow_bytes_ -= bytes; }
+  bool try_reserve_slow(Instant now, Instant wait_start, std::uint64_t bytes) {
+    return slow_pool_.try_reserve(now, wait_start, bytes, budget_ / 2);
+  }
+  void release_slow(std::uint64_t bytes) { slow_pool_.release(bytes); }
 
   /// These follow the delivery queue.
   void count_queued(std::uint64_t bytes, bool is_repeat);
@@ -62,7 +65,7 @@ class MemoryLedger {
   std::atomic<bool> is_paused_ = false;
   std::atomic<std::uint64_t> reserved_ = 0;
   std::atomic<std::uint64_t> peak_ = 0;
-  std::atomic<std::uint64_t> slow_bytes_ = 0;
+  SlowPool slow_pool_;
   /// Incomplete and queued bytes, and their bound while the application lags.
   std::atomic<std::uint64_t> unfetched_bytes_ = 0;
   std::atomic<std::uint64_t> unfetched_limit_ = UINT64_MAX;

@@ -121,6 +121,8 @@ void Admission::revoke_from(std::uint64_t sequence) {
 
 std::uint64_t Admission::take_request(Instant now, Instant receive_time) {
   if (slow_charge_ != 0 && !has_request_ && reassembly_.get_incomplete_bytes() == 0) {
+    // Short transfers end between two checks of progress, which would never clear the flag.
+    is_slow_ = now > slow_charge_time_ + kSlowTransferTime;
     release_slow_charge();
   }
   if (waiting_sizes_.empty() || has_request_ || is_suspended() ||
@@ -139,11 +141,9 @@ std::uint64_t Admission::take_request(Instant now, Instant receive_time) {
     }
     bytes = total;
   }
-  if (bytes != 0 && is_slow_ && !context_.budget_state.is_memory_open) {
-    if (slow_charge_ != 0 || !context_.memory.try_reserve_slow(bytes)) {
-      return 0;
-    }
-    slow_charge_ = bytes;
+  if (bytes != 0 && is_slow_ && !context_.budget_state.is_memory_open &&
+      !try_charge_slow_pool(now, bytes)) {
+    return 0;
   }
   has_request_ = bytes != 0;
   return bytes;
@@ -166,8 +166,24 @@ std::uint64_t Admission::apply_grant(std::uint64_t bytes) {
   return admitted_bytes;
 }
 
+bool Admission::try_charge_slow_pool(Instant now, std::uint64_t bytes) {
+  if (slow_charge_ != 0) {
+    return false;
+  }
+  slow_wait_start_ = std::min(slow_wait_start_, now);
+  if (!context_.memory.try_reserve_slow(now, slow_wait_start_, bytes)) {
+    return false;
+  }
+  slow_charge_ = bytes;
+  slow_charge_time_ = now;
+  slow_wait_start_ = kNever;
+  return true;
+}
+
 void Admission::release_slow_charge() {
-  context_.memory.release_slow(std::exchange(slow_charge_, 0));
+  if (slow_charge_ != 0) {
+    context_.memory.release_slow(std::exchange(slow_charge_, 0));
+  }
 }
 
 void Admission::check_progress(Instant now, std::uint64_t credit_limit) {
@@ -193,8 +209,8 @@ void Admission::check_progress(Instant now, std::uint64_t credit_limit) {
       rate < kMinRate && (new_credit == 0 ? progress == 0 || is_slow_ : progress < new_credit / 4);
   if (!is_slow_) {
     release_slow_charge();
-  } else if (slow_charge_ == 0 && context_.memory.try_reserve_slow(incomplete_bytes)) {
-    slow_charge_ = incomplete_bytes;
+  } else {
+    try_charge_slow_pool(now, incomplete_bytes);
   }
   if (context_.budget_state.is_memory_exhausted &&
       (is_stalled || (is_slow_ && slow_charge_ == 0))) {

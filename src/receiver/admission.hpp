@@ -45,6 +45,8 @@ class Admission {
   /// Returns whether the sender's quota and its bound on incomplete messages leave room.
   bool fits_sender_limits(std::uint64_t charge) const;
   void drop_admitted_entries();
+  /// Fails while the session holds a charge already.
+  bool try_charge_slow_pool(Instant now, std::uint64_t bytes);
   void release_slow_charge();
 
   ShardContext& context_;
@@ -72,6 +74,9 @@ class Admission {
   std::uint64_t progress_admitted_sequence_ = 0;
   bool is_slow_ = false;
   std::uint64_t slow_charge_ = 0;
+  Instant slow_charge_time_;
+  /// The first refusal by the slow pool since the last charge.
+  Instant slow_wait_start_ = kNever;
 };
 
 }  // namespace pullwire

@@ -75,6 +75,21 @@ TEST_F(MemoryTest, LargestMessageAtOneMbitFinishesUnderMemoryPressure) {
   get_receiver().access_behavior().hold_time = {};
 }
 
+TEST_F(MemoryTest, SlowSendersTakeTurnsInTheirPool) {
+  add_gateways(4, {make_path(50ms, 1)});
+  config_.deployment.max_message_size = 1_MiB;
+  config_.scenario.aggregators.memory_budget_bytes = 2_MiB;
+  start_world();
+  for (std::size_t sender = 0; sender < 4; ++sender) {
+    send_messages(sender, 8, 1_MiB);
+  }
+  world_->run_for(60s);
+  for (std::uint32_t sender = 0; sender < 4; ++sender) {
+    EXPECT_GE(count_delivered(sender), 1U) << "sender " << sender;
+  }
+  world_->finish_work();
+}
+
 TEST_F(MemoryTest, PayloadWithoutRoomIsTrimmedAndPulledLater) {
   add_gateways(8, {make_path(40ms, 100)});
   config_.deployment.max_message_size = 256_KiB;
