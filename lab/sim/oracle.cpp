@@ -271,8 +271,12 @@ void Oracle::check_order(ReceiverProcess process, const Delivery& delivery) {
   last_tag = tag;
   for (const Release& release : releases_) {
     const MessageHistory& released = messages_[release.tag];
-    if (release.process == process && release.epoch == delivery.epoch && release.tag < tag &&
-        released.sender == message.sender && released.is_ordered && !released.verdict) {
+    // A receiver that was fenced drops the message, and relies on the sender's copy.
+    const bool may_be_gone =
+        has_standby_ && !senders_[released.sender].obligations.contains(release.tag);
+    if (!may_be_gone && release.process == process && release.epoch == delivery.epoch &&
+        release.tag < tag && released.sender == message.sender && released.is_ordered &&
+        !released.verdict) {
       report_violation("P4", tag, fmt::format("overtook the released tag {}", release.tag));
     }
   }

@@ -188,16 +188,17 @@ Instant SenderConnection::poll_handshake(Instant now, TransmitQueue& output) {
 void SenderConnection::start_handshake(Instant now) {
   const ResolvedReceiver& receiver = receivers_[receiver_index_];
   std::vector<Route> routes = list_routes();
+  // The first resolution of a name may still be running, and an earlier run of this sender may
+  // have left a standby with a lease.
+  if (now < failover_time_ && (routes.empty() || (receivers_.size() > 1 && session_count_ == 0))) {
+    connect_time_ = failover_time_;
+    return;
+  }
   if (routes.empty()) {
-    // The first resolution of a name may still be running.
-    if (now < failover_time_) {
-      connect_time_ = failover_time_;
-    } else {
-      fail_handshake(
-          now,
-          {ErrorCode::network, fmt::format("no uplink can reach an address of {}", receiver.name)},
-          true);
-    }
+    fail_handshake(
+        now,
+        {ErrorCode::network, fmt::format("no uplink can reach an address of {}", receiver.name)},
+        true);
     return;
   }
   AttachRequest request{.instance_id = context_.instance_id,
