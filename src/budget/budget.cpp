@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/tune.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -123,8 +125,8 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
   pacer_->update_demand(now, update.index, update.demand);
   standing_pool_.settle_account(account);
   const Duration detection_time = standing_pool_.get_profile().detection_time;
-  if (!was_waiting &&
-      burst_detector_.add_request(now, new_bytes, link_estimator_.get_rate(), detection_time)) {
+  if (!was_waiting && burst_detector_.add_demand(now, new_bytes, update.demand.round_trip_time / 2,
+                                                 detection_time, link_estimator_.get_rate())) {
     if (now >= calm_time_ && TUNE(pre, 1) != 0) {
       pacer_->reserve_standing_credit(now, now - detection_time);
     }

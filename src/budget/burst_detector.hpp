@@ -1,30 +1,27 @@
 // Recognises, from its nearest senders, a burst that many senders began together.
 #pragma once
 
-#include <algorithm>
+#include <cstdint>
 
 #include "base/time.hpp"
-#include "base/tune.hpp"
 
 namespace pullwire {
 
-/// A leaky bucket of new requests that drains at the link rate. Each request counts up to a cap,
-/// so that many requests fill it and one large request does not.
+/// Two leaky buckets of new demand. Each message counts up to a cap, so that many messages fill
+/// a bucket and one large message does not. The bucket of the nearest senders gives the earliest
+/// warning; that of all senders catches a burst in which the nearest take no part.
 class BurstDetector {
  public:
-  /// Returns whether the bucket is full.
-  bool add_request(Instant now, std::uint64_t bytes, double link_rate, Duration detection_time) {
-    level_ = std::max(0.0, level_ - to_seconds(now - std::min(now, update_time_)) * link_rate);
-    update_time_ = now;
-    const double capacity =
-        std::max(8 * TUNE(breq, 96e3), link_rate * to_seconds(detection_time) * TUNE(bcap, 0.25));
-    level_ =
-        std::min(2 * capacity, level_ + std::min(static_cast<double>(bytes), TUNE(breq, 96e3)));
-    return level_ > capacity;
-  }
+  /// Returns whether a burst is under way. `detection_time` is the one-way delay up to which a
+  /// sender counts as near.
+  bool add_demand(Instant now, std::uint64_t bytes, Duration one_way_delay, Duration detection_time,
+                  double link_rate);
 
  private:
-  double level_ = 0;
+  double total_level_ = 0;
+  double near_level_ = 0;
+  /// The usual inflow of the near bucket, in bytes per second.
+  double near_rate_ = 0;
   Instant update_time_;
 };
 

@@ -66,7 +66,7 @@ void StandingPool::update_members(double link_rate) {
   for (std::size_t index = 0; index < members_.size(); ++index) {
     Member& member = members_[index];
     const double free_fraction =
-        kFreeLinkFraction + TUNE(slg, 0.5) * static_cast<double>(index) / count;
+        kFreeLinkFraction + TUNE(slg, 0.25) * static_cast<double>(index) / count;
     member.weight = get_weight(2 * from_seconds(member.delay_seconds));
     member.drained_bytes =
         previous.drained_bytes +

@@ -1,6 +1,7 @@
 // The session's exchange with the budget, and its control packets.
 #include <fmt/core.h>
 
+#include "base/tune.hpp"
 #include "path/packet_builder.hpp"
 #include "receiver/receiver_session.hpp"
 

@@ -8,7 +8,7 @@ namespace pullwire {
 namespace {
 
 /// The accepted probability that a block loses more packets than it has rows.
-const double kResidualProbability = TUNE(res, 0.003);
+const double kResidualProbability = TUNE(res, 0.007);
 constexpr double kMinLossRate = 0.00005;
 const double kMaxOverhead = TUNE(rov, 0.15);
 constexpr double kMaxAllowanceBytes = 256 * 1024;

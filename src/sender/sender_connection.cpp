@@ -267,7 +267,7 @@ ConnectionStatistics SenderConnection::get_statistics(Instant now) const {
   statistics.connected = session_ != nullptr;
   statistics.reconnects = std::max<std::uint64_t>(session_count_, 1) - 1;
   if (session_) {
-    statistics.limiter = session_->get_limiter(now);
+    statistics.limiter = session_->get_limiter();
     session_->add_statistics(statistics);
   } else if (statistics.pending_messages != 0) {
     statistics.limiter = Limiter::no_path;

@@ -1,14 +1,16 @@
 #include "sender/sender_credit.hpp"
 
 namespace pullwire {
+namespace {
 
-Instant SenderCredit::get_conditional_time() const {
-  return !is_conditional_armed_ || blocked_time_ == kNever ? kNever
-                                                           : blocked_time_ + conditional_delay_;
-}
+constexpr std::size_t kMaxDemandSteps = 256;
+/// Repair frames are not part of the backlog until their message has been sent.
+constexpr std::uint64_t kRepairAllowance = 3000;
 
-std::uint64_t SenderCredit::get_available(Instant now) const {
-  const std::uint64_t limit = limit_ + (now >= get_conditional_time() ? conditional_ : 0);
+}  // namespace
+
+std::uint64_t SenderCredit::get_available() const {
+  const std::uint64_t limit = std::clamp(matured_demand_, limit_, limit_ + conditional_);
   return limit - std::min(limit, spent_);
 }
 
@@ -20,15 +22,22 @@ void SenderCredit::apply_window(const WindowFrame& window, Instant expiry) {
   standing_ = window.standing_credit;
   conditional_ = window.conditional_credit;
   conditional_delay_ = window.conditional_delay;
-  is_conditional_armed_ &= conditional_ != 0;
+  if (conditional_ == 0) {
+    demand_steps_.clear();
+    matured_demand_ = 0;
+  }
 }
 
 void SenderCredit::set_backlog(Instant now, std::uint64_t backlog) {
-  if (backlog <= get_held()) {
-    blocked_time_ = kNever;
-  } else if (blocked_time_ == kNever) {
-    blocked_time_ = now;
-    is_conditional_armed_ = conditional_ != 0;
+  const std::uint64_t previous_demand = std::exchange(demand_, spent_ + backlog);
+  if (conditional_ != 0 && demand_ > std::max(previous_demand, limit_) &&
+      demand_steps_.size() < kMaxDemandSteps) {
+    demand_steps_.push_back({now + conditional_delay_, demand_ + kRepairAllowance});
+  }
+  for (; !demand_steps_.empty() &&
+         (demand_steps_.front().time <= now || demand_steps_.front().demand <= limit_);
+       demand_steps_.pop_front()) {
+    matured_demand_ = demand_steps_.front().demand;
   }
 }
 
@@ -43,10 +52,9 @@ bool SenderCredit::forfeit_expired(Instant now) {
   return true;
 }
 
-Instant SenderCredit::get_deadline(Instant now) const {
-  const Instant conditional_time = get_conditional_time();
+Instant SenderCredit::get_deadline() const {
   return std::min(get_held() > standing_ ? expiry_ : kNever,
-                  conditional_time > now ? conditional_time : kNever);
+                  demand_steps_.empty() ? kNever : demand_steps_.front().time);
 }
 
 }  // namespace pullwire

@@ -1,6 +1,7 @@
 // The link credit that a session holds, in wire bytes.
 #pragma once
 
+#include "base/ring_buffer.hpp"
 #include "wire/frames.hpp"
 
 namespace pullwire {
@@ -15,20 +16,24 @@ class SenderCredit {
   /// Returns the granted credit that is unspent.
   std::uint64_t get_held() const { return limit_ - std::min(limit_, spent_); }
   /// Returns what may be spent now, conditional credit included.
-  std::uint64_t get_available(Instant now) const;
+  std::uint64_t get_available() const;
 
   /// Takes the newest window. Credit that it adds expires at `expiry`.
   void apply_window(const WindowFrame& window, Instant expiry);
-  /// Starts or stops the wait for conditional credit.
+  /// Lets the part of the backlog that has waited long enough use conditional credit.
   void set_backlog(Instant now, std::uint64_t backlog);
   void spend(std::uint64_t bytes) { spent_ += bytes; }
   /// Gives up expired credit above the standing credit. Returns whether there was any.
   bool forfeit_expired(Instant now);
   /// Returns when credit next expires or becomes available.
-  Instant get_deadline(Instant now) const;
+  Instant get_deadline() const;
 
  private:
-  Instant get_conditional_time() const;
+  /// `spent + backlog` rose to `demand`, which may be spent conditionally from `time` on.
+  struct DemandStep {
+    Instant time;
+    std::uint64_t demand = 0;
+  };
 
   std::uint64_t limit_;
   std::uint64_t standing_;
@@ -38,10 +43,11 @@ class SenderCredit {
   Instant expiry_;
   std::uint64_t conditional_ = 0;
   Duration conditional_delay_{};
-  Instant blocked_time_ = kNever;
-  /// Whether the offer has stood since `blocked_time_`. An offer that comes later must not
-  /// release all waiting senders at once.
-  bool is_conditional_armed_ = false;
+  /// Each byte waits by itself, while the offer stands. Otherwise a sender that was already
+  /// waiting would send its part of a burst before a withdrawal could reach it.
+  RingBuffer<DemandStep> demand_steps_;
+  std::uint64_t demand_ = 0;
+  std::uint64_t matured_demand_ = 0;
 };
 
 }  // namespace pullwire

@@ -34,7 +34,7 @@ Instant SenderSession::get_silence_start() const {
   return have_all_failed ? std::min(unanswered_time_, receive_time_ + kKeepAliveInterval) : kNever;
 }
 
-Limiter SenderSession::get_limiter(Instant now) const {
+Limiter SenderSession::get_limiter() const {
   const std::uint64_t first_sequence = queue_.get_first_sequence();
   if (first_sequence == queue_.get_next_sequence()) {
     return Limiter::none;
@@ -53,7 +53,7 @@ Limiter SenderSession::get_limiter(Instant now) const {
     return Limiter::memory;
   }
   const bool lacks_credit =
-      credit_.get_available(now) < std::min<std::uint64_t>(get_backlog(), kMaxDatagramSize);
+      credit_.get_available() < std::min<std::uint64_t>(get_backlog(), kMaxDatagramSize);
   return lacks_credit ? Limiter::link_budget : Limiter::uplink;
 }
 

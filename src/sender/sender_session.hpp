@@ -28,7 +28,7 @@ class SenderSession {
   Instant get_silence_start() const;
   /// Returns whether data waited for an uplink or credit at the end of the last poll.
   bool is_backlogged() const { return is_backlogged_; }
-  Limiter get_limiter(Instant now) const;
+  Limiter get_limiter() const;
   void set_routes(Instant now, std::span<const Route> routes) { paths_.set_routes(now, routes); }
 
   void announce_message(Instant now, std::uint64_t size, Duration delay);

@@ -113,7 +113,7 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
     }
   }
   deadline =
-      std::min({deadline, send_probes(now, output), credit_.get_deadline(now), get_poll_time()});
+      std::min({deadline, send_probes(now, output), credit_.get_deadline(), get_poll_time()});
   for (const auto& path : paths_) {
     deadline = std::min(deadline, path->get_deadline(paths_.get_reply_path(), ack_delay));
   }
@@ -129,7 +129,7 @@ Instant SenderSession::send_data(Instant now, TransmitQueue& output) {
   }
   // On a congested link, later credit comes too slowly to need the slower paths.
   const std::uint64_t plan_bytes =
-      window_.is_congested ? std::min(backlog, credit_.get_available(now)) : backlog;
+      window_.is_congested ? std::min(backlog, credit_.get_available()) : backlog;
   const Duration burst_time =
       get_burst_time(get_round_trip_time()) * (backlog <= kShortBacklog ? 3 : 1);
   Instant deadline = kNever;
@@ -163,7 +163,7 @@ Instant SenderSession::send_data(Instant now, TransmitQueue& output) {
 
 std::uint32_t SenderSession::send_data_packet(Instant now, SenderPath& path, bool with_status,
                                               TransmitQueue& output) {
-  const std::uint64_t credit = credit_.get_available(now);
+  const std::uint64_t credit = credit_.get_available();
   const std::uint32_t header_size = path.get_route().remote.get_header_size();
   const std::uint64_t max_wire_size = std::min<std::uint64_t>(path.get_mtu(), credit);
   if (const std::uint32_t wire_size = send_repair_packet(now, path, max_wire_size, output)) {
@@ -187,8 +187,12 @@ std::uint32_t SenderSession::send_data_packet(Instant now, SenderPath& path, boo
   const Interval positions =
       queue_.write_data_frames(writer, get_sendable_end(), finished_sequences_);
   PW_CHECK(positions.begin != positions.end);
-  for (const std::uint64_t sequence : finished_sequences_) {
-    repairs_.protect_message(now, queue_, sequence, conditions);
+  // While the receiver holds a backlog back, repair would only add to it.
+  if (!finished_sequences_.empty() &&
+      ((window_.is_open && !window_.is_congested) || queue_.count_unsent(UINT64_MAX) == 0)) {
+    for (const std::uint64_t sequence : finished_sequences_) {
+      repairs_.protect_message(now, queue_, sequence, conditions);
+    }
   }
   return finish_charged_packet(now, path, builder, spend_frame, positions);
 }
@@ -302,7 +306,7 @@ void SenderSession::write_status(Instant now, ByteWriter& writer) {
                            .oldest_age = first_sequence == queue_.get_next_sequence()
                                              ? Duration()
                                              : now - queue_.get_message(first_sequence).submit_time,
-                           .limiter = get_limiter(now)};
+                           .limiter = get_limiter()};
   write_frame(writer, status);
   for (const auto& path : paths_) {
     if (const std::optional<WriteOffFrame> write_off = path->take_write_off()) {
