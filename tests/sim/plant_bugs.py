@@ -39,15 +39,22 @@ def load_patches(names: list[str]) -> dict[str, Patch]:
 
 
 def find_first_failure(copy: Path, seed_count: int, job_count: int) -> str | None:
-    """Build `copy` and return the simulator's line for the lowest failing seed."""
-    build = ["cmake", "--build", "--preset=release", "--target=pullwire-lab", f"-j{job_count}"]
+    """Build `copy`; return the lowest failing seed's line, or else the first failing directed test."""
+    build = ["cmake", "--build", "--preset=release", f"-j{job_count}"]
+    build += ["--target", "pullwire-lab", "sim_tests"]
     subprocess.run(build, cwd=copy, check=True, stdout=subprocess.DEVNULL)
     command = [str(copy / "build/release/bin/pullwire-lab"), "faults", "--max-failures=1"]
     command += [f"--count={seed_count}", f"--jobs={job_count}"]
     output = subprocess.run(command, capture_output=True, text=True).stdout
     failures = re.finditer(r"^seed (\d+): .*", output, re.MULTILINE)
     first = min(failures, key=lambda failure: int(failure[1]), default=None)
-    return first[0] if first else None
+    if first:
+        return first[0]
+    tests = [str(copy / "build/release/bin/sim_tests"), "--gtest_filter=-*Seed*"]
+    result = subprocess.run(tests, capture_output=True, text=True)
+    if result.returncode == 0:
+        return None
+    return "test " + re.findall(r"^\[ (?:RUN     | FAILED ) \] (\S+\.\S+)", result.stdout, re.M)[-1]
 
 
 def main() -> int:

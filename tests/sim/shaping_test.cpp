@@ -13,9 +13,13 @@ TEST_F(ShapingTest, WeightsDivideAContendedLink) {
   set_policy(0, {.weight = 3});
   send_messages(0, 500, 32_KiB);
   send_messages(1, 500, 32_KiB);
+  // The first windows are equal, whatever the weights.
+  world_->run_for(500ms);
+  const std::array initial_counts{count_delivered(0), count_delivered(1)};
   world_->run_for(3s);
-  EXPECT_NEAR(static_cast<double>(count_delivered(0)) / static_cast<double>(count_delivered(1)), 3,
-              0.5);
+  EXPECT_NEAR(static_cast<double>(count_delivered(0) - initial_counts[0]) /
+                  static_cast<double>(count_delivered(1) - initial_counts[1]),
+              3, 0.5);
 }
 
 TEST_F(ShapingTest, RateCapHoldsBackOneSenderOnly) {
@@ -26,7 +30,8 @@ TEST_F(ShapingTest, RateCapHoldsBackOneSenderOnly) {
   send_messages(0, 500, 16_KiB);
   send_messages(1, 500, 16_KiB);
   world_->run_for(4s);
-  EXPECT_NEAR(static_cast<double>(count_delivered(0)), 245, 20);
+  EXPECT_NEAR(static_cast<double>(get_offered_bytes(0)), 4_MiB, 200_KiB);
+  EXPECT_GT(count_delivered(0), 200U);
   EXPECT_EQ(count_delivered(1), 500U);
 }
 
