@@ -113,6 +113,10 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
               !memory_requests_.empty() && memory_.is_exhausted_for(memory_requests_.front().bytes),
           .offers_conditional_credit = now_ >= calm_time_ && TUNE(cond, 1) != 0,
           .delay_profile = standing_pool_.get_profile(),
+          // The ingress queue delays the evidence of a burst.
+          .withdrawal_time = from_seconds(to_seconds(detection_time) * TUNE(dm, 0.9) +
+                                          TUNE(dq, 0.5) * static_cast<double>(config_.link_buffer) /
+                                              static_cast<double>(config_.link_rate)),
           .deadline = get_shard_deadline(now, shard)};
 }
 

@@ -44,6 +44,8 @@ struct BudgetState {
   bool is_memory_exhausted = false;
   bool offers_conditional_credit = false;
   DelayProfile delay_profile;
+  /// From the start of a burst until conditional credit has certainly been withdrawn.
+  Duration withdrawal_time{};
   /// When the shard should exchange again.
   Instant deadline = kNever;
 };

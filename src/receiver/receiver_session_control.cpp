@@ -119,8 +119,7 @@ ReceiverSession::ConditionalOffer ReceiverSession::get_conditional_offer() const
     return {};
   }
   // The sender waits for as long as a withdrawal would take to reach it.
-  const Duration delay =
-      from_seconds(to_seconds(detection_time) * TUNE(dm, 1.2)) + status_.round_trip_time / 2;
+  const Duration delay = context_.budget_state.withdrawal_time + status_.round_trip_time / 2;
   const Duration gain = status_.round_trip_time - delay;
   if (gain < detection_time * TUNE(mg, 0.3)) {
     return {};

@@ -85,20 +85,20 @@ void SenderPath::handle_reply(Instant now, Duration one_way_delay) {
   }
 }
 
-void SenderPath::handle_ack(Instant now, const AckFrame& frame, Instant arrival_time,
+bool SenderPath::handle_ack(Instant now, const AckFrame& frame, Instant arrival_time,
                             const SenderPath& reply_path) {
   event_time_ = now;
   const Duration round_trip_time = get_round_trip_time(reply_path);
   const std::optional<SentPacket> highest =
       sent_packets_.handle_ack(now, frame, round_trip_time, *this);
   if (!highest || is_retired_ || highest->send_time < reassign_time_) {
-    return;
+    return false;
   }
   is_usable_ = true;
   timeout_count_ = 0;
   ack_time_ = now;
   if (highest->is_mtu_probe) {
-    return;
+    return false;
   }
   const Duration one_way_delay = arrival_time - highest->send_time;
   const Duration unqueued_delay = one_way_delay - highest->uplink_mark.expected_delay;
@@ -111,6 +111,7 @@ void SenderPath::handle_ack(Instant now, const AckFrame& frame, Instant arrival_
           rate_sampler_.add_arrival(now, *highest, one_way_delay, round_trip_time)) {
     get_uplink().add_sample(now, *sample);
   }
+  return true;
 }
 
 void SenderPath::handle_trimmed(Instant now, std::uint32_t truncated_number) {

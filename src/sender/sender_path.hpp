@@ -51,7 +51,8 @@ class SenderPath final : private PacketObserver {
   /// Notes a packet from the receiver that came over this path.
   void handle_reply(Instant now, Duration one_way_delay);
   /// `arrival_time` is that of the frame's highest packet, on the receiver's clock.
-  void handle_ack(Instant now, const AckFrame& frame, Instant arrival_time,
+  /// Returns whether that packet was not acked before.
+  bool handle_ack(Instant now, const AckFrame& frame, Instant arrival_time,
                   const SenderPath& reply_path);
   void handle_trimmed(Instant now, std::uint32_t truncated_number);
   void clip_positions(std::uint64_t position) { sent_packets_.clip_positions(position); }

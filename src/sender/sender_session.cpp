@@ -6,6 +6,7 @@ namespace {
 
 constexpr std::size_t kMaxAnnouncements = 4096;
 constexpr Duration kMaxAnnouncementDelay = 1h;
+constexpr Duration kMaxReceiverLag = 50ms;
 constexpr Duration kCreditLifetime = 50ms;
 constexpr Duration kMaxSpendingTime = 500ms;
 
@@ -79,6 +80,8 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
   if (!arrival || !parse_packet(get_packet_body(datagram.bytes), packet)) {
     return nullptr;
   }
+  // After a lost control packet, an ack is late without the receiver being slow.
+  const bool was_answered = !arrival->is_out_of_order;
   receive_time_ = now;
   unanswered_time_ = kNever;
   if (packet.path_challenge) {
@@ -89,7 +92,12 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
     arrival_path->handle_reply(now, datagram.arrival_time - receiver_time);
     for (const AckFrame& ack : packet.acks) {
       if (SenderPath* path = paths_.find_path(ack.path_index)) {
-        path->handle_ack(now, ack, receiver_time - ack.delay, paths_.get_reply_path());
+        if (path->handle_ack(now, ack, receiver_time - ack.delay, paths_.get_reply_path()) &&
+            was_answered) {
+          const Duration lag =
+              std::min(ack.delay - get_max_ack_delay(get_round_trip_time()), kMaxReceiverLag);
+          receiver_lag_ = std::max(lag, receiver_lag_ - receiver_lag_ / 16);
+        }
       }
     }
     if (arrival->is_highest) {
@@ -111,6 +119,10 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
     }
   }
   return &packet;
+}
+
+Duration SenderSession::get_ack_delay() const {
+  return get_max_ack_delay(get_round_trip_time()) + 2 * receiver_lag_;
 }
 
 void SenderSession::apply_window(Instant now, const WindowFrame& window) {

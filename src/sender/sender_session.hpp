@@ -48,6 +48,8 @@ class SenderSession {
     Instant due_time;
   };
 
+  /// Returns how long after a packet's arrival its ack may leave.
+  Duration get_ack_delay() const;
   void apply_window(Instant now, const WindowFrame& window);
   /// Returns the end of the positions that the receiver lets the sender transmit.
   std::uint64_t get_sendable_end() const;
@@ -110,6 +112,8 @@ class SenderSession {
   /// The first packet since `receive_time_`, or kNever.
   Instant unanswered_time_ = kNever;
   bool is_backlogged_ = false;
+  /// The recent peak of how long acks waited at the receiver beyond its ack delay.
+  Duration receiver_lag_{};
   /// Bytes per second.
   double offered_rate_ = 1;
 };

@@ -61,9 +61,8 @@ Instant SenderSession::get_poll_time() const {
       })) {
     return kNever;
   }
-  const Duration interval = get_round_trip_time() +
-                            path->get_delay_margin(paths_.get_reply_path()) +
-                            2 * get_max_ack_delay(get_round_trip_time());
+  const Duration interval =
+      get_round_trip_time() + path->get_delay_margin(paths_.get_reply_path()) + 2 * get_ack_delay();
   return poll_base_time_ + std::min(kMaxPollInterval, interval * (1U << std::min(poll_count_, 8U)));
 }
 
@@ -79,7 +78,7 @@ bool SenderSession::is_waiting_list_due() const {
 }
 
 Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
-  const Duration ack_delay = get_max_ack_delay(get_round_trip_time());
+  const Duration ack_delay = get_ack_delay();
   for (const auto& path : paths_) {
     const bool was_usable = path->is_usable();
     path->run_timers(now, paths_.get_reply_path(), ack_delay);
