@@ -79,7 +79,6 @@ inline clear_delivery(r, m) {
 }
 
 inline hand_over(r, m) {
-  DELIVERY(r, m).is_redelivered = DELIVERY(r, m).is_redelivered || !receivers[r].has_lease;
   /* P3: a repeat is flagged, and network faults alone cause none. */
   assert(!HAS(ever_handed, m) || (DELIVERY(r, m).is_redelivered && has_repeat_cause));
   /* P4. */
@@ -104,7 +103,9 @@ inline fence_receiver(r) {
   }
 }
 
-#define NEEDS_LOOKUP(r, m) (DELIVERY(r, m).was_handed_over || DELIVERY(r, m).epoch != receivers[r].epoch)
+#define NEEDS_LOOKUP(r, m) \
+  (DELIVERY(r, m).was_handed_over || DELIVERY(r, m).epoch != receivers[r].epoch || \
+   !receivers[r].has_lease)
 
 /* DeliveryQueue::pop_deliveries. */
 inline pop_delivery(r, m) {
