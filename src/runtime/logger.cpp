@@ -5,8 +5,12 @@
 namespace pullwire {
 namespace {
 
-LogLevel select_level(EventKind kind) {
-  switch (kind) {
+LogLevel select_level(const Event& event) {
+  if (event.kind == EventKind::disconnected && event.error &&
+      event.error->code == ErrorCode::closed) {
+    return LogLevel::info;
+  }
+  switch (event.kind) {
     case EventKind::writable:
     case EventKind::stored:
       return LogLevel::debug;
@@ -61,7 +65,7 @@ void Logger::write_event(const Event& event) const {
   if (event.error) {
     text += fmt::format(" error={}: {}", to_string(event.error->code), event.error->message);
   }
-  write_line(select_level(event.kind), text);
+  write_line(select_level(event), text);
 }
 
 }  // namespace pullwire

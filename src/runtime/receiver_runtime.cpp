@@ -254,7 +254,10 @@ bool ReceiverRuntime::is_drained() {
 }
 
 Status ReceiverRuntime::close(Duration timeout) {
-  const Instant deadline = make_deadline(timeout);
+  {
+    const std::lock_guard lock(mutex_);
+    drain_deadline_ = std::min(drain_deadline_.load(), make_deadline(timeout));
+  }
   const std::lock_guard close_lock(close_mutex_);
   if (close_status_) {
     return *close_status_;
@@ -264,8 +267,9 @@ Status ReceiverRuntime::close(Duration timeout) {
     thread->update_shard([](ReceiverShard& shard, Instant now) { shard.begin_drain(now); });
   }
   inbox_->stop_deliveries();
-  while (!is_drained() && read_clock() < deadline) {
-    std::this_thread::sleep_until(std::min(deadline, make_deadline(kDrainPollInterval)));
+  while (!is_drained() && read_clock() < drain_deadline_.load()) {
+    std::this_thread::sleep_until(
+        std::min(drain_deadline_.load(), make_deadline(kDrainPollInterval)));
   }
   std::ranges::for_each(handshake_threads_, &HandshakeThread::stop);
   std::ranges::for_each(attach_workers_, &Worker::stop);

@@ -63,6 +63,8 @@ class ReceiverRuntime {
   std::size_t reported_failure_count_ = 0;
 
   std::mutex close_mutex_;
+  /// The earliest deadline of any `close` call.
+  std::atomic<Instant> drain_deadline_ = kNever;
   std::optional<Status> close_status_;
   std::atomic<bool> is_closing_ = false;
 };

@@ -131,7 +131,8 @@ void SenderRuntime::acknowledge_outcome(std::uint32_t connection_index, std::uin
   }
 }
 
-Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Duration timeout) {
+Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Duration timeout,
+                            bool is_closing) {
   const Instant deadline = make_deadline(timeout);
   Lock lock(mutex_);
   std::vector<std::pair<std::uint32_t, std::uint64_t>> targets;
@@ -145,11 +146,12 @@ Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Durat
       if (state_ >= State::closed) {
         return make_closed_error();
       }
-      if (read_clock() >= deadline) {
+      const Instant limit = is_closing ? drain_deadline_ : deadline;
+      if (read_clock() >= limit) {
         return Error{ErrorCode::timeout,
                      fmt::format("a message for '{}' has no outcome", connections_[index].name)};
       }
-      progress_condition_.wait_until(lock, deadline);
+      progress_condition_.wait_until(lock, limit);
     }
   }
   return {};

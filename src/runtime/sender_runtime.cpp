@@ -253,7 +253,11 @@ void SenderRuntime::apply_resolution(NameResolver::Resolution resolution) {
 }
 
 Status SenderRuntime::close(Duration timeout) {
-  const Instant deadline = make_deadline(timeout);
+  {
+    const Lock lock(mutex_);
+    drain_deadline_ = std::min(drain_deadline_, make_deadline(timeout));
+    progress_condition_.notify_all();
+  }
   const std::lock_guard close_lock(close_mutex_);
   if (close_status_) {
     return *close_status_;
@@ -262,7 +266,7 @@ Status SenderRuntime::close(Duration timeout) {
   state_ = State::draining;
   has_progress_ = true;
   notify_application(lock);
-  const Status drain_status = flush(std::nullopt, deadline - read_clock());
+  const Status drain_status = flush(std::nullopt, timeout, true);
 
   lock.lock();
   progress_condition_.wait(lock, [this] { return !is_batch_out_; });

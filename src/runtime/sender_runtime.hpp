@@ -41,7 +41,8 @@ class SenderRuntime {
   void announce_message(std::uint32_t connection_index, std::uint64_t size, Duration delay);
   void acknowledge_outcome(std::uint32_t connection_index, std::uint64_t sequence);
   /// Covers every connection if `connection_index` is empty.
-  Status flush(std::optional<std::uint32_t> connection_index, Duration timeout);
+  Status flush(std::optional<std::uint32_t> connection_index, Duration timeout,
+               bool is_closing = false);
 
   std::vector<Completion::Data> wait_for_completions(Duration timeout);
   std::vector<Event> take_events();
@@ -124,6 +125,8 @@ class SenderRuntime {
   /// An application thread is inside `run_io_once`; and nobody has woken it yet.
   bool is_application_polling_ = false;
   bool is_application_asleep_ = false;
+  /// The earliest deadline of any `close` call.
+  Instant drain_deadline_ = kNever;
   bool is_batch_out_ = false;
   Status commit_status_;
 
