@@ -17,6 +17,8 @@ file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS *.cpp)
 add_library(pullwire_objects OBJECT ${library_sources})
 target_include_directories(pullwire_objects PRIVATE ${PROJECT_SOURCE_DIR}/include .)
 target_link_libraries(pullwire_objects PRIVATE ${dependencies})
+set_source_files_properties(c_api/common.cpp PROPERTIES
+  COMPILE_DEFINITIONS PULLWIRE_VERSION="${PROJECT_VERSION}")
 set_target_properties(pullwire_objects PROPERTIES
   CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
 

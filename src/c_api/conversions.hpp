@@ -1,0 +1,125 @@
+// Conversions between the C ABI and the C++ API, and the exception barrier.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <stdexcept>
+#include <type_traits>
+
+#include "pullwire/pullwire.h"
+#include "pullwire/pullwire.hpp"
+
+// NOLINTBEGIN(readability-identifier-naming): the C header names these types.
+struct pullwire_credentials {
+  pullwire::Credentials credentials;
+  std::string name;
+};
+
+struct pullwire_receipt_store {
+  std::shared_ptr<pullwire::ReceiptStore> store;
+};
+// NOLINTEND(readability-identifier-naming)
+
+namespace pullwire::c_api {
+
+/// Records `error` as this thread's last error.
+pullwire_status report_error(const Error& error);
+/// Records the exception that is being handled as this thread's last error.
+pullwire_status report_exception() noexcept;
+
+/// Runs `function`, which returns void or a Status, and turns its failure into a C status.
+template <typename Function>
+pullwire_status call_guarded(Function&& function) noexcept {
+  try {
+    if constexpr (std::is_void_v<std::invoke_result_t<Function>>) {
+      function();
+      return PULLWIRE_OK;
+    } else {
+      const Status status = function();
+      return status ? PULLWIRE_OK : report_error(status.error());
+    }
+  } catch (...) {
+    return report_exception();
+  }
+}
+
+/// The three functions below throw std::invalid_argument, naming `parameter`.
+void check_not_null(const void* pointer, const char* parameter);
+
+template <typename T>
+std::span<const T> read_array(const T* items, std::size_t count, const char* parameter) {
+  if (count > 0) {
+    check_not_null(items, parameter);
+  }
+  return {items, count};
+}
+
+std::vector<std::string> read_strings(const char* const* items, std::size_t count,
+                                      const char* parameter);
+
+/// Throws unless the `size` bytes at `options` are a version of a struct of `known_size` bytes:
+/// at least that long, and zero in every field that this library does not know.
+void check_options(const void* options, std::size_t size, std::size_t known_size);
+
+template <typename Options>
+const Options& read_options(const Options* options) {
+  check_not_null(options, "options");
+  check_options(options, options->struct_size, sizeof(Options));
+  return *options;
+}
+
+inline std::string read_optional_string(const char* text) {
+  return text == nullptr ? std::string() : text;
+}
+
+inline std::string read_string(const char* text, const char* parameter) {
+  check_not_null(text, parameter);
+  return text;
+}
+
+inline std::string_view read_reason(const char* reason, std::size_t size) {
+  return {read_array(reason, size, "reason").data(), size};
+}
+
+inline Duration read_timeout(std::int64_t timeout) {
+  return timeout < 0 ? kNoTimeout : Duration(timeout);
+}
+
+const Credentials& read_credentials(const pullwire_credentials* credentials);
+
+/// Keeps the default in `target` if `value` is 0.
+template <typename T>
+void assign_if_set(T& target, T value) {
+  target = value == 0 ? target : value;
+}
+
+inline pullwire_id convert_id(const UniqueId& id) {
+  return std::bit_cast<pullwire_id>(id);
+}
+inline UniqueId convert_id(const pullwire_id& id) {
+  return std::bit_cast<UniqueId>(id);
+}
+inline pullwire_message_id convert_id(const MessageId& id) {
+  return {convert_id(id.stream_id), id.sequence};
+}
+
+/// The result borrows the strings of `receipt`.
+pullwire_receipt convert_receipt(const Receipt& receipt);
+Receipt convert_receipt(const pullwire_receipt& receipt);
+
+LogCallback wrap_log(pullwire_log_callback log, void* context);
+KeyLogCallback wrap_key_log(pullwire_key_log_callback key_log, void* context);
+
+void dispatch_events(const std::vector<Event>& events, pullwire_event_callback callback,
+                     void* context);
+
+/// The caller frees the result with the matching `_statistics_free`.
+pullwire_sender_statistics* export_statistics(SenderStatistics statistics);
+pullwire_receiver_statistics* export_statistics(ReceiverStatistics statistics);
+
+inline const char* find_string(const std::vector<std::string>& strings, std::size_t index) {
+  return index < strings.size() ? strings[index].c_str() : nullptr;
+}
+
+}  // namespace pullwire::c_api

@@ -1,0 +1,230 @@
+// The receiving end of the C ABI.
+#include "c_api/conversions.hpp"
+
+// NOLINTNEXTLINE(readability-identifier-naming): the C header names this type.
+struct pullwire_receiver {
+  pullwire::Receiver receiver;
+  std::vector<std::string> addresses;
+};
+
+namespace pullwire::c_api {
+namespace {
+
+struct MessageHandle : pullwire_message {
+  explicit MessageHandle(Message source)
+      : pullwire_message{.payload = reinterpret_cast<const std::uint8_t*>(source.payload().data()),
+                         .size = source.payload().size(),
+                         .id = convert_id(source.id()),
+                         .sender_name = source.sender_name().c_str(),
+                         .tag = source.tag(),
+                         .epoch = source.epoch(),
+                         .redelivered = source.redelivered()},
+        message(std::move(source)) {}
+
+  Message message;
+  /// Owns the strings of the last exported receipt.
+  std::unique_ptr<Receipt> receipt;
+};
+
+template <typename Settle>
+pullwire_status settle_message(pullwire_message* message, Settle settle) {
+  const std::unique_ptr<MessageHandle> handle(static_cast<MessageHandle*>(message));
+  return call_guarded([&] { settle(handle->message); });
+}
+
+template <typename Make>
+pullwire_status export_receipt(pullwire_message* message, pullwire_receipt* receipt, Make make) {
+  auto* handle = static_cast<MessageHandle*>(message);
+  return call_guarded([&] {
+    handle->receipt = std::make_unique<Receipt>(make(handle->message));
+    *receipt = convert_receipt(*handle->receipt);
+  });
+}
+
+ReceiverOptions convert_options(const pullwire_receiver_options& source) {
+  check_not_null(source.receipts, "receipts");
+  ReceiverOptions options{.credentials = read_credentials(source.credentials),
+                          .listen = read_strings(source.listen, source.listen_count, "listen"),
+                          .receipts = source.receipts->store,
+                          .io_threads = source.io_threads,
+                          .log = wrap_log(source.log, source.context),
+                          .key_log = wrap_key_log(source.key_log, source.context)};
+  assign_if_set(options.link_rate, source.link_rate);
+  assign_if_set(options.link_buffer, source.link_buffer);
+  assign_if_set(options.memory_budget, source.memory_budget);
+  assign_if_set(options.max_message_size, source.max_message_size);
+  assign_if_set(options.max_connections, source.max_connections);
+  if (source.has_standing_credit) {
+    options.standing_credit = source.standing_credit;
+  }
+  if (source.authorize != nullptr) {
+    options.authorize = [authorize = source.authorize, context = source.context](auto name) {
+      return authorize(context, std::string(name).c_str());
+    };
+  }
+  return options;
+}
+
+}  // namespace
+
+extern "C" {
+
+pullwire_status pullwire_receiver_open(const pullwire_receiver_options* options,
+                                       pullwire_receiver** receiver) {
+  return call_guarded([&]() -> Status {
+    auto result = Receiver::open(convert_options(read_options(options)));
+    if (!result) {
+      return result.error();
+    }
+    auto addresses = result->get_addresses();
+    *receiver = new pullwire_receiver{std::move(*result), std::move(addresses)};
+    return {};
+  });
+}
+
+const char* pullwire_receiver_get_address(const pullwire_receiver* receiver, size_t index) {
+  return find_string(receiver->addresses, index);
+}
+
+pullwire_status pullwire_receiver_receive_batch(pullwire_receiver* receiver, int64_t timeout,
+                                                pullwire_message** messages, size_t capacity,
+                                                size_t* count) {
+  return call_guarded([&] {
+    if (capacity == 0) {
+      throw std::invalid_argument("capacity is 0; expected at least 1");
+    }
+    auto batch = receiver->receiver.receive_batch(read_timeout(timeout), capacity);
+    // If an allocation fails, every message is released and no handle leaks.
+    std::vector<std::unique_ptr<MessageHandle>> handles;
+    handles.reserve(batch.size());
+    for (Message& message : batch) {
+      handles.push_back(std::make_unique<MessageHandle>(std::move(message)));
+    }
+    std::ranges::transform(handles, messages, [](auto& handle) { return handle.release(); });
+    *count = handles.size();
+  });
+}
+
+pullwire_status pullwire_receiver_poll_events(pullwire_receiver* receiver,
+                                              pullwire_event_callback callback, void* context) {
+  return call_guarded(
+      [&] { dispatch_events(receiver->receiver.poll_events(), callback, context); });
+}
+
+int pullwire_receiver_get_descriptor(const pullwire_receiver* receiver) {
+  return receiver->receiver.get_descriptor();
+}
+
+pullwire_status pullwire_receiver_acknowledge_lost_receipts(pullwire_receiver* receiver,
+                                                            const char* sender_name) {
+  return call_guarded([&] {
+    receiver->receiver.acknowledge_lost_receipts(read_string(sender_name, "sender_name"));
+  });
+}
+
+pullwire_status pullwire_receiver_set_sender_policy(pullwire_receiver* receiver,
+                                                    const char* sender_name,
+                                                    const pullwire_sender_policy* policy) {
+  return call_guarded([&] {
+    const pullwire_sender_policy& source = read_options(policy);
+    SenderPolicy converted{
+        .rate_cap = source.rate_cap, .memory_quota = source.memory_quota, .paused = source.paused};
+    assign_if_set(converted.weight, source.weight);
+    return receiver->receiver.set_sender_policy(read_string(sender_name, "sender_name"), converted);
+  });
+}
+
+pullwire_status pullwire_receiver_set_link_rate(pullwire_receiver* receiver, uint64_t link_rate) {
+  return call_guarded([&] { return receiver->receiver.set_link_rate(link_rate); });
+}
+
+pullwire_status pullwire_receiver_set_memory_budget(pullwire_receiver* receiver,
+                                                    uint64_t memory_budget) {
+  return call_guarded([&] { return receiver->receiver.set_memory_budget(memory_budget); });
+}
+
+pullwire_status pullwire_receiver_pause(pullwire_receiver* receiver) {
+  return call_guarded([&] { receiver->receiver.pause(); });
+}
+
+pullwire_status pullwire_receiver_resume(pullwire_receiver* receiver) {
+  return call_guarded([&] { receiver->receiver.resume(); });
+}
+
+pullwire_status pullwire_receiver_set_credentials(pullwire_receiver* receiver,
+                                                  const pullwire_credentials* credentials) {
+  return call_guarded(
+      [&] { return receiver->receiver.set_credentials(read_credentials(credentials)); });
+}
+
+pullwire_status pullwire_receiver_get_statistics(const pullwire_receiver* receiver,
+                                                 bool include_connections,
+                                                 pullwire_receiver_statistics** statistics) {
+  return call_guarded([&] {
+    *statistics = export_statistics(receiver->receiver.get_statistics(include_connections));
+  });
+}
+
+pullwire_status pullwire_receiver_close(pullwire_receiver* receiver, int64_t timeout) {
+  return call_guarded([&] { return receiver->receiver.close(read_timeout(timeout)); });
+}
+
+void pullwire_receiver_free(pullwire_receiver* receiver) {
+  delete receiver;
+}
+
+pullwire_status pullwire_message_consume(pullwire_message* message) {
+  return settle_message(message, [](Message& inner) { inner.consume(); });
+}
+
+pullwire_status pullwire_message_consume_all(pullwire_message* const* messages, size_t count) {
+  const std::span handles(messages, count);
+  const pullwire_status status = call_guarded([&] {
+    std::vector<Message> batch;
+    batch.reserve(count);
+    for (pullwire_message* handle : handles) {
+      batch.push_back(std::move(static_cast<MessageHandle*>(handle)->message));
+    }
+    Message::consume_all(batch);
+  });
+  for (pullwire_message* handle : handles) {
+    delete static_cast<MessageHandle*>(handle);
+  }
+  return status;
+}
+
+pullwire_status pullwire_message_reject(pullwire_message* message, uint32_t code,
+                                        const char* reason, size_t reason_size) {
+  return settle_message(
+      message, [&](Message& inner) { inner.reject(code, read_reason(reason, reason_size)); });
+}
+
+pullwire_status pullwire_message_release(pullwire_message* message) {
+  return settle_message(message, [](Message& inner) { inner.release(); });
+}
+
+pullwire_status pullwire_message_settle_committed(pullwire_message* message,
+                                                  const pullwire_receipt* receipt) {
+  return settle_message(message, [&](Message& inner) {
+    check_not_null(receipt, "receipt");
+    inner.settle_committed(convert_receipt(*receipt));
+  });
+}
+
+pullwire_status pullwire_message_make_receipt(pullwire_message* message,
+                                              pullwire_receipt* receipt) {
+  return export_receipt(message, receipt,
+                        [](const Message& inner) { return inner.make_receipt(); });
+}
+
+pullwire_status pullwire_message_make_rejection_receipt(pullwire_message* message, uint32_t code,
+                                                        const char* reason, size_t reason_size,
+                                                        pullwire_receipt* receipt) {
+  return export_receipt(message, receipt, [&](const Message& inner) {
+    return inner.make_rejection_receipt(code, read_reason(reason, reason_size));
+  });
+}
+
+}  // extern "C"
+
+}  // namespace pullwire::c_api

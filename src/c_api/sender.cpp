@@ -1,0 +1,239 @@
+// The sending end of the C ABI.
+#include <deque>
+#include <mutex>
+
+#include "c_api/conversions.hpp"
+
+// NOLINTBEGIN(readability-identifier-naming): the C header names these types.
+struct pullwire_connection {
+  pullwire::Connection connection;
+  pullwire::RecoveredState recovered;
+  pullwire_recovered_state exported_state;
+};
+
+struct pullwire_sender {
+  pullwire::Sender sender;
+  std::vector<std::string> recovered_names;
+  std::mutex mutex;
+  std::deque<pullwire_connection> connections;
+};
+// NOLINTEND(readability-identifier-naming)
+
+namespace pullwire::c_api {
+namespace {
+
+struct CompletionHandle : pullwire_completion {
+  explicit CompletionHandle(Completion source)
+      : pullwire_completion{.id = convert_id(source.id()),
+                            .tag = source.tag(),
+                            .outcome = static_cast<pullwire_outcome>(source.outcome()),
+                            .rejection_code = source.rejection_code(),
+                            .rejection_reason_size = source.rejection_reason().size(),
+                            .connection_index = source.connection_index()},
+        completion(std::move(source)) {
+    rejection_reason = completion.rejection_reason().c_str();
+  }
+
+  Completion completion;
+};
+
+Uplink read_uplink(const pullwire_uplink* uplink) {
+  check_not_null(uplink, "uplink");
+  return {read_optional_string(uplink->interface_name), read_optional_string(uplink->local_address),
+          uplink->backup};
+}
+
+SenderOptions convert_options(const pullwire_sender_options& source) {
+  if (source.outbox_in_memory == (source.outbox_directory != nullptr)) {
+    throw std::invalid_argument("set exactly one of outbox_directory and outbox_in_memory");
+  }
+  SenderOptions options{.credentials = read_credentials(source.credentials),
+                        .outbox = source.outbox_in_memory
+                                      ? Outbox::in_memory()
+                                      : Outbox::in_directory(source.outbox_directory),
+                        .log = wrap_log(source.log, source.context),
+                        .key_log = wrap_key_log(source.key_log, source.context)};
+  for (const pullwire_uplink& uplink : read_array(source.uplinks, source.uplink_count, "uplinks")) {
+    options.uplinks.push_back(read_uplink(&uplink));
+  }
+  assign_if_set(options.max_message_size, source.max_message_size);
+  return options;
+}
+
+ConnectOptions convert_options(const pullwire_connect_options& source) {
+  ConnectOptions options{
+      .name = read_string(source.name, "name"),
+      .addresses = read_strings(source.addresses, source.address_count, "addresses")};
+  for (const auto& standby : read_array(source.standbys, source.standby_count, "standbys")) {
+    options.standbys.push_back(
+        {read_string(standby.name, "standbys[].name"),
+         read_strings(standby.addresses, standby.address_count, "standbys[].addresses")});
+  }
+  assign_if_set(options.send_buffer, source.send_buffer);
+  return options;
+}
+
+/// `send` takes a span or a SharedPayload, and the SendOptions.
+template <typename Send>
+pullwire_status send_payload(const void* payload, std::size_t size,
+                             const pullwire_send_options* options, pullwire_message_id* id,
+                             Send send) {
+  return call_guarded([&]() -> Status {
+    const auto source = options == nullptr ? pullwire_send_options{} : read_options(options);
+    std::shared_ptr<const void> owner;
+    if (source.release_payload != nullptr) {
+      owner = std::shared_ptr<void>(source.release_context, source.release_payload);
+    }
+    const auto bytes = read_array(static_cast<const std::byte*>(payload), size, "payload");
+    const SendOptions converted{.tag = source.tag, .ordered = !source.unordered};
+    const Result<MessageId> result = source.release_payload != nullptr
+                                         ? send(SharedPayload{bytes, std::move(owner)}, converted)
+                                         : send(bytes, converted);
+    if (!result) {
+      return result.error();
+    }
+    if (id != nullptr) {
+      *id = convert_id(*result);
+    }
+    return {};
+  });
+}
+
+}  // namespace
+
+extern "C" {
+
+pullwire_status pullwire_sender_open(const pullwire_sender_options* options,
+                                     pullwire_sender** sender) {
+  return call_guarded([&]() -> Status {
+    auto result = Sender::open(convert_options(read_options(options)));
+    if (!result) {
+      return result.error();
+    }
+    auto names = result->get_recovered_names();
+    *sender = new pullwire_sender{std::move(*result), std::move(names)};
+    return {};
+  });
+}
+
+pullwire_status pullwire_sender_connect(pullwire_sender* sender,
+                                        const pullwire_connect_options* options,
+                                        pullwire_connection** connection) {
+  return call_guarded([&]() -> Status {
+    auto result = sender->sender.connect(convert_options(read_options(options)));
+    if (!result) {
+      return result.error();
+    }
+    const std::lock_guard lock(sender->mutex);
+    sender->connections.push_back({*result, result->get_recovered_state()});
+    pullwire_connection& handle = sender->connections.back();
+    const RecoveredState& state = handle.recovered;
+    handle.exported_state = {state.pending_tags.data(), state.pending_tags.size(),
+                             state.last_stored_tag.has_value(), state.last_stored_tag.value_or(0)};
+    *connection = &handle;
+    return {};
+  });
+}
+
+const char* pullwire_sender_get_recovered_name(const pullwire_sender* sender, size_t index) {
+  return find_string(sender->recovered_names, index);
+}
+
+pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_t timeout,
+                                                 pullwire_completion_callback callback,
+                                                 void* context) {
+  return call_guarded([&] {
+    check_not_null(reinterpret_cast<const void*>(callback), "callback");
+    for (Completion& completion : sender->sender.poll_completions(read_timeout(timeout))) {
+      callback(context, new CompletionHandle(std::move(completion)));
+    }
+  });
+}
+
+pullwire_status pullwire_sender_poll_events(pullwire_sender* sender,
+                                            pullwire_event_callback callback, void* context) {
+  return call_guarded([&] { dispatch_events(sender->sender.poll_events(), callback, context); });
+}
+
+int pullwire_sender_get_descriptor(const pullwire_sender* sender) {
+  return sender->sender.get_descriptor();
+}
+
+pullwire_status pullwire_sender_add_uplink(pullwire_sender* sender, const pullwire_uplink* uplink) {
+  return call_guarded([&] { return sender->sender.add_uplink(read_uplink(uplink)); });
+}
+
+pullwire_status pullwire_sender_remove_uplink(pullwire_sender* sender,
+                                              const pullwire_uplink* uplink) {
+  return call_guarded([&] { return sender->sender.remove_uplink(read_uplink(uplink)); });
+}
+
+pullwire_status pullwire_sender_set_credentials(pullwire_sender* sender,
+                                                const pullwire_credentials* credentials) {
+  return call_guarded(
+      [&] { return sender->sender.set_credentials(read_credentials(credentials)); });
+}
+
+pullwire_status pullwire_sender_get_statistics(const pullwire_sender* sender,
+                                               pullwire_sender_statistics** statistics) {
+  return call_guarded([&] { *statistics = export_statistics(sender->sender.get_statistics()); });
+}
+
+pullwire_status pullwire_sender_flush(pullwire_sender* sender, int64_t timeout) {
+  return call_guarded([&] { return sender->sender.flush(read_timeout(timeout)); });
+}
+
+pullwire_status pullwire_sender_close(pullwire_sender* sender, int64_t timeout) {
+  return call_guarded([&] { return sender->sender.close(read_timeout(timeout)); });
+}
+
+void pullwire_sender_free(pullwire_sender* sender) {
+  delete sender;
+}
+
+pullwire_status pullwire_connection_send(pullwire_connection* connection, const void* payload,
+                                         size_t size, const pullwire_send_options* options,
+                                         int64_t timeout, pullwire_message_id* id) {
+  return send_payload(payload, size, options, id, [&](auto bytes, const SendOptions& converted) {
+    return connection->connection.send(std::move(bytes), converted, read_timeout(timeout));
+  });
+}
+
+pullwire_status pullwire_connection_try_send(pullwire_connection* connection, const void* payload,
+                                             size_t size, const pullwire_send_options* options,
+                                             pullwire_message_id* id) {
+  return send_payload(payload, size, options, id, [&](auto bytes, const SendOptions& converted) {
+    return connection->connection.try_send(std::move(bytes), converted);
+  });
+}
+
+pullwire_status pullwire_connection_announce(pullwire_connection* connection, uint64_t size,
+                                             int64_t delay) {
+  return call_guarded([&] { connection->connection.announce(size, Duration(delay)); });
+}
+
+pullwire_status pullwire_connection_flush(pullwire_connection* connection, int64_t timeout) {
+  return call_guarded([&] { return connection->connection.flush(read_timeout(timeout)); });
+}
+
+uint32_t pullwire_connection_get_index(const pullwire_connection* connection) {
+  return connection->connection.index();
+}
+
+const pullwire_recovered_state* pullwire_connection_get_recovered_state(
+    const pullwire_connection* connection) {
+  return &connection->exported_state;
+}
+
+pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion) {
+  const std::unique_ptr<CompletionHandle> handle(static_cast<CompletionHandle*>(completion));
+  return call_guarded([&] { handle->completion.acknowledge(); });
+}
+
+void pullwire_completion_free(pullwire_completion* completion) {
+  delete static_cast<CompletionHandle*>(completion);
+}
+
+}  // extern "C"
+
+}  // namespace pullwire::c_api

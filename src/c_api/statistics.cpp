@@ -1,0 +1,116 @@
+// Statistics snapshots in the C ABI.
+#include <deque>
+
+#include "c_api/conversions.hpp"
+
+namespace pullwire::c_api {
+namespace {
+
+/// Owns the C form of a list of connections. Deques keep their elements' addresses.
+class ConnectionList {
+ public:
+  explicit ConnectionList(std::vector<ConnectionStatistics> connections)
+      : source_(std::move(connections)) {
+    for (const ConnectionStatistics& connection : source_) {
+      add_connection(connection);
+    }
+  }
+
+  const pullwire_connection_statistics* const* data() const { return pointers_.data(); }
+  std::size_t size() const { return pointers_.size(); }
+
+ private:
+  void add_connection(const ConnectionStatistics& source) {
+    auto& path_pointers = path_pointers_.emplace_back();
+    for (const PathStatistics& path : source.paths) {
+      paths_.push_back({.index = path.index,
+                        .remote_address = path.remote_address.c_str(),
+                        .usable = path.usable,
+                        .round_trip_time = path.round_trip_time.count(),
+                        .rate = path.rate,
+                        .mtu = path.mtu,
+                        .packets = path.packets,
+                        .bytes = path.bytes,
+                        .lost_packets = path.lost_packets});
+      path_pointers.push_back(&paths_.back());
+    }
+    connections_.push_back({.peer_name = source.peer_name.c_str(),
+                            .connected = source.connected,
+                            .limiter = static_cast<pullwire_limiter>(source.limiter),
+                            .oldest_unconfirmed_age = source.oldest_unconfirmed_age.count(),
+                            .buffered_bytes = source.buffered_bytes,
+                            .pending_messages = source.pending_messages,
+                            .delivered_messages = source.delivered_messages,
+                            .rejected_messages = source.rejected_messages,
+                            .delivered_bytes = source.delivered_bytes,
+                            .reconnects = source.reconnects,
+                            .paths = path_pointers.data(),
+                            .path_count = path_pointers.size()});
+    pointers_.push_back(&connections_.back());
+  }
+
+  std::vector<ConnectionStatistics> source_;
+  std::deque<pullwire_path_statistics> paths_;
+  std::deque<std::vector<const pullwire_path_statistics*>> path_pointers_;
+  std::deque<pullwire_connection_statistics> connections_;
+  std::vector<const pullwire_connection_statistics*> pointers_;
+};
+
+template <typename Statistics>
+struct Snapshot : Statistics {
+  Snapshot(const Statistics& totals, std::vector<ConnectionStatistics> source)
+      : Statistics(totals), list(std::move(source)) {
+    this->connections = list.data();
+    this->listed_connection_count = list.size();
+  }
+
+  ConnectionList list;
+};
+
+}  // namespace
+
+pullwire_sender_statistics* export_statistics(SenderStatistics statistics) {
+  return new Snapshot<pullwire_sender_statistics>(
+      {.packets_sent = statistics.packets_sent,
+       .packets_received = statistics.packets_received,
+       .invalid_packets = statistics.invalid_packets,
+       .retransmitted_bytes = statistics.retransmitted_bytes},
+      std::move(statistics.connections));
+}
+
+pullwire_receiver_statistics* export_statistics(ReceiverStatistics statistics) {
+  const CreditStatistics& credit = statistics.credit;
+  return new Snapshot<pullwire_receiver_statistics>(
+      {.packets_received = statistics.packets_received,
+       .packets_sent = statistics.packets_sent,
+       .invalid_packets = statistics.invalid_packets,
+       .trimmed_packets = statistics.trimmed_packets,
+       .socket_drops = statistics.socket_drops,
+       .revocations = statistics.revocations,
+       .handshakes = statistics.handshakes,
+       .failed_handshakes = statistics.failed_handshakes,
+       .consumed_messages = statistics.consumed_messages,
+       .rejected_messages = statistics.rejected_messages,
+       .connection_count = statistics.connection_count,
+       .unconsumed_bytes = statistics.unconsumed_bytes,
+       .peak_unconsumed_bytes = statistics.peak_unconsumed_bytes,
+       .memory_budget = statistics.memory_budget,
+       .link_estimate = statistics.link_estimate,
+       .credit = {credit.granted, credit.arrived, credit.lost, credit.written_off, credit.expired,
+                  credit.outstanding, credit.late}},
+      std::move(statistics.connections));
+}
+
+extern "C" {
+
+void pullwire_sender_statistics_free(pullwire_sender_statistics* statistics) {
+  delete static_cast<Snapshot<pullwire_sender_statistics>*>(statistics);
+}
+
+void pullwire_receiver_statistics_free(pullwire_receiver_statistics* statistics) {
+  delete static_cast<Snapshot<pullwire_receiver_statistics>*>(statistics);
+}
+
+}  // extern "C"
+
+}  // namespace pullwire::c_api

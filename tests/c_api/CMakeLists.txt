@@ -1,0 +1,1 @@
+add_test_program(c_api_tests)
