@@ -1,0 +1,27 @@
+// Prometheus metrics over the statistics snapshots. Link pullwire::prometheus.
+#pragma once
+
+#include <prometheus/collectable.h>
+
+#include <functional>
+#include <memory>
+
+#include "pullwire/statistics.hpp"
+
+namespace pullwire {
+
+struct MetricsOptions {
+  /// The first this many peer names that a collector sees get their own series. All later names
+  /// share `peer="(other)"`, so the number of series is bounded over the collector's lifetime.
+  std::size_t max_peers = 1000;
+};
+
+/// Register the result with a prometheus::Exposer, and keep it alive. Each scrape calls
+/// `get_statistics` on the exposer's thread, so destroy the exposer before the endpoint.
+PULLWIRE_API std::shared_ptr<prometheus::Collectable> make_sender_collector(
+    std::function<SenderStatistics()> get_statistics, const MetricsOptions& options = {});
+/// For per-peer series, `get_statistics` must include the connections.
+PULLWIRE_API std::shared_ptr<prometheus::Collectable> make_receiver_collector(
+    std::function<ReceiverStatistics()> get_statistics, const MetricsOptions& options = {});
+
+}  // namespace pullwire

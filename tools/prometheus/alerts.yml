@@ -1,0 +1,54 @@
+# Example alerts. Adjust the thresholds to the latency that the application needs.
+groups:
+  - name: pullwire
+    rules:
+      - alert: PullwireSenderLate
+        expr: pullwire_receiver_peer_oldest_unconfirmed_seconds > 30
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.peer }} is {{ $value | humanizeDuration }} behind"
+          description: "`pullwire top {{ $labels.instance }}` shows what limits it."
+      - alert: PullwireGatewayBacklog
+        expr: pullwire_sender_peer_oldest_unconfirmed_seconds > 30
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has unconfirmed messages for {{ $labels.peer }}"
+      - alert: PullwireSenderGone
+        expr: >
+          max by (job, peer) (max_over_time(pullwire_receiver_peer_connected[6h])) == 1
+          unless max by (job, peer) (pullwire_receiver_peer_connected) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.peer }} is connected to no receiver"
+      - alert: PullwirePathDown
+        expr: pullwire_sender_path_usable == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Path {{ $labels.path }} to {{ $labels.peer }} is down"
+      - alert: PullwireApplicationSlow
+        expr: pullwire_receiver_unconsumed_bytes / pullwire_receiver_memory_budget_bytes > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has filled its memory budget"
+      - alert: PullwireSocketDrops
+        expr: rate(pullwire_receiver_socket_drops_total[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} overflows its socket buffers; run `pullwire doctor`"
+      - alert: PullwireHandshakesFailing
+        expr: rate(pullwire_receiver_failed_handshakes_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Handshakes fail at {{ $labels.instance }}; its log names the cause"
+      - alert: PullwireMessagesRejected
+        expr: increase(pullwire_receiver_rejected_messages_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} rejects messages"
