@@ -1,0 +1,179 @@
+// Receiver and Message.
+#include "support.hpp"
+
+namespace pullwire::python {
+namespace {
+
+using namespace py::literals;
+using SharedReceiver = std::shared_ptr<Receiver>;
+
+/// Settling holds the GIL, so no other Python thread can settle between this check and a use.
+Message& check_unsettled(Message& message) {
+  if (!message) {
+    throw py::value_error("the message is already settled");
+  }
+  return message;
+}
+
+template <auto Getter>
+auto read_field(Message& message) {
+  return (check_unsettled(message).*Getter)();
+}
+
+/// `receipts` is None for memory, a directory's name, or a ReceiptStore.
+std::shared_ptr<ReceiptStore> open_receipts(const py::object& receipts) {
+  if (receipts.is_none()) {
+    return ReceiptStore::in_memory();
+  }
+  if (!py::isinstance<py::str>(receipts)) {
+    return wrap_receipt_store(receipts);
+  }
+  const auto directory = receipts.cast<std::filesystem::path>();
+  return get_value(call_without_gil([&] { return ReceiptStore::in_directory(directory); }));
+}
+
+SharedReceiver open_receiver(const Credentials& credentials, const std::vector<std::string>& listen,
+                             const py::object& receipts, const py::dict& limits,
+                             const py::object& authorize, int log_descriptor,
+                             std::optional<int> key_log_descriptor) {
+  ReceiverOptions options{.credentials = credentials,
+                          .listen = listen,
+                          .receipts = open_receipts(receipts),
+                          .authorize = wrap_authorize(authorize),
+                          .log = make_log_callback(log_descriptor),
+                          .key_log = make_key_log_callback(key_log_descriptor)};
+  const auto read_limit = [&]<typename T>(const char* name, T& target) {
+    try {
+      target = limits[name].is_none() ? target : limits[name].cast<T>();
+    } catch (const py::cast_error&) {
+      throw py::value_error(std::string(name) + " must be a non-negative integer");
+    }
+  };
+  read_limit("link_rate", options.link_rate);
+  read_limit("link_buffer", options.link_buffer);
+  read_limit("memory_budget", options.memory_budget);
+  read_limit("max_message_size", options.max_message_size);
+  read_limit("standing_credit", options.standing_credit);
+  read_limit("io_threads", options.io_threads);
+  read_limit("max_connections", options.max_connections);
+  return share_endpoint(
+      get_value(call_without_gil([&] { return Receiver::open(std::move(options)); })));
+}
+
+void consume_all(const std::vector<std::reference_wrapper<Message>>& messages) {
+  std::ranges::for_each(messages, check_unsettled);
+  std::vector<Message> batch;
+  batch.reserve(messages.size());
+  for (Message& message : messages) {
+    batch.push_back(std::move(message));
+  }
+  call_without_gil([&] { Message::consume_all(batch); });
+}
+
+void bind_message(py::module_& module) {
+  // Every memoryview refers to one of these, which keeps the bytes alive.
+  py::class_<SharedPayload>(module, "_Payload", py::buffer_protocol())
+      .def_buffer([](const SharedPayload& payload) {
+        return py::buffer_info(reinterpret_cast<const std::uint8_t*>(payload.bytes.data()),
+                               static_cast<py::ssize_t>(payload.bytes.size()));
+      });
+  py::class_<Message>(module, "Message")
+      .def_property_readonly("settled", [](const Message& self) { return !self; })
+      .def_property_readonly(
+          "payload",
+          [](Message& self) {
+            return py::memoryview(py::cast(check_unsettled(self).share_payload()));
+          })
+      .def_property_readonly(
+          "id", [](Message& self) { return convert_id(read_field<&Message::id>(self)); })
+      .def_property_readonly("sender_name", read_field<&Message::sender_name>)
+      .def_property_readonly("tag", read_field<&Message::tag>)
+      .def_property_readonly("redelivered", read_field<&Message::redelivered>)
+      .def_property_readonly("epoch", read_field<&Message::epoch>)
+      .def("consume", [](Message& self) { check_unsettled(self).consume(); })
+      .def("release", [](Message& self) { check_unsettled(self).release(); })
+      .def(
+          "reject",
+          [](Message& self, std::uint32_t code, const std::string& reason) {
+            check_unsettled(self).reject(code, reason);
+          },
+          "code"_a, "reason"_a)
+      .def("make_receipt",
+           [](Message& self) { return convert_receipt(check_unsettled(self).make_receipt()); })
+      .def(
+          "make_rejection_receipt",
+          [](Message& self, std::uint32_t code, const std::string& reason) {
+            return convert_receipt(check_unsettled(self).make_rejection_receipt(code, reason));
+          },
+          "code"_a, "reason"_a)
+      .def(
+          "settle_committed",
+          [](Message& self, const py::object& receipt) {
+            const Receipt converted = read_receipt(receipt);
+            check_unsettled(self).settle_committed(converted);
+          },
+          "receipt"_a);
+  module.def("consume_all", consume_all, "messages"_a);
+}
+
+/// Calls a method of Receiver without the GIL, and raises its error if it has one.
+template <auto Method, typename... Arguments>
+void call_receiver(Receiver& receiver, Arguments... arguments) {
+  const auto call = [&] { return (receiver.*Method)(arguments...); };
+  if constexpr (std::is_void_v<decltype(call())>) {
+    call_without_gil(call);
+  } else {
+    check_status(call_without_gil(call));
+  }
+}
+
+}  // namespace
+
+void bind_receiver(py::module_& module) {
+  bind_message(module);
+  py::class_<Receiver, SharedReceiver> receiver(module, "Receiver");
+  bind_endpoint_methods(receiver);
+  receiver.def(py::init(&open_receiver))
+      .def("get_addresses", &Receiver::get_addresses)
+      .def(
+          "receive_batch",
+          [](Receiver& self, Timeout timeout, std::size_t max_count) {
+            return wait_interruptibly(
+                timeout, [&](Duration interval) { return self.receive_batch(interval, max_count); },
+                [](const auto& messages) { return !messages.empty(); });
+          },
+          "timeout"_a = py::none(), "max_count"_a = 256)
+      .def(
+          "receive",
+          [](Receiver& self, Timeout timeout) {
+            return wait_interruptibly(
+                timeout, [&](Duration interval) { return self.receive(interval); },
+                [](const auto& message) { return message.has_value(); });
+          },
+          "timeout"_a = py::none())
+      .def("acknowledge_lost_receipts",
+           call_receiver<&Receiver::acknowledge_lost_receipts, std::string>, "sender_name"_a)
+      .def(
+          "set_sender_policy",
+          [](Receiver& self, const std::string& sender_name, std::uint32_t weight,
+             std::uint64_t rate_cap, std::uint64_t memory_quota, bool paused) {
+            call_receiver<&Receiver::set_sender_policy>(
+                self, sender_name, SenderPolicy{weight, rate_cap, memory_quota, paused});
+          },
+          "sender_name"_a, py::kw_only(), "weight"_a = 1, "rate_cap"_a = 0, "memory_quota"_a = 0,
+          "paused"_a = false)
+      .def("set_link_rate", call_receiver<&Receiver::set_link_rate, std::uint64_t>, "link_rate"_a)
+      .def("set_memory_budget", call_receiver<&Receiver::set_memory_budget, std::uint64_t>,
+           "memory_budget"_a)
+      .def("pause", call_receiver<&Receiver::pause>)
+      .def("resume", call_receiver<&Receiver::resume>)
+      .def(
+          "get_statistics",
+          [](const Receiver& self, bool include_connections) {
+            return convert_statistics(
+                call_without_gil([&] { return self.get_statistics(include_connections); }));
+          },
+          "include_connections"_a = false);
+}
+
+}  // namespace pullwire::python

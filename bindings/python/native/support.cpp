@@ -1,0 +1,134 @@
+#include "support.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <future>
+#include <thread>
+
+#include "pullwire/pullwire.h"
+
+namespace pullwire::python {
+namespace {
+
+using namespace py::literals;
+
+std::shared_ptr<const int> copy_descriptor(int descriptor) {
+  const int copy = fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
+  if (copy < 0) {
+    PyErr_SetFromErrno(PyExc_OSError);
+    throw py::error_already_set();
+  }
+  return {new int(copy), [](const int* pointer) {
+            close(*pointer);
+            delete pointer;
+          }};
+}
+
+void bind_credentials(py::module_& module) {
+  using Path = std::filesystem::path;
+  py::class_<Credentials>(module, "Credentials")
+      .def_static(
+          "load_files",
+          [](const Path& certificate, const Path& private_key, const Path& authority,
+             const std::optional<Path>& revocation_list) {
+            return get_value(call_without_gil([&] {
+              return Credentials::load_files(
+                  {certificate, private_key, authority, revocation_list.value_or("")});
+            }));
+          },
+          "certificate"_a, "private_key"_a, "authority"_a, "revocation_list"_a = py::none())
+      .def_static(
+          "parse_pem",
+          [](const std::string& certificate, const std::string& private_key,
+             const std::string& authority, const std::string& revocation_list) {
+            return get_value(
+                Credentials::parse_pem({certificate, private_key, authority, revocation_list}));
+          },
+          "certificate"_a, "private_key"_a, "authority"_a, "revocation_list"_a = "")
+      .def_property_readonly("name", &Credentials::name);
+}
+
+}  // namespace
+
+py::object get_type(const char* name) {
+  // Never freed: static destructors run after the interpreter has ended.
+  static const py::handle kTypes = py::module_::import("pullwire.types").release();
+  return kTypes.attr(name);
+}
+
+void raise_error(const Error& error) {
+  const py::object exception =
+      get_type("create_error")(to_string(error.code), decode_text(error.message));
+  PyErr_SetObject(exception.get_type().ptr(), exception.ptr());
+  throw py::error_already_set();
+}
+
+void check_status(const Status& status) {
+  if (!status) {
+    raise_error(status.error());
+  }
+}
+
+Duration convert_timeout(Timeout timeout) {
+  constexpr double kMaxSeconds = 1e9;
+  if (!timeout || *timeout > kMaxSeconds) {
+    return kNoTimeout;
+  }
+  if (!(*timeout >= 0)) {
+    throw py::value_error("timeout must be None or a non-negative number of seconds");
+  }
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(*timeout));
+}
+
+void check_signals() {
+  if (PyErr_CheckSignals() != 0) {
+    throw py::error_already_set();
+  }
+}
+
+void run_interruptibly(std::function<Status()> call) {
+  std::packaged_task<Status()> task([call = std::move(call)]() mutable {
+    // The call's endpoint is released before the result is visible.
+    return std::exchange(call, nullptr)();
+  });
+  std::future<Status> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  while (call_without_gil([&] { return result.wait_for(kSignalInterval); }) !=
+         std::future_status::ready) {
+    check_signals();
+  }
+  check_status(result.get());
+}
+
+LogCallback make_log_callback(int descriptor) {
+  return [socket = copy_descriptor(descriptor)](LogLevel level, std::string_view text) {
+    if (level == LogLevel::debug) {
+      return;  // One per `stored` and `writable` event: too frequent to take the GIL for.
+    }
+    const std::string record = static_cast<char>(level) + std::string(text);
+    send(*socket, record.data(), record.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  };
+}
+
+KeyLogCallback make_key_log_callback(std::optional<int> descriptor) {
+  if (!descriptor) {
+    return {};
+  }
+  return [file = copy_descriptor(*descriptor)](std::string_view line) {
+    const std::string record = std::string(line) + '\n';
+    std::ignore = write(*file, record.data(), record.size());
+  };
+}
+
+// NOLINTNEXTLINE(readability-identifier-naming): the macro's own identifiers.
+PYBIND11_MODULE(_native, module) {
+  get_type("Error");
+  module.attr("version") = pullwire_version();
+  bind_credentials(module);
+  bind_sender(module);
+  bind_receiver(module);
+}
+
+}  // namespace pullwire::python

@@ -1,0 +1,151 @@
+// What the bindings of both ends share: errors, the GIL, interruptible waits and value types.
+#pragma once
+
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+#include <pybind11/stl/filesystem.h>
+
+#include <algorithm>
+#include <chrono>
+#include <exception>
+#include <functional>
+#include <optional>
+
+#include "pullwire/pullwire.hpp"
+
+namespace pullwire::python {
+
+namespace py = pybind11;
+
+/// Seconds; None never expires.
+using Timeout = std::optional<double>;
+
+void bind_sender(py::module_& module);
+void bind_receiver(py::module_& module);
+
+/// Returns the attribute `name` of the module pullwire.types.
+py::object get_type(const char* name);
+
+[[noreturn]] void raise_error(const Error& error);
+void check_status(const Status& status);
+
+template <typename T>
+T get_value(Result<T> result) {
+  if (!result) {
+    raise_error(result.error());
+  }
+  return *std::move(result);
+}
+
+/// Calls `function` with the GIL released. Unlike py::gil_scoped_release it takes the GIL back
+/// outside a destructor, because that ends a daemon thread by unwinding at interpreter exit.
+template <typename Function>
+auto call_without_gil(Function&& function) {
+  if constexpr (std::is_void_v<decltype(function())>) {
+    call_without_gil([&] { return function(), true; });
+  } else {
+    std::optional<decltype(function())> result;
+    std::exception_ptr exception;
+    PyThreadState* state = PyEval_SaveThread();
+    try {
+      result.emplace(function());
+    } catch (...) {
+      exception = std::current_exception();
+    }
+    PyEval_RestoreThread(state);
+    if (exception) {
+      std::rethrow_exception(exception);
+    }
+    return std::move(*result);
+  }
+}
+
+/// Python runs signal handlers between waits of at most this length.
+inline constexpr Duration kSignalInterval = std::chrono::milliseconds(50);
+
+Duration convert_timeout(Timeout timeout);
+/// Runs pending signal handlers and throws what they raise.
+void check_signals();
+
+/// Calls `wait(interval)` without the GIL until `is_final(result)`, `timeout` expires, or a call
+/// returns before its interval has passed.
+template <typename Wait, typename IsFinal>
+auto wait_interruptibly(Timeout timeout, Wait wait, IsFinal is_final) {
+  using Clock = std::chrono::steady_clock;
+  const Duration limit = convert_timeout(timeout);
+  const auto start = Clock::now();
+  while (true) {
+    const Duration remaining = std::max<Duration>(limit - (Clock::now() - start), {});
+    const Duration interval = std::min(remaining, kSignalInterval);
+    bool is_early = false;
+    auto result = call_without_gil([&] {
+      const auto call_start = Clock::now();
+      auto value = wait(interval);
+      is_early = Clock::now() - call_start < interval;
+      return value;
+    });
+    if (is_final(result) || is_early || interval == remaining) {
+      return result;
+    }
+    check_signals();
+  }
+}
+
+/// Runs a call that cannot be split into intervals on its own thread. After a signal that raises,
+/// the call continues in the background.
+void run_interruptibly(std::function<Status()> call);
+
+/// Takes ownership of an endpoint. Its destructor joins threads that may be waiting for the GIL.
+template <typename Endpoint>
+std::shared_ptr<Endpoint> share_endpoint(Endpoint endpoint) {
+  return {new Endpoint(std::move(endpoint)), [](Endpoint* pointer) {
+            PyThreadState* state = PyGILState_Check() != 0 ? PyEval_SaveThread() : nullptr;
+            delete pointer;
+            if (state != nullptr) {
+              PyEval_RestoreThread(state);
+            }
+          }};
+}
+
+/// Library threads must not wait for the GIL, so both callbacks write to a copy of `descriptor`.
+/// A log record is one datagram: the level's byte, then the text. It is dropped if it would block.
+LogCallback make_log_callback(int descriptor);
+KeyLogCallback make_key_log_callback(std::optional<int> descriptor);
+
+py::bytes convert_id(const UniqueId& id);
+UniqueId read_id(const py::handle& id);
+py::object convert_id(const MessageId& id);
+/// Decodes a peer's text, replacing invalid UTF-8.
+py::str decode_text(std::string_view text);
+py::list convert_events(const std::vector<Event>& events);
+py::object convert_statistics(const SenderStatistics& statistics);
+py::object convert_statistics(const ReceiverStatistics& statistics);
+py::object convert_receipt(const Receipt& receipt);
+Receipt read_receipt(const py::handle& receipt);
+
+template <typename Endpoint, Status (Endpoint::*Method)(Duration)>
+void run_with_timeout(std::shared_ptr<Endpoint> endpoint, Timeout timeout) {
+  run_interruptibly([endpoint = std::move(endpoint), limit = convert_timeout(timeout)] {
+    return ((*endpoint).*Method)(limit);
+  });
+}
+
+/// Binds the methods that Sender and Receiver share.
+template <typename Endpoint>
+void bind_endpoint_methods(py::class_<Endpoint, std::shared_ptr<Endpoint>>& type) {
+  type.def("fileno", &Endpoint::get_descriptor)
+      .def("poll_events", [](Endpoint& self) { return convert_events(self.poll_events()); })
+      .def(
+          "set_credentials",
+          [](Endpoint& self, const Credentials& credentials) {
+            check_status(call_without_gil([&] { return self.set_credentials(credentials); }));
+          },
+          py::arg("credentials"))
+      .def("close", run_with_timeout<Endpoint, &Endpoint::close>, py::arg("timeout"));
+}
+
+/// Adapts an object that implements the protocol pullwire.ReceiptStore.
+std::shared_ptr<ReceiptStore> wrap_receipt_store(py::object store);
+std::function<bool(std::string_view)> wrap_authorize(py::object authorize);
+
+}  // namespace pullwire::python

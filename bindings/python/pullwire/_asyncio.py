@@ -1,0 +1,215 @@
+"""asyncio adapters. Each takes over its endpoint's polling, and belongs to one event loop."""
+
+import asyncio
+import collections
+from collections.abc import Callable, Iterable, Sequence
+from typing import TYPE_CHECKING, Self
+
+from ._endpoints import Receiver, Sender, close_on_exit
+from ._native import Completion, Connection, Message
+from .types import Closed, Event, EventKind, MessageId, ReceiverAddress
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+EventHandler = Callable[[Event], None]
+
+
+class _Adapter:
+    """What both adapters share: wake-ups, event delivery and closing."""
+
+    def __init__(self, endpoint: Sender | Receiver, on_event: EventHandler | None) -> None:
+        self._endpoint = endpoint
+        self._on_event = on_event
+        self._loop = asyncio.get_running_loop()
+        self._changed = asyncio.Event()
+        self._is_closed = False
+
+    def _notify_waiters(self) -> None:
+        self._changed.set()
+        self._changed.clear()
+
+    def _poll_events(self) -> list[Event]:
+        events = self._endpoint.poll_events()
+        if self._on_event is not None:
+            for event in events:
+                self._loop.call_soon(self._on_event, event)
+        return events
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise Closed("closed", "the endpoint is closed")
+
+    def _mark_closed(self) -> None:
+        self._loop.remove_reader(self._endpoint.fileno())
+        self._is_closed = True
+        self._notify_waiters()
+
+    async def _run_close(self, close: Callable[[], None]) -> None:
+        try:
+            await asyncio.to_thread(close)
+        finally:
+            self._mark_closed()
+
+    async def close(self, timeout: float | None) -> None:
+        await self._run_close(lambda: self._endpoint.close(timeout))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        await self._run_close(lambda: close_on_exit(self._endpoint, exception_type is not None))
+
+
+class AsyncReceiver(_Adapter):
+    """`async for message in receiver` ends when the receiver is closed.
+
+    Events reach `on_event` while a task waits for messages. Cancelling a wait loses no message.
+    """
+
+    def __init__(self, receiver: Receiver, on_event: EventHandler | None = None) -> None:
+        super().__init__(receiver, on_event)
+        self.receiver = receiver
+
+    def _handle_readable(self) -> None:
+        # The descriptor is level-triggered, so it is watched only until the next wake-up.
+        self._loop.remove_reader(self.receiver.fileno())
+        self._notify_waiters()
+
+    async def receive_batch(self, max_count: int = 256) -> list[Message]:
+        """Returns at least one message, or raises Closed."""
+        # Other tasks run even while messages are always available.
+        await asyncio.sleep(0)
+        while True:
+            self._check_open()
+            self._poll_events()
+            if messages := self.receiver.receive_batch(0, max_count):
+                return messages
+            self._loop.add_reader(self.receiver.fileno(), self._handle_readable)
+            await self._changed.wait()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Message:
+        try:
+            return (await self.receive_batch(1))[0]
+        except Closed:
+            raise StopAsyncIteration from None
+
+
+class AsyncSender(_Adapter):
+    """`async for completion in sender` yields each outcome that no `deliver` call waits for."""
+
+    def __init__(self, sender: Sender, on_event: EventHandler | None = None) -> None:
+        super().__init__(sender, on_event)
+        self.sender = sender
+        # Bounded by the send buffers, which count a completion until it is acknowledged.
+        self._completions: collections.deque[Completion] = collections.deque()
+        self._outcome_futures: dict[MessageId, asyncio.Future[Completion]] = {}
+        self._stored_ends: dict[bytes, int] = {}
+        self._loop.add_reader(sender.fileno(), self._handle_readable)
+
+    def connect(
+        self,
+        name: str,
+        addresses: Sequence[str],
+        *,
+        standbys: Iterable[ReceiverAddress] = (),
+        send_buffer: int | None = None,
+    ) -> "AsyncConnection":
+        connection = self.sender.connect(
+            name, addresses, standbys=standbys, send_buffer=send_buffer
+        )
+        return AsyncConnection(self, connection)
+
+    async def flush(self, timeout: float | None = None) -> None:
+        await asyncio.to_thread(self.sender.flush, timeout)
+
+    def _handle_readable(self) -> None:
+        for event in self._poll_events():
+            if event.kind is EventKind.STORED:
+                self._stored_ends.update((r.stream_id, r.sequences.stop) for r in event.ranges)
+        for completion in self.sender.poll_completions(0):
+            future = self._outcome_futures.pop(completion.id, None)
+            if future is None or future.cancelled():
+                self._completions.append(completion)
+            else:
+                future.set_result(completion)
+        self._notify_waiters()
+
+    def _mark_closed(self) -> None:
+        self._handle_readable()
+        for future in self._outcome_futures.values():
+            if not future.cancelled():
+                future.set_exception(Closed("closed", "the message stays pending in the outbox"))
+        self._outcome_futures.clear()
+        super()._mark_closed()
+
+    async def _wait_for_change(self) -> None:
+        self._check_open()
+        await self._changed.wait()
+
+    async def _wait_until_stored(self, message_id: MessageId) -> None:
+        stream_id, sequence = message_id
+        while self.sender.is_durable and self._stored_ends.get(stream_id, 0) <= sequence:
+            await self._wait_for_change()
+
+    async def _wait_for_outcome(self, message_id: MessageId) -> Completion:
+        future: asyncio.Future[Completion] = self._loop.create_future()
+        self._outcome_futures[message_id] = future
+        try:
+            return await future
+        except asyncio.CancelledError:
+            if future.done() and not future.cancelled() and future.exception() is None:
+                self._completions.append(future.result())
+                self._notify_waiters()
+            raise
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Completion:
+        while not self._completions:
+            if self._is_closed:
+                raise StopAsyncIteration
+            await self._changed.wait()
+        return self._completions.popleft()
+
+
+class AsyncConnection:
+    """Messages are accepted in the order of the calls, also while the send buffer is full."""
+
+    def __init__(self, sender: AsyncSender, connection: Connection) -> None:
+        self.connection = connection
+        self._sender = sender
+        self._accept_lock = asyncio.Lock()
+
+    async def _accept_message(
+        self, payload: "ReadableBuffer", tag: int, ordered: bool
+    ) -> MessageId:
+        async with self._accept_lock:
+            while not (message_id := self.connection.try_send(payload, tag=tag, ordered=ordered)):
+                await self._sender._wait_for_change()
+            return message_id
+
+    async def send(
+        self, payload: "ReadableBuffer", *, tag: int = 0, ordered: bool = True
+    ) -> MessageId:
+        """Waits for buffer space and, with a durable outbox, for the sync."""
+        message_id = await self._accept_message(payload, tag, ordered)
+        await self._sender._wait_until_stored(message_id)
+        return message_id
+
+    async def deliver(
+        self, payload: "ReadableBuffer", *, tag: int = 0, ordered: bool = True
+    ) -> Completion:
+        """Sends, and returns the outcome for the caller to acknowledge.
+
+        Cancelling does not withdraw an accepted message; the sender's iterator yields its outcome.
+        """
+        message_id = await self._accept_message(payload, tag, ordered)
+        return await self._sender._wait_for_outcome(message_id)
+
+    async def flush(self, timeout: float | None = None) -> None:
+        await asyncio.to_thread(self.connection.flush, timeout)

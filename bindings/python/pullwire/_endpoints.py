@@ -1,0 +1,138 @@
+"""The blocking Sender and Receiver. Waits release the GIL and can be interrupted by signals."""
+
+import atexit
+import contextlib
+import logging
+import os
+import socket
+import threading
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Self
+
+from . import _native
+from .types import InMemory, ReceiptStore, Timeout, Uplink
+
+StrPath = str | os.PathLike[str]
+
+EXIT_TIMEOUT = 5.0
+"""Seconds that leaving a `with` block waits for messages to drain."""
+
+_LOG_LEVELS = (logging.DEBUG, logging.INFO, logging.WARNING, logging.ERROR)
+_open_endpoints: "weakref.WeakSet[Sender | Receiver]" = weakref.WeakSet()
+
+
+def _forward_log_records(reader: socket.socket) -> None:
+    logger = logging.getLogger("pullwire")
+    with reader:
+        while record := reader.recv(65536):
+            logger.log(_LOG_LEVELS[record[0]], "%s", record[1:].decode(errors="replace"))
+
+
+@contextlib.contextmanager
+def _open_logs(key_log_file: StrPath | None) -> Iterator[tuple[int, int | None]]:
+    """Yields the descriptors for log records and key log lines; the native code copies them."""
+    reader, writer = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(writer)
+        threading.Thread(
+            target=_forward_log_records, args=(reader,), name="pullwire-log", daemon=True
+        ).start()
+        key_log = None
+        if key_log_file is not None:
+            key_log = os.open(key_log_file, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+            stack.callback(os.close, key_log)
+        yield writer.fileno(), key_log
+
+
+def close_on_exit(endpoint: "Sender | Receiver", is_failing: bool) -> None:
+    """Drains, and raises Timeout if that fails, unless an exception is already propagating."""
+    try:
+        endpoint.close(0 if is_failing else EXIT_TIMEOUT)
+    except Timeout:
+        if not is_failing:
+            raise
+
+
+@atexit.register
+def _close_open_endpoints() -> None:
+    # A library thread must not call a Python receipt store during interpreter shutdown.
+    for endpoint in list(_open_endpoints):
+        close_on_exit(endpoint, is_failing=True)
+
+
+# A forked child has no library threads to stop.
+os.register_at_fork(after_in_child=_open_endpoints.clear)
+
+
+class Sender(_native.Sender):
+    """The sending end. `outbox` is a directory or IN_MEMORY. Thread-safe."""
+
+    def __init__(
+        self,
+        credentials: _native.Credentials,
+        *,
+        outbox: StrPath | InMemory,
+        uplinks: Iterable[Uplink] = (),
+        max_message_size: int | None = None,
+        key_log_file: StrPath | None = None,
+    ) -> None:
+        directory = None if isinstance(outbox, InMemory) else os.fspath(outbox)
+        with _open_logs(key_log_file) as (log, key_log):
+            super().__init__(credentials, directory, uplinks, max_message_size, log, key_log)
+        self.is_durable = directory is not None
+        _open_endpoints.add(self)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        close_on_exit(self, exception_type is not None)
+
+
+class Receiver(_native.Receiver):
+    """The receiving end. `receipts` is a directory, a ReceiptStore or IN_MEMORY. Thread-safe.
+
+    A limit of None selects the library's default. `authorize` runs on a library thread, and
+    admits a sender only by returning True.
+    """
+
+    def __init__(
+        self,
+        credentials: _native.Credentials,
+        *,
+        listen: Sequence[str],
+        receipts: StrPath | ReceiptStore | InMemory,
+        link_rate: int | None = None,
+        link_buffer: int | None = None,
+        memory_budget: int | None = None,
+        max_message_size: int | None = None,
+        standing_credit: int | None = None,
+        io_threads: int | None = None,
+        max_connections: int | None = None,
+        authorize: Callable[[str], bool] | None = None,
+        key_log_file: StrPath | None = None,
+    ) -> None:
+        if receipts is None:
+            raise TypeError("receipts must be a directory, a ReceiptStore or IN_MEMORY")
+        store = None if isinstance(receipts, InMemory) else receipts
+        if isinstance(store, os.PathLike):
+            store = os.fspath(store)
+        limits = {
+            "link_rate": link_rate,
+            "link_buffer": link_buffer,
+            "memory_budget": memory_budget,
+            "max_message_size": max_message_size,
+            "standing_credit": standing_credit,
+            "io_threads": io_threads,
+            "max_connections": max_connections,
+        }
+        with _open_logs(key_log_file) as (log, key_log):
+            super().__init__(credentials, listen, store, limits, authorize, log, key_log)
+        _open_endpoints.add(self)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        close_on_exit(self, exception_type is not None)

@@ -1,0 +1,25 @@
+"""Prints and consumes messages until Ctrl-C.
+
+Usage: asyncio_aggregator.py CERTIFICATE PRIVATE_KEY AUTHORITY ADDRESS:PORT
+"""
+
+import asyncio
+import contextlib
+import sys
+
+import pullwire
+
+
+async def main(certificate: str, private_key: str, authority: str, address: str) -> None:
+    credentials = pullwire.Credentials.load_files(certificate, private_key, authority)
+    receiver = pullwire.Receiver(credentials, listen=[address], receipts=pullwire.IN_MEMORY)
+    async with pullwire.AsyncReceiver(receiver) as messages:
+        print("listening on", receiver.get_addresses()[0], flush=True)
+        async for message in messages:
+            print(message.sender_name, bytes(message.payload), flush=True)
+            message.consume()
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(KeyboardInterrupt):
+        asyncio.run(main(*sys.argv[1:]))
