@@ -1,0 +1,11 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(tomlplusplus REQUIRED)
+
+file(GLOB_RECURSE command_sources CONFIGURE_DEPENDS *.cpp)
+add_executable(pullwire_command ${command_sources})
+target_include_directories(pullwire_command PRIVATE .)
+target_link_libraries(pullwire_command PRIVATE
+  pullwire_internal pullwire::prometheus CLI11::CLI11 nlohmann_json::nlohmann_json
+  tomlplusplus::tomlplusplus)
+set_target_properties(pullwire_command PROPERTIES OUTPUT_NAME pullwire)

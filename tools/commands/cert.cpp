@@ -1,0 +1,211 @@
+// `pullwire cert ca`, `issue` and `revoke`. No command overwrites or deletes a key.
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "commands/commands.hpp"
+#include "common/endpoint_settings.hpp"
+#include "common/errors.hpp"
+#include "common/values.hpp"
+#include "crypto/certificate_authority.hpp"
+#include "files/file_io.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kAuthorityKeyName = "authority_key.pem";
+constexpr mode_t kPublicMode = 0644;
+constexpr mode_t kPrivateMode = 0600;
+
+class CertCommand : public Command {
+ protected:
+  explicit CertCommand(std::uint32_t day_count) : day_count_(day_count) {
+    options.add_path("directory", directory_, "The authority's directory (default: pki)");
+    options.add_value("days", "COUNT", day_count_, parse_count,
+                      fmt::format("Days of validity (default {})", day_count));
+  }
+
+  Validity get_validity() const {
+    constexpr std::uint32_t kMaxDayCount = 36'500;
+    if (day_count_ == 0 || day_count_ > kMaxDayCount) {
+      throw UsageError(fmt::format("--days is {}; expected 1 to {}", day_count_, kMaxDayCount));
+    }
+    return {std::chrono::days(day_count_)};
+  }
+
+  CertificateAuthority load_authority() const {
+    if (!exists(directory_ / kAuthorityKeyName)) {
+      throw UsageError(fmt::format("{} does not exist: run `pullwire cert ca`, or pass --directory",
+                                   (directory_ / kAuthorityKeyName).native()));
+    }
+    return get_value(
+        CertificateAuthority::parse_pem(read_text_file(directory_ / kCredentialNames.authority),
+                                        read_text_file(directory_ / kAuthorityKeyName)));
+  }
+
+  std::string read_revocation_list() const {
+    const fs::path path = directory_ / kCredentialNames.revocation_list;
+    return exists(path) ? read_text_file(path) : "";
+  }
+
+  fs::path directory_ = "pki";
+
+ private:
+  std::uint32_t day_count_;
+};
+
+class CaCommand final : public CertCommand {
+ public:
+  CaCommand() : CertCommand(3650) {
+    options.add_value("name", "NAME", name_, parse_name, "The authority's name");
+  }
+
+  int run(const Output& output) override {
+    const fs::path key_path = directory_ / kAuthorityKeyName;
+    const fs::path certificate_path = directory_ / kCredentialNames.authority;
+    for (const fs::path& path : {key_path, certificate_path}) {
+      if (exists(symlink_status(path))) {
+        throw std::runtime_error(fmt::format(
+            "{} exists and is left as it is; pass another --directory for a new authority",
+            path.native()));
+      }
+    }
+    const auto authority = get_value(CertificateAuthority::generate_root(name_, get_validity()));
+    const UniqueDescriptor directory = open_or_create_directory(directory_);
+    write_new_file(key_path, authority.get_private_key(), kPrivateMode);
+    write_new_file(certificate_path, authority.get_certificate(), kPublicMode);
+    sync_file(directory);
+    output.print_result(
+        {{"certificate", certificate_path.native()}, {"private_key", key_path.native()}},
+        fmt::format("created {}; keep {} off the gateways and aggregators",
+                    certificate_path.native(), key_path.native()));
+    return 0;
+  }
+
+ private:
+  std::string name_ = "pullwire-ca";
+};
+
+class IssueCommand final : public CertCommand {
+ public:
+  IssueCommand() : CertCommand(365) {
+    options.add_list("names", "NAME", names_, parse_name, "DNS names of senders or receivers")
+        .is_positional = true;
+    options.add_flag("renew", is_renewal_, "Move existing credentials to NAME~1, NAME~2, ...");
+  }
+
+  int run(const Output& output) override {
+    if (names_.empty()) {
+      throw UsageError("name at least one endpoint, such as gw1.example");
+    }
+    const CertificateAuthority authority = load_authority();
+    for (const std::string& name : names_) {
+      const auto status = symlink_status(directory_ / name);
+      if (exists(status) && !(is_renewal_ && is_directory(status))) {
+        throw std::runtime_error(
+            fmt::format("{} exists and nothing was issued; --renew moves a directory aside",
+                        (directory_ / name).native()));
+      }
+    }
+    for (const std::string& name : names_) {
+      issue_credentials(authority, name, output);
+    }
+    return 0;
+  }
+
+ private:
+  /// The directory appears complete or not at all.
+  void issue_credentials(const CertificateAuthority& authority, const std::string& name,
+                         const Output& output) const {
+    const CredentialPem pem = get_value(authority.issue_leaf(name, get_validity()));
+    const TemporaryDirectory staging(directory_);
+    const fs::path staged = staging.get_path() / name;
+    const UniqueDescriptor staged_directory = open_or_create_directory(staged);
+    write_new_file(staged / kCredentialNames.private_key, pem.private_key, kPrivateMode);
+    write_new_file(staged / kCredentialNames.certificate, pem.certificate, kPublicMode);
+    write_new_file(staged / kCredentialNames.authority, pem.authority, kPublicMode);
+    if (const std::string list = read_revocation_list(); !list.empty()) {
+      write_new_file(staged / kCredentialNames.revocation_list, list, kPublicMode);
+    }
+    sync_file(staged_directory);
+
+    const fs::path destination = directory_ / name;
+    fs::path previous;
+    if (is_renewal_ && exists(destination)) {
+      for (int index = 1; previous.empty() || exists(previous); ++index) {
+        previous = directory_ / fmt::format("{}~{}", name, index);
+      }
+      move_directory(destination, previous);
+    }
+    move_directory(staged, destination);
+    sync_file(open_file(AT_FDCWD, directory_, O_DIRECTORY));
+    output.print_result(
+        {{"name", name}, {"credentials", destination.native()}, {"previous", previous.native()}},
+        fmt::format("issued {}{}", destination.native(),
+                    previous.empty() ? "" : "; the previous key is in " + previous.native()));
+  }
+
+  static void move_directory(const fs::path& source, const fs::path& destination) {
+    check_call(renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE),
+               "rename to", destination.native());
+  }
+
+  std::vector<std::string> names_;
+  bool is_renewal_ = false;
+};
+
+class RevokeCommand final : public CertCommand {
+ public:
+  RevokeCommand() : CertCommand(3650) {
+    options
+        .add_list("certificates", "NAME|FILE", targets_, std::identity(),
+                  "Issued names or PEM files; none signs the list again")
+        .is_positional = true;
+  }
+
+  int run(const Output& output) override {
+    const CertificateAuthority authority = load_authority();
+    std::vector<std::string> certificates;
+    for (const std::string& target : targets_) {
+      const fs::path issued = directory_ / target / kCredentialNames.certificate;
+      if (!exists(issued) && !fs::is_regular_file(target)) {
+        throw UsageError(fmt::format("neither {} nor {} is a file", issued.native(), target));
+      }
+      certificates.push_back(read_text_file(exists(issued) ? issued : fs::path(target)));
+    }
+    const TemporaryDirectory staging(directory_);
+    const fs::path staged = staging.get_path() / kCredentialNames.revocation_list;
+    const fs::path path = directory_ / kCredentialNames.revocation_list;
+    write_new_file(staged,
+                   get_value(authority.issue_revocation_list(certificates, read_revocation_list(),
+                                                             get_validity())),
+                   kPublicMode);
+    rename(staged, path);
+    sync_file(open_file(AT_FDCWD, directory_, O_DIRECTORY));
+    output.print_result(
+        {{"revocation_list", path.native()}, {"revoked", targets_}},
+        fmt::format("wrote {}; copy it into each endpoint's credentials directory and reload",
+                    path.native()));
+    return 0;
+  }
+
+ private:
+  std::vector<std::string> targets_;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> create_cert_ca_command() {
+  return std::make_unique<CaCommand>();
+}
+
+std::unique_ptr<Command> create_cert_issue_command() {
+  return std::make_unique<IssueCommand>();
+}
+
+std::unique_ptr<Command> create_cert_revoke_command() {
+  return std::make_unique<RevokeCommand>();
+}
+
+}  // namespace pullwire::tool

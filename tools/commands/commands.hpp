@@ -1,0 +1,18 @@
+// The subcommands.
+#pragma once
+
+#include "common/options.hpp"
+
+namespace pullwire::tool {
+
+std::unique_ptr<Command> create_cert_ca_command();
+std::unique_ptr<Command> create_cert_issue_command();
+std::unique_ptr<Command> create_cert_revoke_command();
+std::unique_ptr<Command> create_send_command();
+std::unique_ptr<Command> create_receive_command();
+std::unique_ptr<Command> create_bench_command();
+std::unique_ptr<Command> create_top_command();
+std::unique_ptr<Command> create_doctor_command();
+std::unique_ptr<Command> create_inspect_command();
+
+}  // namespace pullwire::tool

@@ -1,0 +1,121 @@
+// `pullwire doctor`
+#include <fmt/format.h>
+
+#include "commands/commands.hpp"
+#include "common/errors.hpp"
+#include "common/values.hpp"
+#include "doctor/checks.hpp"
+#include "runtime/socket_address.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+class DoctorCommand final : public Command {
+ public:
+  DoctorCommand() {
+    sender_.add_options(options);
+    options.add_list("listen", "ADDRESS:PORT", receiver_.listen, parse_address,
+                     "An address that a receiver will use; repeatable");
+    options.add_value("link_buffer", "SIZE", receiver_.link_buffer, parse_size,
+                      "That receiver's link buffer (default 4 MiB)");
+    options.add_value("handshake_timeout", "DURATION", timeout_, parse_duration, "Default 3s");
+    endpoint_.add_options(options);
+  }
+
+  int run(const Output& output) override {
+    output_ = &output;
+    const bool is_sender = !sender_.connection.addresses.empty();
+    std::vector<ReceiverAddress> receivers = sender_.connection.standbys;
+    if (is_sender) {
+      const ConnectOptions primary = sender_.make_connect_options(endpoint_);
+      receivers.insert(receivers.begin(), {primary.name, primary.addresses});
+    }
+    const bool may_receive = !is_sender || !receiver_.listen.empty();
+    run_check("receive_buffer",
+              [&] { return check_socket_buffers(may_receive ? receiver_.link_buffer : 0); });
+    run_check("udp_gso", check_offloads);
+    for (const std::string& address : receiver_.listen) {
+      run_check("listen", [&] { return check_listen_address(address); });
+    }
+    if (endpoint_.has_credentials()) {
+      run_check("credentials", [&] { return check_certificates(endpoint_.resolve_files()); });
+    } else {
+      print_finding({Severity::warning, "credentials", "none given, so no handshake is tried",
+                     "pass --config or --credentials"});
+    }
+    for (const ReceiverAddress& receiver : receivers) {
+      for (const std::string& address : receiver.addresses) {
+        check_address(receiver.name, address);
+      }
+    }
+    return has_failure_ ? kExitFailure : 0;
+  }
+
+ private:
+  /// A name with several addresses needs a route to only one of them.
+  void check_address(const std::string& name, const std::string& address) {
+    for (const Uplink& uplink : sender_.uplinks.empty() ? std::vector{Uplink{}} : sender_.uplinks) {
+      const bool is_routed = run_check("route", [&] {
+        Findings findings;
+        for (const Address& destination :
+             get_value(resolve_addresses(get_value(parse_host_and_port(address))))) {
+          if (Findings next = check_route(uplink, destination); !next.empty()) {
+            findings = std::move(next);
+          }
+          if (!findings.empty() && findings.front().severity != Severity::failure) {
+            break;
+          }
+        }
+        return findings;
+      });
+      if (is_routed && endpoint_.has_credentials()) {
+        run_check("handshake", [&] {
+          return Findings{
+              check_handshake(endpoint_.load_credentials(), uplink, {name, {address}}, timeout_)};
+        });
+      }
+    }
+  }
+
+  /// Prints the findings, or the exception as a failure of `name`. Returns whether none failed.
+  bool run_check(const std::string& name, const std::function<Findings()>& check) {
+    Findings findings;
+    try {
+      findings = check();
+    } catch (const std::runtime_error& error) {
+      findings = {{Severity::failure, name, error.what()}};
+    }
+    for (const Finding& finding : findings) {
+      print_finding(finding);
+    }
+    return std::ranges::count(findings, Severity::failure, &Finding::severity) == 0;
+  }
+
+  void print_finding(const Finding& finding) {
+    static constexpr std::array kNames = {"ok", "warning", "failure"};
+    const char* severity = kNames.at(static_cast<std::size_t>(finding.severity));
+    const std::string advice = finding.severity == Severity::ok ? "" : finding.advice;
+    output_->print_result({{"status", severity},
+                           {"check", finding.check},
+                           {"detail", finding.detail},
+                           {"advice", advice}},
+                          fmt::format("{:<8}{:<16}{}", severity, finding.check, finding.detail));
+    output_->print_text(advice.empty() ? "" : fmt::format("{:<24}{}", "", advice));
+    has_failure_ = has_failure_ || finding.severity == Severity::failure;
+  }
+
+  SenderSettings sender_;
+  ReceiverOptions receiver_;
+  EndpointSettings endpoint_;
+  Duration timeout_ = 3s;
+  const Output* output_ = nullptr;
+  bool has_failure_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> create_doctor_command() {
+  return std::make_unique<DoctorCommand>();
+}
+
+}  // namespace pullwire::tool

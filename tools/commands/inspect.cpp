@@ -1,0 +1,191 @@
+// `pullwire inspect`. It takes no lock and changes nothing, so the store may be in use.
+#include <fmt/format.h>
+
+#include "commands/commands.hpp"
+#include "common/errors.hpp"
+#include "store/directory_outbox.hpp"
+#include "store/directory_receipts.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+/// One row of the export: the sequences [begin, end) of a stream.
+struct ExportRow {
+  std::string peer_name;
+  StreamId stream_id;
+  SequenceRange sequences;
+  std::string_view state;
+  std::optional<std::uint64_t> tag;
+  std::uint32_t rejection_code = 0;
+  std::string rejection_reason;
+};
+
+constexpr std::string_view kCsvHeader =
+    "peer,stream_id,begin,end,state,tag,rejection_code,rejection_reason";
+
+Json convert_tag(std::optional<std::uint64_t> tag) {
+  return tag ? Json(*tag) : Json();
+}
+
+/// A leading apostrophe keeps a spreadsheet from evaluating a peer's text as a formula.
+std::string quote_csv(std::string_view text) {
+  std::string quoted = text.find_first_of("=+-@") == 0 ? "\"'" : "\"";
+  for (const char character : text) {
+    quoted.append(character == '"' ? 2 : 1, character);
+  }
+  return quoted + '"';
+}
+
+void print_row(const ExportRow& row, const Output& output) {
+  output.print_result({{"peer", row.peer_name},
+                       {"stream_id", to_string(row.stream_id)},
+                       {"begin", row.sequences.begin},
+                       {"end", row.sequences.end},
+                       {"state", row.state},
+                       {"tag", convert_tag(row.tag)},
+                       {"rejection_code", row.rejection_code},
+                       {"rejection_reason", row.rejection_reason}},
+                      fmt::format("{},{},{},{},{},{},{},{}", quote_csv(row.peer_name),
+                                  to_string(row.stream_id), row.sequences.begin, row.sequences.end,
+                                  row.state, row.tag ? fmt::to_string(*row.tag) : "",
+                                  row.rejection_code, quote_csv(row.rejection_reason)));
+}
+
+StreamId find_stream(const RecoveredConnection& connection, std::uint64_t sequence) {
+  const auto next =
+      std::ranges::upper_bound(connection.streams, sequence, {}, &StreamStart::first_sequence);
+  return next == connection.streams.begin() ? StreamId{} : std::prev(next)->stream_id;
+}
+
+void export_rows(const OutboxInspection& outbox, const Output& output) {
+  for (const auto& [name, connection] : outbox.connections) {
+    for (const StoredOutcome& outcome : connection.outcomes) {
+      print_row({name, find_stream(connection, outcome.sequence),
+                 SequenceRange{outcome.sequence, outcome.sequence + 1}, to_string(outcome.outcome),
+                 outcome.tag, outcome.rejection_code, outcome.rejection_reason},
+                output);
+    }
+    for (const StoredMessage& message : connection.pending_messages) {
+      print_row({name, find_stream(connection, message.sequence),
+                 SequenceRange{message.sequence, message.sequence + 1}, "pending", message.tag},
+                output);
+    }
+  }
+}
+
+void export_rows(const ReceiptInspection& store, const Output& output) {
+  static constexpr std::array kVerdictNames = {"consumed", "rejected", "forgotten"};
+  for (const auto& [name, receipts] : store.senders) {
+    for (const Receipt& receipt : receipts) {
+      print_row({name, receipt.stream_id, receipt.sequences,
+                 kVerdictNames.at(static_cast<std::size_t>(receipt.verdict)), receipt.tag,
+                 receipt.rejection_code, receipt.rejection_reason},
+                output);
+    }
+  }
+}
+
+/// Prints the text form at once, and returns the start of the JSON form.
+Json describe_log(std::string_view kind, const LogDescription& log, const Output& output) {
+  output.print_text(fmt::format("{} {}: format {}, {} on disk{}", kind, to_string(log.log_id),
+                                log.format_version,
+                                format_size(static_cast<double>(log.disk_bytes)),
+                                log.has_torn_tail ? ", with an unconfirmed partial commit" : ""));
+  return {{"kind", kind},
+          {"id", to_string(log.log_id)},
+          {"format_version", log.format_version},
+          {"disk_bytes", log.disk_bytes},
+          {"has_torn_tail", log.has_torn_tail},
+          {"peers", Json::array()}};
+}
+
+void print_summary(const OutboxInspection& outbox, const Output& output) {
+  Json record = describe_log("outbox", outbox.log, output);
+  for (const auto& [name, connection] : outbox.connections) {
+    std::uint64_t pending_bytes = 0;
+    for (const StoredMessage& message : connection.pending_messages) {
+      pending_bytes += message.payload.bytes.size();
+    }
+    record["peers"].push_back({{"peer", name},
+                               {"pending_messages", connection.pending_messages.size()},
+                               {"pending_bytes", pending_bytes},
+                               {"unacknowledged_outcomes", connection.outcomes.size()},
+                               {"last_stored_tag", convert_tag(connection.last_stored_tag)}});
+    output.print_text(fmt::format(
+        "  {}: {} pending ({}), {} unacknowledged outcomes, last tag {}", name,
+        connection.pending_messages.size(), format_size(static_cast<double>(pending_bytes)),
+        connection.outcomes.size(), convert_tag(connection.last_stored_tag).dump()));
+  }
+  output.print_result(record, "");
+}
+
+void print_summary(const ReceiptInspection& store, const Output& output) {
+  Json record = describe_log("receipts", store.log, output);
+  for (const auto& [name, receipts] : store.senders) {
+    // Receipts come sorted by stream and sequence, and their ranges may overlap.
+    std::map<StreamId, std::uint64_t> stream_ends;
+    std::uint64_t settled_count = 0;
+    for (const Receipt& receipt : receipts) {
+      std::uint64_t& end = stream_ends[receipt.stream_id];
+      const std::uint64_t begin = std::max(end, receipt.sequences.begin);
+      end = std::max(begin, receipt.sequences.end);
+      settled_count += end - begin;
+    }
+    const auto rejection_count = std::ranges::count(receipts, Verdict::rejected, &Receipt::verdict);
+    record["peers"].push_back({{"peer", name},
+                               {"streams", stream_ends.size()},
+                               {"settled_messages", settled_count},
+                               {"rejection_receipts", rejection_count}});
+    output.print_text(fmt::format("  {}: {} messages settled in {} streams, {} rejection receipts",
+                                  name, settled_count, stream_ends.size(), rejection_count));
+  }
+  output.print_result(record, "");
+}
+
+class InspectCommand final : public Command {
+ public:
+  InspectCommand() {
+    options.add_path("directory", directory_, "An outbox or a receipt store").is_positional = true;
+    options.add_flag("export", exports_rows_, "Print every record: CSV, or JSON lines with --json");
+  }
+
+  int run(const Output& output) override {
+    if (!is_directory(directory_)) {
+      throw UsageError(fmt::format("\"{}\" is not a directory", directory_.native()));
+    }
+    if (!print_store(inspect_outbox(get_posix_file_system(), directory_), output) &&
+        !print_store(inspect_receipts(get_posix_file_system(), directory_), output)) {
+      throw UsageError(
+          fmt::format("{} holds neither an outbox nor a receipt store", directory_.native()));
+    }
+    return 0;
+  }
+
+ private:
+  /// Returns false if the directory holds no store of this kind.
+  template <typename Inspection>
+  bool print_store(Result<Inspection> result, const Output& output) const {
+    if (!result && result.error().code == ErrorCode::invalid_argument) {
+      return false;
+    }
+    const Inspection inspection = get_value(std::move(result));
+    if (exports_rows_) {
+      output.print_text(kCsvHeader);
+      export_rows(inspection, output);
+    } else {
+      print_summary(inspection, output);
+    }
+    return true;
+  }
+
+  std::filesystem::path directory_;
+  bool exports_rows_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Command> create_inspect_command() {
+  return std::make_unique<InspectCommand>();
+}
+
+}  // namespace pullwire::tool

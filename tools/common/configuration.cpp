@@ -1,0 +1,150 @@
+#include "common/configuration.hpp"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include "common/errors.hpp"
+#include "files/file_io.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+/// The keys that may stand before the first table, for every command that has them.
+constexpr std::array<std::string_view, 8> kTopLevelKeys = {
+    "credentials",     "certificate",      "private_key", "authority",
+    "revocation_list", "max_message_size", "key_log",     "metrics"};
+
+class Configuration {
+ public:
+  explicit Configuration(std::filesystem::path path) : path_(std::move(path)) {
+    try {
+      root_ = toml::parse(read_text_file(path_));
+    } catch (const toml::parse_error& error) {
+      throw UsageError(
+          fmt::format("{}:{}: {}", path_.string(), error.source().begin.line, error.description()));
+    } catch (const std::runtime_error& error) {
+      throw UsageError(error.what());
+    }
+  }
+
+  /// Applies every table to a scratch command, so that a mistake anywhere is reported.
+  void check_file(std::span<const CommandEntry> entries) const {
+    for (const auto& [key, node] : root_) {
+      const auto entry = std::ranges::find(entries, key.str(), &CommandEntry::name);
+      if (entry != entries.end() && !entry->table_names.empty() && node.is_table()) {
+        apply_table(entry->name, *entry->create_command(), true);
+      } else if (std::ranges::count(kTopLevelKeys, key.str()) == 0) {
+        fail_at(node, key.str(),
+                fmt::format("unknown key; expected a table such as [send] or [receive], or one of "
+                            "{}",
+                            fmt::join(kTopLevelKeys, ", ")));
+      }
+    }
+  }
+
+  /// Without `is_owner`, keys that `command` does not have are skipped.
+  void apply_table(const std::string& name, Command& command, bool is_owner) const {
+    if (const toml::table* table = root_[name].as_table()) {
+      apply_keys(*table, name + ".", command.options, is_owner ? &command : nullptr, is_owner);
+    }
+  }
+
+  void apply_top_level(Command& command) const {
+    apply_keys(root_, "", command.options, nullptr, false);
+  }
+
+ private:
+  [[noreturn]] void fail_at(const toml::node& node, std::string_view key,
+                            std::string_view message) const {
+    throw UsageError(
+        fmt::format("{}:{}: {}: {}", path_.string(), node.source().begin.line, key, message));
+  }
+
+  void apply_keys(const toml::table& table, const std::string& prefix, OptionSet& options,
+                  Command* group_owner, bool is_strict) const {
+    for (const auto& [key, node] : table) {
+      const std::string full_key = prefix + std::string(key.str());
+      Option* option = options.find_option(key.str());
+      if (option != nullptr) {
+        apply_option(node, full_key, *option);
+      } else if (group_owner != nullptr && node.is_table()) {
+        apply_group(*node.as_table(), key.str(), full_key, *group_owner);
+      } else if (is_strict) {
+        std::vector<std::string> keys;
+        std::ranges::transform(options.get_options(), std::back_inserter(keys), &Option::key);
+        fail_at(node, full_key,
+                fmt::format("unknown key; expected one of {}", fmt::join(keys, ", ")));
+      }
+    }
+  }
+
+  void apply_group(const toml::table& table, std::string_view group, const std::string& full_key,
+                   Command& command) const {
+    for (const auto& [name, node] : table) {
+      OptionSet* options = command.open_table(group, std::string(name.str()));
+      if (options == nullptr) {
+        fail_at(table, full_key, "unknown table");
+      }
+      const std::string prefix = fmt::format("{}.\"{}\"", full_key, name.str());
+      if (!node.is_table()) {
+        fail_at(node, prefix, "expected a table");
+      }
+      apply_keys(*node.as_table(), prefix + ".", *options, nullptr, true);
+    }
+  }
+
+  void apply_option(const toml::node& node, const std::string& key, Option& option) const {
+    if (std::exchange(option.is_set, true)) {
+      return;
+    }
+    if (option.kind == OptionKind::list && node.is_array()) {
+      for (const toml::node& element : *node.as_array()) {
+        apply_scalar(element, key, option);
+      }
+    } else {
+      apply_scalar(node, key, option);
+    }
+  }
+
+  void apply_scalar(const toml::node& node, const std::string& key, const Option& option) const {
+    std::string text;
+    if (option.kind == OptionKind::flag) {
+      if (!node.is_boolean()) {
+        fail_at(node, key, "expected true or false, without quotes");
+      }
+      text = node.value_or(false) ? "true" : "false";
+    } else if (node.is_string()) {
+      text = node.as_string()->get();
+    } else if (node.is_number()) {
+      text = node.is_integer() ? fmt::to_string(node.as_integer()->get())
+                               : fmt::to_string(node.as_floating_point()->get());
+    } else {
+      fail_at(node, key, fmt::format("expected a string or a number ({})", option.value_name));
+    }
+    if (option.value_name == "PATH" && !text.empty() && text != "-") {
+      text = path_.parent_path() / text;
+    }
+    try {
+      option.apply_value(text);
+    } catch (const UsageError& error) {
+      fail_at(node, key, error.what());
+    }
+  }
+
+  std::filesystem::path path_;
+  toml::table root_;
+};
+
+}  // namespace
+
+void apply_configuration(const std::filesystem::path& path, std::span<const CommandEntry> entries,
+                         const CommandEntry& entry, Command& command) {
+  const Configuration configuration(path);
+  configuration.check_file(entries);
+  for (const std::string& table_name : entry.table_names) {
+    configuration.apply_table(table_name, command, table_name == entry.name);
+  }
+  configuration.apply_top_level(command);
+}
+
+}  // namespace pullwire::tool

@@ -1,0 +1,63 @@
+// The options that several commands share, and the endpoints that they describe.
+#pragma once
+
+#include "common/options.hpp"
+#include "pullwire/pullwire.hpp"
+
+namespace pullwire::tool {
+
+/// The names of the files in a `--credentials` directory.
+inline const CredentialFiles kCredentialNames = {"certificate.pem", "private_key.pem",
+                                                 "authority.pem", "revocation_list.pem"};
+
+/// What both ends have.
+class EndpointSettings {
+ public:
+  void add_options(OptionSet& options);
+
+  bool has_credentials() const { return !directory_.empty() || !files_.certificate.empty(); }
+  CredentialFiles resolve_files() const;
+  Credentials load_credentials() const;
+  /// Opens the key log, with a warning. Empty unless `--key-log` is set.
+  KeyLogCallback open_key_log(const Output& output) const;
+  /// Passes new credentials to `set_credentials` after a SIGHUP. A failure keeps the old ones.
+  void reload_on_request(const Output& output,
+                         const std::function<Status(Credentials)>& set_credentials) const;
+
+  std::uint64_t max_message_size = SenderOptions().max_message_size;
+
+ private:
+  std::filesystem::path directory_;
+  CredentialFiles files_;
+  std::filesystem::path key_log_;
+};
+
+struct SenderSettings {
+  void add_options(OptionSet& options);
+  /// Uses an outbox in memory unless `outbox` is set.
+  Sender open_sender(const EndpointSettings& endpoint, const Credentials& credentials,
+                     const Output& output) const;
+  /// Throws UsageError without `--to`.
+  ConnectOptions make_connect_options(const EndpointSettings& endpoint) const;
+
+  std::vector<Uplink> uplinks;
+  ConnectOptions connection{.send_buffer = 0};
+  std::filesystem::path outbox;
+};
+
+struct ReceiverSettings {
+  void add_options(OptionSet& options);
+  Receiver open_receiver(const EndpointSettings& endpoint, const Credentials& credentials,
+                         std::shared_ptr<ReceiptStore> receipts, const Output& output) const;
+
+  ReceiverOptions receiver;
+  std::vector<std::string> allowed_patterns;
+};
+
+void print_addresses(const Receiver& receiver, const Credentials& credentials,
+                     const Output& output);
+
+/// Whether trying again cannot succeed until an operator changes something.
+bool is_refusal(const Event& event);
+
+}  // namespace pullwire::tool

@@ -1,0 +1,41 @@
+// Results on standard output, as text or JSON lines, and diagnostics on standard error.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+#include "pullwire/types.hpp"
+
+namespace pullwire::tool {
+
+using Json = nlohmann::ordered_json;
+
+struct OutputOptions {
+  bool is_json = false;
+  bool is_verbose = false;
+};
+
+/// Thread-safe. Peers' text cannot control the terminal: every line passes `escape_text`.
+class Output {
+ public:
+  OutputOptions options;
+
+  /// Prints `record` as one line with --json, and otherwise `text` unless it is empty.
+  void print_result(const Json& record, std::string_view text) const;
+  /// Prints a line of text that has no JSON form.
+  void print_text(std::string_view text) const { print_result(nullptr, text); }
+  void print_diagnostic(LogLevel level, std::string_view text) const;
+  /// Replaces the progress line, if standard error is a terminal. The next print erases it.
+  static void show_progress(std::string_view text);
+  LogCallback make_log_callback() const;
+};
+
+/// Replaces C0 and C1 control characters with \xNN.
+std::string escape_text(std::string_view text);
+/// Returns text such as "1.5 MiB".
+std::string format_size(double bytes);
+/// Returns text such as "12.3 ms".
+std::string format_seconds(double seconds);
+
+}  // namespace pullwire::tool

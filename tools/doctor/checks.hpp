@@ -1,0 +1,33 @@
+// The checks of `pullwire doctor`. None changes the host.
+#pragma once
+
+#include "base/address.hpp"
+#include "base/time.hpp"
+#include "common/endpoint_settings.hpp"
+
+namespace pullwire::tool {
+
+enum class Severity : std::uint8_t { ok, warning, failure };
+
+struct Finding {
+  Severity severity = Severity::ok;
+  std::string check;
+  std::string detail;
+  /// What to do about it.
+  std::string advice;
+};
+
+using Findings = std::vector<Finding>;
+
+/// `link_buffer` is the burst that a receiver's socket should hold; 0 on a host that only sends.
+Findings check_socket_buffers(std::uint64_t link_buffer);
+Findings check_offloads();
+Findings check_listen_address(const std::string& address);
+/// Checks the route from `uplink` to `destination`: its interface, its MTU and its return path.
+Findings check_route(const Uplink& uplink, const Address& destination);
+Findings check_certificates(const CredentialFiles& files);
+/// Completes a handshake over `uplink` alone, and sends no message.
+Finding check_handshake(const Credentials& credentials, const Uplink& uplink,
+                        const ReceiverAddress& receiver, Duration timeout);
+
+}  // namespace pullwire::tool

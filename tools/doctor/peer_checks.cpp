@@ -1,0 +1,113 @@
+// Checks of the certificates and of the way to a receiver.
+#include <fmt/format.h>
+
+#include "common/errors.hpp"
+#include "common/signals.hpp"
+#include "common/values.hpp"
+#include "crypto/openssl_support.hpp"
+#include "doctor/checks.hpp"
+#include "files/file_io.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+constexpr int kExpiryWarningDays = 30;
+
+/// Returns the days from now to `time`, rounded down.
+int count_days_until(const ASN1_TIME* time) {
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr, time);
+  return seconds < 0 ? days - 1 : days;
+}
+
+Finding check_expiry(const std::filesystem::path& path) {
+  int day_count = INT_MAX;
+  for (const auto& certificate :
+       get_value(parse_certificates(read_text_file(path), path.native()))) {
+    if (X509_cmp_current_time(X509_get0_notBefore(certificate.get())) > 0) {
+      return {Severity::failure, "expiry", fmt::format("{} is not valid yet", path.native()),
+              "check this host's clock"};
+    }
+    day_count = std::min(day_count, count_days_until(X509_get0_notAfter(certificate.get())));
+  }
+  const std::string advice = "pullwire cert issue --renew NAME, then reload";
+  if (day_count < 0) {
+    return {Severity::failure, "expiry", fmt::format("{} has expired", path.native()), advice};
+  }
+  return {day_count < kExpiryWarningDays ? Severity::warning : Severity::ok, "expiry",
+          fmt::format("{} expires in {} days", path.native(), day_count), advice};
+}
+
+/// A peer may trust other authorities than this host does, so this is only a warning.
+Finding check_chain(const CredentialFiles& files) {
+  const auto chain =
+      get_value(parse_certificates(read_text_file(files.certificate), files.certificate.native()));
+  const std::unique_ptr<X509_STORE, void (*)(X509_STORE*)> store(X509_STORE_new(), X509_STORE_free);
+  for (const auto& root :
+       get_value(parse_certificates(read_text_file(files.authority), files.authority.native()))) {
+    X509_STORE_add_cert(store.get(), root.get());
+  }
+  const auto intermediates = adopt_object(sk_X509_new_null());
+  for (const auto& certificate : chain) {
+    X509_add_cert(intermediates.get(), certificate.get(), X509_ADD_FLAG_UP_REF);
+  }
+  const auto context = adopt_object(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(context.get(), store.get(), chain.front().get(), intermediates.get());
+  X509_STORE_CTX_set_flags(context.get(), X509_V_FLAG_NO_CHECK_TIME | X509_V_FLAG_PARTIAL_CHAIN);
+  const bool is_trusted = X509_verify_cert(context.get()) == 1;
+  return {is_trusted ? Severity::ok : Severity::warning, "chain",
+          fmt::format("{} {} to {}", files.certificate.native(),
+                      is_trusted ? "chains" : "does not chain", files.authority.native()),
+          "append the intermediates to the certificate, or use the authority that issued it"};
+}
+
+}  // namespace
+
+Findings check_certificates(const CredentialFiles& files) {
+  const auto credentials = Credentials::load_files(files);
+  if (!credentials) {
+    return {{Severity::failure, "credentials", credentials.error().message}};
+  }
+  const auto permissions = status(files.private_key).permissions();
+  const bool is_exposed =
+      (permissions & std::filesystem::perms::others_read) != std::filesystem::perms::none;
+  return {{Severity::ok, "credentials", fmt::format("the name is {}", credentials->name())},
+          check_chain(files),
+          check_expiry(files.certificate),
+          check_expiry(files.authority),
+          {is_exposed ? Severity::warning : Severity::ok, "private_key",
+           fmt::format("{} has mode {:o}", files.private_key.native(),
+                       static_cast<unsigned>(permissions)),
+           "every user can read it: chmod o-r"}};
+}
+
+Finding check_handshake(const Credentials& credentials, const Uplink& uplink,
+                        const ReceiverAddress& receiver, Duration timeout) {
+  const std::string label =
+      fmt::format("{} to {}", format_uplink(uplink), fmt::join(receiver.addresses, ", "));
+  Sender sender = get_value(Sender::open({.credentials = credentials,
+                                          .uplinks = {{uplink.interface, uplink.local_address}},
+                                          .outbox = Outbox::in_memory()}));
+  get_value(sender.connect({.name = receiver.name, .addresses = receiver.addresses}));
+  const Instant start = read_clock();
+  while (read_clock() - start < timeout) {
+    sender.poll_completions(kPollInterval);
+    for (const Event& event : sender.poll_events()) {
+      if (event.kind == EventKind::connected) {
+        return {Severity::ok, "handshake",
+                fmt::format("{}: {} answered in {}", label, receiver.name,
+                            format_seconds(to_seconds(read_clock() - start)))};
+      }
+      if (event.error && event.error->code != ErrorCode::timeout) {
+        return {Severity::failure, "handshake", fmt::format("{}: {}", label, event.error->message)};
+      }
+    }
+  }
+  return {Severity::failure, "handshake",
+          fmt::format("{}: no answer in {}", label, format_seconds(to_seconds(timeout))),
+          "the receiver is not running, UDP to this port is blocked, or the path drops datagrams "
+          "of 1,200 bytes"};
+}
+
+}  // namespace pullwire::tool

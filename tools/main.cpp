@@ -1,0 +1,151 @@
+// The `pullwire` command: parses the arguments and runs one subcommand.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "commands/commands.hpp"
+#include "common/configuration.hpp"
+#include "common/errors.hpp"
+#include "pullwire/pullwire.h"
+
+namespace pullwire::tool {
+namespace {
+
+std::vector<CommandEntry> list_commands() {
+  return {
+      {"cert ca", "Create a certificate authority", create_cert_ca_command},
+      {"cert issue", "Issue keys and certificates for endpoint names", create_cert_issue_command},
+      {"cert revoke", "Add certificates to the revocation list", create_cert_revoke_command},
+      {"send", "Send files, directories or standard input", create_send_command, {"send"}},
+      {"receive", "Receive into a directory or a program", create_receive_command, {"receive"}},
+      {"bench", "Measure throughput and latency", create_bench_command, {"bench"}},
+      {"top", "Show each peer and path, live", create_top_command, {"top", "receive", "send"}},
+      {"doctor",
+       "Check this host, its certificates and its paths",
+       create_doctor_command,
+       {"doctor", "send", "receive"}},
+      {"inspect", "Show or export an outbox or a receipt store", create_inspect_command}};
+}
+
+bool is_positional_list(const Option& option) {
+  return option.is_positional && option.kind == OptionKind::list;
+}
+
+std::string format_name(const Option& option) {
+  std::string name = option.is_positional ? option.key : "--" + option.key;
+  std::ranges::replace(name, '_', '-');
+  return name;
+}
+
+void apply_values(Option& option, const std::vector<std::string>& values) {
+  option.is_set = !values.empty();
+  try {
+    std::ranges::for_each(values, option.apply_value);
+  } catch (const UsageError& error) {
+    throw UsageError(fmt::format("{}: {}", format_name(option), error.what()));
+  }
+}
+
+void declare_option(CLI::App& parser, Option& option) {
+  if (is_positional_list(option)) {
+    // CLI11 would split a positional value such as "[a,b]", which is a valid file name.
+    parser.allow_extras()->footer(
+        fmt::format("Arguments:\n  {}...  {}", option.value_name, option.help));
+  } else if (option.kind == OptionKind::flag) {
+    parser.add_flag_function(
+        format_name(option),
+        [&option](std::int64_t count) { apply_values(option, {count > 0 ? "true" : "false"}); },
+        option.help);
+  } else {
+    const CLI::callback_t callback = [&option](const std::vector<std::string>& values) {
+      apply_values(option, values);
+      return true;
+    };
+    parser.add_option(format_name(option), callback, option.help)
+        ->type_name(option.value_name)
+        ->multi_option_policy(option.kind == OptionKind::list ? CLI::MultiOptionPolicy::TakeAll
+                                                              : CLI::MultiOptionPolicy::Throw);
+  }
+}
+
+/// `values` are what `parser` left, and `literals` the arguments after "--".
+void apply_positionals(Command& command, std::vector<std::string> values,
+                       std::span<char*> literals) {
+  for (const std::string& value : values) {
+    if (value.size() > 1 && value.starts_with('-')) {
+      throw UsageError(fmt::format("unknown option {}; see --help", value));
+    }
+  }
+  values.insert(values.end(), literals.begin(), literals.end());
+  auto& options = command.options.get_options();
+  if (const auto option = std::ranges::find_if(options, is_positional_list);
+      option != options.end()) {
+    apply_values(*option, values);
+  } else if (!values.empty()) {
+    throw UsageError(fmt::format("unexpected argument {}", values.front()));
+  }
+}
+
+int run_arguments(std::span<char*> arguments, Output& output) {
+  CLI::App root("Moves messages over several paths, confirmed once the receiver has taken them.",
+                "pullwire");
+  root.set_version_flag("--version", std::string("pullwire ") + pullwire_version());
+  root.require_subcommand(1);
+  CLI::App* cert = root.add_subcommand("cert", "Create, issue and revoke certificates");
+  cert->require_subcommand(1);
+
+  const std::vector<CommandEntry> entries = list_commands();
+  std::vector<std::pair<CLI::App*, std::unique_ptr<Command>>> commands;
+  std::string configuration_path;
+  for (const CommandEntry& entry : entries) {
+    CLI::App& parent = entry.name.starts_with("cert ") ? *cert : root;
+    CLI::App* parser =
+        parent.add_subcommand(entry.name.substr(entry.name.find(' ') + 1), entry.description);
+    if (!entry.table_names.empty()) {
+      parser->add_option("-c,--config", configuration_path, "TOML file; arguments override it")
+          ->type_name("PATH");
+    }
+    parser->add_flag("--json", output.options.is_json, "Print one JSON object per line");
+    parser->add_flag("-v,--verbose", output.options.is_verbose, "Log connections too");
+    commands.emplace_back(parser, entry.create_command());
+    for (Option& option : commands.back().second->options.get_options()) {
+      declare_option(*parser, option);
+    }
+  }
+  const auto separator = std::ranges::find(arguments, std::string_view("--"));
+  try {
+    root.parse(static_cast<int>(separator - arguments.begin()), arguments.data());
+  } catch (const CLI::ParseError& error) {
+    return root.exit(error) == 0 ? 0 : kExitUsage;
+  }
+  const auto selected =
+      std::ranges::find_if(commands, [](const auto& command) { return command.first->parsed(); });
+  apply_positionals(*selected->second, selected->first->remaining(),
+                    {std::ranges::next(separator, 1, arguments.end()), arguments.end()});
+  if (!configuration_path.empty()) {
+    apply_configuration(configuration_path, entries, entries[selected - commands.begin()],
+                        *selected->second);
+  }
+  return selected->second->run(output);
+}
+
+}  // namespace
+}  // namespace pullwire::tool
+
+int main(int argument_count, char** arguments) {
+  namespace tool = pullwire::tool;
+  tool::Output output;
+  try {
+    const int status = tool::run_arguments({arguments, arguments + argument_count}, output);
+    if (std::ferror(stdout) != 0) {
+      throw std::runtime_error("a write to standard output failed");
+    }
+    return status;
+  } catch (const tool::UsageError& error) {
+    output.print_diagnostic(pullwire::LogLevel::error, error.what());
+    return tool::kExitUsage;
+  } catch (const std::exception& error) {
+    output.print_diagnostic(pullwire::LogLevel::error, error.what());
+    return tool::kExitFailure;
+  }
+}

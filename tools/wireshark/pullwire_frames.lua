@@ -1,0 +1,199 @@
+-- The frames inside protected packets, for pullwire.lua. See docs/wire-protocol.md.
+local LIMITERS = {[0] = "none", "application", "memory", "link_budget", "uplink", "no_path",
+                  "storage"}
+local VERDICTS = {[0] = "consumed", "rejected", "forgotten"}
+local ERRORS = {[0] = "invalid_argument", "would_block", "message_too_large", "timeout", "closed",
+                "network", "storage", "corrupt_storage", "storage_locked", "authentication",
+                "unauthorized", "version_mismatch", "limit_exceeded", "superseded", "fenced",
+                "store_mismatch", "protocol"}
+local DATA_TYPE = 0x10
+
+local function has_flag(flags, mask)
+  return bit.band(flags, mask) ~= 0
+end
+
+local function read_data(reader, type_byte)
+  reader:add_flags("unordered may_repeat")
+  reader:read_fields("sequence message_size")
+  if reader:read_field("offset") == 0 then
+    reader:read_field("tag")
+  end
+  if has_flag(type_byte, 4) then
+    reader:read_field("unordered_run")
+  end
+  reader:read_bytes("bytes", reader:read_field("size"))
+end
+
+local function read_waiting(reader)
+  reader:read_field("first_sequence")
+  for _ = 1, reader:read_field("count") do
+    reader:read_field("size")
+  end
+end
+
+local function read_close(reader)
+  reader:read_field("error")
+  reader:read_bytes("message", reader:read_field("message_size"))
+  reader:read_field("final_outcome_index_plus_one")
+end
+
+local function read_window(reader)
+  reader:read_field("flags")
+  reader:add_flags("open congested")
+  reader:read_fields("timestamp_us echoed_timestamp_us credit_limit standing_credit "
+                     .. "conditional_credit conditional_delay_us admitted_sequence window_epoch "
+                     .. "revoked_sequence")
+end
+
+local function read_ack(reader)
+  reader:read_fields("path delay_us")
+  for index = 0, reader:read_field("further_range_count") do
+    reader:read_fields(index == 0 and "end length" or "gap length")
+  end
+end
+
+local function read_outcomes(reader)
+  reader:read_fields("first_index index_count")
+  for _ = 1, reader:read_field("run_count") do
+    local verdict = VERDICTS[reader:read_field("verdict")]
+    reader:read_field("sequence")
+    if verdict == "rejected" then
+      reader:read_field("rejection_code")
+      reader:read_bytes("reason", reader:read_field("reason_size"))
+    else
+      reader:read_field("message_count")
+    end
+  end
+end
+
+-- `fields` declares each name, with ":" and its kind unless it is a varint: a size in bytes,
+-- "flag", "bytes" or "text". Without `read`, the fields follow each other in that order.
+local FRAMES = {
+  [0x00] = {name = "padding", fields = "bytes:bytes",
+            read = function(reader) reader:read_bytes("bytes", reader:get_remaining()) end},
+  [0x01] = {name = "ping", fields = ""},
+  [0x02] = {name = "status", value_names = {limiter = LIMITERS},
+            fields = "number timestamp_us spent forfeited backlog rate_kib round_trip_us "
+                     .. "reply_path outcome_index completed_sequence window_epoch oldest_age_ms "
+                     .. "limiter"},
+  [0x03] = {name = "spend", fields = "path_spend:4"},
+  [0x04] = {name = "write_off", fields = "path path_spend"},
+  [0x05] = {name = "waiting", fields = "first_sequence count size", read = read_waiting},
+  [0x06] = {name = "path_response", fields = "token:8"},
+  [0x07] = {name = "close", value_names = {error = ERRORS}, read = read_close,
+            fields = "error message_size message:text final_outcome_index_plus_one"},
+  [0x08] = {name = "window", read = read_window,
+            fields = "flags:1 open:flag congested:flag timestamp_us echoed_timestamp_us "
+                     .. "credit_limit standing_credit conditional_credit conditional_delay_us "
+                     .. "admitted_sequence window_epoch revoked_sequence"},
+  [0x09] = {name = "ack", fields = "path delay_us further_range_count end gap length",
+            read = read_ack},
+  [0x0a] = {name = "outcomes", value_names = {verdict = VERDICTS}, read = read_outcomes,
+            fields = "first_index index_count run_count verdict sequence message_count "
+                     .. "rejection_code reason_size reason:text"},
+  [0x0b] = {name = "trimmed", fields = "path packet_number:4"},
+  [0x0c] = {name = "path_challenge", fields = "token:8"},
+  [DATA_TYPE] = {name = "data", read = read_data,
+                 fields = "unordered:flag may_repeat:flag sequence message_size offset tag "
+                          .. "unordered_run size:2 bytes:bytes"},
+}
+
+-- Reads the fields of one frame into its tree. A read past the end raises an error.
+local Reader = {}
+Reader.__index = Reader
+
+function Reader:get_remaining()
+  return self.buffer:len() - self.offset
+end
+
+function Reader:take_range(size)
+  assert(size <= self:get_remaining())
+  self.offset = self.offset + size
+  return self.buffer(self.offset - size, size)
+end
+
+-- Returns the value as a Lua number.
+function Reader:read_field(name)
+  local start, value, size = self.offset, UInt64(0), tonumber(self.frame.kinds[name])
+  if size then
+    value = self:take_range(size):le_uint64()
+  else
+    for shift = 0, 63, 7 do
+      local byte = self:take_range(1):uint()
+      value = value:bor(UInt64(byte % 128):lshift(shift))
+      if byte < 128 then
+        break
+      end
+    end
+  end
+  self.tree:add(self.frame.proto_fields[name], self.buffer(start, self.offset - start), value)
+  return value:tonumber()
+end
+
+function Reader:read_fields(names)
+  for name in names:gmatch("([%w_]+)%S*") do
+    self:read_field(name)
+  end
+end
+
+function Reader:read_bytes(name, size)
+  if size > 0 then
+    self.tree:add(self.frame.proto_fields[name], self:take_range(size))
+  end
+end
+
+-- Shows the low bits of the byte just read.
+function Reader:add_flags(names)
+  for name in names:gmatch("%S+") do
+    self.tree:add(self.frame.proto_fields[name], self.buffer(self.offset - 1, 1))
+  end
+end
+
+-- Appends a ProtoField per frame and per field to `proto_fields`.
+local function declare_fields(proto_fields)
+  for _, frame in pairs(FRAMES) do
+    frame.kinds, frame.proto_fields = {}, {}
+    frame.tree_field = ProtoField.none("pullwire." .. frame.name, frame.name)
+    table.insert(proto_fields, frame.tree_field)
+    local flag_mask = 1
+    for name, kind in frame.fields:gmatch("([%w_]+):?(%S*)") do
+      local filter, field = "pullwire." .. frame.name .. "." .. name, nil
+      if kind == "flag" then
+        field, flag_mask = ProtoField.bool(filter, name, 8, nil, flag_mask), flag_mask * 2
+      elseif kind == "bytes" then
+        field = ProtoField.bytes(filter, name)
+      elseif kind == "text" then
+        field = ProtoField.string(filter, name)
+      else
+        field = ProtoField.uint64(filter, name, base.DEC, (frame.value_names or {})[name])
+      end
+      frame.kinds[name], frame.proto_fields[name] = kind, field
+      table.insert(proto_fields, field)
+    end
+  end
+end
+
+-- Returns the frames' names, and whether all of `buffer` was understood.
+local function dissect_frames(buffer, tree)
+  local reader, names = setmetatable({buffer = buffer, offset = 0}, Reader), {}
+  local is_valid = pcall(function()
+    while reader:get_remaining() > 0 do
+      local start, type_range = reader.offset, reader:take_range(1)
+      local type_byte = type_range:uint()
+      local frame = assert(FRAMES[bit.band(type_byte, 0xf0) == DATA_TYPE and DATA_TYPE or type_byte])
+      reader.frame, reader.tree = frame, tree:add(frame.tree_field, type_range)
+      if names[#names] ~= frame.name then
+        table.insert(names, frame.name)
+      end
+      if frame.read then
+        frame.read(reader, type_byte)
+      else
+        reader:read_fields(frame.fields)
+      end
+      reader.tree:set_len(reader.offset - start)
+    end
+  end)
+  return names, is_valid
+end
+
+return {declare_fields = declare_fields, dissect_frames = dissect_frames}
