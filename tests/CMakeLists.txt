@@ -12,6 +12,22 @@ function(add_test_program name)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 300)
 endfunction()
 
+# Adds a test for each test_*.py of the current directory. Further arguments are environment
+# variables, as NAME=value.
+function(add_python_tests)
+  find_program(Python_EXECUTABLE python3 HINTS /usr/bin REQUIRED)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME suite_name)
+  set(environment PYTHONDONTWRITEBYTECODE=1 PULLWIRE_BIN_DIRECTORY=${PROJECT_BINARY_DIR}/bin
+      PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_BINARY_DIR}/python ${ARGN})
+  file(GLOB modules CONFIGURE_DEPENDS test_*.py)
+  foreach(module IN LISTS modules)
+    cmake_path(GET module STEM name)
+    add_test(NAME ${suite_name}.${name} COMMAND ${Python_EXECUTABLE} -m unittest --verbose ${name}
+             WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+    set_tests_properties(${suite_name}.${name} PROPERTIES TIMEOUT 300 ENVIRONMENT "${environment}")
+  endforeach()
+endfunction()
+
 file(GLOB suite_lists CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite_list IN LISTS suite_lists)
   cmake_path(GET suite_list PARENT_PATH suite_directory)

@@ -1,0 +1,59 @@
+// The C++ end of compare_interfaces.py, which describes the arguments.
+#include <iostream>
+#include <pullwire/pullwire.hpp>
+
+namespace pullwire {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+int run_receiver(const Credentials& credentials, std::size_t size) {
+  Receiver receiver = *Receiver::open({.credentials = credentials,
+                                       .listen = {"127.0.0.1:0"},
+                                       .link_rate = 100_gbit,
+                                       .receipts = ReceiptStore::in_memory(),
+                                       .io_threads = 1});
+  std::cout << receiver.get_addresses()[0] << '\n' << std::flush;
+  while (true) {
+    std::vector<Message> messages = receiver.receive_batch(kNoTimeout);
+    for (const Message& message : messages) {
+      if (message.payload().size() != size || message.payload().back() != std::byte{'x'}) {
+        return 1;
+      }
+    }
+    Message::consume_all(messages);
+  }
+}
+
+int run_sender(const Credentials& credentials, std::size_t size, const char* address, int seconds) {
+  Sender sender = *Sender::open({.credentials = credentials, .outbox = Outbox::in_memory()});
+  Connection connection = *sender.connect({.name = "receiver", .addresses = {address}});
+  const std::vector payload(size, std::byte{'x'});
+  std::uint64_t delivered_count = 0;
+  const auto end = Clock::now() + std::chrono::seconds(seconds);
+  while (Clock::now() < end) {
+    while (connection.try_send(payload)) {
+    }
+    for (Completion& completion : sender.poll_completions(std::chrono::milliseconds(10))) {
+      delivered_count += completion.outcome() == Outcome::delivered ? 1 : 0;
+      completion.acknowledge();
+    }
+  }
+  std::cout << delivered_count << '\n';
+  return 0;
+}
+
+}  // namespace
+}  // namespace pullwire
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 5 && argument_count != 7) {
+    return 2;
+  }
+  const auto credentials =
+      *pullwire::Credentials::load_files({arguments[1], arguments[2], arguments[3]});
+  const std::size_t size = std::stoul(arguments[4]);
+  return argument_count == 5
+             ? pullwire::run_receiver(credentials, size)
+             : pullwire::run_sender(credentials, size, arguments[5], std::stoi(arguments[6]));
+}

@@ -1,0 +1,54 @@
+"""`cert`, and how `send` and `receive` use its output."""
+
+import shutil
+import signal
+
+from command_case import CommandCase
+
+
+class CertificateTest(CommandCase):
+    def read_keys(self) -> dict[str, bytes]:
+        paths = (self.directory / "pki").rglob("*key.pem")
+        return {str(path.relative_to(self.directory)): path.read_bytes() for path in paths}
+
+    def test_keys_are_private_and_never_overwritten(self) -> None:
+        keys = self.read_keys()
+        self.assertEqual({(self.directory / name).stat().st_mode & 0o777 for name in keys}, {0o600})
+        self.run_command("cert", "ca", status=1)
+        self.run_command("cert", "issue", "new", "gw1", status=1)
+        self.run_command("cert", "issue", "--renew", "authority_key.pem", status=1)
+        self.run_command("cert", "issue", "../outside", status=2)
+        self.run_command("cert", "issue", "--directory=absent", "gw3", status=2)
+        self.assertEqual(self.read_keys(), keys)
+
+        self.run_command("cert", "issue", "--renew", "gw1")
+        self.run_command("cert", "issue", "--renew", "gw1")
+        renewed = self.read_keys()
+        self.assertEqual(renewed["pki/gw1~1/private_key.pem"], keys["pki/gw1/private_key.pem"])
+        self.assertEqual(len(set(renewed.values())), len(keys) + 2)
+
+    def send_refused(self, name: str, *arguments: str) -> str:
+        options = [*self.list_sender_options(name), *arguments]
+        return self.run_command("send", "-", *options, status=1).stderr
+
+    def test_revocation_takes_effect_on_reload(self) -> None:
+        receiver = self.start_receiver("--directory=inbox")
+        self.send_files("-", name="gw2")
+        self.run_command("cert", "revoke", "gw2")
+        shutil.copy(self.directory / "pki/revocation_list.pem", self.directory / "pki/agg")
+        receiver.child.send_signal(signal.SIGHUP)
+        receiver.wait_for_record("reloaded")
+        self.assertIn("revoked", self.send_refused("gw2"))
+        self.send_files("-")
+
+    def test_failed_reload_keeps_the_credentials(self) -> None:
+        receiver = self.start_receiver("--directory=inbox")
+        self.write_file("pki/agg/private_key.pem", b"damaged")
+        receiver.child.send_signal(signal.SIGHUP)
+        receiver.wait_for_error("keeping the previous credentials")
+        self.send_files("-")
+
+    def test_allow_admits_only_matching_names(self) -> None:
+        self.start_receiver("--directory=inbox", "--allow=*1")
+        self.send_files("-")
+        self.assertIn("unauthorized", self.send_refused("gw2"))

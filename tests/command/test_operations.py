@@ -1,0 +1,118 @@
+"""`top`, `doctor`, `bench`, the metrics endpoint and the example alerts."""
+
+import http.client
+import re
+import socket
+
+from command_case import (
+    COMMAND,
+    SOURCE_DIRECTORY,
+    CommandCase,
+    Process,
+    Record,
+    parse_records,
+    wait_until,
+)
+
+METRICS = "--metrics=127.0.0.1:0"
+
+
+def get_metrics_address(process: Process) -> str:
+    return f"127.0.0.1:{process.wait_for_record('metrics')['port']}"
+
+
+class MetricsTest(CommandCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.receiver = self.start_receiver(METRICS, "--", "sh", "-c", "exit 75")
+        uplinks = ["--uplink=127.0.0.1", "--uplink=127.0.0.2"]
+        self.sender = self.start_sender(METRICS, *uplinks, self.write_file("x", b"x"))
+        self.receiver.wait_for_error("retrying")
+
+    def test_top_shows_why_a_sender_is_late_at_both_ends(self) -> None:
+        for process, expected_peer in ((self.receiver, "gw1"), (self.sender, "agg")):
+            arguments = ["top", get_metrics_address(process), "--once", "--interval=100ms"]
+
+            def read_late_peer() -> Record | None:
+                [record] = parse_records(self.run_command(*arguments, "--json").stdout)
+                [peer] = record["peers"]
+                is_expected = peer["limiter"] == "application" and len(peer["paths"]) == 2
+                return peer if is_expected else None
+
+            peer = wait_until(read_late_peer)
+            self.assertEqual((peer["peer"], peer["pending_messages"]), (expected_peer, 1))
+            self.assertGreater(peer["oldest_unconfirmed_seconds"], 0)
+            table = self.run_command(*arguments).stdout
+            self.assertRegex(table, rf"{expected_peer} +up .* application +1 .*\n  path \d +up")
+            self.assertNotIn(expected_peer, self.run_command(*arguments, "--peer=x*").stdout)
+
+    def test_metrics_pass_promtool_and_cover_the_alerts(self) -> None:
+        text = ""
+        for process in (self.receiver, self.sender):
+            connection = http.client.HTTPConnection(get_metrics_address(process))
+            self.addCleanup(connection.close)
+            connection.request("GET", "/metrics")
+            lines = connection.getresponse().read().decode().splitlines(keepends=True)
+            text += "".join(line for line in lines if "pullwire_" in line)
+        self.run_program("promtool", "check", "metrics", stdin=text)
+        alerts = SOURCE_DIRECTORY / "tools/prometheus/alerts.yml"
+        self.run_program("promtool", "check", "rules", alerts)
+        exported = set(re.findall(r"^pullwire_\w+", text, re.MULTILINE))
+        self.assertEqual(set(re.findall(r"pullwire_\w+", alerts.read_text())) - exported, set())
+
+
+class DoctorTest(CommandCase):
+    def run_doctor(self, *arguments: str, status: int) -> dict[str, Record]:
+        """Returns the last finding of each check."""
+        output = self.run_command("doctor", "--json", *arguments, status=status).stdout
+        return {record["check"]: record for record in parse_records(output)}
+
+    def test_working_path_passes(self) -> None:
+        self.start_receiver("--directory=inbox")
+        findings = self.run_doctor(*self.list_sender_options(), "--uplink=127.0.0.2", status=0)
+        for check in ("credentials", "chain", "expiry", "route", "mtu", "handshake"):
+            self.assertEqual(findings[check]["status"], "ok", findings[check])
+        self.assertIn("from 127.0.0.2 through lo", findings["route"]["detail"])
+
+    def test_silent_port_is_reported_as_blocked(self) -> None:
+        with socket.socket(type=socket.SOCK_DGRAM) as silent:
+            silent.bind(("127.0.0.1", 0))
+            self.address = f"127.0.0.1:{silent.getsockname()[1]}"
+            options = [*self.list_sender_options(), "--handshake-timeout=200ms"]
+            self.assertIn("blocked", self.run_doctor(*options, status=1)["handshake"]["advice"])
+            findings = self.run_doctor(*options, "--uplink=absent0", status=1)
+            self.assertIn("absent0", findings["route"]["detail"])
+
+    def test_wrong_receiver_name_is_reported(self) -> None:
+        self.start_receiver("--directory=inbox")
+        options = ["--credentials=pki/gw1", f"--to={self.address}", "--receiver-name=other"]
+        self.assertIn("name", self.run_doctor(*options, status=1)["handshake"]["detail"])
+
+    def test_certificate_problems_are_reported(self) -> None:
+        self.run_command("cert", "issue", "--days=3", "short")
+        (self.directory / "pki/short/private_key.pem").chmod(0o644)
+        self.run_command("cert", "ca", "--directory=other")
+        options = ["--credentials=pki/short", "--authority=other/authority.pem"]
+        output = self.run_command("doctor", *options).stdout
+        for expected in ("expiry .* [23] days", "private_key .* 644", "chain .* does not chain"):
+            self.assertRegex(output, f"warning {expected}")
+        mismatch = ["--credentials=pki/gw1", "--private-key=pki/gw2/private_key.pem"]
+        self.assertEqual(self.run_doctor(*mismatch, status=1)["credentials"]["status"], "failure")
+
+
+class BenchTest(CommandCase):
+    def test_loopback_delivers_every_scheduled_message(self) -> None:
+        result = self.run_command("bench", "--json", "--duration=300ms", "--rate=100")
+        [report] = parse_records(result.stdout)
+        self.assertGreater(report["sent_messages"], 0)
+        self.assertEqual(report["delivered_messages"], report["sent_messages"])
+        self.assertLessEqual(report["p50_seconds"], report["max_seconds"])
+
+    def test_client_measures_a_server(self) -> None:
+        server = self.start_program(
+            COMMAND, "bench", "--json", "--credentials=pki/agg", "--listen=127.0.0.1:0"
+        )
+        self.address = server.wait_for_record("listening")["addresses"][0]
+        options = [*self.list_sender_options(), "--duration=100ms", "--size=4MiB"]
+        self.assertRegex(self.run_command("bench", *options).stdout, r"^([1-9]\d*) of \1 messages")
+        self.assertEqual(server.stop(), 0)

@@ -1,0 +1,39 @@
+"""`receive -- PROGRAM`."""
+
+from command_case import TIMEOUT, CommandCase
+
+
+class ProgramTest(CommandCase):
+    def test_program_gets_whole_files_and_names_as_data(self) -> None:
+        script = 'cat > "content-$PULLWIRE_SENDER"; printf %s "$PULLWIRE_FILE_NAME" > name'
+        receiver = self.start_receiver("--", "sh", "-c", script)
+        name = "$(touch injected); `touch injected` '"
+        for content in ("short", "long" * 700_000):
+            self.send_files("-", f"--name={name}", stdin=content)
+            self.assertTrue((self.directory / "content-gw1").read_text() == content)
+        self.assertEqual((self.directory / "name").read_text(), name)
+        self.assertFalse((self.directory / "injected").exists())
+        self.assertEqual(receiver.stop(), 0)
+
+    def test_exit_status_becomes_the_rejection_code(self) -> None:
+        self.start_receiver("--", "sh", "-c", "exit 3")
+        record = self.send_files("-", status=1)[0]
+        self.assertEqual((record["outcome"], record["rejection_code"]), ("rejected", 3))
+
+    def test_temporary_failure_is_retried_and_delays_no_other_sender(self) -> None:
+        script = 'test "$PULLWIRE_SENDER" = gw2 || test -e ready || exit 75'
+        receiver = self.start_receiver("--jobs=1", "--", "sh", "-c", script)
+        sender = self.start_sender(self.write_file("x", b"x"))
+        receiver.wait_for_error("status 75; retrying")
+        self.send_files("x", name="gw2")
+        self.assertIsNone(sender.child.poll())
+        self.write_file("ready", b"")
+        self.assertEqual(sender.child.wait(TIMEOUT), 0)
+
+    def test_missing_program_confirms_nothing(self) -> None:
+        receiver = self.start_receiver("--", "./absent")
+        sender = self.start_sender("--drain-timeout=0", self.write_file("x", b"x"))
+        receiver.wait_for_error("start ./absent: No such file")
+        self.assertEqual(sender.stop(), 1)
+        self.assertEqual(sender.find_records("file")[0]["outcome"], "unknown")
+        self.assertEqual(receiver.stop(), 0)

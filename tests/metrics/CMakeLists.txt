@@ -1,0 +1,3 @@
+if(PULLWIRE_BUILD_TOOLS)
+  add_test_program(metrics_tests pullwire::prometheus)
+endif()

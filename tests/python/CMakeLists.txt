@@ -1,0 +1,14 @@
+# The tests get their certificates from the command.
+if(NOT PULLWIRE_BUILD_PYTHON OR NOT PULLWIRE_BUILD_TOOLS)
+  return()
+endif()
+
+set(environment PULLWIRE_EXTENSION=$<TARGET_FILE:pullwire_python>)
+# A sanitizer's runtime must be loaded before the uninstrumented interpreter starts, and the
+# interpreter does not free its own memory at exit.
+if(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize=address")
+  list(APPEND environment LD_PRELOAD=libasan.so.8:libstdc++.so.6 ASAN_OPTIONS=detect_leaks=0)
+elseif(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize=thread")
+  list(APPEND environment LD_PRELOAD=libtsan.so.2:libstdc++.so.6)
+endif()
+add_python_tests(${environment})

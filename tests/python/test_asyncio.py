@@ -1,0 +1,61 @@
+"""The asyncio interface."""
+
+import asyncio
+import unittest
+
+import pullwire
+from endpoint_case import EndpointCase
+
+
+class AsyncioTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        self.events: list[pullwire.Event] = []
+        self.receiver = pullwire.AsyncReceiver(self.open_receiver(), self.events.append)
+
+    async def consume_tags(self) -> list[int]:
+        tags = []
+        async for message in self.receiver:
+            tags.append(message.tag)
+            message.consume()
+        return tags
+
+    async def test_concurrent_sends_keep_their_order_under_back_pressure(self) -> None:
+        consumer = asyncio.create_task(self.consume_tags())
+        async with pullwire.AsyncSender(self.open_sender(max_message_size=50_000)) as sender:
+            connection = sender.connect("agg", [self.address], send_buffer=50_000)
+
+            async def deliver_message(tag: int) -> tuple[int, str]:
+                completion = await connection.deliver(bytes(tag * 499), tag=tag)
+                completion.acknowledge()
+                return completion.tag, completion.outcome
+
+            outcomes = await asyncio.gather(*map(deliver_message, range(100)))
+        self.assertEqual(outcomes, [(tag, "delivered") for tag in range(100)])
+        await self.receiver.close(None)
+        self.assertEqual(await consumer, list(range(100)))
+        self.assertEqual(self.events[0].kind, pullwire.EventKind.CONNECTED)
+
+    async def test_send_returns_once_the_outbox_has_the_message(self) -> None:
+        sender = pullwire.AsyncSender(self.open_sender(outbox=self.directory / "out"))
+        connection = sender.connect("agg", [self.address])
+        for count in (1, 2, 3):
+            await connection.send(b"x")
+            self.assertIn(f"{count} pending", self.run_command("inspect", "out").stdout)
+        waiter = asyncio.create_task(connection.deliver(b"x"))
+        await asyncio.sleep(0)
+        with self.assertRaises(pullwire.Timeout):
+            await sender.close(0)
+        with self.assertRaises(pullwire.Closed):
+            await waiter
+
+    async def test_cancellation_loses_no_message_and_no_outcome(self) -> None:
+        with self.assertRaises(TimeoutError):
+            await asyncio.wait_for(self.receiver.receive_batch(), 0.01)
+        sender = pullwire.AsyncSender(self.open_sender())
+        waiter = asyncio.create_task(sender.connect("agg", [self.address]).deliver(b"x", tag=8))
+        [message] = await self.receiver.receive_batch()
+        waiter.cancel()
+        self.assertFalse(message.redelivered)
+        message.consume()
+        await sender.close(None)
+        self.assertEqual([(c.tag, c.outcome) async for c in sender], [(8, "delivered")])

@@ -1,0 +1,210 @@
+"""The blocking interface."""
+
+import array
+import gc
+import threading
+import unittest.mock
+
+import pullwire
+from command_case import TIMEOUT, wait_until
+from endpoint_case import EndpointCase
+
+
+class DictionaryStore:
+    def __init__(self) -> None:
+        self.receipts: set[pullwire.Receipt] = set()
+        self.is_failing = False
+
+    def get_id(self) -> bytes:
+        return b"0123456789abcdef"
+
+    def is_durable(self) -> bool:
+        return True
+
+    def attach_sender(self, sender_name: str, receiver_id: bytes) -> pullwire.SenderReceipts:
+        return self.load_sender(sender_name)
+
+    def load_sender(self, sender_name: str) -> pullwire.SenderReceipts:
+        receipts = [receipt for receipt in set(self.receipts) if receipt.sender_name == sender_name]
+        return pullwire.SenderReceipts(7, receipts)
+
+    def commit_receipts(
+        self, receipts: list[pullwire.Receipt], compactions: list[pullwire.ReceiptCompaction]
+    ) -> None:
+        if self.is_failing:
+            raise OSError("the database is down")
+        self.receipts.update(receipts)
+        for compaction in compactions:
+            self.receipts.update(compaction.summary)
+
+
+class ConnectedTest(EndpointCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.receiver = self.open_receiver()
+        self.sender = self.open_sender()
+        self.connection = self.sender.connect("agg", [self.address], send_buffer=4 * 2**20)
+
+    def test_each_settlement_reaches_the_sender(self) -> None:
+        message_id = self.connection.send(array.array("B", b"first"), tag=2**64 - 1)
+        self.connection.send(b"", tag=2)
+        self.receive_message(self.receiver).release()
+        first, second = (self.receive_message(self.receiver) for _ in range(2))
+        self.assertEqual(
+            (first.id, first.sender_name, first.tag, first.redelivered, bytes(first.payload)),
+            (message_id, "gw1", 2**64 - 1, True, b"first"),
+        )
+        self.assertEqual(bytes(second.payload), b"")
+        first.consume()
+        second.reject(9, b"bad \xff")
+        outcomes = {
+            c.tag: (c.outcome, c.rejection_code, c.rejection_reason)
+            for c in self.take_completions(self.sender)
+        }
+        self.assertEqual(
+            outcomes, {2**64 - 1: ("delivered", 0, ""), 2: ("rejected", 9, "bad \ufffd")}
+        )
+        [connection] = self.sender.get_statistics().connections
+        self.assertEqual((connection.peer_name, connection.delivered_bytes), ("agg", 5))
+        self.assertTrue(connection.paths[0].usable)
+        statistics = self.receiver.get_statistics(include_connections=True)
+        self.assertEqual((statistics.consumed_messages, statistics.rejected_messages), (1, 1))
+        self.assertEqual(statistics.connections[0].peer_name, "gw1")
+
+    def test_views_outlive_settlement_buffer_reuse_and_the_receiver(self) -> None:
+        views = []
+        for value in range(20):
+            self.connection.send(bytes([value]) * 50_000)
+            message = self.receive_message(self.receiver)
+            views.append(message.payload[100:])
+            message.consume()
+            self.take_completions(self.sender)
+        self.receiver.close(TIMEOUT)
+        del message, self.receiver
+        self.doCleanups()
+        gc.collect()
+        self.assertEqual([set(view) for view in views], [{value} for value in range(20)])
+        self.assertTrue(views[0].readonly)
+
+    def test_settled_message_raises(self) -> None:
+        self.connection.send(b"a")
+        self.connection.send(b"b")
+        first, second = (self.receive_message(self.receiver) for _ in range(2))
+        pullwire.consume_all([first, first])
+        self.assertTrue(first.settled)
+        for name in ("payload", "id", "sender_name", "tag", "redelivered", "epoch"):
+            self.assertRaises(ValueError, getattr, first, name)
+        self.assertRaises(ValueError, first.release)
+        self.assertRaises(ValueError, pullwire.consume_all, [second, first])
+        self.assertFalse(second.settled)
+
+    def test_dropped_message_comes_again(self) -> None:
+        self.connection.send(b"a")
+        self.assertFalse(self.receive_message(self.receiver).redelivered)
+        self.assertTrue(self.receive_message(self.receiver).redelivered)
+
+    def test_full_buffer_and_bad_arguments(self) -> None:
+        self.connection.send(bytes(4 * 2**20))
+        self.assertIsNone(self.connection.try_send(b"x"))
+        self.assertRaises(pullwire.Timeout, self.connection.send, b"x", timeout=0.12)
+        self.assertRaises(pullwire.Timeout, self.connection.flush, 0.01)
+        with self.assertRaises(pullwire.Error) as raised:
+            self.connection.send(bytes(4 * 2**20 + 1))
+        self.assertEqual(raised.exception.code, "message_too_large")
+        self.assertRaises(TypeError, self.connection.send, "text")
+        self.assertRaises(BufferError, self.connection.send, memoryview(b"abcd")[::2])
+        self.assertRaises(ValueError, self.receiver.receive, float("nan"))
+        self.assertRaises(pullwire.Timeout, self.sender.close, 0)
+        self.assertRaises(pullwire.Closed, self.connection.send, b"x")
+
+    def test_waiting_releases_the_gil_and_ends_at_close(self) -> None:
+        payloads = []
+
+        def receive_until_closed() -> None:
+            while message := self.receiver.receive():
+                payloads.append(bytes(message.payload))
+                message.consume()
+
+        thread = threading.Thread(target=receive_until_closed)
+        thread.start()
+        self.connection.send(b"x")
+        self.connection.flush()
+        self.receiver.close(None)
+        thread.join()
+        self.assertEqual(payloads, [b"x"])
+
+
+class OptionTest(EndpointCase):
+    def test_outbox_recovers_pending_tags(self) -> None:
+        self.open_receiver().pause()
+        sender = pullwire.Sender(self.load_credentials("gw1"), outbox=self.directory / "out")
+        sender.connect("agg", [self.address]).send(b"x", tag=5)
+        self.assertRaises(pullwire.Timeout, sender.close, 0)
+        del sender
+        sender = self.open_sender(outbox=self.directory / "out")
+        self.assertEqual(sender.get_recovered_names(), ["agg"])
+        state = sender.connect("agg", [self.address]).get_recovered_state()
+        self.assertEqual(state, pullwire.RecoveredState([5], 5))
+
+    def test_authorize_admits_only_on_true(self) -> None:
+        answers = {"gw1": "yes", "agg": True}
+        self.open_receiver(authorize=lambda name: answers[name])
+        with unittest.mock.patch("sys.unraisablehook") as hook, self.assertLogs("pullwire") as logs:
+            for name in ("gw1", "gw2"):
+                sender = self.open_sender(name)
+                sender.connect("agg", [self.address])
+                error = self.wait_for_event(sender, pullwire.EventKind.CONNECT_FAILED).error
+                self.assertEqual(error and error.code, "unauthorized")
+                sender.close(0)
+            wait_until(lambda: "unauthorized" in "".join(logs.output))
+            hook.assert_called()
+        sender = self.open_sender("agg")
+        sender.connect("agg", [self.address])
+        self.wait_for_event(sender, pullwire.EventKind.CONNECTED)
+
+    def test_failing_store_confirms_nothing_until_it_recovers(self) -> None:
+        store = DictionaryStore()
+        receiver, sender = self.open_receiver(receipts=store), self.open_sender()
+        sender.connect("agg", [self.address]).send(b"x", tag=3)
+        message = self.receive_message(receiver)
+        store.is_failing = True
+        message.consume()
+        event = self.wait_for_event(receiver, pullwire.EventKind.STORAGE_FAILED)
+        self.assertIn("the database is down", str(event.error))
+        self.assertEqual(sender.poll_completions(0), [])
+        store.is_failing = False
+        self.assertEqual([c.outcome for c in self.take_completions(sender)], ["delivered"])
+        self.assertIn(3, [receipt.tag for receipt in store.receipts])
+
+    def test_receipt_committed_before_a_restart_prevents_a_repeat(self) -> None:
+        store = DictionaryStore()
+        receiver, sender = self.open_receiver(receipts=store), self.open_sender()
+        connection = sender.connect("agg", [self.address])
+        connection.send(b"first", tag=1)
+        message = self.receive_message(receiver)
+        self.assertEqual(message.epoch, 7)
+        store.receipts.add(message.make_rejection_receipt(4, "why"))
+        self.close_endpoint(receiver)
+
+        receiver = self.open_receiver(receipts=store)
+        connection.send(b"second", tag=2)
+        message = self.receive_message(receiver)
+        self.assertEqual(message.tag, 2)
+        store.receipts.add(message.make_receipt())
+        message.settle_committed(message.make_receipt())
+        outcomes = {c.tag: (c.outcome, c.rejection_reason) for c in self.take_completions(sender)}
+        self.assertEqual(outcomes, {1: ("rejected", "why"), 2: ("delivered", "")})
+
+    def test_bad_options_name_the_cause(self) -> None:
+        self.assertRaisesRegex(ValueError, "link_rate", self.open_receiver, link_rate=-1)
+        self.assertRaisesRegex(pullwire.Error, "memory_budget", self.open_receiver, memory_budget=1)
+        self.assertRaises(TypeError, self.open_receiver, receipts=None)
+        self.assertRaises(TypeError, self.open_sender, outbox=None)
+        self.assertRaisesRegex(pullwire.Error, "absent", self.load_credentials, "absent")
+
+    def test_key_log_is_private(self) -> None:
+        path = self.directory / "keys"
+        self.open_receiver()
+        self.open_sender(key_log_file=path).connect("agg", [self.address])
+        wait_until(lambda: "PULLWIRE_SENDER_SECRET" in path.read_text())
+        self.assertEqual(path.stat().st_mode & 0o777, 0o600)

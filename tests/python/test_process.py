@@ -1,0 +1,78 @@
+"""Signals, interpreter exit, the examples and the wheel, each in a process of its own."""
+
+import shutil
+import signal
+import sys
+import zipfile
+
+import pullwire
+from command_case import SOURCE_DIRECTORY, TIMEOUT, CommandCase
+
+PRELUDE = """
+import os, signal, threading, pullwire
+signal.signal(signal.SIGINT, signal.default_int_handler)
+files = [f"pki/agg/{kind}.pem" for kind in ("certificate", "private_key", "authority")]
+credentials = pullwire.Credentials.load_files(*files)
+receiver = pullwire.Receiver(
+    credentials, listen=["127.0.0.1:0"], receipts=pullwire.IN_MEMORY, authorize=lambda _: True
+)
+sender = pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY, max_message_size=1024)
+connection = sender.connect("agg", receiver.get_addresses(), send_buffer=1024)
+connection.send(bytes(1024))
+held = receiver.receive()
+"""
+
+INTERRUPT_CALL = """
+threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGINT)).start()
+try:
+    while True:
+        {call}
+except KeyboardInterrupt:
+    print("interrupted")
+"""
+
+
+class ProcessTest(CommandCase):
+    def test_ctrl_c_interrupts_every_wait(self) -> None:
+        calls = ["receiver.receive()", "receiver.receive_batch()", "receiver.close(None)"]
+        calls += ["sender.poll_completions()", "sender.flush()", "sender.close(None)"]
+        calls += ["connection.send(b'x')", "connection.flush()"]
+        for call in calls:
+            with self.subTest(call):
+                script = PRELUDE + INTERRUPT_CALL.format(call=call)
+                result = self.run_program(sys.executable, "-c", script)
+                self.assertEqual(result.stdout, "interrupted\n")
+
+    def test_exit_with_open_endpoints_and_waiting_threads(self) -> None:
+        script = """
+for wait in (receiver.receive, sender.poll_completions, sender.flush):
+    threading.Thread(target=wait, daemon=True).start()
+"""
+        self.run_program(sys.executable, "-c", PRELUDE + script)
+
+    def test_examples_exchange_lines(self) -> None:
+        examples = SOURCE_DIRECTORY / "examples/python"
+        python = ["env", "--default-signal=INT", sys.executable]
+        aggregator = self.start_program(
+            *python, examples / "asyncio_aggregator.py", *self.list_pem_files("agg"), "127.0.0.1:0"
+        )
+        wait_for_line = aggregator.wait_for_output
+        address = wait_for_line(lambda: aggregator.read_output().split("\n")[:-1])[0].split()[-1]
+        gateway = [examples / "line_gateway.py", *self.list_pem_files("gw1")]
+        result = self.run_program(sys.executable, *gateway, "agg", address, stdin="a\nb\n")
+        self.assertEqual(result.stdout, "line 1: delivered\nline 2: delivered\n")
+        aggregator.child.send_signal(signal.SIGINT)
+        self.assertEqual(aggregator.child.wait(TIMEOUT), 0)
+        self.assertIn("gw1 b'a\\n'\ngw1 b'b\\n'\n", aggregator.read_output())
+
+    def test_wheel_is_typed_and_importable(self) -> None:
+        shutil.copytree(SOURCE_DIRECTORY / "bindings/python", self.directory / "source")
+        options = ["--no-build-isolation", "--no-index", "--no-cache-dir"]
+        self.run_program(sys.executable, "-m", "pip", "wheel", *options, "./source")
+        [wheel] = self.directory.glob(f"pullwire-{pullwire.__version__}-cp*.whl")
+        with zipfile.ZipFile(wheel) as archive:
+            self.assertLess({"pullwire/py.typed", "pullwire/_native.pyi"}, set(archive.namelist()))
+            archive.extractall(self.directory)
+        script = PRELUDE + "print(os.path.relpath(pullwire.__file__), len(held.payload))"
+        result = self.run_program("env", "-u", "PYTHONPATH", sys.executable, "-c", script)
+        self.assertEqual(result.stdout, "pullwire/__init__.py 1024\n")

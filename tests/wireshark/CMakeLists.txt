@@ -1,0 +1,5 @@
+if(PULLWIRE_BUILD_TOOLS)
+  add_executable(write-sample-packets write_sample_packets.cpp)
+  target_link_libraries(write-sample-packets PRIVATE pullwire_internal)
+  add_python_tests()
+endif()

@@ -1,0 +1,156 @@
+"""Runs the dissector in tshark. The captures are written here, so no privilege is needed."""
+
+import json
+import random
+import re
+import socket
+import struct
+from typing import Any
+
+from command_case import BIN_DIRECTORY, SOURCE_DIRECTORY, CommandCase
+
+DISSECTOR_DIRECTORY = SOURCE_DIRECTORY / "tools/wireshark"
+# Whether it came from the sender, and its bytes.
+Datagram = tuple[bool, bytes]
+# The fields of a packet, in order, without the prefix "pullwire.".
+Fields = list[tuple[str, str]]
+
+EXPECTED_FRAMES = [
+    "data unordered=0 may_repeat=1 sequence=300 message_size=70000 offset=0"
+    " tag=18446744073709551615 unordered_run=4 size=3 bytes=61:62:63",
+    "data unordered=1 may_repeat=0 sequence=5 message_size=900 offset=800 size=3 bytes=61:62:63",
+    "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate_kib=6 round_trip_us=8"
+    " reply_path=7 outcome_index=9 completed_sequence=10 window_epoch=11 oldest_age_ms=12"
+    " limiter=4",
+    "spend path_spend=4000000000",
+    "write_off path=1 path_spend=2000",
+    "waiting first_sequence=1 count=2 size=300 size=4",
+    "path_response token=1152921504606846976",
+    "close error=14 message_size=3 message=why final_outcome_index_plus_one=9",
+    "window flags=2 open=0 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
+    " standing_credit=4 conditional_credit=5 conditional_delay_us=6 admitted_sequence=7"
+    " window_epoch=8 revoked_sequence=9",
+    "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",
+    "outcomes first_index=10 index_count=3 run_count=2 verdict=0 sequence=20 message_count=5"
+    " verdict=1 sequence=30 rejection_code=77 reason_size=4 reason=bad!",
+    "trimmed path=1 packet_number=70000",
+    "path_challenge token=9",
+]
+
+
+def encode_capture(datagrams: list[Datagram]) -> bytes:
+    raw_ipv4_link_type = 228
+    capture = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 2**18, raw_ipv4_link_type)
+    for is_from_sender, payload in datagrams:
+        ports = (50000, 7400) if is_from_sender else (7400, 50000)
+        packet = struct.pack(">BBHIBBH", 0x45, 0, 28 + len(payload), 0, 64, socket.IPPROTO_UDP, 0)
+        packet += socket.inet_aton("127.0.0.1") * 2
+        packet += struct.pack(">HHHH", *ports, 8 + len(payload), 0) + payload
+        capture += struct.pack("<IIII", 0, 0, len(packet), len(packet)) + packet
+    return capture
+
+
+def flatten_fields(pairs: list[tuple[str, Any]]) -> Fields:
+    fields = []
+    for name, value in pairs:
+        if name.startswith(("pullwire.", "_ws.lua.error", "_ws.malformed")):
+            fields.append((name.removeprefix("pullwire."), value if isinstance(value, str) else ""))
+        if isinstance(value, list):
+            fields += flatten_fields(value)
+    return fields
+
+
+def find_values(packets: list[Fields], name: str) -> list[str]:
+    return [value for fields in packets for key, value in fields if key == name]
+
+
+class DissectorTest(CommandCase):
+    def run_tshark(self, datagrams: list[Datagram], *options: str) -> str:
+        capture = self.write_file("capture.pcap", encode_capture(datagrams))
+        script = f"lua_script:{DISSECTOR_DIRECTORY}/pullwire.lua"
+        result = self.run_program("tshark", "-n", "-X", script, "-r", capture, *options)
+        self.assertNotIn("Lua", result.stderr + result.stdout.replace("Lua Heuristic", ""))
+        return result.stdout
+
+    def dissect_packets(self, datagrams: list[Datagram], *options: str) -> list[Fields]:
+        output = self.run_tshark(datagrams, "-Tjson", *options)
+        return [flatten_fields(packet) for packet in json.loads(output, object_pairs_hook=list)]
+
+    def generate_samples(self) -> list[Datagram]:
+        key, *lines = self.run_program(BIN_DIRECTORY / "write-sample-packets").stdout.splitlines()
+        self.write_file("keys", f"PULLWIRE_RECEIVER_SECRET 00 {'11' * 32}\r\n{key}\r\n".encode())
+        return [(True, bytes.fromhex(line)) for line in lines]
+
+    def test_every_field_matches_the_encoders_across_key_updates(self) -> None:
+        samples = self.generate_samples()
+        packets = self.dissect_packets(samples, "-2", "-opullwire.key_log:keys")
+        self.assertEqual(len(packets), 2 * len(EXPECTED_FRAMES))
+        for index, (fields, frame) in enumerate(zip(packets, 2 * EXPECTED_FRAMES)):
+            actual = " ".join(
+                f"{name.split('.')[-1]}={value}".removesuffix("=") for name, value in fields
+            )
+            header = f"shard=3 session=0x01020304 path=2 packet_number={1001 + index} from=sender"
+            self.assertEqual(actual, f"key_phase={index % 16} {header} {frame} ping padding")
+        text = self.run_tshark(samples, "-V", "-opullwire.key_log:keys")
+        for named_value in ("limiter: uplink", "error: fenced", "verdict: rejected"):
+            self.assertIn(named_value, text)
+
+    def test_every_encoded_frame_type_is_declared(self) -> None:
+        header = (SOURCE_DIRECTORY / "src/wire/frames.hpp").read_text()
+        codec = (SOURCE_DIRECTORY / "src/wire/frames.cpp").read_text()
+        types = re.findall(r"^  (\w+) = 0x", header, re.MULTILINE)
+        script = (DISSECTOR_DIRECTORY / "pullwire_frames.lua").read_text()
+        self.assertEqual(
+            {name for name in types if f"FrameType::{name}" in codec},
+            set(re.findall(r'name = "(\w+)"', script)),
+        )
+
+    def test_damaged_packets_stay_encrypted(self) -> None:
+        packet = self.generate_samples()[0][1]
+        damaged = [packet[:size] for size in range(len(packet))]
+        damaged += [packet[:-1] + bytes([packet[-1] ^ 1]), b"\x81" + bytes(20), b"\x20" + bytes(10)]
+        datagrams = [(True, payload) for payload in (packet, *damaged)]
+        packets = self.dissect_packets(datagrams, "-opullwire.key_log:keys")
+        self.assertEqual(find_values(packets, "from"), ["sender"])
+        self.assertEqual(len(find_values(packets, "malformed")), 1)
+        self.assertEqual(len(find_values(packets, "reset_hint")), 1)
+
+    def record_transfer(self, content: bytes) -> list[Datagram]:
+        """Relays a real transfer, which the receiver rejects, and returns its datagrams."""
+        self.start_receiver("--", "sh", "-c", "exit 3")
+        receiver_address = ("127.0.0.1", int(self.address.split(":")[1]))
+        relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        relay.bind(("127.0.0.1", 0))
+        relay.settimeout(0.05)
+        self.address = f"127.0.0.1:{relay.getsockname()[1]}"
+        sender = self.start_sender("--raw", "--key-log=keys", self.write_file("x", content))
+        datagrams: list[Datagram] = []
+        while sender.child.poll() is None:
+            try:
+                payload, source = relay.recvfrom(65536)
+            except TimeoutError:
+                continue
+            if source != receiver_address:
+                sender_address = source
+            datagrams.append((source != receiver_address, payload))
+            relay.sendto(
+                payload, sender_address if source == receiver_address else receiver_address
+            )
+        return datagrams
+
+    def test_real_transfer_is_decrypted_only_with_the_key_log(self) -> None:
+        content = random.Random(3).randbytes(50_000)
+        datagrams = self.record_transfer(content)
+        self.assertEqual(find_values(self.dissect_packets(datagrams), "from"), [])
+
+        packets = self.dissect_packets(datagrams, "-opullwire.key_log:keys")
+        self.assertEqual(find_values(packets, "malformed") + find_values(packets, "encrypted"), [])
+        self.assertEqual(set(find_values(packets, "handshake.version")), {"1"})
+        self.assertRegex(find_values(packets, "handshake.fragment")[0], "16:03:01")
+        self.assertEqual(set(find_values(packets, "from")), {"sender", "receiver"})
+        self.assertEqual(set(find_values(packets, "outcomes.rejection_code")), {"3"})
+        rebuilt = bytearray(len(content))
+        for offset, text in zip(*(find_values(packets, f"data.{n}") for n in ("offset", "bytes"))):
+            piece = bytes.fromhex(text.replace(":", ""))
+            rebuilt[int(offset) : int(offset) + len(piece)] = piece
+        self.assertTrue(rebuilt == content)

@@ -1,0 +1,104 @@
+// Prints a key log line, then one datagram per line in hexadecimal, made by the library's own
+// encoders. Each field has a distinct value, and the key is updated after every packet.
+#include <fmt/format.h>
+
+#include "crypto/aes_gcm_protector.hpp"
+#include "wire/frames.hpp"
+
+namespace pullwire {
+namespace {
+
+using std::chrono::microseconds;
+
+class PacketPrinter {
+ public:
+  PacketPrinter() {
+    Secret secret{};
+    secret.fill(std::byte{0x5a});
+    fmt::print("PULLWIRE_SENDER_SECRET 00 {:02x}\n", fmt::join(secret, ""));
+    protector_ = create_aes_gcm_protector(secret, secret, {.packets_per_key = 1});
+  }
+
+  template <typename... Arguments>
+  void print_frame(const Arguments&... arguments) {
+    std::array<std::byte, 512> packet{};
+    ByteWriter writer(packet);
+    write_packet_header(writer, PacketKind::protected_packet, {{3, 0x01020304}, 2, ++number_});
+    write_frame(writer, arguments...);
+    writer.write_fixed(FrameType::ping);
+    writer.write_fixed(FrameType::padding);
+    writer.claim_bytes(kAuthenticationTagSize);
+    const auto sealed = std::span(packet).first(writer.get_size());
+    protector_->seal_packet(2, number_, sealed);
+    fmt::print("{:02x}\n", fmt::join(sealed, ""));
+  }
+
+ private:
+  std::unique_ptr<PacketProtector> protector_;
+  std::uint32_t number_ = 1000;
+};
+
+void print_sender_frames(PacketPrinter& printer) {
+  const auto bytes = std::as_bytes(std::span("abc", 3));
+  printer.print_frame(DataFrame{.sequence = 300,
+                                .message_size = 70000,
+                                .tag = UINT64_MAX,
+                                .unordered_run = 4,
+                                .may_repeat = true,
+                                .bytes = bytes});
+  printer.print_frame(DataFrame{
+      .sequence = 5, .message_size = 900, .offset = 800, .is_ordered = false, .bytes = bytes});
+  printer.print_frame(StatusFrame{.number = 1,
+                                  .timestamp = microseconds(2),
+                                  .spent = 400,
+                                  .forfeited = 3,
+                                  .backlog = 5,
+                                  .rate = 6 * 1024,
+                                  .round_trip_time = microseconds(8),
+                                  .reply_path = 7,
+                                  .outcome_index = 9,
+                                  .completed_sequence = 10,
+                                  .window_epoch = 11,
+                                  .oldest_age = std::chrono::milliseconds(12),
+                                  .limiter = Limiter::uplink});
+  printer.print_frame(FrameType::spend, std::uint32_t{4'000'000'000});
+  printer.print_frame(WriteOffFrame{.path_index = 1, .path_spend = 2000});
+  printer.print_frame(WaitingFrame{.first_sequence = 1, .sizes = {300, 4}});
+  printer.print_frame(FrameType::path_response, std::uint64_t{1} << 60U);
+  printer.print_frame(CloseFrame{.error = {ErrorCode::fenced, "why"}, .final_outcome_index = 8});
+}
+
+void print_receiver_frames(PacketPrinter& printer) {
+  printer.print_frame(WindowFrame{.timestamp = microseconds(100),
+                                  .echoed_timestamp = microseconds(200),
+                                  .credit_limit = 3,
+                                  .standing_credit = 4,
+                                  .conditional_credit = 5,
+                                  .conditional_delay = microseconds(6),
+                                  .admitted_sequence = 7,
+                                  .is_congested = true,
+                                  .window_epoch = 8,
+                                  .revoked_sequence = 9});
+  printer.print_frame(AckFrame{.path_index = 2,
+                               .delay = microseconds(3),
+                               .ranges = {{{490, 500}, {400, 420}}},
+                               .range_count = 2});
+  printer.print_frame(OutcomesFrame{
+      .first_index = 10,
+      .end_index = 13,
+      .runs = {{{20, 25}, Verdict::consumed}, {{30, 31}, Verdict::rejected, 77, "bad!"}}});
+  printer.print_frame(TrimmedFrame{.path_index = 1, .truncated_number = 70000});
+  printer.print_frame(FrameType::path_challenge, std::uint64_t{9});
+}
+
+}  // namespace
+}  // namespace pullwire
+
+int main() {
+  pullwire::PacketPrinter printer;
+  // Two rounds make the 4-bit key phase wrap.
+  for (int round = 0; round < 2; ++round) {
+    pullwire::print_sender_frames(printer);
+    pullwire::print_receiver_frames(printer);
+  }
+}
