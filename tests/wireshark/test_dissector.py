@@ -1,5 +1,6 @@
 """Runs the dissector in tshark. The captures are written here, so no privilege is needed."""
 
+import itertools
 import json
 import random
 import re
@@ -19,6 +20,8 @@ EXPECTED_FRAMES = [
     "data unordered=0 may_repeat=1 sequence=300 message_size=70000 offset=0"
     " tag=18446744073709551615 unordered_run=4 size=3 bytes=61:62:63",
     "data unordered=1 may_repeat=0 sequence=5 message_size=900 offset=800 size=3 bytes=61:62:63",
+    "data unordered=0 may_repeat=0 sequence=6 message_size=9 offset=1 repair_row=2 size=3"
+    " repair_bytes=61:62:63",
     "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate_kib=6 round_trip_us=8"
     " reply_path=7 outcome_index=9 completed_sequence=10 window_epoch=11 oldest_age_ms=12"
     " limiter=4",
@@ -28,8 +31,8 @@ EXPECTED_FRAMES = [
     "path_response token=1152921504606846976",
     "close error=14 message_size=3 message=why final_outcome_index_plus_one=9",
     "window flags=2 open=0 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
-    " standing_credit=4 conditional_credit=5 conditional_delay_us=6 admitted_sequence=7"
-    " window_epoch=8 revoked_sequence=9",
+    " standing_credit=4 conditional_credit=5 conditional_delay_us=6 latency_target_us=10"
+    " admitted_sequence=7 window_epoch=8 revoked_sequence=9",
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",
     "outcomes first_index=10 index_count=3 run_count=2 verdict=0 sequence=20 message_count=5"
     " verdict=1 sequence=30 rejection_code=77 reason_size=4 reason=bad!",
@@ -69,7 +72,7 @@ class DissectorTest(CommandCase):
         capture = self.write_file("capture.pcap", encode_capture(datagrams))
         script = f"lua_script:{DISSECTOR_DIRECTORY}/pullwire.lua"
         result = self.run_program("tshark", "-n", "-X", script, "-r", capture, *options)
-        self.assertNotIn("Lua", result.stderr + result.stdout.replace("Lua Heuristic", ""))
+        self.assertNotIn("Lua", result.stderr + result.stdout)
         return result.stdout
 
     def dissect_packets(self, datagrams: list[Datagram], *options: str) -> list[Fields]:
@@ -95,7 +98,7 @@ class DissectorTest(CommandCase):
         for named_value in ("limiter: uplink", "error: fenced", "verdict: rejected"):
             self.assertIn(named_value, text)
 
-    def test_every_encoded_frame_type_is_declared(self) -> None:
+    def test_every_encoded_frame_type_and_flag_is_declared(self) -> None:
         header = (SOURCE_DIRECTORY / "src/wire/frames.hpp").read_text()
         codec = (SOURCE_DIRECTORY / "src/wire/frames.cpp").read_text()
         types = re.findall(r"^  (\w+) = 0x", header, re.MULTILINE)
@@ -104,6 +107,8 @@ class DissectorTest(CommandCase):
             {name for name in types if f"FrameType::{name}" in codec},
             set(re.findall(r'name = "(\w+)"', script)),
         )
+        sampled_flags = ["Unordered", "MayRepeat", "UnorderedRun", "Repair", "Open", "Congested"]
+        self.assertCountEqual(re.findall(r"\bk(\w+)Flag =", codec), sampled_flags)
 
     def test_damaged_packets_stay_encrypted(self) -> None:
         packet = self.generate_samples()[0][1]
@@ -150,7 +155,10 @@ class DissectorTest(CommandCase):
         self.assertEqual(set(find_values(packets, "from")), {"sender", "receiver"})
         self.assertEqual(set(find_values(packets, "outcomes.rejection_code")), {"3"})
         rebuilt = bytearray(len(content))
-        for offset, text in zip(*(find_values(packets, f"data.{n}") for n in ("offset", "bytes"))):
-            piece = bytes.fromhex(text.replace(":", ""))
-            rebuilt[int(offset) : int(offset) + len(piece)] = piece
+        for name, value in itertools.chain(*packets):
+            if name == "data.offset":
+                offset = int(value)
+            elif name == "data.bytes":
+                piece = bytes.fromhex(value.replace(":", ""))
+                rebuilt[offset : offset + len(piece)] = piece
         self.assertTrue(rebuilt == content)

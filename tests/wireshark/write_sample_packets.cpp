@@ -48,6 +48,8 @@ void print_sender_frames(PacketPrinter& printer) {
                                 .bytes = bytes});
   printer.print_frame(DataFrame{
       .sequence = 5, .message_size = 900, .offset = 800, .is_ordered = false, .bytes = bytes});
+  printer.print_frame(
+      DataFrame{.sequence = 6, .message_size = 9, .offset = 1, .repair_row = 2, .bytes = bytes});
   printer.print_frame(StatusFrame{.number = 1,
                                   .timestamp = microseconds(2),
                                   .spent = 400,
@@ -75,6 +77,7 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .standing_credit = 4,
                                   .conditional_credit = 5,
                                   .conditional_delay = microseconds(6),
+                                  .latency_target = microseconds(10),
                                   .admitted_sequence = 7,
                                   .is_congested = true,
                                   .window_epoch = 8,

@@ -21,7 +21,11 @@ local function read_data(reader, type_byte)
   if has_flag(type_byte, 4) then
     reader:read_field("unordered_run")
   end
-  reader:read_bytes("bytes", reader:read_field("size"))
+  local is_repair = has_flag(type_byte, 8)
+  if is_repair then
+    reader:read_field("repair_row")
+  end
+  reader:read_bytes(is_repair and "repair_bytes" or "bytes", reader:read_field("size"))
 end
 
 local function read_waiting(reader)
@@ -41,8 +45,8 @@ local function read_window(reader)
   reader:read_field("flags")
   reader:add_flags("open congested")
   reader:read_fields("timestamp_us echoed_timestamp_us credit_limit standing_credit "
-                     .. "conditional_credit conditional_delay_us admitted_sequence window_epoch "
-                     .. "revoked_sequence")
+                     .. "conditional_credit conditional_delay_us latency_target_us "
+                     .. "admitted_sequence window_epoch revoked_sequence")
 end
 
 local function read_ack(reader)
@@ -85,7 +89,7 @@ local FRAMES = {
   [0x08] = {name = "window", read = read_window,
             fields = "flags:1 open:flag congested:flag timestamp_us echoed_timestamp_us "
                      .. "credit_limit standing_credit conditional_credit conditional_delay_us "
-                     .. "admitted_sequence window_epoch revoked_sequence"},
+                     .. "latency_target_us admitted_sequence window_epoch revoked_sequence"},
   [0x09] = {name = "ack", fields = "path delay_us further_range_count end gap length",
             read = read_ack},
   [0x0a] = {name = "outcomes", value_names = {verdict = VERDICTS}, read = read_outcomes,
@@ -95,7 +99,7 @@ local FRAMES = {
   [0x0c] = {name = "path_challenge", fields = "token:8"},
   [DATA_TYPE] = {name = "data", read = read_data,
                  fields = "unordered:flag may_repeat:flag sequence message_size offset tag "
-                          .. "unordered_run size:2 bytes:bytes"},
+                          .. "unordered_run repair_row size:2 bytes:bytes repair_bytes:bytes"},
 }
 
 -- Reads the fields of one frame into its tree. A read past the end raises an error.
