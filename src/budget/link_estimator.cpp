@@ -2,15 +2,22 @@
 
 #include <algorithm>
 
+#include "base/datagram.hpp"
+#include "base/tune.hpp"
+
 namespace pullwire {
 namespace {
 
 constexpr std::uint32_t kMinSampleCount = 16;
 constexpr double kMinRateFraction = 1.0 / 64;
-constexpr double kBackoffFactor = 0.96;
-constexpr double kMaxDecreaseFactor = 0.75;
-constexpr double kExcessLossFraction = 0.03;
+const double kBackoffFactor = TUNE(lbo, 0.96);
+const double kMaxDecreaseFactor = TUNE(lmd, 0.75);
 constexpr double kBaselineGain = 1.0 / 256;
+/// Arrivals above this share of the estimate test it. Below, it grows by kIdleGrowth per second.
+const double kTestedFraction = TUNE(ltf, 0.75);
+const double kIdleGrowth = TUNE(lig, 0.05);
+/// About the longest common round trip: a lower rate takes this long to show in the losses.
+constexpr Duration kLossRound = 100ms;
 
 }  // namespace
 
@@ -22,7 +29,7 @@ LinkEstimator::LinkEstimator(double link_rate, double buffer_bytes)
 void LinkEstimator::add_observation(Instant now, const LinkObservation& observation) {
   interval_.arrived_bytes += observation.arrived_bytes;
   interval_.lost_bytes += observation.lost_bytes;
-  interval_.loss_event_count += observation.loss_event_count;
+  interval_.late_bytes += observation.late_bytes;
   interval_.min_queue_delay = std::min(interval_.min_queue_delay, observation.min_queue_delay);
   interval_.session_change_count += observation.session_change_count;
   const Duration interval = std::max<Duration>(10ms, 2 * buffer_time_);
@@ -34,29 +41,44 @@ void LinkEstimator::add_observation(Instant now, const LinkObservation& observat
   }
 }
 
-void LinkEstimator::finish_interval(Instant now) {
-  const auto arrived = static_cast<double>(interval_.arrived_bytes);
-  const auto lost = static_cast<double>(interval_.lost_bytes);
-  const double elapsed_seconds = to_seconds(now - interval_start_);
-  bool is_congested = false;
-  if (interval_.session_change_count >= kMinSampleCount) {
-    const double delay_seconds = to_seconds(interval_.min_queue_delay);
-    const double loss_fraction = lost / (arrived + lost + 1);
-    is_congested = delay_seconds > baseline_delay_seconds_ +
-                                       to_seconds(std::max<Duration>(1ms, buffer_time_ / 2)) ||
-                   (interval_.loss_event_count >= kMinSampleCount &&
-                    loss_fraction > 2 * baseline_loss_fraction_ + kExcessLossFraction);
-    baseline_delay_seconds_ += (delay_seconds - baseline_delay_seconds_) * kBaselineGain;
-    baseline_loss_fraction_ += (loss_fraction - baseline_loss_fraction_) * kBaselineGain;
+bool LinkEstimator::has_common_delay() {
+  const double delay_seconds = to_seconds(interval_.min_queue_delay);
+  const double excess_seconds = delay_seconds - baseline_delay_seconds_;
+  baseline_delay_seconds_ += excess_seconds * kBaselineGain;
+  return excess_seconds > std::max(0.001, to_seconds(buffer_time_) * TUNE(lth, 0.5));
+}
+
+bool LinkEstimator::has_overflow_loss(Instant now) {
+  if (now < loss_round_start_) {
+    return false;
   }
-  if (is_congested) {
+  const std::uint64_t lost_bytes =
+      interval_.lost_bytes - std::min(interval_.lost_bytes, interval_.late_bytes);
+  losses_.count_packets(interval_.arrived_bytes / kBaseDatagramSize,
+                        lost_bytes / kBaseDatagramSize);
+  if (now < loss_round_start_ + kLossRound) {
+    return false;
+  }
+  const bool is_overflow = losses_.finish_round().has_value();
+  loss_round_start_ = is_overflow ? now + kLossRound : now;
+  return is_overflow;
+}
+
+void LinkEstimator::finish_interval(Instant now) {
+  const double elapsed_seconds = to_seconds(now - interval_start_);
+  const double arrival_rate = static_cast<double>(interval_.arrived_bytes) / elapsed_seconds;
+  const bool has_many_senders = interval_.session_change_count >= kMinSampleCount;
+  const bool has_delay = has_many_senders && has_common_delay();
+  const bool has_loss = has_many_senders && has_overflow_loss(now);
+  if (has_delay || has_loss) {
     congestion_time_ = now;
-    rate_ =
-        std::clamp(kBackoffFactor * arrived / elapsed_seconds, kMaxDecreaseFactor * rate_, rate_);
-  } else {
+    rate_ = std::clamp(kBackoffFactor * arrival_rate, kMaxDecreaseFactor * rate_, rate_);
+  } else if (arrival_rate >= kTestedFraction * rate_) {
     // The increase accelerates, so that the estimate lingers near a limit but leaves a stale one.
     const double calm_intervals = to_seconds(now - congestion_time_) / elapsed_seconds;
-    rate_ *= 1 + std::min(0.1, 0.002 + 0.0002 * calm_intervals);
+    rate_ *= 1 + std::min(TUNE(lmax, 0.1), TUNE(la, 0.002) + TUNE(lb, 0.0002) * calm_intervals);
+  } else {
+    rate_ *= 1 + kIdleGrowth * elapsed_seconds;
   }
   rate_ = std::clamp(rate_, link_rate_ * kMinRateFraction, link_rate_);
 }

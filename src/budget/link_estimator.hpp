@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.hpp"
+#include "path/loss_classifier.hpp"
 
 namespace pullwire {
 
@@ -11,8 +12,8 @@ namespace pullwire {
 struct LinkObservation {
   std::uint64_t arrived_bytes = 0;
   std::uint64_t lost_bytes = 0;
-  /// How often a gap in spending was found.
-  std::uint32_t loss_event_count = 0;
+  /// Arrivals that an earlier gap had counted as lost: reordering, not loss.
+  std::uint64_t late_bytes = 0;
   /// The smallest one-way delay above its path's minimum, over all paths.
   Duration min_queue_delay = Duration::max();
   /// How many delay samples came from another session than the one before.
@@ -31,6 +32,8 @@ class LinkEstimator {
 
  private:
   void finish_interval(Instant now);
+  bool has_common_delay();
+  bool has_overflow_loss(Instant now);
 
   double link_rate_;
   Duration buffer_time_;
@@ -40,7 +43,8 @@ class LinkEstimator {
   Instant congestion_time_;
   /// What the paths show whatever the load.
   double baseline_delay_seconds_ = 0;
-  double baseline_loss_fraction_ = 0;
+  LossClassifier losses_;
+  Instant loss_round_start_;
 };
 
 }  // namespace pullwire

@@ -156,11 +156,12 @@ Status ReceiverSession::handle_frames(Instant now, const Datagram& datagram,
     const auto wire_size =
         static_cast<std::uint32_t>(datagram.bytes.size() + datagram.route.remote.get_header_size());
     const std::uint64_t previous_lost = ledger_.get_counters().lost;
+    const std::uint64_t previous_late = ledger_.get_counters().late;
     has_credit = ledger_.record_arrival(path_index, *packet.truncated_spend, wire_size);
     LinkObservation& observation = context_.report.observation;
     observation.arrived_bytes += wire_size;
     observation.lost_bytes += ledger_.get_counters().lost - previous_lost;
-    observation.loss_event_count += ledger_.get_counters().lost != previous_lost ? 1 : 0;
+    observation.late_bytes += ledger_.get_counters().late - previous_late;
   }
   for (const WriteOffFrame& write_off : packet.write_offs) {
     has_credit = has_credit && ledger_.record_write_off(write_off.path_index, write_off.path_spend);

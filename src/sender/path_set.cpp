@@ -77,7 +77,8 @@ bool PathSet::is_data_path(const SenderPath& path) const {
 double PathSet::get_offered_rate() const {
   std::array<double, kMaxPathCount> uplink_rates{};
   for (const auto& path : paths_) {
-    if (is_data_path(*path)) {
+    // While every path has timed out, a rate of 0 would slow the grants for those that return.
+    if (is_data_path(*path) || (control_path_ == nullptr && !path->is_retired())) {
       uplink_rates[path->get_route().socket_index] = path->get_uplink().get_pacing_rate();
     }
   }

@@ -1,64 +1,117 @@
 #include "sender/rate_sampler.hpp"
 
+#include <limits>
+
+#include "base/tune.hpp"
+
 namespace pullwire {
 namespace {
 
 constexpr std::uint64_t kShortRunBytes = 4'500;
-constexpr std::uint32_t kHeavyLossCount = 6;
-constexpr double kHeavyLossFraction = 0.2;
+/// The noise of timestamps and interrupt moderation.
+const Duration kMinJitter = from_seconds(TUNE(minj, 200e-6));
+/// A run that arrives this much slower than it was sent met the bottleneck.
+constexpr double kSaturationRatio = 0.95;
+/// A run is precise once it is this many times as long as the jitter.
+const int kPrecisionFactor = TUNE(pj, 5);
+
+/// Returns the time scale of a path's noise. It grows with the round trip only up to a point.
+Duration get_noise_scale(Duration round_trip_time) {
+  return std::min<Duration>(round_trip_time, 100ms) / 4;
+}
 
 }  // namespace
 
-std::optional<RateSample> RateSampler::add_arrival(Instant now, const SentPacket& packet,
-                                                   Duration one_way_delay,
-                                                   Duration round_trip_time) {
+UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
+                                        std::uint64_t packet_number, Duration one_way_delay,
+                                        Duration round_trip_time) {
   const UplinkMark& mark = packet.uplink_mark;
   minimum_delay_.add_sample(now, one_way_delay);
-  if (mark.sent_bytes - mark.busy_start_bytes <= kShortRunBytes) {
-    idle_delay_.add_sample(now, one_way_delay - mark.expected_delay);
-  }
   const Duration minimum_delay = minimum_delay_.get_minimum();
-  const Duration base_delay =
-      idle_delay_.get_sample_count() != 0 ? idle_delay_.get_mean() : minimum_delay;
-  // Few samples say little about jitter, so the margin starts wide.
-  const Duration jitter = 2 * idle_delay_.get_deviation() + 200us +
-                          round_trip_time / (8 * (idle_delay_.get_sample_count() + 1));
-  const std::uint32_t packet_count = acked_count_ + lost_count_;
-  const bool has_heavy_loss =
-      lost_count_ >= kHeavyLossCount && lost_count_ > kHeavyLossFraction * packet_count;
-  if (mark.busy_start_time > anchor_.send_time && !has_heavy_loss) {
-    anchor_ = {mark.busy_start_time, base_delay, mark.busy_start_bytes};
-    acked_count_ /= 2;
-    lost_count_ /= 2;
+  const Duration noise_scale = get_noise_scale(round_trip_time);
+  // More than this is a queue, even if the model expected none.
+  const Duration max_idle_delay = minimum_delay + noise_scale + 2ms;
+  if (const Duration idle_delay = one_way_delay - mark.expected_delay;
+      mark.sent_bytes - mark.busy_start_bytes <= kShortRunBytes && idle_delay <= max_idle_delay) {
+    idle_delay_.add_sample(now, std::max(idle_delay, minimum_delay - kMinJitter));
   }
-  const auto bytes = static_cast<double>(mark.sent_bytes - anchor_.sent_bytes);
-  if (bytes <= kShortRunBytes) {
+  const auto sample_count = static_cast<std::int64_t>(idle_delay_.get_sample_count());
+  const Duration base_delay =
+      sample_count == 0
+          ? minimum_delay
+          : std::clamp(idle_delay_.get_mean(), minimum_delay - kMinJitter, max_idle_delay);
+  // Few samples say little about jitter, so the margin starts wide.
+  const Duration jitter = std::min(2 * idle_delay_.get_deviation(), noise_scale + 2ms) +
+                          kMinJitter + noise_scale / (2 * (sample_count + 1));
+
+  const Anchor end{packet.send_time, one_way_delay - base_delay, mark.sent_bytes, packet_number + 1,
+                   acked_count_};
+  if (previous_.send_time == Instant::min()) {
+    // A reassigned path's packet numbers do not start at 0.
+    previous_.sent_count = end.sent_count - std::min(end.sent_count, acked_count_);
+  }
+  update_run_start(mark, end, round_trip_time);
+  previous_ = end;
+  return {.send_time = packet.send_time,
+          .sent_bytes = mark.sent_bytes,
+          .queue_delay = end.queue_delay,
+          .jitter = jitter,
+          .rate_sample = measure_run(mark, end, jitter, round_trip_time)};
+}
+
+void RateSampler::update_run_start(const UplinkMark& mark, const Anchor& end,
+                                   Duration round_trip_time) {
+  if (mark.busy_start_time <= run_start_.send_time) {
+    return;
+  }
+  // The model's queue ran empty. The real one did too, unless it was longer than the pause.
+  if (previous_.send_time == Instant::min() ||
+      previous_.queue_delay < 2 * get_noise_scale(round_trip_time) ||
+      previous_.send_time + previous_.queue_delay < end.send_time) {
+    run_start_ = {mark.busy_start_time,
+                  {},
+                  mark.busy_start_bytes,
+                  previous_.sent_count,
+                  previous_.acked_count};
+    // A queue that a run's first packets meet is not of its making.
+    if (mark.sent_bytes - mark.busy_start_bytes <= kShortRunBytes &&
+        end.queue_delay - mark.expected_delay > 2 * get_noise_scale(round_trip_time)) {
+      run_start_ = end;
+    }
+  }
+}
+
+std::optional<RateSample> RateSampler::measure_run(const UplinkMark& mark, const Anchor& end,
+                                                   Duration jitter, Duration round_trip_time) {
+  const Anchor start = run_start_;
+  if (end.sent_bytes <= start.sent_bytes + kShortRunBytes) {
     return std::nullopt;
   }
-  if (anchor_.send_time == Instant::min()) {
-    anchor_ = {mark.busy_start_time, base_delay, mark.busy_start_bytes};
+  const double bytes = static_cast<double>(end.sent_bytes - start.sent_bytes) *
+                       std::min(1.0, static_cast<double>(end.acked_count - start.acked_count) /
+                                         static_cast<double>(end.sent_count - start.sent_count));
+  const Duration send_span = end.send_time - start.send_time;
+  const Duration arrival_span = std::max(0ns, send_span + end.queue_delay - start.queue_delay);
+  const Duration queue_threshold = jitter + 1ms;
+  const bool has_queue_grown = end.queue_delay > queue_threshold &&
+                               to_seconds(send_span) < kSaturationRatio * to_seconds(arrival_span);
+  RateSample sample{.min_rate = bytes / to_seconds(arrival_span + jitter),
+                    .max_rate = has_queue_grown && arrival_span > jitter
+                                    ? bytes / to_seconds(arrival_span - jitter)
+                                    : std::numeric_limits<double>::infinity()};
+  if (arrival_span < std::max(kPrecisionFactor * jitter, get_noise_scale(round_trip_time))) {
+    return sample;
   }
-  const Duration send_span = packet.send_time - anchor_.send_time;
-  const Duration arrival_span =
-      std::max(Duration(), send_span + one_way_delay - anchor_.one_way_delay);
-  const bool is_precise = arrival_span >= std::max(5 * jitter, round_trip_time / 4);
-  const double delivered_fraction = has_heavy_loss ? 1.0 * acked_count_ / packet_count : 1;
-  const RateSample sample{
-      .arrival_rate = bytes * delivered_fraction /
-                      to_seconds(arrival_span + (is_precise ? Duration() : jitter)),
-      .send_rate = bytes / to_seconds(send_span + 1us),
-      .queue_delay = one_way_delay - std::max(base_delay, minimum_delay) - jitter,
-      .round_trip_time = round_trip_time,
-      .is_precise = is_precise,
-      .has_heavy_loss = has_heavy_loss && is_precise};
-  if (is_precise) {
-    anchor_ = {packet.send_time, one_way_delay, mark.sent_bytes};
-    if (has_heavy_loss) {
-      acked_count_ = lost_count_ = 0;
-    }
-    acked_count_ -= acked_count_ / 4;
-    lost_count_ -= (lost_count_ + 3) / 4;
+  const bool has_standing_queue = mark.busy_start_time <= start.send_time &&
+                                  std::min(start.queue_delay, end.queue_delay) > queue_threshold;
+  if (has_queue_grown || has_standing_queue) {
+    sample.saturated_rate = bytes / to_seconds(arrival_span);
+  } else {
+    // Without a queue, the link carried the run as fast as it was sent.
+    sample.min_rate =
+        std::max(sample.min_rate, bytes / to_seconds(std::max(arrival_span, send_span)));
   }
+  run_start_ = end;
   return sample;
 }
 

@@ -1,36 +1,64 @@
-// Turns one path's arrival times into samples of its uplink's rate.
+// Turns one path's arrival times into measurements of its uplink's queue and rate.
 #pragma once
 
 #include <optional>
 
 #include "base/windowed_minimum.hpp"
 #include "path/delay_estimator.hpp"
-#include "sender/uplink_model.hpp"
+#include "path/sent_packets.hpp"
 
 namespace pullwire {
+
+/// How fast a run of packets came out of the uplink's bottleneck. Rates are bytes per second.
+struct RateSample {
+  /// Bounds that allow for the path's jitter. Lost packets do not count.
+  double min_rate = 0;
+  double max_rate = 0;
+  /// Set if the run is long against the jitter and the bottleneck was its limit.
+  std::optional<double> saturated_rate;
+};
+
+/// What the ack of one packet says about the uplink.
+struct UplinkFeedback {
+  Instant send_time;
+  /// `UplinkMark::sent_bytes` of the packet.
+  std::uint64_t sent_bytes = 0;
+  /// Its time in the bottleneck, correct to within `jitter`.
+  Duration queue_delay{};
+  Duration jitter{};
+  std::optional<RateSample> rate_sample;
+};
 
 /// The bottleneck is a FIFO queue, so everything that the uplink sent between two packets of this
 /// path passed it between their arrivals, whichever connection it belonged to.
 class RateSampler {
  public:
-  void count_packet(bool is_lost) { ++(is_lost ? lost_count_ : acked_count_); }
+  void count_acked_packet() { ++acked_count_; }
+  /// Call for each ack that has a new highest packet, after counting its packets.
   /// `one_way_delay` is that of `packet`, clock offset included.
-  std::optional<RateSample> add_arrival(Instant now, const SentPacket& packet,
-                                        Duration one_way_delay, Duration round_trip_time);
+  UplinkFeedback add_arrival(Instant now, const SentPacket& packet, std::uint64_t packet_number,
+                             Duration one_way_delay, Duration round_trip_time);
 
  private:
+  /// A packet's passage, and the path's counts up to it.
   struct Anchor {
     Instant send_time = Instant::min();
-    Duration one_way_delay{};
+    Duration queue_delay{};
     std::uint64_t sent_bytes = 0;
+    std::uint64_t sent_count = 0;
+    std::uint64_t acked_count = 0;
   };
 
-  Anchor anchor_;
+  void update_run_start(const UplinkMark& mark, const Anchor& end, Duration round_trip_time);
+  std::optional<RateSample> measure_run(const UplinkMark& mark, const Anchor& end, Duration jitter,
+                                        Duration round_trip_time);
+
+  Anchor run_start_;
+  Anchor previous_;
   WindowedMinimum minimum_delay_;
   /// The delay of packets that had none of the sender's own ahead of them.
   DelayEstimator idle_delay_;
-  std::uint32_t acked_count_ = 0;
-  std::uint32_t lost_count_ = 0;
+  std::uint64_t acked_count_ = 0;
 };
 
 }  // namespace pullwire

@@ -107,10 +107,8 @@ bool SenderPath::handle_ack(Instant now, const AckFrame& frame, Instant arrival_
   forward_delay_.add_sample(
       now, std::max(unqueued_delay, minimum_delay_.get_minimum() - kTimerGranularity));
   excess_delay_ = std::max(Duration(), unqueued_delay - forward_delay_.get_mean());
-  if (const auto sample =
-          rate_sampler_.add_arrival(now, *highest, one_way_delay, round_trip_time)) {
-    get_uplink().add_sample(now, *sample);
-  }
+  get_uplink().add_feedback(now, rate_sampler_.add_arrival(now, *highest, frame.ranges[0].end - 1,
+                                                           one_way_delay, round_trip_time));
   return true;
 }
 
@@ -121,14 +119,12 @@ void SenderPath::handle_trimmed(Instant now, std::uint32_t truncated_number) {
 
 void SenderPath::handle_packet_acked(const SentPacket& packet) {
   mtu_search_.handle_packet_acked(event_time_, packet.wire_size);
+  rate_sampler_.count_acked_packet();
   if (packet.is_mtu_probe) {
     return;
   }
-  if (packet.state == SentPacket::State::in_flight) {
-    get_uplink().remove_packet(packet.wire_size);
-  }
+  get_uplink().handle_acked(packet);
   queue_.mark_acked(packet.positions);
-  rate_sampler_.count_packet(false);
   loss_rate_ -= loss_rate_ * kLossRateGain;
 }
 
@@ -136,14 +132,13 @@ void SenderPath::handle_packet_lost(const SentPacket& packet) {
   if (packet.is_mtu_probe) {
     return;
   }
-  get_uplink().remove_packet(packet.wire_size);
+  get_uplink().handle_lost(packet, is_writing_off_);
   context_.statistics.retransmitted_bytes += queue_.mark_lost(packet.positions);
   mtu_search_.handle_packet_lost(event_time_, packet.wire_size);
   has_new_loss_ = true;
   ++statistics_.lost_packets;
   // A timeout may mean a cut path or a lost ack; only a gap proves a loss on a working path.
   if (!is_writing_off_) {
-    rate_sampler_.count_packet(true);
     loss_rate_ += (1 - loss_rate_) * kLossRateGain;
   }
 }

@@ -137,7 +137,7 @@ Instant SenderSession::send_data(Instant now, TransmitQueue& output) {
       break;
     }
     SenderPath& path = *share.path;
-    const UplinkModel& uplink = path.get_uplink();
+    UplinkModel& uplink = path.get_uplink();
     const Duration round_trip_time = path.get_round_trip_time(paths_.get_reply_path());
     const std::uint64_t allowance = uplink.get_allowance(now, burst_time, round_trip_time);
     std::uint64_t sent_bytes = 0;
@@ -153,6 +153,7 @@ Instant SenderSession::send_data(Instant now, TransmitQueue& output) {
       sent_bytes += wire_size;
     }
     if (sent_bytes < share.bytes) {
+      uplink.mark_limited();
       deadline = std::min(deadline, uplink.get_next_send_time(burst_time, round_trip_time));
     }
   }

@@ -3,31 +3,21 @@
 
 #include <cstdint>
 
-#include "path/sent_packets.hpp"
+#include "path/loss_classifier.hpp"
+#include "sender/competing_window.hpp"
+#include "sender/rate_sampler.hpp"
 
 namespace pullwire {
 
-/// How fast a run of packets came out of the uplink's bottleneck.
-struct RateSample {
-  /// Bytes per second at which the run arrived, and at which it was sent.
-  double arrival_rate = 0;
-  double send_rate = 0;
-  /// One-way delay of its last packet above the path's minimum, less the path's jitter.
-  Duration queue_delay{};
-  Duration round_trip_time{};
-  /// False for a run so short that `arrival_rate` is only a lower bound.
-  bool is_precise = false;
-  /// Whether it lost too many packets for random loss.
-  bool has_heavy_loss = false;
-};
-
-/// Models the bottleneck as a FIFO queue that drains at the estimated rate. Random loss and idle
-/// gaps leave the estimate alone; a growing queue or heavy loss lowers it.
+/// Models the bottleneck as a FIFO queue that drains at the estimated rate, corrects that queue by
+/// each measured delay, and sends while it is short. If the link is faster than the estimate, the
+/// corrections make room for more, which probes for the rate. Random loss and idle gaps leave the
+/// estimate alone. journal/uplink-model.md has the measurements.
 class UplinkModel {
  public:
   /// Returns bytes per second.
   double get_rate() const { return rate_; }
-  double get_pacing_rate() const { return rate_ * gain_; }
+  double get_pacing_rate() const;
   /// Returns how long a packet sent now would wait in the bottleneck.
   Duration get_queue_delay(Instant now) const { return std::max(Duration(), drain_time_ - now); }
 
@@ -35,28 +25,68 @@ class UplinkModel {
   std::uint64_t get_allowance(Instant now, Duration burst_time, Duration round_trip_time) const;
   /// Returns when the next burst is due, or kNever if an ack must come first.
   Instant get_next_send_time(Duration burst_time, Duration round_trip_time) const;
+  /// Notes that the sender has more to send than its allowance.
+  void mark_limited() { round_.was_limited = true; }
 
   UplinkMark add_packet(Instant now, std::uint32_t wire_size);
-  /// Called once per packet, when it is acked or lost.
-  void remove_packet(std::uint32_t wire_size) { bytes_in_flight_ -= wire_size; }
-  void add_sample(Instant now, const RateSample& sample);
+  /// `packet.state` is the one before the ack.
+  void handle_acked(const SentPacket& packet);
+  /// `is_timeout` is whether no later packet arrived, so that the path may be cut.
+  void handle_lost(const SentPacket& packet, bool is_timeout);
+  void add_feedback(Instant now, const UplinkFeedback& feedback);
 
  private:
   static constexpr double kInitialRate = 100_mbit;
-  static constexpr double kStartupGain = 2;
+  static constexpr double kInitialWindow = 128 * 1024;
 
-  std::uint64_t get_window(Duration round_trip_time) const;
+  /// Ends with the ack of a packet that was sent after it began.
+  struct Round {
+    std::uint64_t end_bytes = 0;
+    Duration min_queue_delay = Duration::max();
+    Duration max_queue_delay = Duration::min();
+    bool was_limited = false;
+    bool had_loss = false;
+  };
+
+  bool is_accelerating() const;
+  Duration get_target_delay(Duration round_trip_time) const;
+  double get_window(Duration round_trip_time) const;
+  /// Returns the time from which the modelled queue has room for another `burst_time`.
+  Instant get_queue_release_time(Duration round_trip_time) const;
+  void update_rate(const RateSample& sample);
+  void correct_queue(const UplinkFeedback& feedback);
+  void finish_round(Instant now, const UplinkFeedback& feedback);
+  void back_off(double overflow_share);
 
   double rate_ = kInitialRate;
-  double gain_ = kStartupGain;
   /// The highest rate that samples support; until there are any, `rate_` is a guess.
   double proven_rate_ = 0;
-  bool is_in_startup_ = true;
+  /// The estimate when the bottleneck was last met; 0 until then.
+  double saturated_rate_ = 0;
+  /// The estimate when the queue was last short.
+  double uncontended_rate_ = kInitialRate;
+  /// The bytes in flight that need no proven rate.
+  double initial_window_ = kInitialWindow;
+  /// Scales the queue and the bursts down to a buffer that has overflowed.
+  double queue_scale_ = 1;
+  std::uint32_t clean_round_count_ = 0;
+  /// The pacing rate that fills the competing window.
+  double competing_rate_ = 0;
+  LossClassifier losses_;
+  CompetingWindow competing_window_;
+  Round round_;
+
   Instant drain_time_;
   Instant pacing_time_;
-  Instant gain_expiry_;
   Instant busy_start_time_;
+  /// When the queue was last seen empty, or emptied on purpose.
+  Instant empty_time_;
+  bool is_emptying_ = false;
+  Instant acked_busy_start_time_ = Instant::min();
+  /// Positions in the cumulative count of `sent_bytes_`.
   std::uint64_t busy_start_bytes_ = 0;
+  std::uint64_t corrected_bytes_ = 0;
+  std::uint64_t backoff_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t bytes_in_flight_ = 0;
 };
