@@ -6,6 +6,9 @@
 namespace pullwire {
 namespace {
 
+constexpr std::size_t kMaxSmallSize = 32 << 10;
+constexpr std::size_t kMaxCachedBytes = 4 << 20;
+
 struct SizeClass {
   std::size_t index;
   std::size_t capacity;
@@ -25,7 +28,9 @@ Buffer BufferPool::allocate_buffer(std::size_t size) {
   const SizeClass size_class = get_size_class(size);
   Buffer buffer;
   buffer.size_ = size;
-  if (size_class.index < free_lists_.size() && !free_lists_[size_class.index].empty()) {
+  if (size > kMaxSmallSize) {
+    buffer.storage_ = arena_->allocate_bytes(size);
+  } else if (size_class.index < free_lists_.size() && !free_lists_[size_class.index].empty()) {
     buffer.storage_ = std::move(free_lists_[size_class.index].back());
     free_lists_[size_class.index].pop_back();
     cached_bytes_ -= size_class.capacity;
@@ -37,7 +42,8 @@ Buffer BufferPool::allocate_buffer(std::size_t size) {
 
 void BufferPool::recycle_buffer(Buffer buffer) {
   const SizeClass size_class = get_size_class(buffer.size_);
-  if (!buffer.storage_ || cached_bytes_ + size_class.capacity > max_cached_bytes_) {
+  if (!buffer.storage_ || buffer.size_ > kMaxSmallSize ||
+      cached_bytes_ + size_class.capacity > kMaxCachedBytes) {
     return;
   }
   if (buffer.storage_.use_count() > 1) {

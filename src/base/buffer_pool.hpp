@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "base/buffer_arena.hpp"
+
 namespace pullwire {
 
 /// Owns uninitialised bytes. It may be destroyed without its pool.
@@ -21,16 +23,16 @@ class Buffer {
   std::size_t size_ = 0;
 };
 
-/// Free lists by size class. Not thread-safe.
+/// Free lists by size class for small buffers; large ones come from `arena`. Not thread-safe.
 class BufferPool {
  public:
-  explicit BufferPool(std::size_t max_cached_bytes) : max_cached_bytes_(max_cached_bytes) {}
+  explicit BufferPool(std::shared_ptr<BufferArena> arena) : arena_(std::move(arena)) {}
 
   Buffer allocate_buffer(std::size_t size);
   void recycle_buffer(Buffer buffer);
 
  private:
-  std::size_t max_cached_bytes_;
+  std::shared_ptr<BufferArena> arena_;
   std::size_t cached_bytes_ = 0;
   std::vector<std::vector<std::shared_ptr<std::byte[]>>> free_lists_;
 };

@@ -50,8 +50,9 @@ ReceiverCore::ReceiverCore(const BudgetConfig& config, ReceiptStore& store, Rand
     : id_(random.draw_value<UniqueId>()),
       budget_(std::make_unique<Budget>(config)),
       delivery_queue_(store, budget_->get_memory()) {
+  const auto arena = std::make_shared<BufferArena>(config.memory_budget / 2);
   for (std::uint32_t index = 0; index < config.shard_count; ++index) {
-    shards_.push_back(std::make_unique<ReceiverShard>(index, *budget_, store, random));
+    shards_.push_back(std::make_unique<ReceiverShard>(index, *budget_, store, random, arena));
   }
 }
 

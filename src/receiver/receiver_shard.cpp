@@ -19,13 +19,12 @@ constexpr Duration kSenderRetention = 10min;
 }  // namespace
 
 ReceiverShard::ReceiverShard(std::uint32_t index, Budget& budget, const ReceiptStore& store,
-                             RandomSource& random)
+                             RandomSource& random, std::shared_ptr<BufferArena> arena)
     : index_(index),
       store_id_(store.get_id()),
       is_store_durable_(store.is_durable()),
       context_(std::make_unique<ShardContext>(
-          ShardContext{budget, budget.get_memory(), random,
-                       BufferPool(budget.get_memory().get_budget() / 4 / budget.get_shard_count()),
+          ShardContext{budget, budget.get_memory(), random, BufferPool(std::move(arena)),
                        ReceiptWriter([this](StreamRecord& stream, const Receipt& receipt) {
                          if (stream.owner != nullptr) {
                            stream.owner->handle_receipt(now_, stream, receipt);

@@ -32,7 +32,7 @@ struct ReceiptBatch {
 class ReceiverShard {
  public:
   ReceiverShard(std::uint32_t index, Budget& budget, const ReceiptStore& store,
-                RandomSource& random);
+                RandomSource& random, std::shared_ptr<BufferArena> arena);
   ~ReceiverShard();
 
   /// Opens a session and returns the handshake's reply, which may be a refusal. `receipts` is

@@ -38,7 +38,7 @@ void PayloadPool::trim_cache(Instant now) {
     const std::lock_guard lock(mutex_);
     next_trim_time_ = now + kTrimInterval;
     if (!std::exchange(was_used_, false)) {
-      pool_ = BufferPool(kMaxCachedBytes);
+      pool_ = make_pool();
     }
   }
 }

@@ -19,10 +19,10 @@ class PayloadPool {
 
  private:
   struct Owner;
-  static constexpr std::size_t kMaxCachedBytes = 16_MiB;
+  static BufferPool make_pool() { return BufferPool(std::make_shared<BufferArena>(16_MiB)); }
 
   std::mutex mutex_;
-  BufferPool pool_{kMaxCachedBytes};
+  BufferPool pool_ = make_pool();
   bool was_used_ = false;
   Instant next_trim_time_;
 };
