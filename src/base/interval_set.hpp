@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/small_vector.hpp"
 #include "pullwire/types.hpp"
 
 namespace pullwire {
@@ -41,7 +42,7 @@ class IntervalSet {
   bool operator==(const IntervalSet&) const = default;
 
  private:
-  std::vector<Interval> intervals_;
+  SmallVector<Interval, 2> intervals_;
 };
 
 }  // namespace pullwire

@@ -114,7 +114,10 @@ std::map<std::string, std::vector<Receipt>> ReceiptTable::export_senders() const
 
 void ReceiptTable::insert_receipt(const Receipt& receipt) {
   const Key key{receipt.stream_id, receipt.sequences.begin, receipt.sequences.end};
-  if (senders_[receipt.sender_name].try_emplace(key, receipt).second) {
+  std::map<Key, Receipt>& receipts = senders_[receipt.sender_name];
+  const std::size_t previous_count = receipts.size();
+  receipts.try_emplace(receipts.end(), key, receipt);
+  if (receipts.size() != previous_count) {
     encoded_size_ += estimate_size(receipt);
   }
 }

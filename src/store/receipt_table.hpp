@@ -3,6 +3,7 @@
 
 #include <map>
 #include <tuple>
+#include <unordered_map>
 
 #include "pullwire/receipts.hpp"
 #include "store/log_frame.hpp"
@@ -41,7 +42,7 @@ class ReceiptTable {
   void erase_receipts(const std::string& sender_name, const StreamId& stream_id,
                       std::uint64_t below);
 
-  std::map<std::string, std::map<Key, Receipt>> senders_;
+  std::unordered_map<std::string, std::map<Key, Receipt>> senders_;
   std::uint64_t encoded_size_ = 0;
 };
 
