@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "crypto/aes_gcm.hpp"
 
 namespace pullwire {
@@ -102,6 +103,11 @@ class AesGcmProtector final : public PacketProtector {
       previous_open_key_ = std::exchange(open_key_, std::move(next_open_key_));
     }
     return true;
+  }
+
+  void prefetch_keys() const override {
+    prefetch_objects(open_key_.get());
+    prefetch_objects(&seal_key_);
   }
 
   bool is_exhausted() const override { return forgery_count_ >= options_.max_forgery_count; }

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "base/prefetch.hpp"
 #include "path/packet_builder.hpp"
 
 namespace pullwire {
@@ -83,6 +84,13 @@ bool ReceiverSession::is_alive(Instant now) const {
 std::uint64_t ReceiverSession::get_end_sequence() const {
   // The second window allows for a status that is overtaken by data.
   return std::min(completed_sequence_ + 2 * kMaxPendingMessages, kMaxCounter);
+}
+
+void ReceiverSession::prefetch_state() const {
+  prefetch_objects(paths_.data(), paths_.size());
+  prefetch_objects(&sender_);
+  prefetch_objects(reassembly_.get_streams().back().record);
+  peer_.protector->prefetch_keys();
 }
 
 Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {

@@ -38,6 +38,8 @@ class ReceiverSession {
   /// Returns whether the sender may send without waiting for admission, for the attach reply.
   bool tell_first_window(Instant now);
 
+  /// Starts loading what the session points to into the cache.
+  void prefetch_state() const;
   /// An error ends the session.
   Status handle_datagram(Instant now, const Datagram& datagram);
   /// Takes a receipt that the store now has.

@@ -2,6 +2,7 @@
 #include "receiver/receiver_shard.hpp"
 
 #include "base/containers.hpp"
+#include "base/prefetch.hpp"
 #include "receiver/position_comparison.hpp"
 #include "receiver/receiver_session.hpp"
 
@@ -58,6 +59,24 @@ void ReceiverShard::check_sessions(Instant now,
       end_session(now, session, status.error());
     }
   }
+}
+
+void ReceiverShard::prefetch_sessions(std::span<const Datagram> datagrams) {
+  prefetched_sessions_.clear();
+  std::optional<std::uint32_t> previous_number;
+  for (const Datagram& datagram : datagrams) {
+    if (get_packet_kind(datagram.bytes) != PacketKind::protected_packet) {
+      continue;
+    }
+    const std::uint32_t number = read_packet_header(datagram.bytes).session_id.number;
+    if (std::exchange(previous_number, number) == number) {
+      continue;
+    }
+    if (const auto found = sessions_.find(number); found != sessions_.end()) {
+      prefetch_objects(prefetched_sessions_.emplace_back(found->second.get()));
+    }
+  }
+  std::ranges::for_each(prefetched_sessions_, &ReceiverSession::prefetch_state);
 }
 
 void ReceiverShard::handle_datagram(Instant now, const Datagram& datagram, TransmitQueue& output) {

@@ -41,6 +41,8 @@ class ReceiverShard {
   std::vector<std::byte> attach_sender(Instant now, IncomingHandshake handshake,
                                        const Result<SenderReceipts>& receipts);
 
+  /// Optional. Overlaps the cache misses that `handle_datagram` would take one by one.
+  void prefetch_sessions(std::span<const Datagram> datagrams);
   /// Takes any datagram that is not a handshake packet. May queue a reset hint.
   void handle_datagram(Instant now, const Datagram& datagram, TransmitQueue& output);
   /// Takes back, and empties, settled deliveries whose `sender->shard_index` is this shard's.
@@ -103,6 +105,7 @@ class ReceiverShard {
   std::unordered_map<std::uint32_t, std::unique_ptr<ReceiverSession>> sessions_;
   /// Caches the result of `find_session`.
   ReceiverSession* recent_session_ = nullptr;
+  std::vector<const ReceiverSession*> prefetched_sessions_;
   /// Close frames that wait for the next `poll_transmit`.
   TransmitQueue close_packets_;
   std::vector<Grant> grants_;
