@@ -3,11 +3,14 @@
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
+#include <vector>
+
 namespace pullwire {
 namespace {
 
 constexpr std::size_t kGranularity = 1024;
 constexpr std::size_t kRegionSize = std::size_t{32} << 20U;
+constexpr std::size_t kPageSize = 4096;
 constexpr std::size_t kHugePageSize = std::size_t{2} << 20U;
 
 constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
@@ -34,6 +37,16 @@ std::shared_ptr<std::byte[]> BufferArena::allocate_bytes(std::size_t size) {
   return {begin, [arena = shared_from_this(), extent_size](std::byte* bytes) {
             arena->free_extent(bytes, extent_size);
           }};
+}
+
+void BufferArena::prefault_bytes(std::size_t size) {
+  std::vector<std::shared_ptr<std::byte[]>> buffers;
+  while (buffers.size() * kHugePageSize < size) {
+    std::byte* bytes = buffers.emplace_back(allocate_bytes(kHugePageSize)).get();
+    for (std::size_t offset = 0; offset < kHugePageSize; offset += kPageSize) {
+      bytes[offset] = {};
+    }
+  }
 }
 
 std::size_t BufferArena::get_mapped_size() const {

@@ -21,6 +21,8 @@ class BufferArena : public std::enable_shared_from_this<BufferArena> {
 
   /// Returns `size` uninitialised bytes; `size` is not 0. Throws std::bad_alloc, like `new`.
   std::shared_ptr<std::byte[]> allocate_bytes(std::size_t size);
+  /// Touches `size` free bytes, so that later buffers take no page fault. It may take long.
+  void prefault_bytes(std::size_t size);
   /// Returns the total size of the regions.
   std::size_t get_mapped_size() const;
 

@@ -56,7 +56,6 @@ class Budget {
   explicit Budget(const BudgetConfig& config);
 
   std::uint64_t get_max_message_size() const { return config_.max_message_size; }
-  std::uint32_t get_shard_count() const { return config_.shard_count; }
   MemoryLedger& get_memory() { return memory_; }
   BudgetConfig get_config() const;
   void set_link_rate(std::uint64_t link_rate);

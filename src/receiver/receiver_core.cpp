@@ -49,10 +49,10 @@ Status ReceiverCore::validate_policy(const SenderPolicy& policy) {
 ReceiverCore::ReceiverCore(const BudgetConfig& config, ReceiptStore& store, RandomSource& random)
     : id_(random.draw_value<UniqueId>()),
       budget_(std::make_unique<Budget>(config)),
+      arena_(std::make_shared<BufferArena>(config.memory_budget / 2)),
       delivery_queue_(store, budget_->get_memory()) {
-  const auto arena = std::make_shared<BufferArena>(config.memory_budget / 2);
   for (std::uint32_t index = 0; index < config.shard_count; ++index) {
-    shards_.push_back(std::make_unique<ReceiverShard>(index, *budget_, store, random, arena));
+    shards_.push_back(std::make_unique<ReceiverShard>(index, *budget_, store, random, arena_));
   }
 }
 

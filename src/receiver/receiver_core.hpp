@@ -32,6 +32,7 @@ class ReceiverCore {
   std::uint32_t get_shard_index(std::string_view sender_name) const;
   ReceiverShard& get_shard(std::uint32_t index) { return *shards_[index]; }
   DeliveryQueue& get_delivery_queue() { return delivery_queue_; }
+  BufferArena& get_arena() { return *arena_; }
 
   Status set_link_rate(std::uint64_t link_rate);
   Status set_memory_budget(std::uint64_t memory_budget);
@@ -43,6 +44,7 @@ class ReceiverCore {
  private:
   UniqueId id_;
   std::unique_ptr<Budget> budget_;
+  std::shared_ptr<BufferArena> arena_;
   DeliveryQueue delivery_queue_;
   std::vector<std::unique_ptr<ReceiverShard>> shards_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "runtime/options.hpp"
 
@@ -18,6 +19,8 @@ constexpr std::size_t kAttachWorkerCount = 4;
 constexpr std::size_t kMaxQueuedAttachCount = 1024;
 // Anyone can make a handshake fail, so the reports are limited.
 constexpr std::size_t kMaxFailureReportsPerSecond = 20;
+// See journal/message-buffers.md.
+constexpr std::uint64_t kPrefaultSizePerSender = 128_KiB;
 constexpr Duration kDrainPollInterval = 1ms;
 
 Status validate_options(const ReceiverOptions& options) {
@@ -90,6 +93,7 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
       engine_(std::move(options.credentials), std::move(options.key_log)),
       core_(config, *store_, random_),
       addresses_(listeners.get_addresses()),
+      max_prefault_size_(std::min(config.memory_budget / 4, config.link_rate / 16)),
       listeners_(std::move(listeners)) {}
 
 ReceiverRuntime::~ReceiverRuntime() {
@@ -129,7 +133,7 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
 }
 
 void ReceiverRuntime::queue_attach(HandshakeThread& thread, IncomingHandshake handshake) {
-  ++handshake_count_;
+  prefault_buffers(++handshake_count_);
   const std::uint64_t handshake_id = handshake.handshake_id;
   const std::string& name = handshake.peer.name;
   Worker& worker = *attach_workers_[std::hash<std::string>()(name) % attach_workers_.size()];
@@ -146,6 +150,14 @@ void ReceiverRuntime::queue_attach(HandshakeThread& thread, IncomingHandshake ha
   worker.post_task([this, &thread, handshake_id, shared] {
     thread.post_reply(handshake_id, attach_sender(std::move(*shared)));
   });
+}
+
+void ReceiverRuntime::prefault_buffers(std::uint64_t handshake_count) {
+  const std::uint64_t size = handshake_count * kPrefaultSizePerSender;
+  if (std::has_single_bit(size) && size >= 2_MiB && size / 2 < max_prefault_size_) {
+    prefault_worker_.post_task(
+        [this, size] { core_.get_arena().prefault_bytes(std::min(size, max_prefault_size_)); });
+  }
 }
 
 std::vector<std::byte> ReceiverRuntime::attach_sender(IncomingHandshake handshake) {
@@ -273,6 +285,7 @@ Status ReceiverRuntime::close(Duration timeout) {
   }
   std::ranges::for_each(handshake_threads_, &HandshakeThread::stop);
   std::ranges::for_each(attach_workers_, &Worker::stop);
+  prefault_worker_.stop();
   bool is_complete = true;
   for (const auto& thread : shard_threads_) {
     is_complete &= thread->stop();

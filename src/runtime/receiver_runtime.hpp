@@ -32,6 +32,8 @@ class ReceiverRuntime {
  private:
   Status start_threads(std::uint32_t shard_count);
   void queue_attach(HandshakeThread& thread, IncomingHandshake handshake);
+  /// Grows the resident part of the buffer arena with the number of senders, in the background.
+  void prefault_buffers(std::uint64_t handshake_count);
   /// Runs on an attach worker and returns the handshake's reply.
   std::vector<std::byte> attach_sender(IncomingHandshake handshake);
   Result<SenderReceipts> admit_sender(const AuthenticatedPeer& peer);
@@ -50,6 +52,8 @@ class ReceiverRuntime {
   std::vector<std::unique_ptr<HandshakeThread>> handshake_threads_;
   /// Each sender name has one worker, so that its attaches keep their order.
   std::vector<std::unique_ptr<Worker>> attach_workers_;
+  const std::uint64_t max_prefault_size_;
+  Worker prefault_worker_{"pullwire-memory"};
 
   std::atomic<std::uint64_t> handshake_count_ = 0;
   std::atomic<std::uint64_t> failed_handshake_count_ = 0;
