@@ -8,9 +8,12 @@ namespace {
 constexpr std::size_t kReadBufferCount = 64;
 // A busy thread runs once per tick instead of once per input, because a wake-up costs as much as
 // a dozen packets. See journal/receiver-threads.md.
-constexpr Duration kTickInterval = 250us;
-// Bounds the time for which reading holds up grants and acknowledgements.
-constexpr Duration kMaxReadTime = 200us;
+constexpr Duration kMinTickInterval = 500us;
+// A longer tick covers more messages with each session's control packet, so the tick grows until
+// sending takes one part in this many.
+constexpr int kTicksPerWriteTime = 3;
+// Also bounds the time for which reading holds up grants and acknowledgements.
+constexpr Duration kMaxTickInterval = 4ms;
 
 /// Tells whether inputs come often enough for ticks to save wake-ups.
 class LoadMeter {
@@ -27,7 +30,7 @@ class LoadMeter {
 
  private:
   static constexpr Duration kWindow = 10ms;
-  static constexpr std::size_t kBusyInputCount = 4 * kWindow / kTickInterval;
+  static constexpr std::size_t kBusyInputCount = 4 * kWindow / kMinTickInterval;
 
   Instant window_end_;
   std::size_t input_count_ = 0;
@@ -90,11 +93,12 @@ void ShardThread::run_loop() {
     input_count += read_sockets();
     const Instant deadline = produce_output();
     const bool is_busy = load_meter.record_inputs(start_time, input_count);
-    if (has_unread_datagrams_ || deadline <= start_time) {
+    if (deadline <= start_time) {
       continue;
     }
     if (is_busy && input_count > 0) {
-      std::this_thread::sleep_until(start_time + kTickInterval);
+      std::this_thread::sleep_until(start_time + std::clamp(write_time_ * kTicksPerWriteTime,
+                                                            kMinTickInterval, kMaxTickInterval));
     } else {
       mailbox_.wait_for_input(poll_entries, deadline);
     }
@@ -118,21 +122,23 @@ std::size_t ShardThread::handle_mailbox() {
 }
 
 std::size_t ShardThread::read_sockets() {
-  const Instant end_time = read_clock() + kMaxReadTime;
+  const Instant end_time = read_clock() + kMaxTickInterval;
   std::size_t datagram_count = 0;
-  do {
-    has_unread_datagrams_ = false;
+  bool has_more = true;
+  while (has_more && read_clock() < end_time) {
+    has_more = false;
     for (std::uint32_t socket_index = 0; socket_index < sockets_.size(); ++socket_index) {
       const auto datagrams = reader_.read_datagrams(*sockets_[socket_index], socket_index);
-      has_unread_datagrams_ |= reader_.is_full();
+      has_more |= reader_.is_full();
       datagram_count += datagrams.size();
       const std::lock_guard lock(mutex_);
+      shard_.prefetch_sessions(datagrams);
       const Instant now = read_clock();
       for (const Datagram& datagram : datagrams) {
         dispatch_datagram(now, datagram);
       }
     }
-  } while (has_unread_datagrams_ && read_clock() < end_time);
+  }
   return datagram_count;
 }
 
@@ -167,7 +173,9 @@ Instant ShardThread::produce_output() {
   });
   inbox_.publish_events(events_);
   inbox_.publish_deliveries(deliveries_);
+  const Instant write_start_time = read_clock();
   writer_.write_datagrams(output_, sockets_);
+  write_time_ += (read_clock() - write_start_time - write_time_) / 16;
   return deadline;
 }
 

@@ -73,7 +73,8 @@ class ShardThread {
   DeliveryList settlements_;
   DeliveryList deliveries_;
   std::vector<Event> events_;
-  bool has_unread_datagrams_ = false;
+  /// The moving average of the time that one round spends sending.
+  Duration write_time_{};
 
   std::atomic<bool> is_stopping_ = false;
   Worker commit_worker_{"pullwire-commit"};

@@ -96,6 +96,7 @@ class SenderSession {
 
   std::uint64_t status_number_ = 0;
   bool is_status_due_ = true;
+  Instant status_time_;
   /// `spent + backlog` and the reply path of the last status.
   std::uint64_t reported_demand_ = 0;
   std::uint8_t reported_reply_path_ = 0;

@@ -105,7 +105,12 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
 
   deadline = std::min(deadline, send_data(now, output));
   const std::uint64_t demand = get_backlog() + announced_bytes_;
-  is_status_due_ |= demand > credit_.get_held() && credit_.get_spent() + demand > reported_demand_;
+  if (demand > credit_.get_held() && credit_.get_spent() + demand > reported_demand_) {
+    // A lagging receiver would read several requests at once, and each adds to its load.
+    const Instant request_time = status_time_ + receiver_lag_;
+    is_status_due_ |= now >= request_time;
+    deadline = std::min(deadline, is_status_due_ ? kNever : request_time);
+  }
   if (SenderPath* path = paths_.get_control_path()) {
     while (is_status_due_ || is_waiting_list_due()) {
       send_control_packet(now, *path, false, output);
@@ -313,6 +318,7 @@ void SenderSession::write_status(Instant now, ByteWriter& writer) {
       write_frame(writer, *write_off);
     }
   }
+  status_time_ = now;
   reported_demand_ = status.spent + status.backlog;
   reported_reply_path_ = status.reply_path;
   is_status_due_ = false;
