@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.hpp"
 #include "budget/memory_ledger.hpp"
 #include "receiver/stream_receipts.hpp"
 
@@ -49,6 +50,10 @@ void DeliveryQueue::release_delivery(std::unique_ptr<Delivery> delivery) {
 std::unique_ptr<Delivery> DeliveryQueue::pop_first_transmissions(Instant now, std::size_t end_count,
                                                                  DeliveryList& handed) {
   const std::scoped_lock lock(queue_mutex_);
+  // An I/O thread wrote these last, so each would be a cache miss.
+  for (std::size_t index = 0; index < std::min(queue_.size(), end_count - handed.size()); ++index) {
+    prefetch_objects(queue_[index].get());
+  }
   std::unique_ptr<Delivery> repeat;
   std::uint64_t bytes = 0;
   for (; !repeat && !queue_.empty() && handed.size() < end_count; queue_.pop_front()) {

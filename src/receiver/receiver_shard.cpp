@@ -104,6 +104,9 @@ void ReceiverShard::handle_datagram(Instant now, const Datagram& datagram, Trans
 void ReceiverShard::handle_settlements(Instant now, DeliveryList& deliveries) {
   now_ = now;
   for (const auto& delivery : deliveries) {
+    prefetch_objects(delivery.get());
+  }
+  for (const auto& delivery : deliveries) {
     settle_delivery(now, *delivery);
   }
   deliveries.clear();

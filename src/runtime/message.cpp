@@ -1,4 +1,5 @@
 #include "base/check.hpp"
+#include "base/prefetch.hpp"
 #include "pullwire/receiver.hpp"
 #include "runtime/inbox.hpp"
 
@@ -23,7 +24,11 @@ Message::~Message() {
 }
 
 std::span<const std::byte> Message::payload() const {
-  return get_delivery().payload.get_bytes();
+  // The hardware prefetcher needs about this much before it has found the stream.
+  constexpr std::size_t kPrefetchSize = 2048;
+  const std::span<const std::byte> bytes = get_delivery().payload.get_bytes();
+  prefetch_objects(bytes.data(), std::min(bytes.size(), kPrefetchSize));
+  return bytes;
 }
 
 SharedPayload Message::share_payload() const {
