@@ -48,35 +48,44 @@ bool LinkEstimator::has_common_delay() {
   return excess_seconds > std::max(0.001, to_seconds(buffer_time_) * TUNE(lth, 0.5));
 }
 
-bool LinkEstimator::has_overflow_loss(Instant now) {
+std::optional<double> LinkEstimator::find_overflow_rate(Instant now, double arrival_rate) {
   if (now < loss_round_start_) {
-    return false;
+    return std::nullopt;
   }
   const std::uint64_t lost_bytes =
       interval_.lost_bytes - std::min(interval_.lost_bytes, interval_.late_bytes);
   losses_.count_packets(interval_.arrived_bytes / kBaseDatagramSize,
                         lost_bytes / kBaseDatagramSize);
+  max_arrival_rate_ = std::max(max_arrival_rate_, arrival_rate);
   if (now < loss_round_start_ + kLossRound) {
-    return false;
+    return std::nullopt;
   }
   const bool is_overflow = losses_.finish_round().has_value();
   loss_round_start_ = is_overflow ? now + kLossRound : now;
-  return is_overflow;
+  // After a stall of the receiver the backlog arrives at the full rate, which clears the link.
+  const double max_arrival_rate = std::exchange(max_arrival_rate_, 0);
+  return is_overflow ? std::optional(max_arrival_rate) : std::nullopt;
 }
 
 void LinkEstimator::finish_interval(Instant now) {
   const double elapsed_seconds = to_seconds(now - interval_start_);
   const double arrival_rate = static_cast<double>(interval_.arrived_bytes) / elapsed_seconds;
-  const bool has_many_senders = interval_.session_change_count >= kMinSampleCount;
-  const bool has_delay = has_many_senders && has_common_delay();
-  const bool has_loss = has_many_senders && has_overflow_loss(now);
-  if (has_delay || has_loss) {
+  std::optional<double> limit;
+  if (interval_.session_change_count >= kMinSampleCount) {
+    limit = find_overflow_rate(now, arrival_rate);
+    if (has_common_delay()) {
+      limit = arrival_rate;
+    }
+  }
+  if (limit && kBackoffFactor * *limit < rate_) {
     congestion_time_ = now;
-    rate_ = std::clamp(kBackoffFactor * arrival_rate, kMaxDecreaseFactor * rate_, rate_);
+    rate_ = std::max(kBackoffFactor * *limit, kMaxDecreaseFactor * rate_);
+  } else if (limit) {
+    // The queue is draining.
   } else if (arrival_rate >= kTestedFraction * rate_) {
     // The increase accelerates, so that the estimate lingers near a limit but leaves a stale one.
     const double calm_intervals = to_seconds(now - congestion_time_) / elapsed_seconds;
-    rate_ *= 1 + std::min(TUNE(lmax, 0.1), TUNE(la, 0.002) + TUNE(lb, 0.0002) * calm_intervals);
+    rate_ *= 1 + std::min(TUNE(lmax, 0.1), TUNE(la, 0.002) + TUNE(lb, 0.0006) * calm_intervals);
   } else {
     rate_ *= 1 + kIdleGrowth * elapsed_seconds;
   }

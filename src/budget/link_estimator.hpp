@@ -33,7 +33,8 @@ class LinkEstimator {
  private:
   void finish_interval(Instant now);
   bool has_common_delay();
-  bool has_overflow_loss(Instant now);
+  /// If a round with overflow losses has ended, returns the highest rate that arrived in it.
+  std::optional<double> find_overflow_rate(Instant now, double arrival_rate);
 
   double link_rate_;
   Duration buffer_time_;
@@ -45,6 +46,7 @@ class LinkEstimator {
   double baseline_delay_seconds_ = 0;
   LossClassifier losses_;
   Instant loss_round_start_;
+  double max_arrival_rate_ = 0;
 };
 
 }  // namespace pullwire

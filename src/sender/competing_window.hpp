@@ -44,12 +44,12 @@ class CompetingWindow {
       }
     } else if (round.was_queue_short) {
       suspend();
-    } else if (round.had_loss && !is_recovering_) {
+    } else if (round.had_loss && recovery_round_count_ == 0) {
       bytes_ = std::max(kMinBytes, bytes_ * kBackoffFactor);
-      is_recovering_ = true;
+      recovery_round_count_ = TUNE(rr, 1);
     } else {
       bytes_ += round.was_limited ? kIncreaseBytes + bytes_ * TUNE(mi, 0.0) : 0;
-      is_recovering_ = false;
+      recovery_round_count_ -= recovery_round_count_ != 0 ? 1 : 0;
     }
   }
 
@@ -64,7 +64,7 @@ class CompetingWindow {
   std::uint32_t long_round_count_ = 0;
   std::uint32_t short_round_count_ = 0;
   /// The losses of the round trip after a back-off belong to the same overflow.
-  bool is_recovering_ = false;
+  std::uint32_t recovery_round_count_ = 0;
 };
 
 }  // namespace pullwire

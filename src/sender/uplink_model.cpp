@@ -1,6 +1,7 @@
 #include "sender/uplink_model.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdio>
 
 #include "base/tune.hpp"
@@ -182,8 +183,12 @@ void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
   if (const std::optional<double> overflow_share = losses_.finish_round()) {
     back_off(*overflow_share);
   } else {
-    clean_round_count_ = std::min(clean_round_count_ + 1, kRecurrenceRounds);
-    queue_scale_ = std::min(1.0, queue_scale_ * (1 + kQueueScaleRecovery * clean_round_count_));
+    ++clean_round_count_;
+    const double recovery =
+        kQueueScaleRecovery * clean_round_count_ / std::pow(1 + overflow_count_, TUNE(op, 2));
+    queue_scale_ = std::min(1.0, queue_scale_ * (1 + recovery));
+    overflow_count_ =
+        queue_scale_ == 1 && clean_round_count_ > kRecurrenceRounds ? 0 : overflow_count_;
   }
 
   const Duration round_trip_time = now - feedback.send_time;
@@ -209,7 +214,9 @@ void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
 
 void UplinkModel::back_off(double overflow_share) {
   const double delivered_share = 1 - overflow_share;
-  if (std::exchange(clean_round_count_, 0) < kRecurrenceRounds) {
+  clean_round_count_ = 0;
+  overflow_count_ = std::min<std::uint32_t>(overflow_count_ + 1, TUNE(om, 8));
+  if (overflow_count_ > 1 || saturated_rate_ == 0) {
     queue_scale_ =
         std::max(kMinQueueScale, queue_scale_ * std::clamp(delivered_share, 0.25, TUNE(qs, 0.6)));
   }

@@ -70,6 +70,7 @@ class UplinkModel {
   /// Scales the queue and the bursts down to a buffer that has overflowed.
   double queue_scale_ = 1;
   std::uint32_t clean_round_count_ = 0;
+  std::uint32_t overflow_count_ = 0;
   /// The pacing rate that fills the competing window.
   double competing_rate_ = 0;
   LossClassifier losses_;
