@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMinTick = 250us;
 constexpr Duration kMemoryTick = 1ms;
 constexpr Duration kRebalanceInterval = 100ms;
+constexpr Duration kMinCalmTime = 20ms;
 
 }  // namespace
 
@@ -102,8 +103,7 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
 
   const Duration detection_time = standing_pool_.get_profile().detection_time;
   if (pacer_->get_backlog_time() > detection_time * TUNE(blt, 8)) {
-    calm_time_ =
-        std::max(calm_time_, now_ + from_seconds(to_seconds(detection_time) * TUNE(calm, 20)));
+    withdraw_conditional_credit();
   }
   ShardState& shard = shards_[shard_index];
   grants.clear();
@@ -134,7 +134,7 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
     if (now >= calm_time_ && TUNE(pre, 1) != 0) {
       pacer_->reserve_standing_credit(now, now - detection_time);
     }
-    calm_time_ = now + from_seconds(to_seconds(detection_time) * TUNE(calm, 20));
+    withdraw_conditional_credit();
   }
   if (!was_waiting && account.get_ungranted_demand() != 0 && now >= calm_time_) {
     account.unreserved_credit = account.demand.conditional_credit;
@@ -146,6 +146,12 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
     memory_requests_.push_back({update.index, update.requested_memory});
     ++shard.memory_request_count;
   }
+}
+
+void Budget::withdraw_conditional_credit() {
+  calm_time_ = now_ + kMinCalmTime +
+               from_seconds(to_seconds(standing_pool_.get_profile().distant_round_trip_time) *
+                            TUNE(calm, 3));
 }
 
 void Budget::admit_messages() {

@@ -88,6 +88,7 @@ class Budget {
 
   double get_buffer_bytes() const;
   void apply_update(Instant now, const AccountUpdate& update);
+  void withdraw_conditional_credit();
   void admit_messages();
   void post_grant(AccountIndex index, std::uint64_t memory = 0);
   Instant get_shard_deadline(Instant now, ShardState& shard);

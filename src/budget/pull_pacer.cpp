@@ -10,11 +10,11 @@ namespace pullwire {
 namespace {
 
 /// Leaves room for control packets, handshakes and the first bytes of an overflow.
-const double kLinkUtilization = TUNE(util, 0.985);
+const double kLinkUtilization = TUNE(util, 0.975);
 /// The part of the buffer that grants may fill; the rest absorbs errors in arrival times.
 const double kQueueFraction = TUNE(qf, 0.15);
 /// Fair shares sum to more than the link, so that the calendar always has a grant to place.
-const double kOvercommitment = TUNE(over, 1.15);
+const double kOvercommitment = TUNE(over, 1.4);
 const double kCongestedGrantBytes = TUNE(cgb, 32 * 1024);
 constexpr double kMinGrantBytes = 2 * kBaseDatagramSize;
 constexpr double kMinRate = 4'000;
@@ -152,13 +152,15 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
     const bool is_top_up = account.get_ungranted_demand() == 0;
     const double priority =
         is_top_up ? TUNE(tp, 1) : std::min(1.0, account.refusal_count / TUNE(rc, 16));
-    if (!calendar_.try_reserve(start, from_seconds(static_cast<double>(bytes) / path_rate),
-                               static_cast<double>(bytes), max_queue_bytes * (1 + priority))) {
+    if (!calendar_.try_reserve(
+            TUNE(even, 0) != 0 ? now : start,
+            TUNE(even, 0) != 0 ? Duration() : from_seconds(static_cast<double>(bytes) / path_rate),
+            static_cast<double>(bytes), max_queue_bytes * (1 + priority))) {
       ++account.refusal_count;
       return now + 2 * slot_duration;
     }
   }
-  account.refusal_count = 0;
+  account.refusal_count = static_cast<std::uint32_t>(account.refusal_count * TUNE(keep, 0));
   account.credit_limit += bytes;
   account.arrival_end_time = start + from_seconds(static_cast<double>(bytes) / path_rate);
   account.fair_time = std::max(account.fair_time, now - interval / 2) +

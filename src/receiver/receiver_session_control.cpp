@@ -118,6 +118,11 @@ ReceiverSession::ConditionalOffer ReceiverSession::get_conditional_offer() const
       is_wasteful_) {
     return {};
   }
+  // An offer to senders that are already waiting would release them all at once.
+  if (window_.conditional_credit == 0 &&
+      (status_.number == 0 || status_.spent + status_.backlog > ledger_.get_limit())) {
+    return {};
+  }
   // The sender waits for as long as a withdrawal would take to reach it.
   const Duration delay = context_.budget_state.withdrawal_time + status_.round_trip_time / 2;
   const Duration gain = status_.round_trip_time - delay;
