@@ -13,12 +13,15 @@ std::uint64_t get_charge(const Delivery& delivery) {
   return get_memory_charge(delivery.payload.get_bytes().size());
 }
 
+bool may_have_moved(Instant now, const Delivery& delivery) {
+  return now > delivery.sender->lease_expiry.load() || delivery.epoch != delivery.sender->epoch;
+}
+
 /// A released message may have a receipt that the application committed. So may one from before
 /// another receiver had the sender, or one whose sender has had time to move to a standby.
 bool needs_lookup(Instant now, const Delivery& delivery) {
-  return delivery.was_handed_over || delivery.epoch != delivery.sender->epoch ||
-         delivery.generation != delivery.sender->generation ||
-         now > delivery.sender->lease_expiry.load();
+  return delivery.was_handed_over || delivery.generation != delivery.sender->generation ||
+         may_have_moved(now, delivery);
 }
 
 void hand_over(std::unique_ptr<Delivery> delivery, DeliveryList& handed) {
@@ -104,6 +107,12 @@ Status DeliveryQueue::pop_deliveries(Instant now, std::size_t max_count, Deliver
     }
   }
   return {};
+}
+
+void DeliveryQueue::flag_expired_leases(Instant now, DeliveryList& handed) {
+  for (const auto& delivery : handed) {
+    delivery->is_redelivered |= may_have_moved(now, *delivery);
+  }
 }
 
 void DeliveryQueue::discard_deliveries(DeliveryList& settled) {

@@ -26,6 +26,8 @@ class DeliveryQueue {
   /// failed; the message then stays first in the queue.
   Status pop_deliveries(Instant now, std::size_t max_count, DeliveryList& handed,
                         DeliveryList& settled);
+  /// Flags those of `handed` that a standby may have taken while `pop_deliveries` was blocked.
+  static void flag_expired_leases(Instant now, DeliveryList& handed);
   /// Appends every queued message to `settled`, discarded.
   void discard_deliveries(DeliveryList& settled);
   bool empty() const;

@@ -76,6 +76,8 @@ DeliveryList Inbox::wait_for_deliveries(Instant deadline, std::size_t max_count,
   if (has_deliveries()) {
     condition_.notify_one();
   }
+  lock.unlock();
+  DeliveryQueue::flag_expired_leases(read_clock(), handed);
   return handed;
 }
 

@@ -17,6 +17,9 @@ class FaultyStore final : public ReceiptStore {
     return is_failing_ ? make_error() : inner_->attach_sender(name, id);
   }
   Result<SenderReceipts> load_sender(const std::string& name) override {
+    if (has_load_hook_.exchange(false)) {
+      load_hook_();
+    }
     return is_failing_ ? make_error() : inner_->load_sender(name);
   }
   Status commit_receipts(std::span<const Receipt> receipts,
@@ -24,12 +27,19 @@ class FaultyStore final : public ReceiptStore {
     return is_failing_ ? make_error() : inner_->commit_receipts(receipts, compactions);
   }
   void set_failing(bool is_failing) { is_failing_ = is_failing; }
+  /// The next `load_sender` calls `hook` first.
+  void set_load_hook(std::function<void()> hook) {
+    load_hook_ = std::move(hook);
+    has_load_hook_ = true;
+  }
 
  private:
   static Error make_error() { return {ErrorCode::storage, "injected fault"}; }
 
   std::shared_ptr<ReceiptStore> inner_ = ReceiptStore::in_memory();
   std::atomic<bool> is_failing_ = false;
+  std::function<void()> load_hook_;
+  std::atomic<bool> has_load_hook_ = false;
 };
 
 class RestartTest : public testing::Test {
@@ -186,26 +196,50 @@ TEST(ApplicationStoreTest, CommittedReceiptSettlesAMessage) {
   EXPECT_EQ(completions[1].rejection_code(), 5);
 }
 
-TEST(StandbyTest, StandbyTakesOverFromASilentPrimary) {
-  const auto store = std::make_shared<FaultyStore>();
-  Receiver primary = open_receiver({.receipts = store});
-  Receiver standby =
-      open_receiver({.credentials = issue_credentials("standby"), .receipts = store});
-  UdpRelay relay(primary.get_addresses()[0]);
-  Sender sender = open_sender();
-  Connection connection =
-      unwrap_result(sender.connect({.name = kReceiverName,
-                                    .addresses = {relay.get_address()},
-                                    .standbys = {{"standby", standby.get_addresses()}}}));
-  send_message(connection, 0);
-  consume_messages(primary, 0, 1);
-  expect_delivered(sender, 1);
-  relay.set_cut(true);
-  send_message(connection, 1);
-  Message message = receive_message(standby);
+class StandbyTest : public testing::Test {
+ protected:
+  std::shared_ptr<FaultyStore> store_ = std::make_shared<FaultyStore>();
+  Receiver primary_ = open_receiver({.receipts = store_});
+  Receiver standby_ =
+      open_receiver({.credentials = issue_credentials("standby"), .receipts = store_});
+  UdpRelay relay_{primary_.get_addresses()[0]};
+  Sender sender_ = open_sender();
+  Connection connection_ =
+      unwrap_result(sender_.connect({.name = kReceiverName,
+                                     .addresses = {relay_.get_address()},
+                                     .standbys = {{"standby", standby_.get_addresses()}}}));
+};
+
+TEST_F(StandbyTest, StandbyTakesOverFromASilentPrimary) {
+  send_message(connection_, 0);
+  consume_messages(primary_, 0, 1);
+  expect_delivered(sender_, 1);
+  relay_.set_cut(true);
+  send_message(connection_, 1);
+  Message message = receive_message(standby_);
   EXPECT_EQ(message.tag(), 1);
   message.consume();
-  expect_delivered(sender, 1);
+  expect_delivered(sender_, 1);
+}
+
+TEST_F(StandbyTest, TakeoverDuringAStoreReadFlagsTheWholeBatch) {
+  send_message(connection_, 0);
+  Message first = receive_message(primary_);
+  primary_.poll_events();
+  send_message(connection_, 1);
+  ASSERT_TRUE(is_readable(primary_.get_descriptor(), 60s));
+  first.release();
+  std::vector<Message> taken_over;
+  store_->set_load_hook([&] {
+    relay_.set_cut(true);
+    taken_over.push_back(receive_message(standby_));
+    taken_over.push_back(receive_message(standby_));
+  });
+  const std::vector<Message> batch = primary_.receive_batch(kTestTimeout);
+  ASSERT_EQ(taken_over.size(), 2U);
+  ASSERT_EQ(batch.size(), 2U);
+  EXPECT_TRUE(batch[0].redelivered());
+  EXPECT_TRUE(batch[1].redelivered());
 }
 
 }  // namespace
