@@ -28,8 +28,8 @@ AggregatorApplication::AggregatorApplication(const RunContext& context, std::uin
 }
 
 std::optional<HandOver> AggregatorApplication::record_hand_over(
-    std::optional<std::uint32_t> gateway, std::uint64_t index, std::span<const std::byte> payload,
-    bool redelivered) {
+    Duration now, std::optional<std::uint32_t> gateway, std::uint64_t index,
+    std::span<const std::byte> payload, bool redelivered) {
   if (!gateway || *gateway >= first_records_.size() - 1 ||
       index >= first_records_[*gateway + 1] - first_records_[*gateway]) {
     ++unidentified_count_;
@@ -40,7 +40,6 @@ std::optional<HandOver> AggregatorApplication::record_hand_over(
   const MessageKey key{*gateway, aggregator_, static_cast<std::uint32_t>(index)};
   ReceiveRecord& record = get_record(key);
   __builtin_prefetch(&record, 1);
-  const Duration now = context_.get_time();
   const bool payload_ok = verify_payload(context_.get_scenario().seed, key, payload);
   record.record_hand_over(key, now.count(), ++rank, redelivered, payload_ok);
   return HandOver{key, model_.get_decision(key, record.get_handed_count()), redelivered};

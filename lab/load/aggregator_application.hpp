@@ -25,8 +25,9 @@ class AggregatorApplication {
                                                              std::uint32_t aggregator);
   AggregatorApplication(const RunContext& context, std::uint32_t aggregator);
 
-  /// Verifies and records a hand-over. Returns nothing if the run has no such message.
-  std::optional<HandOver> record_hand_over(std::optional<std::uint32_t> gateway,
+  /// Verifies and records a hand-over that the transport made at `now`.
+  /// Returns nothing if the run has no such message.
+  std::optional<HandOver> record_hand_over(Duration now, std::optional<std::uint32_t> gateway,
                                            std::uint64_t index, std::span<const std::byte> payload,
                                            bool redelivered);
   /// Call just before telling the transport that the message is consumed or rejected.

@@ -48,8 +48,8 @@ class PullwireAggregator final : public AggregatorTransport {
       const Duration handed = context.get_time();
       for (Message& message : batch) {
         const auto hand_over =
-            application_.record_hand_over(parse_gateway_name(message.sender_name()), message.tag(),
-                                          message.payload(), message.redelivered());
+            application_.record_hand_over(handed, parse_gateway_name(message.sender_name()),
+                                          message.tag(), message.payload(), message.redelivered());
         if (hand_over) {
           queue_.push_message({std::move(message), *hand_over}, hand_over->key, handed);
         } else {

@@ -191,8 +191,9 @@ bool TcpWorker::read_chunk(TlsStream& stream, Session& session, const ChunkHeade
 
 void TcpWorker::hand_over_message(Session& session, AssembledMessage message, bool redelivered) {
   AggregatorApplication& application = server_.application;
-  const auto hand_over = application.record_hand_over(session.gateway, message.index,
-                                                      message.get_payload(), redelivered);
+  const auto hand_over =
+      application.record_hand_over(application.get_context().get_time(), session.gateway,
+                                   message.index, message.get_payload(), redelivered);
   if (!hand_over) {
     unconsumed_bytes_ -= message.size;
     return;
