@@ -51,7 +51,8 @@ test -f "$prefix/lib/systemd/system/pullwire-receive.service"
 
 # The shared library exports the public API and nothing else.
 nm --dynamic --defined-only --demangle --format=just-symbols "$prefix/lib/libpullwire.so" >symbols
-grep -q '^pullwire::Sender::open' symbols
+diff <(grep -Po '\bpullwire_\w+(?=\()' "$prefix/include/pullwire/pullwire.h" | sort -u) \
+  <(grep '^pullwire_' symbols | sort)
 if grep -Ev '^((typeinfo|typeinfo name|vtable) for )?pullwire(::|_)' symbols ||
   grep -E '^pullwire::(SenderCore|ReceiverCore|IntervalSet)' symbols; then
   echo "libpullwire.so exports the internal symbols above" >&2

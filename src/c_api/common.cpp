@@ -131,6 +131,8 @@ void dispatch_events(const std::vector<Event>& events, pullwire_event_callback c
   }
 }
 
+// GCC does not apply the visibility of the header to a definition in another namespace.
+#pragma GCC visibility push(default)
 extern "C" {
 
 const char* pullwire_version() {
@@ -212,5 +214,6 @@ void pullwire_credentials_free(pullwire_credentials* credentials) {
 }
 
 }  // extern "C"
+#pragma GCC visibility pop
 
 }  // namespace pullwire::c_api

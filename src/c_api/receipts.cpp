@@ -129,6 +129,8 @@ Receipt convert_receipt(const pullwire_receipt& receipt) {
               std::string(read_reason(receipt.rejection_reason, receipt.rejection_reason_size))};
 }
 
+// GCC does not apply the visibility of the header to a definition in another namespace.
+#pragma GCC visibility push(default)
 extern "C" {
 
 pullwire_status pullwire_receipt_store_open_memory(pullwire_receipt_store** store) {
@@ -174,5 +176,6 @@ pullwire_status pullwire_receipt_list_append(pullwire_receipt_list* receipts,
 }
 
 }  // extern "C"
+#pragma GCC visibility pop
 
 }  // namespace pullwire::c_api

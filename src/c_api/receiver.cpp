@@ -67,6 +67,8 @@ ReceiverOptions convert_options(const pullwire_receiver_options& source) {
 
 }  // namespace
 
+// GCC does not apply the visibility of the header to a definition in another namespace.
+#pragma GCC visibility push(default)
 extern "C" {
 
 pullwire_status pullwire_receiver_open(const pullwire_receiver_options* options,
@@ -226,5 +228,6 @@ pullwire_status pullwire_message_make_rejection_receipt(pullwire_message* messag
 }
 
 }  // extern "C"
+#pragma GCC visibility pop
 
 }  // namespace pullwire::c_api

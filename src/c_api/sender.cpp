@@ -101,6 +101,8 @@ pullwire_status send_payload(const void* payload, std::size_t size,
 
 }  // namespace
 
+// GCC does not apply the visibility of the header to a definition in another namespace.
+#pragma GCC visibility push(default)
 extern "C" {
 
 pullwire_status pullwire_sender_open(const pullwire_sender_options* options,
@@ -235,5 +237,6 @@ void pullwire_completion_free(pullwire_completion* completion) {
 }
 
 }  // extern "C"
+#pragma GCC visibility pop
 
 }  // namespace pullwire::c_api

@@ -101,6 +101,8 @@ pullwire_receiver_statistics* export_statistics(ReceiverStatistics statistics) {
       std::move(statistics.connections));
 }
 
+// GCC does not apply the visibility of the header to a definition in another namespace.
+#pragma GCC visibility push(default)
 extern "C" {
 
 void pullwire_sender_statistics_free(pullwire_sender_statistics* statistics) {
@@ -112,5 +114,6 @@ void pullwire_receiver_statistics_free(pullwire_receiver_statistics* statistics)
 }
 
 }  // extern "C"
+#pragma GCC visibility pop
 
 }  // namespace pullwire::c_api
