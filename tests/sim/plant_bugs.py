@@ -39,7 +39,7 @@ def load_patches(names: list[str]) -> dict[str, Patch]:
 
 
 def find_first_failure(copy: Path, seed_count: int, job_count: int) -> str | None:
-    """Build `copy`; return the lowest failing seed's line, or else the first failing directed test."""
+    """Build `copy`; return the lowest failing seed's line, or the first failing directed test."""
     build = ["cmake", "--build", "--preset=release", f"-j{job_count}"]
     build += ["--target", "pullwire-lab", "sim_tests"]
     subprocess.run(build, cwd=copy, check=True, stdout=subprocess.DEVNULL)
@@ -54,7 +54,8 @@ def find_first_failure(copy: Path, seed_count: int, job_count: int) -> str | Non
     result = subprocess.run(tests, capture_output=True, text=True)
     if result.returncode == 0:
         return None
-    return "test " + re.findall(r"^\[ (?:RUN     | FAILED ) \] (\S+\.\S+)", result.stdout, re.M)[-1]
+    test_names = re.findall(r"^\[ (?:RUN     | FAILED ) \] (\S+\.\S+)", result.stdout, re.M)
+    return f"test {test_names[-1]}"
 
 
 def main() -> int:
