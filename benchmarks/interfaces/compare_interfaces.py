@@ -57,13 +57,14 @@ class Benchmark:
         with tempfile.TemporaryDirectory(dir=self.directory) as name:
             source, inbox = Path(name, "source"), Path(name, "inbox")
             source.mkdir()
-            count = min(10_000, 2**29 // size)
+            count = min(4000, 2**28 // size)
             for index in range(count):
                 (source / str(index)).write_bytes(b"x" * size)
-            os.sync()
             receive = [f"--credentials={self.directory}/receiver", f"--directory={inbox}"]
             receive += ["--listen=127.0.0.1:0", "--link-rate=100gbit", "--io-threads=1", "--json"]
-            with subprocess.Popen([self.command, "receive", *receive], stdout=-1) as process:
+            with subprocess.Popen(
+                [self.command, "receive", *receive], stdout=subprocess.PIPE
+            ) as process:
                 try:
                     assert process.stdout
                     address = json.loads(process.stdout.readline())["addresses"][0]

@@ -187,7 +187,10 @@ void SenderRuntime::publish_event(Event event) {
       resolver_.refresh_connection(static_cast<std::uint32_t>(connection - connections_.begin()));
     }
   }
-  logger_.write_event(event);
+  // An outbox in memory is behind after every restart.
+  if (is_durable_ || event.kind != EventKind::outbox_behind) {
+    logger_.write_event(event);
+  }
   events_.push_event(std::move(event));
 }
 

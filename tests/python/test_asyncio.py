@@ -48,6 +48,13 @@ class AsyncioTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(pullwire.Closed):
             await waiter
 
+    async def test_sending_in_a_loop_lets_other_tasks_run(self) -> None:
+        connection = pullwire.AsyncSender(self.open_sender()).connect("agg", [self.address])
+        other_task = asyncio.create_task(asyncio.sleep(0))
+        for _ in range(200):
+            await connection.send(b"x")
+        self.assertTrue(other_task.done())
+
     async def test_cancellation_loses_no_message_and_no_outcome(self) -> None:
         with self.assertRaises(TimeoutError):
             await asyncio.wait_for(self.receiver.receive_batch(), 0.01)

@@ -18,9 +18,6 @@ class DictionaryStore:
     def get_id(self) -> bytes:
         return b"0123456789abcdef"
 
-    def is_durable(self) -> bool:
-        return True
-
     def attach_sender(self, sender_name: str, receiver_id: bytes) -> pullwire.SenderReceipts:
         return self.load_sender(sender_name)
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <future>
 #include <map>
 
 #include "common/errors.hpp"
@@ -23,6 +24,18 @@ bool is_permanent(const std::system_error& error) {
   return std::ranges::count(kCodes, error.code().value()) > 0;
 }
 
+/// The kernel merges concurrent syncs into one journal commit and one cache flush.
+void sync_concurrently(const std::map<std::string, const UniqueDescriptor*>& files) {
+  const auto policy = files.size() == 1 ? std::launch::deferred : std::launch::async;
+  std::vector<std::future<void>> results;
+  for (const auto& [key, file] : files) {
+    results.push_back(std::async(policy, sync_file, std::cref(*file)));
+  }
+  for (std::future<void>& result : results) {
+    result.get();
+  }
+}
+
 /// Messages of one sender that share their syncs.
 class Batch {
  public:
@@ -35,10 +48,7 @@ class Batch {
     run_step(entries_.emplace_back(), [&](Entry& entry) {
       entry.part = read_incoming_part(message);
       entry.file = partial_files_.write_part(entry.part);
-      if (entry.file) {
-        // Starts the write-back now, so that the syncs of the batch overlap.
-        sync_file_range(entry.file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-      } else if (!open_destination(entry.part)) {
+      if (!entry.file && !open_destination(entry.part)) {
         // With a destination, this may be a repeat after the rename; the last part decides.
         throw make_missing_part_rejection(entry.part);
       }
@@ -46,16 +56,17 @@ class Batch {
   }
 
   void commit_files() {
-    bool has_new_partial = false;
-    for (Entry& entry : entries_) {
+    // By key, because the parts of one file need one sync.
+    std::map<std::string, const UniqueDescriptor*> written;
+    for (const Entry& entry : entries_) {
       if (entry.file) {
-        sync_file(entry.file);
-        has_new_partial = has_new_partial || (entry.part.offset == 0 && !entry.part.is_last);
+        written.emplace(entry.part.key, &entry.file);
+      }
+      if (entry.file && entry.part.offset == 0 && !entry.part.is_last) {
+        written.emplace("", &partial_files_.get_directory());
       }
     }
-    if (has_new_partial) {
-      sync_file(partial_files_.get_directory());
-    }
+    sync_concurrently(written);
     for (Entry& entry : entries_) {
       if (entry.part.is_last && !entry.rejection) {
         run_step(entry, [&](Entry& last) { publish_file(last); });

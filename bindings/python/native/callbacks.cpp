@@ -42,12 +42,11 @@ Return call_store(Function function) {
 class PythonReceiptStore final : public ReceiptStore {
  public:
   explicit PythonReceiptStore(py::object store)
-      : id_(read_id(store.attr("get_id")())),
-        is_durable_(store.attr("is_durable")().cast<bool>()),
-        store_(share_object(std::move(store))) {}
+      : id_(read_id(store.attr("get_id")())), store_(share_object(std::move(store))) {}
 
   UniqueId get_id() const override { return id_; }
-  bool is_durable() const override { return is_durable_; }
+  /// The I/O threads would call a store that is not durable, and they must not wait for the GIL.
+  bool is_durable() const override { return true; }
 
   Result<SenderReceipts> attach_sender(const std::string& sender_name,
                                        const UniqueId& receiver_id) override {
@@ -78,7 +77,6 @@ class PythonReceiptStore final : public ReceiptStore {
 
  private:
   UniqueId id_;
-  bool is_durable_;
   std::shared_ptr<py::object> store_;
 };
 

@@ -7,13 +7,27 @@ namespace {
 using namespace py::literals;
 using SharedReceiver = std::shared_ptr<Receiver>;
 
-/// Settling holds the GIL, so no other Python thread can settle between this check and a use.
+/// A handle is emptied only under the GIL, so no thread can settle between this check and a use.
 Message& check_unsettled(Message& message) {
   if (!message) {
     throw py::value_error("the message is already settled");
   }
   return message;
 }
+
+/// Releasing may wait for a thread that is reading a Python receipt store.
+void release_message(Message& message) {
+  call_without_gil([taken = std::move(message)]() mutable { taken.release(); });
+}
+
+struct MessageDeleter {
+  void operator()(Message* message) const {
+    if (*message) {
+      release_message(*message);
+    }
+    delete message;
+  }
+};
 
 template <auto Getter>
 auto read_field(Message& message) {
@@ -77,7 +91,7 @@ void bind_message(py::module_& module) {
         return py::buffer_info(reinterpret_cast<const std::uint8_t*>(payload.bytes.data()),
                                static_cast<py::ssize_t>(payload.bytes.size()));
       });
-  py::class_<Message>(module, "Message")
+  py::class_<Message, std::unique_ptr<Message, MessageDeleter>>(module, "Message")
       .def_property_readonly("settled", [](const Message& self) { return !self; })
       .def_property_readonly(
           "payload",
@@ -91,7 +105,7 @@ void bind_message(py::module_& module) {
       .def_property_readonly("redelivered", read_field<&Message::redelivered>)
       .def_property_readonly("epoch", read_field<&Message::epoch>)
       .def("consume", [](Message& self) { check_unsettled(self).consume(); })
-      .def("release", [](Message& self) { check_unsettled(self).release(); })
+      .def("release", [](Message& self) { release_message(check_unsettled(self)); })
       .def(
           "reject",
           [](Message& self, std::uint32_t code, const std::string& reason) {

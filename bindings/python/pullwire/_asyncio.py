@@ -14,6 +14,9 @@ if TYPE_CHECKING:
 
 EventHandler = Callable[[Event], None]
 
+# A task that sends in a loop lets the others run at least this often.
+_SENDS_PER_YIELD = 64
+
 
 class _Adapter:
     """What both adapters share: wake-ups, event delivery and closing."""
@@ -184,11 +187,15 @@ class AsyncConnection:
         self.connection = connection
         self._sender = sender
         self._accept_lock = asyncio.Lock()
+        self._call_count = 0
 
     async def _accept_message(
         self, payload: "ReadableBuffer", tag: int, ordered: bool
     ) -> MessageId:
         async with self._accept_lock:
+            self._call_count += 1
+            if self._call_count % _SENDS_PER_YIELD == 0:
+                await asyncio.sleep(0)
             while not (message_id := self.connection.try_send(payload, tag=tag, ordered=ordered)):
                 await self._sender._wait_for_change()
             return message_id

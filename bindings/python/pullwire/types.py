@@ -222,13 +222,10 @@ class ReceiptCompaction:
 
 
 class ReceiptStore(Protocol):
-    """An application-owned store. Library threads call it, and retry a call that raises."""
+    """The application's durable store. Library threads call it, and retry a call that raises."""
 
     def get_id(self) -> bytes:
         """Returns the 16 random bytes drawn when the store was created."""
-
-    def is_durable(self) -> bool:
-        """Returns whether receipts outlive the process."""
 
     def attach_sender(self, sender_name: str, receiver_id: bytes) -> SenderReceipts:
         """Makes `receiver_id` the owner, raises the epoch if the owner changes, then loads."""
