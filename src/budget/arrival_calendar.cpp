@@ -72,6 +72,15 @@ bool ArrivalCalendar::try_reserve(Instant start, Duration duration, double bytes
   return fits;
 }
 
+void ArrivalCalendar::raise_queue(double queue_bytes) {
+  const Slot& slot = get_slot(current_index_);
+  if (queue_bytes > slot.queue_bytes + slot_capacity_ / 2) {
+    const double inflow = get_slot(current_index_ - 1).queue_bytes + slot.arriving_bytes;
+    force_reserve(Instant(current_index_ * slot_duration_), {},
+                  queue_bytes + slot_capacity_ - inflow);
+  }
+}
+
 void ArrivalCalendar::force_reserve(Instant start, Duration duration, double bytes) {
   visit_changes(make_reservation(start, duration, bytes),
                 [](Slot& slot, double arriving_bytes, double queue_bytes) {

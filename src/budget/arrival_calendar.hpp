@@ -22,6 +22,8 @@ class ArrivalCalendar {
   /// Reserves `bytes` that arrive evenly during `[start, start + duration)`, unless they would
   /// lengthen the queue beyond `max_queue_bytes` at any time.
   bool try_reserve(Instant start, Duration duration, double bytes, double max_queue_bytes);
+  /// Adds what is needed for the present queue to be at least `queue_bytes`.
+  void raise_queue(double queue_bytes);
   /// Reserves whatever the queue becomes.
   void force_reserve(Instant start, Duration duration, double bytes);
 

@@ -79,6 +79,7 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
   const std::scoped_lock lock(mutex_);
   // Shards read their clocks before they wait for the lock.
   now_ = std::max(now_, now);
+  pacer_->observe_queue(now_, report.observation);
   link_estimator_.add_observation(now_, std::exchange(report.observation, {}));
   pacer_->set_available_rate(link_estimator_.get_rate());
   memory_.update_consumption(now_);

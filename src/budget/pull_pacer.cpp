@@ -12,7 +12,7 @@ namespace {
 /// Leaves room for control packets, handshakes and the first bytes of an overflow.
 const double kLinkUtilization = TUNE(util, 0.975);
 /// The part of the buffer that grants may fill; the rest absorbs errors in arrival times.
-const double kQueueFraction = TUNE(qf, 0.15);
+const double kQueueFraction = TUNE(qf, 0.2);
 /// Fair shares sum to more than the link, so that the calendar always has a grant to place.
 const double kOvercommitment = TUNE(over, 1.4);
 const double kCongestedGrantBytes = TUNE(cgb, 32 * 1024);
@@ -112,7 +112,8 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
   const Duration interval = std::clamp<Duration>(
       from_seconds(to_seconds(demand.round_trip_time) * TUNE(gi, 0.25)), 1ms, 25ms);
   const Duration lead = demand.round_trip_time + interval;
-  account.is_congested = fair_rate < path_rate / 2;
+  account.is_congested =
+      fair_rate < path_rate / TUNE(cg, 2) || (TUNE(cr, 1) != 0 && account.refusal_count != 0);
 
   // A sender that does not spend what it has gets no more until it reports again.
   const double max_held = path_rate * to_seconds(3 * lead + 4ms) + 4 * kCongestedGrantBytes +
@@ -151,7 +152,7 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
     // Distant senders reserve first. Small grants and those refused before may queue deeper.
     const bool is_top_up = account.get_ungranted_demand() == 0;
     const double priority =
-        is_top_up ? TUNE(tp, 1) : std::min(1.0, account.refusal_count / TUNE(rc, 16));
+        is_top_up ? TUNE(tp, 0.5) : std::min(1.0, account.refusal_count / TUNE(rc, 16));
     if (!calendar_.try_reserve(
             TUNE(even, 0) != 0 ? now : start,
             TUNE(even, 0) != 0 ? Duration() : from_seconds(static_cast<double>(bytes) / path_rate),
@@ -160,7 +161,7 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
       return now + 2 * slot_duration;
     }
   }
-  account.refusal_count = static_cast<std::uint32_t>(account.refusal_count * TUNE(keep, 0));
+  account.refusal_count = static_cast<std::uint32_t>(account.refusal_count * TUNE(keep, 0.75));
   account.credit_limit += bytes;
   account.arrival_end_time = start + from_seconds(static_cast<double>(bytes) / path_rate);
   account.fair_time = std::max(account.fair_time, now - interval / 2) +
@@ -200,6 +201,22 @@ void PullPacer::update_fair_rate(Instant now) {
   fair_rate_ = std::max(level, 1.0);
   backlog_time_ = from_seconds(backlog_bytes / capacity_);
   fair_rate_time_ = now + calendar_.get_slot_duration() * (2 + waiting_indexes_.size() / 256);
+}
+
+void PullPacer::observe_queue(Instant now, const LinkObservation& observation) {
+  queue_delay_ = std::min(queue_delay_, observation.min_queue_delay);
+  queue_sample_count_ += observation.session_change_count;
+  if (queue_sample_count_ < TUNE(qs, 16)) {
+    return;
+  }
+  // Only many senders heard at nearly the same time show the link's queue apart from their own.
+  if (TUNE(fb, 1) != 0 && now - queue_sample_time_ <= 4 * calendar_.get_slot_duration()) {
+    calendar_.advance_to(now);
+    calendar_.raise_queue(std::min(buffer_bytes_, to_seconds(queue_delay_) * capacity_));
+  }
+  queue_delay_ = Duration::max();
+  queue_sample_count_ = 0;
+  queue_sample_time_ = now;
 }
 
 void PullPacer::reserve_standing_credit(Instant now, Instant start) {

@@ -5,6 +5,7 @@
 
 #include "budget/account.hpp"
 #include "budget/arrival_calendar.hpp"
+#include "budget/link_estimator.hpp"
 
 namespace pullwire {
 
@@ -22,6 +23,8 @@ class PullPacer {
   void schedule_account(Instant now, AccountIndex index);
   /// Appends to `granted` the accounts whose `credit_limit` it raised.
   void issue_grants(Instant now, std::vector<AccountIndex>& granted);
+  /// Corrects the calendar by the queue that the senders' one-way delays show.
+  void observe_queue(Instant now, const LinkObservation& observation);
   /// Reserves link time for the standing credit of every sender, as if all had sent at `start`.
   void reserve_standing_credit(Instant now, Instant start);
 
@@ -50,6 +53,10 @@ class PullPacer {
   double fair_rate_ = 0;
   Instant fair_rate_time_;
   Duration backlog_time_{};
+  /// The measurement of the queue in progress, and its start.
+  Duration queue_delay_ = Duration::max();
+  std::uint32_t queue_sample_count_ = 0;
+  Instant queue_sample_time_;
 };
 
 }  // namespace pullwire
