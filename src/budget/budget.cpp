@@ -81,7 +81,8 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
   now_ = std::max(now_, now);
   pacer_->observe_queue(now_, report.observation);
   link_estimator_.add_observation(now_, std::exchange(report.observation, {}));
-  pacer_->set_available_rate(link_estimator_.get_rate());
+  pacer_->set_available_rate(link_estimator_.get_rate(),
+                             standing_pool_.get_profile().distant_round_trip_time);
   memory_.update_consumption(now_);
   for (const AccountUpdate& update : report.updates) {
     apply_update(now_, update);

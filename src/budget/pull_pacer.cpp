@@ -1,7 +1,7 @@
 #include "budget/pull_pacer.hpp"
 
 #include <algorithm>
-#include <limits>
+#include <cmath>
 
 #include "base/datagram.hpp"
 #include "base/tune.hpp"
@@ -9,8 +9,11 @@
 namespace pullwire {
 namespace {
 
-/// Leaves room for control packets, handshakes and the first bytes of an overflow.
-const double kLinkUtilization = TUNE(util, 0.975);
+/// The part of the link left for control packets and for errors in arrival times, when the buffer
+/// holds kReferenceBufferRatio of a distant round trip. A shallower buffer absorbs fewer errors.
+const double kHeadroom = TUNE(hr, 0.025);
+constexpr double kMaxHeadroom = 0.08;
+constexpr double kReferenceBufferRatio = 0.125;
 /// The part of the buffer that grants may fill; the rest absorbs errors in arrival times.
 const double kQueueFraction = TUNE(qf, 0.2);
 /// Fair shares sum to more than the link, so that the calendar always has a grant to place.
@@ -35,12 +38,14 @@ PullPacer::PullPacer(AccountTable& accounts, double link_rate, double buffer_byt
     : accounts_(accounts),
       buffer_bytes_(buffer_bytes),
       calendar_(choose_slot_duration(link_rate, buffer_bytes), link_rate) {
-  set_available_rate(link_rate);
+  set_available_rate(link_rate, {});
   fair_rate_ = capacity_;
 }
 
-void PullPacer::set_available_rate(double rate) {
-  capacity_ = rate * kLinkUtilization;
+void PullPacer::set_available_rate(double rate, Duration distant_round_trip_time) {
+  const double shallowness =
+      kReferenceBufferRatio * rate * to_seconds(distant_round_trip_time) / buffer_bytes_;
+  capacity_ = rate * (1 - std::clamp(kHeadroom * std::sqrt(shallowness), kHeadroom, kMaxHeadroom));
   calendar_.set_rate(capacity_);
 }
 
@@ -113,7 +118,7 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
       from_seconds(to_seconds(demand.round_trip_time) * TUNE(gi, 0.25)), 1ms, 25ms);
   const Duration lead = demand.round_trip_time + interval;
   account.is_congested =
-      fair_rate < path_rate / TUNE(cg, 2) || (TUNE(cr, 1) != 0 && account.refusal_count != 0);
+      fair_rate < path_rate / TUNE(cg, 1) || (TUNE(cr, 1) != 0 && account.refusal_count != 0);
 
   // A sender that does not spend what it has gets no more until it reports again.
   const double max_held = path_rate * to_seconds(3 * lead + 4ms) + 4 * kCongestedGrantBytes +

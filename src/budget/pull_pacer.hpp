@@ -17,7 +17,7 @@ class PullPacer {
   PullPacer(AccountTable& accounts, double link_rate, double buffer_bytes);
 
   /// Sets the part of `link_rate` that is available.
-  void set_available_rate(double rate);
+  void set_available_rate(double rate, Duration distant_round_trip_time);
   void update_demand(Instant now, AccountIndex index, const Demand& demand);
   /// Considers the account anew after its standing credit changed.
   void schedule_account(Instant now, AccountIndex index);
