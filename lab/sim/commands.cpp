@@ -39,6 +39,27 @@ void add_trace_option(CLI::App& command, TraceLevel& level) {
       "Print every packet's frames, too");
 }
 
+void add_hostile_options(CLI::App& command, std::optional<HostileOptions>& options) {
+  CLI::Option* abuse =
+      command
+          .add_option_function<std::string>(
+              "--hostile",
+              [&options](const std::string& name) { options = {get_abuses_by_name().at(name)}; },
+              "Add an authenticated sender that abuses the protocol in this way")
+          ->check(CLI::IsMember(get_abuses_by_name()));
+  command
+      .add_option_function<std::uint32_t>(
+          "--hostile-sessions",
+          [&options](std::uint32_t count) {
+            if (options) {
+              options->session_count = count;
+            }
+          },
+          "Its number of sessions; the default is 1")
+      ->check(CLI::Range(1, 1024))
+      ->needs(abuse);
+}
+
 void add_simulate_command(CLI::App& app, int& exit_status) {
   const auto arguments = std::make_shared<SimulateArguments>();
   DeploymentOptions& deployment = arguments->options.deployment;
@@ -61,6 +82,7 @@ void add_simulate_command(CLI::App& app, int& exit_status) {
   command->add_option("--standing-credit", deployment.standing_credit,
                       "Bytes; ReceiverOptions::standing_credit");
   command->add_flag("--ipv6", deployment.uses_ipv6, "Use IPv6 addresses");
+  add_hostile_options(*command, arguments->options.hostile_sender);
   add_trace_option(*command, arguments->options.trace_level);
   command->callback([arguments, &exit_status] {
     const Result<lab::Verdict> verdict = simulate_file(*arguments);

@@ -19,7 +19,8 @@ class ScenarioSimulation {
   ScenarioSimulation(const lab::Scenario& scenario, const SimulationOptions& options)
       : scenario_(scenario),
         interval_(from_seconds(to_seconds(lab::kTimelineInterval) * scenario.time_dilation)),
-        environment_(scenario, options.host_model, get_lead_time()),
+        network_scenario_(options.hostile_sender ? add_hostile_gateway(scenario) : scenario),
+        environment_(network_scenario_, options.host_model, get_lead_time()),
         ledger_(scenario) {
     environment_.set_trace_level(options.trace_level);
     DeploymentOptions deployment = options.deployment;
@@ -28,6 +29,9 @@ class ScenarioSimulation {
     for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {
       gateways_.emplace_back(environment_, scenario,
                              make_sender_config(scenario, deployment, gateway), ledger_);
+    }
+    if (options.hostile_sender) {
+      hostile_host_.emplace(environment_, network_scenario_, deployment, *options.hostile_sender);
     }
   }
 
@@ -239,6 +243,9 @@ class ScenarioSimulation {
 
   /// Closes every sender and requires each receiver's budget to become whole.
   void close_gateways() {
+    if (hostile_host_) {
+      hostile_host_->stop();
+    }
     for (Gateway& gateway : gateways_) {
       gateway.get_host().begin_close();
     }
@@ -249,10 +256,12 @@ class ScenarioSimulation {
 
   const lab::Scenario& scenario_;
   Duration interval_;
+  lab::Scenario network_scenario_;
   Environment environment_;
   Ledger ledger_;
   std::deque<Aggregator> aggregators_;
   std::deque<Gateway> gateways_;
+  std::optional<HostileHost> hostile_host_;
   /// The active kill events of each host. Never iterated, so the addresses decide nothing.
   std::map<const Endpoint*, int> kill_counts_;
   std::vector<lab::CopyLoss> copy_losses_;

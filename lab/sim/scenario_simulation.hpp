@@ -3,13 +3,15 @@
 
 #include "lab/record/records.hpp"
 #include "lab/record/run_metadata.hpp"
-#include "lab/sim/host_configs.hpp"
+#include "lab/sim/hostile_host.hpp"
 
 namespace pullwire::sim {
 
 struct SimulationOptions {
   DeploymentOptions deployment;
   HostModel host_model;
+  /// Adds a gateway that abuses the protocol. It completes no message, so no record is its own.
+  std::optional<HostileOptions> hostile_sender;
   /// Any tracing prints each receiver's statistics once per timeline interval.
   TraceLevel trace_level = TraceLevel::none;
 };
