@@ -20,7 +20,7 @@ struct Demand {
   double rate = 0;
   /// Zero until the sender has reported it.
   Duration round_trip_time{};
-  std::uint32_t weight = 1;
+  double weight = 1;
   /// Bytes per second; 0 is unlimited.
   double rate_cap = 0;
   /// What the sender may spend ahead of its grants, and after what wait.

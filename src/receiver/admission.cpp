@@ -26,8 +26,8 @@ bool Admission::is_suspended() const {
 
 bool Admission::should_open() const {
   const std::uint64_t quota = sender_.policy.memory_quota;
-  return context_.budget_state.is_memory_open && !is_suspended() && echoed_epoch_ == epoch_ &&
-         (quota == 0 || sender_.reserved_bytes <= quota / 2) &&
+  return context_.budget_state.is_memory_open && !is_suspended() && !sender_.has_excess_entries &&
+         echoed_epoch_ == epoch_ && (quota == 0 || sender_.reserved_bytes <= quota / 2) &&
          sender_.incomplete_bytes <= context_.memory.get_incomplete_limit() / 2 &&
          waiting_sizes_.empty();
 }
@@ -89,6 +89,10 @@ void Admission::handle_waiting_list(const WaitingFrame& frame, std::uint64_t end
 bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
   // The sender will send this again when it hears of the revocation.
   if (echoed_epoch_ != epoch_) {
+    return false;
+  }
+  if (sender_.has_excess_entries) {
+    revoke_from(reassembly_.get_admitted_sequence());
     return false;
   }
   if (frame.message_size > context_.budget.get_max_message_size()) {

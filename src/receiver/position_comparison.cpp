@@ -123,7 +123,13 @@ void evict_old_streams(SenderRecord& sender, ReceiptWriter& writer) {
     return stream->decided.empty() && stream->superseded_instances.empty() &&
            sender.streams.erase(StreamId(stream->id)) != 0;
   });
-  for (std::size_t index = 0; index + kKeptStreamCount < streams.size(); ++index) {
+  std::size_t entry_count = 0;
+  for (const StreamRecord* stream : streams) {
+    entry_count += stream->count_entries();
+  }
+  for (std::size_t index = 0;
+       index + kKeptStreamCount < streams.size() || entry_count > kMaxIdleEntryCount; ++index) {
+    entry_count -= streams[index]->count_entries();
     writer.delete_stream(*streams[index]);
     sender.streams.erase(StreamId(streams[index]->id));
   }

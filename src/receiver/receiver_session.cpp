@@ -51,6 +51,10 @@ ReceiverSession::ReceiverSession(Instant now, ShardContext& context, SenderRecor
       admission_(now, context, sender, reassembly_),
       status_time_(now),
       completed_sequence_(request.confirmed.find_absent(0)),
+      max_unearned_credit_(std::max<double>(
+          kMinUnearnedCredit, static_cast<double>(context.budget.get_config().link_rate) *
+                                  to_seconds(kUnearnedCreditTime))),
+      charged_counters_{.granted = setup.account.first_window},
       window_{.standing_credit = setup.account.first_window},
       control_send_time_(now) {
   paths_[0].set_validated_route(peer_.route);
@@ -91,6 +95,15 @@ void ReceiverSession::prefetch_state() const {
   prefetch_objects(&sender_);
   prefetch_objects(reassembly_.get_streams().back().record);
   peer_.protector->prefetch_keys();
+}
+
+std::uint64_t ReceiverSession::get_admission_end() const {
+  if (!sender_.has_excess_entries) {
+    return get_end_sequence();
+  }
+  return outcome_log_.size() > kReducedWindowSize
+             ? 0
+             : std::min(completed_sequence_ + kReducedWindowSize, kMaxCounter);
 }
 
 Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
@@ -188,7 +201,7 @@ Status ReceiverSession::handle_frames(Instant now, const Datagram& datagram,
     }
   }
   if (!packet.waiting.sizes.empty()) {
-    admission_.handle_waiting_list(packet.waiting, get_end_sequence());
+    admission_.handle_waiting_list(packet.waiting, get_admission_end());
     mark_changed();
   }
   if (packet.path_response) {

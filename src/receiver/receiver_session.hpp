@@ -80,6 +80,12 @@ class ReceiverSession {
   /// Returns the first sequence that the sender may not use yet.
   std::uint64_t get_end_sequence() const;
 
+  /// Returns the first sequence whose entry in a waiting list is ignored.
+  std::uint64_t get_admission_end() const;
+
+  /// Returns how much more credit the sender name may get, which can be negative.
+  double update_credit_allowance(Instant now);
+  void count_sender_entries(Instant now);
   void schedule_control(Instant time);
   ConditionalOffer get_conditional_offer() const;
   void fill_window(Instant now);
@@ -116,9 +122,9 @@ class ReceiverSession {
   /// Wire bytes of the messages admitted since `status_`, which its backlog cannot include.
   std::uint64_t admitted_backlog_ = 0;
   bool is_changed_ = false;
-  /// Set while most of its credit is not turned into data; its grants are then throttled.
-  bool is_wasteful_ = false;
-  CreditStatistics checked_counters_;
+  /// The bound on SenderRecord::unearned_credit, and the counters that it already includes.
+  double max_unearned_credit_;
+  CreditStatistics charged_counters_;
 
   /// What the sender was last told, or is about to be.
   WindowFrame window_;

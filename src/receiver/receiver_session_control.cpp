@@ -13,9 +13,9 @@ constexpr std::size_t kMinControlSize = 176;
 constexpr std::size_t kMaxTrimmedFrameSize = 6;
 constexpr int kMaxPacketsPerControl = 8;
 constexpr Duration kWindowRepeatInterval = 500ms;
-/// A sender is judged by how it used each such amount of credit.
-constexpr std::uint64_t kEfficiencySampleBytes = 4_MiB;
-constexpr double kWastefulRate = 8_mbit;
+/// A session that was heard this recently shares its sender name's weight and allowance.
+constexpr Duration kActiveTime = 1s;
+constexpr Duration kEntryCountInterval = 50ms;
 
 }  // namespace
 
@@ -31,16 +31,50 @@ void ReceiverSession::handle_memory_release() {
   }
 }
 
+double ReceiverSession::update_credit_allowance(Instant now) {
+  const CreditStatistics& counters = ledger_.get_counters();
+  const CreditStatistics previous = std::exchange(charged_counters_, counters);
+  const auto granted = static_cast<double>(counters.granted - previous.granted);
+  const auto arrived =
+      static_cast<double>(counters.arrived + counters.late - previous.arrived - previous.late);
+  return max_unearned_credit_ -
+         sender_.unearned_credit.add_value(now, granted - kCreditPerArrivedByte * arrived);
+}
+
+void ReceiverSession::count_sender_entries(Instant now) {
+  if (now < sender_.entry_count_time) {
+    return;
+  }
+  sender_.entry_count_time = now + kEntryCountInterval;
+  std::size_t count = 0;
+  for (const auto& [id, stream] : sender_.streams) {
+    count += stream.count_entries();
+  }
+  std::size_t outcome_count = 0;
+  for (const ReceiverSession* session : sender_.sessions) {
+    outcome_count += session->outcome_log_.size();
+  }
+  sender_.has_excess_entries = std::max(count, outcome_count) > kMaxEntryCount;
+}
+
 AccountUpdate ReceiverSession::make_update(Instant now) {
   is_changed_ = false;
   const SenderPolicy& policy = sender_.policy;
-  const auto rate = static_cast<double>(status_.rate);
+  const auto active_count = static_cast<double>(
+      std::ranges::count_if(sender_.sessions, [&](const ReceiverSession* session) {
+        return session == this || now < session->receive_time_ + kActiveTime;
+      }));
+  const double allowance = update_credit_allowance(now);
+  const auto max_target =
+      static_cast<std::uint64_t>(std::max(0.0, static_cast<double>(ledger_.get_limit()) +
+                                                   std::min(allowance, allowance / active_count)));
   return {.index = account_index_,
           .demand = {.spent = status_.spent,
-                     .target = status_.spent + status_.backlog + admitted_backlog_,
-                     .rate = is_wasteful_ ? std::min(rate, kWastefulRate) : rate,
+                     .target =
+                         std::min(status_.spent + status_.backlog + admitted_backlog_, max_target),
+                     .rate = static_cast<double>(status_.rate),
                      .round_trip_time = status_.round_trip_time,
-                     .weight = policy.weight,
+                     .weight = policy.weight / active_count,
                      .rate_cap = static_cast<double>(policy.rate_cap) /
                                  static_cast<double>(sender_.sessions.size()),
                      .conditional_credit = window_.conditional_credit,
@@ -52,6 +86,7 @@ void ReceiverSession::apply_grant(Instant now, const Grant& grant) {
   const bool was_blocked =
       status_.spent + status_.backlog + admitted_backlog_ > ledger_.get_limit();
   ledger_.raise_limit(grant.credit_limit);
+  update_credit_allowance(now);
   window_.standing_credit = grant.standing_credit;
   window_.is_congested = grant.is_congested;
   if (grant.memory != 0) {
@@ -78,16 +113,7 @@ Status ReceiverSession::run_checks(Instant now) {
   if (peer_.protector->is_exhausted()) {
     return Error{ErrorCode::limit_exceeded, "the session keys reached their usage limit"};
   }
-  const CreditStatistics& counters = ledger_.get_counters();
-  if (const std::uint64_t granted = counters.granted - checked_counters_.granted;
-      granted >
-          std::max(kEfficiencySampleBytes, 2 * counters.outstanding) / (is_wasteful_ ? 16 : 1) ||
-      status_.spent > counters.granted + kEfficiencySampleBytes) {
-    is_wasteful_ =
-        counters.arrived + counters.late - checked_counters_.arrived - checked_counters_.late <
-        granted / 8;
-    checked_counters_ = counters;
-  }
+  count_sender_entries(now);
   admission_.check_progress(now, ledger_.get_limit());
   handle_memory_release();
   const bool lacks_conditional_credit =
@@ -115,7 +141,7 @@ bool ReceiverSession::tell_first_window(Instant now) {
 ReceiverSession::ConditionalOffer ReceiverSession::get_conditional_offer() const {
   const Duration detection_time = context_.budget_state.delay_profile.detection_time;
   if (!context_.budget_state.offers_conditional_credit || sender_.policy.rate_cap != 0 ||
-      is_wasteful_) {
+      sender_.unearned_credit.get_sum() > max_unearned_credit_) {
     return {};
   }
   // An offer to senders that are already waiting would release them all at once.

@@ -12,6 +12,25 @@ constexpr std::size_t kMaxSessionsPerSender = 64;
 constexpr std::size_t kMaxStreamsPerSender = 4 * kMaxAttachStreams;
 constexpr std::size_t kMaxSupersededInstances = 8;
 
+Status charge_attach(Instant now, SenderRecord& sender, const AttachRequest& request,
+                     const SenderReceipts& receipts) {
+  if (sender.attach_work.add_value(now, 0) > kAttachWorkAllowance) {
+    return Error{ErrorCode::limit_exceeded, "this sender name attaches too often"};
+  }
+  sender.attach_work.add_value(now, estimate_attach_work(request, receipts.receipts.size()));
+  // Only streams that are in use can keep a name above its limit: the others are evicted.
+  std::size_t entry_count = 0;
+  for (const auto& [id, stream] : sender.streams) {
+    entry_count += stream.is_in_use() ? stream.count_entries() : 0;
+  }
+  if (entry_count > kMaxEntryCount && request.confirmed.size() > kReducedWindowSize) {
+    return Error{
+        ErrorCode::limit_exceeded,
+        fmt::format("this sender name has more than {} unmerged receipts", kMaxEntryCount)};
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<std::byte> ReceiverShard::attach_sender(Instant now, IncomingHandshake handshake,
@@ -55,6 +74,9 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
   }
   SenderRecord& sender = find_or_create_sender(handshake.peer.name);
   sender.active_time = now;
+  if (Status status = charge_attach(now, sender, *request, receipts); !status) {
+    return status.error();
+  }
   if (Status status = supersede_sessions(now, sender, *request); !status) {
     return status.error();
   }

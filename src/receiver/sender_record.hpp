@@ -6,6 +6,7 @@
 
 #include "pullwire/receiver.hpp"
 #include "receiver/delivery.hpp"
+#include "receiver/sender_limits.hpp"
 #include "receiver/stream_receipts.hpp"
 
 namespace pullwire {
@@ -45,6 +46,9 @@ struct StreamRecord {
   bool is_in_use() const {
     return owner != nullptr || !handed.empty() || unstored_count != 0 || !unrestored.empty();
   }
+  std::size_t count_entries() const {
+    return std::max(receipts.count_entries(), decided.size()) + unstored_count;
+  }
   /// Returns a receipt with only the names set.
   Receipt make_receipt(SequenceRange sequences = {}, Verdict verdict = Verdict::consumed) const;
 };
@@ -62,6 +66,13 @@ struct SenderRecord {
   /// Whether the application saw a message that was then dropped without a verdict.
   bool has_unsettled_handover = false;
   Instant active_time;
+
+  /// Link credit that was granted, less what its arrivals have earned.
+  DecayingSum unearned_credit{kCreditRecoveryTime};
+  DecayingSum attach_work{kAttachRecoveryTime};
+  /// Set while it has more than kMaxEntryCount entries.
+  bool has_excess_entries = false;
+  Instant entry_count_time = Instant::min();
 
   std::uint64_t consumed_count = 0;
   std::uint64_t rejected_count = 0;

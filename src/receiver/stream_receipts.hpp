@@ -1,6 +1,7 @@
 // The verdicts of one stream, folded from its receipts.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <vector>
@@ -15,6 +16,8 @@ class StreamReceipts {
   void add_receipt(const Receipt& receipt);
 
   const IntervalSet& get_settled() const { return settled_; }
+  /// Returns about how many receipts it takes to say what this object holds.
+  std::size_t count_entries() const { return std::max(tags_.size(), rejections_.size()); }
   /// Returns the verdicts of the settled sequences in `range`, ascending.
   std::vector<OutcomeRun> list_outcomes(SequenceRange range) const;
   /// `stream_id` is copied into the result.

@@ -30,6 +30,9 @@ void merge_range(std::vector<StreamRange>& ranges, const StreamRange& added) {
 void merge_event(Event& queued, Event added) {
   for (const StreamRange& range : added.ranges) {
     merge_range(queued.ranges, range);
+    if (queued.ranges.size() >= kMaxMergedRangeCount) {
+      break;
+    }
   }
   for (SettledTags& tags : added.settled_tags) {
     const auto same_stream =
