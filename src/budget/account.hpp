@@ -21,6 +21,8 @@ struct Demand {
   /// Zero until the sender has reported it.
   Duration round_trip_time{};
   double weight = 1;
+  /// The part of its sender name that it stands for: the inverse of the name's active sessions.
+  double name_share = 1;
   /// Bytes per second; 0 is unlimited.
   double rate_cap = 0;
   /// What the sender may spend ahead of its grants, and after what wait.

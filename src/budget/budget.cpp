@@ -9,6 +9,8 @@ namespace {
 
 /// A wake-up costs tens of microseconds of CPU, so grants are issued in ticks.
 constexpr Duration kMinTick = 250us;
+/// The part of the link that reservations for bursts which never come can take.
+constexpr double kMaxFalseAlarmFraction = 0.1;
 constexpr Duration kMemoryTick = 1ms;
 constexpr Duration kRebalanceInterval = 100ms;
 constexpr Duration kMinCalmTime = 20ms;
@@ -131,10 +133,14 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
   pacer_->update_demand(now, update.index, update.demand);
   standing_pool_.settle_account(account);
   const Duration detection_time = standing_pool_.get_profile().detection_time;
-  if (!was_waiting && burst_detector_.add_demand(now, new_bytes, update.demand.round_trip_time / 2,
-                                                 detection_time, link_estimator_.get_rate())) {
-    if (now >= calm_time_ && TUNE(pre, 1) != 0) {
+  if (!was_waiting && burst_detector_.add_demand(now, new_bytes, update.demand.name_share,
+                                                 update.demand.round_trip_time / 2, detection_time,
+                                                 link_estimator_.get_rate())) {
+    if (now >= std::max(calm_time_, standing_reservation_time_) && TUNE(pre, 1) != 0) {
       pacer_->reserve_standing_credit(now, now - detection_time);
+      standing_reservation_time_ =
+          now + from_seconds(static_cast<double>(standing_pool_.get_total()) /
+                             link_estimator_.get_rate() / kMaxFalseAlarmFraction);
     }
     withdraw_conditional_credit();
   }

@@ -110,6 +110,8 @@ class Budget {
   Instant rebalance_time_;
   /// Conditional credit is withdrawn until this time.
   Instant calm_time_;
+  /// When the standing credit may next be put on the calendar.
+  Instant standing_reservation_time_;
 };
 
 }  // namespace pullwire

@@ -17,11 +17,11 @@ constexpr double kAveragingSeconds = 1;
 
 }  // namespace
 
-bool BurstDetector::add_demand(Instant now, std::uint64_t bytes, Duration one_way_delay,
-                               Duration detection_time, double link_rate) {
+bool BurstDetector::add_demand(Instant now, std::uint64_t bytes, double share,
+                               Duration one_way_delay, Duration detection_time, double link_rate) {
   const double elapsed_seconds = to_seconds(now - std::min(now, update_time_));
   update_time_ = now;
-  const double counted_bytes = std::min(static_cast<double>(bytes), kMaxCountedBytes);
+  const double counted_bytes = share * std::min(static_cast<double>(bytes), kMaxCountedBytes);
   const double near_bytes = one_way_delay <= detection_time ? counted_bytes : 0;
   near_rate_ = near_rate_ * std::max(0.0, 1 - elapsed_seconds / kAveragingSeconds) +
                near_bytes / kAveragingSeconds;

@@ -13,9 +13,9 @@ namespace pullwire {
 class BurstDetector {
  public:
   /// Returns whether a burst is under way. `detection_time` is the one-way delay up to which a
-  /// sender counts as near.
-  bool add_demand(Instant now, std::uint64_t bytes, Duration one_way_delay, Duration detection_time,
-                  double link_rate);
+  /// sender counts as near. `share` scales what the message counts.
+  bool add_demand(Instant now, std::uint64_t bytes, double share, Duration one_way_delay,
+                  Duration detection_time, double link_rate);
 
  private:
   double total_level_ = 0;

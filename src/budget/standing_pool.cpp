@@ -55,11 +55,17 @@ void StandingPool::update_members(double link_rate) {
   std::ranges::sort(members_, {}, &Member::delay_seconds);
   const auto count = static_cast<double>(members_.size());
   const auto get_delay = [&](double rank) {
-    return from_seconds(
-        members_[static_cast<std::size_t>(std::min(rank, count - 1))].delay_seconds);
+    const auto member =
+        std::find_if(members_.begin(), members_.end() - 1,
+                     [&](const Member& candidate) { return (rank -= candidate.rank_share) < 0; });
+    return from_seconds(member->delay_seconds);
   };
-  profile_ = {get_delay(std::max(kMinDetectionCount, kDetectionFraction * count)),
-              2 * get_delay(kDistantQuantile * count)};
+  double name_count = 0;
+  for (const Member& member : members_) {
+    name_count += member.rank_share;
+  }
+  profile_ = {get_delay(std::max(kMinDetectionCount, kDetectionFraction * name_count)),
+              2 * get_delay(kDistantQuantile * name_count)};
   // The ordinary traffic of a sender ends when its part of the burst arrives, or for granted
   // traffic at most a round trip after the burst is detected.
   Member previous;
@@ -99,7 +105,9 @@ void StandingPool::rebalance(double link_rate, std::vector<AccountIndex>& change
   members_.clear();
   for (const Account& account : accounts_) {
     if (account.is_open) {
-      members_.push_back({to_seconds(account.demand.round_trip_time) / 2});
+      const Demand& demand = account.demand;
+      members_.push_back({to_seconds(demand.round_trip_time) / 2,
+                          demand.round_trip_time == Duration() ? 0 : demand.name_share});
     }
   }
   if (members_.empty()) {

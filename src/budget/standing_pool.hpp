@@ -37,6 +37,8 @@ class StandingPool {
  private:
   struct Member {
     double delay_seconds = 0;
+    /// What it counts in the DelayProfile. A name counts once, and an unknown delay not at all.
+    double rank_share = 0;
     double weight = 0;
     /// What the link can have carried of a burst by the time that this member's share arrives.
     double drained_bytes = 0;

@@ -75,6 +75,7 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
                      .rate = static_cast<double>(status_.rate),
                      .round_trip_time = status_.round_trip_time,
                      .weight = policy.weight / active_count,
+                     .name_share = 1 / active_count,
                      .rate_cap = static_cast<double>(policy.rate_cap) /
                                  static_cast<double>(sender_.sessions.size()),
                      .conditional_credit = window_.conditional_credit,
