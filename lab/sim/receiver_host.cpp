@@ -269,7 +269,7 @@ void ReceiverHost::attach_sender(IncomingHandshake handshake) {
   const auto incoming = std::make_shared<IncomingHandshake>(std::move(handshake));
   process_.post(draw_store_delay(), [this, incoming] {
     const Result<SenderReceipts> receipts =
-        instance_->store->attach_sender(incoming->peer.name, instance_->core.get_id());
+        instance_->core.attach_to_store(read_clock(), *incoming);
     process_.post(draw_store_delay(), [this, incoming, receipts] {
       const std::uint64_t handshake_id = incoming->handshake_id;
       ReceiverShard& shard = access_shard(incoming->peer.name);

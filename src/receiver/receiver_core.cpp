@@ -48,6 +48,7 @@ Status ReceiverCore::validate_policy(const SenderPolicy& policy) {
 
 ReceiverCore::ReceiverCore(const BudgetConfig& config, ReceiptStore& store, RandomSource& random)
     : id_(random.draw_value<UniqueId>()),
+      store_(store),
       budget_(std::make_unique<Budget>(config)),
       arena_(std::make_shared<BufferArena>(config.memory_budget / 2)),
       delivery_queue_(store, budget_->get_memory()) {
@@ -57,6 +58,18 @@ ReceiverCore::ReceiverCore(const BudgetConfig& config, ReceiptStore& store, Rand
 }
 
 ReceiverCore::~ReceiverCore() = default;
+
+Result<SenderReceipts> ReceiverCore::attach_to_store(Instant now,
+                                                     const IncomingHandshake& handshake) {
+  const std::string& name = handshake.peer.name;
+  if (const Status status = attach_limiter_.check_allowance(now, name); !status) {
+    return status.error();
+  }
+  Result<SenderReceipts> receipts = store_.attach_sender(name, id_);
+  attach_limiter_.charge_attach(
+      now, name, handshake.request.size() + (receipts ? receipts->receipts.size() : 0));
+  return receipts;
+}
 
 std::uint32_t ReceiverCore::get_shard_index(std::string_view sender_name) const {
   return static_cast<std::uint32_t>(std::hash<std::string_view>()(sender_name) % shards_.size());

@@ -200,6 +200,8 @@ Status ReceiverSession::handle_frames(Instant now, const Datagram& datagram,
       }
     }
   }
+  sender_.uncounted_frame_count += packet.waiting.sizes.size() + packet.data.size();
+  count_sender_entries(now);
   if (!packet.waiting.sizes.empty()) {
     admission_.handle_waiting_list(packet.waiting, get_admission_end());
     mark_changed();

@@ -16,6 +16,7 @@ constexpr Duration kWindowRepeatInterval = 500ms;
 /// A session that was heard this recently shares its sender name's weight and allowance.
 constexpr Duration kActiveTime = 1s;
 constexpr Duration kEntryCountInterval = 50ms;
+constexpr std::size_t kFramesPerEntryCount = 8192;
 
 }  // namespace
 
@@ -42,9 +43,10 @@ double ReceiverSession::update_credit_allowance(Instant now) {
 }
 
 void ReceiverSession::count_sender_entries(Instant now) {
-  if (now < sender_.entry_count_time) {
+  if (now < sender_.entry_count_time && sender_.uncounted_frame_count < kFramesPerEntryCount) {
     return;
   }
+  sender_.uncounted_frame_count = 0;
   sender_.entry_count_time = now + kEntryCountInterval;
   std::size_t count = 0;
   for (const auto& [id, stream] : sender_.streams) {
@@ -114,7 +116,6 @@ Status ReceiverSession::run_checks(Instant now) {
   if (peer_.protector->is_exhausted()) {
     return Error{ErrorCode::limit_exceeded, "the session keys reached their usage limit"};
   }
-  count_sender_entries(now);
   admission_.check_progress(now, ledger_.get_limit());
   handle_memory_release();
   const bool lacks_conditional_credit =

@@ -12,12 +12,7 @@ constexpr std::size_t kMaxSessionsPerSender = 64;
 constexpr std::size_t kMaxStreamsPerSender = 4 * kMaxAttachStreams;
 constexpr std::size_t kMaxSupersededInstances = 8;
 
-Status charge_attach(Instant now, SenderRecord& sender, const AttachRequest& request,
-                     const SenderReceipts& receipts) {
-  if (sender.attach_work.add_value(now, 0) > kAttachWorkAllowance) {
-    return Error{ErrorCode::limit_exceeded, "this sender name attaches too often"};
-  }
-  sender.attach_work.add_value(now, estimate_attach_work(request, receipts.receipts.size()));
+Status limit_entries(const SenderRecord& sender, const AttachRequest& request) {
   // Only streams that are in use can keep a name above its limit: the others are evicted.
   std::size_t entry_count = 0;
   for (const auto& [id, stream] : sender.streams) {
@@ -74,7 +69,7 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
   }
   SenderRecord& sender = find_or_create_sender(handshake.peer.name);
   sender.active_time = now;
-  if (Status status = charge_attach(now, sender, *request, receipts); !status) {
+  if (Status status = limit_entries(sender, *request); !status) {
     return status.error();
   }
   if (Status status = supersede_sessions(now, sender, *request); !status) {

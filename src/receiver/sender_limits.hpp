@@ -2,10 +2,8 @@
 // See journal/hostile-senders.md.
 #pragma once
 
-#include <algorithm>
 #include <cmath>
 
-#include "wire/attach.hpp"
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire {
@@ -24,15 +22,6 @@ inline constexpr std::size_t kMaxEntryCount = 2 * kMaxIdleEntryCount;
 /// Above kMaxEntryCount, each of the name's sessions has a window of this many messages.
 inline constexpr std::uint64_t kReducedWindowSize = 256;
 
-/// The work of an attach, in units of one receipt or range to process.
-inline constexpr double kAttachWorkAllowance = 200'000;
-inline constexpr Duration kAttachRecoveryTime = 10s;
-
-inline double estimate_attach_work(const AttachRequest& request, std::size_t receipt_count) {
-  return static_cast<double>(100 + 8 * request.streams.size() + 2 * request.confirmed.size() +
-                             receipt_count);
-}
-
 /// A sum that decays exponentially toward 0.
 class DecayingSum {
  public:
@@ -41,7 +30,7 @@ class DecayingSum {
   /// Returns the new sum.
   double add_value(Instant now, double value) {
     // Decaying in steps keeps the exponential off the per-packet path.
-    if (const Duration elapsed = now - decay_time_; elapsed > time_constant_ / 64 || sum_ == 0) {
+    if (const Duration elapsed = now - decay_time_; sum_ == 0 || elapsed > time_constant_ / 64) {
       sum_ *= std::exp(-std::abs(to_seconds(elapsed)) / to_seconds(time_constant_));
       decay_time_ = now;
     }

@@ -69,10 +69,11 @@ struct SenderRecord {
 
   /// Link credit that was granted, less what its arrivals have earned.
   DecayingSum unearned_credit{kCreditRecoveryTime};
-  DecayingSum attach_work{kAttachRecoveryTime};
   /// Set while it has more than kMaxEntryCount entries.
   bool has_excess_entries = false;
+  /// Its entries are counted again at this time, or sooner after many frames.
   Instant entry_count_time = Instant::min();
+  std::size_t uncounted_frame_count = 0;
 
   std::uint64_t consumed_count = 0;
   std::uint64_t rejected_count = 0;

@@ -161,7 +161,7 @@ void ReceiverRuntime::prefault_buffers(std::uint64_t handshake_count) {
 }
 
 std::vector<std::byte> ReceiverRuntime::attach_sender(IncomingHandshake handshake) {
-  Result<SenderReceipts> receipts = admit_sender(handshake.peer);
+  Result<SenderReceipts> receipts = admit_sender(handshake);
   return get_shard_thread(handshake.peer.name).update_shard([&](ReceiverShard& shard, Instant now) {
     // `set_credentials` may have checked this shard since `admit_sender`.
     if (const Status status = engine_.verify_peer(*handshake.peer.identity); !status) {
@@ -171,7 +171,8 @@ std::vector<std::byte> ReceiverRuntime::attach_sender(IncomingHandshake handshak
   });
 }
 
-Result<SenderReceipts> ReceiverRuntime::admit_sender(const AuthenticatedPeer& peer) {
+Result<SenderReceipts> ReceiverRuntime::admit_sender(const IncomingHandshake& handshake) {
+  const AuthenticatedPeer& peer = handshake.peer;
   if (is_closing_) {
     return make_closed_error();
   }
@@ -181,7 +182,7 @@ Result<SenderReceipts> ReceiverRuntime::admit_sender(const AuthenticatedPeer& pe
   if (authorize_ && !authorize_(peer.name)) {
     return Error{ErrorCode::unauthorized, fmt::format("sender '{}' is not authorized", peer.name)};
   }
-  return store_->attach_sender(peer.name, core_.get_id());
+  return core_.attach_to_store(read_clock(), handshake);
 }
 
 void ReceiverRuntime::report_failure(const HandshakeFailure& failure) {

@@ -36,7 +36,7 @@ class ReceiverRuntime {
   void prefault_buffers(std::uint64_t handshake_count);
   /// Runs on an attach worker and returns the handshake's reply.
   std::vector<std::byte> attach_sender(IncomingHandshake handshake);
-  Result<SenderReceipts> admit_sender(const AuthenticatedPeer& peer);
+  Result<SenderReceipts> admit_sender(const IncomingHandshake& handshake);
   void report_failure(const HandshakeFailure& failure);
   bool is_drained();
 

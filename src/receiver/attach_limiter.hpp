@@ -1,0 +1,25 @@
+// Keeps one sender name from occupying the receipt store and an I/O thread with attaches.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "receiver/sender_limits.hpp"
+
+namespace pullwire {
+
+/// Work is counted in request bytes and receipts read. Thread-safe.
+class AttachLimiter {
+ public:
+  /// Fails while the name's recent attaches have taken too much work.
+  Status check_allowance(Instant now, const std::string& sender_name);
+  void charge_attach(Instant now, const std::string& sender_name, std::size_t work);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, DecayingSum> recent_work_;
+  Instant cleanup_time_ = Instant::min();
+};
+
+}  // namespace pullwire
