@@ -115,6 +115,7 @@ SenderPacket HostileSession::plan_packet() {
     case Abuse::idle:
       break;
     case Abuse::ignore_credit:
+      status.spent = 0;
       packet.data.push_back({.sequence = ++state.next_sequence,
                              .message_size = max_message_size_,
                              .bytes = kPayload});

@@ -14,7 +14,7 @@ namespace pullwire::sim {
 enum class Abuse : std::uint8_t {
   /// Only keeps its sessions open; the control for the others.
   idle,
-  /// Sends data whatever its credit, and attaches again whenever it is disconnected.
+  /// Sends data whatever its credit, reports no spending, and attaches again when disconnected.
   ignore_credit,
   /// Reports an endless backlog on a fast path, and forfeits every grant.
   inflate_demand,

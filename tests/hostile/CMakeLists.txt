@@ -1,0 +1,1 @@
+add_test_program(hostile_tests lab_sim)

@@ -1,0 +1,157 @@
+// The limits on one sender name, against sessions that are wired directly to a receiver core.
+#include <gmock/gmock.h>
+
+#include "handshake/handshake_client.hpp"
+#include "handshake/handshake_server.hpp"
+#include "lab/fake_crypto/fake_random.hpp"
+#include "lab/fake_crypto/fake_tls_engine.hpp"
+#include "lab/sim/hostile_session.hpp"
+#include "receiver/receiver_core.hpp"
+#include "store/memory_receipts.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr BudgetConfig kConfig{.memory_budget = 32_MiB, .max_message_size = 1_MiB};
+
+class SenderLimitsTest : public testing::Test {
+ protected:
+  void add_sessions(Abuse abuse, std::size_t count) {
+    while (sessions.size() < count) {
+      sessions.emplace_back(abuse, kConfig.max_message_size, random, handshakes, "peer", Route());
+    }
+  }
+
+  void run_for(Duration duration, Duration tick = 2ms) {
+    for (const Instant end_time = now + duration; now < end_time; now += tick) {
+      TransmitQueue to_receiver;
+      for (HostileSession& session : sessions) {
+        session.poll_transmit(now, to_receiver);
+      }
+      TransmitQueue to_sender;
+      deliver_datagrams(to_receiver, [&](const Datagram& datagram) {
+        if (get_packet_kind(datagram.bytes) == PacketKind::handshake) {
+          server.handle_datagram(now, datagram, to_sender);
+        } else {
+          shard.handle_datagram(now, datagram, to_sender);
+        }
+      });
+      poll_receiver(to_sender);
+      deliver_datagrams(to_sender, [&](const Datagram& datagram) {
+        for (auto session = sessions.begin();
+             session != sessions.end() && !session->handle_datagram(now, datagram);) {
+          ++session;
+        }
+      });
+    }
+  }
+
+  template <typename Handler>
+  void deliver_datagrams(const TransmitQueue& queue, Handler handle_datagram) {
+    for (const Transmit& transmit : queue.get_transmits()) {
+      for (auto bytes = queue.get_bytes(transmit); !bytes.empty();) {
+        std::vector copy(bytes.begin(),
+                         bytes.begin() + std::min(bytes.size(), transmit.segment_size));
+        handle_datagram(Datagram{{}, copy, now});
+        bytes = bytes.subspan(copy.size());
+      }
+    }
+  }
+
+  void poll_receiver(TransmitQueue& output) {
+    server.poll_transmit(now, output);
+    for (IncomingHandshake& handshake : server.take_incoming()) {
+      const std::uint64_t id = handshake.handshake_id;
+      const auto receipts = core.attach_to_store(now, handshake);
+      server.send_reply(now, id, shard.attach_sender(now, std::move(handshake), receipts));
+    }
+    if (const ReceiptBatch* batch = shard.take_receipt_batch(now)) {
+      shard.handle_receipt_result(now, store->commit_receipts(batch->receipts, batch->compactions));
+    }
+    shard.poll_transmit(now, output);
+    std::vector<Event> events;
+    shard.take_events(events);
+    for (const Event& event : events) {
+      attach_count += event.kind == EventKind::connected ? 1 : 0;
+      errors.insert(event.error ? event.error->message : "");
+    }
+  }
+
+  ReceiverStatistics get_statistics() {
+    ReceiverStatistics statistics;
+    core.add_statistics(statistics);
+    shard.add_statistics(now, false, statistics);
+    return statistics;
+  }
+
+  std::size_t count_stored_receipts() { return store->load_sender("peer")->receipts.size(); }
+
+  Instant now = Instant(1000s);
+  FakeRandom random{1};
+  FakeTlsEngine engine{"peer", random};
+  TlsClientHandshakeFactory handshakes{engine, random};
+  HandshakeServer server{engine, random};
+  std::shared_ptr<ReceiptStore> store = make_memory_receipts(random);
+  ReceiverCore core{kConfig, *store, random};
+  ReceiverShard& shard = core.get_shard(0);
+  std::deque<HostileSession> sessions;
+  std::set<std::string> errors;
+  std::size_t attach_count = 0;
+};
+
+TEST_F(SenderLimitsTest, OverspendingEndsTheSession) {
+  add_sessions(Abuse::ignore_credit, 1);
+  run_for(3s);
+  EXPECT_THAT(errors, Contains(HasSubstr("spent more link credit than it was granted")));
+}
+
+TEST_F(SenderLimitsTest, ForfeitedCreditDriesUpForAllSessionsOfTheName) {
+  add_sessions(Abuse::inflate_demand, 16);
+  run_for(1s);
+  const std::uint64_t initial_granted = get_statistics().credit.granted;
+  run_for(2s);
+  const std::uint64_t granted = get_statistics().credit.granted - initial_granted;
+  EXPECT_LT(granted, kConfig.link_rate / 100);
+  EXPECT_GT(granted, 0);
+}
+
+TEST_F(SenderLimitsTest, TricklingHoldsAnEighthOfTheMemoryAtMost) {
+  add_sessions(Abuse::trickle, 16);
+  run_for(2s);
+  EXPECT_EQ(get_statistics().unconsumed_bytes, kConfig.memory_budget / 8);
+}
+
+TEST_F(SenderLimitsTest, ExcessSessionsAreRefused) {
+  add_sessions(Abuse::idle, 70);
+  run_for(500ms);
+  EXPECT_EQ(get_statistics().connection_count, 64);
+  EXPECT_THAT(errors, Contains(HasSubstr("may have 64 connections")));
+}
+
+TEST_F(SenderLimitsTest, EndlessStreamsAreThrottledAndForgotten) {
+  add_sessions(Abuse::open_streams, 2);
+  run_for(5s);
+  EXPECT_THAT(errors, Contains(HasSubstr("attaches too often")));
+  EXPECT_THAT(attach_count, testing::AllOf(testing::Gt(10), testing::Lt(20)));
+  EXPECT_LT(count_stored_receipts(), 4 * kMaxAttachStreams);
+}
+
+TEST_F(SenderLimitsTest, ClaimedReceiptsAreEvicted) {
+  add_sessions(Abuse::claim_receipts, 1);
+  run_for(30s, 200ms);
+  EXPECT_GT(attach_count * kMaxPendingMessages / 2, kMaxEntryCount);
+  EXPECT_LE(count_stored_receipts(), kMaxEntryCount);
+}
+
+TEST_F(SenderLimitsTest, UnacknowledgedRejectionsStopAdmission) {
+  add_sessions(Abuse::list_oversized, 8);
+  run_for(1s);
+  EXPECT_THAT(count_stored_receipts(),
+              testing::AllOf(testing::Gt(kMaxEntryCount), testing::Lt(kMaxEntryCount * 9 / 8)));
+}
+
+}  // namespace
+}  // namespace pullwire::sim
