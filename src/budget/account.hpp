@@ -56,6 +56,13 @@ struct Account {
   std::uint64_t get_ungranted_demand() const {
     return demand.target - std::min(demand.target, credit_limit);
   }
+  /// Returns the credit limit that would satisfy it. A backlog gets a reserve even without
+  /// standing credit, so that repair frames and a retransmission need no further round trip.
+  std::uint64_t get_target_limit() const {
+    constexpr std::uint64_t kLossReserve = 4'800;
+    return demand.target + std::max(standing_credit,
+                                    demand.target > demand.spent + kLossReserve ? kLossReserve : 0);
+  }
   std::uint64_t get_held_credit() const {
     return credit_limit - std::min(credit_limit, demand.spent);
   }

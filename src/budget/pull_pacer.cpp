@@ -73,8 +73,7 @@ void PullPacer::update_demand(Instant now, AccountIndex index, const Demand& dem
 
 void PullPacer::schedule_account(Instant now, AccountIndex index) {
   const Account& account = accounts_[index];
-  if (account.schedule_time == kNever &&
-      account.credit_limit < account.demand.target + account.standing_credit) {
+  if (account.schedule_time == kNever && account.credit_limit < account.get_target_limit()) {
     set_schedule_time(index, now);
   }
   is_waiting_.resize(accounts_.size());
@@ -105,7 +104,7 @@ void PullPacer::issue_grants(Instant now, std::vector<AccountIndex>& granted) {
 
 Instant PullPacer::grant_credit(Instant now, Account& account) {
   const Demand& demand = account.demand;
-  const std::uint64_t target = demand.target + account.standing_credit;
+  const std::uint64_t target = account.get_target_limit();
   if (account.credit_limit >= target) {
     return kNever;
   }

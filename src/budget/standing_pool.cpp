@@ -10,8 +10,8 @@ namespace {
 
 /// The parts of the buffer and of the link that a burst of standing credit may take on top of
 /// the scheduled traffic.
-const double kBufferFraction = TUNE(sbf, 0.7);
-const double kFreeLinkFraction = TUNE(slf, 0.2);
+const double kBufferFraction = TUNE(sbf, 0.8);
+const double kFreeLinkFraction = TUNE(slf, 0.23);
 constexpr double kDistantQuantile = 0.9;
 /// Shares are computed for at least this many senders, so that newcomers find some credit free.
 constexpr std::size_t kMinShareCount = 8;
@@ -72,7 +72,7 @@ void StandingPool::update_members(double link_rate) {
   for (std::size_t index = 0; index < members_.size(); ++index) {
     Member& member = members_[index];
     const double free_fraction =
-        kFreeLinkFraction + TUNE(slg, 0.25) * static_cast<double>(index) / count;
+        kFreeLinkFraction + TUNE(slg, 0.3) * static_cast<double>(index) / count;
     member.weight = get_weight(2 * from_seconds(member.delay_seconds));
     member.drained_bytes =
         previous.drained_bytes +
@@ -125,10 +125,18 @@ void StandingPool::rebalance(double link_rate, std::vector<AccountIndex>& change
     Account& account = accounts_[index];
     const auto share = static_cast<std::uint64_t>(static_cast<double>(total_) / total_weight *
                                                   get_weight(account.demand.round_trip_time));
-    // Each change costs a control packet, so a share stays while it is within 20% of its target.
-    const std::uint64_t target = std::min(share, account.standing_charge + get_free_bytes());
-    if (!account.is_open || (account.standing_credit <= target + target / 5 &&
-                             account.standing_credit >= target - target / 5)) {
+    // Each change costs a control packet, so a share stays while it is 70 to 100% of its bound.
+    const std::uint64_t target =
+        std::min(share - share / 8, account.standing_charge + get_free_bytes());
+    if (!account.is_open) {
+      continue;
+    }
+    if (account.standing_credit <= share && account.standing_credit >= target - target / 5) {
+      // The reduction is repeated until the sender reports that it holds no more.
+      if (account.standing_charge > account.standing_credit &&
+          account.get_ungranted_demand() == 0) {
+        changed.push_back(index);
+      }
       continue;
     }
     account.standing_credit = target;

@@ -6,6 +6,7 @@ namespace {
 
 /// An upper bound on a data packet's wire bytes other than positions, with IPv6 and a status.
 constexpr std::uint64_t kMaxPacketOverhead = 320;
+constexpr std::uint64_t kMaxStatusSize = 170;
 /// Flushing the queue at this size bounds its memory and keeps it in the cache.
 constexpr std::size_t kMaxQueuedBytes = 256_KiB;
 constexpr std::uint64_t kMaxListedPerPacket = 128;
@@ -175,7 +176,9 @@ std::uint32_t SenderSession::send_data_packet(Instant now, SenderPath& path, boo
     return wire_size;
   }
   const std::uint64_t backlog = get_backlog();
-  if (backlog == 0 || credit < std::min<std::uint64_t>(backlog, kBaseDatagramSize)) {
+  // A short packet has no status, which is most of the overhead in `backlog`.
+  if (backlog == 0 || credit + kMaxStatusSize <
+                          std::min<std::uint64_t>(backlog, kBaseDatagramSize + kMaxStatusSize)) {
     return 0;
   }
   const RepairConditions conditions{get_round_trip_time(), path.get_loss_rate(), offered_rate_,
