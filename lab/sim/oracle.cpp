@@ -22,7 +22,7 @@ std::string get_rejection_reason(Tag tag) {
   return std::string(tag * 37 % (kMaxReasonSize + 1), static_cast<char>(tag));
 }
 
-Oracle::Oracle(Environment& environment, std::vector<SenderDescription> senders,
+Oracle::Oracle(Environment& environment, const std::vector<SenderDescription>& senders,
                std::uint32_t aggregator_count, bool has_durable_receipts, bool has_standby)
     : environment_(environment),
       has_durable_receipts_(has_durable_receipts),

@@ -68,7 +68,7 @@ std::string get_rejection_reason(Tag tag);
 
 class Oracle {
  public:
-  Oracle(Environment& environment, std::vector<SenderDescription> senders,
+  Oracle(Environment& environment, const std::vector<SenderDescription>& senders,
          std::uint32_t aggregator_count, bool has_durable_receipts, bool has_standby);
 
   const std::vector<MessageHistory>& get_messages() const { return messages_; }

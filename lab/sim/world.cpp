@@ -97,6 +97,7 @@ Duration World::finish_work(Duration timeout) {
 }
 
 void World::close_and_check_budgets() {
+  enabled_senders_.clear();
   for (std::uint32_t index = 0; index < senders_.size(); ++index) {
     close_sender(index);
   }
