@@ -11,8 +11,8 @@ constexpr std::int64_t kHorizon = kSlotCount / 2;
 
 }  // namespace
 
-ArrivalCalendar::ArrivalCalendar(Duration slot_duration, double rate)
-    : slot_duration_(slot_duration), slots_(kSlotCount) {
+ArrivalCalendar::ArrivalCalendar(Duration slot_duration, double rate, double buffer_bytes)
+    : slot_duration_(slot_duration), buffer_bytes_(buffer_bytes), slots_(kSlotCount) {
   set_rate(rate);
 }
 
@@ -82,8 +82,12 @@ void ArrivalCalendar::raise_queue(double queue_bytes) {
 }
 
 void ArrivalCalendar::force_reserve(Instant start, Duration duration, double bytes) {
+  // The link drops what overflows its buffer, so that part delays nothing.
   visit_changes(make_reservation(start, duration, bytes),
-                [](Slot& slot, double arriving_bytes, double queue_bytes) {
+                [this](Slot& slot, double arriving_bytes, double& queue_bytes) {
+                  const double dropped_bytes = std::max(0.0, queue_bytes - buffer_bytes_);
+                  arriving_bytes -= dropped_bytes;
+                  queue_bytes -= dropped_bytes;
                   slot = {arriving_bytes, queue_bytes};
                   return true;
                 });

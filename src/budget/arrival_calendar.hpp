@@ -13,7 +13,7 @@ namespace pullwire {
 class ArrivalCalendar {
  public:
   /// `rate` is in bytes per second.
-  ArrivalCalendar(Duration slot_duration, double rate);
+  ArrivalCalendar(Duration slot_duration, double rate, double buffer_bytes);
 
   Duration get_slot_duration() const { return slot_duration_; }
   void set_rate(double rate);
@@ -47,6 +47,7 @@ class ArrivalCalendar {
   bool visit_changes(const Reservation& reservation, Visitor visit);
 
   Duration slot_duration_;
+  double buffer_bytes_;
   double slot_capacity_ = 0;
   std::vector<Slot> slots_;
   std::int64_t current_index_ = 0;

@@ -19,6 +19,12 @@ const double kQueueFraction = TUNE(qf, 0.2);
 /// Fair shares sum to more than the link, so that the calendar always has a grant to place.
 const double kOvercommitment = TUNE(over, 1.4);
 const double kCongestedGrantBytes = TUNE(cgb, 32 * 1024);
+/// While an account is refused this often, the sum of the shares falls towards kMinCommitment.
+constexpr std::uint32_t kStarvedRefusalCount = 16;
+constexpr double kMinCommitment = 0.95;
+constexpr double kReductionPerSecond = 0.3;
+/// A burst that is only presumed holds back grants for no longer than this.
+constexpr Duration kMaxBurstTime = 250ms;
 constexpr double kMinGrantBytes = 2 * kBaseDatagramSize;
 constexpr double kMinRate = 4'000;
 constexpr int kWaterFillingRounds = 4;
@@ -37,7 +43,7 @@ double get_max_rate(const Demand& demand) {
 PullPacer::PullPacer(AccountTable& accounts, double link_rate, double buffer_bytes)
     : accounts_(accounts),
       buffer_bytes_(buffer_bytes),
-      calendar_(choose_slot_duration(link_rate, buffer_bytes), link_rate) {
+      calendar_(choose_slot_duration(link_rate, buffer_bytes), link_rate, buffer_bytes) {
   set_available_rate(link_rate, {});
   fair_rate_ = capacity_;
 }
@@ -155,8 +161,8 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
   } else {
     // Distant senders reserve first. Small grants and those refused before may queue deeper.
     const bool is_top_up = account.get_ungranted_demand() == 0;
-    const double priority =
-        is_top_up ? TUNE(tp, 0.5) : std::min(1.0, account.refusal_count / TUNE(rc, 16));
+    const double priority = is_top_up ? (has_starved_account_ ? 0 : TUNE(tp, 0.5))
+                                      : std::min(1.0, account.refusal_count / TUNE(rc, 16));
     if (!calendar_.try_reserve(
             TUNE(even, 0) != 0 ? now : start,
             TUNE(even, 0) != 0 ? Duration() : from_seconds(static_cast<double>(bytes) / path_rate),
@@ -173,6 +179,22 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
   return account.credit_limit < target ? now : kNever;
 }
 
+double PullPacer::update_overcommitment(Instant now) {
+  has_starved_account_ = false;
+  bool has_unequal_weights = false;
+  for (const AccountIndex index : waiting_indexes_) {
+    const Account& account = accounts_[index];
+    has_starved_account_ |= account.refusal_count >= kStarvedRefusalCount;
+    has_unequal_weights |= account.demand.weight != accounts_[waiting_indexes_[0]].demand.weight;
+  }
+  const Duration elapsed =
+      std::min<Duration>(now - fair_rate_time_, 10ms) + 2 * calendar_.get_slot_duration();
+  share_reduction_ +=
+      kReductionPerSecond * to_seconds(elapsed) * (has_starved_account_ ? 1 : -0.25);
+  share_reduction_ = std::clamp(share_reduction_, 0.0, kOvercommitment - kMinCommitment);
+  return std::min(kOvercommitment - share_reduction_, has_unequal_weights ? 1.0 : kOvercommitment);
+}
+
 void PullPacer::update_fair_rate(Instant now) {
   std::erase_if(waiting_indexes_, [&](AccountIndex index) {
     const Account& account = accounts_[index];
@@ -180,11 +202,12 @@ void PullPacer::update_fair_rate(Instant now) {
     is_waiting_[index] = is_waiting;
     return !is_waiting;
   });
+  const double shared_rate = capacity_ * update_overcommitment(now);
   // Weighted max-min fairness: senders that are slower than the level leave the rest to the others.
   double level = 0;
   double backlog_bytes = 0;
   for (int round = 0; round < kWaterFillingRounds; ++round) {
-    double remaining_rate = capacity_ * kOvercommitment;
+    double remaining_rate = shared_rate;
     double total_weight = 0;
     backlog_bytes = 0;
     for (const AccountIndex index : waiting_indexes_) {
@@ -227,7 +250,8 @@ void PullPacer::reserve_standing_credit(Instant now, Instant start) {
   calendar_.advance_to(now);
   for (const Account& account : accounts_) {
     if (account.is_open) {
-      const auto bytes = static_cast<double>(account.standing_credit);
+      const double bytes = std::min(static_cast<double>(account.standing_credit),
+                                    get_max_rate(account.demand) * to_seconds(kMaxBurstTime));
       calendar_.force_reserve(start + account.demand.round_trip_time / 2,
                               from_seconds(bytes / get_max_rate(account.demand)), bytes);
     }

@@ -38,6 +38,9 @@ class PullPacer {
   void set_schedule_time(AccountIndex index, Instant time);
   /// Returns when to consider the account again.
   Instant grant_credit(Instant now, Account& account);
+  /// Returns the sum of the fair shares as a multiple of the capacity. The calendar takes the
+  /// excess from the nearest and the heaviest senders, so it must shrink where that matters.
+  double update_overcommitment(Instant now);
   void update_fair_rate(Instant now);
 
   AccountTable& accounts_;
@@ -52,6 +55,8 @@ class PullPacer {
   /// Bytes per second and unit of weight.
   double fair_rate_ = 0;
   Instant fair_rate_time_;
+  bool has_starved_account_ = false;
+  double share_reduction_ = 0;
   Duration backlog_time_{};
   /// The measurement of the queue in progress, and its start.
   Duration queue_delay_ = Duration::max();

@@ -22,6 +22,41 @@ TEST_F(ShapingTest, WeightsDivideAContendedLink) {
               3, 0.5);
 }
 
+TEST_F(ShapingTest, TopUpsOfDistantSendersDoNotStarveANearOne) {
+  add_gateways(1, {make_path(1ms, 100)});
+  add_gateways(7, {make_path(100ms, 100)});
+  config_.scenario.aggregators = {.link_bits_per_second = 8e6, .link_buffer_bytes = 256_KiB};
+  config_.deployment.standing_credit = 16_MiB;
+  start_world();
+  for (std::size_t sender = 1; sender < 8; ++sender) {
+    send_messages(sender, 2, 1_MiB);
+  }
+  send_messages(0, 100, 64_KiB);
+  world_->run_for(10s);
+  for (int second = 0; second < 20; second += 5) {
+    const std::size_t previous_count = count_delivered(0);
+    world_->run_for(5s);
+    EXPECT_TRUE(count_delivered(0) > previous_count || previous_count == 100) << second;
+  }
+  world_->finish_work();
+}
+
+TEST_F(ShapingTest, NearSenderKeepsAShareOfAnOverloadedLink) {
+  add_gateways(1, {make_path(2ms, 100)});
+  add_gateways(40, {make_path(80ms, 100)});
+  config_.scenario.aggregators = {.link_bits_per_second = 1e9, .link_buffer_bytes = 1_MiB};
+  start_world();
+  for (std::size_t sender = 0; sender <= 40; ++sender) {
+    send_messages(sender, 120, 64_KiB);
+  }
+  world_->run_for(1s);
+  const std::size_t near_count = count_delivered(0);
+  const std::size_t total_count = count_delivered();
+  world_->run_for(1s);
+  const std::size_t mean_count = (count_delivered() - total_count) / 41;
+  EXPECT_GT(count_delivered(0) - near_count, mean_count / 8);
+}
+
 TEST_F(ShapingTest, RateCapHoldsBackOneSenderOnly) {
   add_gateways(2, {make_path(20ms, 100)});
   config_.deployment.standing_credit = 64_KiB;
