@@ -14,7 +14,7 @@ namespace pullwire {
 /// The limits of one HandshakeServer.
 struct HandshakeLimits {
   /// The bound on handshakes in progress.
-  std::size_t max_handshake_count = 1024;
+  std::size_t max_handshake_count = 512;
   /// With this many handshakes from unvalidated addresses, new ones get a stateless retry.
   std::size_t retry_threshold = 256;
   /// The bound on buffered bytes, summed over all handshakes.

@@ -3,12 +3,26 @@
 #include "runtime/datagram_reader.hpp"
 #include "runtime/datagram_writer.hpp"
 #include "tests/runtime/endpoints.hpp"
+#include "wire/packet_header.hpp"
 
 namespace pullwire {
 namespace {
 
 UdpSocket open_loopback_socket() {
   return unwrap_result(UdpSocket::open_uplink("", Address::from_ipv4(INADDR_LOOPBACK, 0)));
+}
+
+void queue_forgeries(std::span<const std::byte> genuine, const Route& route,
+                     std::mt19937& generator, TransmitQueue& output) {
+  std::vector forged(genuine.begin(), genuine.end());
+  forged[generator() % forged.size()] ^= std::byte{1} << (generator() % 8);
+  output.push_datagram(route, forged);
+  output.push_datagram(route, genuine.first(1 + generator() % (genuine.size() - 1)));
+  forged = make_payload(generator(), genuine.size());
+  std::ranges::copy(genuine.first(kPacketHeaderSize), forged.begin());
+  output.push_datagram(route, forged);
+  forged[0] = static_cast<std::byte>(PacketKind::reset_hint);
+  output.push_datagram(route, std::span(forged).first(kPacketHeaderSize));
 }
 
 }  // namespace
@@ -34,7 +48,12 @@ void UdpRelay::run_loop() {
   const auto forward_datagram = [&](const Datagram& datagram, const Route& route, bool is_cut) {
     if (!is_cut && datagram.bytes.size() <= faults_.max_size &&
         !std::bernoulli_distribution(faults_.loss)(generator)) {
-      output.push_datagram(route, datagram.bytes);
+      if (faults_.is_tampering) {
+        queue_forgeries(datagram.bytes, route, generator, output);
+      }
+      for (int count = faults_.is_tampering ? 2 : 1; count > 0; --count) {
+        output.push_datagram(route, datagram.bytes);
+      }
     }
   };
   while (!is_stopping_) {

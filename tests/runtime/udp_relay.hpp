@@ -15,6 +15,8 @@ class UdpRelay {
     std::atomic<bool> is_upstream_cut = false;
     std::atomic<bool> is_downstream_cut = false;
     std::atomic<double> loss = 0;
+    /// Surrounds each datagram with corrupt, truncated, forged and replayed ones.
+    std::atomic<bool> is_tampering = false;
     /// Larger datagrams are dropped.
     std::atomic<std::size_t> max_size = 1472;
     /// Each increment moves the relay to a new source port.
