@@ -61,9 +61,9 @@ worst-second p99 from 131 to 126.
 | `tcp-striped` | 75 (74-78) | 65* | 73, 80, 67; then 1,017, 598, 4,469 (seeds 1-3 each) |
 | `mptcp` | 436 (432-443) | 383* (8 s) | 7,898, 5,454; 473 (seed 2); 19,412 without an outcome (seed 3) |
 | `tcp-cubic` | 21,200 | none | 3,476 |
-| `tcp-bbr`, unordered | 78 | none | 129 |
-| `tcp-striped`, unordered | 60 | none | 77 |
-| `tcp-striped`, `peak-cuts`, worst second | 182 | 126, 158 (seed 2) | 124; 377 (seed 3) |
+| `tcp-bbr`, unordered | 78 | 123 with the earlier unsent limit | 129 with it; 90 with the current one |
+| `tcp-striped`, unordered | 60 | none | 77, 82 |
+| `tcp-striped`, `peak-cuts`, worst second | 182 | 126, 158 (seed 2) | 124; 377, 2,836 (seed 3) |
 
 \* Before the change to the acks.
 
@@ -73,9 +73,11 @@ worst-second p99 from 131 to 126.
 - `mptcp` agrees in its one valid run (p50 41.5 against 42.9). It needs 65 us of softirq time per
   message, three times TCP's, and is the first to collapse when the emulator is late.
 - `tcp-cubic` is far better than the reference, but in an invalid run, and the cause is unknown.
-- The unordered modes have no valid run, so they are not shown to be as strong as the reference.
+- Unordered `tcp-bbr` was weaker than the reference, because a short message waited behind up to 2 ms
+  of unsent data at the path's rate, which is far longer at BBR's actual rate. `TCP_NOTSENT_LOWAT` is
+  now 0.2 ms, and at least 4 KiB. Neither unordered mode is shown to be as strong as the reference.
 
-The last two series ran at load averages of 40 to 70, and 12 of 15 and then 5 of 5 runs were invalid.
+The last two series ran at load averages of 40 to 140, and 12 of 15 and then 8 of 9 runs were invalid.
 They need repeating on an idle machine.
 
 ## A valid run can still be a wrong one

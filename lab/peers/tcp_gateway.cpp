@@ -12,8 +12,16 @@ namespace {
 
 constexpr std::uint32_t kTcpHeaderSize = 20;
 constexpr std::uint32_t kUdpHeaderSize = 8;
+
 /// Where the order or the path of a chunk is still open, the kernel holds this much unsent data.
-constexpr Duration kUnsentTime = 2ms;
+struct UnsentLimit {
+  /// At the path's rate.
+  Duration time;
+  std::uint32_t min_bytes;
+};
+/// Striping also limits a subflow's backlog by TCP's current rate, so this can be larger.
+constexpr UnsentLimit kStripedLimit = {2ms, kMaxRecordSize};
+constexpr UnsentLimit kUnorderedLimit = {200us, 4_KiB};
 constexpr std::uint32_t kUnsentLimitWithoutRate = 1_MiB;
 
 class TcpGateway final : public GatewayTransport {
@@ -112,8 +120,10 @@ Result<TcpOptions> make_options(const RunContext& context, const GatewayEndpoint
   }
   const double rate = paths[path].up_bits_per_second / 8;
   if (transport == Transport::tcp_striped || !scenario.load.ordered) {
+    const UnsentLimit& limit =
+        transport == Transport::tcp_striped ? kStripedLimit : kUnorderedLimit;
     options.unsent_limit =
-        endpoints.emulated ? std::max<std::uint32_t>(kMaxRecordSize, rate * to_seconds(kUnsentTime))
+        endpoints.emulated ? std::max<std::uint32_t>(limit.min_bytes, rate * to_seconds(limit.time))
                            : kUnsentLimitWithoutRate;
   }
   if (endpoints.emulated) {
