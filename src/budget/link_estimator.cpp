@@ -3,19 +3,19 @@
 #include <algorithm>
 
 #include "base/datagram.hpp"
-#include "base/tune.hpp"
 
 namespace pullwire {
 namespace {
 
 constexpr std::uint32_t kMinSampleCount = 16;
 constexpr double kMinRateFraction = 1.0 / 64;
-const double kBackoffFactor = TUNE(lbo, 0.96);
-const double kMaxDecreaseFactor = TUNE(lmd, 0.75);
+constexpr double kBackoffFactor = 0.96;
+constexpr double kMaxDecreaseFactor = 0.75;
 constexpr double kBaselineGain = 1.0 / 256;
-/// Arrivals above this share of the estimate test it. Below, it grows by kIdleGrowth per second.
-const double kTestedFraction = TUNE(ltf, 0.75);
-const double kIdleGrowth = TUNE(lig, 0.05);
+/// The growth per interval starts here, and rises with each calm interval up to the maximum.
+constexpr double kMinGrowth = 0.002;
+constexpr double kGrowthStep = 0.0006;
+constexpr double kMaxGrowth = 0.1;
 /// About the longest common round trip: a lower rate takes this long to show in the losses.
 constexpr Duration kLossRound = 100ms;
 
@@ -45,7 +45,7 @@ bool LinkEstimator::has_common_delay() {
   const double delay_seconds = to_seconds(interval_.min_queue_delay);
   const double excess_seconds = delay_seconds - baseline_delay_seconds_;
   baseline_delay_seconds_ += excess_seconds * kBaselineGain;
-  return excess_seconds > std::max(0.001, to_seconds(buffer_time_) * TUNE(lth, 0.5));
+  return excess_seconds > std::max(0.001, to_seconds(buffer_time_) / 2);
 }
 
 std::optional<double> LinkEstimator::find_overflow_rate(Instant now, double arrival_rate) {
@@ -77,17 +77,13 @@ void LinkEstimator::finish_interval(Instant now) {
       limit = arrival_rate;
     }
   }
-  if (limit && kBackoffFactor * *limit < rate_) {
-    congestion_time_ = now;
-    rate_ = std::max(kBackoffFactor * *limit, kMaxDecreaseFactor * rate_);
-  } else if (limit) {
-    // The queue is draining.
-  } else if (arrival_rate >= kTestedFraction * rate_) {
+  if (!limit) {
     // The increase accelerates, so that the estimate lingers near a limit but leaves a stale one.
     const double calm_intervals = to_seconds(now - congestion_time_) / elapsed_seconds;
-    rate_ *= 1 + std::min(TUNE(lmax, 0.1), TUNE(la, 0.002) + TUNE(lb, 0.0006) * calm_intervals);
-  } else {
-    rate_ *= 1 + kIdleGrowth * elapsed_seconds;
+    rate_ *= 1 + std::min(kMaxGrowth, kMinGrowth + kGrowthStep * calm_intervals);
+  } else if (kBackoffFactor * *limit < rate_) {
+    congestion_time_ = now;
+    rate_ = std::max(kBackoffFactor * *limit, kMaxDecreaseFactor * rate_);
   }
   rate_ = std::clamp(rate_, link_rate_ * kMinRateFraction, link_rate_);
 }

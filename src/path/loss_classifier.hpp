@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <utility>
@@ -26,21 +27,27 @@ class LossClassifier {
     const double loss =
         static_cast<double>(lost_count_) / std::max(1.0, static_cast<double>(packet_count));
     const double excess = loss - baseline_;
-    const bool is_congested = lost_count_ >= kMinLossCount && excess > baseline_ + kMinExcess;
+    // Random loss comes in runs, so its count varies more than a Poisson count does.
+    const double expected_count = baseline_ * static_cast<double>(packet_count);
+    const bool is_congested =
+        excess > baseline_ / 2 + kMinExcess &&
+        static_cast<double>(lost_count_) >=
+            expected_count + kMinLossCount + kDeviationFactor * std::sqrt(expected_count);
     if (!is_congested && packet_count < kMinPacketCount) {
       return std::nullopt;
     }
     if (std::exchange(has_backed_off_, is_congested)) {
       baseline_ = std::min(kMaxBaseline, baseline_ + excess / 2);
-    } else if (excess < 0) {
-      baseline_ += excess / 8;
+    } else if (!is_congested) {
+      baseline_ = std::min(kMaxBaseline, baseline_ + excess / (excess < 0 ? 16 : 32));
     }
     arrived_count_ = lost_count_ = 0;
     return is_congested ? std::optional(excess) : std::nullopt;
   }
 
  private:
-  static constexpr std::uint64_t kMinLossCount = 8;
+  static constexpr double kMinLossCount = 8;
+  static constexpr double kDeviationFactor = 6;
   static constexpr std::uint64_t kMinPacketCount = 128;
   static constexpr double kMinExcess = 0.02;
   static constexpr double kMaxBaseline = 0.15;

@@ -4,66 +4,56 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/tune.hpp"
+#include "base/time.hpp"
 
 namespace pullwire {
 
-/// A sender that yields to delay starves beside TCP, which yields only to loss. When a queue
-/// outlasts the sender's restraint, it is another flow's, and this window, which also yields only
-/// to loss, becomes a lower bound on the bytes in flight.
+/// A sender that yields to delay starves beside TCP, which yields only to loss. While another flow
+/// keeps a queue, this window, which also yields only to loss, is a lower bound on the bytes that
+/// may be in flight.
 class CompetingWindow {
  public:
-  struct Round {
-    /// Whether the queue was above what the sender itself causes throughout the round trip; and
-    /// whether it was short throughout.
-    bool was_queue_long = false;
-    bool was_queue_short = false;
-    /// Whether the sender had more to send than it was allowed.
-    bool was_limited = false;
-    bool had_loss = false;
-    /// The window to start with.
-    double initial_bytes = 0;
-  };
-
   /// Returns 0 unless the sender is competing.
-  double get_bytes() const { return long_round_count_ >= kDetectionRounds ? bytes_ : 0; }
+  double get_bytes() const { return foreign_count_ >= kDetectionCount ? bytes_ : 0; }
+  /// Whether one test found a foreign queue and the next decides.
+  bool is_undecided() const { return foreign_count_ != 0 && foreign_count_ < kDetectionCount; }
 
-  /// Stops competing until the queue has again outlasted the sender's restraint. This keeps the
-  /// sender from competing with its own queue after the other flow has ended.
-  void suspend() { long_round_count_ = 0; }
+  /// Takes the result of a packet that was sent with none of the sender's own ahead of it.
+  /// If that starts the competition, the window starts at `initial_bytes` or more.
+  void add_test_result(bool has_foreign_queue, double initial_bytes) {
+    foreign_count_ = has_foreign_queue ? std::min(foreign_count_ + 1, kDetectionCount + 1) : 0;
+    // One clear test may have fallen just after the other flow's back-off.
+    if (foreign_count_ == kDetectionCount) {
+      bytes_ = std::max({kMinBytes, initial_bytes, std::min(bytes_, 2 * initial_bytes)});
+    }
+  }
 
-  void finish_round(const Round& round) {
-    if (get_bytes() == 0) {
-      long_round_count_ = round.was_queue_long && round.was_limited ? long_round_count_ + 1 : 0;
-      short_round_count_ = round.was_queue_short ? short_round_count_ + 1 : 0;
-      if (short_round_count_ >= kMemoryRounds) {
-        bytes_ = 0;
-      }
-      if (long_round_count_ >= kDetectionRounds && bytes_ == 0) {
-        bytes_ = std::max(kMinBytes, round.initial_bytes);
-      }
-    } else if (round.was_queue_short) {
-      suspend();
-    } else if (round.had_loss && recovery_round_count_ == 0) {
+  /// `was_limited` is whether the sender had more to send than it was allowed.
+  void finish_round(Duration round_trip_time, bool was_limited, bool had_loss) {
+    if (had_loss && recovery_round_count_ == 0) {
       bytes_ = std::max(kMinBytes, bytes_ * kBackoffFactor);
-      recovery_round_count_ = TUNE(rr, 1);
-    } else {
-      bytes_ += round.was_limited ? kIncreaseBytes + bytes_ * TUNE(mi, 0.0) : 0;
-      recovery_round_count_ -= recovery_round_count_ != 0 ? 1 : 0;
+      recovery_round_count_ = kRecoveryRounds;
+      return;
+    }
+    recovery_round_count_ -= recovery_round_count_ != 0 ? 1 : 0;
+    if (was_limited && get_bytes() != 0) {
+      bytes_ += kIncreaseBytes + bytes_ * kGrowthPerSecond * to_seconds(round_trip_time);
     }
   }
 
  private:
-  static inline const std::uint32_t kDetectionRounds = TUNE(dr, 2);
-  static constexpr std::uint32_t kMemoryRounds = 16;
+  static constexpr std::uint32_t kDetectionCount = 2;
   static constexpr double kMinBytes = 6'000;
-  static inline const double kIncreaseBytes = TUNE(ai, 1500);
+  static constexpr double kIncreaseBytes = 1'500;
+  /// CUBIC grows with time and not with round trips, and would win on a long queue without this.
+  static constexpr double kGrowthPerSecond = 0.08;
   static constexpr double kBackoffFactor = 0.7;
+  /// Losses this soon after a back-off count as the same overflow.
+  static constexpr std::uint32_t kRecoveryRounds = 3;
 
   double bytes_ = 0;
-  std::uint32_t long_round_count_ = 0;
-  std::uint32_t short_round_count_ = 0;
-  /// The losses of the round trip after a back-off belong to the same overflow.
+  /// Consecutive tests that found a foreign queue.
+  std::uint32_t foreign_count_ = 0;
   std::uint32_t recovery_round_count_ = 0;
 };
 

@@ -2,18 +2,16 @@
 
 #include <limits>
 
-#include "base/tune.hpp"
-
 namespace pullwire {
 namespace {
 
 constexpr std::uint64_t kShortRunBytes = 4'500;
 /// The noise of timestamps and interrupt moderation.
-const Duration kMinJitter = from_seconds(TUNE(minj, 200e-6));
+constexpr Duration kMinJitter = 200us;
 /// A run that arrives this much slower than it was sent met the bottleneck.
 constexpr double kSaturationRatio = 0.95;
 /// A run is precise once it is this many times as long as the jitter.
-const int kPrecisionFactor = TUNE(pj, 5);
+constexpr int kPrecisionFactor = 5;
 
 /// Returns the time scale of a path's noise. It grows with the round trip only up to a point.
 Duration get_noise_scale(Duration round_trip_time) {
@@ -51,11 +49,14 @@ UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
     previous_.sent_count = end.sent_count - std::min(end.sent_count, acked_count_);
   }
   update_run_start(mark, end, round_trip_time);
+  const bool is_first_of_run = previous_.sent_bytes <= mark.busy_start_bytes;
   previous_ = end;
   return {.send_time = packet.send_time,
           .sent_bytes = mark.sent_bytes,
           .queue_delay = end.queue_delay,
           .jitter = jitter,
+          .foreign_delay =
+              is_first_of_run ? std::optional(end.queue_delay - mark.expected_delay) : std::nullopt,
           .rate_sample = measure_run(mark, end, jitter, round_trip_time)};
 }
 

@@ -26,6 +26,8 @@ struct UplinkFeedback {
   /// Its time in the bottleneck, correct to within `jitter`.
   Duration queue_delay{};
   Duration jitter{};
+  /// For the first ack after the modelled queue was empty: the delay that the model did not expect.
+  std::optional<Duration> foreign_delay;
   std::optional<RateSample> rate_sample;
 };
 

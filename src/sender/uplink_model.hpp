@@ -5,6 +5,7 @@
 
 #include "path/loss_classifier.hpp"
 #include "sender/competing_window.hpp"
+#include "sender/queue_scale.hpp"
 #include "sender/rate_sampler.hpp"
 
 namespace pullwire {
@@ -33,7 +34,7 @@ class UplinkModel {
   void handle_acked(const SentPacket& packet);
   /// `is_timeout` is whether no later packet arrived, so that the path may be cut.
   void handle_lost(const SentPacket& packet, bool is_timeout);
-  void add_feedback(Instant now, const UplinkFeedback& feedback);
+  void add_feedback(Instant now, UplinkFeedback feedback);
 
  private:
   static constexpr double kInitialRate = 100_mbit;
@@ -43,7 +44,6 @@ class UplinkModel {
   struct Round {
     std::uint64_t end_bytes = 0;
     Duration min_queue_delay = Duration::max();
-    Duration max_queue_delay = Duration::min();
     bool was_limited = false;
     bool had_loss = false;
   };
@@ -51,37 +51,34 @@ class UplinkModel {
   bool is_accelerating() const;
   Duration get_target_delay(Duration round_trip_time) const;
   double get_window(Duration round_trip_time) const;
-  /// Returns the time from which the modelled queue has room for another `burst_time`.
+  /// Returns the time from which the modelled queue is short enough for another burst.
   Instant get_queue_release_time(Duration round_trip_time) const;
   void update_rate(const RateSample& sample);
   void correct_queue(const UplinkFeedback& feedback);
+  void test_for_competition(Instant now, const UplinkFeedback& feedback);
   void finish_round(Instant now, const UplinkFeedback& feedback);
-  void back_off(double overflow_share);
+  void back_off(double delivered_share);
 
   double rate_ = kInitialRate;
   /// The highest rate that samples support; until there are any, `rate_` is a guess.
   double proven_rate_ = 0;
   /// The estimate when the bottleneck was last met; 0 until then.
   double saturated_rate_ = 0;
-  /// The estimate when the queue was last short.
+  /// The estimate when no other flow last had a queue.
   double uncontended_rate_ = kInitialRate;
   /// The bytes in flight that need no proven rate.
   double initial_window_ = kInitialWindow;
-  /// Scales the queue and the bursts down to a buffer that has overflowed.
-  double queue_scale_ = 1;
-  std::uint32_t clean_round_count_ = 0;
-  std::uint32_t overflow_count_ = 0;
   /// The pacing rate that fills the competing window.
   double competing_rate_ = 0;
   LossClassifier losses_;
+  QueueScale queue_scale_;
   CompetingWindow competing_window_;
   Round round_;
 
   Instant drain_time_;
   Instant pacing_time_;
   Instant busy_start_time_;
-  /// When the queue was last seen empty, or emptied on purpose.
-  Instant empty_time_;
+  /// Whether sending pauses until the modelled queue is empty.
   bool is_emptying_ = false;
   Instant acked_busy_start_time_ = Instant::min();
   /// Positions in the cumulative count of `sent_bytes_`.
