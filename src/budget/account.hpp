@@ -47,8 +47,7 @@ struct Account {
   Instant fair_time;
   /// When the pacer next considers it; kNever if it needs nothing.
   Instant schedule_time = kNever;
-  /// When it last began to wait for a grant.
-  Instant request_time;
+
   /// Conditional credit that is being spent and has no reservation yet.
   std::uint64_t unreserved_credit = 0;
   std::uint32_t refusal_count = 0;

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/tune.hpp"
-
 namespace pullwire {
 namespace {
 
@@ -14,6 +12,8 @@ constexpr double kMaxFalseAlarmFraction = 0.1;
 constexpr Duration kMemoryTick = 1ms;
 constexpr Duration kRebalanceInterval = 100ms;
 constexpr Duration kMinCalmTime = 20ms;
+/// A backlog that takes this many detection times to drain withdraws conditional credit too.
+constexpr int kMaxCalmBacklogFactor = 8;
 
 }  // namespace
 
@@ -106,7 +106,7 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
   admit_messages();
 
   const Duration detection_time = standing_pool_.get_profile().detection_time;
-  if (pacer_->get_backlog_time() > detection_time * TUNE(blt, 8)) {
+  if (pacer_->get_backlog_time() > kMaxCalmBacklogFactor * detection_time) {
     withdraw_conditional_credit();
   }
   ShardState& shard = shards_[shard_index];
@@ -115,12 +115,13 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
   return {.is_memory_open = memory_requests_.empty() && memory_.has_spare_memory(),
           .is_memory_exhausted =
               !memory_requests_.empty() && memory_.is_exhausted_for(memory_requests_.front().bytes),
-          .offers_conditional_credit = now_ >= calm_time_ && TUNE(cond, 1) != 0,
+          .offers_conditional_credit = now_ >= calm_time_,
           .delay_profile = standing_pool_.get_profile(),
           // The ingress queue delays the evidence of a burst.
-          .withdrawal_time = from_seconds(to_seconds(detection_time) * TUNE(dm, 0.9) +
-                                          TUNE(dq, 0.5) * static_cast<double>(config_.link_buffer) /
-                                              static_cast<double>(config_.link_rate)),
+          .withdrawal_time =
+              detection_time * 9 / 10 + from_seconds(static_cast<double>(config_.link_buffer) /
+                                                     static_cast<double>(config_.link_rate)) /
+                                            2,
           .deadline = get_shard_deadline(now, shard)};
 }
 
@@ -136,7 +137,7 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
   if (!was_waiting && burst_detector_.add_demand(now, new_bytes, update.demand.name_share,
                                                  update.demand.round_trip_time / 2, detection_time,
                                                  link_estimator_.get_rate())) {
-    if (now >= std::max(calm_time_, standing_reservation_time_) && TUNE(pre, 1) != 0) {
+    if (now >= std::max(calm_time_, standing_reservation_time_)) {
       pacer_->reserve_standing_credit(now, now - detection_time);
       standing_reservation_time_ =
           now + from_seconds(static_cast<double>(standing_pool_.get_total()) /
@@ -157,9 +158,7 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
 }
 
 void Budget::withdraw_conditional_credit() {
-  calm_time_ = now_ + kMinCalmTime +
-               from_seconds(to_seconds(standing_pool_.get_profile().distant_round_trip_time) *
-                            TUNE(calm, 3));
+  calm_time_ = now_ + kMinCalmTime + 3 * standing_pool_.get_profile().distant_round_trip_time;
 }
 
 void Budget::admit_messages() {

@@ -2,15 +2,15 @@
 
 #include <algorithm>
 
-#include "base/tune.hpp"
-
 namespace pullwire {
 namespace {
 
-const double kMaxCountedBytes = TUNE(breq, 64e3);
+constexpr double kMaxCountedBytes = 64e3;
 /// How many full-sized messages in excess of the drain fill each bucket.
-const double kNearMessageCount = TUNE(nc, 6);
-const double kMinTotalMessageCount = 12;
+constexpr double kNearMessageCount = 6;
+constexpr double kMinTotalMessageCount = 12;
+/// The bucket of all senders holds what the link carries in this part of the detection time.
+constexpr double kTotalBucketFraction = 0.17;
 /// The near bucket drains at this multiple of its usual inflow.
 constexpr double kNearDrainFactor = 2;
 constexpr double kAveragingSeconds = 1;
@@ -35,7 +35,7 @@ bool BurstDetector::add_demand(Instant now, std::uint64_t bytes, double share,
   const bool is_total_full =
       add_to_bucket(total_level_, counted_bytes, link_rate,
                     std::max(kMinTotalMessageCount * kMaxCountedBytes,
-                             link_rate * to_seconds(detection_time) * TUNE(bcap, 0.17)));
+                             link_rate * to_seconds(detection_time) * kTotalBucketFraction));
   return is_near_full || is_total_full;
 }
 

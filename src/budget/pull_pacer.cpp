@@ -4,27 +4,32 @@
 #include <cmath>
 
 #include "base/datagram.hpp"
-#include "base/tune.hpp"
 
 namespace pullwire {
 namespace {
 
 /// The part of the link left for control packets and for errors in arrival times, when the buffer
 /// holds kReferenceBufferRatio of a distant round trip. A shallower buffer absorbs fewer errors.
-const double kHeadroom = TUNE(hr, 0.025);
+constexpr double kHeadroom = 0.025;
 constexpr double kMaxHeadroom = 0.08;
 constexpr double kReferenceBufferRatio = 0.125;
 /// The part of the buffer that grants may fill; the rest absorbs errors in arrival times.
-const double kQueueFraction = TUNE(qf, 0.2);
+constexpr double kQueueFraction = 0.2;
 /// Fair shares sum to more than the link, so that the calendar always has a grant to place.
-const double kOvercommitment = TUNE(over, 1.4);
-const double kCongestedGrantBytes = TUNE(cgb, 32 * 1024);
+constexpr double kOvercommitment = 1.4;
+constexpr double kCongestedGrantBytes = 32 * 1024;
 /// While an account is refused this often, the sum of the shares falls towards kMinCommitment.
 constexpr std::uint32_t kStarvedRefusalCount = 16;
 constexpr double kMinCommitment = 0.95;
 constexpr double kReductionPerSecond = 0.3;
 /// A burst that is only presumed holds back grants for no longer than this.
 constexpr Duration kMaxBurstTime = 250ms;
+/// A batch takes a slow sender at most this long.
+constexpr double kMaxBatchSeconds = 0.15;
+/// A priority of 1 doubles the queue that a grant may cause.
+constexpr double kTopUpPriority = 0.5;
+constexpr double kRefusalsForPriority = 16;
+constexpr std::uint32_t kQueueSampleCount = 16;
 constexpr double kMinGrantBytes = 2 * kBaseDatagramSize;
 constexpr double kMinRate = 4'000;
 constexpr int kWaterFillingRounds = 4;
@@ -108,75 +113,75 @@ void PullPacer::issue_grants(Instant now, std::vector<AccountIndex>& granted) {
   }
 }
 
+PullPacer::Rates PullPacer::get_rates(const Demand& demand) const {
+  const double share_rate = std::min(fair_rate_ * demand.weight, capacity_ * kOvercommitment);
+  return {.path_rate = std::clamp(demand.rate, kMinRate, std::max(kMinRate, capacity_)),
+          .fair_rate = demand.rate_cap != 0 ? std::min(share_rate, demand.rate_cap) : share_rate,
+          .grant_interval = std::clamp<Duration>(demand.round_trip_time / 4, 1ms, 25ms)};
+}
+
+double PullPacer::get_max_queue_bytes() const {
+  return std::max(buffer_bytes_ * kQueueFraction, 2 * kMinGrantBytes);
+}
+
+std::uint64_t PullPacer::choose_grant_size(const Account& account, const Rates& rates) const {
+  const double batch_bytes =
+      std::min({kCongestedGrantBytes, get_max_queue_bytes() / 2,
+                std::min(rates.fair_rate, rates.path_rate) * kMaxBatchSeconds});
+  // After a refusal, a smaller grant is more likely to fit.
+  const double interval_bytes = std::min(rates.path_rate, rates.fair_rate) *
+                                to_seconds(rates.grant_interval) / (1 + account.refusal_count);
+  const double quantum = std::max({kMinGrantBytes, batch_bytes, interval_bytes});
+  // A remainder of less than half a grant is not worth a control packet of its own.
+  const std::uint64_t needed = account.get_target_limit() - account.credit_limit;
+  return static_cast<double>(needed) <= 1.5 * quantum ? needed
+                                                      : static_cast<std::uint64_t>(quantum);
+}
+
 Instant PullPacer::grant_credit(Instant now, Account& account) {
   const Demand& demand = account.demand;
-  const std::uint64_t target = account.get_target_limit();
-  if (account.credit_limit >= target) {
-    return kNever;
-  }
-  const Duration slot_duration = calendar_.get_slot_duration();
-  const double path_rate = std::clamp(demand.rate, kMinRate, std::max(kMinRate, capacity_));
-  const double share_rate = std::min(fair_rate_ * demand.weight, capacity_ * kOvercommitment);
-  const double fair_rate =
-      demand.rate_cap != 0 ? std::min(share_rate, demand.rate_cap) : share_rate;
-  const Duration interval = std::clamp<Duration>(
-      from_seconds(to_seconds(demand.round_trip_time) * TUNE(gi, 0.25)), 1ms, 25ms);
-  const Duration lead = demand.round_trip_time + interval;
-  account.is_congested =
-      fair_rate < path_rate / TUNE(cg, 1) || (TUNE(cr, 1) != 0 && account.refusal_count != 0);
-
+  const Rates rates = get_rates(demand);
+  const Duration lead = demand.round_trip_time + rates.grant_interval;
+  account.is_congested = rates.fair_rate < rates.path_rate || account.refusal_count != 0;
   // A sender that does not spend what it has gets no more until it reports again.
-  const double max_held = path_rate * to_seconds(3 * lead + 4ms) + 4 * kCongestedGrantBytes +
+  const double max_held = rates.path_rate * to_seconds(3 * lead + 4ms) + 4 * kCongestedGrantBytes +
                           static_cast<double>(account.standing_credit);
-  if (static_cast<double>(account.get_held_credit()) > max_held) {
+  if (account.credit_limit >= account.get_target_limit() ||
+      static_cast<double>(account.get_held_credit()) > max_held) {
     return kNever;
   }
+  // The sender spends conditional credit whether or not it is granted, and earlier.
+  const bool is_conditional = account.unreserved_credit != 0;
   if (const Instant allowed_time = std::max(account.fair_time, account.arrival_end_time - lead);
-      allowed_time > now && account.unreserved_credit == 0) {
+      allowed_time > now && !is_conditional) {
     return allowed_time;
   }
-
-  const double max_queue_bytes = std::max(buffer_bytes_ * kQueueFraction, 2 * kMinGrantBytes);
-  const double batch_bytes =
-      std::min({kCongestedGrantBytes, max_queue_bytes / 2, fair_rate * 0.25, path_rate * 0.1});
-  double quantum = std::max(
-      {kMinGrantBytes, batch_bytes, std::min(path_rate, fair_rate) * to_seconds(interval)});
-  if (account.refusal_count != 0) {
-    quantum =
-        std::max(kMinGrantBytes,
-                 std::min(quantum, std::max(batch_bytes, quantum / (1 + account.refusal_count))));
+  const std::uint64_t bytes = is_conditional
+                                  ? std::min(account.get_target_limit() - account.credit_limit,
+                                             std::exchange(account.unreserved_credit, 0))
+                                  : choose_grant_size(account, rates);
+  const auto size = static_cast<double>(bytes);
+  const Instant start =
+      std::max(account.arrival_end_time,
+               now + (is_conditional ? demand.conditional_delay : demand.round_trip_time));
+  const Duration duration = from_seconds(size / rates.path_rate);
+  // Distant senders reserve first, so top-ups and grants that were refused may queue deeper.
+  const double priority = account.get_ungranted_demand() == 0
+                              ? kTopUpPriority
+                              : std::min(1.0, account.refusal_count / kRefusalsForPriority);
+  if (is_conditional) {
+    calendar_.force_reserve(start, duration, size);
+  } else if (!calendar_.try_reserve(start, duration, size,
+                                    get_max_queue_bytes() * (1 + priority))) {
+    ++account.refusal_count;
+    return now + 2 * calendar_.get_slot_duration();
   }
-  // A remainder of less than half a grant is not worth a control packet of its own.
-  const std::uint64_t needed = target - account.credit_limit;
-  std::uint64_t bytes =
-      static_cast<double>(needed) <= 1.5 * quantum ? needed : static_cast<std::uint64_t>(quantum);
-  Instant start = std::max(account.arrival_end_time, now + demand.round_trip_time);
-
-  if (account.unreserved_credit != 0) {
-    // The sender spends this whether or not it is granted.
-    bytes = std::min(needed, std::exchange(account.unreserved_credit, 0));
-    start = std::max(account.arrival_end_time, now + demand.conditional_delay);
-    calendar_.force_reserve(start, from_seconds(static_cast<double>(bytes) / path_rate),
-                            static_cast<double>(bytes));
-  } else {
-    // Distant senders reserve first. Small grants and those refused before may queue deeper.
-    const bool is_top_up = account.get_ungranted_demand() == 0;
-    const double priority = is_top_up ? (has_starved_account_ ? 0 : TUNE(tp, 0.5))
-                                      : std::min(1.0, account.refusal_count / TUNE(rc, 16));
-    if (!calendar_.try_reserve(
-            TUNE(even, 0) != 0 ? now : start,
-            TUNE(even, 0) != 0 ? Duration() : from_seconds(static_cast<double>(bytes) / path_rate),
-            static_cast<double>(bytes), max_queue_bytes * (1 + priority))) {
-      ++account.refusal_count;
-      return now + 2 * slot_duration;
-    }
-  }
-  account.refusal_count = static_cast<std::uint32_t>(account.refusal_count * TUNE(keep, 0.75));
+  account.refusal_count = account.refusal_count * 3 / 4;
   account.credit_limit += bytes;
-  account.arrival_end_time = start + from_seconds(static_cast<double>(bytes) / path_rate);
-  account.fair_time = std::max(account.fair_time, now - interval / 2) +
-                      from_seconds(static_cast<double>(bytes) / fair_rate);
-  return account.credit_limit < target ? now : kNever;
+  account.arrival_end_time = start + duration;
+  account.fair_time = std::max(account.fair_time, now - rates.grant_interval / 2) +
+                      from_seconds(size / rates.fair_rate);
+  return account.credit_limit < account.get_target_limit() ? now : kNever;
 }
 
 double PullPacer::update_overcommitment(Instant now) {
@@ -233,11 +238,11 @@ void PullPacer::update_fair_rate(Instant now) {
 void PullPacer::observe_queue(Instant now, const LinkObservation& observation) {
   queue_delay_ = std::min(queue_delay_, observation.min_queue_delay);
   queue_sample_count_ += observation.session_change_count;
-  if (queue_sample_count_ < TUNE(qs, 16)) {
+  if (queue_sample_count_ < kQueueSampleCount) {
     return;
   }
   // Only many senders heard at nearly the same time show the link's queue apart from their own.
-  if (TUNE(fb, 1) != 0 && now - queue_sample_time_ <= 4 * calendar_.get_slot_duration()) {
+  if (now - queue_sample_time_ <= 4 * calendar_.get_slot_duration()) {
     calendar_.advance_to(now);
     calendar_.raise_queue(std::min(buffer_bytes_, to_seconds(queue_delay_) * capacity_));
   }

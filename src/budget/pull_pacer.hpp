@@ -35,6 +35,17 @@ class PullPacer {
  private:
   using ScheduleEntry = std::pair<Instant, AccountIndex>;
 
+  /// In bytes per second.
+  struct Rates {
+    double path_rate;
+    double fair_rate;
+    /// The time between grants while the link is not congested.
+    Duration grant_interval;
+  };
+
+  Rates get_rates(const Demand& demand) const;
+  double get_max_queue_bytes() const;
+  std::uint64_t choose_grant_size(const Account& account, const Rates& rates) const;
   void set_schedule_time(AccountIndex index, Instant time);
   /// Returns when to consider the account again.
   Instant grant_credit(Instant now, Account& account);

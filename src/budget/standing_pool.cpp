@@ -3,20 +3,24 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/tune.hpp"
-
 namespace pullwire {
 namespace {
 
 /// The parts of the buffer and of the link that a burst of standing credit may take on top of
 /// the scheduled traffic.
-const double kBufferFraction = TUNE(sbf, 0.8);
-const double kFreeLinkFraction = TUNE(slf, 0.23);
+constexpr double kBufferFraction = 0.8;
+constexpr double kFreeLinkFraction = 0.23;
+/// The further part of the link that is free once every sender's share has arrived.
+constexpr double kFreedLinkFraction = 0.3;
 constexpr double kDistantQuantile = 0.9;
+/// A sender's weight rises steeply with its round trip, relative to the distant one.
+constexpr double kFullWeightRatio = 0.85;
+constexpr double kWeightExponent = 4;
+constexpr double kMinWeight = 0.2;
 /// Shares are computed for at least this many senders, so that newcomers find some credit free.
 constexpr std::size_t kMinShareCount = 8;
 /// A burst is evident once this part of the senders, and at least this many, were heard.
-const double kDetectionFraction = TUNE(df, 0.05);
+constexpr double kDetectionFraction = 0.05;
 constexpr double kMinDetectionCount = 24;
 
 }  // namespace
@@ -48,7 +52,7 @@ void StandingPool::settle_account(Account& account) {
 double StandingPool::get_weight(Duration round_trip_time) const {
   const double ratio =
       to_seconds(round_trip_time + 1us) / to_seconds(profile_.distant_round_trip_time + 1us);
-  return std::clamp(std::pow(ratio / TUNE(wr, 0.85), TUNE(wk, 4)), TUNE(wmin, 0.2), 1.0);
+  return std::clamp(std::pow(ratio / kFullWeightRatio, kWeightExponent), kMinWeight, 1.0);
 }
 
 void StandingPool::update_members(double link_rate) {
@@ -72,7 +76,7 @@ void StandingPool::update_members(double link_rate) {
   for (std::size_t index = 0; index < members_.size(); ++index) {
     Member& member = members_[index];
     const double free_fraction =
-        kFreeLinkFraction + TUNE(slg, 0.3) * static_cast<double>(index) / count;
+        kFreeLinkFraction + kFreedLinkFraction * static_cast<double>(index) / count;
     member.weight = get_weight(2 * from_seconds(member.delay_seconds));
     member.drained_bytes =
         previous.drained_bytes +

@@ -1,7 +1,6 @@
 // The session's exchange with the budget, and its control packets.
 #include <fmt/core.h>
 
-#include "base/tune.hpp"
 #include "path/packet_builder.hpp"
 #include "receiver/receiver_session.hpp"
 
@@ -11,6 +10,7 @@ namespace {
 /// Room for the header, a challenge, a window and a short ack.
 constexpr std::size_t kMinControlSize = 176;
 constexpr std::size_t kMaxTrimmedFrameSize = 6;
+constexpr double kMaxConditionalCredit = 512e3;
 constexpr int kMaxPacketsPerControl = 8;
 constexpr Duration kWindowRepeatInterval = 500ms;
 /// A session that was heard this recently shares its sender name's weight and allowance.
@@ -154,11 +154,11 @@ ReceiverSession::ConditionalOffer ReceiverSession::get_conditional_offer() const
   // The sender waits for as long as a withdrawal would take to reach it.
   const Duration delay = context_.budget_state.withdrawal_time + status_.round_trip_time / 2;
   const Duration gain = status_.round_trip_time - delay;
-  if (gain < detection_time * TUNE(mg, 0.3)) {
+  if (gain < detection_time / 3) {
     return {};
   }
-  return {static_cast<std::uint64_t>(
-              std::min(TUNE(cmax, 512e3), static_cast<double>(status_.rate) * to_seconds(gain))),
+  return {static_cast<std::uint64_t>(std::min(
+              kMaxConditionalCredit, static_cast<double>(status_.rate) * to_seconds(gain))),
           delay};
 }
 
@@ -170,8 +170,9 @@ void ReceiverSession::fill_window(Instant now) {
   window_.conditional_credit = offer.credit;
   window_.conditional_delay = offer.delay;
   ledger_.allow_overdraft(offer.credit);
-  window_.latency_target = from_seconds(
-      to_seconds(context_.budget_state.delay_profile.distant_round_trip_time) * TUNE(lt, 1.6));
+  window_.latency_target =
+      // About what a distant sender needs for a message that waits for conditional credit.
+      context_.budget_state.delay_profile.distant_round_trip_time * 8 / 5;
   admission_.fill_window(now, window_);
 }
 

@@ -2,15 +2,13 @@
 
 #include <cmath>
 
-#include "base/tune.hpp"
-
 namespace pullwire {
 namespace {
 
 /// The accepted probability that a block loses more packets than it has rows.
-const double kResidualProbability = TUNE(res, 0.007);
+constexpr double kResidualProbability = 0.007;
 constexpr double kMinLossRate = 0.00005;
-const double kMaxOverhead = TUNE(rov, 0.15);
+constexpr double kMaxOverhead = 0.15;
 constexpr double kMaxAllowanceBytes = 256 * 1024;
 constexpr std::uint64_t kMaxBlockCount = 6;
 
