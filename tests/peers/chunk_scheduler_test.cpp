@@ -92,9 +92,10 @@ TEST_F(ChunkSchedulerTest, ReinjectsTheChunksOfAStalledSubflow) {
   exchange_until([this] {
     int unread_bytes = 0;
     ioctl(streams_[0]->get_descriptor(), FIONREAD, &unread_bytes);
-    return offsets_.size() + unread_bytes / kMaxRecordSize >= kChunkCount;
+    return !scheduler_->get_queue().peek_chunk() &&
+           offsets_.size() + unread_bytes / kMaxRecordSize >= kChunkCount;
   });
-  EXPECT_FALSE(scheduler_->get_queue().peek_chunk());
+  EXPECT_EQ(streams_.size(), 2) << "the chunks were resent after a reconnect, not reinjected";
 }
 
 TEST_F(ChunkSchedulerTest, ReconnectsAndResendsAfterAReset) {
