@@ -1,0 +1,1 @@
+add_test_program(core_tests lab_fake_crypto)

@@ -1,0 +1,128 @@
+#include <gtest/gtest.h>
+
+#include "budget/arrival_calendar.hpp"
+#include "budget/burst_detector.hpp"
+#include "budget/credit_ledger.hpp"
+#include "budget/memory_ledger.hpp"
+#include "budget/standing_pool.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr Instant kStart{1h};
+
+TEST(CreditLedgerTest, LateDataOnAWrittenOffPathIsNotRefundedTwice) {
+  CreditStatistics totals;
+  {
+    CreditLedger ledger(totals);
+    ledger.raise_limit(10'000);
+    ASSERT_TRUE(ledger.record_arrival(0, 1000, 1000));
+    ASSERT_TRUE(ledger.record_arrival(0, 3000, 1000));
+    ASSERT_TRUE(ledger.record_write_off(0, 5000));
+    ASSERT_TRUE(ledger.record_write_off(0, 5000));
+    ASSERT_TRUE(ledger.record_arrival(0, 4000, 1000));
+    EXPECT_EQ(std::tuple(totals.arrived, totals.lost, totals.written_off, totals.late,
+                         totals.outstanding),
+              std::tuple(2000U, 1000U, 2000U, 1000U, 5000U));
+  }
+  EXPECT_EQ(totals.expired, 5000U);
+  EXPECT_EQ(totals.outstanding, 0U);
+}
+
+TEST(CreditLedgerTest, SpendingMayExceedTheLimitOnlyByConditionalCredit) {
+  CreditStatistics totals;
+  CreditLedger ledger(totals);
+  ledger.raise_limit(1000);
+  ledger.allow_overdraft(500);
+  EXPECT_TRUE(ledger.record_arrival(0, 1500, 1500));
+  ledger.raise_limit(1200);
+  EXPECT_EQ(totals.granted, 1500U);
+  EXPECT_FALSE(ledger.record_arrival(1, 201, 201));
+}
+
+TEST(ArrivalCalendarTest, ReservationMustNotOverfillALaterQueue) {
+  ArrivalCalendar calendar(1ms, 1e6, 1e4);
+  calendar.advance_to(kStart);
+  ASSERT_TRUE(calendar.try_reserve(kStart + 10ms, {}, 5000, 4000));
+  // This backlog would not drain before the distant one arrives; an earlier one would.
+  EXPECT_FALSE(calendar.try_reserve(kStart + 8ms, {}, 3000, 4000));
+  EXPECT_TRUE(calendar.try_reserve(kStart + 5ms, {}, 3000, 4000));
+  EXPECT_TRUE(calendar.try_reserve(kStart + 15ms, {}, 5000, 4000));
+}
+
+TEST(ArrivalCalendarTest, MeasuredQueueBlocksReservationsUntilItDrains) {
+  ArrivalCalendar calendar(1ms, 1e6, 1e4);
+  calendar.advance_to(kStart);
+  calendar.raise_queue(8000);
+  EXPECT_FALSE(calendar.try_reserve(kStart + 3ms, {}, 1000, 4000));
+  EXPECT_TRUE(calendar.try_reserve(kStart + 6ms, {}, 1000, 4000));
+}
+
+TEST(BurstDetectorTest, ManyMessagesAreABurstAndOneLargeMessageIsNot) {
+  BurstDetector detector;
+  EXPECT_FALSE(detector.add_demand(kStart, 64_MiB, 1, 1ms, 5ms, 1e9));
+  const auto count_until_burst = [&](Instant now, Duration delay) {
+    int count = 1;
+    while (count < 100 && !detector.add_demand(now, 64_KiB, 1, delay, 5ms, 1e9)) {
+      ++count;
+    }
+    return count;
+  };
+  const int near_count = count_until_burst(kStart + 2s, 1ms);
+  const int distant_count = count_until_burst(kStart + 4s, 20ms);
+  EXPECT_LT(near_count, distant_count);
+  EXPECT_LT(distant_count, 30);
+}
+
+std::vector<std::uint64_t> divide_standing_credit(Duration spread) {
+  AccountTable accounts(200);
+  StandingPool pool(accounts, std::nullopt, 1_MiB);
+  for (std::size_t index = 0; index < accounts.size(); ++index) {
+    accounts[index] = {.is_open = true, .demand = {.round_trip_time = 10ms + spread * index / 200}};
+  }
+  std::vector<AccountIndex> changed;
+  pool.rebalance(1e9, changed);
+  std::vector<std::uint64_t> shares;
+  for (const Account& account : accounts) {
+    shares.push_back(account.standing_credit);
+  }
+  return shares;
+}
+
+TEST(StandingPoolTest, EqualDelaysShareNoMoreThanTheBuffer) {
+  const std::vector<std::uint64_t> shares = divide_standing_credit({});
+  EXPECT_EQ(shares.front(), shares.back());
+  EXPECT_LE(shares.front() * shares.size(), 1_MiB);
+  EXPECT_GT(shares.front() * shares.size(), 512_KiB);
+}
+
+TEST(StandingPoolTest, SpreadDelaysAllowMoreAndFavourDistantSenders) {
+  const std::vector<std::uint64_t> shares = divide_standing_credit(40ms);
+  EXPECT_GT(shares.front(), divide_standing_credit({}).front());
+  EXPECT_GT(shares.back(), 3 * shares.front());
+}
+
+TEST(MemoryLedgerTest, UnscheduledMessagesLeaveRoomForOneLargestMessage) {
+  MemoryLedger memory(10_MiB, 4_MiB);
+  EXPECT_TRUE(memory.try_reserve_unscheduled(6_MiB));
+  EXPECT_FALSE(memory.try_reserve_unscheduled(1_KiB));
+  EXPECT_TRUE(memory.try_reserve_scheduled(4_MiB));
+  EXPECT_FALSE(memory.try_reserve_scheduled(1_KiB));
+  EXPECT_EQ(memory.take_peak(), 10_MiB);
+}
+
+TEST(MemoryLedgerTest, LaggingApplicationClosesAdmissionUntilItsQueueEmpties) {
+  MemoryLedger memory(256_MiB, 4_MiB);
+  ASSERT_TRUE(memory.try_reserve_unscheduled(40_MiB));
+  memory.count_queued(40_MiB, false);
+  for (Duration time{}; time < 1s; time += 10ms) {
+    memory.update_consumption(kStart + time);
+  }
+  EXPECT_FALSE(memory.has_spare_memory());
+  EXPECT_FALSE(memory.try_reserve_scheduled(1_KiB));
+  memory.count_fetched(40_MiB);
+  EXPECT_TRUE(memory.has_spare_memory());
+}
+
+}  // namespace
+}  // namespace pullwire

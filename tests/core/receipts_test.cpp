@@ -1,0 +1,69 @@
+#include <gtest/gtest.h>
+
+#include "receiver/outcome_log.hpp"
+#include "receiver/stream_receipts.hpp"
+
+namespace pullwire {
+namespace {
+
+Receipt make_receipt(std::uint64_t sequence, Verdict verdict) {
+  return {.sequences = {sequence, sequence + 1}, .verdict = verdict, .tag = 1000 + sequence};
+}
+
+TEST(StreamReceiptsTest, CompactionNeverTurnsARejectionIntoAConsumption) {
+  constexpr std::uint64_t kMessageCount = 1000;
+  StreamReceipts original;
+  for (std::uint64_t sequence = 0; sequence < kMessageCount; ++sequence) {
+    original.add_receipt(
+        make_receipt(sequence, sequence % 3 == 1 ? Verdict::rejected : Verdict::consumed));
+  }
+  const std::vector<Receipt> summary = original.summarize({}, kMessageCount);
+  EXPECT_LT(summary.size(), 300U);
+  StreamReceipts restored;
+  for (const Receipt& receipt : summary) {
+    restored.add_receipt(receipt);
+  }
+  for (std::uint64_t sequence = 0; sequence < kMessageCount; ++sequence) {
+    const Verdict verdict = restored.list_outcomes({sequence, sequence + 1}).at(0).verdict;
+    ASSERT_NE(verdict, sequence % 3 == 1 ? Verdict::consumed : Verdict::rejected) << sequence;
+    ASSERT_TRUE(sequence < 700 || verdict != Verdict::forgotten) << sequence;
+  }
+  EXPECT_EQ(restored.get_tags({}).through_tag, 1000 + kMessageCount - 1);
+}
+
+TEST(StreamReceiptsTest, TagsAfterAGapAreListedSingly) {
+  StreamReceipts receipts;
+  for (const std::uint64_t sequence : {0, 1, 4, 3}) {
+    receipts.add_receipt(make_receipt(sequence, Verdict::consumed));
+  }
+  const SettledTags tags = receipts.get_tags({});
+  EXPECT_EQ(tags.through_tag, 1001U);
+  EXPECT_EQ(tags.later_tags, (std::vector<std::uint64_t>{1003, 1004}));
+}
+
+TEST(OutcomeLogTest, RunsThatSpanSeveralPacketsAreResentFromTheFirstMissingOne) {
+  constexpr Instant kStart{1h};
+  OutcomeLog log;
+  for (std::uint64_t sequence = 0; sequence < 20; ++sequence) {
+    log.append_run({{sequence, sequence + 1}, Verdict::rejected, 1, std::string(200, 'x')});
+  }
+  OutcomesFrame frame;
+  const auto write_packet = [&](Instant now) {
+    std::array<std::byte, 1100> buffer{};
+    ByteWriter writer(buffer);
+    log.write_runs(now, writer, frame);
+  };
+  for (std::uint64_t expected_index = 0; log.has_unsent_runs(); expected_index = frame.end_index) {
+    write_packet(kStart);
+    ASSERT_EQ(frame.first_index, expected_index);
+  }
+  log.handle_acknowledgement(kStart + 10ms, 5, 50ms);
+  EXPECT_FALSE(log.has_unsent_runs());
+  log.handle_acknowledgement(kStart + 100ms, 5, 50ms);
+  ASSERT_TRUE(log.has_unsent_runs());
+  write_packet(kStart + 100ms);
+  EXPECT_EQ(frame.runs.at(0).sequences.begin, 5U);
+}
+
+}  // namespace
+}  // namespace pullwire

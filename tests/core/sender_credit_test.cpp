@@ -1,0 +1,49 @@
+#include "sender/sender_credit.hpp"
+
+#include <gtest/gtest.h>
+
+namespace pullwire {
+namespace {
+
+constexpr Instant kStart{1h};
+constexpr WindowFrame kOffer{.credit_limit = 10'000,
+                             .standing_credit = 10'000,
+                             .conditional_credit = 500'000,
+                             .conditional_delay = 20ms};
+
+TEST(SenderCreditTest, OnlyCreditAboveTheStandingCreditExpires) {
+  SenderCredit credit(10'000);
+  credit.apply_window({.credit_limit = 90'000, .standing_credit = 10'000}, kStart);
+  EXPECT_FALSE(credit.forfeit_expired(kStart - 1ms));
+  EXPECT_EQ(credit.get_available(), 90'000U);
+  EXPECT_TRUE(credit.forfeit_expired(kStart));
+  EXPECT_EQ(credit.get_available(), 10'000U);
+  EXPECT_EQ(credit.get_forfeited(), 80'000U);
+}
+
+TEST(SenderCreditTest, EachByteWaitsForConditionalCreditByItself) {
+  SenderCredit credit(10'000);
+  credit.apply_window(kOffer, kNever);
+  credit.set_backlog(kStart, 50'000);
+  credit.set_backlog(kStart + 19ms, 400'000);
+  EXPECT_EQ(credit.get_available(), 10'000U);
+  credit.set_backlog(kStart + 20ms, 400'000);
+  EXPECT_GE(credit.get_available(), 50'000U);
+  EXPECT_LT(credit.get_available(), 60'000U);
+  credit.set_backlog(kStart + 39ms, 400'000);
+  EXPECT_GE(credit.get_available(), 400'000U);
+}
+
+TEST(SenderCreditTest, RenewedOfferDoesNotReleaseWhatWaitedThroughAWithdrawal) {
+  SenderCredit credit(10'000);
+  credit.apply_window(kOffer, kNever);
+  credit.set_backlog(kStart, 50'000);
+  credit.apply_window({.credit_limit = 10'000, .standing_credit = 10'000}, kNever);
+  credit.apply_window(kOffer, kNever);
+  credit.set_backlog(kStart + 1s, 50'000);
+  credit.set_backlog(kStart + 2s, 50'000);
+  EXPECT_EQ(credit.get_available(), 10'000U);
+}
+
+}  // namespace
+}  // namespace pullwire
