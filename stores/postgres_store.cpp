@@ -29,12 +29,14 @@ constexpr sql::Dialect kDialect{
 constexpr const char* kRequireSynchronousCommit = R"(
   SELECT set_config('synchronous_commit', 'on', $1 = 1)
   WHERE current_setting('synchronous_commit') = 'off')";
-/// The server then frees the locks of a client that has lost power or given up.
-constexpr const char* kSetServerTimeouts = R"(
-  SELECT set_config('statement_timeout', $1::text, false),
-         set_config('tcp_keepalives_idle', '5', false),
-         set_config('tcp_keepalives_interval', '1', false),
-         set_config('tcp_keepalives_count', '5', false))";
+/// The server then frees the locks of a client that has vanished within seconds, not two hours.
+/// $1 is as above.
+constexpr const char* kDetectDeadClient = R"(
+  SELECT set_config('tcp_keepalives_idle', '2', $1 = 1),
+         set_config('tcp_keepalives_interval', '1', $1 = 1),
+         set_config('tcp_user_timeout', '10000', $1 = 1))";
+constexpr const char* kSetStatementTimeout =
+    "SELECT set_config('statement_timeout', $1::text, false)";
 /// Only row locks count: a backend that holds a table lock is an administrator's.
 constexpr const char* kTerminateBlockers = R"(
   SELECT pg_terminate_backend(blocker)
@@ -247,8 +249,10 @@ Result<std::unique_ptr<sql::Connection>> open_connection(const StoreOptions& opt
       std::make_unique<PostgresConnection>(std::move(handle), options);
   const std::int64_t timeout_ms =
       std::min<std::int64_t>(options.statement_timeout / std::chrono::milliseconds(1), INT32_MAX);
-  const auto results = connection->execute_statements(std::vector<sql::Statement>{
-      {kRequireSynchronousCommit, {std::int64_t{0}}}, {kSetServerTimeouts, {timeout_ms}}});
+  const auto results = connection->execute_statements(
+      std::vector<sql::Statement>{{kRequireSynchronousCommit, {std::int64_t{0}}},
+                                  {kDetectDeadClient, {std::int64_t{0}}},
+                                  {kSetStatementTimeout, {timeout_ms}}});
   if (!results) {
     return results.error();
   }
@@ -278,8 +282,10 @@ Result<std::vector<ClaimResult>> claim_receipts(pg_conn* connection,
   const auto keep_open = [](PGconn* /*connection*/) {};
   PostgresConnection borrowed(ConnectionHandle(connection, keep_open),
                               {.statement_timeout = timeout});
-  return sql::claim_receipts(kDialect, borrowed, {{kRequireSynchronousCommit, {std::int64_t{1}}}},
-                             claims);
+  return sql::claim_receipts(
+      kDialect, borrowed,
+      {{kRequireSynchronousCommit, {std::int64_t{1}}}, {kDetectDeadClient, {std::int64_t{1}}}},
+      claims);
 }
 
 }  // namespace pullwire::postgres

@@ -109,6 +109,17 @@ TEST_F(PostgresStore, TakeoverEndsTheTransactionOfAPausedOwner) {
   EXPECT_THAT(load_receipts("gw"), IsEmpty());
 }
 
+// Otherwise a connection abandoned during a partition blocks every later claim of its messages.
+TEST_F(PostgresStore, ClaimSetsTheServersTcpTimeoutsForItsTransactionOnly) {
+  const char* query =
+      "SELECT count(*) FROM pg_settings WHERE name ~ '^tcp_' AND source = 'session'";
+  ASSERT_TRUE(backend_.begin_transaction());
+  require_value(backend_.claim_receipts({}));
+  EXPECT_EQ(backend_.query_value(query), "3");
+  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
+  EXPECT_EQ(backend_.query_value(query), "0");
+}
+
 // The server's own setting is synchronous_commit = off.
 TEST_F(PostgresStore, ResumesAfterAServerCrashWithEveryConfirmedReceipt) {
   const ReceiptClaim claim{make_receipt("gw", 0, 1), attach_sender("gw", 1)};

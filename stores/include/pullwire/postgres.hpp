@@ -27,9 +27,9 @@ struct StoreOptions {
 PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(StoreOptions options);
 
 /// Checks the epoch and writes the receipt of each of `claims` in one round trip, and returns one
-/// result for each. `connection` is the application's, inside a transaction; if
-/// `synchronous_commit` is off, it is turned on for that transaction. After an error, roll back,
-/// and if that fails or the server did not reply within `timeout`, reset the connection.
+/// result for each. `connection` is the application's, inside a transaction. For that transaction
+/// it turns `synchronous_commit` on if it is off, and sets the server's TCP timeouts to 10 s.
+/// After an error, roll back; if that fails or `timeout` expired, reset the connection.
 PULLWIRE_API Result<std::vector<ClaimResult>> claim_receipts(
     pg_conn* connection, std::span<const ReceiptClaim> claims,
     Duration timeout = std::chrono::seconds(10));
