@@ -54,7 +54,8 @@ void MemoryLedger::count_queued(std::uint64_t bytes, bool is_repeat) {
 void MemoryLedger::count_fetched(std::uint64_t bytes) {
   unfetched_bytes_ -= bytes;
   fetched_bytes_ += bytes;
-  if ((queued_bytes_ -= bytes) == 0) {
+  queued_bytes_ -= bytes;
+  if (queued_bytes_ == 0) {
     was_queue_empty_ = true;
     unfetched_limit_ = UINT64_MAX;
   }

@@ -214,9 +214,9 @@ void ReceiverSession::send_close(Instant now, const Error& error, bool is_draine
   }
   const CloseFrame close{error,
                          is_drained ? std::optional(outcome_log_.get_end_index()) : std::nullopt};
-  for (std::uint8_t index = 0; index < paths_.size(); ++index) {
+  for (std::size_t index = 0; index < paths_.size(); ++index) {
     if (paths_[index].get_send_allowance() == kBaseDatagramSize) {
-      send_control_packet(now, index, output, &close);
+      send_control_packet(now, static_cast<std::uint8_t>(index), output, &close);
     }
   }
 }

@@ -57,8 +57,8 @@ void HandshakeThread::run_loop() {
     for (const Datagram& datagram : datagrams.get_datagrams()) {
       server_.handle_datagram(now, datagram, output);
     }
-    for (auto& [handshake_id, reply] : replies) {
-      server_.send_reply(now, handshake_id, std::move(reply));
+    for (const auto& [handshake_id, reply] : replies) {
+      server_.send_reply(now, handshake_id, reply);
     }
     deadline = server_.poll_transmit(now, output);
     for (const HandshakeFailure& failure : server_.take_failures()) {
