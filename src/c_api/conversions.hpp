@@ -50,7 +50,7 @@ void check_not_null(const void* pointer, const char* parameter);
 template <typename T>
 std::span<const T> read_array(const T* items, std::size_t count, const char* parameter) {
   if (count > 0) {
-    check_not_null(items, parameter);
+    check_not_null(static_cast<const void*>(items), parameter);
   }
   return {items, count};
 }

@@ -109,8 +109,9 @@ class ReceiveCommand final : public Command {
           handle_lost_receipts(receiver, event.peer_name, output);
         }
       }
-      endpoint_.reload_on_request(
-          output, [&](Credentials credentials) { return receiver.set_credentials(credentials); });
+      endpoint_.reload_on_request(output, [&](const Credentials& credentials) {
+        return receiver.set_credentials(credentials);
+      });
     }
     dispatcher.drain_queues(drain_timeout_);
   }

@@ -95,7 +95,10 @@ class SendSession {
                       settings_.is_raw);
       ledger_.set_version(reader_->get_version());
     }
-    if (!part_ && !(part_ = reader_->read_part())) {
+    if (!part_) {
+      part_ = reader_->read_part();
+    }
+    if (!part_) {
       return false;
     }
     const auto id = connection_.try_send(part_->payload);
@@ -133,8 +136,9 @@ class SendSession {
   }
 
   void run_periodic_tasks(std::size_t file_count) {
-    settings_.endpoint.reload_on_request(
-        output_, [&](Credentials credentials) { return sender_.set_credentials(credentials); });
+    settings_.endpoint.reload_on_request(output_, [&](const Credentials& credentials) {
+      return sender_.set_credentials(credentials);
+    });
     const Instant now = read_clock();
     if (settings_.is_watching && inputs_.empty() && now >= next_scan_) {
       next_scan_ = now + kScanInterval;

@@ -4,7 +4,6 @@
 namespace pullwire::python {
 namespace {
 
-using namespace py::literals;
 using SharedReceiver = std::shared_ptr<Receiver>;
 
 /// A handle is emptied only under the GIL, so no thread can settle between this check and a use.

@@ -4,7 +4,6 @@
 namespace pullwire::python {
 namespace {
 
-using namespace py::literals;
 using SharedSender = std::shared_ptr<Sender>;
 
 /// Locks the contiguous bytes of an object that supports the buffer protocol.

@@ -12,8 +12,6 @@
 namespace pullwire::python {
 namespace {
 
-using namespace py::literals;
-
 std::shared_ptr<const int> copy_descriptor(int descriptor) {
   const int copy = fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
   if (copy < 0) {

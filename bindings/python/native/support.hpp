@@ -16,6 +16,7 @@
 namespace pullwire::python {
 
 namespace py = pybind11;
+using py::literals::operator""_a;
 
 /// Seconds; None never expires.
 using Timeout = std::optional<double>;

@@ -4,8 +4,6 @@
 namespace pullwire::python {
 namespace {
 
-using namespace py::literals;
-
 double convert_duration(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
