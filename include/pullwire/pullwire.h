@@ -25,6 +25,8 @@ extern "C" {
 #define PULLWIRE_NO_TIMEOUT INT64_C(-1)
 #define PULLWIRE_MILLISECOND INT64_C(1000000)
 #define PULLWIRE_SECOND INT64_C(1000000000)
+/* The rejection code of a message above the receiver's `max_message_size`. */
+#define PULLWIRE_REJECTED_TOO_LARGE UINT32_MAX
 
 /* ---- Errors and values ---- */
 

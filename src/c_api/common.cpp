@@ -9,6 +9,7 @@ namespace {
 // A fixed buffer, so that reporting a failed allocation allocates nothing.
 thread_local std::array<char, 1024> last_error{"no call has failed"};
 
+static_assert(PULLWIRE_REJECTED_TOO_LARGE == kRejectedTooLarge);
 static_assert(PULLWIRE_INVALID_ARGUMENT == static_cast<int>(ErrorCode::invalid_argument));
 static_assert(PULLWIRE_PROTOCOL == static_cast<int>(ErrorCode::protocol));
 static_assert(PULLWIRE_OUTCOME_UNKNOWN == static_cast<int>(Outcome::unknown));

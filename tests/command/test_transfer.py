@@ -126,6 +126,25 @@ class TransferTest(CommandCase):
         self.assertEqual(sender.child.wait(TIMEOUT), 0)
         self.assertEqual(read_tree(self.inbox), {"x": b"x"})
 
+    def test_file_above_the_size_limit_is_rejected_and_leaves_nothing(self) -> None:
+        self.receiver.stop()
+        self.start_receiver("--directory=inbox", prefix=["prlimit", f"--fsize={3 * MIB}"])
+        self.write_file("large", bytes(6 * MIB))
+        self.write_file("small", b"x")
+        records = self.send_files("large", "small", status=1)
+        self.assertEqual([record["outcome"] for record in records[:2]], ["rejected", "delivered"])
+        self.assertEqual(read_tree(self.inbox), {"small": b"x"})
+        self.assertEqual(read_tree(self.directory / "inbox/.partial"), {})
+
+    def test_doctor_does_not_disturb_a_running_sender_of_the_same_name(self) -> None:
+        sender = self.start_sender("-", "--name=x", "--outbox=out")
+        assert sender.child.stdin
+        sender.child.stdin.write(bytes(2 * MIB))
+        wait_until(lambda: list(self.directory.glob("inbox/.partial/gw1/*")))
+        self.run_command("doctor", *self.list_sender_options())
+        sender.child.communicate(timeout=TIMEOUT)
+        self.assertEqual((sender.child.returncode, sender.read_errors()), (0, ""))
+
     def test_transfer_survives_a_killed_receiver(self) -> None:
         content = random.Random(2).randbytes(12 * MIB)
         sender = self.start_sender("-", "--name=x")

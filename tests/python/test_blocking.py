@@ -1,9 +1,11 @@
 """The blocking interface."""
 
 import array
+import ast
 import gc
 import threading
 import unittest.mock
+from pathlib import Path
 
 import pullwire
 from command_case import TIMEOUT, wait_until
@@ -198,6 +200,23 @@ class OptionTest(EndpointCase):
         self.assertRaises(TypeError, self.open_receiver, receipts=None)
         self.assertRaises(TypeError, self.open_sender, outbox=None)
         self.assertRaisesRegex(pullwire.Error, "absent", self.load_credentials, "absent")
+
+    def test_receiver_rejects_a_message_above_its_limit(self) -> None:
+        self.open_receiver(max_message_size=1024)
+        sender = self.open_sender()
+        sender.connect("agg", [self.address]).send(bytes(1025))
+        [completion] = self.take_completions(sender)
+        self.assertEqual(completion.rejection_code, pullwire.REJECTED_TOO_LARGE)
+
+    def test_stub_declares_every_native_member(self) -> None:
+        stub = ast.parse(Path(pullwire.__file__).with_name("_native.pyi").read_text())
+        for node in stub.body:
+            if isinstance(node, ast.ClassDef):
+                declared = [member.name for member in node.body if hasattr(member, "name")]
+                actual = vars(getattr(pullwire._native, node.name))
+                self.assertEqual(
+                    *({n for n in names if n[0] != "_"} for names in (declared, actual))
+                )
 
     def test_key_log_is_private(self) -> None:
         path = self.directory / "keys"

@@ -6,6 +6,7 @@ from ._endpoints import Receiver, Sender
 from ._native import Completion, Connection, Credentials, Message, consume_all
 from .types import (
     IN_MEMORY,
+    REJECTED_TOO_LARGE,
     Closed,
     ConnectionStatistics,
     CreditStatistics,
@@ -53,6 +54,7 @@ __all__ = [
     "MessageId",
     "Outcome",
     "PathStatistics",
+    "REJECTED_TOO_LARGE",
     "Receipt",
     "ReceiptCompaction",
     "ReceiptStore",

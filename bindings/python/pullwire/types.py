@@ -37,6 +37,9 @@ class InMemory(enum.Enum):
 IN_MEMORY: Final = InMemory.IN_MEMORY
 """Selects an outbox or a receipt store that ends with the process."""
 
+REJECTED_TOO_LARGE: Final = 2**32 - 1
+"""The rejection code of a message above the receiver's `max_message_size`."""
+
 
 class Outcome(enum.StrEnum):
     DELIVERED = enum.auto()
