@@ -38,8 +38,8 @@ class LossClassifier {
     }
     if (std::exchange(has_backed_off_, is_congested)) {
       baseline_ = std::min(kMaxBaseline, baseline_ + excess / 2);
-    } else if (!is_congested) {
-      baseline_ = std::min(kMaxBaseline, baseline_ + excess / (excess < 0 ? 16 : 32));
+    } else if (excess < 0) {
+      baseline_ += excess / 32;
     }
     arrived_count_ = lost_count_ = 0;
     return is_congested ? std::optional(excess) : std::nullopt;

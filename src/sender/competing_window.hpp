@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.hpp"
 
@@ -14,19 +15,16 @@ namespace pullwire {
 class CompetingWindow {
  public:
   /// Returns 0 unless the sender is competing.
-  double get_bytes() const { return foreign_count_ >= kDetectionCount ? bytes_ : 0; }
-  /// Whether one test found a foreign queue and the next decides.
-  bool is_undecided() const { return foreign_count_ != 0 && foreign_count_ < kDetectionCount; }
+  double get_bytes() const { return is_competing_ ? bytes_ : 0; }
 
-  /// Takes the result of a packet that was sent with none of the sender's own ahead of it.
-  /// If that starts the competition, the window starts at `initial_bytes` or more.
-  void add_test_result(bool has_foreign_queue, double initial_bytes) {
-    foreign_count_ = has_foreign_queue ? std::min(foreign_count_ + 1, kDetectionCount + 1) : 0;
-    // One clear test may have fallen just after the other flow's back-off.
-    if (foreign_count_ == kDetectionCount) {
+  /// Has no effect while competing. A window of the recent past is kept if it is not much larger
+  /// than `initial_bytes`, as the other flow's queue is empty for a moment after each back-off.
+  void start_competing(double initial_bytes) {
+    if (!std::exchange(is_competing_, true)) {
       bytes_ = std::max({kMinBytes, initial_bytes, std::min(bytes_, 2 * initial_bytes)});
     }
   }
+  void stop_competing() { is_competing_ = false; }
 
   /// `was_limited` is whether the sender had more to send than it was allowed.
   void finish_round(Duration round_trip_time, bool was_limited, bool had_loss) {
@@ -36,13 +34,12 @@ class CompetingWindow {
       return;
     }
     recovery_round_count_ -= recovery_round_count_ != 0 ? 1 : 0;
-    if (was_limited && get_bytes() != 0) {
+    if (was_limited && is_competing_) {
       bytes_ += kIncreaseBytes + bytes_ * kGrowthPerSecond * to_seconds(round_trip_time);
     }
   }
 
  private:
-  static constexpr std::uint32_t kDetectionCount = 2;
   static constexpr double kMinBytes = 6'000;
   static constexpr double kIncreaseBytes = 1'500;
   /// CUBIC grows with time and not with round trips, and would win on a long queue without this.
@@ -52,8 +49,7 @@ class CompetingWindow {
   static constexpr std::uint32_t kRecoveryRounds = 3;
 
   double bytes_ = 0;
-  /// Consecutive tests that found a foreign queue.
-  std::uint32_t foreign_count_ = 0;
+  bool is_competing_ = false;
   std::uint32_t recovery_round_count_ = 0;
 };
 

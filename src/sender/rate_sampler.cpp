@@ -24,6 +24,7 @@ UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
                                         std::uint64_t packet_number, Duration one_way_delay,
                                         Duration round_trip_time) {
   const UplinkMark& mark = packet.uplink_mark;
+  const Duration previous_minimum = minimum_delay_.get_minimum();
   minimum_delay_.add_sample(now, one_way_delay);
   const Duration minimum_delay = minimum_delay_.get_minimum();
   const Duration noise_scale = get_noise_scale(round_trip_time);
@@ -34,15 +35,14 @@ UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
     idle_delay_.add_sample(now, std::max(idle_delay, minimum_delay - kMinJitter));
   }
   const auto sample_count = static_cast<std::int64_t>(idle_delay_.get_sample_count());
-  const Duration base_delay =
-      sample_count == 0
-          ? minimum_delay
-          : std::clamp(idle_delay_.get_mean(), minimum_delay - kMinJitter, max_idle_delay);
+  base_delay_ = sample_count == 0 ? minimum_delay
+                                  : std::clamp(idle_delay_.get_mean(), minimum_delay - kMinJitter,
+                                               max_idle_delay);
   // Few samples say little about jitter, so the margin starts wide.
   const Duration jitter = std::min(2 * idle_delay_.get_deviation(), noise_scale + 2ms) +
                           kMinJitter + noise_scale / (2 * (sample_count + 1));
 
-  const Anchor end{packet.send_time, one_way_delay - base_delay, mark.sent_bytes, packet_number + 1,
+  const Anchor end{packet.send_time, one_way_delay, mark.sent_bytes, packet_number + 1,
                    acked_count_};
   if (previous_.send_time == Instant::min()) {
     // A reassigned path's packet numbers do not start at 0.
@@ -53,10 +53,13 @@ UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
   previous_ = end;
   return {.send_time = packet.send_time,
           .sent_bytes = mark.sent_bytes,
-          .queue_delay = end.queue_delay,
+          .queue_delay = get_queue_delay(end),
           .jitter = jitter,
-          .foreign_delay =
-              is_first_of_run ? std::optional(end.queue_delay - mark.expected_delay) : std::nullopt,
+          .foreign_delay = is_first_of_run
+                               ? std::optional(get_queue_delay(end) - mark.expected_delay)
+                               : std::nullopt,
+          .has_lower_minimum =
+              one_way_delay + jitter < previous_minimum && previous_minimum != Duration::max(),
           .rate_sample = measure_run(mark, end, jitter, round_trip_time)};
 }
 
@@ -67,16 +70,13 @@ void RateSampler::update_run_start(const UplinkMark& mark, const Anchor& end,
   }
   // The model's queue ran empty. The real one did too, unless it was longer than the pause.
   if (previous_.send_time == Instant::min() ||
-      previous_.queue_delay < 2 * get_noise_scale(round_trip_time) ||
-      previous_.send_time + previous_.queue_delay < end.send_time) {
-    run_start_ = {mark.busy_start_time,
-                  {},
-                  mark.busy_start_bytes,
-                  previous_.sent_count,
+      get_queue_delay(previous_) < 2 * get_noise_scale(round_trip_time) ||
+      previous_.send_time + get_queue_delay(previous_) < end.send_time) {
+    run_start_ = {mark.busy_start_time, base_delay_, mark.busy_start_bytes, previous_.sent_count,
                   previous_.acked_count};
     // A queue that a run's first packets meet is not of its making.
     if (mark.sent_bytes - mark.busy_start_bytes <= kShortRunBytes &&
-        end.queue_delay - mark.expected_delay > 2 * get_noise_scale(round_trip_time)) {
+        get_queue_delay(end) - mark.expected_delay > 2 * get_noise_scale(round_trip_time)) {
       run_start_ = end;
     }
   }
@@ -92,9 +92,9 @@ std::optional<RateSample> RateSampler::measure_run(const UplinkMark& mark, const
                        std::min(1.0, static_cast<double>(end.acked_count - start.acked_count) /
                                          static_cast<double>(end.sent_count - start.sent_count));
   const Duration send_span = end.send_time - start.send_time;
-  const Duration arrival_span = std::max(0ns, send_span + end.queue_delay - start.queue_delay);
+  const Duration arrival_span = std::max(0ns, send_span + end.one_way_delay - start.one_way_delay);
   const Duration queue_threshold = jitter + 1ms;
-  const bool has_queue_grown = end.queue_delay > queue_threshold &&
+  const bool has_queue_grown = get_queue_delay(end) > queue_threshold &&
                                to_seconds(send_span) < kSaturationRatio * to_seconds(arrival_span);
   RateSample sample{.min_rate = bytes / to_seconds(arrival_span + jitter),
                     .max_rate = has_queue_grown && arrival_span > jitter
@@ -103,8 +103,9 @@ std::optional<RateSample> RateSampler::measure_run(const UplinkMark& mark, const
   if (arrival_span < std::max(kPrecisionFactor * jitter, get_noise_scale(round_trip_time))) {
     return sample;
   }
-  const bool has_standing_queue = mark.busy_start_time <= start.send_time &&
-                                  std::min(start.queue_delay, end.queue_delay) > queue_threshold;
+  const bool has_standing_queue =
+      mark.busy_start_time <= start.send_time &&
+      std::min(get_queue_delay(start), get_queue_delay(end)) > queue_threshold;
   if (has_queue_grown || has_standing_queue) {
     sample.saturated_rate = bytes / to_seconds(arrival_span);
   } else {

@@ -28,6 +28,8 @@ struct UplinkFeedback {
   Duration jitter{};
   /// For the first ack after the modelled queue was empty: the delay that the model did not expect.
   std::optional<Duration> foreign_delay;
+  /// Whether the path's minimum delay fell, so that the queue may not have been empty before.
+  bool has_lower_minimum = false;
   std::optional<RateSample> rate_sample;
 };
 
@@ -45,12 +47,15 @@ class RateSampler {
   /// A packet's passage, and the path's counts up to it.
   struct Anchor {
     Instant send_time = Instant::min();
-    Duration queue_delay{};
+    Duration one_way_delay{};
     std::uint64_t sent_bytes = 0;
     std::uint64_t sent_count = 0;
     std::uint64_t acked_count = 0;
   };
 
+  Duration get_queue_delay(const Anchor& anchor) const {
+    return anchor.one_way_delay - base_delay_;
+  }
   void update_run_start(const UplinkMark& mark, const Anchor& end, Duration round_trip_time);
   std::optional<RateSample> measure_run(const UplinkMark& mark, const Anchor& end, Duration jitter,
                                         Duration round_trip_time);
@@ -60,6 +65,8 @@ class RateSampler {
   WindowedMinimum minimum_delay_;
   /// The delay of packets that had none of the sender's own ahead of them.
   DelayEstimator idle_delay_;
+  /// The one-way delay without a queue.
+  Duration base_delay_{};
   std::uint64_t acked_count_ = 0;
 };
 

@@ -21,6 +21,7 @@ constexpr double kMinBackoff = 0.5;
 constexpr double kRecurringBackoff = 0.85;
 /// A busy sender empties the queue this often, which keeps the minimum delay true.
 constexpr Duration kMinEmptyingInterval = 2s;
+constexpr Duration kMaxEmptyingInterval = 4s;
 constexpr int kEmptyingRoundTrips = 16;
 /// A rate that has fallen by this factor may be yielding to another flow.
 constexpr double kSuspiciousDecrease = 0.75;
@@ -71,7 +72,7 @@ std::uint64_t UplinkModel::get_allowance(Instant now, Duration burst_time,
   const Duration lead =
       std::max({now, pacing_time_, get_queue_release_time(round_trip_time)}) - now;
   // Waiting for half a burst keeps batches large and wake-ups few.
-  if (room <= 0 || lead > burst / 2) {
+  if (room <= 0 || is_flushing() || lead > burst / 2) {
     return 0;
   }
   return static_cast<std::uint64_t>(std::min(room, to_seconds(burst - lead) * get_pacing_rate())) +
@@ -79,7 +80,7 @@ std::uint64_t UplinkModel::get_allowance(Instant now, Duration burst_time,
 }
 
 Instant UplinkModel::get_next_send_time(Duration burst_time, Duration round_trip_time) const {
-  if (static_cast<double>(bytes_in_flight_) >= get_window(round_trip_time)) {
+  if (is_flushing() || static_cast<double>(bytes_in_flight_) >= get_window(round_trip_time)) {
     return kNever;
   }
   return std::max(pacing_time_, get_queue_release_time(round_trip_time)) -
@@ -87,12 +88,15 @@ Instant UplinkModel::get_next_send_time(Duration burst_time, Duration round_trip
 }
 
 UplinkMark UplinkModel::add_packet(Instant now, std::uint32_t wire_size) {
-  if (drain_time_ <= now) {
+  if (drain_time_ <= now && !is_flushing()) {
+    if (bytes_in_flight_ == 0 || (is_emptying_ && flush_bytes_ != 0)) {
+      flushed_run_bytes_ = sent_bytes_;
+    }
     drain_time_ = busy_start_time_ = now;
     busy_start_bytes_ = sent_bytes_;
     is_emptying_ = false;
   }
-  drain_time_ += from_seconds(wire_size / rate_);
+  drain_time_ = std::max(drain_time_, now) + from_seconds(wire_size / rate_);
   pacing_time_ = std::max(pacing_time_, now) + from_seconds(wire_size / get_pacing_rate());
   sent_bytes_ += wire_size;
   bytes_in_flight_ += wire_size;
@@ -130,6 +134,7 @@ void UplinkModel::add_feedback(Instant now, UplinkFeedback feedback) {
     update_rate(*feedback.rate_sample);
   }
   round_.min_queue_delay = std::min(round_.min_queue_delay, feedback.queue_delay);
+  round_.had_lower_minimum = round_.had_lower_minimum || feedback.has_lower_minimum;
   if (feedback.foreign_delay) {
     test_for_competition(now, feedback);
   }
@@ -169,12 +174,18 @@ void UplinkModel::correct_queue(const UplinkFeedback& feedback) {
 void UplinkModel::test_for_competition(Instant now, const UplinkFeedback& feedback) {
   const Duration round_trip_time = now - feedback.send_time;
   const Duration target = get_target_delay(round_trip_time - feedback.queue_delay);
-  const bool has_foreign_queue = feedback.foreign_delay > target + feedback.jitter;
-  if (!has_foreign_queue) {
+  has_met_queue_ = feedback.foreign_delay > target + feedback.jitter;
+  const bool was_flushed = flushed_run_bytes_ && feedback.sent_bytes > *flushed_run_bytes_;
+  if (!has_met_queue_) {
     uncontended_rate_ = rate_;
+    competing_window_.stop_competing();
+  } else if (was_flushed && saturated_rate_ != 0) {
+    const double initial_rate = std::min(uncontended_rate_, proven_rate_ / kSuspiciousDecrease);
+    competing_window_.start_competing(initial_rate * to_seconds(round_trip_time));
   }
-  const double initial_rate = std::min(uncontended_rate_, proven_rate_ / kSuspiciousDecrease);
-  competing_window_.add_test_result(has_foreign_queue, initial_rate * to_seconds(round_trip_time));
+  if (was_flushed) {
+    flushed_run_bytes_.reset();
+  }
 }
 
 void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
@@ -191,13 +202,17 @@ void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
 
   // A falling rate or a long queue may be another flow's doing, which emptying the queue reveals.
   const Duration target = get_target_delay(round_trip_time - feedback.queue_delay);
-  const bool is_suspicious =
-      competing_window_.get_bytes() == 0 && feedback.sent_bytes > busy_start_bytes_ &&
-      (competing_window_.is_undecided() || rate_ < kSuspiciousDecrease * uncontended_rate_ ||
-       round.min_queue_delay > 3 * target + feedback.jitter);
+  const bool is_suspicious = competing_window_.get_bytes() == 0 &&
+                             feedback.sent_bytes > busy_start_bytes_ &&
+                             (has_met_queue_ || round.had_lower_minimum ||
+                              rate_ < kSuspiciousDecrease * uncontended_rate_ ||
+                              round.min_queue_delay > 3 * target + feedback.jitter);
   const Duration max_busy_time =
-      std::max(kMinEmptyingInterval, kEmptyingRoundTrips * round_trip_time);
-  is_emptying_ = is_emptying_ || is_suspicious || now > busy_start_time_ + max_busy_time;
+      std::clamp(kEmptyingRoundTrips * round_trip_time, kMinEmptyingInterval, kMaxEmptyingInterval);
+  if (!is_emptying_ && (is_suspicious || now > busy_start_time_ + max_busy_time)) {
+    is_emptying_ = true;
+    flush_bytes_ = has_met_queue_ && round.was_limited ? sent_bytes_ : 0;
+  }
 }
 
 void UplinkModel::back_off(double delivered_share) {

@@ -46,10 +46,12 @@ class UplinkModel {
     Duration min_queue_delay = Duration::max();
     bool was_limited = false;
     bool had_loss = false;
+    bool had_lower_minimum = false;
   };
 
   bool is_accelerating() const;
   Duration get_target_delay(Duration round_trip_time) const;
+  bool is_flushing() const { return corrected_bytes_ < flush_bytes_ && bytes_in_flight_ != 0; }
   double get_window(Duration round_trip_time) const;
   /// Returns the time from which the modelled queue is short enough for another burst.
   Instant get_queue_release_time(Duration round_trip_time) const;
@@ -80,6 +82,12 @@ class UplinkModel {
   Instant busy_start_time_;
   /// Whether sending pauses until the modelled queue is empty.
   bool is_emptying_ = false;
+  /// Whether the last test met an unexpected queue. As the model may be wrong, the next one waits
+  /// for the acks of everything that was sent, up to `flush_bytes_`.
+  bool has_met_queue_ = false;
+  std::uint64_t flush_bytes_ = 0;
+  /// `sent_bytes_` when the last run began that surely had none of the sender's packets ahead.
+  std::optional<std::uint64_t> flushed_run_bytes_;
   Instant acked_busy_start_time_ = Instant::min();
   /// Positions in the cumulative count of `sent_bytes_`.
   std::uint64_t busy_start_bytes_ = 0;

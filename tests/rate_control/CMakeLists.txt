@@ -1,0 +1,1 @@
+add_test_program(rate_control_tests lab_link)
