@@ -147,8 +147,8 @@ Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
     return status;
   }
   // An ack waits in the hope of sharing a packet with an outcome or a grant.
-  const bool is_urgent = !packet.waiting.sizes.empty() || probed_paths_ != 0 || arrival->is_out_of_order ||
-                         ++unacked_packet_count_ >= kPacketsPerAck;
+  const bool is_urgent = !packet.waiting.sizes.empty() || probed_paths_ != 0 ||
+                         arrival->is_out_of_order || ++unacked_packet_count_ >= kPacketsPerAck;
   schedule_control(is_urgent ? now : now + get_max_ack_delay(status_.round_trip_time));
   return {};
 }
