@@ -66,6 +66,18 @@ Result<CpuPlan> make_cpu_plan(const Scenario& scenario, std::vector<unsigned> cp
   return plan;
 }
 
+CpuPlan make_direct_cpu_plan(const Scenario& scenario, std::vector<unsigned> cpus,
+                             std::size_t io_thread_count) {
+  if (cpus.size() < kMinPollingCpuCount) {
+    return {};
+  }
+  const std::size_t count =
+      std::max(kCpusPerAggregator, io_thread_count + 2) * scenario.aggregators.count;
+  CpuPlan plan{.aggregators = take_last_cpus(cpus, std::min(count, cpus.size() / 2))};
+  plan.gateways = std::move(cpus);
+  return plan;
+}
+
 double compute_load_scale(const Scenario& scenario, std::size_t cpu_count) {
   const double capacity = std::max(
       kPacketRatePerShard * get_max_shard_count(cpu_count),

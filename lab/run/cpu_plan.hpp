@@ -25,6 +25,10 @@ std::vector<unsigned> list_usable_cpus();
 Result<CpuPlan> make_cpu_plan(const Scenario& scenario, std::vector<unsigned> cpus,
                               std::uint32_t shard_count);
 
+/// Plans a run without emulated links. Aggregators get CPUs of their own, as they would get a host.
+CpuPlan make_direct_cpu_plan(const Scenario& scenario, std::vector<unsigned> cpus,
+                             std::size_t io_thread_count);
+
 /// Returns the factor, at most 1, for scale_load() with which `cpu_count` CPUs hold `scenario`.
 double compute_load_scale(const Scenario& scenario, std::size_t cpu_count);
 

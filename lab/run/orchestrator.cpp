@@ -73,7 +73,11 @@ Orchestrator::Orchestrator(const Scenario& scenario, const RunOptions& options, 
 Status Orchestrator::start_processes() {
   ProcessEnvironment aggregators{.log_descriptor = log_descriptor_};
   ProcessEnvironment gateways = aggregators;
-  if (!options_.is_direct) {
+  if (options_.is_direct) {
+    const CpuPlan cpus = make_direct_cpu_plan(scenario_, list_usable_cpus(), options_.io_threads);
+    aggregators.cpus = cpus.aggregators;
+    gateways.cpus = cpus.gateways;
+  } else {
     const Result<CpuPlan> cpus =
         make_cpu_plan(scenario_, list_usable_cpus(), options_.emulator_shards);
     if (!cpus) {

@@ -37,6 +37,13 @@ TEST(CpuPlanTest, DoesNotPollOnSmallMachinesOrUnderLightLoad) {
   EXPECT_FALSE(make_cpu_plan(load_peak(), list_cpus(2), 1));
 }
 
+TEST(CpuPlanTest, DirectRunSeparatesAggregatorsOnLargeMachinesOnly) {
+  const CpuPlan plan = make_direct_cpu_plan(load_peak(), list_cpus(32), 8);
+  EXPECT_EQ(plan.aggregators.size(), 10);
+  EXPECT_EQ(plan.gateways, list_cpus(22));
+  EXPECT_TRUE(make_direct_cpu_plan(load_peak(), list_cpus(2), 8).aggregators.empty());
+}
+
 TEST(CpuPlanTest, ScalesTheLoadDownButNeverUp) {
   EXPECT_LT(compute_load_scale(load_peak(), 2), compute_load_scale(load_peak(), 8));
   EXPECT_EQ(compute_load_scale(load_peak(), 256), 1);
