@@ -45,7 +45,12 @@ void Reassembly::advance_admitted_sequence() {
 }
 
 void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size) {
-  auto delivery = std::make_unique<Delivery>();
+  DeliveryList& spares = context_.spare_deliveries;
+  if (spares.empty()) {
+    spares.push_back(std::make_unique<Delivery>());
+  }
+  std::unique_ptr<Delivery> delivery = std::move(spares.back());
+  spares.pop_back();
   delivery->payload = context_.buffer_pool.allocate_buffer(size);
   PartialMessage contents(delivery->payload.get_bytes());
   recent_slot_ = slots_.emplace(sequence, Slot{std::move(delivery), std::move(contents)}).first;

@@ -166,6 +166,7 @@ void ReceiverSession::fill_window(Instant now) {
   window_.timestamp = now - start_time_;
   window_.echoed_timestamp = status_.timestamp + (now - status_time_);
   window_.credit_limit = ledger_.get_limit();
+  window_.output_delay = context_.output_delay;
   const ConditionalOffer offer = get_conditional_offer();
   window_.conditional_credit = offer.credit;
   window_.conditional_delay = offer.delay;

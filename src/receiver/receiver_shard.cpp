@@ -10,6 +10,7 @@ namespace pullwire {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
+constexpr std::size_t kMaxSpareDeliveryCount = 2048;
 constexpr std::uint32_t kResetHintsPerInterval = 10'000;
 /// What a settled message still counts until its receipt is stored, so that a failing store
 /// becomes back-pressure.
@@ -106,8 +107,12 @@ void ReceiverShard::handle_settlements(Instant now, DeliveryList& deliveries) {
   for (const auto& delivery : deliveries) {
     prefetch_objects(delivery.get());
   }
-  for (const auto& delivery : deliveries) {
+  for (auto& delivery : deliveries) {
     settle_delivery(now, *delivery);
+    if (context_->spare_deliveries.size() < kMaxSpareDeliveryCount) {
+      *delivery = {};
+      context_->spare_deliveries.push_back(std::move(delivery));
+    }
   }
   deliveries.clear();
 }
@@ -221,6 +226,10 @@ void ReceiverShard::forget_idle_senders(Instant now) {
            std::ranges::none_of(sender.streams,
                                 [](const auto& stream) { return stream.second.is_in_use(); });
   });
+}
+
+void ReceiverShard::set_output_delay(Duration delay) {
+  context_->output_delay = delay;
 }
 
 void ReceiverShard::take_deliveries(DeliveryList& output) {

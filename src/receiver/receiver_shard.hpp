@@ -50,6 +50,9 @@ class ReceiverShard {
   /// Runs timers, exchanges with the budget, queues datagrams and returns the next call's time.
   Instant poll_transmit(Instant now, TransmitQueue& output);
 
+  /// Tells the senders that `poll_transmit` may come up to `delay` late, so that they wait longer.
+  void set_output_delay(Duration delay);
+
   /// Appends complete messages, for `DeliveryQueue::push_deliveries`.
   void take_deliveries(DeliveryList& output);
   void take_events(std::vector<Event>& output);

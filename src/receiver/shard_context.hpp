@@ -19,6 +19,7 @@ struct ShardContext {
   /// As of the latest exchange.
   BudgetState budget_state;
   bool is_draining = false;
+  Duration output_delay{};
   ShardReport report;
   /// The numbers of the sessions with news for the budget.
   std::vector<std::uint32_t> changed_sessions;
@@ -30,6 +31,8 @@ struct ShardContext {
   std::uint32_t sampled_session = 0;
 
   DeliveryList deliveries;
+  /// Settled ones, kept to save their allocation.
+  DeliveryList spare_deliveries;
   /// Deliveries that have not come back.
   std::size_t unsettled_count = 0;
   std::vector<Event> events;

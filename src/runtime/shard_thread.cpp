@@ -8,12 +8,11 @@ namespace {
 constexpr std::size_t kReadBufferCount = 64;
 // A busy thread runs once per tick instead of once per input, because a wake-up costs as much as
 // a dozen packets. See journal/receiver-threads.md.
-constexpr Duration kMinTickInterval = 500us;
-// A longer tick covers more messages with each session's control packet, so the tick grows until
-// sending takes one part in this many.
-constexpr int kTicksPerWriteTime = 3;
-// Also bounds the time for which reading holds up grants and acknowledgements.
-constexpr Duration kMaxTickInterval = 4ms;
+constexpr Duration kTickInterval = 500us;
+// Sending takes at most one part in this many of the thread's time. Longer pauses cover more
+// messages with each session's control packet.
+constexpr int kOutputIntervalPerWriteTime = 3;
+constexpr Duration kMaxOutputInterval = 20ms;
 
 /// Tells whether inputs come often enough for ticks to save wake-ups.
 class LoadMeter {
@@ -30,7 +29,7 @@ class LoadMeter {
 
  private:
   static constexpr Duration kWindow = 10ms;
-  static constexpr std::size_t kBusyInputCount = 4 * kWindow / kMinTickInterval;
+  static constexpr std::size_t kBusyInputCount = 4 * kWindow / kTickInterval;
 
   Instant window_end_;
   std::size_t input_count_ = 0;
@@ -91,14 +90,13 @@ void ShardThread::run_loop() {
       return;
     }
     input_count += read_sockets();
-    const Instant deadline = produce_output();
+    const Instant deadline = read_clock() >= next_output_time_ ? produce_output() : defer_output();
     const bool is_busy = load_meter.record_inputs(start_time, input_count);
     if (deadline <= start_time) {
       continue;
     }
     if (is_busy && input_count > 0) {
-      std::this_thread::sleep_until(start_time + std::clamp(write_time_ * kTicksPerWriteTime,
-                                                            kMinTickInterval, kMaxTickInterval));
+      std::this_thread::sleep_until(start_time + kTickInterval);
     } else {
       mailbox_.wait_for_input(poll_entries, deadline);
     }
@@ -122,7 +120,7 @@ std::size_t ShardThread::handle_mailbox() {
 }
 
 std::size_t ShardThread::read_sockets() {
-  const Instant end_time = read_clock() + kMaxTickInterval;
+  const Instant end_time = read_clock() + kTickInterval;
   std::size_t datagram_count = 0;
   bool has_more = true;
   while (has_more && read_clock() < end_time) {
@@ -163,6 +161,7 @@ void ShardThread::dispatch_datagram(Instant now, const Datagram& datagram) {
 
 Instant ShardThread::produce_output() {
   const Instant deadline = inspect_shard([this](ReceiverShard& shard, Instant now) {
+    shard.set_output_delay(std::max(Duration(), output_interval_ - kTickInterval));
     // Committing first lets the outcomes leave with this round's packets.
     start_commit(now);
     const Instant next_time = shard.poll_transmit(now, output_);
@@ -173,10 +172,27 @@ Instant ShardThread::produce_output() {
   });
   inbox_.publish_events(events_);
   inbox_.publish_deliveries(deliveries_);
-  const Instant write_start_time = read_clock();
-  writer_.write_datagrams(output_, sockets_);
-  write_time_ += (read_clock() - write_start_time - write_time_) / 16;
+  if (!output_.get_transmits().empty()) {
+    write_output();
+  }
   return deadline;
+}
+
+Instant ShardThread::defer_output() {
+  inspect_shard(
+      [this](ReceiverShard& shard, Instant /*now*/) { shard.take_deliveries(deliveries_); });
+  inbox_.publish_deliveries(deliveries_);
+  return next_output_time_;
+}
+
+void ShardThread::write_output() {
+  // Unlike elapsed time, CPU time does not grow when the thread is preempted.
+  const Instant start_time = read_clock();
+  const Duration start_cpu_time = read_thread_cpu_time();
+  writer_.write_datagrams(output_, sockets_);
+  const Duration interval = kOutputIntervalPerWriteTime * (read_thread_cpu_time() - start_cpu_time);
+  output_interval_ += (std::min(interval, kMaxOutputInterval) - output_interval_) / 8;
+  next_output_time_ = output_interval_ > kTickInterval ? start_time + output_interval_ : Instant();
 }
 
 bool ShardThread::start_commit(Instant now) {

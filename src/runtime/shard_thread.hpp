@@ -46,8 +46,10 @@ class ShardThread {
   std::size_t handle_mailbox();
   std::size_t read_sockets();
   void dispatch_datagram(Instant now, const Datagram& datagram);
-  /// Returns the time of the next call.
+  /// Both pass on the complete messages and return the time of the next `produce_output`.
   Instant produce_output();
+  Instant defer_output();
+  void write_output();
   /// Requires `mutex_`. Returns whether the shard was given a result.
   bool start_commit(Instant now);
   void commit_batch();
@@ -73,8 +75,8 @@ class ShardThread {
   DeliveryList settlements_;
   DeliveryList deliveries_;
   std::vector<Event> events_;
-  /// The moving average of the time that one round spends sending.
-  Duration write_time_{};
+  Duration output_interval_{};
+  Instant next_output_time_;
 
   std::atomic<bool> is_stopping_ = false;
   Worker commit_worker_{"pullwire-commit"};

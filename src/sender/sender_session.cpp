@@ -122,7 +122,7 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
 }
 
 Duration SenderSession::get_ack_delay() const {
-  return get_max_ack_delay(get_round_trip_time()) + 2 * receiver_lag_;
+  return get_max_ack_delay(get_round_trip_time()) + 2 * get_receiver_lag();
 }
 
 void SenderSession::apply_window(Instant now, const WindowFrame& window) {

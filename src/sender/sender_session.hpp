@@ -50,6 +50,7 @@ class SenderSession {
 
   /// Returns how long after a packet's arrival its ack may leave.
   Duration get_ack_delay() const;
+  Duration get_receiver_lag() const { return std::max(receiver_lag_, window_.output_delay); }
   void apply_window(Instant now, const WindowFrame& window);
   /// Returns the end of the positions that the receiver lets the sender transmit.
   std::uint64_t get_sendable_end() const;

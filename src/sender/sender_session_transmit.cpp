@@ -108,7 +108,7 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
   const std::uint64_t demand = get_backlog() + announced_bytes_;
   if (demand > credit_.get_held() && credit_.get_spent() + demand > reported_demand_) {
     // A lagging receiver would read several requests at once, and each adds to its load.
-    const Instant request_time = status_time_ + receiver_lag_;
+    const Instant request_time = status_time_ + get_receiver_lag();
     is_status_due_ |= now >= request_time;
     deadline = std::min(deadline, is_status_due_ ? kNever : request_time);
   }

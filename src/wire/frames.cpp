@@ -100,6 +100,7 @@ void read_window(ByteReader& reader, WindowFrame& frame) {
   frame.conditional_credit = reader.read_varint(kMaxCounter);
   frame.conditional_delay = read_duration(reader, to_microseconds(kMaxRoundTripTime));
   frame.latency_target = read_duration(reader, to_microseconds(4 * kMaxRoundTripTime));
+  frame.output_delay = read_duration(reader, to_microseconds(kMaxRoundTripTime));
   frame.admitted_sequence = reader.read_varint(2 * kMaxCounter);
   frame.window_epoch = reader.read_varint(kMaxCounter);
   frame.revoked_sequence = reader.read_varint(2 * kMaxCounter);
@@ -306,6 +307,7 @@ void write_frame(ByteWriter& writer, const WindowFrame& frame) {
   writer.write_varint(frame.conditional_credit);
   write_duration(writer, frame.conditional_delay);
   write_duration(writer, frame.latency_target);
+  write_duration(writer, frame.output_delay);
   writer.write_varint(frame.admitted_sequence);
   writer.write_varint(frame.window_epoch);
   writer.write_varint(frame.revoked_sequence);

@@ -109,6 +109,8 @@ struct WindowFrame {
   Duration conditional_delay{};
   /// A message that would take longer than this after a retransmission is worth repair frames.
   Duration latency_target{};
+  /// How long a busy receiver holds its packets back, on top of the ack delay.
+  Duration output_delay{};
   /// Memory is reserved for every message below this.
   std::uint64_t admitted_sequence = 0;
   /// Whether later messages may be sent without waiting for admission.

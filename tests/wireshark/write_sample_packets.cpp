@@ -78,6 +78,7 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .conditional_credit = 5,
                                   .conditional_delay = microseconds(6),
                                   .latency_target = microseconds(10),
+                                  .output_delay = microseconds(11),
                                   .admitted_sequence = 7,
                                   .is_congested = true,
                                   .window_epoch = 8,
