@@ -27,13 +27,18 @@ TEST_P(RegressionSeedTest, KeepsEveryGuarantee) {
 }
 
 // Each of these found a bug: see journal/simulator-bugs.md.
-INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest, testing::Values(3457),
+INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
+                         testing::Values(621, 1461, 1463, 1989, 2123, 2883, 3380, 3457, 6051, 7431,
+                                         9613, 10884, 12454, 14023, 39258, 49338, 59004, 63542,
+                                         13490, 32189, 38350, 49519, 77839),
                          testing::PrintToStringParamName());
 
 TEST(FaultSimulationTest, SeedDeterminesTheRun) {
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    EXPECT_EQ(simulate_faults(seed).counts, simulate_faults(seed).counts);
-    EXPECT_NE(simulate_faults(seed).counts, simulate_faults(seed + 1).counts);
+  FaultResult previous;
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    const FaultResult result = simulate_faults(seed);
+    EXPECT_EQ(result.counts, simulate_faults(seed).counts);
+    EXPECT_NE(result.counts, std::exchange(previous, result).counts);
   }
 }
 

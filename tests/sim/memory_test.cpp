@@ -6,11 +6,18 @@ namespace {
 
 using MemoryTest = WorldTest;
 
-TEST_F(MemoryTest, SixHundredLargestMessagesAtOnceFitASmallBudget) {
-  add_gateways(600, {make_path(10ms, 1000)});
+// A sanitizer needs minutes for the 2.5 GB of the full count.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr std::size_t kIncastSenderCount = 60;
+#else
+constexpr std::size_t kIncastSenderCount = 600;
+#endif
+
+TEST_F(MemoryTest, LargestMessagesFromAllSendersAtOnceFitASmallBudget) {
+  add_gateways(kIncastSenderCount, {make_path(10ms, 1000)});
   config_.scenario.aggregators.memory_budget_bytes = 32_MiB;
   start_world();
-  for (std::size_t sender = 0; sender < 600; ++sender) {
+  for (std::size_t sender = 0; sender < kIncastSenderCount; ++sender) {
     send_messages(sender, 1, 4_MiB);
   }
   expect_all_delivered_once(20s);
