@@ -7,6 +7,8 @@ namespace {
 constexpr std::uint64_t kTurnBytes = 64_KiB;
 /// A sender keeps its reservations while it sends this many bytes per second.
 constexpr double kMinRate = 128_mbit / 1000.0;
+/// Each revocation of a sender that made some progress halves its kMinRate, this often at most.
+constexpr std::uint32_t kMaxStallCount = 3;
 /// A sender that needs longer than this for what it has reserved belongs to the slow pool.
 constexpr Duration kSlowTransferTime = 2s;
 
@@ -209,8 +211,11 @@ void Admission::check_progress(Instant now, std::uint64_t credit_limit) {
   const double rate = progress / to_seconds(elapsed);
   is_slow_ = static_cast<double>(incomplete_bytes) > rate * to_seconds(kSlowTransferTime);
   // A sender that uses the little credit it gets is held back by this receiver, not by itself.
-  const bool is_stalled =
-      rate < kMinRate && (new_credit == 0 ? progress == 0 || is_slow_ : progress < new_credit / 4);
+  const bool is_stalled = rate < kMinRate / (1U << stall_count_) &&
+                          (new_credit == 0 ? progress == 0 || is_slow_ : progress < new_credit / 4);
+  if (rate >= kMinRate) {
+    stall_count_ = 0;
+  }
   if (!is_slow_) {
     release_slow_charge();
   } else {
@@ -218,6 +223,8 @@ void Admission::check_progress(Instant now, std::uint64_t credit_limit) {
   }
   if (context_.budget_state.is_memory_exhausted &&
       (is_stalled || (is_slow_ && slow_charge_ == 0))) {
+    // Otherwise a sender just below kMinRate would start the same message again for ever.
+    stall_count_ = std::min(kMaxStallCount, stall_count_ + (is_stalled && progress != 0 ? 1 : 0));
     revoke_from(0);
   } else if (!has_admitted && !waiting_sizes_.empty() && reassembly_.has_unordered_reservations()) {
     // Later messages may hold the quota, or the lowered budget, that the next one needs.

@@ -72,6 +72,7 @@ class Admission {
   std::uint64_t progress_bytes_ = 0;
   std::uint64_t progress_credit_limit_ = 0;
   std::uint64_t progress_admitted_sequence_ = 0;
+  std::uint32_t stall_count_ = 0;
   bool is_slow_ = false;
   std::uint64_t slow_charge_ = 0;
   Instant slow_charge_time_;
