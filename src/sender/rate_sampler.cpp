@@ -21,12 +21,13 @@ Duration get_noise_scale(Duration round_trip_time) {
 }  // namespace
 
 UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
-                                        std::uint64_t packet_number, Duration one_way_delay,
-                                        Duration round_trip_time) {
+                                        std::uint64_t packet_number, Duration one_way_delay) {
   const UplinkMark& mark = packet.uplink_mark;
   const Duration previous_minimum = minimum_delay_.get_minimum();
   minimum_delay_.add_sample(now, one_way_delay);
   const Duration minimum_delay = minimum_delay_.get_minimum();
+  minimum_round_trip_.add_sample(now, now - packet.send_time);
+  const Duration round_trip_time = minimum_round_trip_.get_minimum();
   const Duration noise_scale = get_noise_scale(round_trip_time);
   // More than this is a queue, even if the model expected none.
   const Duration max_idle_delay = minimum_delay + noise_scale + 2ms;

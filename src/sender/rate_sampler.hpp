@@ -41,7 +41,7 @@ class RateSampler {
   /// Call for each ack that has a new highest packet, after counting its packets.
   /// `one_way_delay` is that of `packet`, clock offset included.
   UplinkFeedback add_arrival(Instant now, const SentPacket& packet, std::uint64_t packet_number,
-                             Duration one_way_delay, Duration round_trip_time);
+                             Duration one_way_delay);
 
  private:
   /// A packet's passage, and the path's counts up to it.
@@ -63,6 +63,7 @@ class RateSampler {
   Anchor run_start_;
   Anchor previous_;
   WindowedMinimum minimum_delay_;
+  WindowedMinimum minimum_round_trip_;
   /// The delay of packets that had none of the sender's own ahead of them.
   DelayEstimator idle_delay_;
   /// The one-way delay without a queue.

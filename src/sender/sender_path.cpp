@@ -107,8 +107,8 @@ bool SenderPath::handle_ack(Instant now, const AckFrame& frame, Instant arrival_
   forward_delay_.add_sample(
       now, std::max(unqueued_delay, minimum_delay_.get_minimum() - kTimerGranularity));
   excess_delay_ = std::max(Duration(), unqueued_delay - forward_delay_.get_mean());
-  get_uplink().add_feedback(now, rate_sampler_.add_arrival(now, *highest, frame.ranges[0].end - 1,
-                                                           one_way_delay, round_trip_time));
+  get_uplink().add_feedback(
+      now, rate_sampler_.add_arrival(now, *highest, frame.ranges[0].end - 1, one_way_delay));
   return true;
 }
 

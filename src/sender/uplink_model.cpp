@@ -26,6 +26,10 @@ constexpr int kEmptyingRoundTrips = 16;
 /// A rate that has fallen by this factor may be yielding to another flow.
 constexpr double kSuspiciousDecrease = 0.75;
 
+Duration get_base_target_delay(Duration round_trip_time) {
+  return std::max(kMinTargetDelay, round_trip_time / 8);
+}
+
 Duration scale_duration(Duration duration, double factor) {
   return from_seconds(to_seconds(duration) * factor);
 }
@@ -42,7 +46,7 @@ double UplinkModel::get_pacing_rate() const {
 }
 
 Duration UplinkModel::get_target_delay(Duration round_trip_time) const {
-  return std::max({kMinTargetDelay, round_trip_time / 8, from_seconds(kMinTargetBytes / rate_)});
+  return std::max(get_base_target_delay(round_trip_time), from_seconds(kMinTargetBytes / rate_));
 }
 
 double UplinkModel::get_window(Duration round_trip_time) const {
@@ -173,14 +177,14 @@ void UplinkModel::correct_queue(const UplinkFeedback& feedback) {
 
 void UplinkModel::test_for_competition(Instant now, const UplinkFeedback& feedback) {
   const Duration round_trip_time = now - feedback.send_time;
-  const Duration target = get_target_delay(round_trip_time - feedback.queue_delay);
-  has_met_queue_ = feedback.foreign_delay > target + feedback.jitter;
+  has_met_queue_ = feedback.foreign_delay >
+                   get_base_target_delay(round_trip_time - feedback.queue_delay) + feedback.jitter;
   const bool was_flushed = flushed_run_bytes_ && feedback.sent_bytes > *flushed_run_bytes_;
   if (!has_met_queue_) {
     uncontended_rate_ = rate_;
-    competing_window_.stop_competing();
+    competing_window_.add_clear_test();
   } else if (was_flushed && saturated_rate_ != 0) {
-    const double initial_rate = std::min(uncontended_rate_, proven_rate_ / kSuspiciousDecrease);
+    const double initial_rate = std::min(uncontended_rate_, 2 * proven_rate_);
     competing_window_.start_competing(initial_rate * to_seconds(round_trip_time));
   }
   if (was_flushed) {

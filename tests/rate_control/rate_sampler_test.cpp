@@ -21,7 +21,7 @@ UplinkFeedback send_run(std::uint64_t count, std::uint64_t loss_period,
                           .busy_start_bytes = index == 0 ? 0U : 1500U};
     return sampler.add_arrival(send_time + kRoundTripTime + queue_delay,
                                {.send_time = send_time, .uplink_mark = mark}, first_number + index,
-                               kRoundTripTime / 2 + queue_delay, kRoundTripTime);
+                               kRoundTripTime / 2 + queue_delay);
   };
   sampler.count_acked_packet();
   add_arrival(0, kStart, 0ms);

@@ -95,9 +95,8 @@ class BulkTransfer {
       }
       model_.handle_acked(outcome.packet);
       sampler_.count_acked_packet();
-      model_.add_feedback(
-          now_, sampler_.add_arrival(now_, outcome.packet, outcome.number,
-                                     *outcome.one_way_delay + kClockOffset, round_trip_time_));
+      model_.add_feedback(now_, sampler_.add_arrival(now_, outcome.packet, outcome.number,
+                                                     *outcome.one_way_delay + kClockOffset));
       totals_.megabits_per_second += kPacketMegabits;
       totals_.max_queue_delay =
           std::max(totals_.max_queue_delay, *outcome.one_way_delay - round_trip_time_ / 2);
