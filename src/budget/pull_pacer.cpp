@@ -28,7 +28,9 @@ constexpr Duration kMaxBurstTime = 250ms;
 constexpr double kMaxBatchSeconds = 0.15;
 /// A priority of 1 doubles the queue that a grant may cause.
 constexpr double kTopUpPriority = 0.5;
-constexpr double kRefusalsForPriority = 16;
+constexpr double kMaxPriority = 1.5;
+constexpr double kMinNearness = 0.25;
+constexpr double kRefusalsForPriority = 8;
 constexpr std::uint32_t kQueueSampleCount = 16;
 constexpr double kMinGrantBytes = 2 * kBaseDatagramSize;
 constexpr double kMinRate = 4'000;
@@ -54,6 +56,7 @@ PullPacer::PullPacer(AccountTable& accounts, double link_rate, double buffer_byt
 }
 
 void PullPacer::set_available_rate(double rate, Duration distant_round_trip_time) {
+  distant_round_trip_time_ = distant_round_trip_time;
   const double shallowness =
       kReferenceBufferRatio * rate * to_seconds(distant_round_trip_time) / buffer_bytes_;
   capacity_ = rate * (1 - std::clamp(kHeadroom * std::sqrt(shallowness), kHeadroom, kMaxHeadroom));
@@ -165,10 +168,14 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
       std::max(account.arrival_end_time,
                now + (is_conditional ? demand.conditional_delay : demand.round_trip_time));
   const Duration duration = from_seconds(size / rates.path_rate);
-  // Distant senders reserve first, so top-ups and grants that were refused may queue deeper.
-  const double priority = account.get_ungranted_demand() == 0
-                              ? kTopUpPriority
-                              : std::min(1.0, account.refusal_count / kRefusalsForPriority);
+  // Distant senders reserve first. So a top-up or a refused grant may queue deeper, and the more
+  // so the nearer its sender is.
+  const double nearness =
+      std::max(kMinNearness,
+               1 - to_seconds(demand.round_trip_time) / to_seconds(distant_round_trip_time_ + 1us));
+  const double priority = std::max(
+      account.get_ungranted_demand() == 0 ? kTopUpPriority : 0,
+      kMaxPriority * nearness * std::min(1.0, account.refusal_count / kRefusalsForPriority));
   if (is_conditional) {
     calendar_.force_reserve(start, duration, size);
   } else if (!calendar_.try_reserve(start, duration, size,

@@ -57,6 +57,7 @@ class PullPacer {
   AccountTable& accounts_;
   double buffer_bytes_;
   double capacity_ = 0;
+  Duration distant_round_trip_time_{};
   ArrivalCalendar calendar_;
   /// Entries whose time is not the account's `schedule_time` are stale.
   std::priority_queue<ScheduleEntry, std::vector<ScheduleEntry>, std::greater<>> schedule_;
