@@ -7,6 +7,10 @@ namespace pullwire {
 namespace {
 
 constexpr double kMinRate = 8'000;
+/// Below this rate a sender's runs may be too short to give a sample, so a rate that one bad sample
+/// lowered would never rise. It grows by kUnmeasuredGrowth in each round without a queue.
+constexpr double kMinMeasurableRate = 100'000;
+constexpr double kUnmeasuredGrowth = 1.05;
 constexpr double kProbeGain = 1.2;
 constexpr double kAccelerationGain = 2;
 /// Growth by this factor without meeting the bottleneck shows that the old limit is gone.
@@ -198,6 +202,10 @@ void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
     back_off(1 - *overflow_share);
   } else {
     queue_scale_.add_clean_round();
+    if (round.was_limited && !round.had_loss && rate_ < kMinMeasurableRate &&
+        round.min_queue_delay < from_seconds(kMinTargetBytes / rate_ / 4)) {
+      rate_ *= kUnmeasuredGrowth;
+    }
   }
 
   const Duration round_trip_time = now - feedback.send_time;
