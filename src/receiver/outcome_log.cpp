@@ -3,6 +3,10 @@
 namespace pullwire {
 namespace {
 
+/// Paces the repetition of a long log, which a sender that acknowledges nothing would otherwise
+/// get once per round trip. The oldest runs are in every control packet regardless.
+constexpr Duration kRepeatTimePerRun = 500us;
+
 bool try_extend(OutcomeRun& run, const OutcomeRun& next) {
   if (run.verdict != next.verdict || run.verdict == Verdict::rejected ||
       run.sequences.end != next.sequences.begin) {
@@ -25,7 +29,10 @@ void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Durati
     runs_.pop_front();
     progress_time_ = now;
   }
-  if (unsent_index_ < first_index_ || now > progress_time_ + timeout) {
+  unsent_index_ = std::max(unsent_index_, first_index_);
+  if (now > std::max(progress_time_ + timeout, rewind_time_)) {
+    rewind_time_ =
+        now + kRepeatTimePerRun * static_cast<std::int64_t>(unsent_index_ - first_index_);
     unsent_index_ = first_index_;
   }
 }

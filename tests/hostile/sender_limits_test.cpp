@@ -148,9 +148,14 @@ TEST_F(SenderLimitsTest, ClaimedReceiptsAreEvicted) {
 
 TEST_F(SenderLimitsTest, UnacknowledgedRejectionsStopAdmission) {
   add_sessions(Abuse::list_oversized, 8);
-  run_for(1s);
+  run_for(2s);
   EXPECT_THAT(count_stored_receipts(),
               testing::AllOf(testing::Gt(kMaxEntryCount), testing::Lt(kMaxEntryCount * 9 / 8)));
+  const ReceiverStatistics previous = get_statistics();
+  run_for(1s);
+  const ReceiverStatistics current = get_statistics();
+  EXPECT_LT(current.packets_sent - previous.packets_sent,
+            2 * (current.packets_received - previous.packets_received));
 }
 
 }  // namespace
