@@ -113,8 +113,11 @@ def main() -> None:
         rows = list_rows(Benchmark(options.build, Path(directory), options.seconds), options.build)
         names = options.only or list(rows)
         for size in options.sizes:
-            rounds = [[rows[name](size) for name in names] for _ in range(options.repeats)]
-            for name, rates in zip(names, zip(*rounds)):
+            samples: dict[str, list[float]] = {name: [] for name in names}
+            for index in range(options.repeats):
+                for name in reversed(names) if index % 2 else names:
+                    samples[name].append(rows[name](size))
+            for name, rates in samples.items():
                 median = statistics.median(rates)
                 spread = f"{min(rates):,.0f} to {max(rates):,.0f}"
                 print(f"| {size} | {name} | {median:,.0f} | {spread} | {median*size/1e6:,.0f} |")
