@@ -16,8 +16,6 @@ namespace {
 
 /// Bounds the descriptors that one batch holds.
 constexpr std::size_t kMaxBatchSize = 64;
-/// See journal/file-transfer.md.
-constexpr std::size_t kSyncThreadCount = 16;
 
 /// Errors that the sender's choice of name or size causes, and that no retry can resolve.
 bool is_permanent(const std::system_error& error) {
@@ -26,21 +24,13 @@ bool is_permanent(const std::system_error& error) {
   return std::ranges::count(kCodes, error.code().value()) > 0;
 }
 
-/// The kernel merges concurrent syncs into one journal commit and one cache flush.
+/// On a busy disk, concurrent syncs share their waits. See journal/file-transfer.md.
 void sync_concurrently(const std::map<std::string, const UniqueDescriptor*>& files) {
-  const auto sync_share = [&](std::size_t share_index) {
-    std::size_t index = 0;
-    for (const auto& [key, file] : files) {
-      if (index++ % kSyncThreadCount == share_index) {
-        sync_file(*file);
-      }
-    }
-  };
+  const auto policy = files.size() == 1 ? std::launch::deferred : std::launch::async;
   std::vector<std::future<void>> results;
-  for (std::size_t index = 1; index < std::min(files.size(), kSyncThreadCount); ++index) {
-    results.push_back(std::async(std::launch::async, sync_share, index));
+  for (const auto& [key, file] : files) {
+    results.push_back(std::async(policy, sync_file, std::cref(*file)));
   }
-  sync_share(0);
   for (std::future<void>& result : results) {
     result.get();
   }
