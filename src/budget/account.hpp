@@ -21,6 +21,8 @@ struct Demand {
   /// Zero until the sender has reported it.
   Duration round_trip_time{};
   double weight = 1;
+  /// A temporary factor on `weight`.
+  double memory_weight = 1;
   /// The part of its sender name that it stands for: the inverse of the name's active sessions.
   double name_share = 1;
   /// Bytes per second; 0 is unlimited.
@@ -28,6 +30,8 @@ struct Demand {
   /// What the sender may spend ahead of its grants, and after what wait.
   std::uint64_t conditional_credit = 0;
   Duration conditional_delay{};
+
+  double get_total_weight() const { return weight * memory_weight; }
 };
 
 struct Account {

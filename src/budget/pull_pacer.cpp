@@ -27,8 +27,8 @@ constexpr Duration kMaxBurstTime = 250ms;
 /// A batch takes a slow sender at most this long.
 constexpr double kMaxBatchSeconds = 0.15;
 /// A priority of 1 doubles the queue that a grant may cause.
-constexpr double kTopUpPriority = 0.5;
-constexpr double kMaxPriority = 1.5;
+constexpr double kTopUpPriority = 0.4;
+constexpr double kMaxPriority = 1;
 constexpr double kMinNearness = 0.25;
 constexpr double kRefusalsForPriority = 8;
 constexpr std::uint32_t kQueueSampleCount = 16;
@@ -117,7 +117,8 @@ void PullPacer::issue_grants(Instant now, std::vector<AccountIndex>& granted) {
 }
 
 PullPacer::Rates PullPacer::get_rates(const Demand& demand) const {
-  const double share_rate = std::min(fair_rate_ * demand.weight, capacity_ * kOvercommitment);
+  const double share_rate =
+      std::min(fair_rate_ * demand.get_total_weight(), capacity_ * kOvercommitment);
   return {.path_rate = std::clamp(demand.rate, kMinRate, std::max(kMinRate, capacity_)),
           .fair_rate = demand.rate_cap != 0 ? std::min(share_rate, demand.rate_cap) : share_rate,
           .grant_interval = std::clamp<Duration>(demand.round_trip_time / 4, 1ms, 25ms)};
@@ -224,10 +225,10 @@ void PullPacer::update_fair_rate(Instant now) {
     backlog_bytes = 0;
     for (const AccountIndex index : waiting_indexes_) {
       const Demand& demand = accounts_[index].demand;
-      if (get_max_rate(demand) <= level * demand.weight) {
+      if (get_max_rate(demand) <= level * demand.get_total_weight()) {
         remaining_rate -= get_max_rate(demand);
       } else {
-        total_weight += demand.weight;
+        total_weight += demand.get_total_weight();
         backlog_bytes += std::min(static_cast<double>(accounts_[index].get_ungranted_demand()),
                                   get_max_rate(demand) * to_seconds(demand.round_trip_time));
       }

@@ -27,6 +27,10 @@ class Reassembly {
   /// Every message below this is done or has its memory.
   std::uint64_t get_admitted_sequence() const { return admitted_sequence_; }
   std::uint64_t get_incomplete_bytes() const { return incomplete_bytes_; }
+  /// Returns the size of the oldest incomplete message, or 0.
+  std::uint64_t get_oldest_size() const {
+    return slots_.empty() ? 0 : slots_.begin()->second.delivery->payload.get_bytes().size();
+  }
   /// Returns the payload bytes that were new, in total.
   std::uint64_t get_received_bytes() const { return received_bytes_; }
   /// Returns whether a message beyond `get_admitted_sequence` holds memory.

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMinControlSize = 176;
 constexpr std::size_t kMaxTrimmedFrameSize = 6;
 constexpr double kMaxConditionalCredit = 512e3;
+constexpr double kLargeMessageSize = 512_KiB;
+constexpr double kMaxMemoryWeight = 8;
 constexpr int kMaxPacketsPerControl = 8;
 constexpr Duration kWindowRepeatInterval = 500ms;
 /// A session that was heard this recently shares its sender name's weight and allowance.
@@ -70,6 +72,12 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
   const auto max_target =
       static_cast<std::uint64_t>(std::max(0.0, static_cast<double>(ledger_.get_limit()) +
                                                    std::min(allowance, allowance / active_count)));
+  // While memory is short, a large reservation gets more of the link, and so returns sooner.
+  const double memory_weight =
+      context_.budget_state.is_memory_open
+          ? 1
+          : std::clamp(static_cast<double>(reassembly_.get_oldest_size()) / kLargeMessageSize, 1.0,
+                       kMaxMemoryWeight);
   return {.index = account_index_,
           .demand = {.spent = status_.spent,
                      .target =
@@ -77,6 +85,7 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
                      .rate = static_cast<double>(status_.rate),
                      .round_trip_time = status_.round_trip_time,
                      .weight = policy.weight / active_count,
+                     .memory_weight = memory_weight,
                      .name_share = 1 / active_count,
                      .rate_cap = static_cast<double>(policy.rate_cap) /
                                  static_cast<double>(sender_.sessions.size()),
