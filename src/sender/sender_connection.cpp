@@ -71,6 +71,7 @@ void SenderConnection::end_session(Instant now, const Error& error, bool was_dra
   last_round_trip_time_ = session_->get_round_trip_time();
   session_.reset();
   ledger_.get_queue().end_session(was_drained, context_.is_durable);
+  was_last_session_drained_ = was_drained;
   failover_time_ = now + kFailoverQuietTime;
   if (!handshake_) {
     connect_time_ = now + draw_jitter(kReconnectJitter);
@@ -229,6 +230,8 @@ void SenderConnection::finish_handshake(Instant now, Result<CompletedHandshake> 
   handshake_.reset();
   failure_count_ = 0;
   ++session_count_;
+  // The messages that were stored since the last session ended may have been cloned too.
+  ledger_.get_queue().end_session(was_last_session_drained_, context_.is_durable);
   session_ = std::make_unique<SenderSession>(now, context_, ledger_.get_queue(), std::move(*result),
                                              *reply);
   session_->set_routes(now, list_routes());

@@ -56,6 +56,7 @@ class SenderConnection {
   std::uint64_t attach_number_ = 0;
   std::uint64_t session_count_ = 0;
   std::uint32_t failure_count_ = 0;
+  bool was_last_session_drained_ = true;
   bool have_addresses_changed_ = false;
 };
 
