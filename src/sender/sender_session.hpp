@@ -103,6 +103,7 @@ class SenderSession {
   std::uint8_t reported_reply_path_ = 0;
   /// The receiver was told the sizes of the messages below this.
   std::uint64_t listed_sequence_ = 0;
+  Instant list_repeat_time_;
   RingBuffer<Announcement> announcements_;
   std::uint64_t announced_bytes_ = 0;
 

@@ -10,6 +10,7 @@ constexpr std::uint64_t kMaxStatusSize = 170;
 /// Flushing the queue at this size bounds its memory and keeps it in the cache.
 constexpr std::size_t kMaxQueuedBytes = 256_KiB;
 constexpr std::uint64_t kMaxListedPerPacket = 128;
+constexpr Duration kListRepeatInterval = 1s;
 /// A backlog up to this size may go ahead of other connections' bursts.
 constexpr std::uint64_t kShortBacklog = 32_KiB;
 constexpr Duration kAnnouncementMargin = 5ms;
@@ -98,10 +99,15 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
   is_status_due_ |= credit_.forfeit_expired(now);
   is_status_due_ |=
       paths_.get_reply_path().get_index() != reported_reply_path_ && queue_.has_stored_messages();
-  if (now >= get_poll_time()) {
+  const bool is_poll_due = now >= get_poll_time();
+  if (is_poll_due) {
     is_status_due_ = true;
-    listed_sequence_ = 0;
     ++poll_count_;
+  }
+  // Probes in flight can postpone every poll, and they do not repeat a list that was ignored.
+  if (is_poll_due || now >= list_repeat_time_) {
+    listed_sequence_ = 0;
+    list_repeat_time_ = now + kListRepeatInterval;
   }
 
   deadline = std::min(deadline, send_data(now, output));
