@@ -75,3 +75,29 @@ rebinding cost 451 ms instead of one round trip.
 **The uplink model** fell to 12 KB/s on a clean 100 Mbit/s path after one burst of trims, and never left
 start-up on a long path with a shallow buffer (2883, 49338, 59004): each burst lost its tail to a
 timeout, which gave no sample. journal/uplink-model.md has its replacement.
+
+The first run of 100,000 seeds had five failures, all stalls, from two causes:
+
+**A rate too low to be measured** (13490, 38350, 77839). One first sample of 3 KB/s on a clean 3.7 Mbit/s
+path put the model at its floor. There a run is one packet long and gives no sample, so it stayed. The
+first guess, that serialisation delay was taken for a queue and drove a spiral, was wrong: the trace had
+no samples at all. Below 100 KB/s the rate now grows 5% per round without loss or queue. The longest
+stall of these seeds fell from over 60 s to 7 s.
+
+**Revocation without end** (32189). A sender that managed about 8 KB/s, against a required 16, lost its
+partial message every 2.3 s while others waited for memory. Each such revocation now halves its
+required rate, down to an eighth. Seed 49519 passed after a change of timing and was not explained; it
+had the same signature as 2883.
+
+The same 100,000 seeds then ran differently, and three others failed:
+
+**Probes postponed every poll** (75811). With a one-way cut and a 600 ms return path, a probe was always
+in flight, so the poll that repeats the list of waiting messages never ran, and the receiver never
+learned of them. The list is now repeated at least once a second.
+
+**The clone fix was incomplete** (76080): it missed messages stored between two sessions. They are now
+flagged at the next attach.
+
+**A wrong measured rate survived timeouts** (4984). On a buffer of one packet every run lost its tail to
+a timeout, which counted as overflow only while the rate was still a guess. It now also counts from the
+fourth such run in a row. The simulated `peak` latencies did not change; that seed still stalls for 26 s.

@@ -18,6 +18,7 @@ constexpr double kAccelerationThreshold = 1.4;
 /// The weight of a saturated sample.
 constexpr double kSampleGain = 0.35;
 constexpr double kMinWindow = 6'000;
+constexpr std::uint32_t kMaxTruncatedRuns = 4;
 constexpr Duration kMinTargetDelay = 2ms;
 constexpr double kMinTargetBytes = 1'500;
 /// The bounds on the factor by which an overflow lowers a measured rate.
@@ -115,6 +116,9 @@ void UplinkModel::handle_acked(const SentPacket& packet) {
   const bool was_in_flight = packet.state == SentPacket::State::in_flight;
   bytes_in_flight_ -= was_in_flight ? packet.wire_size : 0;
   acked_busy_start_time_ = packet.uplink_mark.busy_start_time;
+  if (packet.uplink_mark.sent_bytes > packet.uplink_mark.busy_start_bytes + kMinWindow) {
+    truncated_run_count_ = 0;
+  }
   if (packet.uplink_mark.sent_bytes > backoff_bytes_) {
     losses_.count_packets(1, 0);
     if (!was_in_flight) {
@@ -126,8 +130,14 @@ void UplinkModel::handle_acked(const SentPacket& packet) {
 void UplinkModel::handle_lost(const SentPacket& packet, bool is_timeout) {
   bytes_in_flight_ -= packet.wire_size;
   // A guessed rate overflows a small buffer so that a run's head arrives and its tail times out.
+  // So does a wrong measurement, which shows when it happens to one run after another.
+  const Instant run = packet.uplink_mark.busy_start_time;
+  const bool is_truncated = run == acked_busy_start_time_;
+  if (is_timeout && is_truncated && std::exchange(truncated_run_, run) != run) {
+    ++truncated_run_count_;
+  }
   const bool is_overflow_plausible =
-      saturated_rate_ == 0 && packet.uplink_mark.busy_start_time == acked_busy_start_time_;
+      is_truncated && (saturated_rate_ == 0 || truncated_run_count_ >= kMaxTruncatedRuns);
   if (packet.uplink_mark.sent_bytes > backoff_bytes_ && (!is_timeout || is_overflow_plausible)) {
     losses_.count_packets(0, 1);
     round_.had_loss = true;

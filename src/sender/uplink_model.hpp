@@ -89,6 +89,9 @@ class UplinkModel {
   /// `sent_bytes_` when the last run began that surely had none of the sender's packets ahead.
   std::optional<std::uint64_t> flushed_run_bytes_;
   Instant acked_busy_start_time_ = Instant::min();
+  /// The latest run whose tail timed out, and how many did since a long run last got through.
+  Instant truncated_run_;
+  std::uint32_t truncated_run_count_ = 0;
   /// Positions in the cumulative count of `sent_bytes_`.
   std::uint64_t busy_start_bytes_ = 0;
   std::uint64_t corrected_bytes_ = 0;
