@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdio>
 #include <thread>
 
 #include "lab/emulator/cpu_affinity.hpp"
@@ -46,6 +47,8 @@ ChildProcess& ChildProcess::operator=(ChildProcess&& other) noexcept {
 
 Result<ChildProcess> ChildProcess::start_function(const ProcessEnvironment& environment,
                                                   const std::function<Status()>& body) {
+  // The child must not inherit buffered output.
+  std::ignore = std::fflush(nullptr);
   const pid_t parent = ::getpid();
   const pid_t pid = ::fork();
   if (pid < 0) {
