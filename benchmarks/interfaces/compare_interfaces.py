@@ -115,7 +115,7 @@ def main() -> None:
         for size in options.sizes:
             samples: dict[str, list[float]] = {name: [] for name in names}
             for index in range(options.repeats):
-                for name in reversed(names) if index % 2 else names:
+                for name in names[::-1] if index % 2 else names:
                     samples[name].append(rows[name](size))
             for name, rates in samples.items():
                 median = statistics.median(rates)
