@@ -1,5 +1,7 @@
 #include "lab/scenario/event_parser.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -182,8 +184,19 @@ PathChange draw_path_keys(TableReader& table, SeededRandom random) {
   return change;
 }
 
-Event parse_event(TableReader& table, std::size_t index, const Scenario& scenario) {
-  return EventParser(table, index, scenario).parse_table();
+void append_event(TableReader& table, std::size_t index, Scenario& scenario) {
+  std::optional<Duration> period;
+  read_number(table, "every_s", {0.001, kSeconds.max}, kSecond, period);
+  Event event = EventParser(table, index, scenario).parse_table();
+  scenario.events.push_back(event);
+  while (period && (event.at += *period) < scenario.duration &&
+         scenario.events.size() <= kMaxEventCount) {
+    scenario.events.push_back(event);
+  }
+  if (scenario.events.size() > kMaxEventCount) {
+    table.report_error(period ? "every_s" : "at_s",
+                       fmt::format("more than {} events with repetitions", kMaxEventCount));
+  }
 }
 
 }  // namespace pullwire::lab

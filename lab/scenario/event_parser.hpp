@@ -7,11 +7,13 @@
 namespace pullwire::lab {
 
 inline constexpr std::size_t kMaxPathCount = 8;
+inline constexpr std::size_t kMaxEventCount = 1000;
 
 /// Reads the path keys that `table` has, drawing each `[low, high]` from `random`.
 PathChange draw_path_keys(TableReader& table, SeededRandom random);
 
-/// Reads the event with `index` in file order. `scenario` has its gateways and aggregators.
-Event parse_event(TableReader& table, std::size_t index, const Scenario& scenario);
+/// Reads the event with `index` in file order, and appends it and its repetitions to `scenario`,
+/// which has its duration, gateways and aggregators.
+void append_event(TableReader& table, std::size_t index, Scenario& scenario);
 
 }  // namespace pullwire::lab

@@ -94,7 +94,7 @@ Scenario parse_root(TableReader& root) {
   read_boolean(root, "durable", scenario.durable);
   scenario.aggregators = parse_aggregators(root.get_table("aggregators"));
   std::vector<TableReader> groups = root.get_tables("gateways", kMaxTableCount);
-  std::vector<TableReader> events = root.get_tables("events", kMaxTableCount);
+  std::vector<TableReader> events = root.get_tables("events", kMaxEventCount);
   const TableReader load = root.get_table("load");
   root.check_keys({"name", "duration_s", "gateways", "load"});
 
@@ -103,7 +103,7 @@ Scenario parse_root(TableReader& root) {
     append_gateway_group(group, scenario);
   }
   for (std::size_t index = 0; index < events.size() && !root.has_error(); ++index) {
-    scenario.events.push_back(parse_event(events[index], index, scenario));
+    append_event(events[index], index, scenario);
   }
   std::stable_sort(scenario.events.begin(), scenario.events.end(),
                    [](const Event& left, const Event& right) { return left.at < right.at; });

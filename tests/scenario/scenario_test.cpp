@@ -129,6 +129,14 @@ TEST(ScenarioTest, GroupLimitsTheSelection) {
   EXPECT_EQ(scenario.events[0].burst_size, 65536);
 }
 
+TEST(ScenarioTest, EventRepeatsUntilTheEndOfTheRun) {
+  const Scenario scenario =
+      build_scenario({"events=[{at_s=2, every_s=4, for_s=1, kind='cut_path'}]"});
+  ASSERT_EQ(scenario.events.size(), 2);
+  EXPECT_EQ(scenario.events[1].at, 6s);
+  EXPECT_EQ(scenario.events[1].get_end(), 7s);
+}
+
 TEST(ScenarioTest, DilationMultipliesTimesAndDividesRates) {
   const Scenario scenario = dilate_time(
       build_scenario({"events=[{at_s=1, for_s=2, kind='set_path', rtt_ms=100, mbit=4}]"}), 4);
