@@ -3,7 +3,7 @@
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
-#include <vector>
+#include <algorithm>
 
 namespace pullwire {
 namespace {
@@ -15,6 +15,16 @@ constexpr std::size_t kHugePageSize = std::size_t{2} << 20U;
 
 constexpr std::size_t round_up(std::size_t size, std::size_t unit) {
   return (size + unit - 1) / unit * unit;
+}
+
+std::span<std::byte> map_region(std::size_t min_size) {
+  const std::size_t size = std::max(kRegionSize, round_up(min_size, kHugePageSize));
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) {
+    throw std::bad_alloc();
+  }
+  madvise(address, size, MADV_HUGEPAGE);
+  return {static_cast<std::byte*>(address), size};
 }
 
 void unmap_region(std::byte* begin, std::size_t size) {
@@ -39,14 +49,18 @@ std::shared_ptr<std::byte[]> BufferArena::allocate_bytes(std::size_t size) {
           }};
 }
 
-void BufferArena::prefault_bytes(std::size_t size) {
-  std::vector<std::shared_ptr<std::byte[]>> buffers;
-  while (buffers.size() * kHugePageSize < size) {
-    std::byte* bytes = buffers.emplace_back(allocate_bytes(kHugePageSize)).get();
-    for (std::size_t offset = 0; offset < kHugePageSize; offset += kPageSize) {
-      bytes[offset] = {};
-    }
+void BufferArena::add_resident_region() {
+  const std::span<std::byte> region = map_region(kRegionSize);
+  for (std::size_t offset = 0; offset < region.size(); offset += kPageSize) {
+    region[offset] = {};
   }
+  const std::scoped_lock lock(mutex_);
+  add_region(region);
+}
+
+std::size_t BufferArena::get_free_size() const {
+  const std::scoped_lock lock(mutex_);
+  return free_bytes_;
 }
 
 std::size_t BufferArena::get_mapped_size() const {
@@ -61,7 +75,7 @@ std::size_t BufferArena::get_mapped_size() const {
 std::byte* BufferArena::take_extent(std::size_t size) {
   const std::scoped_lock lock(mutex_);
   if (free_by_size_.empty() || free_by_size_.rbegin()->first < size) {
-    add_region(size);
+    add_region(map_region(size));
   }
   std::byte* begin = free_by_size_.lower_bound({size, nullptr})->second;
   if (const std::size_t extent_size = erase_free(free_by_address_.find(begin));
@@ -96,16 +110,10 @@ void BufferArena::free_extent(std::byte* begin, std::size_t size) {
   unmap_region(begin, size);
 }
 
-void BufferArena::add_region(std::size_t min_size) {
-  const std::size_t size = std::max(kRegionSize, round_up(min_size, kHugePageSize));
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) {
-    throw std::bad_alloc();
-  }
-  madvise(address, size, MADV_HUGEPAGE);
-  ASAN_POISON_MEMORY_REGION(address, size);
-  regions_.emplace(static_cast<std::byte*>(address), size);
-  insert_free(static_cast<std::byte*>(address), size);
+void BufferArena::add_region(std::span<std::byte> region) {
+  ASAN_POISON_MEMORY_REGION(region.data(), region.size());
+  regions_.emplace(region.data(), region.size());
+  insert_free(region.data(), region.size());
 }
 
 void BufferArena::insert_free(std::byte* begin, std::size_t size) {

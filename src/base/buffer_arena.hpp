@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <set>
+#include <span>
 
 namespace pullwire {
 
@@ -21,8 +22,10 @@ class BufferArena : public std::enable_shared_from_this<BufferArena> {
 
   /// Returns `size` uninitialised bytes; `size` is not 0. Throws std::bad_alloc, like `new`.
   std::shared_ptr<std::byte[]> allocate_bytes(std::size_t size);
-  /// Touches `size` free bytes, so that later buffers take no page fault. It may take long.
-  void prefault_bytes(std::size_t size);
+  /// Adds a region whose pages are touched, so that its buffers take no page fault. It may take
+  /// long.
+  void add_resident_region();
+  std::size_t get_free_size() const;
   /// Returns the total size of the regions.
   std::size_t get_mapped_size() const;
 
@@ -31,7 +34,7 @@ class BufferArena : public std::enable_shared_from_this<BufferArena> {
 
   std::byte* take_extent(std::size_t size);
   void free_extent(std::byte* begin, std::size_t size);
-  void add_region(std::size_t min_size);
+  void add_region(std::span<std::byte> region);
   void insert_free(std::byte* begin, std::size_t size);
   /// Returns the extent's size.
   std::size_t erase_free(ExtentMap::iterator extent);

@@ -14,13 +14,18 @@ constexpr Duration kTargetBacklog = 350ms;
 
 bool MemoryLedger::has_spare_memory() const {
   return !is_paused_ && unfetched_limit_ == UINT64_MAX &&
-         reserved_ + max_charge_ + budget_ / 4 < budget_;
+         reserved_ + max_charge_ + budget_ / 4 < budget_ &&
+         reserved_ + max_charge_ < resident_limit_;
 }
 
 bool MemoryLedger::try_reserve(std::uint64_t bytes, std::uint64_t headroom) {
   std::uint64_t reserved = reserved_;
   do {
     if (is_paused_ || reserved + bytes + headroom > budget_) {
+      return false;
+    }
+    if (reserved + bytes > resident_limit_) {
+      refused_usage_ = reserved + bytes;
       return false;
     }
   } while (!reserved_.compare_exchange_weak(reserved, reserved + bytes));

@@ -27,6 +27,11 @@ class MemoryLedger {
   void set_budget(std::uint64_t budget) { budget_ = budget; }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   std::uint64_t get_budget() const { return budget_; }
+  /// Holds reservations below the budget, to the memory that is ready for use.
+  void set_resident_limit(std::uint64_t limit) { resident_limit_ = limit; }
+  std::uint64_t get_resident_limit() const { return resident_limit_; }
+  /// Returns the total that the latest reservation refused by the resident limit needed.
+  std::uint64_t get_refused_usage() const { return refused_usage_; }
   std::uint64_t get_reserved() const { return reserved_; }
   /// Returns the maximum of `get_reserved` since the previous call.
   std::uint64_t take_peak() { return peak_.exchange(reserved_); }
@@ -61,6 +66,8 @@ class MemoryLedger {
   bool try_reserve(std::uint64_t bytes, std::uint64_t headroom);
 
   std::atomic<std::uint64_t> budget_;
+  std::atomic<std::uint64_t> resident_limit_ = UINT64_MAX;
+  std::atomic<std::uint64_t> refused_usage_ = 0;
   std::uint64_t max_charge_;
   std::atomic<bool> is_paused_ = false;
   std::atomic<std::uint64_t> reserved_ = 0;

@@ -50,7 +50,7 @@ ReceiverCore::ReceiverCore(const BudgetConfig& config, ReceiptStore& store, Rand
     : id_(random.draw_value<UniqueId>()),
       store_(store),
       budget_(std::make_unique<Budget>(config)),
-      arena_(std::make_shared<BufferArena>(config.memory_budget / 2)),
+      arena_(std::make_shared<BufferArena>(config.memory_budget + 32_MiB)),
       delivery_queue_(store, budget_->get_memory()) {
   for (std::uint32_t index = 0; index < config.shard_count; ++index) {
     shards_.push_back(std::make_unique<ReceiverShard>(index, *budget_, store, random, arena_));
@@ -93,6 +93,10 @@ Status ReceiverCore::set_memory_budget(std::uint64_t memory_budget) {
     budget_->get_memory().set_budget(memory_budget);
   }
   return status;
+}
+
+MemoryLedger& ReceiverCore::get_memory() {
+  return budget_->get_memory();
 }
 
 void ReceiverCore::set_paused(bool is_paused) {

@@ -36,6 +36,7 @@ class ReceiverCore {
   ReceiverShard& get_shard(std::uint32_t index) { return *shards_[index]; }
   DeliveryQueue& get_delivery_queue() { return delivery_queue_; }
   BufferArena& get_arena() { return *arena_; }
+  MemoryLedger& get_memory();
 
   Status set_link_rate(std::uint64_t link_rate);
   Status set_memory_budget(std::uint64_t memory_budget);

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "runtime/options.hpp"
 
@@ -19,8 +18,8 @@ constexpr std::size_t kAttachWorkerCount = 4;
 constexpr std::size_t kMaxQueuedAttachCount = 1024;
 // Anyone can make a handshake fail, so the reports are limited.
 constexpr std::size_t kMaxFailureReportsPerSecond = 20;
-// See journal/message-buffers.md.
-constexpr std::uint64_t kPrefaultSizePerSender = 128_KiB;
+// See journal/resident-memory.md.
+constexpr std::uint64_t kPrefaultSizePerSender = 192_KiB;
 constexpr Duration kDrainPollInterval = 1ms;
 
 Status validate_options(const ReceiverOptions& options) {
@@ -93,7 +92,8 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
       engine_(std::move(options.credentials), std::move(options.key_log)),
       core_(config, *store_, random_),
       addresses_(listeners.get_addresses()),
-      max_prefault_size_(std::min(config.memory_budget / 4, config.link_rate / 16)),
+      resident_memory_(core_.get_arena(), core_.get_memory(), config.max_message_size),
+      max_prefault_size_(config.link_rate / 8),
       listeners_(std::move(listeners)) {}
 
 ReceiverRuntime::~ReceiverRuntime() {
@@ -123,9 +123,9 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
         ->post_datagram(datagram);
   };
   for (std::uint32_t index = 0; index < shard_count; ++index) {
-    shard_threads_.push_back(std::make_unique<ShardThread>(index, core_.get_shard(index),
-                                                           listeners_.get_sockets(index), *inbox_,
-                                                           *store_, post_handshake));
+    shard_threads_.push_back(
+        std::make_unique<ShardThread>(index, core_.get_shard(index), listeners_.get_sockets(index),
+                                      *inbox_, *store_, resident_memory_, post_handshake));
   }
   std::ranges::for_each(handshake_threads_, &HandshakeThread::start);
   std::ranges::for_each(shard_threads_, &ShardThread::start);
@@ -133,7 +133,8 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
 }
 
 void ReceiverRuntime::queue_attach(HandshakeThread& thread, IncomingHandshake handshake) {
-  prefault_buffers(++handshake_count_);
+  resident_memory_.expect_usage(
+      std::min(max_prefault_size_, ++handshake_count_ * kPrefaultSizePerSender));
   const std::uint64_t handshake_id = handshake.handshake_id;
   const std::string& name = handshake.peer.name;
   Worker& worker = *attach_workers_[std::hash<std::string>()(name) % attach_workers_.size()];
@@ -150,14 +151,6 @@ void ReceiverRuntime::queue_attach(HandshakeThread& thread, IncomingHandshake ha
   worker.post_task([this, &thread, handshake_id, shared] {
     thread.post_reply(handshake_id, attach_sender(std::move(*shared)));
   });
-}
-
-void ReceiverRuntime::prefault_buffers(std::uint64_t handshake_count) {
-  const std::uint64_t size = handshake_count * kPrefaultSizePerSender;
-  if (std::has_single_bit(size) && size >= 2_MiB && size / 2 < max_prefault_size_) {
-    prefault_worker_.post_task(
-        [this, size] { core_.get_arena().prefault_bytes(std::min(size, max_prefault_size_)); });
-  }
 }
 
 std::vector<std::byte> ReceiverRuntime::attach_sender(IncomingHandshake handshake) {
@@ -286,7 +279,7 @@ Status ReceiverRuntime::close(Duration timeout) {
   }
   std::ranges::for_each(handshake_threads_, &HandshakeThread::stop);
   std::ranges::for_each(attach_workers_, &Worker::stop);
-  prefault_worker_.stop();
+  resident_memory_.stop();
   bool is_complete = true;
   for (const auto& thread : shard_threads_) {
     is_complete &= thread->stop();

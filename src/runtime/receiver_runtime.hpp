@@ -6,6 +6,7 @@
 #include "receiver/receiver_core.hpp"
 #include "runtime/handshake_thread.hpp"
 #include "runtime/listeners.hpp"
+#include "runtime/resident_memory.hpp"
 #include "runtime/shard_thread.hpp"
 
 namespace pullwire {
@@ -32,8 +33,7 @@ class ReceiverRuntime {
  private:
   Status start_threads(std::uint32_t shard_count);
   void queue_attach(HandshakeThread& thread, IncomingHandshake handshake);
-  /// Grows the resident part of the buffer arena with the number of senders, in the background.
-  void prefault_buffers(std::uint64_t handshake_count);
+
   /// Runs on an attach worker and returns the handshake's reply.
   std::vector<std::byte> attach_sender(IncomingHandshake handshake);
   Result<SenderReceipts> admit_sender(const IncomingHandshake& handshake);
@@ -47,13 +47,13 @@ class ReceiverRuntime {
   OpenSslEngine engine_;
   ReceiverCore core_;
   const std::vector<std::string> addresses_;
+  ResidentMemory resident_memory_;
   std::shared_ptr<Inbox> inbox_;
   std::vector<std::unique_ptr<ShardThread>> shard_threads_;
   std::vector<std::unique_ptr<HandshakeThread>> handshake_threads_;
   /// Each sender name has one worker, so that its attaches keep their order.
   std::vector<std::unique_ptr<Worker>> attach_workers_;
   const std::uint64_t max_prefault_size_;
-  Worker prefault_worker_{"pullwire-memory"};
 
   std::atomic<std::uint64_t> handshake_count_ = 0;
   std::atomic<std::uint64_t> failed_handshake_count_ = 0;

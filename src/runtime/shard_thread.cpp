@@ -40,13 +40,14 @@ class LoadMeter {
 
 ShardThread::ShardThread(std::uint32_t index, ReceiverShard& shard,
                          std::vector<const UdpSocket*> sockets, Inbox& inbox, ReceiptStore& store,
-                         HandshakeSink handshake_sink)
+                         ResidentMemory& resident_memory, HandshakeSink handshake_sink)
     : index_(index),
       sockets_(std::move(sockets)),
       inbox_(inbox),
       mailbox_(inbox.get_mailbox(index)),
       store_(store),
       is_store_durable_(store.is_durable()),
+      resident_memory_(resident_memory),
       handshake_sink_(std::move(handshake_sink)),
       shard_(shard),
       reader_(kReadBufferCount, kCoalescedBufferSize) {}
@@ -170,6 +171,7 @@ Instant ShardThread::produce_output() {
     shard.take_events(events_);
     return has_new_input ? Instant() : next_time;
   });
+  resident_memory_.check_usage();
   inbox_.publish_events(events_);
   inbox_.publish_deliveries(deliveries_);
   if (!output_.get_transmits().empty()) {

@@ -8,6 +8,7 @@
 #include "runtime/datagram_reader.hpp"
 #include "runtime/datagram_writer.hpp"
 #include "runtime/inbox.hpp"
+#include "runtime/resident_memory.hpp"
 
 namespace pullwire {
 
@@ -18,7 +19,8 @@ class ShardThread {
 
   /// `sockets` is indexed by `Route::socket_index`. The references outlive this object.
   ShardThread(std::uint32_t index, ReceiverShard& shard, std::vector<const UdpSocket*> sockets,
-              Inbox& inbox, ReceiptStore& store, HandshakeSink handshake_sink);
+              Inbox& inbox, ReceiptStore& store, ResidentMemory& resident_memory,
+              HandshakeSink handshake_sink);
 
   void start();
   /// Ends the thread, stores the remaining receipts and closes the shard.
@@ -60,6 +62,7 @@ class ShardThread {
   ShardMailbox& mailbox_;
   ReceiptStore& store_;
   const bool is_store_durable_;
+  ResidentMemory& resident_memory_;
   const HandshakeSink handshake_sink_;
 
   /// Guards `shard_` and `pending_batch_`; never held across a socket call or a durable commit.

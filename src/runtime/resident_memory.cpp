@@ -1,0 +1,43 @@
+#include "runtime/resident_memory.hpp"
+
+namespace pullwire {
+
+ResidentMemory::ResidentMemory(BufferArena& arena, MemoryLedger& memory,
+                               std::uint64_t max_message_size)
+    : arena_(arena), memory_(memory), untouched_allowance_(8_MiB + 3 * max_message_size) {
+  memory_.set_resident_limit(untouched_allowance_);
+}
+
+void ResidentMemory::expect_usage(std::uint64_t size) {
+  expected_usage_ = size;
+  check_usage();
+}
+
+bool ResidentMemory::needs_growth() const {
+  const std::uint64_t limit = memory_.get_resident_limit();
+  return limit < memory_.get_budget() + untouched_allowance_ &&
+         std::max({2 * memory_.get_reserved(), memory_.get_refused_usage(),
+                   expected_usage_.load()}) > limit;
+}
+
+void ResidentMemory::check_usage() {
+  if (needs_growth() && !is_growing_.exchange(true)) {
+    worker_.post_task([this] { grow_limit(); });
+  }
+}
+
+void ResidentMemory::grow_limit() {
+  const auto get_usable_bytes = [&] {
+    return untouched_allowance_ + memory_.get_reserved() + arena_.get_free_size();
+  };
+  // Small messages take no space in the arena, so its free space may already allow more.
+  const std::uint64_t limit = memory_.get_resident_limit();
+  if (get_usable_bytes() < limit + limit / 8) {
+    arena_.add_resident_region();
+  }
+  memory_.set_resident_limit(std::max(limit, get_usable_bytes()));
+  is_growing_ = false;
+  check_usage();
+}
+
+}  // namespace pullwire

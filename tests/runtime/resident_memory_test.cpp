@@ -1,0 +1,32 @@
+#include "runtime/resident_memory.hpp"
+
+#include <gtest/gtest.h>
+
+namespace pullwire {
+namespace {
+
+TEST(ResidentMemoryTest, SmallLoadMapsNothing) {
+  BufferArena arena(256_MiB);
+  MemoryLedger memory(256_MiB, 4_MiB);
+  ResidentMemory resident_memory(arena, memory, 4_MiB);
+  ASSERT_TRUE(memory.try_reserve_unscheduled(4_MiB));
+  resident_memory.check_usage();
+  resident_memory.stop();
+  EXPECT_EQ(arena.get_mapped_size(), 0U);
+}
+
+TEST(ResidentMemoryTest, RefusedReservationSucceedsOnceItsPagesAreTouched) {
+  BufferArena arena(256_MiB);
+  MemoryLedger memory(256_MiB, 1_MiB);
+  ResidentMemory resident_memory(arena, memory, 1_MiB);
+  ASSERT_FALSE(memory.try_reserve_scheduled(60_MiB));
+  resident_memory.check_usage();
+  while (!memory.try_reserve_scheduled(60_MiB)) {
+    std::this_thread::sleep_for(1ms);
+  }
+  resident_memory.stop();
+  EXPECT_GE(arena.get_mapped_size(), 48_MiB);
+}
+
+}  // namespace
+}  // namespace pullwire
