@@ -85,7 +85,7 @@ struct SharedPayload {
 };
 
 enum class LogLevel : std::uint8_t { debug, info, warning, error };
-/// Called from library threads; must not block or call into the library.
+/// Called from any thread, possibly under a lock; must not block or call into the library.
 /// Control characters in a peer's text are escaped.
 using LogCallback = std::function<void(LogLevel, std::string_view)>;
 

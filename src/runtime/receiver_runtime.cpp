@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::uint32_t kMaxIoThreadCount = 64;
 // The share of `link_rate` that one I/O thread carries with headroom. See docs/sizing.md.
-constexpr std::uint64_t kRatePerIoThread = 3_gbit;
+constexpr std::uint64_t kRatePerIoThread = 2_gbit;
 constexpr std::uint32_t kMaxHandshakeThreadCount = 4;
 constexpr std::size_t kAttachWorkerCount = 4;
 // A sender whose attach does not fit is refused, and tries again.
@@ -41,7 +41,7 @@ std::uint32_t select_shard_count(const ReceiverOptions& options) {
   }
   const std::uint32_t limit = std::clamp(count_available_cores() / 2, 1U, kMaxIoThreadCount);
   return static_cast<std::uint32_t>(
-      std::min<std::uint64_t>(options.link_rate / kRatePerIoThread + 1, limit));
+      std::min<std::uint64_t>((options.link_rate - 1) / kRatePerIoThread + 1, limit));
 }
 
 Error make_closed_error() {

@@ -13,6 +13,8 @@ constexpr Duration kTickInterval = 500us;
 // messages with each session's control packet.
 constexpr int kOutputIntervalPerWriteTime = 3;
 constexpr Duration kMaxOutputInterval = 20ms;
+// Fewer transmits than this take too little time to lengthen the interval.
+constexpr std::size_t kMinTimedTransmitCount = 16;
 
 /// Tells whether inputs come often enough for ticks to save wake-ups.
 class LoadMeter {
@@ -188,11 +190,14 @@ Instant ShardThread::defer_output() {
 }
 
 void ShardThread::write_output() {
-  // Unlike elapsed time, CPU time does not grow when the thread is preempted.
+  // Unlike elapsed time, CPU time does not grow when the thread is preempted, but reading it is a
+  // system call.
+  const bool is_timed = output_.get_transmits().size() >= kMinTimedTransmitCount;
   const Instant start_time = read_clock();
-  const Duration start_cpu_time = read_thread_cpu_time();
+  const Duration start_cpu_time = is_timed ? read_thread_cpu_time() : 0s;
   writer_.write_datagrams(output_, sockets_);
-  const Duration interval = kOutputIntervalPerWriteTime * (read_thread_cpu_time() - start_cpu_time);
+  const Duration interval =
+      is_timed ? kOutputIntervalPerWriteTime * (read_thread_cpu_time() - start_cpu_time) : 0s;
   output_interval_ += (std::min(interval, kMaxOutputInterval) - output_interval_) / 8;
   next_output_time_ = output_interval_ > kTickInterval ? start_time + output_interval_ : Instant();
 }

@@ -144,6 +144,26 @@ TEST(DeliveryTest, EventEndsAnUnboundedWait) {
   EXPECT_EQ(pair.receiver.poll_events().at(0).peer_name, kSenderName);
 }
 
+TEST(DeliveryTest, WaitingThreadsShareCompletionsAndEndAtClose) {
+  EndpointPair pair;
+  std::atomic<std::uint64_t> completion_count = 0;
+  std::vector<std::future<void>> pollers(3);
+  for (auto& poller : pollers) {
+    poller = std::async(std::launch::async, [&] {
+      while (pair.sender.get_statistics().connections.at(0).connected || completion_count < 100) {
+        completion_count += pair.sender.poll_completions(kNoTimeout).size();
+      }
+    });
+  }
+  for (std::uint64_t tag = 0; tag < 100; ++tag) {
+    send_message(pair.connection, tag);
+    consume_messages(pair.receiver, tag, tag + 1);
+  }
+  EXPECT_THAT(pair.sender.close(kTestTimeout), IsOk());
+  std::ranges::for_each(pollers, &std::future<void>::get);
+  EXPECT_EQ(completion_count, 100);
+}
+
 TEST(DeliveryTest, PausedReceiverAdmitsNothing) {
   Receiver receiver = open_receiver();
   receiver.pause();

@@ -1,4 +1,10 @@
 // Addresses, uplinks and faulty paths.
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <future>
+
+#include "runtime/socket_address.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/runtime/udp_relay.hpp"
 
@@ -45,6 +51,34 @@ TEST(UplinkTest, MissingUplinkIsNotFatal) {
   transfer_messages(pair.sender, pair.connection, pair.receiver, 0);
   EXPECT_TRUE(log.contains("'pullwire-none', local_address '') is unavailable"));
   EXPECT_TRUE(log.contains("connected peer=receiver.test"));
+}
+
+// Returns false if this process may not create a network namespace.
+bool test_late_address() {
+  if (unshare(CLONE_NEWNET) != 0) {
+    return false;
+  }
+  const UniqueDescriptor control(socket(AF_INET, SOCK_DGRAM, 0));
+  ifreq loopback{.ifr_ifrn = {"lo"}};
+  loopback.ifr_flags = IFF_UP;
+  EXPECT_EQ(ioctl(control.get(), SIOCSIFFLAGS, &loopback), 0);
+  LogRecorder log;
+  EndpointPair pair({}, {.uplinks = {{.local_address = "192.0.2.7"}}, .log = log.make_callback()});
+  EXPECT_TRUE(log.contains("is unavailable"));
+
+  ifreq alias{.ifr_ifrn = {"lo:1"}};
+  alias.ifr_addr = to_socket_address(*parse_numeric_address({"192.0.2.7"}), AF_INET).generic;
+  EXPECT_EQ(ioctl(control.get(), SIOCSIFADDR, &alias), 0);
+  transfer_messages(pair.sender, pair.connection, pair.receiver, 0);
+  EXPECT_TRUE(log.contains("is available"));
+  return true;
+}
+
+TEST(UplinkTest, UplinkStartsWhenItsAddressAppears) {
+  // The namespace applies to one thread and to those that it starts.
+  if (!std::async(std::launch::async, test_late_address).get()) {
+    GTEST_SKIP() << "creating a network namespace needs CAP_SYS_ADMIN";
+  }
 }
 
 TEST(UplinkTest, UplinksAreReplacedWithoutAReconnect) {
