@@ -126,7 +126,8 @@ inline record_verdict(m, consumes) {
   :: d_step { pop_delivery(r, m); skip } \
   :: d_step { settle_message(r, m, true) } \
   :: d_step { receive_outcome(r, m) } \
-  :: d_step { faults_left > 0 && DELIVERY(r, m).state == held; faults_left--; release_message(r, m) } \
+  :: d_step { faults_left > 0 && DELIVERY(r, m).state == held; \
+              faults_left--; release_message(r, m) } \
   :: d_step { lose_commit_reply(r, m) }
 
 #define RECEIVER_STEPS(r) \

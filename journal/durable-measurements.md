@@ -1,0 +1,73 @@
+# What durability costs, and how fast a restart recovers
+
+All on 32-core VMs with one ext4 virtio disk, real sockets unless stated. Nearly every durable run
+is *invalid* by the lab's own rule, because its emulator or load generator ran late. Correctness
+still counts in such a run; its timings are only indications.
+
+## The peak with durable stores
+
+`pullwire-lab run scenarios/peak-durable.toml --set duration_s=10 --set seed=N`, alternating with
+`peak.toml`, on an otherwise idle VM at commit b615ed4. Every run confirmed every message with no
+violation, at 39,500 messages/s or more. p99 in ms:
+
+| Seed | `peak` (valid) | durable, on tmpfs | durable, 600 outboxes on one disk |
+| --- | --- | --- | --- |
+| 1 | 68.6 | 2,955 (load generator 52 ms late; the host withheld CPU) | 572 |
+| 2 | 68.0 | 87.5 (load generator 6.8 ms late) | 543 |
+| 3 | 66.8 | 81.9 (load generator 6.3 ms late) | 465 |
+
+The goal of at most 20 ms more is missed by far on one disk. On tmpfs it is 15 and 20 ms, of which
+5 are the scenario's application delay; a real disk per gateway would add three syncs to that.
+
+To separate the disk, `pullwire-outbox-benchmark scenarios/peak-durable.toml DIRECTORY duration_s=7
+load.messages_per_s=N` replays the same messages into 600 outboxes with no network. One run each:
+
+| Messages/s | Commits/s | Added latency, p50 / p99 | The same on a busy VM |
+| --- | --- | --- | --- |
+| 5,000 | 9,776 | 1.6 / 3.9 ms | 5.2 / 24 ms |
+| 10,000 | 19,134 | 3.3 / 10.5 ms | 117 / 336 ms |
+| 40,000 | 12,573 | 117 / 226 ms | 176 / 453 ms |
+| 40,000 on tmpfs | 75,736 | not run | 0.25 / 1.0 ms |
+
+The peak asks for 76,000 syncs a second from 600 processes that cannot share them. This disk gives
+about 19,000 (`log-format.md` has the raw figures), so it carries about 10,000 messages/s. Beyond
+that, group commit keeps the rate and the latency pays. Reporting outcomes before their sync would
+halve the demand, still twice the limit, and the model shows that it can give a message two
+outcomes. A real gateway has its own disk and, on average, 130 commits a second.
+
+## `crashes.toml`
+
+Time from an aggregator's return until 99% of gateways have a confirmation, in ms, after the first
+kill / the pause / the stale disk / the empty disk. No run had a violation or an unconfirmed message.
+
+| Seed | Machine, state | Real sockets (commit 45f0b5c, all invalid) |
+| --- | --- | --- |
+| 1 | shared, tmpfs | 648 / 268 / 1,314 / 1,212 |
+| 2 | shared, tmpfs | 2,463 / 12,410 / 10,894 / 7,894 |
+| 3 | shared, tmpfs | 1,471 / 276 / 2,127 / 5,852 |
+| 4 | shared, tmpfs | 2,824 / 8,336 / 10,666 / 7,755 |
+| 5 | own, disk, 175 s of CPU wait | 902 / 424 / 5,927 / 3,307 |
+| 6 | own, tmpfs, 66 s | 650 / 304 / 554 / 598 |
+| 7 | own, disk, 374 s | 951 / 992 / 6,971 / 4,836 |
+| 8 | own, tmpfs, 375 s | 1,591 / 329 / 1,100 / 2,327 |
+| 9 | own, disk, 352 s | 5,713 / 2,555 / 4,126 / 1,789 |
+| 10 | own, tmpfs, 47 s | 593 / 288 / 538 / 505 |
+
+Simulated, at commit b615ed4, all ten seeds pass and the longest recovery is 471 ms.
+CPU wait is the time for which the host withheld the VM's cores, summed over them. The 1 s goal
+holds in simulation and in the two least disturbed real runs, and is not shown beyond that. The
+scenario's 15,000 messages/s is also above the disk's limit.
+
+The slow runs are not all the machine's fault. The first ones took up to 19 s even on tmpfs; I
+blamed the disk, wrongly. They came down to under 1 s with the change that keeps the link estimate
+through a stall of the receiver. What remains open: in the overloaded runs whose timelines I read,
+the memory budget stayed full while ingress ran at a third of the link or less, and gateways that
+reconnect late wait behind those reservations.
+
+## Standby takeover
+
+`scenarios/extra/standby.toml` (SQLite, 60 gateways), three seeds on the shared machine, the first
+valid, no violation. After a kill: 1,460, 1,492 and 2,229 ms, of which 1,200 are the sender's
+silence timeout and quiet time. After a 4 s pause: 4,254, 1,468 and 4,253 ms. In the slow two the
+standby served only once the primary woke, as happens when the pause catches it holding SQLite's
+write lock. PostgreSQL ends such a transaction after 500 ms; its takeover time was not measured.
