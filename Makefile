@@ -42,7 +42,8 @@ format: install-lint-packages
 	@clang-format -i $(CPP_FILES)
 	@black --quiet --line-length 100 $(PYTHON_FILES)
 
-package: install-deb-packages build
+package: install-deb-packages configure
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire_installables
 	cpack --config build/$(PRESET)/CPackConfig.cmake -B dist
 
 clean:

@@ -2,8 +2,12 @@
 include(CMakePackageConfigHelpers)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/pullwire)
 
+# Builds what is installed, without the tests, the lab and the examples.
+add_custom_target(pullwire_installables)
+
 # Each component has its own export file, so a consumer needs only that component's dependencies.
 function(install_component name)
+  add_dependencies(pullwire_installables pullwire_${name})
   install(TARGETS pullwire_${name} EXPORT pullwire-${name}
           INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
   install(EXPORT pullwire-${name} NAMESPACE pullwire:: DESTINATION ${package_directory}
@@ -21,6 +25,7 @@ endif()
 if(PULLWIRE_BUILD_TOOLS)
   install_component(prometheus)
   install(DIRECTORY metrics/include/ TYPE INCLUDE)
+  add_dependencies(pullwire_installables pullwire_command)
   install(TARGETS pullwire_command)
   install(DIRECTORY tools/systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
   install(FILES cmake/sysusers.conf DESTINATION lib/sysusers.d RENAME pullwire.conf)
