@@ -69,10 +69,10 @@ TEST_F(RestoreTest, WhatOnlyACloneTransmittedComesAgainFlagged) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.has_clone_host = true;
   add_event(lab::EventKind::cut_path, 1s, 2s);
-  config_.deployment.standing_credit = 0;
   start_world();
   get_receiver().access_behavior().is_settling = false;
-  send_messages(0, 1, 2_KiB);
+  // The original cannot finish a transmission of this size while its path is cut.
+  send_messages(0, 1, 2_MiB);
   world_->run_for(100ms);
   world_->clone_outbox();
   world_->start_sender(1);
