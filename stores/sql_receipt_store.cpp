@@ -58,6 +58,9 @@ constexpr const char* kClaimReceipt = R"(
     AND NOT EXISTS (SELECT 1 FROM pullwire_receipts WHERE sender_name = $1 AND stream_id = $2
                     AND end_sequence > $3 AND begin_sequence < $4)
   ON CONFLICT DO NOTHING)";
+constexpr const char* kSelectRanges = R"(
+  SELECT begin_sequence, end_sequence FROM pullwire_receipts
+  WHERE sender_name = $1 AND stream_id = $2 AND begin_sequence < $3)";
 constexpr const char* kDeleteReceipts =
     "DELETE FROM pullwire_receipts WHERE sender_name = $1 AND stream_id = $2 AND end_sequence <= "
     "$3";
@@ -81,6 +84,11 @@ std::vector<Value> encode_receipt(const Receipt& receipt) {
           receipt.tag ? encode_integer(*receipt.tag) : Value(),
           encode_integer(receipt.rejection_code),
           Blob{receipt.rejection_reason}};
+}
+
+std::vector<Value> encode_compaction(const ReceiptCompaction& compaction) {
+  return {compaction.sender_name, encode_id(compaction.stream_id),
+          encode_integer(std::min<std::uint64_t>(compaction.below, INT64_MAX))};
 }
 
 /// Reads columns in order. A column of another type reads as zero and makes the row invalid.
@@ -172,6 +180,57 @@ Result<UniqueId> read_store_id(Connection& connection, std::vector<Statement> st
   return Error{ErrorCode::corrupt_storage, "pullwire_store has no valid store_id"};
 }
 
+/// Returns the first sequence that has a verdict in the summary, but none in `ranges`.
+std::optional<std::uint64_t> find_missing_sequence(const ReceiptCompaction& compaction,
+                                                   std::vector<SequenceRange> ranges) {
+  std::ranges::sort(ranges, {}, &SequenceRange::begin);
+  for (const Receipt& receipt : compaction.summary) {
+    std::uint64_t sequence = receipt.sequences.begin;
+    for (const SequenceRange& range : ranges) {
+      sequence = range.begin <= sequence ? std::max(sequence, range.end) : sequence;
+    }
+    if (sequence < receipt.sequences.end && receipt.verdict != Verdict::forgotten) {
+      return sequence;
+    }
+  }
+  return std::nullopt;
+}
+
+/// A database can be rolled back while its receiver runs. A summary, which comes from the
+/// receiver's memory, would then replace the lost receipts and hide that their effects are gone.
+Status verify_compactions(Connection& connection, std::span<const Receipt> new_receipts,
+                          std::span<const ReceiptCompaction> compactions) {
+  std::vector<Statement> statements;
+  for (const ReceiptCompaction& compaction : compactions) {
+    statements.push_back({kSelectRanges, encode_compaction(compaction)});
+  }
+  const auto results = connection.execute_statements(statements);
+  if (!results) {
+    return results.error();
+  }
+  for (std::size_t index = 0; index < compactions.size(); ++index) {
+    const ReceiptCompaction& compaction = compactions[index];
+    std::vector<SequenceRange> ranges;
+    for (const Row& row : (*results)[index].rows) {
+      RowReader reader(row);
+      ranges.push_back({reader.read_integer(), reader.read_integer()});
+    }
+    for (const Receipt& receipt : new_receipts) {
+      if (receipt.stream_id == compaction.stream_id &&
+          receipt.sender_name == compaction.sender_name) {
+        ranges.push_back(receipt.sequences);
+      }
+    }
+    if (const auto sequence = find_missing_sequence(compaction, std::move(ranges))) {
+      return Error{ErrorCode::corrupt_storage,
+                   "the database has lost the committed receipt of sequence " +
+                       std::to_string(*sequence) + " in stream " + to_string(compaction.stream_id) +
+                       " of sender " + compaction.sender_name};
+    }
+  }
+  return {};
+}
+
 class SqlReceiptStore final : public ReceiptStore {
  public:
   SqlReceiptStore(const Dialect& dialect, ConnectionFactory open_connection, const UniqueId& id,
@@ -221,32 +280,37 @@ class SqlReceiptStore final : public ReceiptStore {
     };
     add_insertions(receipts);
     for (const ReceiptCompaction& compaction : compactions) {
-      const std::uint64_t below = std::min<std::uint64_t>(compaction.below, INT64_MAX);
-      statements.push_back(
-          {kDeleteReceipts,
-           {compaction.sender_name, encode_id(compaction.stream_id), encode_integer(below)}});
+      statements.push_back({kDeleteReceipts, encode_compaction(compaction)});
       add_insertions(compaction.summary);
     }
     statements.push_back({"COMMIT"});
-    const auto results = execute_statements(statements);
+    // One connection, which no rollback outlives, makes both round trips.
+    const auto results = use_connection([&](Connection& connection) -> Results {
+      const Status status =
+          compactions.empty() ? Status() : verify_compactions(connection, receipts, compactions);
+      return status ? connection.execute_statements(statements) : status.error();
+    });
     return results ? Status() : results.error();
   }
 
  private:
+  using Results = Result<std::vector<StatementResult>>;
+
   /// Runs `statements`, then reads the sender.
   Result<SenderRows> read_sender(const std::string& sender_name,
                                  std::vector<Statement> statements) {
     statements.push_back({kSelectSender, {sender_name}});
-    const auto results = execute_statements(statements);
+    const auto results = use_connection(
+        [&](Connection& connection) { return connection.execute_statements(statements); });
     return results ? decode_sender(sender_name, results->back()) : results.error();
   }
 
-  Result<std::vector<StatementResult>> execute_statements(std::span<const Statement> statements) {
+  Results use_connection(const std::function<Results(Connection&)>& execute) {
     auto connection = take_connection();
     if (!connection) {
       return connection.error();
     }
-    auto results = (*connection)->execute_statements(statements);
+    auto results = execute(**connection);
     const std::scoped_lock lock(mutex_);
     if (results) {
       idle_connections_.push_back(std::move(*connection));

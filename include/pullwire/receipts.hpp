@@ -76,6 +76,9 @@ class PULLWIRE_API ReceiptStore {
   virtual Result<SenderReceipts> load_sender(const std::string& sender_name) = 0;
   /// Adds `receipts`, skipping existing keys, then applies each of `compactions` atomically.
   /// Returns success only when all of it is durable.
+  /// A store that can be rolled back while it is open returns `corrupt_storage`, and changes
+  /// nothing, if a summary has a consumed or rejected sequence that the store lacks. The receiver
+  /// then compares positions with those senders, which reports the loss.
   virtual Status commit_receipts(std::span<const Receipt> receipts,
                                  std::span<const ReceiptCompaction> compactions) = 0;
 };

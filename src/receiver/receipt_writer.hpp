@@ -25,6 +25,10 @@ class ReceiptWriter {
   /// Returns the memory charges of the batch that was out.
   std::uint64_t finish_batch();
   void fail_batch(Instant now);
+  /// Removes the compactions from the batch that failed, and returns them.
+  std::vector<ReceiptCompaction> take_failed_compactions() {
+    return std::exchange(current_.contents.compactions, {});
+  }
 
   /// Returns when a failed batch is due again, if that is after `now`.
   Instant get_deadline(Instant now) const;

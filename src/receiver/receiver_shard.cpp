@@ -249,8 +249,18 @@ void ReceiverShard::handle_receipt_result(Instant now, const Status& status) {
   storage_health_.report_result(status, context_->events);
   if (status) {
     context_->memory.release_fetched(context_->receipt_writer.finish_batch());
-  } else {
-    context_->receipt_writer.fail_batch(now);
+    return;
+  }
+  context_->receipt_writer.fail_batch(now);
+  if (status.error().code == ErrorCode::corrupt_storage) {
+    // The store was rolled back. The next attach finds and reports what each sender has lost.
+    for (const ReceiptCompaction& compaction : context_->receipt_writer.take_failed_compactions()) {
+      const auto found = senders_.find(compaction.sender_name);
+      while (found != senders_.end() && !found->second->sessions.empty()) {
+        end_session(now, *found->second->sessions.back(),
+                    {ErrorCode::storage, "the receipt store has lost committed receipts"});
+      }
+    }
   }
 }
 

@@ -73,6 +73,17 @@ TYPED_TEST(Transaction, TakesABatchLargerThanTheSocketBuffers) {
   EXPECT_EQ(this->load_receipts("gw").size(), claims.size());
 }
 
+TYPED_TEST(Transaction, CompactionDoesNotHideReceiptsThatARollbackRemoved) {
+  const std::vector receipts{make_receipt("gw", 0, 2), make_receipt("gw", 3, 5)};
+  require_success(this->store_->commit_receipts(receipts, {}));
+  const std::vector<ReceiptCompaction> compactions{
+      {"gw", make_id(1), 4, {make_receipt("gw", 0, 4)}}};
+  EXPECT_THAT(this->store_->commit_receipts({}, compactions),
+              fails_with(ErrorCode::corrupt_storage, "sequence 2"));
+  EXPECT_THAT(this->load_receipts("gw"), ::testing::UnorderedElementsAreArray(receipts));
+  EXPECT_TRUE(this->store_->commit_receipts(std::vector{make_receipt("gw", 2, 3)}, compactions));
+}
+
 TYPED_TEST(Transaction, RefusesALaterSchemaVersion) {
   ASSERT_TRUE(this->backend_.execute_sql("UPDATE pullwire_store SET schema_version = 200"));
   EXPECT_THAT(this->backend_.open_store(),
