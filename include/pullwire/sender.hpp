@@ -121,7 +121,8 @@ class PULLWIRE_API Connection {
   std::uint32_t index() const { return index_; }
 
   /// Copies `payload`, waiting up to `timeout` for buffer space. With a durable outbox it returns
-  /// once the message is synced. An error means that the message was not accepted.
+  /// once the message is synced. An error means that the message was not accepted, except for
+  /// `closed` during the wait for that sync: the message then gets a completion.
   Result<MessageId> send(std::span<const std::byte> payload, const SendOptions& options = {},
                          Duration timeout = kNoTimeout);
   /// As above, without a copy: the sender holds `payload.owner` until the outcome.
