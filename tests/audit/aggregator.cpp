@@ -1,0 +1,188 @@
+// Consumes, rejects, releases and holds messages at random, and journals every call and result.
+// Arguments: SEED CREDENTIALS MEMORY_BUDGET memory|directory|postgres|transaction LOCATION.
+// SIGTERM closes the receiver; SIGUSR1 stalls the application for a second.
+#include <libpq-fe.h>
+#include <poll.h>
+
+#include <pullwire/postgres.hpp>
+#include <thread>
+
+#include "node.hpp"
+
+namespace audit {
+namespace {
+
+std::string make_reason(std::uint32_t code) {
+  return "reason-" + std::to_string(code);
+}
+
+class Aggregator {
+ public:
+  /// With an empty `connection_string`, messages are settled outside any transaction.
+  Aggregator(Receiver receiver, std::string connection_string, std::uint64_t seed)
+      : receiver_(std::move(receiver)),
+        connection_string_(std::move(connection_string)),
+        random_(seed) {
+    write_record("opened", receiver_.get_addresses().at(0));
+  }
+
+  void run_until_closed() {
+    while (!has_close_request) {
+      pollfd request{.fd = receiver_.get_descriptor(), .events = POLLIN};
+      // An idle application relies on the descriptor, so a missing wake-up fails the progress
+      // check.
+      if (::poll(&request, 1, held_.empty() ? 50 : 3) == 1) {
+        receive_messages();
+        handle_events();
+      }
+      if (has_user_signal.exchange(false)) {
+        std::this_thread::sleep_for(1s);
+      }
+      if (random_() % 500 == 0) {
+        receiver_.pause();
+        std::this_thread::sleep_for(20ms);
+        receiver_.resume();
+      }
+      settle_messages(random_() % (held_.size() + 1));
+    }
+    write_record("closing");
+    const std::jthread settler(
+        [this] { settle_messages(held_.size() - random_() % 2 * held_.size() / 2); });
+    static_cast<void>(receiver_.close(200ms));
+  }
+
+ private:
+  void receive_messages() {
+    const std::int64_t call_time = read_clock();
+    for (Message& message : receiver_.receive_batch(0s, 1 + random_() % 100)) {
+      write_record("handed", message.tag(), format_id(message.id()), message.sender_name(),
+                   message.redelivered(),
+                   std::ranges::equal(message.payload(), make_payload(message.tag())), call_time);
+      held_.push_back(std::move(message));
+    }
+  }
+
+  void handle_events() {
+    for (const Event& event : receiver_.poll_events()) {
+      write_event(event);
+      if (event.kind == EventKind::receipts_lost) {
+        receiver_.acknowledge_lost_receipts(event.peer_name);
+      }
+    }
+  }
+
+  /// Settles `count` of the held messages, chosen at random.
+  void settle_messages(std::size_t count) {
+    std::ranges::shuffle(held_, random_);
+    std::vector<Message> batch;
+    std::vector<ReceiptClaim> claims;
+    for (; count != 0; --count, held_.pop_back()) {
+      Message& message = held_.back();
+      const std::uint64_t choice = random_() % 100;
+      if (choice < 4) {
+        write_record("release", message.tag());
+        continue;  // The destructor releases it.
+      }
+      const auto code = static_cast<std::uint32_t>(choice < 12 ? 1 + random_() % 1000 : 0);
+      write_record("settle", message.tag(), code);
+      if (!connection_string_.empty()) {
+        claims.push_back({code == 0 ? message.make_receipt()
+                                    : message.make_rejection_receipt(code, make_reason(code)),
+                          message.epoch()});
+        batch.push_back(std::move(message));
+      } else if (code != 0) {
+        message.reject(code, make_reason(code));
+      } else if (choice < 50) {
+        message.consume();
+      } else {
+        batch.push_back(std::move(message));
+      }
+    }
+    if (claims.empty()) {
+      Message::consume_all(batch);
+    } else {
+      settle_in_transaction(batch, claims);
+    }
+  }
+
+  void settle_in_transaction(std::span<Message> batch, std::span<const ReceiptClaim> claims) {
+    const std::vector<ClaimResult> results = commit_claims(claims);
+    // Some commits are treated as failed, like one whose reply was lost.
+    const bool is_committed = !results.empty() && random_() % 20 != 0;
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      if (is_committed && results[index] == ClaimResult::granted) {
+        batch[index].settle_committed(claims[index].receipt);
+      } else {
+        write_record("release", batch[index].tag());
+        batch[index].release();
+      }
+    }
+  }
+
+  /// Adds a ledger row for each granted claim. Returns nothing if the result is unknown.
+  std::vector<ClaimResult> commit_claims(std::span<const ReceiptClaim> claims) {
+    if (!connection_) {
+      connection_.reset(PQconnectdb(connection_string_.c_str()));
+      PQsetNoticeProcessor(
+          connection_.get(), [](void* /*context*/, const char* /*notice*/) {}, nullptr);
+    }
+    if (execute_sql("BEGIN")) {
+      if (const auto results = postgres::claim_receipts(connection_.get(), claims)) {
+        std::ostringstream statements;
+        for (std::size_t index = 0; index < claims.size(); ++index) {
+          if ((*results)[index] == ClaimResult::granted) {
+            statements << "INSERT INTO ledger VALUES (" << claims[index].receipt.tag.value() << ","
+                       << claims[index].receipt.rejection_code << ");";
+          }
+        }
+        // Some transactions are rolled back.
+        if (random_() % 50 != 0 && execute_sql(statements.str() + "COMMIT")) {
+          return *results;
+        }
+      }
+    }
+    connection_.reset();
+    return {};
+  }
+
+  bool execute_sql(const std::string& text) {
+    const std::unique_ptr<PGresult, decltype(&PQclear)> result(
+        PQexec(connection_.get(), text.c_str()), PQclear);
+    return PQresultStatus(result.get()) == PGRES_COMMAND_OK;
+  }
+
+  Receiver receiver_;
+  std::string connection_string_;
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
+  std::mt19937_64 random_;
+  std::vector<Message> held_;
+};
+
+std::shared_ptr<ReceiptStore> open_store(const std::string& kind, const std::string& location) {
+  if (kind == "memory") {
+    return ReceiptStore::in_memory();
+  }
+  return require_value(kind == "directory"
+                           ? ReceiptStore::in_directory(location)
+                           : postgres::open_receipt_store({.connection_string = location}));
+}
+
+}  // namespace
+}  // namespace audit
+
+int main(int argc, char** argv) {
+  using namespace audit;
+  configure_signals();
+  const std::vector<std::string> arguments(argv + 1, argv + argc);
+  const std::string& location = arguments.at(4);
+  Receiver receiver = require_value(Receiver::open({.credentials = load_credentials(arguments[1]),
+                                                    .listen = {"127.0.0.1:0"},
+                                                    .link_rate = 1_gbit,
+                                                    .memory_budget = std::stoull(arguments[2]),
+                                                    .receipts = open_store(arguments[3], location),
+                                                    .max_message_size = kMaxMessageSize,
+                                                    .io_threads = 2}));
+  Aggregator(std::move(receiver), arguments[3] == "transaction" ? location : "",
+             std::stoull(arguments[0]))
+      .run_until_closed();
+}

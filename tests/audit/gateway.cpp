@@ -1,0 +1,109 @@
+// Sends messages and journals every call and result.
+// Arguments: FIRST_TAG CREDENTIALS OUTBOX|memory SEND_BUFFER, then NAME ADDRESS ADDRESS for the
+// primary and each standby. SIGTERM closes the sender; SIGUSR1 first waits for every outcome.
+#include "node.hpp"
+
+namespace audit {
+namespace {
+
+class Gateway {
+ public:
+  Gateway(Sender sender, const ConnectOptions& options, std::uint64_t first_tag)
+      : sender_(std::move(sender)),
+        connection_(require_value(sender_.connect(options))),
+        next_tag_(first_tag),
+        random_(first_tag) {
+    for (const std::uint64_t tag : connection_.get_recovered_state().pending_tags) {
+      write_record("recovered", tag);
+    }
+    write_record("opened");
+  }
+
+  void run_until_closed() {
+    while (!has_close_request && !(has_user_signal && sender_.flush(0s))) {
+      const std::uint64_t count = random_() % 200 == 0 ? 300 : random_() % 4;
+      for (std::uint64_t index = 0; index < count && !is_blocked_ && !has_user_signal; ++index) {
+        submit_message();
+      }
+      ::usleep(2000);
+      poll_sender();
+      if (random_() % 4 == 0) {
+        acknowledge_completions(completions_.size() / 2 + 1);
+      }
+    }
+    write_record("closing");
+    static_cast<void>(sender_.close(random_() % 2 == 0 ? 0ms : 50ms));
+    poll_sender();
+    acknowledge_completions(completions_.size());
+    write_record("closed");
+  }
+
+ private:
+  void submit_message() {
+    const std::uint64_t tag = next_tag_++;
+    const std::vector<std::byte> payload = make_payload(tag);
+    const SendOptions options{.tag = tag, .ordered = random_() % 5 != 0};
+    write_record("submit", tag, payload.size(), options.ordered);
+    const bool is_blocking = random_() % 50 == 0;
+    const Result<MessageId> id = is_blocking ? connection_.send(payload, options, 1ms)
+                                             : connection_.try_send(payload, options);
+    if (id) {
+      write_record("accepted", tag, format_id(*id), is_blocking);
+    } else {
+      write_record("refused", tag, to_string(id.error().code));
+      // Only a `writable` event ends this, so a missing one fails the progress check.
+      is_blocked_ = id.error().code == ErrorCode::would_block;
+    }
+  }
+
+  void poll_sender() {
+    for (Completion& completion : sender_.poll_completions(0s)) {
+      write_record("outcome", completion.tag(), format_id(completion.id()),
+                   to_string(completion.outcome()), completion.rejection_code(),
+                   completion.rejection_reason());
+      completions_.push_back(std::move(completion));
+    }
+    for (const Event& event : sender_.poll_events()) {
+      write_event(event);
+      is_blocked_ &= event.kind != EventKind::writable;
+    }
+  }
+
+  /// Acknowledges up to `count` completions, chosen at random.
+  void acknowledge_completions(std::size_t count) {
+    std::ranges::shuffle(completions_, random_);
+    for (; count != 0 && !completions_.empty(); --count, completions_.pop_back()) {
+      write_record("acknowledge", completions_.back().tag());
+      completions_.back().acknowledge();
+    }
+  }
+
+  Sender sender_;
+  Connection connection_;
+  std::uint64_t next_tag_;
+  std::mt19937_64 random_;
+  std::vector<Completion> completions_;
+  bool is_blocked_ = false;
+};
+
+}  // namespace
+}  // namespace audit
+
+int main(int argc, char** argv) {
+  using namespace audit;
+  configure_signals();
+  const std::vector<std::string> arguments(argv + 1, argv + argc);
+  ConnectOptions options{.name = arguments.at(4),
+                         .addresses = {arguments.at(5), arguments.at(6)},
+                         .send_buffer = std::stoull(arguments.at(3))};
+  for (std::size_t index = 7; index < arguments.size(); index += 3) {
+    options.standbys.push_back(
+        {arguments.at(index), {arguments.at(index + 1), arguments.at(index + 2)}});
+  }
+  Sender sender = require_value(
+      Sender::open({.credentials = load_credentials(arguments[1]),
+                    .outbox = arguments[2] == "memory" ? Outbox::in_memory()
+                                                       : Outbox::in_directory(arguments[2]),
+                    .max_message_size = kMaxMessageSize}));
+  Gateway(std::move(sender), options, std::stoull(arguments[0])).run_until_closed();
+}

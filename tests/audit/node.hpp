@@ -1,0 +1,97 @@
+// What the audit's programs share: the journal, the payloads and the signals.
+#pragma once
+
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <pullwire/pullwire.hpp>
+#include <random>
+#include <sstream>
+
+namespace audit {
+
+using namespace pullwire;
+using namespace std::chrono_literals;
+
+/// Recurs in every payload, so that the relay recognises plaintext.
+inline constexpr std::string_view kPlaintextMarker = "audit-plaintext!";
+inline constexpr std::uint64_t kMaxMessageSize = 1_MiB;
+
+/// Set by SIGTERM and by SIGUSR1.
+inline std::atomic<bool> has_close_request = false;
+inline std::atomic<bool> has_user_signal = false;
+
+inline void configure_signals() {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  std::signal(SIGXFSZ, SIG_IGN);
+  std::signal(SIGTERM, [](int /*number*/) { has_close_request = true; });
+  std::signal(SIGUSR1, [](int /*number*/) { has_user_signal = true; });
+}
+
+inline std::int64_t read_clock() {
+  return std::chrono::steady_clock::now().time_since_epoch().count();
+}
+
+/// Writes "TIME PID FIELDS..." to standard output, a pipe that all processes share. One write of
+/// up to PIPE_BUF bytes is atomic, so the journal's order agrees with causality.
+template <typename... Fields>
+void write_record(const Fields&... fields) {
+  std::ostringstream line;
+  line << read_clock() << ' ' << ::getpid();
+  ((line << ' ' << fields), ...);
+  const std::string text = line.str() + "\n";
+  if (::write(STDOUT_FILENO, text.data(), text.size()) < 0) {
+    std::abort();
+  }
+}
+
+template <typename T>
+T require_value(Result<T> result) {
+  if (!result) {
+    write_record("failure", result.error().message);
+    std::_Exit(1);
+  }
+  return std::move(*result);
+}
+
+inline Credentials load_credentials(const std::filesystem::path& directory) {
+  return require_value(Credentials::load_files(
+      {directory / "certificate.pem", directory / "private_key.pem", directory / "authority.pem"}));
+}
+
+inline std::string format_id(const MessageId& id) {
+  return to_string(id.stream_id) + ":" + std::to_string(id.sequence);
+}
+
+inline void write_event(const Event& event) {
+  const std::string peer_name = event.peer_name.empty() ? "-" : event.peer_name;
+  for (const StreamRange& range : event.ranges) {
+    write_record(to_string(event.kind), peer_name, to_string(range.stream_id),
+                 range.sequences.begin, range.sequences.end);
+  }
+  if (event.ranges.empty()) {
+    write_record(to_string(event.kind), peer_name, event.error ? event.error->message : "");
+  }
+}
+
+/// The payload is a function of `tag`: mostly small, sometimes empty, rarely the largest allowed.
+inline std::vector<std::byte> make_payload(std::uint64_t tag) {
+  std::mt19937_64 random(tag);
+  const std::uint64_t size_class = random() % 400;
+  const std::uint64_t limit = size_class < 3 ? kMaxMessageSize : size_class < 40 ? 64_KiB : 3_KiB;
+  std::vector<std::byte> payload(size_class == 0 ? limit : size_class > 390 ? 0 : random() % limit);
+  for (std::size_t offset = 0; offset < payload.size(); offset += 8) {
+    const std::uint64_t word = random();
+    const void* source = offset % 256 < kPlaintextMarker.size()
+                             ? static_cast<const void*>(&kPlaintextMarker[offset % 256])
+                             : &word;
+    std::memcpy(&payload[offset], source, std::min<std::size_t>(8, payload.size() - offset));
+  }
+  return payload;
+}
+
+}  // namespace audit

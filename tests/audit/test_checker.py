@@ -1,0 +1,138 @@
+"""Shows that each rule of the checker can fail, by editing a journal that keeps every promise."""
+
+import re
+import unittest
+from pathlib import Path
+
+from checker import check_journal
+from journal import parse_record
+
+# Each line is "PID KIND FIELDS"; its time is 10 times its index. "NOW" is just before that time.
+JOURNAL = """\
+0 settings transaction 3000 2000
+1 started aggregator agg receipts
+2 started gateway gw outbox
+0 copied receipts receipts.snapshot
+2 submit 1 1000 1
+2 accepted 1 s:0 0
+2 submit 2 1000 1
+2 accepted 2 s:1 1
+2 submit 3 1000 1
+2 accepted 3 s:2 0
+2 submit 4 1000 1
+2 refused 4 would_block
+2 stored agg s 0 3
+1 handed 1 s:0 gw 0 1 NOW
+1 release 1
+1 handed 1 s:0 gw 1 1 NOW
+1 handed 2 s:1 gw 0 1 NOW
+1 settle 2 7
+1 settle 1 0
+1 handed 3 s:2 gw 0 1 NOW
+1 ended
+3 started aggregator agg receipts
+3 handed 3 s:2 gw 1 1 NOW
+3 settle 3 0
+2 outcome 1 s:0 delivered 0
+2 outcome 2 s:1 rejected 7 reason-7
+2 outcome 3 s:2 delivered 0
+2 acknowledge 1
+2 acknowledge 2
+2 acknowledge 3
+0 episode_end
+2 submit 5 10 1
+2 accepted 5 s:3 0
+2 closing
+2 outcome 5 s:3 not_delivered 0
+2 closed
+2 ended
+4 started gateway volatile memory
+4 submit 6 10 1
+4 accepted 6 t:0 0
+3 handed 6 t:0 volatile 0 1 NOW
+4 submit 8 10 1
+4 accepted 8 t:1 0
+4 ended
+5 started gateway volatile memory
+5 submit 7 10 1
+5 accepted 7 u:0 0
+3 handed 7 u:0 volatile 0 1 NOW
+0 ledger 1 0
+0 ledger 2 7
+0 ledger 3 0
+0 finished
+"""
+
+END = "0 episode_end"
+FINISHED = "0 finished"
+# The expected rule, the text to replace, and its replacement.
+EDITS = (
+    ("unfinished", FINISHED, "0 fault"),
+    ("crash", END, "Segmentation fault"),
+    ("P1 false_outcome", "1 settle 1 0", "1 release 1"),
+    ("P1 false_outcome", "rejected 7 reason-7", "delivered 0"),
+    ("P1 false_outcome", "reason-7", "reason-8"),
+    ("P1 wrong_payload", "s:1 gw 0 1", "s:1 gw 0 0"),
+    ("P1 uncommitted_outcome", "0 ledger 3 0\n", ""),
+    ("P2 second_outcome", END, "2 outcome 1 s:0 delivered 0"),
+    (
+        "P2 changed_outcome",
+        END,
+        "3 settle 2 0\n6 started gateway gw outbox\n6 outcome 2 s:1 delivered 0",
+    ),
+    ("P2 early_outcome", "2 closing\n", ""),
+    ("P2 early_outcome", "3 s:2 delivered", "3 s:2 unknown"),
+    ("P2 early_outcome", "5 s:3 0", "5 s:3 1"),
+    ("P2 no_outcome", "2 outcome 5 s:3 not_delivered 0\n", ""),
+    ("P2 false_not_delivered", "2 closed", "3 handed 5 s:3 gw 0 1 NOW"),
+    ("P3 wrong_identity", "s:2 gw 1", "s:9 gw 1"),
+    ("P3 wrong_identity", "t:0", "s:0"),
+    ("P3 unflagged_repeat", "s:2 gw 1", "s:2 gw 0"),
+    ("P3 unflagged_repeat", "s:0 gw 1", "s:0 gw 0"),
+    ("P3 duplicate", "1 release 1\n", ""),
+    ("P3 repeat_after_outcome", END, "3 handed 1 s:0 gw 1 1 NOW"),
+    ("P3 second_effect", "0 ledger 3 0", "0 ledger 3 0\n0 ledger 3 0"),
+    ("P4 send_order", "1 handed 2", "1 handed 3 s:2 gw 0 1 NOW\n1 handed 2"),
+    ("P4 release_order", "1 handed 1 s:0 gw 1 1 NOW\n", ""),
+    ("P4 restart_order", "0 ledger 1", "3 handed 8 t:1 volatile 0 1 NOW\n0 ledger 1"),
+    ("P5 lost_message", "2 acknowledge 2\n", ""),
+    ("P5 false_receipts_lost", END, "3 receipts_lost gw s 0 1"),
+    ("P5 false_outbox_behind", END, "2 outbox_behind agg"),
+    ("P5 unreported_receipt_loss", END, f"0 copied receipts.snapshot receipts\n{END}"),
+    (
+        "P5 unreported_receipt_loss",
+        END,
+        f"0 copied empty receipts\n3 receipts_lost gw s 0 3\n{END}",
+    ),
+    ("P5 unreported_outbox", END, f"0 copied empty outbox\n2 outbox_behind agg\n{END}"),
+    ("P7 send_buffer", "refused 4 would_block", "accepted 4 s:8 0"),
+    ("P7 memory_budget", "3000 2000", "3000 1999"),
+    ("P7 wrong_refusal", "would_block", "closed"),
+    ("P8 no_progress", END, "0 stalled"),
+    ("P9 plaintext", END, "9 plaintext"),
+    ("P9 wrong_sender", "u:0 volatile", "u:0 gw"),
+    ("P9 wrong_sender", "4 started gateway", "4 started impostor"),
+)
+
+
+def list_broken_rules(journal: str) -> set[str]:
+    lines = (
+        f"{10 * index} {line}".replace("NOW", str(10 * index - 1))
+        for index, line in enumerate(journal.splitlines())
+    )
+    return {rule for rule, _ in check_journal(map(parse_record, lines))}
+
+
+class CheckerTest(unittest.TestCase):
+    def test_accepts_the_unedited_journal(self) -> None:
+        self.assertEqual(list_broken_rules(JOURNAL), set())
+
+    def test_reports_each_edit(self) -> None:
+        for rule, old_text, new_text in EDITS:
+            with self.subTest(rule=rule, new_text=new_text):
+                self.assertIn(rule, list_broken_rules(JOURNAL.replace(old_text, new_text)))
+
+    def test_every_rule_has_an_edit(self) -> None:
+        source = Path(__file__).with_name("checker.py").read_text()
+        rules = set(re.findall(r'"(P\d \w+)"', source))
+        self.assertEqual(rules | {"unfinished", "crash"}, {edit[0] for edit in EDITS})
