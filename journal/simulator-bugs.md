@@ -101,3 +101,12 @@ flagged at the next attach.
 **A wrong measured rate survived timeouts** (4984). On a buffer of one packet every run lost its tail to
 a timeout, which counted as overflow only while the rate was still a guess. It now also counts from the
 fourth such run in a row. The simulated `peak` latencies did not change; that seed still stalls for 26 s.
+
+The third run of these seeds passed. They are the seeds that the fixes were made for, and each of the
+two earlier runs failed on different ones, so a new range or a change of timing may well find more.
+
+## Planted bugs
+
+The script caught 21 of 22. It missed the removed clone fix: 6,000 seeds do not reach it, and its
+directed test used a message so small that the original sender had transmitted, and so flagged, it
+anyway. With a 2 MiB message the test fails under that patch and passes without.
