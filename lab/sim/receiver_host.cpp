@@ -36,13 +36,9 @@ ReceiverHost::Instance::Instance(ReceiverHost& host, std::shared_ptr<ReceiptStor
 
 ReceiverHost::ReceiverHost(Environment& environment, ReceiverHostConfig config,
                            ReceiverApplication& application)
-    : environment_(environment),
+    : Host(environment, config.name),
       config_(std::move(config)),
       application_(application),
-      random_(environment.make_random()),
-      disk_(random_.draw_value<std::uint64_t>()),
-      tls_engine_(config_.name, random_),
-      process_(environment.get_loop(), environment.draw_clock_offset()),
       handshake_thread_(*this, kHandshakeSocketBuffer,
                         [this] { return run_handshake_iteration(); }),
       application_thread_(process_, kApplicationTick,

@@ -4,11 +4,8 @@
 #include <deque>
 
 #include "handshake/handshake_server.hpp"
-#include "lab/fake_crypto/fake_tls_engine.hpp"
-#include "lab/fake_disk/fake_disk.hpp"
 #include "lab/sim/credit_audit.hpp"
-#include "lab/sim/environment.hpp"
-#include "lab/sim/process.hpp"
+#include "lab/sim/host.hpp"
 #include "receiver/receiver_core.hpp"
 
 namespace pullwire::sim {
@@ -43,7 +40,7 @@ class ReceiverApplication {
   virtual void handle_stop(StopCause cause) = 0;
 };
 
-class ReceiverHost final : public Endpoint {
+class ReceiverHost final : public Host {
  public:
   /// Hosts are created in the order of `config.index`.
   ReceiverHost(Environment& environment, ReceiverHostConfig config,
@@ -80,10 +77,6 @@ class ReceiverHost final : public Endpoint {
   std::uint64_t get_socket_drop_count() const;
 
   const ReceiverHostConfig& get_config() const { return config_; }
-  Process& get_process() { return process_; }
-  const Process& get_process() const { return process_; }
-  Instant read_clock() const { return process_.read_clock(); }
-  lab::FakeDisk& get_disk() { return disk_; }
 
   void accept_packet(Packet* packet) override;
 
@@ -121,13 +114,8 @@ class ReceiverHost final : public Endpoint {
   void return_settlements(DeliveryList& deliveries);
   void continue_drain(Instant deadline);
 
-  Environment& environment_;
   ReceiverHostConfig config_;
   ReceiverApplication& application_;
-  SeededSource random_;
-  lab::FakeDisk disk_;
-  FakeTlsEngine tls_engine_;
-  Process process_;
   IoThread handshake_thread_;
   std::deque<IoThread> shard_threads_;
   Thread application_thread_;

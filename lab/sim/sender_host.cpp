@@ -14,15 +14,11 @@ constexpr int kMaxFlushCount = 64;
 
 SenderHost::SenderHost(Environment& environment, SenderHostConfig config,
                        SenderApplication& application)
-    : environment_(environment),
+    : Host(environment, config.name),
       config_(std::move(config)),
       application_(application),
-      random_(environment.make_random()),
-      disk_(random_.draw_value<std::uint64_t>()),
-      tls_engine_(config_.name, random_),
       tls_handshakes_(tls_engine_, random_),
       handshakes_(tls_handshakes_, greed_),
-      process_(environment.get_loop(), environment.draw_clock_offset()),
       thread_(process_, environment.get_host_model().sender_tick,
               [this] { return run_iteration(); }),
       socket_(environment.get_fabric().get_pool(),

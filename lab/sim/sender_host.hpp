@@ -4,11 +4,8 @@
 #include <optional>
 
 #include "handshake/handshake_client.hpp"
-#include "lab/fake_crypto/fake_tls_engine.hpp"
-#include "lab/fake_disk/fake_disk.hpp"
-#include "lab/sim/environment.hpp"
 #include "lab/sim/greedy_sender.hpp"
-#include "lab/sim/process.hpp"
+#include "lab/sim/host.hpp"
 #include "sender/sender_core.hpp"
 
 namespace pullwire::sim {
@@ -32,7 +29,7 @@ class SenderApplication {
   virtual void handle_event(const Event& event) = 0;
 };
 
-class SenderHost final : public Endpoint {
+class SenderHost final : public Host {
  public:
   /// Hosts are created in the order of `config.gateway`.
   SenderHost(Environment& environment, SenderHostConfig config, SenderApplication& application);
@@ -52,10 +49,6 @@ class SenderHost final : public Endpoint {
   const SenderCore& get_core() const { return instance_->core; }
 
   const SenderHostConfig& get_config() const { return config_; }
-  Process& get_process() { return process_; }
-  const Process& get_process() const { return process_; }
-  Instant read_clock() const { return process_.read_clock(); }
-  lab::FakeDisk& get_disk() { return disk_; }
 
   void accept_packet(Packet* packet) override;
 
@@ -80,16 +73,11 @@ class SenderHost final : public Endpoint {
   void start_outbox_commit();
   void notify_application();
 
-  Environment& environment_;
   SenderHostConfig config_;
   SenderApplication& application_;
-  SeededSource random_;
-  lab::FakeDisk disk_;
-  FakeTlsEngine tls_engine_;
   TlsClientHandshakeFactory tls_handshakes_;
   Greed greed_;
   GreedyHandshakeFactory handshakes_;
-  Process process_;
   Thread thread_;
   Socket socket_;
   std::unique_ptr<Instance> instance_;
