@@ -68,6 +68,10 @@ generator's 13.6 ms was not load at all: 600 processes read `/proc/self/status` 
 each second. The first rule for `--scale-to-cores`, 18,000 packets/s per CPU, was too high because the
 emulator, not the sum of CPUs, is the limit; the rule now follows the shard count.
 
+With pullwire on 2 CPUs of an idle machine (724 messages/s for 8 s, commit 38e39c0), three runs of three
+were valid, with a p99 lateness of at most 0.13 ms and 0.69 ms for the load generator. The `baseline`
+commit collapses there: two runs had a message p99 of 16 and 23 s, and a third was stopped after 60 s.
+
 ## What failed
 
 - **Nice -20 for the polling threads.** It looked free. But a scheduler group's weight is divided

@@ -93,6 +93,17 @@ all but `unreliable-paths`, most clearly on `satellite` (102 ms against 169). Th
 `shared-trimming` is its stalled aggregator. With its own 64 MiB budget, the 80 MiB burst of
 `slow-lines` takes 38 s instead of 19 in simulation, as admission cannot hold it at once.
 
+`peak.toml` for 8 s on an idle machine, `baseline` against commit 38e39c0, alternately. Much more than
+this model changed between them. All five finished runs were valid.
+
+| | p99 | p99.9 | Access drops | Ingress drops |
+| --- | --- | --- | --- | --- |
+| `baseline` | 92.5, 84.1 | 215, 139 | 4,504, 3,467 | 35, 0 |
+| 38e39c0 | 68.2, 66.4, 68.4 | 118, 117, 123 | 677, 934, 1,223 | 4,515, 0, 0 |
+
+With 200 other runnable threads on the machine, two invalid runs lost 5% and 10% of their packets at
+the receiver's sockets and had a p99 of seconds. I did not find out whether a lower estimate helps there.
+
 ## Beside a TCP flow, real sockets
 
 `pullwire-lab run --competing-flow 0`, one gateway with more load than its path carries, 12 s after a
