@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/datagram.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -22,6 +24,8 @@ constexpr std::size_t kMinShareCount = 8;
 /// A burst is evident once this part of the senders, and at least this many, were heard.
 constexpr double kDetectionFraction = 0.05;
 constexpr double kMinDetectionCount = 24;
+/// Less credit than this carries no full packet, so no change within it is worth a control packet.
+constexpr std::uint64_t kMinAdjustedCredit = kBaseDatagramSize;
 
 }  // namespace
 
@@ -135,7 +139,8 @@ void StandingPool::rebalance(double link_rate, std::vector<AccountIndex>& change
     if (!account.is_open) {
       continue;
     }
-    if (account.standing_credit <= share && account.standing_credit >= target - target / 5) {
+    if ((account.standing_credit <= share && account.standing_credit >= target - target / 5) ||
+        std::max(account.standing_credit, share) < kMinAdjustedCredit) {
       // The reduction is repeated until the sender reports that it holds no more.
       if (account.standing_charge > account.standing_credit &&
           account.get_ungranted_demand() == 0) {

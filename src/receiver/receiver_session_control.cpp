@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMinControlSize = 176;
 constexpr std::size_t kMaxTrimmedFrameSize = 6;
 constexpr double kMaxConditionalCredit = 512e3;
+/// A grant up to this size may wait for the outcome if conditional credit covers it.
+constexpr std::uint64_t kMaxDeferredGrant = 16_KiB;
 constexpr double kLargeMessageSize = 512_KiB;
 constexpr double kMaxMemoryWeight = 8;
 constexpr int kMaxPacketsPerControl = 8;
@@ -95,8 +97,10 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
 }
 
 void ReceiverSession::apply_grant(Instant now, const Grant& grant) {
+  // Conditional credit becomes usable before a grant could arrive.
   const bool was_blocked =
-      status_.spent + status_.backlog + admitted_backlog_ > ledger_.get_limit();
+      status_.spent + status_.backlog + admitted_backlog_ >
+      ledger_.get_limit() + std::min(window_.conditional_credit, kMaxDeferredGrant);
   ledger_.raise_limit(grant.credit_limit);
   update_credit_allowance(now);
   window_.standing_credit = grant.standing_credit;

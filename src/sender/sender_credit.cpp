@@ -6,6 +6,9 @@ namespace {
 constexpr std::size_t kMaxDemandSteps = 256;
 /// Repair frames are not part of the backlog until their message has been sent.
 constexpr std::uint64_t kRepairAllowance = 3000;
+/// Nearly every grant leaves a remainder up to this size. A status of its own would cost a sender
+/// of occasional messages two more packets per message.
+constexpr std::uint64_t kMaxUnreportedForfeit = 8000;
 
 }  // namespace
 
@@ -19,6 +22,7 @@ void SenderCredit::apply_window(const WindowFrame& window, Instant expiry) {
     limit_ = window.credit_limit;
     expiry_ = expiry;
   }
+  was_standing_reduced_ |= window.standing_credit < standing_;
   standing_ = window.standing_credit;
   conditional_ = window.conditional_credit;
   conditional_delay_ = window.conditional_delay;
@@ -48,8 +52,7 @@ bool SenderCredit::forfeit_expired(Instant now) {
   const std::uint64_t excess = get_held() - standing_;
   spent_ += excess;
   forfeited_ += excess;
-
-  return true;
+  return std::exchange(was_standing_reduced_, false) || excess > kMaxUnreportedForfeit;
 }
 
 Instant SenderCredit::get_deadline() const {

@@ -23,7 +23,7 @@ class SenderCredit {
   /// Lets the part of the backlog that has waited long enough use conditional credit.
   void set_backlog(Instant now, std::uint64_t backlog);
   void spend(std::uint64_t bytes) { spent_ += bytes; }
-  /// Gives up expired credit above the standing credit. Returns whether there was any.
+  /// Gives up expired credit above the standing credit. Returns whether to report it at once.
   bool forfeit_expired(Instant now);
   /// Returns when credit next expires or becomes available.
   Instant get_deadline() const;
@@ -48,6 +48,8 @@ class SenderCredit {
   RingBuffer<DemandStep> demand_steps_;
   std::uint64_t demand_ = 0;
   std::uint64_t matured_demand_ = 0;
+  /// The receiver waits to hear that the former standing credit is no longer held.
+  bool was_standing_reduced_ = false;
 };
 
 }  // namespace pullwire

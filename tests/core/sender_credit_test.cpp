@@ -21,6 +21,15 @@ TEST(SenderCreditTest, OnlyCreditAboveTheStandingCreditExpires) {
   EXPECT_EQ(credit.get_forfeited(), 80'000U);
 }
 
+TEST(SenderCreditTest, SmallForfeitIsReportedOnlyAfterAReduction) {
+  SenderCredit credit(10'000);
+  credit.apply_window({.credit_limit = 10'300, .standing_credit = 10'000}, kStart);
+  EXPECT_FALSE(credit.forfeit_expired(kStart));
+  EXPECT_EQ(credit.get_forfeited(), 300U);
+  credit.apply_window({.credit_limit = 10'300, .standing_credit = 9'000}, kStart);
+  EXPECT_TRUE(credit.forfeit_expired(kStart));
+}
+
 TEST(SenderCreditTest, EachByteWaitsForConditionalCreditByItself) {
   SenderCredit credit(10'000);
   credit.apply_window(kOffer, kNever);
