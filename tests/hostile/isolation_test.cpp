@@ -39,6 +39,13 @@ double measure_p99_latency(const HostileOptions& options) {
   return static_cast<double>(latencies.at(latencies.size() * 99 / 100));
 }
 
+/// Omits Abuse::idle, which is the baseline of every comparison.
+std::map<std::string, Abuse> get_active_abuses() {
+  std::map<std::string, Abuse> abuses = get_abuses_by_name();
+  abuses.erase("idle");
+  return abuses;
+}
+
 using IsolationTest = testing::TestWithParam<std::pair<const std::string, Abuse>>;
 
 TEST_P(IsolationTest, OtherSendersKeepTheirTailLatency) {
@@ -49,7 +56,7 @@ TEST_P(IsolationTest, OtherSendersKeepTheirTailLatency) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Abuses, IsolationTest, testing::ValuesIn(get_abuses_by_name()),
+INSTANTIATE_TEST_SUITE_P(Abuses, IsolationTest, testing::ValuesIn(get_active_abuses()),
                          [](const auto& parameter) { return parameter.param.first; });
 
 }  // namespace
