@@ -5,7 +5,7 @@
 `recvmmsg` and 12% in the scheduler, on a Zen 5.
 
 **Measuring was the hard part.** The development machine ran builds and fuzzers throughout (load 70 to
-600). There the I/O threads waited 5 to 20 ms for a CPU, and identical runs gave 39 to 74 µs per
+600). There the I/O threads waited 5 to 20 ms for a CPU, and nearly identical builds gave 39 to 74 µs per
 message. One series on an idle machine is sound. A second, which switched each change off in turn, hit
 a contended host and is mostly void. So some rows below have a count and no CPU figure.
 

@@ -26,7 +26,7 @@ both wake-ups.
 process time per message: baseline 194 to 200, commit `3f1e490` 195 to 203, TCP 145 to 150. Between
 those commits came repair frames, conditional credit and a new uplink model, which lowered p99 from
 85 to 68 ms and used up the saving. The CPU gain of each row above could not be separated: every
-series that tried ran on a contended host, where identical runs differed by 50%.
+series that tried ran on a contended host, where identical runs gave 190 to 282 µs.
 
 Wake-ups per message now, counted in the gateways (2.5 in all):
 
