@@ -76,7 +76,13 @@ class Database:
         if not any((self.directory / "receipts").iterdir()):
             options = ("--username=audit", "--auth=trust", "--no-locale", "--no-sync")
             assert self._start_program("initdb", *options, "--wal-segsize=1").wait() == 0
-        options = ("-k", str(self.directory), "--listen_addresses=", "--fsync=off")
+        options = (
+            "-k",
+            str(self.directory),
+            "--listen_addresses=",
+            "--fsync=off",
+            "--client_min_messages=error",
+        )
         self._server = self._start_program("postgres", *options)
         statement = "CREATE TABLE IF NOT EXISTS ledger (tag BIGINT, code BIGINT)"
         wait_until(lambda: self.execute_sql(statement).returncode == 0)
