@@ -6,8 +6,8 @@
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kMaxSmallSize = 32 << 10;
-constexpr std::size_t kMaxCachedBytes = 4 << 20;
+constexpr std::size_t kMaxSmallSize = 8 << 10;
+constexpr std::size_t kMaxCachedBytes = 2 << 20;
 
 struct SizeClass {
   std::size_t index;

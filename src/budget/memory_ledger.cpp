@@ -8,7 +8,7 @@ constexpr Duration kRateTimeConstant = 300ms;
 /// An application lags when its queue has not been empty for this long and is half the target.
 constexpr Duration kLagTime = 100ms;
 /// How much work a lagging application is given ahead; it covers admission and transfer.
-constexpr Duration kTargetBacklog = 350ms;
+constexpr Duration kTargetBacklog = 250ms;
 
 }  // namespace
 

@@ -21,7 +21,7 @@ constexpr double kCongestedGrantBytes = 32 * 1024;
 /// While an account is refused this often, the sum of the shares falls towards kMinCommitment.
 constexpr std::uint32_t kStarvedRefusalCount = 16;
 constexpr double kMinCommitment = 0.95;
-constexpr double kReductionPerSecond = 0.3;
+constexpr double kReductionPerSecond = 1;
 /// A burst that is only presumed holds back grants for no longer than this.
 constexpr Duration kMaxBurstTime = 250ms;
 /// A batch takes a slow sender at most this long.
