@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <future>
 
@@ -11,19 +10,13 @@
 #include "lab/load/identities.hpp"
 #include "lab/load/run_control.hpp"
 #include "tests/load/scenario_text.hpp"
+#include "tests/support/private_network.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pullwire::lab {
 namespace {
 
 using testing::HasSubstr;
-
-/// Returns an address in 127.0.0.0/8 that no other test process uses.
-std::string make_listen_address(std::uint16_t port) {
-  const auto process = static_cast<std::uint32_t>(getpid());
-  return fmt::format("127.{}.{}.{}:{}", 64 + (process >> 16U), (process >> 8U) & 255U,
-                     process & 255U, port);
-}
 
 class ProgramsTest : public testing::TestWithParam<Transport> {
  protected:
@@ -67,7 +60,7 @@ class ProgramsTest : public testing::TestWithParam<Transport> {
         .common = common_, .gateway_count = 4, .uplinks = {"127.0.0.1", "127.0.0.2"}};
     for (std::uint32_t index = 0; index < (scenario.aggregators.standby ? 4 : 2); ++index) {
       const AggregatorLaunch launch{common_, index % 2, index >= 2,
-                                    make_listen_address(7400 + index), 2};
+                                    fmt::format("127.0.0.1:{}", 7400 + index), 2};
       (launch.is_standby ? gateways.standbys : gateways.aggregators).push_back(launch.listen);
       start_program([launch](const StopWaiter& waiter) { return run_aggregator(launch, waiter); });
     }

@@ -1,1 +1,1 @@
-add_test_program(peers_test lab_peers)
+add_test_program(peers_test lab_peers lab_run)
