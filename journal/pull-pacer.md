@@ -48,3 +48,14 @@ provides fairness.
   folded into the configured weight, which switched the overcommitment off; all senders of a wave then finished
   together and `peak-bursts` dropped 1,003 packets. I first blamed conditional credit, and withdrawing it
   changed nothing at all.
+- **A faster end to starvation.** On real sockets the gap was still 1,071 ms. The overcommitment now decays
+  three times as fast, and a lagging application gets 250 ms of work ahead instead of 350. Together they took
+  the simulated gap from 779 and 919 ms (seeds 1, 2) to 564 and 660, and cost the second `incast` burst about
+  10 ms.
+- **Headroom while senders are new.** With time dilated 5 times, the cold burst of `incast` dropped 0.14% to
+  0.27%, in simulation and on real sockets alike. Two wrong guesses first: capping the first window at 4 KiB
+  (1,318 drops against 1,381) and withdrawing conditional credit (no change). A trace showed 1.3 to 1.7 times
+  the link rate between 32 and 56 ms. The likely cause is that a new sender guesses its rate, too high by five
+  under dilation, so its data arrives later than booked. The pacer now leaves up to 40% of the link free while
+  many accounts are new: no drop on four seeds, and 94 instead of 1,453 with a 512 KiB buffer. The cold burst
+  takes 30 to 70 ms longer.

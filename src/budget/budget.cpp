@@ -11,6 +11,9 @@ constexpr Duration kMinTick = 250us;
 constexpr double kMaxFalseAlarmFraction = 0.1;
 constexpr Duration kMemoryTick = 1ms;
 constexpr Duration kRebalanceInterval = 100ms;
+/// The part of the link left free when a quarter of the accounts, and at least this many, are new.
+constexpr double kStartupHeadroom = 0.4;
+constexpr double kMinStartupCount = 32;
 constexpr Duration kMinCalmTime = 20ms;
 /// A backlog that takes this many detection times to drain withdraws conditional credit too.
 constexpr int kMaxCalmBacklogFactor = 8;
@@ -63,6 +66,7 @@ Result<Budget::OpenedAccount> Budget::open_account(SessionId session_id) {
   const AccountIndex index = free_indexes_.back();
   free_indexes_.pop_back();
   Account& account = accounts_[index] = {.session_id = session_id, .is_open = true};
+  ++new_account_count_;
   standing_pool_.open_account(account, open_count + 1);
   return OpenedAccount{index, account.credit_limit};
 }
@@ -80,10 +84,11 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
                              std::vector<Grant>& grants) {
   const std::scoped_lock lock(mutex_);
   // Shards read their clocks before they wait for the lock.
+  const double startup_factor = update_startup_factor(std::max(now_, now) - now_);
   now_ = std::max(now_, now);
   pacer_->observe_queue(now_, report.observation);
   link_estimator_.add_observation(now_, std::exchange(report.observation, {}));
-  pacer_->set_available_rate(link_estimator_.get_rate(),
+  pacer_->set_available_rate(startup_factor * link_estimator_.get_rate(),
                              standing_pool_.get_profile().distant_round_trip_time);
   memory_.update_consumption(now_);
   for (const AccountUpdate& update : report.updates) {
@@ -159,6 +164,15 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
 
 void Budget::withdraw_conditional_credit() {
   calm_time_ = now_ + kMinCalmTime + 3 * standing_pool_.get_profile().distant_round_trip_time;
+}
+
+double Budget::update_startup_factor(Duration elapsed) {
+  // A new sender only guesses its rate and delay, so its data arrives off the calendar.
+  const Duration decay_time = standing_pool_.get_profile().distant_round_trip_time + 10ms;
+  new_account_count_ *=
+      std::max(0.0, 1 - to_seconds(std::min(elapsed, decay_time / 2)) / to_seconds(decay_time));
+  const double full_count = std::max(kMinStartupCount, static_cast<double>(accounts_.size()) / 4);
+  return 1 - kStartupHeadroom * std::min(1.0, new_account_count_ / full_count);
 }
 
 void Budget::admit_messages() {

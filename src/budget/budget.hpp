@@ -89,6 +89,8 @@ class Budget {
   double get_buffer_bytes() const;
   void apply_update(Instant now, const AccountUpdate& update);
   void withdraw_conditional_credit();
+  /// Returns the part of the link to schedule while many senders are new.
+  double update_startup_factor(Duration elapsed);
   void admit_messages();
   void post_grant(AccountIndex index, std::uint64_t memory = 0);
   Instant get_shard_deadline(Instant now, ShardState& shard);
@@ -108,6 +110,8 @@ class Budget {
   std::vector<AccountIndex> changed_indexes_;
   Instant now_;
   Instant rebalance_time_;
+  /// The recently opened accounts; it decays within a few round trips.
+  double new_account_count_ = 0;
   /// Conditional credit is withdrawn until this time.
   Instant calm_time_;
   /// When the standing credit may next be put on the calendar.
