@@ -168,11 +168,11 @@ TEST_F(ReportTest, ReportsFullDisk) {
 TEST_F(ReportTest, CheckCommandMergesMachines) {
   const std::filesystem::path& root = directory_.get_path();
   std::ofstream(root / "scenario.toml") << kMinimalScenario;
-  std::filesystem::create_directory(root / "node0");
-  std::filesystem::create_directory(root / "node1");
+  std::filesystem::create_directory(root / "host0");
+  std::filesystem::create_directory(root / "host1");
   add_message({}, 0, 10 * kMs);
-  (*RecordFile<SendRecord>::open(root / "node0/gateway.records", 1))[0] = records.sends[0];
-  (*RecordFile<ReceiveRecord>::open(root / "node1/ledger.records", 1))[0] = records.receives[0];
+  (*RecordFile<SendRecord>::open(root / "host0/gateway.records", 1))[0] = records.sends[0];
+  (*RecordFile<ReceiveRecord>::open(root / "host1/ledger.records", 1))[0] = records.receives[0];
   const auto run_command = [&](const std::string& options) {
     CLI::App app;
     int exit_status = -1;
