@@ -16,7 +16,10 @@ TEST_F(ShapingTest, WeightsDivideAContendedLink) {
   // The first windows are equal, whatever the weights.
   world_->run_for(500ms);
   const std::array initial_counts{count_delivered(0), count_delivered(1)};
-  world_->run_for(3s);
+  world_->run_for(2500ms);
+  EXPECT_NEAR(static_cast<double>(count_delivered(0)) / static_cast<double>(count_delivered(1)), 3,
+              0.5);
+  world_->run_for(500ms);
   EXPECT_NEAR(static_cast<double>(count_delivered(0) - initial_counts[0]) /
                   static_cast<double>(count_delivered(1) - initial_counts[1]),
               3, 0.5);
@@ -66,7 +69,7 @@ TEST_F(ShapingTest, RateCapHoldsBackOneSenderOnly) {
   send_messages(1, 500, 16_KiB);
   world_->run_for(4s);
   EXPECT_NEAR(static_cast<double>(get_offered_bytes(0)), 4_MiB, 200_KiB);
-  EXPECT_GT(count_delivered(0), 200U);
+  EXPECT_NEAR(static_cast<double>(count_delivered(0)), 245, 20);
   EXPECT_EQ(count_delivered(1), 500U);
 }
 
