@@ -123,6 +123,8 @@ class Aggregator {
   std::vector<ClaimResult> commit_claims(std::span<const ReceiptClaim> claims) {
     if (!connection_) {
       connection_.reset(PQconnectdb(connection_string_.c_str()));
+      PQsetNoticeProcessor(
+          connection_.get(), [](void* /*context*/, const char* /*notice*/) {}, nullptr);
     }
     if (execute_sql("BEGIN")) {
       if (const auto results = postgres::claim_receipts(connection_.get(), claims)) {

@@ -79,8 +79,10 @@ class Checker:
         self.tags_by_id: dict[str, int] = {}
         self.disks: defaultdict[str, Disk] = defaultdict(Disk)
         self.rollback_count = 0
-        # Tags whose receipts a rollback may have erased, and names whose outbox was replaced.
+        # Tags whose receipts a rollback may have erased, those reported as lost, and names whose
+        # outbox was replaced.
         self.erased_tags: set[int] = set()
+        self.lost_tags: set[int] = set()
         self.copied_names: set[str] = set()
         # Reports that are due by the end of the episode: (role, tag) and (role, sender name).
         self.due_lost_reports: set[tuple[str, int]] = set()
@@ -211,7 +213,10 @@ class Checker:
             message.outcomes.add(outcome)
             self.require(gateway.is_closing and not message.is_stored, "P2 early_outcome", record)
         else:
-            is_forgotten = gateway.name in self.copied_names and message.verdicts
+            # A verdict is forgotten only after a gateway had it: one whose outbox was replaced, or
+            # one that ended before storing it, after the receiver had lost the receipt.
+            is_lost_twice = tag in self.lost_tags and gateway is not message.submitter
+            is_forgotten = message.verdicts and (gateway.name in self.copied_names or is_lost_twice)
             is_abandoned = gateway.is_closing and not message.is_stored
             self.require(is_forgotten or is_abandoned, "P2 early_outcome", record)
 
@@ -323,6 +328,7 @@ class Checker:
     def handle_receipts_lost(self, record: Record) -> None:
         process, tags = self.processes[record.pid], self.list_tags(record)
         self.require(self.rollback_count, "P5 false_receipts_lost", record)
+        self.lost_tags.update(tags)
         self.due_lost_reports -= {(process.role, tag) for tag in tags}
         if process.role == "gateway":
             process.disk.confirmed_tags.difference_update(tags)

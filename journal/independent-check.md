@@ -1,0 +1,143 @@
+# The independent check
+
+The simulator, the lab and their checkers were written together with the library, and share its
+assumptions. `tests/audit` was written from the documents by someone who wrote none of that code. It
+uses only the public API, and has its own programs, UDP relay and checker.
+
+```sh
+PULLWIRE_BIN_DIRECTORY=build/release/bin PYTHONPATH=tests/support \
+  python3 tests/audit/run_audit.py --first-seed 0 --seed-count 96 --jobs 24
+```
+
+## Method
+
+Three gateways (two with directory outboxes) send 0 B to 1 MiB over two paths, a fifth of it
+unordered. The aggregator holds messages, settles them in random order, rejects 8% and releases 4%.
+The seed selects the receipts: in memory, in a directory, or in PostgreSQL with a standby, by
+`consume()` or in the application's transaction. A fourth gateway has a certificate from another CA.
+
+An episode applies one to five faults at once: SIGKILL, SIGSTOP, a drain, a stalled application, a
+file size limit, a database crash, one-way or two-way cuts, 20% loss, delays up to 2 s, duplicates
+and corruption. Odd seeds then restore, wipe or clone a disk, or roll the database back under running
+receivers. Even seeds never do, so no exemption for an old disk can hide anything in them.
+
+All processes write to one pipe: an intent before each call, a result after it. That gives an order
+that agrees with causality, and that a kill cannot falsify. A file would have hit the file size limit.
+A paused process journals late, so a hand-over counts as later only if its call began later.
+
+## Promises and rules
+
+| Promise | Rules in `checker.py` |
+| --- | --- |
+| P1: an outcome is the application's verdict, code and reason; payloads are intact; a transaction's outcome has its row | `false_outcome`, `wrong_payload`, `uncommitted_outcome` |
+| P2: one outcome; none from a timeout; stored messages stay pending at close; `not_delivered` and refusals are safe to resubmit | `second_outcome`, `changed_outcome`, `no_outcome`, `early_outcome`, `false_not_delivered` |
+| P3: stable, unique identities; repeats are flagged, and never follow a network fault or a stored receipt; one effect | `wrong_identity`, `unflagged_repeat`, `duplicate`, `repeat_after_outcome`, `second_effect` |
+| P4: send order, across restarts; released messages first | `send_order`, `restart_order`, `release_order` |
+| P5: stored messages and outcomes survive; both ends hear of an old or empty disk, and only then | `lost_message`, `unreported_receipt_loss`, `unreported_outbox`, `false_receipts_lost`, `false_outbox_behind` |
+| P7: both bounds, as the applications see them; `writable` follows `would_block` | `send_buffer`, `memory_budget`, `wrong_refusal`, `no_progress` |
+| P8: progress after every episode, with one path cut, and beside a paused sender; `close` returns | `no_progress`, `crash` |
+| P9: the verified name; no foreign CA; no plaintext payload on the wire | `wrong_sender`, `plaintext` |
+
+Not checked here: P6, which the public API shows only through the library's own counters; power loss
+(a kill keeps the page cache); resident memory; the SQLite store; the contents of `settled_tags`;
+that an unordered message delays no other; that a slow application causes no disconnect; rotation
+and revocation; and rates above a few thousand messages a second per run.
+
+## Each check can fail
+
+`test_checker.py` edits a correct journal once per rule, and fails if a rule has no edit. Eleven bugs
+were also planted in the library, nine of them from `tests/sim/planted_bugs.toml`, and each got seeds
+1000 to 1007:
+
+| Planted bug | Failed runs of 8 | Rule |
+| --- | --- | --- |
+| No `writable` event | 8 | `no_progress` |
+| Twice the send buffer | 8 | `send_buffer` |
+| A released message goes last | 8 | `release_order` |
+| Confirmation on arrival | at least 7 | `false_outcome` and six others |
+| A reused `stream_id` | at least 6 | `no_progress` |
+| `not_delivered` after transmission | 4 | `false_not_delivered` |
+| The sender is not told of lost receipts | 3 | `unreported_receipt_loss` |
+| Confirmation before the receipt is stored | 1 | `false_receipts_lost` |
+| A recovered message is not flagged | 1 | `unflagged_repeat` |
+| An expired lease skips the store | 1 | `unflagged_repeat` |
+| A forgotten verdict becomes `delivered` | 0; 1 of the next 16 | `false_outcome` |
+
+So eight seeds are a smoke test, and a claim needs about a hundred.
+
+## What it found
+
+The first long run, seeds 0 to 95, failed 26 times, all on odd seeds and for two causes.
+
+**A database rolled back under a running receiver was not reported (P5; fixed).** `storage.md` said
+that a failover to an asynchronous replica counts as an old disk. But positions were compared only
+on attach, and before that the next compaction wrote the receiver's in-memory summary over the gap.
+Delivered messages had lost their rows, and no evidence was left. The simulator and the Spin model
+restart the receiver with each old disk, so they could not see it. Options:
+
+- Reattach every sender after any storage failure: prompt, but each brief outage would reconnect the
+  whole fleet and flag its messages. Not built.
+- Raise the epoch from the store: needs no change in the core, but `consume()` checks no epoch.
+- Check inside the compaction's transaction: a receiver paused between the two round trips would
+  hold row locks against its standby.
+- Chosen: the SQL stores read the stream's ranges first, on the same connection, and refuse a summary
+  that they do not cover. The receiver ends those sessions, and the attach reports the ranges. It costs
+  one more round trip per batch with a compaction, which was not timed. The report can wait for the
+  stream's next 128 receipts, and is missed if an in-memory outbox restarts before then.
+
+**Two running copies of an outbox cause unflagged repeats (P3; documented, not fixed).** The original
+has never transmitted a message, so it does not flag it, but the copy has given it to a receiver that
+then crashed, or to a standby. With a standby there is a second cause: the lease is per sender name,
+so one copy keeps it alive for the other's queued messages (seed 79). The two copies also fence each
+other in turn. No transaction took effect twice. A fix would flag every message that was stored
+before a session began, and read the store before every hand-over. `simulator.md` knew of the limit,
+while `guarantees.md` promised the opposite; it now states it. The checker exempts only messages of
+copies that ran at the same time, and never from `second_effect`.
+
+Reading the code found three more places where a document promised too much. All are now stated, and
+none was reproduced here:
+
+- A backup older than 64 streams can take effect twice, even with receipts in the transaction.
+- Two receivers behind `addresses`, and not under `standbys`, have no lease.
+- `send` can return `closed` for a message that was accepted.
+
+Wrong guesses: three reports of unreported loss after the fix were the checker's. It assumed that a
+verdict journaled before a rollback was stored before it, but a running receiver retries. Two runs
+lost a stopped process to a SIGHUP when the shell that had started them ended.
+
+## Review of changed fault tests
+
+| Commit | Change | As strict as the promise? |
+| --- | --- | --- |
+| 8fbd447, 12bb5bd, fa2ddd2 | The oracle exempts running clones | No: weaker than P3 as it was written. It matches the limit now in `guarantees.md`, but with a standby, or once an aggregator has ever closed, it covers a cloned message for the rest of the run. |
+| 12bb5bd | A second effect and `receipts_lost` pass after 64 starts and a rollback | No: weaker than P3's exactly once. It matches the limit now stated, and applies to the whole name, not only to evicted streams. |
+| 12bb5bd | Liveness: from all work within 60 s to no 60 s without an outcome | Yes for P8, which names no time, but looser than before: one outcome a minute passes. |
+| 12bb5bd, 8fbd447 | A greedy sender is restarted; its refused packets may be uncounted | Yes: nothing is promised to a sender that breaks the protocol. |
+| 1ccbe2b | With a standby, a released message whose sender no longer has it may be overtaken | Nearly: that message never comes again, which `release()` does not mention. |
+| 8ab72d2 | A clone may hear `receipts_lost` for the original | Yes: one sending application is told. |
+| 36dbe34 | No report is due when a store gets a copy of a copy | Weaker, in that case only. |
+| fd8e1f1 | Weights measured after 500 ms; rate cap in wire bytes, goodput bound 225 lowered to 200 | Wire bytes are right. The rest was looser, and the original assertions pass today, so they are back beside the new ones. |
+| c5dc8c9 | The send buffer is measured after polling | Yes, except for an excess that ends within one poll. |
+| 834762b | A hand-over has its batch's time | Yes. |
+| 5ca8e2c | 60 senders for 600 under sanitizers | Yes: the release build keeps 600, and 60 exceed the budget 7 times. |
+| 88f9318, bc4bc3c | Exact credit comparison; a larger message in the clone test | Stricter. |
+
+`lab/check` had not changed since it was added.
+
+## Results
+
+Each run has 10 episodes unless stated. The machine's load average was 100 to 400 on 32 cores.
+
+| Commit | Build | Seeds | Messages | Result |
+| --- | --- | --- | --- | --- |
+| Before the fix | release | 0 to 95 | 2,374,593 | 26 failed, as above |
+| ace8938 | ASan and UBSan | 2000 to 2007, 6 episodes | 95,794 | All passed |
+| ace8938 | TSan | 2000 to 2007, 6 episodes | 82,757 | All passed |
+| a5f8cab | release | 0 to 127 | 3,442,290 | 125 passed; the other three were the harness's errors |
+
+In seeds 46 and 79, libpq printed a notice from the audit's own connection into the journal. In seed
+72, 189 consumed messages ended as `unknown`: the gateway's disk was full when it heard their
+outcomes, the receiver then lost its in-memory receipts, and the gateway was killed. `guarantees.md`
+allows that, so `early_outcome` now accepts `unknown` for a settled message that was reported in
+`receipts_lost` and then recovered. The simulator's oracle has the same rule, in a wider form. This
+change and the two above to the audit's checker have had no second reader.
