@@ -74,8 +74,8 @@ class Database:
 
     def start_server(self) -> None:
         if not any((self.directory / "receipts").iterdir()):
-            options = ("--username=audit", "--auth=trust", "--no-locale", "--no-sync")
-            assert self._start_program("initdb", *options, "--wal-segsize=1").wait() == 0
+            init_options = ("--username=audit", "--auth=trust", "--no-locale", "--no-sync")
+            assert self._start_program("initdb", *init_options, "--wal-segsize=1").wait() == 0
         options = (
             "-k",
             str(self.directory),
