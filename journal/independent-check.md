@@ -134,10 +134,15 @@ Each run has 10 episodes unless stated. The machine's load average was 100 to 40
 | ace8938 | ASan and UBSan | 2000 to 2007, 6 episodes | 95,794 | All passed |
 | ace8938 | TSan | 2000 to 2007, 6 episodes | 82,757 | All passed |
 | a5f8cab | release | 0 to 127 | 3,442,290 | 125 passed; the other three were the harness's errors |
+| 5d1c301, the final check | release | 200 to 295 | 2,123,802 | 95 passed; the other was the checker's error |
 
 In seeds 46 and 79, libpq printed a notice from the audit's own connection into the journal. In seed
 72, 189 consumed messages ended as `unknown`: the gateway's disk was full when it heard their
 outcomes, the receiver then lost its in-memory receipts, and the gateway was killed. `guarantees.md`
 allows that, so `early_outcome` now accepts `unknown` for a settled message that was reported in
-`receipts_lost` and then recovered. The simulator's oracle has the same rule, in a wider form. This
-change and the two above to the audit's checker have had no second reader.
+`receipts_lost` and then recovered. The simulator's oracle has the same rule, in a wider form.
+
+The final check applied 3,451 faults. In seed 251 the checker expected a second report for 154
+messages whose loss both ends had already been told of, because an older outbox had come back in
+between. It now counts acknowledged ranges as stored, and the recorded journal passes; the seed was
+not run again. These corrections to the audit's own checker have had no second reader.

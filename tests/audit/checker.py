@@ -332,6 +332,9 @@ class Checker:
         self.due_lost_reports -= {(process.role, tag) for tag in tags}
         if process.role == "gateway":
             process.disk.confirmed_tags.difference_update(tags)
+        else:
+            # The acknowledgement of the report stores `forgotten` receipts for them.
+            process.disk.settled_tags.update(tags)
 
     def handle_outbox_behind(self, record: Record) -> None:
         process = self.processes[record.pid]
