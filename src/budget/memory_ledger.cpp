@@ -3,6 +3,8 @@
 namespace pullwire {
 namespace {
 
+/// How long after a lag the senders are taken to have a backlog.
+constexpr Duration kCatchUpTime = 6s;
 constexpr Duration kUpdateInterval = 10ms;
 constexpr Duration kRateTimeConstant = 300ms;
 /// An application lags when its queue has not been empty for this long and is half the target.
@@ -41,7 +43,8 @@ bool MemoryLedger::try_reserve_unscheduled(std::uint64_t bytes) {
 }
 
 bool MemoryLedger::try_reserve_scheduled(std::uint64_t bytes) {
-  return unfetched_bytes_ < unfetched_limit_ && try_reserve(bytes, 0);
+  return unfetched_bytes_ < std::min(unfetched_limit_.load(), backlog_limit_.load()) &&
+         try_reserve(bytes, 0);
 }
 
 void MemoryLedger::release_incomplete(std::uint64_t bytes) {
@@ -84,6 +87,11 @@ void MemoryLedger::update_consumption(Instant now) {
   const bool is_lagging =
       now > empty_time_ + kLagTime && (unfetched_limit_ != UINT64_MAX || queued_bytes_ > limit / 2);
   unfetched_limit_ = is_lagging ? limit : UINT64_MAX;
+  // The senders' backlog would fill the budget, and a full budget fragments the buffer arena.
+  if (is_lagging) {
+    catch_up_end_time_ = now + kCatchUpTime;
+  }
+  backlog_limit_ = now < catch_up_end_time_ ? budget_ / 4 * 3 : UINT64_MAX;
 }
 
 }  // namespace pullwire

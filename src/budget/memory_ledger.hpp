@@ -76,6 +76,8 @@ class MemoryLedger {
   /// Incomplete and queued bytes, and their bound while the application lags.
   std::atomic<std::uint64_t> unfetched_bytes_ = 0;
   std::atomic<std::uint64_t> unfetched_limit_ = UINT64_MAX;
+  /// A further bound on them, which lasts until the senders have caught up.
+  std::atomic<std::uint64_t> backlog_limit_ = UINT64_MAX;
   std::atomic<std::uint64_t> queued_bytes_ = 0;
   /// Since the last update.
   std::atomic<std::uint64_t> fetched_bytes_ = 0;
@@ -83,6 +85,7 @@ class MemoryLedger {
   double fetch_rate_ = 0;
   Instant update_time_;
   Instant empty_time_;
+  Instant catch_up_end_time_;
 };
 
 }  // namespace pullwire

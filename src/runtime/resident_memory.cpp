@@ -15,7 +15,7 @@ void ResidentMemory::expect_usage(std::uint64_t size) {
 
 bool ResidentMemory::needs_growth() const {
   const std::uint64_t limit = memory_.get_resident_limit();
-  return limit < memory_.get_budget() + untouched_allowance_ &&
+  return limit < memory_.get_budget() &&
          std::max({2 * memory_.get_reserved(), memory_.get_refused_usage(),
                    expected_usage_.load()}) > limit;
 }
@@ -32,7 +32,7 @@ void ResidentMemory::grow_limit() {
   };
   // Small messages take no space in the arena, so its free space may already allow more.
   const std::uint64_t limit = memory_.get_resident_limit();
-  if (get_usable_bytes() < limit + limit / 8) {
+  if (get_usable_bytes() < std::min(limit + limit / 8, memory_.get_budget())) {
     arena_.add_resident_region();
   }
   memory_.set_resident_limit(std::max(limit, get_usable_bytes()));
