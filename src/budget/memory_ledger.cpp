@@ -43,8 +43,7 @@ bool MemoryLedger::try_reserve_unscheduled(std::uint64_t bytes) {
 }
 
 bool MemoryLedger::try_reserve_scheduled(std::uint64_t bytes) {
-  return unfetched_bytes_ < std::min(unfetched_limit_.load(), backlog_limit_.load()) &&
-         try_reserve(bytes, 0);
+  return unfetched_bytes_ < unfetched_limit_ && reserved_ < backlog_limit_ && try_reserve(bytes, 0);
 }
 
 void MemoryLedger::release_incomplete(std::uint64_t bytes) {
@@ -87,11 +86,21 @@ void MemoryLedger::update_consumption(Instant now) {
   const bool is_lagging =
       now > empty_time_ + kLagTime && (unfetched_limit_ != UINT64_MAX || queued_bytes_ > limit / 2);
   unfetched_limit_ = is_lagging ? limit : UINT64_MAX;
-  // The senders' backlog would fill the budget, and a full budget fragments the buffer arena.
-  if (is_lagging) {
+  update_backlog_limit(now);
+}
+
+void MemoryLedger::update_backlog_limit(Instant now) {
+  // An application may also lag by holding what it has fetched.
+  if (reserved_ + queued_bytes_ > unfetched_bytes_ + budget_ / 2) {
     catch_up_end_time_ = now + kCatchUpTime;
   }
-  backlog_limit_ = now < catch_up_end_time_ ? budget_ / 4 * 3 : UINT64_MAX;
+  if (has_settled_.exchange(false)) {
+    settle_time_ = now;
+  }
+  // The senders' backlog would fill the budget, and a full budget fragments the buffer arena.
+  // An application that has stopped settling may be waiting for more, and gets all of it.
+  const bool is_limited = now < catch_up_end_time_ && now < settle_time_ + kTargetBacklog;
+  backlog_limit_ = is_limited ? budget_ / 4 * 3 : UINT64_MAX;
 }
 
 }  // namespace pullwire

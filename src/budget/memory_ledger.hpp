@@ -48,7 +48,10 @@ class MemoryLedger {
   /// Returns the reservation of a message that was not completed.
   void release_incomplete(std::uint64_t bytes);
   /// Returns the reservation of a message that left the delivery queue.
-  void release_fetched(std::uint64_t bytes) { reserved_ -= bytes; }
+  void release_fetched(std::uint64_t bytes) {
+    reserved_ -= bytes;
+    has_settled_.store(true, std::memory_order_relaxed);
+  }
 
   /// Senders that need seconds for a message share half of the budget.
   bool try_reserve_slow(Instant now, Instant wait_start, std::uint64_t bytes) {
@@ -64,6 +67,7 @@ class MemoryLedger {
 
  private:
   bool try_reserve(std::uint64_t bytes, std::uint64_t headroom);
+  void update_backlog_limit(Instant now);
 
   std::atomic<std::uint64_t> budget_;
   std::atomic<std::uint64_t> resident_limit_ = UINT64_MAX;
@@ -76,7 +80,7 @@ class MemoryLedger {
   /// Incomplete and queued bytes, and their bound while the application lags.
   std::atomic<std::uint64_t> unfetched_bytes_ = 0;
   std::atomic<std::uint64_t> unfetched_limit_ = UINT64_MAX;
-  /// A further bound on them, which lasts until the senders have caught up.
+  /// A bound on `reserved_` from a lag until the senders have caught up.
   std::atomic<std::uint64_t> backlog_limit_ = UINT64_MAX;
   std::atomic<std::uint64_t> queued_bytes_ = 0;
   /// Since the last update.
@@ -86,6 +90,8 @@ class MemoryLedger {
   Instant update_time_;
   Instant empty_time_;
   Instant catch_up_end_time_;
+  Instant settle_time_;
+  std::atomic<bool> has_settled_ = false;
 };
 
 }  // namespace pullwire

@@ -124,5 +124,17 @@ TEST(MemoryLedgerTest, LaggingApplicationClosesAdmissionUntilItsQueueEmpties) {
   EXPECT_TRUE(memory.has_spare_memory());
 }
 
+TEST(MemoryLedgerTest, LastQuarterIsAdmittedOnlyOnceALaggingApplicationStopsSettling) {
+  MemoryLedger memory(100_MiB, 4_MiB);
+  ASSERT_TRUE(memory.try_reserve_scheduled(81_MiB));
+  memory.count_queued(81_MiB, false);
+  memory.count_fetched(81_MiB);
+  memory.release_fetched(1_MiB);
+  memory.update_consumption(kStart);
+  EXPECT_FALSE(memory.try_reserve_scheduled(1_MiB));
+  memory.update_consumption(kStart + 1s);
+  EXPECT_TRUE(memory.try_reserve_scheduled(20_MiB));
+}
+
 }  // namespace
 }  // namespace pullwire
