@@ -26,3 +26,24 @@ Result on an idle machine, alternating with the baseline, seed 1:
 The baseline differs in more than this change. The cost: the arena keeps what it has touched, up to the
 budget. `slow-consumer` then had an RSS of 291 MiB, as buffers up to 32 KiB came from the heap on top of a full
 arena. Only those up to 8 KiB do now.
+
+## RSS under a slow consumer
+
+That did not help: RSS was still 294 to 305 MiB for a budget of 128. `smaps` showed 160 MiB of arena, 60 of heap
+and up to 30 of the lab's own ledger. The last 50 MiB came in the catch-up, when the whole budget held large
+partial messages and fragmented the arena.
+
+First attempt (no effect): limit queued and incomplete bytes to three quarters of the budget while the delivery
+queue is long. The lab's application fetches at once and holds the messages, so its queue is never long. Now
+what the application holds counts too, and the limit lifts if it stops settling, since it may be waiting for more.
+
+`slow-consumer` at `a508cf7`, 32 vCPUs, all runs valid:
+
+| Seed | RSS | Unconsumed | Fewest taken in a second, 5 to 14 | Longest gap | Drops |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 251.9 MiB | 104 MiB | 27,996 | 764 ms | 0.02% |
+| 2 | 252.0 MiB | 106 MiB | 27,997 | 587 ms | 0.01% |
+| 3 | 294.0 MiB | 128 MiB | 27,988 | 1,549 ms | 1.7% |
+
+During seed 3 the machine was disturbed: the runs right after it were invalid for TCP as well. A receiver that is
+short of CPU fills its budget with partial messages, which this limit does not cover.
