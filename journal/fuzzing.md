@@ -33,3 +33,7 @@ on an acknowledged outcome index, and without the bound on an outcome's range, `
 
 **What they missed.** Every resource exhaustion in hostile-senders.md. Those take thousands of
 packets and break no invariant; reading the code and scripting the abuse found them.
+
+**Later runs**, on `0d9684a`, found nothing either: `receiver` on three cores and `sender` on two for about 11
+minutes (90,000 and 73,000 executions), and `file_part` for that time on one core and then for 340 s on eight,
+which brings it to about an hour of CPU (90 million executions in these two runs).

@@ -146,3 +146,6 @@ The final check applied 3,451 faults. In seed 251 the checker expected a second 
 messages whose loss both ends had already been told of, because an older outbox had come back in
 between. It now counts acknowledged ranges as stored, and the recorded journal passes; the seed was
 not run again. These corrections to the audit's own checker have had no second reader.
+
+Two changes to memory admission followed. On `a508cf7`, the last change to the library, seeds 400 to 431
+(1,098,467 messages) passed with the same checker.
