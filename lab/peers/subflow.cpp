@@ -104,8 +104,10 @@ void Subflow::refresh_state(Instant now) {
   }
   transmitted_offset_ =
       stream_->get_output_offset() - stream_->get_pending_size() - state_.unsent_bytes;
-  while (!sent_chunks_.empty() && has_acknowledged(sent_chunks_.front())) {
-    sent_chunks_.pop_front();
+  for (std::deque<SentChunk>* chunks : {&overdue_chunks_, &sent_chunks_}) {
+    while (!chunks->empty() && has_acknowledged(chunks->front())) {
+      chunks->pop_front();
+    }
   }
 }
 
@@ -123,7 +125,7 @@ Duration Subflow::estimate_departure(std::uint64_t size) const {
 }
 
 Duration Subflow::estimate_arrival(std::uint64_t size, Instant now) const {
-  const Duration stall = is_stalled() ? now - overdue_chunk_.departure : Duration::zero();
+  const Duration stall = is_stalled() ? now - overdue_chunks_.front().departure : Duration::zero();
   return stall + estimate_departure(size) + state_.round_trip_time / 2;
 }
 

@@ -69,10 +69,8 @@ class Subflow {
     return chunk.end_offset <= state_.acknowledged_bytes;
   }
   /// The subflow is stalled until TCP acknowledges `chunk`.
-  void mark_overdue(const SentChunk& chunk) {
-    overdue_chunk_ = is_stalled() ? overdue_chunk_ : chunk;
-  }
-  bool is_stalled() const { return !has_acknowledged(overdue_chunk_); }
+  void mark_overdue(const SentChunk& chunk) { overdue_chunks_.push_back(chunk); }
+  bool is_stalled() const { return !overdue_chunks_.empty(); }
   bool is_backup() const { return config_.is_backup; }
 
  private:
@@ -86,7 +84,7 @@ class Subflow {
   Instant next_restart_time_;
   /// The stream offset up to which TCP had transmitted at `refresh_state`.
   std::uint64_t transmitted_offset_ = 0;
-  SentChunk overdue_chunk_;
+  std::deque<SentChunk> overdue_chunks_;
   std::deque<SentChunk> sent_chunks_;
 };
 

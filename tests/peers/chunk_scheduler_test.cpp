@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <limits>
 #include <set>
 
 #include "crypto/certificate_authority.hpp"
@@ -97,6 +98,21 @@ TEST_F(ChunkSchedulerTest, ReinjectsTheChunksOfAStalledSubflow) {
            offsets_.size() + unread_bytes / kMaxRecordSize >= kChunkCount;
   });
   EXPECT_EQ(streams_.size(), 2) << "the chunks were resent after a reconnect, not reinjected";
+}
+
+TEST_F(ChunkSchedulerTest, StaysStalledWhileAnyOverdueChunkIsUnacknowledged) {
+  Subflow& subflow = scheduler_->get_subflows().front();
+  const ChunkHeader header = scheduler_->get_queue().peek_chunk().value();
+  subflow.write_chunk(header, scheduler_->get_queue().get_bytes(header));
+  subflow.track_chunk(header, now_);
+  const SentChunk first_chunk = subflow.get_sent_chunks().back();
+  subflow.mark_overdue(first_chunk);
+  subflow.mark_overdue({.end_offset = std::numeric_limits<std::uint64_t>::max()});
+  exchange_until([&] {
+    subflow.refresh_state(now_);
+    return subflow.has_acknowledged(first_chunk);
+  });
+  EXPECT_TRUE(subflow.is_stalled());
 }
 
 TEST_F(ChunkSchedulerTest, ReconnectsAndResendsAfterAReset) {
