@@ -135,6 +135,77 @@ void read_outcomes(ByteReader& reader, OutcomesFrame& frame) {
   }
 }
 
+// Both overloads return false for a `type` that is not specific to their direction.
+bool read_frame(ByteReader& reader, FrameType type, SenderPacket& packet) {
+  if (const auto bits = static_cast<std::uint8_t>(type);
+      FrameType(bits & kDataTypeMask) == FrameType::data) {
+    read_data(reader, bits, packet.data.emplace_back());
+    return true;
+  }
+  switch (type) {
+    case FrameType::padding:
+      reader.read_bytes(reader.get_remaining());
+      return true;
+    case FrameType::ping:
+      packet.has_ping = true;
+      return true;
+    case FrameType::status:
+      read_status(reader, packet.status.emplace());
+      return true;
+    case FrameType::spend:
+      packet.truncated_spend = reader.read_fixed<std::uint32_t>();
+      return true;
+    case FrameType::write_off:
+      packet.write_offs.push_back({read_path_index(reader), reader.read_varint(kMaxCounter)});
+      return true;
+    case FrameType::waiting:
+      read_waiting(reader, packet.waiting);
+      return true;
+    case FrameType::path_response:
+      packet.path_response = reader.read_fixed<std::uint64_t>();
+      return true;
+    default:
+      return false;
+  }
+}
+
+bool read_frame(ByteReader& reader, FrameType type, ReceiverPacket& packet) {
+  switch (type) {
+    case FrameType::window:
+      read_window(reader, packet.window.emplace());
+      return true;
+    case FrameType::ack:
+      read_ack(reader, packet.acks.emplace_back());
+      return true;
+    case FrameType::outcomes:
+      read_outcomes(reader, packet.outcomes);
+      return true;
+    case FrameType::trimmed:
+      packet.trimmed.push_back({read_path_index(reader), reader.read_fixed<std::uint32_t>()});
+      return true;
+    case FrameType::path_challenge:
+      packet.path_challenge = reader.read_fixed<std::uint64_t>();
+      return true;
+    default:
+      return false;
+  }
+}
+
+template <typename Packet>
+bool read_frames(std::span<const std::byte> body, Packet& packet) {
+  packet.close.reset();
+  ByteReader reader(body);
+  while (reader.get_remaining() != 0) {
+    const auto type = reader.read_fixed<FrameType>();
+    if (type == FrameType::close) {
+      packet.close = read_close(reader);
+    } else if (!read_frame(reader, type, packet)) {
+      return false;
+    }
+  }
+  return reader.is_valid();
+}
+
 }  // namespace
 
 bool parse_packet(std::span<const std::byte> body, SenderPacket& packet) {
@@ -145,44 +216,7 @@ bool parse_packet(std::span<const std::byte> body, SenderPacket& packet) {
   packet.write_offs.clear();
   packet.has_ping = false;
   packet.path_response.reset();
-  packet.close.reset();
-  ByteReader reader(body);
-  while (reader.get_remaining() != 0) {
-    const auto type = reader.read_fixed<std::uint8_t>();
-    if (FrameType(type & kDataTypeMask) == FrameType::data) {
-      read_data(reader, type, packet.data.emplace_back());
-      continue;
-    }
-    switch (FrameType(type)) {
-      case FrameType::padding:
-        reader.read_bytes(reader.get_remaining());
-        break;
-      case FrameType::ping:
-        packet.has_ping = true;
-        break;
-      case FrameType::status:
-        read_status(reader, packet.status.emplace());
-        break;
-      case FrameType::spend:
-        packet.truncated_spend = reader.read_fixed<std::uint32_t>();
-        break;
-      case FrameType::write_off:
-        packet.write_offs.push_back({read_path_index(reader), reader.read_varint(kMaxCounter)});
-        break;
-      case FrameType::waiting:
-        read_waiting(reader, packet.waiting);
-        break;
-      case FrameType::path_response:
-        packet.path_response = reader.read_fixed<std::uint64_t>();
-        break;
-      case FrameType::close:
-        packet.close = read_close(reader);
-        break;
-      default:
-        return false;
-    }
-  }
-  return reader.is_valid() && (packet.data.empty() || packet.truncated_spend);
+  return read_frames(body, packet) && (packet.data.empty() || packet.truncated_spend);
 }
 
 bool parse_packet(std::span<const std::byte> body, ReceiverPacket& packet) {
@@ -191,34 +225,8 @@ bool parse_packet(std::span<const std::byte> body, ReceiverPacket& packet) {
   packet.outcomes.runs.clear();
   packet.trimmed.clear();
   packet.path_challenge.reset();
-  packet.close.reset();
-  ByteReader reader(body);
-  while (reader.get_remaining() != 0) {
-    switch (reader.read_fixed<FrameType>()) {
-      case FrameType::window:
-        read_window(reader, packet.window.emplace());
-        break;
-      case FrameType::ack:
-        read_ack(reader, packet.acks.emplace_back());
-        break;
-      case FrameType::outcomes:
-        read_outcomes(reader, packet.outcomes);
-        break;
-      case FrameType::trimmed:
-        packet.trimmed.push_back({read_path_index(reader), reader.read_fixed<std::uint32_t>()});
-        break;
-      case FrameType::path_challenge:
-        packet.path_challenge = reader.read_fixed<std::uint64_t>();
-        break;
-      case FrameType::close:
-        packet.close = read_close(reader);
-        break;
-      default:
-        return false;
-    }
-  }
   // An ack is valid only under the window epoch that accompanies it.
-  return reader.is_valid() && (packet.acks.empty() || packet.window);
+  return read_frames(body, packet) && (packet.acks.empty() || packet.window);
 }
 
 std::size_t get_header_size(const DataFrame& frame) {
