@@ -81,6 +81,14 @@ void add_simulate_command(CLI::App& app, int& exit_status) {
       ->capture_default_str();
   command->add_option("--standing-credit", deployment.standing_credit,
                       "Bytes; ReceiverOptions::standing_credit");
+  command
+      ->add_option_function<std::uint32_t>(
+          "--packet-cost",
+          [&model = arguments->options.host_model](std::uint32_t nanoseconds) {
+            model.packet_cost = Duration(nanoseconds);
+          },
+          "Nanoseconds that an I/O thread needs per received packet; default 0")
+      ->check(CLI::Range(0, 10'000'000));
   command->add_flag("--ipv6", deployment.uses_ipv6, "Use IPv6 addresses");
   add_hostile_options(*command, arguments->options.hostile_sender);
   add_trace_option(*command, arguments->options.trace_level);

@@ -25,6 +25,9 @@ struct HostModel {
   /// The shortest time between two iterations of a thread.
   Duration sender_tick = 50us;
   Duration receiver_tick = 250us;
+  /// The CPU time that a receiver's I/O thread needs per datagram read. A send takes three times
+  /// as long.
+  Duration packet_cost{};
   /// From the start of a store call until its effect, and again until its return.
   DurationRange disk_delay{200us, 600us};
   /// The same for a store that is in memory.

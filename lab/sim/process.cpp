@@ -39,11 +39,17 @@ void Process::post(Duration delay, Callback callback) {
 
 void Thread::wake_at(Instant time) {
   EventLoop& loop = process_.get_loop();
-  deadline_ = std::min(deadline_, std::max({time, last_iteration_ + tick_, loop.get_time()}));
+  deadline_ = std::max(
+      {std::min(deadline_, time), last_iteration_ + tick_, busy_end_time_, loop.get_time()});
   if (deadline_ < (timers_.empty() ? kNever : timers_.back())) {
     timers_.push_back(deadline_);
     loop.schedule_at(deadline_, [this] { handle_timer(); });
   }
+}
+
+void Thread::spend_cpu_time(Duration duration) {
+  busy_end_time_ = last_iteration_ + duration;
+  wake_at(deadline_);
 }
 
 void Thread::handle_timer() {
@@ -70,11 +76,26 @@ void Socket::push_packet(Packet* packet) {
   packets_.insert(position, packet);
 }
 
-void Socket::clear() {
-  for (Packet* packet : packets_) {
-    pool_.recycle_packet(packet);
+void Socket::buffer_arrivals(Instant now) {
+  for (; !packets_.empty() && packets_.front()->arrival <= now; packets_.pop_front()) {
+    Packet* packet = packets_.front();
+    if (buffered_size_ + packet->bytes.size() <= capacity_) {
+      buffered_size_ += packet->bytes.size();
+      buffered_packets_.push_back(packet);
+    } else {
+      ++drop_count_;
+      pool_.recycle_packet(packet);
+    }
   }
-  packets_.clear();
+}
+
+void Socket::clear() {
+  for (std::deque<Packet*>* packets : {&packets_, &buffered_packets_}) {
+    for (Packet* packet : std::exchange(*packets, {})) {
+      pool_.recycle_packet(packet);
+    }
+  }
+  buffered_size_ = 0;
 }
 
 }  // namespace pullwire::sim

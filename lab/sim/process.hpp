@@ -57,6 +57,8 @@ class Thread {
   void wake() { wake_at(process_.get_loop().get_time()); }
   /// `time` is global.
   void wake_at(Instant time);
+  /// Called during an iteration; the next one starts no sooner than `duration` after it.
+  void spend_cpu_time(Duration duration);
 
  private:
   void handle_timer();
@@ -65,6 +67,7 @@ class Thread {
   Duration tick_;
   std::function<Instant()> iterate_;
   Instant last_iteration_;
+  Instant busy_end_time_;
   Instant deadline_ = kNever;
   /// The times of this thread's events in the loop, descending. Events cannot be cancelled, so one
   /// is added only for a deadline before all the others.
@@ -78,41 +81,47 @@ class Socket {
   Socket(PacketPool& pool, std::uint64_t capacity) : pool_(pool), capacity_(capacity) {}
 
   void push_packet(Packet* packet);
-  /// Returns the global time of the next arrival.
-  Instant get_next_arrival() const { return packets_.empty() ? kNever : packets_.front()->arrival; }
+  /// Returns the global arrival time of the next packet to read.
+  Instant get_next_arrival() const {
+    const std::deque<Packet*>& packets = buffered_packets_.empty() ? packets_ : buffered_packets_;
+    return packets.empty() ? kNever : packets.front()->arrival;
+  }
   void clear();
   std::uint64_t get_drop_count() const { return drop_count_; }
 
-  /// Passes `handle_packet` what has arrived by `now`, except what overflowed since the last call.
+  /// Passes `handle_packet` up to `max_count` of the packets that have arrived by `now`, and
+  /// returns their number. A packet that arrived at a full buffer is dropped.
   template <typename Handler>
-  void read_packets(Instant now, Handler handle_packet) {
-    std::uint64_t buffered_size = 0;
-    while (get_next_arrival() <= now) {
-      Packet* packet = packets_.front();
-      packets_.pop_front();
+  std::size_t read_packets(Instant now, Handler handle_packet, std::size_t max_count = SIZE_MAX) {
+    buffer_arrivals(now);
+    std::size_t count = 0;
+    for (; count < max_count && !buffered_packets_.empty(); ++count) {
+      Packet* packet = buffered_packets_.front();
+      buffered_packets_.pop_front();
       // A packet has left the CPU's cache by the time it arrives.
-      if (packets_.size() > 1) {
-        __builtin_prefetch(packets_[1]);
-        for (std::size_t offset = 0; offset < packets_[0]->bytes.size(); offset += 64) {
-          __builtin_prefetch(&packets_[0]->bytes[offset]);
+      if (!buffered_packets_.empty()) {
+        const std::vector<std::byte>& next_bytes = buffered_packets_.front()->bytes;
+        for (std::size_t offset = 0; offset < next_bytes.size(); offset += 64) {
+          __builtin_prefetch(&next_bytes[offset]);
         }
       }
-      buffered_size += packet->bytes.size();
-      if (buffered_size <= capacity_) {
-        handle_packet(*packet);
-      } else {
-        ++drop_count_;
-      }
+      buffered_size_ -= packet->bytes.size();
+      handle_packet(*packet);
       pool_.recycle_packet(packet);
     }
+    return count;
   }
 
  private:
+  void buffer_arrivals(Instant now);
+
   PacketPool& pool_;
   std::uint64_t capacity_;
   std::uint64_t drop_count_ = 0;
-  /// Sorted by arrival.
+  /// The packets on the last link, sorted by arrival.
   std::deque<Packet*> packets_;
+  std::deque<Packet*> buffered_packets_;
+  std::uint64_t buffered_size_ = 0;
 };
 
 }  // namespace pullwire::sim

@@ -13,6 +13,9 @@ namespace {
 
 constexpr std::uint64_t kHandshakeSocketBuffer = 4_MiB;
 constexpr Duration kApplicationTick = 20us;
+/// An I/O thread with a CPU cost reads for this long before it sends.
+constexpr Duration kMaxReadTime = 500us;
+constexpr std::size_t kSendCostFactor = 3;
 constexpr Duration kStoreRetryDelay = 50ms;
 constexpr Duration kDrainPollInterval = 5ms;
 
@@ -282,18 +285,24 @@ Instant ReceiverHost::run_shard_iteration(std::uint32_t index) {
   IoThread& io = shard_threads_[index];
   ReceiverShard& shard = instance_->core.get_shard(index);
   TransmitQueue& queue = environment_.get_fabric().get_transmit_queue();
-  io.socket.read_packets(environment_.get_loop().get_time(), [&](Packet& packet) {
+  const auto handle_packet = [&](Packet& packet) {
     const std::uint64_t previous_count = count_valid_packets(now, shard);
     shard.handle_datagram(now, make_datagram(packet), queue);
     if (count_valid_packets(now, shard) != previous_count) {
       instance_->audit.record_arrival(packet);
     }
-  });
+  };
+  const Duration packet_cost = environment_.get_host_model().packet_cost;
+  const std::size_t read_count =
+      io.socket.read_packets(environment_.get_loop().get_time(), handle_packet,
+                             packet_cost == 0s ? SIZE_MAX : 1 + kMaxReadTime / packet_cost);
   io.thread.wake_at(io.socket.get_next_arrival());
   if (!io.settlements.empty()) {
     shard.handle_settlements(now, io.settlements);
   }
   const Instant deadline = shard.poll_transmit(now, queue);
+  io.thread.spend_cpu_time(packet_cost *
+                           (read_count + kSendCostFactor * queue.get_transmits().size()));
   flush_transmit_queue();
   start_receipt_commit(index);
   forward_shard_output(shard);
