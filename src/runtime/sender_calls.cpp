@@ -38,6 +38,7 @@ Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) {
     connections_.push_back({.name = options.name});
     resolver_.add_connection(parsed->endpoints);
     // The handshake's public-key work is left to the I/O thread.
+    has_new_connection_ = true;
     poll_time_ = now;
     advance_timer();
   }

@@ -144,6 +144,7 @@ void SenderRuntime::read_sockets(SenderPoller::ReadySet ready) {
 
 void SenderRuntime::poll_core() {
   const Instant now = read_clock();
+  has_new_connection_ = false;
   poll_time_ = core_.poll_transmit(now, output_);
   if (unread_sockets_.any()) {
     poll_time_ = now;
@@ -195,7 +196,7 @@ void SenderRuntime::publish_event(Event event) {
 }
 
 void SenderRuntime::finish_update(Lock& lock) {
-  if (state_ < State::closed) {
+  if (state_ < State::closed && !has_new_connection_) {
     poll_core();
     advance_timer();
   } else {

@@ -127,6 +127,8 @@ class SenderRuntime {
   bool is_application_asleep_ = false;
   /// The earliest deadline of any `close` call.
   Instant drain_deadline_ = kNever;
+  /// A connection was added, and `poll_core` has not started its handshake yet.
+  bool has_new_connection_ = false;
   bool is_batch_out_ = false;
   Status commit_status_;
 
