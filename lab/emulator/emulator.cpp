@@ -9,6 +9,7 @@
 
 #include "lab/emulator/cpu_affinity.hpp"
 #include "lab/emulator/ingress_stage.hpp"
+#include "lab/load/thread_priority.hpp"
 
 namespace pullwire::lab {
 namespace {
@@ -53,10 +54,7 @@ void run_polling_threads(std::deque<Lane>& lanes, IngressStage& ingress,
 
 void run_sleeping_loop(std::deque<Lane>& lanes, IngressStage& ingress,
                        const EmulatorControl& control) {
-  // A thread that shares its CPU has to preempt on wake-up; a nice value does not ensure that.
-  // The call needs CAP_SYS_NICE. Without it, the measured lateness shows the effect.
-  const sched_param lowest_priority{.sched_priority = 1};
-  ::sched_setscheduler(0, SCHED_FIFO, &lowest_priority);
+  set_real_time_priority(kEmulatorPriority);
   ::prctl(PR_SET_TIMERSLACK, 1);
   std::vector<pollfd> inputs;
   inputs.reserve(lanes.size());

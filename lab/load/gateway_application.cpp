@@ -4,12 +4,16 @@
 #include <thread>
 
 #include "lab/load/message_flow.hpp"
+#include "lab/load/thread_priority.hpp"
 
 namespace pullwire::lab {
 namespace {
 
 /// The longest wait; it bounds the time to notice a stop request.
 constexpr Duration kMaxWait = 500ms;
+/// A payload is generated at most this long before it is due, so that after a burst the gateways do
+/// not all generate the next one while this one is in transit.
+constexpr Duration kPayloadLead = 2 * kMaxWait;
 /// The longest wait while the start time is unknown.
 constexpr Duration kStartPollInterval = RunControl::kMinStartNotice / 2;
 
@@ -44,6 +48,7 @@ class GatewayApplication final : public GatewayListener {
       if (is_finished_ && context_.get_launch().start_time) {
         break;
       }
+      raise_priority_for_burst(*next_time);
       poll_transport(get_timeout(*next_time));
     }
     return {};
@@ -70,8 +75,9 @@ class GatewayApplication final : public GatewayListener {
 
  private:
   void wait_for_start(const std::stop_token& stop) {
-    std::ranges::for_each(flows_, &MessageFlow::prepare_payload);
+    prepare_payloads(Duration::zero());
     context_.get_control().mark_gateway_ready(gateway_);
+    set_priority(kLoadGeneratorPriority);
     while (!stop.stop_requested() && context_.get_time() < Duration::zero()) {
       std::this_thread::sleep_for(get_timeout(Duration::zero()));
     }
@@ -86,9 +92,33 @@ class GatewayApplication final : public GatewayListener {
       }
       next_time = std::min(next_time, *flow_time);
     }
+    set_priority(kNormalPriority);
     transport_.flush_sends();
-    std::ranges::for_each(flows_, &MessageFlow::prepare_payload);
+    prepare_payloads(std::max(context_.get_time(), Duration::zero()));
     return next_time;
+  }
+
+  void prepare_payloads(Duration now) {
+    for (MessageFlow& flow : flows_) {
+      flow.prepare_payload(now + kPayloadLead);
+    }
+  }
+
+  /// The gateways share CPUs, and all wake at once for a burst. Each must submit its message before
+  /// the others' transports start to work on theirs.
+  void raise_priority_for_burst(Duration wake_time) {
+    if (std::ranges::any_of(context_.get_scenario().events, [&](const Event& event) {
+          return event.kind == EventKind::burst && event.at == wake_time &&
+                 wake_time - kMaxWait < context_.get_time();
+        })) {
+      set_priority(kLoadGeneratorPriority);
+    }
+  }
+
+  void set_priority(int priority) {
+    if (std::exchange(priority_, priority) != priority) {
+      set_real_time_priority(priority);
+    }
   }
 
   // A transport frees a message's buffer space when its outcome is ready to be polled, so a new
@@ -138,6 +168,7 @@ class GatewayApplication final : public GatewayListener {
   /// By aggregator.
   std::vector<MessageFlow> flows_;
   std::uint64_t published_count_ = 0;
+  int priority_ = kNormalPriority;
   bool is_finished_ = false;
 };
 

@@ -102,7 +102,7 @@ Result<Duration> MessageFlow::submit_due_messages(GatewayTransport& transport) {
     if (due > now) {
       return std::min(due, announce_due_messages(transport, now));
     }
-    prepare_payload();
+    prepare_payload(now);
     // Recorded first, so that a kill cannot leave a transmitted message unrecorded.
     record.record_acceptance(now.count());
     const Status status =
@@ -125,8 +125,9 @@ Result<Duration> MessageFlow::submit_due_messages(GatewayTransport& transport) {
   return Duration::max();
 }
 
-void MessageFlow::prepare_payload() {
-  if (!next_payload_.owner && next_index_ < records_.size()) {
+void MessageFlow::prepare_payload(Duration horizon) {
+  if (!next_payload_.owner && next_index_ < records_.size() &&
+      Duration(records_[next_index_].due_ns) <= horizon) {
     const SendRecord& record = records_[next_index_];
     next_payload_ = generate_payload(context_->get_scenario().seed, record.key, record.size);
   }

@@ -21,8 +21,8 @@ class MessageFlow {
   void resume_from(const OutboxContents& outbox);
   /// Announces and submits what is due, and returns when to call again.
   Result<Duration> submit_due_messages(GatewayTransport& transport);
-  /// Generates the next payload ahead of its due time.
-  void prepare_payload();
+  /// Generates the next payload if it is due by `horizon`.
+  void prepare_payload(Duration horizon);
 
   void handle_connected();
   void handle_outcome(std::uint64_t index, Outcome outcome);

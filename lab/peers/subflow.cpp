@@ -21,21 +21,14 @@ constexpr Duration kMinRestartInterval = 1s;
 
 }  // namespace
 
-Status Subflow::start_connection(Instant now) {
-  reconnect_time_ = now + kReconnectDelay;
-  auto socket = open_tcp_connection(config_.remote, config_.options);
-  if (!socket) {
-    return socket.error();
-  }
-  stream_ =
-      std::make_unique<TlsStream>(*std::move(socket), config_.credentials, config_.server_name);
-  return {};
-}
-
 bool Subflow::recover_connection(Instant now) {
   if (!stream_ && now >= reconnect_time_) {
     // A failure is retried after the same delay.
-    static_cast<void>(start_connection(now));
+    reconnect_time_ = now + kReconnectDelay;
+    if (auto socket = open_tcp_connection(config_.remote, config_.options)) {
+      stream_ =
+          std::make_unique<TlsStream>(*std::move(socket), config_.credentials, config_.server_name);
+    }
   }
   if (!stream_ || !stream_->has_failed()) {
     return false;

@@ -35,8 +35,7 @@ class Subflow {
  public:
   explicit Subflow(SubflowConfig config) : config_(std::move(config)) {}
 
-  Status start_connection(Instant now);
-  /// Drops a failed connection and connects again after a delay.
+  /// Connects, or drops a failed connection and connects again after a delay.
   /// Returns true if it dropped one that had been established.
   bool recover_connection(Instant now);
   /// Returns when to call `recover_connection`, or kNever.

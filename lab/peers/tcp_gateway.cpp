@@ -29,16 +29,8 @@ class TcpGateway final : public GatewayTransport {
   explicit TcpGateway(std::vector<ChunkScheduler> schedulers)
       : schedulers_(std::move(schedulers)), is_connected_(schedulers_.size()), scratch_(16_KiB) {}
 
-  Status connect_all() override {
-    for (ChunkScheduler& scheduler : schedulers_) {
-      for (Subflow& subflow : scheduler.get_subflows()) {
-        if (Status status = subflow.start_connection(read_clock()); !status) {
-          return status;
-        }
-      }
-    }
-    return {};
-  }
+  /// `flush_sends` opens the connections, as it does after a failure.
+  Status connect_all() override { return {}; }
 
   Status try_send(std::uint32_t aggregator, std::uint32_t index,
                   const SharedPayload& payload) override {
@@ -152,6 +144,10 @@ Result<ChunkScheduler> make_scheduler(const RunContext& context, const GatewayEn
     const auto options = make_options(context, endpoints, path, *remote);
     if (!options) {
       return options.error();
+    }
+    // A subflow retries every failure, so options that the kernel refuses are reported here.
+    if (const auto socket = open_tcp_socket(*remote, *options); !socket) {
+      return socket.error();
     }
     subflows.emplace_back(SubflowConfig{credentials, get_aggregator_name(aggregator), *remote,
                                         *options, spec.paths[path].backup});

@@ -60,7 +60,7 @@ Result<Address> resolve_endpoint(const std::string& endpoint) {
   return addresses->front();
 }
 
-Result<UniqueDescriptor> open_tcp_connection(const Address& remote, const TcpOptions& options) {
+Result<UniqueDescriptor> open_tcp_socket(const Address& remote, const TcpOptions& options) {
   auto opened = open_socket(remote, options.transport,
                             options.transport == Transport::tcp_cubic ? "cubic" : "bbr");
   if (!opened) {
@@ -78,6 +78,14 @@ Result<UniqueDescriptor> open_tcp_connection(const Address& remote, const TcpOpt
     if (const Status bound = bind_socket(*opened, *options.local_address); !bound) {
       return bound.error();
     }
+  }
+  return opened;
+}
+
+Result<UniqueDescriptor> open_tcp_connection(const Address& remote, const TcpOptions& options) {
+  auto opened = open_tcp_socket(remote, options);
+  if (!opened) {
+    return opened;
   }
   const SocketAddress native = to_socket_address(remote, get_family(remote));
   if (connect(opened->get(), &native.generic, sizeof native) != 0 && errno != EINPROGRESS) {

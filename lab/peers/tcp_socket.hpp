@@ -34,6 +34,8 @@ struct TcpState {
 /// Resolves "host:port" to its first address.
 Result<Address> resolve_endpoint(const std::string& endpoint);
 
+/// Returns a socket for `remote` that has `options` and is not connected.
+Result<UniqueDescriptor> open_tcp_socket(const Address& remote, const TcpOptions& options);
 /// Starts connecting. A failure to connect shows in a later read or write.
 Result<UniqueDescriptor> open_tcp_connection(const Address& remote, const TcpOptions& options);
 Result<UniqueDescriptor> open_tcp_listener(const Address& local, Transport transport);
