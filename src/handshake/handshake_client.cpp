@@ -82,7 +82,9 @@ class TlsClientHandshake final : public ClientHandshake {
     if (!is_finished_ && now >= timeout_time_) {
       handle_timeout(now);
     }
-    for (ClientRoute& route : routes_) {
+    // The routes take turns to be first: a short queue on an uplink may keep only one packet.
+    for (std::size_t offset = 0; offset < routes_.size(); ++offset) {
+      ClientRoute& route = routes_[(timeout_count_ + offset) % routes_.size()];
       if (std::exchange(route.is_packet_due, false)) {
         transmit_packets(now, route, output);
       }
