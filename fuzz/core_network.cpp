@@ -111,7 +111,7 @@ void CoreNetwork::restart_receiver(bool has_new_store) {
   if (has_new_store) {
     store_ = make_memory_receipts(random_);
   }
-  receiver_ = std::make_unique<ReceiverCore>(config_, *store_, random_);
+  receiver_ = std::make_unique<ReceiverCore>(now_, config_, *store_, random_);
 }
 
 std::size_t CoreNetwork::add_sender(const std::string& name) {

@@ -49,6 +49,10 @@ constexpr const char* kSelectSender = R"(
   FROM (SELECT 1) AS one_row
   LEFT JOIN pullwire_senders ON pullwire_senders.sender_name = $1
   LEFT JOIN pullwire_receipts ON pullwire_receipts.sender_name = $1)";
+/// The attaches of receiver $1 leave this sum unchanged, and any other change of owner raises it.
+constexpr const char* kCountTakeovers = R"(
+  SELECT CAST(COALESCE(SUM(CASE WHEN owner_id = $1 THEN epoch - 1 ELSE epoch END), 0) AS BIGINT)
+  FROM pullwire_senders)";
 constexpr const char* kInsertReceipt = R"(
   INSERT INTO pullwire_receipts VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
   ON CONFLICT DO NOTHING)";
@@ -268,6 +272,17 @@ class SqlReceiptStore final : public ReceiptStore {
       return sender.error();
     }
     return std::move(sender->contents);
+  }
+
+  Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& receiver_id) override {
+    const Statement statement{kCountTakeovers, {encode_id(receiver_id)}};
+    const auto results = use_connection([&](Connection& connection) {
+      return connection.execute_statements({&statement, 1});
+    });
+    if (!results) {
+      return results.error();
+    }
+    return std::optional(RowReader(results->front().rows.at(0)).read_integer());
   }
 
   Status commit_receipts(std::span<const Receipt> receipts,

@@ -404,6 +404,9 @@ typedef struct pullwire_receipt_store_callbacks {
                                      size_t compaction_count);
   /* Optional. Called once the handle, its receivers and their messages are all freed. */
   void (*destroy_context)(void* context);
+  /* Optional. Saves a call of load_sender for each active sender every 150 ms. */
+  pullwire_status (*count_takeovers)(void* context, const pullwire_id* receiver_id,
+                                     uint64_t* count);
 } pullwire_receipt_store_callbacks;
 
 pullwire_status pullwire_receipt_store_open_memory(pullwire_receipt_store** store);

@@ -39,6 +39,9 @@ struct SenderReceipts {
   std::uint64_t epoch = 0;
   /// In any order.
   std::vector<Receipt> receipts;
+  /// Set by a store that only one process can open, if no other receiver has owned the name since
+  /// it was opened. Spares the 300 ms for which an owner with an epoch above 1 waits at first.
+  bool is_first_owner = false;
 };
 
 /// Replaces the receipts of one stream whose `sequences.end <= below` with `summary`.
@@ -69,12 +72,18 @@ class PULLWIRE_API ReceiptStore {
 
   /// Makes `receiver_id` the owner of `sender_name`, raising its epoch if the owner changes, and
   /// then reads its receipts. No transaction that checked an older epoch may commit afterwards.
-  /// A store that only one process can open may return a constant epoch.
+  /// The first epoch is 1. A store that only one receiver can use at a time may always return 1.
   virtual Result<SenderReceipts> attach_sender(const std::string& sender_name,
                                                const UniqueId& receiver_id) = 0;
   /// Reads the current epoch and receipts of `sender_name`.
   virtual Result<SenderReceipts> load_sender(const std::string& sender_name) = 0;
-  /// Adds `receipts`, skipping existing keys, then applies each of `compactions` atomically.
+  /// Returns a number that changes whenever another receiver takes a name from `receiver_id`, and
+  /// never returns to an earlier value. A receiver reads it every 150 ms while it hands messages
+  /// over. Without a value, it calls `load_sender` that often for each active sender instead.
+  virtual Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& /*receiver_id*/) {
+    return std::optional<std::uint64_t>();
+  }
+  /// Adds `receipts`, skipping existing keys, then applies `compactions` in order, each atomically.
   /// Returns success only when all of it is durable.
   /// A store that can be rolled back while it is open returns `corrupt_storage`, and changes
   /// nothing, if a summary has a consumed or rejected sequence that the store lacks. The receiver

@@ -30,6 +30,18 @@ Result<SenderReceipts> ApplicationStore::load_sender(const std::string& sender_n
   return SenderReceipts{owners_[sender_name].epoch, receipts_->load_sender(sender_name)->receipts};
 }
 
+Result<std::optional<std::uint64_t>> ApplicationStore::count_takeovers(
+    const UniqueId& receiver_id) {
+  if (!is_available_) {
+    return make_unavailable_error();
+  }
+  std::uint64_t count = 0;
+  for (const auto& [name, ownership] : owners_) {
+    count += ownership.epoch - (ownership.receiver_id == receiver_id ? 1 : 0);
+  }
+  return std::optional(count);
+}
+
 Status ApplicationStore::commit_receipts(std::span<const Receipt> receipts,
                                          std::span<const ReceiptCompaction> compactions) {
   return is_available_ ? receipts_->commit_receipts(receipts, compactions)

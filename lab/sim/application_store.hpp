@@ -18,6 +18,7 @@ class ApplicationStore final : public ReceiptStore {
   Result<SenderReceipts> attach_sender(const std::string& sender_name,
                                        const UniqueId& receiver_id) override;
   Result<SenderReceipts> load_sender(const std::string& sender_name) override;
+  Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& receiver_id) override;
   Status commit_receipts(std::span<const Receipt> receipts,
                          std::span<const ReceiptCompaction> compactions) override;
 

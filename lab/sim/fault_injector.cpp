@@ -221,7 +221,10 @@ bool FaultInjector::clone_outbox() {
   if (!world_.get_config().has_clone_host) {
     return false;
   }
-  world_.clone_outbox();
+  // With an empty disk, the last gateway is a second sender that shares the name.
+  world_.clone_outbox(random_.draw_chance(0.2)
+                          ? DiskSnapshot()
+                          : world_.take_snapshot(world_.get_senders()[0].get_host().get_disk()));
   schedule_sender_start(static_cast<std::uint32_t>(world_.get_senders().size() - 1));
   return true;
 }
@@ -294,7 +297,7 @@ bool FaultInjector::remove_uplink() {
 
 bool FaultInjector::change_addresses() {
   SenderHost& host = get_sender_host();
-  if (!host.get_process().is_running()) {
+  if (!host.get_process().is_running() || world_.get_config().deployment.hides_standbys) {
     return false;
   }
   const Address ipv4 = make_receiver_address(receiver_, false);

@@ -52,13 +52,15 @@ void trace_world(World& world) {
   Environment& environment = world.get_environment();
   environment.trace(
       "world: durable={} receipt_mode={} aggregators={} standby={} shards={} link_mbit={:.0f} "
-      "memory_budget={} max_message_size={} standing_credit={} clone={} healing at {:.3f}",
+      "memory_budget={} max_message_size={} standing_credit={} clone={} hides_standbys={} healing "
+      "at {:.3f}",
       config.scenario.durable, static_cast<int>(config.receipt_mode), spec.count, spec.standby,
       config.deployment.shard_count, spec.link_bits_per_second / 1e6, spec.memory_budget_bytes,
       config.deployment.max_message_size,
       config.deployment.standing_credit ? std::to_string(*config.deployment.standing_credit)
                                         : "default",
-      config.has_clone_host, to_seconds(config.scenario.duration));
+      config.has_clone_host, config.deployment.hides_standbys,
+      to_seconds(config.scenario.duration));
   for (std::size_t gateway = 0; gateway < config.scenario.gateways.size(); ++gateway) {
     for (const lab::PathSpec& path : config.scenario.gateways[gateway].paths) {
       environment.trace(
@@ -121,7 +123,7 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
   for (ObservedSender& sender : world.get_senders()) {
     sender.send_message(draw_message(random, config, 0));
   }
-  const Duration max_stall = world.finish_work();
+  const Duration max_stall = result.max_stall = world.finish_work();
   ++result.counts[fmt::format("longest_stall_below_{:02}_s",
                               std::bit_ceil<std::uint64_t>(max_stall / 1s + 1))];
   world.get_environment().trace("the longest stall took {:.1f} s", to_seconds(max_stall));

@@ -13,6 +13,8 @@ struct FaultResult {
   std::optional<std::string> violation;
   /// How often each fault, outcome and event occurred.
   std::map<std::string, std::uint64_t> counts;
+  /// The longest time for which a sender heard no outcome after the world had healed.
+  Duration max_stall{};
 };
 
 /// Draws a world, injects faults, heals it and requires all work to finish. The result depends

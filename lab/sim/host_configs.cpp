@@ -7,9 +7,11 @@ namespace {
 
 constexpr std::string_view kSenderPrefix = "gateway-";
 
-std::string make_receiver_name(const lab::Scenario& scenario, std::uint32_t receiver) {
+std::string make_receiver_name(const lab::Scenario& scenario, const DeploymentOptions& options,
+                               std::uint32_t receiver) {
   const std::uint32_t count = scenario.aggregators.count;
-  return (receiver < count ? "aggregator-" : "standby-") + std::to_string(receiver % count);
+  return (receiver < count || options.hides_standbys ? "aggregator-" : "standby-") +
+         std::to_string(receiver % count);
 }
 
 }  // namespace
@@ -40,9 +42,11 @@ SenderHostConfig make_sender_config(const lab::Scenario& scenario, const Deploym
   }
   config.connections.resize(scenario.aggregators.count, {.send_buffer = spec.send_buffer_bytes});
   for (std::uint32_t receiver = 0; receiver < count_receiver_hosts(scenario); ++receiver) {
-    config.connections[receiver % scenario.aggregators.count].receivers.push_back(
-        {make_receiver_name(scenario, receiver),
-         {make_receiver_address(receiver, options.uses_ipv6)}});
+    auto& receivers = config.connections[receiver % scenario.aggregators.count].receivers;
+    if (receivers.empty() || !options.hides_standbys) {
+      receivers.push_back({make_receiver_name(scenario, options, receiver)});
+    }
+    receivers.back().addresses.push_back(make_receiver_address(receiver, options.uses_ipv6));
   }
   return config;
 }
@@ -51,7 +55,7 @@ ReceiverHostConfig make_receiver_config(const lab::Scenario& scenario,
                                         const DeploymentOptions& options, std::uint32_t receiver) {
   const lab::AggregatorSpec& spec = scenario.aggregators;
   const std::uint32_t share_count = spec.shared_link ? spec.count : 1;
-  return {.name = make_receiver_name(scenario, receiver),
+  return {.name = make_receiver_name(scenario, options, receiver),
           .index = receiver,
           .budget = {.link_rate =
                          static_cast<std::uint64_t>(spec.link_bits_per_second / 8) / share_count,
@@ -61,7 +65,8 @@ ReceiverHostConfig make_receiver_config(const lab::Scenario& scenario,
                      .max_message_size = options.max_message_size,
                      .standing_credit = options.standing_credit,
                      .shard_count = options.shard_count},
-          .is_durable = scenario.durable};
+          .is_durable = scenario.durable,
+          .kept_stream_count = options.kept_stream_count};
 }
 
 }  // namespace pullwire::sim

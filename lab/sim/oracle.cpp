@@ -7,12 +7,6 @@
 #include "lab/sim/host_configs.hpp"
 
 namespace pullwire::sim {
-namespace {
-
-/// The documented number of finished streams whose receipts are kept for each sender name.
-constexpr std::uint32_t kKeptStreamCount = 64;
-
-}  // namespace
 
 std::uint32_t get_rejection_code(Tag tag) {
   return static_cast<std::uint32_t>(tag * 2'654'435'761U);
@@ -23,10 +17,12 @@ std::string get_rejection_reason(Tag tag) {
 }
 
 Oracle::Oracle(Environment& environment, const std::vector<SenderDescription>& senders,
-               std::uint32_t aggregator_count, bool has_durable_receipts, bool has_standby)
+               std::uint32_t aggregator_count, bool has_durable_receipts, bool has_standby,
+               std::size_t kept_stream_count)
     : environment_(environment),
       has_durable_receipts_(has_durable_receipts),
       has_standby_(has_standby),
+      kept_stream_count_(kept_stream_count),
       aggregators_(aggregator_count) {
   for (const SenderDescription& description : senders) {
     senders_.push_back(
@@ -43,7 +39,8 @@ std::uint32_t Oracle::get_name_index(const MessageHistory& message) const {
 }
 
 bool Oracle::may_be_evicted(std::uint32_t name_index) const {
-  return rolled_back_names_.contains(name_index) && start_counts_.at(name_index) > kKeptStreamCount;
+  return rolled_back_names_.contains(name_index) &&
+         start_counts_.at(name_index) > kept_stream_count_;
 }
 
 void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& pending_tags,
@@ -53,8 +50,7 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
   state.is_closing = false;
   ++start_counts_[state.description.name_index];
   for (const Tag tag : pending_tags) {
-    MessageHistory& message = messages_.at(tag);
-    message.is_cloned |= message.sender != sender;
+    const MessageHistory& message = messages_.at(tag);
     Connection& connection = state.connections[message.aggregator];
     state.obligations[tag] = {.is_stored = true};
     connection.pending_bytes += message.size;
@@ -113,7 +109,10 @@ void Oracle::record_completion(std::uint32_t sender, const Completion::Data& com
   if (message.first_taken_time && completion.outcome != Outcome::unknown) {
     connection.latest_confirmed_take =
         std::max(connection.latest_confirmed_take, *message.first_taken_time);
-    message.has_receipt |= !aggregators_[message.aggregator].has_lost_receipts;
+    // `consume` has no epoch check: a fenced receiver may confirm a message to one copy of an
+    // outbox after its successor has read the receipts for the other.
+    message.has_receipt |= !aggregators_[message.aggregator].has_lost_receipts &&
+                           !(has_standby_ && cloned_names_.contains(get_name_index(message)));
   }
   if (!message.outcome) {
     message.outcome = completion.outcome;
@@ -149,7 +148,7 @@ void Oracle::check_outcome(std::uint32_t sender, const Completion::Data& complet
       break;
     case Outcome::unknown:
       // A receiver forgets a verdict once a sender has it, so one end must have lost state.
-      if (!is_ended_by_close &&
+      if (!is_ended_by_close && !may_be_evicted(state.description.name_index) &&
           (!message.verdict ||
            (!rolled_back_names_.contains(state.description.name_index) &&
             !(aggregators_[message.aggregator].has_lost_receipts && state.was_restarted)))) {
@@ -179,13 +178,6 @@ void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
   if (event.kind == EventKind::stored) {
     for (const StreamRange& range : event.ranges) {
       record_stored_range(state, aggregator, range);
-    }
-  } else if (event.kind == EventKind::disconnected) {
-    for (const auto& [tag, obligation] : state.obligations) {
-      MessageHistory& message = messages_[tag];
-      message.has_outlived_session |= message.sender == sender &&
-                                      message.aggregator == aggregator &&
-                                      !aggregators_[aggregator].has_closed;
     }
   } else if (event.kind == EventKind::receipts_lost) {
     // A clone may hear the report instead of the original.
@@ -237,13 +229,6 @@ bool Oracle::record_hand_over(ReceiverProcess process, const Delivery& delivery)
 
 void Oracle::check_repeat(ReceiverProcess process, const Delivery& delivery) {
   const MessageHistory& message = messages_[delivery.tag];
-  // A documented limit: neither end knows what a running clone gives to another receiver process.
-  const bool is_undetectable =
-      message.is_cloned && !message.holders.contains(process) &&
-      (has_standby_ || (!message.has_outlived_session && !delivery.is_redelivered));
-  if (is_undetectable || (delivery.is_redelivered && may_be_evicted(get_name_index(message)))) {
-    return;
-  }
   if (!delivery.is_redelivered) {
     report_violation("P3", delivery.tag, "a repeat is not flagged");
   } else if (message.holders.contains(process)) {
@@ -259,7 +244,8 @@ void Oracle::check_order(ReceiverProcess process, const Delivery& delivery) {
   if (!message.is_ordered) {
     return;
   }
-  if (message.predecessor && messages_[*message.predecessor].handed_count == 0) {
+  if (message.predecessor && messages_[*message.predecessor].handed_count == 0 &&
+      !may_be_evicted(get_name_index(message))) {
     report_violation("P4", tag, fmt::format("handed over before tag {}", *message.predecessor));
   }
   // A restored outbox may bring back a message that is older than those of a later start.
@@ -289,7 +275,7 @@ void Oracle::record_release(ReceiverProcess process, const Delivery& delivery) {
 
 void Oracle::record_verdict(Tag tag, Verdict verdict, bool is_committed) {
   MessageHistory& message = messages_[tag];
-  if (is_committed && message.verdict && !may_be_evicted(get_name_index(message))) {
+  if (is_committed && message.verdict) {
     report_violation("P3", tag, "a second transaction committed");
   }
   message.verdict = verdict;
@@ -336,11 +322,11 @@ void Oracle::record_outbox_rollback(std::uint32_t sender, Duration snapshot_time
 void Oracle::record_outbox_clone(std::uint32_t sender) {
   senders_[sender].obligations.clear();
   rolled_back_names_.insert(senders_[sender].description.name_index);
+  cloned_names_.insert(senders_[sender].description.name_index);
 }
 
 void Oracle::record_receiver_stop(ReceiverProcess process, StopCause cause) {
   const auto aggregator = static_cast<std::uint32_t>(process.host % aggregators_.size());
-  aggregators_[aggregator].has_closed |= cause != StopCause::kill;
   for (Sender& sender : senders_) {
     // The process may have stored its catch-up and died before its reply got through.
     Connection& connection = sender.connections[aggregator];

@@ -45,11 +45,6 @@ struct MessageHistory {
   /// Whether the receipt is known to be in the store as it is now.
   bool has_receipt = false;
 
-  /// Whether a clone got a copy while the accepting process kept running, and whether that process
-  /// has since lost a session in a way that may hide what the clone did.
-  bool is_cloned = false;
-  bool has_outlived_session = false;
-
   /// The first outcome.
   std::optional<Outcome> outcome;
   std::optional<Duration> outcome_time;
@@ -69,7 +64,8 @@ std::string get_rejection_reason(Tag tag);
 class Oracle {
  public:
   Oracle(Environment& environment, const std::vector<SenderDescription>& senders,
-         std::uint32_t aggregator_count, bool has_durable_receipts, bool has_standby);
+         std::uint32_t aggregator_count, bool has_durable_receipts, bool has_standby,
+         std::size_t kept_stream_count);
 
   const std::vector<MessageHistory>& get_messages() const { return messages_; }
   Tag get_next_tag() const { return messages_.size(); }
@@ -138,7 +134,6 @@ class Oracle {
   struct Aggregator {
     bool has_lost_receipts = false;
     bool has_foreign_receipts = false;
-    bool has_closed = false;
   };
 
   struct Release {
@@ -160,12 +155,14 @@ class Oracle {
   Environment& environment_;
   bool has_durable_receipts_;
   bool has_standby_;
+  std::size_t kept_stream_count_;
   std::vector<MessageHistory> messages_;
   std::set<MessageId> used_ids_;
   std::vector<Sender> senders_;
   std::vector<Aggregator> aggregators_;
   /// The names with an outbox that was rolled back, wiped or cloned.
   std::set<std::uint32_t> rolled_back_names_;
+  std::set<std::uint32_t> cloned_names_;
   /// By name index.
   std::map<std::uint32_t, std::uint32_t> start_counts_;
   /// Released messages that have not come again.

@@ -143,7 +143,9 @@ WorldConfig draw_world_config(std::uint64_t seed) {
                      .standing_credit = random.draw_choice<std::optional<std::uint64_t>>(
                          {std::nullopt, std::nullopt, 0, 16_MiB}),
                      .max_message_size = random.draw_choice({4_KiB, 32_KiB, 32_KiB, 256_KiB}),
-                     .uses_ipv6 = random.draw_chance(0.3)},
+                     .uses_ipv6 = random.draw_chance(0.3),
+                     .kept_stream_count = random.draw_choice<std::size_t>({32, kKeptStreamCount}),
+                     .hides_standbys = random.draw_chance(0.2)},
       .host_model = {.sender_tick = random.draw_choice<Duration>({10us, 50us, 1ms}),
                      .receiver_tick = random.draw_choice<Duration>({20us, 250us, 2ms}),
                      .disk_delay = {50us, random.draw_log_duration(200us, 100ms)},
@@ -153,7 +155,7 @@ WorldConfig draw_world_config(std::uint64_t seed) {
       .receipt_mode = random.draw_choice({ReceiptMode::memory, ReceiptMode::directory,
                                           ReceiptMode::directory, ReceiptMode::database,
                                           ReceiptMode::transaction, ReceiptMode::transaction}),
-      .has_clone_host = random.draw_chance(0.1)};
+      .has_clone_host = random.draw_chance(0.2)};
   config.scenario = draw_scenario(random, config, seed);
   return config;
 }

@@ -18,6 +18,7 @@ struct ReceiverHostConfig {
   /// If null, the host has its own store: on its disk if `is_durable`, otherwise in memory.
   std::shared_ptr<ReceiptStore> shared_store;
   bool is_durable = false;
+  std::size_t kept_stream_count = kKeptStreamCount;
   /// The budget is audited after a shard's iteration once this long has passed.
   Duration audit_interval{};
 };

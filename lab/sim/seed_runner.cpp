@@ -14,6 +14,7 @@
 namespace pullwire::sim {
 namespace {
 
+constexpr Duration kReportedStall = 20s;
 constexpr rlim_t kCpuLimitSeconds = 60;
 /// A result is smaller than this, and than a pipe's buffer, so a child never waits for its parent.
 constexpr std::size_t kMaxResultSize = 16'384;
@@ -27,6 +28,10 @@ struct Job {
   const rlimit limit{kCpuLimitSeconds, kCpuLimitSeconds + 1};
   setrlimit(RLIMIT_CPU, &limit);
   const FaultResult result = simulate_faults(seed);
+  if (result.max_stall >= kReportedStall) {
+    fmt::print("seed {} stalls for {:.1f} s\n", seed, to_seconds(result.max_stall));
+    std::fflush(stdout);
+  }
   const std::string text = nlohmann::json{
       {"violation", result.violation.value_or("")},
       {"counts",

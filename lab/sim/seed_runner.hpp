@@ -14,7 +14,7 @@ struct SeedRange {
 };
 
 /// Runs each seed in its own process, so that a crash or an endless loop fails only that seed.
-/// Prints each failure and the totals, and returns the number of failures.
+/// Prints each failure, each long stall and the totals, and returns the number of failures.
 std::uint64_t run_seeds(const SeedRange& range);
 
 }  // namespace pullwire::sim

@@ -33,7 +33,8 @@ World::World(WorldConfig config)
       environment_(config_.scenario, config_.host_model, {}),
       payloads_(static_cast<std::uint32_t>(config_.deployment.max_message_size)),
       oracle_(environment_, describe_senders(config_), config_.scenario.aggregators.count,
-              config_.receipt_mode != ReceiptMode::memory, config_.scenario.aggregators.standby),
+              config_.receipt_mode != ReceiptMode::memory, config_.scenario.aggregators.standby,
+              config_.deployment.kept_stream_count),
       stores_(config_.scenario.aggregators.count) {
   environment_.set_trace_level(config_.trace_level);
   create_receivers();
@@ -195,11 +196,10 @@ void World::restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapsho
   oracle_.record_receipt_rollback(receiver, snapshot.time);
 }
 
-void World::clone_outbox() {
+void World::clone_outbox(const DiskSnapshot& snapshot) {
   const auto index = static_cast<std::uint32_t>(senders_.size() - 1);
   kill_sender(index);
-  senders_[index].get_host().get_disk().restore_snapshot(
-      senders_[0].get_host().get_disk().take_snapshot());
+  senders_[index].get_host().get_disk().restore_snapshot(snapshot.image);
   oracle_.record_outbox_clone(index);
 }
 

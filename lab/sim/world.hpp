@@ -70,8 +70,8 @@ class World {
   /// Each kills the process first.
   void restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot);
   void restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot);
-  /// Copies the disk of gateway 0 to the last gateway.
-  void clone_outbox();
+  /// Gives the last gateway a snapshot of gateway 0.
+  void clone_outbox(const DiskSnapshot& snapshot);
   void clone_receipts(std::uint32_t source, std::uint32_t target);
 
  private:

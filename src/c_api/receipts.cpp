@@ -1,6 +1,8 @@
 // Receipt stores in the C ABI.
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "c_api/conversions.hpp"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the C header names this type.
@@ -75,6 +77,21 @@ class CallbackReceiptStore final : public ReceiptStore {
     return load_receipts("load_sender", [&](auto* epoch, auto* list) {
       return callbacks_.load_sender(callbacks_.context, sender_name.c_str(), epoch, list);
     });
+  }
+
+  Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& receiver_id) override {
+    if (callbacks_.count_takeovers == nullptr) {
+      return ReceiptStore::count_takeovers(receiver_id);
+    }
+    const pullwire_id id = convert_id(receiver_id);
+    std::uint64_t count = 0;
+    const Status status = invoke_callback("count_takeovers", [&] {
+      return callbacks_.count_takeovers(callbacks_.context, &id, &count);
+    });
+    if (!status) {
+      return status.error();
+    }
+    return std::optional(count);
   }
 
   Status commit_receipts(std::span<const Receipt> receipts,
@@ -152,7 +169,15 @@ pullwire_status pullwire_receipt_store_open_directory(const char* directory,
 pullwire_status pullwire_receipt_store_open_custom(
     const pullwire_receipt_store_callbacks* callbacks, pullwire_receipt_store** store) {
   return call_guarded([&] {
-    const pullwire_receipt_store_callbacks& source = read_options(callbacks);
+    // In version 0.1.0, the struct ended before `count_takeovers`.
+    constexpr std::size_t kFirstSize = offsetof(pullwire_receipt_store_callbacks, count_takeovers);
+    check_not_null(callbacks, "callbacks");
+    pullwire_receipt_store_callbacks source{};
+    if (callbacks->struct_size == kFirstSize) {
+      std::memcpy(&source, callbacks, kFirstSize);
+    } else {
+      source = read_options(callbacks);
+    }
     if (source.attach_sender == nullptr || source.load_sender == nullptr ||
         source.commit_receipts == nullptr) {
       throw std::invalid_argument("attach_sender, load_sender and commit_receipts are required");

@@ -23,7 +23,7 @@ Admission::Admission(Instant now, ShardContext& context, SenderRecord& sender,
       progress_time_(now) {}
 
 bool Admission::is_suspended() const {
-  return context_.is_draining || sender_.is_held || sender_.policy.paused;
+  return context_.is_draining || sender_.is_held || sender_.is_taking_over || sender_.policy.paused;
 }
 
 bool Admission::should_open() const {
@@ -221,8 +221,10 @@ void Admission::check_progress(Instant now, std::uint64_t credit_limit) {
   } else {
     try_charge_slow_pool(now, incomplete_bytes);
   }
-  if (context_.budget_state.is_memory_exhausted &&
-      (is_stalled || (is_slow_ && slow_charge_ == 0))) {
+  // Another session of the name may wait for the name's own limits, which the budget does not see.
+  if ((is_stalled && sender_.sessions.size() > 1) ||
+      (context_.budget_state.is_memory_exhausted &&
+       (is_stalled || (is_slow_ && slow_charge_ == 0)))) {
     // Otherwise a sender just below kMinRate would start the same message again for ever.
     stall_count_ = std::min(kMaxStallCount, stall_count_ + (is_stalled && progress != 0 ? 1 : 0));
     revoke_from(0);

@@ -21,8 +21,10 @@ struct SenderIdentity {
   std::atomic<std::uint64_t> epoch = 0;
   /// Rises when a message is discarded; deliveries of earlier generations are discarded too.
   std::atomic<std::uint32_t> generation = 0;
-  /// Until when the sender cannot have moved to a standby receiver.
+  /// Until when the sender cannot have moved to a receiver with another store.
   std::atomic<Instant> lease_expiry = kNever;
+  /// The round of the OwnerLease in which the delivery queue last found `epoch` in the store.
+  std::uint64_t verified_round = 0;
 };
 
 enum class Settlement : std::uint8_t {
@@ -50,6 +52,8 @@ struct Delivery {
   bool was_handed_over = false;
   /// Position in the order of first hand-overs.
   std::uint64_t ticket = 0;
+  /// The end of the OwnerLease under which it left the delivery queue.
+  Instant owner_lease_expiry;
 
   Settlement settlement = Settlement::unsettled;
   Verdict verdict = Verdict::consumed;

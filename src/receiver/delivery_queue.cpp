@@ -1,6 +1,7 @@
 #include "receiver/delivery_queue.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/prefetch.hpp"
 #include "budget/memory_ledger.hpp"
@@ -14,22 +15,27 @@ std::uint64_t get_charge(const Delivery& delivery) {
 }
 
 bool may_have_moved(Instant now, const Delivery& delivery) {
-  return now > delivery.sender->lease_expiry.load() || delivery.epoch != delivery.sender->epoch;
+  return now > std::min(delivery.owner_lease_expiry, delivery.sender->lease_expiry.load()) ||
+         delivery.epoch != delivery.sender->epoch;
 }
 
-/// A released message may have a receipt that the application committed. So may one from before
-/// another receiver had the sender, or one whose sender has had time to move to a standby.
-bool needs_lookup(Instant now, const Delivery& delivery) {
-  return delivery.was_handed_over || delivery.generation != delivery.sender->generation ||
-         may_have_moved(now, delivery);
-}
-
-void hand_over(std::unique_ptr<Delivery> delivery, DeliveryList& handed) {
-  delivery->was_handed_over = true;
-  handed.push_back(std::move(delivery));
+/// A released message may have a receipt that the application committed. So may one whose sender
+/// another receiver has had, or may have now.
+bool needs_lookup(const Delivery& delivery, std::uint64_t lease_round) {
+  const SenderIdentity& sender = *delivery.sender;
+  return delivery.was_handed_over || delivery.generation != sender.generation ||
+         delivery.epoch != sender.epoch || sender.verified_round != lease_round;
 }
 
 }  // namespace
+
+void DeliveryQueue::hand_over(Instant now, std::unique_ptr<Delivery> delivery,
+                              DeliveryList& handed) const {
+  delivery->owner_lease_expiry = lease_.get_expiry();
+  delivery->is_redelivered |=
+      std::exchange(delivery->was_handed_over, true) || may_have_moved(now, *delivery);
+  handed.push_back(std::move(delivery));
+}
 
 void DeliveryQueue::push_deliveries(DeliveryList& deliveries) {
   const std::scoped_lock lock(queue_mutex_);
@@ -61,10 +67,10 @@ std::unique_ptr<Delivery> DeliveryQueue::pop_first_transmissions(Instant now, st
   std::uint64_t bytes = 0;
   for (; !repeat && !queue_.empty() && handed.size() < end_count; queue_.pop_front()) {
     bytes += get_charge(*queue_.front());
-    if (needs_lookup(now, *queue_.front())) {
+    if (needs_lookup(*queue_.front(), lease_.get_round())) {
       repeat = std::move(queue_.front());
     } else {
-      hand_over(std::move(queue_.front()), handed);
+      hand_over(now, std::move(queue_.front()), handed);
     }
   }
   memory_.count_fetched(bytes);
@@ -74,37 +80,50 @@ std::unique_ptr<Delivery> DeliveryQueue::pop_first_transmissions(Instant now, st
 Status DeliveryQueue::pop_deliveries(Instant now, std::size_t max_count, DeliveryList& handed,
                                      DeliveryList& settled) {
   const std::scoped_lock lock(pop_mutex_);
+  if (empty()) {
+    return {};
+  }
+  Status status = lease_.renew_if_due(now);
   const std::size_t end_count = handed.size() + std::min(max_count, SIZE_MAX - handed.size());
-  while (auto delivery = pop_first_transmissions(now, end_count, handed)) {
-    SenderIdentity& sender = *delivery->sender;
-    const Result<SenderReceipts> stored = store_.load_sender(sender.name);
-    if (!stored) {
-      release_delivery(std::move(delivery));
-      return stored.error();
+  while (status) {
+    auto delivery = pop_first_transmissions(now, end_count, handed);
+    if (!delivery) {
+      break;
     }
-    StreamReceipts receipts;
-    for (const Receipt& receipt : stored->receipts) {
-      if (receipt.stream_id == delivery->id.stream_id) {
-        receipts.add_receipt(receipt);
-      }
+    status = look_up_delivery(now, std::move(delivery), handed, settled);
+  }
+  return status;
+}
+
+Status DeliveryQueue::look_up_delivery(Instant now, std::unique_ptr<Delivery> delivery,
+                                       DeliveryList& handed, DeliveryList& settled) {
+  SenderIdentity& sender = *delivery->sender;
+  const Result<SenderReceipts> stored = store_.load_sender(sender.name);
+  if (!stored) {
+    release_delivery(std::move(delivery));
+    return stored.error();
+  }
+  StreamReceipts receipts;
+  for (const Receipt& receipt : stored->receipts) {
+    if (receipt.stream_id == delivery->id.stream_id) {
+      receipts.add_receipt(receipt);
     }
-    const std::vector<OutcomeRun> runs =
-        receipts.list_outcomes({delivery->id.sequence, delivery->id.sequence + 1});
-    if (!runs.empty()) {
-      delivery->settle(Settlement::committed, runs[0].verdict, runs[0].rejection_code,
-                       runs[0].rejection_reason);
-      settled.push_back(std::move(delivery));
-    } else if (stored->epoch != sender.epoch || delivery->generation != sender.generation) {
-      // Once one message is dropped, no later one of that sender may be handed over.
-      ++sender.generation;
-      delivery->settlement = Settlement::discarded;
-      settled.push_back(std::move(delivery));
-      discard_matching(&sender, settled);
-    } else {
-      delivery->epoch = stored->epoch;
-      delivery->is_redelivered = true;
-      hand_over(std::move(delivery), handed);
-    }
+  }
+  const std::vector<OutcomeRun> runs =
+      receipts.list_outcomes({delivery->id.sequence, delivery->id.sequence + 1});
+  if (!runs.empty()) {
+    delivery->settle(Settlement::committed, runs[0].verdict, runs[0].rejection_code,
+                     runs[0].rejection_reason);
+    settled.push_back(std::move(delivery));
+  } else if (stored->epoch != delivery->epoch || delivery->generation != sender.generation) {
+    // Once one message is dropped, no later one of that sender may be handed over.
+    ++sender.generation;
+    delivery->settlement = Settlement::discarded;
+    settled.push_back(std::move(delivery));
+    discard_matching(&sender, settled);
+  } else {
+    sender.verified_round = lease_.get_round();
+    hand_over(now, std::move(delivery), handed);
   }
   return {};
 }

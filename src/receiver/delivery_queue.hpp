@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "receiver/delivery.hpp"
+#include "receiver/owner_lease.hpp"
 
 namespace pullwire {
 
@@ -13,7 +14,8 @@ class MemoryLedger;
 /// Thread-safe.
 class DeliveryQueue {
  public:
-  DeliveryQueue(ReceiptStore& store, MemoryLedger& memory) : store_(store), memory_(memory) {}
+  DeliveryQueue(ReceiptStore& store, const UniqueId& receiver_id, MemoryLedger& memory)
+      : store_(store), memory_(memory), lease_(store, receiver_id) {}
 
   /// Appends and empties `deliveries`.
   void push_deliveries(DeliveryList& deliveries);
@@ -26,7 +28,8 @@ class DeliveryQueue {
   /// failed; the message then stays first in the queue.
   Status pop_deliveries(Instant now, std::size_t max_count, DeliveryList& handed,
                         DeliveryList& settled);
-  /// Flags those of `handed` that a standby may have taken while `pop_deliveries` was blocked.
+  /// Flags those of `handed` that another receiver may have taken while `pop_deliveries` was
+  /// blocked.
   static void flag_expired_leases(Instant now, DeliveryList& handed);
   /// Appends every queued message to `settled`, discarded.
   void discard_deliveries(DeliveryList& settled);
@@ -37,6 +40,10 @@ class DeliveryQueue {
   /// that must be looked up in the store.
   std::unique_ptr<Delivery> pop_first_transmissions(Instant now, std::size_t end_count,
                                                     DeliveryList& handed);
+  /// Hands `delivery` over, settles it or discards it, as the store decides.
+  Status look_up_delivery(Instant now, std::unique_ptr<Delivery> delivery, DeliveryList& handed,
+                          DeliveryList& settled);
+  void hand_over(Instant now, std::unique_ptr<Delivery> delivery, DeliveryList& handed) const;
   /// A null `sender` matches every message.
   void discard_matching(const SenderIdentity* sender, DeliveryList& settled);
 
@@ -44,6 +51,8 @@ class DeliveryQueue {
   MemoryLedger& memory_;
   /// Held across a store read, so that no later message overtakes the one being looked up.
   std::mutex pop_mutex_;
+  /// Guarded by `pop_mutex_`, like each SenderIdentity::verified_round.
+  OwnerLease lease_;
   mutable std::mutex queue_mutex_;
   /// Sorted by ticket.
   std::deque<std::unique_ptr<Delivery>> queue_;

@@ -1,4 +1,4 @@
-// Until when a sender cannot have moved to a standby receiver.
+// Until when a sender cannot have moved to a receiver with another store.
 #pragma once
 
 #include "wire/frames.hpp"

@@ -3,20 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include "receiver/stream_eviction.hpp"
+
 namespace pullwire {
 namespace {
-
-/// Several times what an outbox remembers, so that eviction is not mistaken for loss.
-constexpr std::size_t kKeptStreamCount = 64;
-
-std::vector<StreamRecord*> sort_by_age(SenderRecord& sender) {
-  std::vector<StreamRecord*> streams;
-  for (auto& [id, stream] : sender.streams) {
-    streams.push_back(&stream);
-  }
-  std::ranges::stable_sort(streams, {}, &StreamRecord::index);
-  return streams;
-}
 
 /// Raises an existing stream's index to `min_index`: two receivers that share a store may have
 /// numbered the stream differently.
@@ -74,19 +64,28 @@ std::vector<SettledTags> list_settled_tags(SenderRecord& sender) {
 
 PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& request,
                                      const SenderReceipts& stored) {
+  PositionComparison comparison;
   std::map<StreamId, IntervalSet> stored_sequences;
+  for (auto& [id, stream] : sender.streams) {
+    stream.loaded_count = 0;
+  }
   for (const Receipt& receipt : stored.receipts) {
+    if (is_reserved(receipt.stream_id)) {
+      merge_horizon(sender.horizon, receipt);
+      continue;
+    }
     StreamRecord& stream = find_or_create_stream(sender, receipt.stream_id, receipt.stream_index);
     stream.receipts.add_receipt(receipt);
     stream.decided.insert(receipt.sequences);
+    ++stream.loaded_count;
     stored_sequences[receipt.stream_id].insert(receipt.sequences);
+    comparison.min_stream_index = std::max(comparison.min_stream_index, receipt.stream_index + 1);
   }
-  PositionComparison comparison;
   if (request.is_first_attach && is_outbox_behind(sender, request)) {
     comparison.settled_tags = list_settled_tags(sender);
   }
-  const std::uint64_t new_index =
-      sender.streams.empty() ? 0 : sort_by_age(sender).back()->index + 1;
+  const std::uint64_t new_index = std::max(
+      sender.horizon.end_index, sender.streams.empty() ? 0 : sort_by_age(sender).back()->index + 1);
   std::uint64_t min_index = 0;
   for (const StreamRange& listed : request.streams) {
     StreamRecord& stream = find_or_create_stream(
@@ -94,6 +93,7 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
         std::max(min_index, sender.streams.contains(listed.stream_id) ? 0 : new_index));
     min_index = stream.index + 1;
     stream.first_sequence = listed.sequences.begin;
+    stream.is_archived = false;
     comparison.streams.push_back({&stream, listed.sequences});
     const IntervalSet lost =
         request.confirmed.intersect(listed.sequences).subtract(stored_sequences[stream.id]);
@@ -104,6 +104,7 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
       comparison.lost_ranges.push_back({stream.id, range});
     }
   }
+  comparison.min_stream_index = std::min(comparison.min_stream_index, min_index - 1);
   return comparison;
 }
 
@@ -112,26 +113,6 @@ void restore_lost_ranges(SenderRecord& sender, ReceiptWriter& writer) {
     for (const Interval& range : std::exchange(stream.unrestored, {})) {
       writer.add_receipt(stream, stream.make_receipt(range, Verdict::forgotten));
     }
-  }
-}
-
-void evict_old_streams(SenderRecord& sender, ReceiptWriter& writer) {
-  std::vector<StreamRecord*> streams = sort_by_age(sender);
-  std::erase_if(streams, [](const StreamRecord* stream) { return stream->is_in_use(); });
-  // A stream without receipts has nothing to remember but who competed for it.
-  std::erase_if(streams, [&](const StreamRecord* stream) {
-    return stream->decided.empty() && stream->superseded_instances.empty() &&
-           sender.streams.erase(StreamId(stream->id)) != 0;
-  });
-  std::size_t entry_count = 0;
-  for (const StreamRecord* stream : streams) {
-    entry_count += stream->count_entries();
-  }
-  for (std::size_t index = 0;
-       index + kKeptStreamCount < streams.size() || entry_count > kMaxIdleEntryCount; ++index) {
-    entry_count -= streams[index]->count_entries();
-    writer.delete_stream(*streams[index]);
-    sender.streams.erase(StreamId(streams[index]->id));
   }
 }
 

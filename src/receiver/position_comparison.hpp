@@ -13,6 +13,8 @@ struct PositionComparison {
   std::vector<StreamRange> lost_ranges;
   /// Not empty if the store has receipts for messages that the outbox does not know.
   std::vector<SettledTags> settled_tags;
+  /// See AttachReply.
+  std::uint64_t min_stream_index = 0;
 };
 
 /// Merges `stored` into `sender`, creates the request's streams and marks the lost ranges in them
@@ -22,8 +24,5 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
 
 /// Queues receipts that mark the unrestored ranges as settled with a forgotten verdict.
 void restore_lost_ranges(SenderRecord& sender, ReceiptWriter& writer);
-
-/// Deletes the oldest streams that are not in use, down to the number kept per sender name.
-void evict_old_streams(SenderRecord& sender, ReceiptWriter& writer);
 
 }  // namespace pullwire

@@ -39,13 +39,9 @@ void ReceiptWriter::add_stored_receipt(StreamRecord& stream, const Receipt& rece
     stream.uncompacted_count = 0;
     const std::uint64_t below =
         std::min(stream.completed_sequence, stream.receipts.get_settled().find_absent(0));
-    next_.contents.compactions.push_back({receipt.sender_name, stream.id, below,
-                                          stream.receipts.summarize(stream.make_receipt(), below)});
+    add_compaction({receipt.sender_name, stream.id, below,
+                    stream.receipts.summarize(stream.make_receipt(), below)});
   }
-}
-
-void ReceiptWriter::delete_stream(const StreamRecord& stream) {
-  next_.contents.compactions.push_back({stream.sender->identity->name, stream.id, kMaxCounter, {}});
 }
 
 const ReceiptBatch* ReceiptWriter::take_batch(Instant now) {

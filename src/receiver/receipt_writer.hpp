@@ -19,7 +19,9 @@ class ReceiptWriter {
   void add_receipt(StreamRecord& stream, Receipt receipt, std::uint64_t memory_charge = 0);
   /// Takes a receipt that is already in the store.
   void add_stored_receipt(StreamRecord& stream, const Receipt& receipt);
-  void delete_stream(const StreamRecord& stream);
+  void add_compaction(ReceiptCompaction compaction) {
+    next_.contents.compactions.push_back(std::move(compaction));
+  }
 
   const ReceiptBatch* take_batch(Instant now);
   /// Returns the memory charges of the batch that was out.

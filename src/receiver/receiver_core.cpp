@@ -46,14 +46,16 @@ Status ReceiverCore::validate_policy(const SenderPolicy& policy) {
   return check_range("weight", policy.weight, 1, 1000);
 }
 
-ReceiverCore::ReceiverCore(const BudgetConfig& config, ReceiptStore& store, RandomSource& random)
+ReceiverCore::ReceiverCore(Instant now, const BudgetConfig& config, ReceiptStore& store,
+                           RandomSource& random, std::size_t kept_stream_count)
     : id_(random.draw_value<UniqueId>()),
       store_(store),
       budget_(std::make_unique<Budget>(config)),
       arena_(std::make_shared<BufferArena>(config.memory_budget + 32_MiB)),
-      delivery_queue_(store, budget_->get_memory()) {
+      delivery_queue_(store, id_, budget_->get_memory()) {
   for (std::uint32_t index = 0; index < config.shard_count; ++index) {
-    shards_.push_back(std::make_unique<ReceiverShard>(index, *budget_, store, random, arena_));
+    shards_.push_back(std::make_unique<ReceiverShard>(now, index, *budget_, store, random, arena_,
+                                                      kept_stream_count));
   }
 }
 

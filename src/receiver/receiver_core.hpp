@@ -10,6 +10,7 @@
 #include "receiver/attach_limiter.hpp"
 #include "receiver/delivery_queue.hpp"
 #include "receiver/receiver_shard.hpp"
+#include "receiver/sender_limits.hpp"
 
 namespace pullwire {
 
@@ -24,7 +25,8 @@ class ReceiverCore {
   static Status validate_policy(const SenderPolicy& policy);
 
   /// `random` is used from every shard's thread.
-  ReceiverCore(const BudgetConfig& config, ReceiptStore& store, RandomSource& random);
+  ReceiverCore(Instant now, const BudgetConfig& config, ReceiptStore& store, RandomSource& random,
+               std::size_t kept_stream_count = kKeptStreamCount);
   ~ReceiverCore();
 
   /// Returns the `receiver_id` for `ReceiptStore::attach_sender`.

@@ -40,7 +40,7 @@ ReceiverSession::ReceiverSession(Instant now, ShardContext& context, SenderRecor
       peer_(std::move(setup.peer)),
       instance_id_(request.instance_id),
       attach_number_(request.attach_number),
-      has_standby_(request.has_standby),
+      has_alternatives_(request.has_alternatives),
       start_time_(now),
       receive_time_(now),
       paths_(1),
@@ -130,7 +130,7 @@ Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
   ++context_.statistics.packets_received;
   receive_time_ = now;
   latest_path_index_ = header.path_index;
-  if (has_standby_ && packet.status) {
+  if (has_alternatives_ && packet.status) {
     const Instant expiry =
         start_time_ + lease_.compute_expiry(*packet.status, datagram.arrival_time - start_time_);
     std::atomic<Instant>& lease_expiry = sender_.identity->lease_expiry;

@@ -101,7 +101,7 @@ class ReceiverSession {
   AuthenticatedPeer peer_;
   UniqueId instance_id_;
   std::uint64_t attach_number_;
-  bool has_standby_;
+  bool has_alternatives_;
   /// The zero of the session clock.
   Instant start_time_;
   Instant receive_time_;

@@ -20,11 +20,14 @@ constexpr Duration kSenderRetention = 10min;
 
 }  // namespace
 
-ReceiverShard::ReceiverShard(std::uint32_t index, Budget& budget, const ReceiptStore& store,
-                             RandomSource& random, std::shared_ptr<BufferArena> arena)
+ReceiverShard::ReceiverShard(Instant now, std::uint32_t index, Budget& budget,
+                             const ReceiptStore& store, RandomSource& random,
+                             std::shared_ptr<BufferArena> arena, std::size_t kept_stream_count)
     : index_(index),
       store_id_(store.get_id()),
       is_store_durable_(store.is_durable()),
+      kept_stream_count_(kept_stream_count),
+      start_time_(now),
       context_(std::make_unique<ShardContext>(
           ShardContext{budget, budget.get_memory(), random, BufferPool(std::move(arena)),
                        ReceiptWriter([this](StreamRecord& stream, const Receipt& receipt) {
@@ -135,10 +138,7 @@ void ReceiverShard::settle_delivery(Instant now, Delivery& delivery) {
     if (!context_->is_draining) {
       // Its sessions count the message as handed over; new ones will take it again.
       ++sender.identity->generation;
-      while (!sender.sessions.empty()) {
-        end_session(now, *sender.sessions.back(),
-                    {ErrorCode::fenced, "another receiver has taken over this sender"});
-      }
+      fence_sessions(now, sender);
     }
   } else if (!stream.decided.contains(sequence)) {
     const bool is_consumed = delivery.verdict == Verdict::consumed;
@@ -191,6 +191,7 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
     check_sessions(now, [&](ReceiverSession& session) { return session.run_checks(now); });
     forget_idle_senders(now);
   }
+  const Instant takeover_time = finish_takeovers(now);
   exchange_with_budget(now);
   // An admission creates demand for link credit, which should leave in the same packet.
   if (!context_->changed_sessions.empty()) {
@@ -210,7 +211,7 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
     }
   }
   output.move_datagrams(close_packets_);
-  return std::min({context_->changed_sessions.empty() ? check_time_ : now + 100us,
+  return std::min({context_->changed_sessions.empty() ? check_time_ : now + 100us, takeover_time,
                    context_->budget_state.deadline, context_->receipt_writer.get_deadline(now),
                    schedule.empty() ? kNever : schedule.top().first});
 }

@@ -1,6 +1,7 @@
 // The sessions and senders of one I/O thread.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <unordered_map>
@@ -31,8 +32,9 @@ struct ReceiptBatch {
 /// deliveries, events and the receipt batch.
 class ReceiverShard {
  public:
-  ReceiverShard(std::uint32_t index, Budget& budget, const ReceiptStore& store,
-                RandomSource& random, std::shared_ptr<BufferArena> arena);
+  ReceiverShard(Instant now, std::uint32_t index, Budget& budget, const ReceiptStore& store,
+                RandomSource& random, std::shared_ptr<BufferArena> arena,
+                std::size_t kept_stream_count);
   ~ReceiverShard();
 
   /// Opens a session and returns the handshake's reply, which may be a refusal. `receipts` is
@@ -80,6 +82,11 @@ class ReceiverShard {
   Result<AttachReply> open_session(Instant now, IncomingHandshake handshake,
                                    const SenderReceipts& receipts);
   SenderRecord& find_or_create_sender(const std::string& sender_name);
+  /// Takes the epoch that the store returned for an attach.
+  void update_ownership(Instant now, SenderRecord& sender, const SenderReceipts& receipts);
+  /// Lets the senders proceed whose kTakeoverDelay has passed. Returns when the next one may.
+  Instant finish_takeovers(Instant now);
+  void fence_sessions(Instant now, SenderRecord& sender);
   /// Ends the sessions that hold the request's streams, or returns why they keep them.
   Status supersede_sessions(Instant now, SenderRecord& sender, const AttachRequest& request);
   /// Frees a session slot of the sender name, or returns why there is none.
@@ -100,12 +107,16 @@ class ReceiverShard {
   std::uint32_t index_;
   UniqueId store_id_;
   bool is_store_durable_;
+  std::size_t kept_stream_count_;
+  Instant start_time_;
   std::unique_ptr<ShardContext> context_;
   /// The time of the call in progress.
   Instant now_;
   std::map<std::string, SenderPolicy, std::less<>> policies_;
   std::map<std::string, std::unique_ptr<SenderRecord>, std::less<>> senders_;
   std::unordered_map<std::uint32_t, std::unique_ptr<ReceiverSession>> sessions_;
+  /// The names that are being taken over, by the end of their delay.
+  std::deque<std::pair<Instant, std::string>> takeovers_;
   /// Caches the result of `find_session`.
   ReceiverSession* recent_session_ = nullptr;
   std::vector<const ReceiverSession*> prefetched_sessions_;

@@ -4,6 +4,7 @@
 #include "receiver/position_comparison.hpp"
 #include "receiver/receiver_session.hpp"
 #include "receiver/receiver_shard.hpp"
+#include "receiver/stream_eviction.hpp"
 
 namespace pullwire {
 namespace {
@@ -46,6 +47,7 @@ SenderRecord& ReceiverShard::find_or_create_sender(const std::string& sender_nam
     sender->identity = std::make_shared<SenderIdentity>();
     sender->identity->name = sender_name;
     sender->identity->shard_index = index_;
+    sender->ownership_time = start_time_;
     if (const auto policy = policies_.find(sender_name); policy != policies_.end()) {
       sender->policy = policy->second;
     }
@@ -87,9 +89,9 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
     return account.error();
   }
 
-  sender.identity->epoch = receipts.epoch;
+  update_ownership(now, sender, receipts);
   sender.identity->lease_expiry =
-      request->has_standby ? std::min(now, sender.identity->lease_expiry.load()) : kNever;
+      request->has_alternatives ? std::min(now, sender.identity->lease_expiry.load()) : kNever;
   if (request->is_first_attach) {
     // What a dead predecessor left in the network must not be handed over after newer messages.
     for (ReceiverSession* session : sender.sessions) {
@@ -99,15 +101,56 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
     ++sender.reconnect_count;
   }
   const PositionComparison comparison = compare_positions(sender, *request, receipts);
-  AttachReply reply{id, store_id_, context_->budget.get_max_message_size(), account->first_window};
+  forget_evicted_messages(sender, *request, context_->receipt_writer);
+  AttachReply reply{.session_id = id,
+                    .store_id = store_id_,
+                    .max_message_size = context_->budget.get_max_message_size(),
+                    .first_window = account->first_window,
+                    .min_stream_index = comparison.min_stream_index};
+  if (!sender.has_unsettled_handover) {
+    reply.epoch = receipts.epoch;
+    reply.exclusive_time = now - sender.ownership_time;
+  }
   report_comparison(sender, *request, comparison, reply);
   auto session = std::make_unique<ReceiverSession>(
       now, *context_, sender,
       SessionSetup{id, *account, std::move(handshake.peer), comparison.streams}, *request);
   reply.is_open = session->tell_first_window(now);
   sessions_.emplace(id.number, std::move(session));
-  evict_old_streams(sender, context_->receipt_writer);
+  evict_old_streams(sender, kept_stream_count_, context_->receipt_writer);
   return reply;
+}
+
+void ReceiverShard::fence_sessions(Instant now, SenderRecord& sender) {
+  while (!sender.sessions.empty()) {
+    end_session(now, *sender.sessions.back(),
+                {ErrorCode::fenced, "another receiver has taken over this sender"});
+  }
+}
+
+void ReceiverShard::update_ownership(Instant now, SenderRecord& sender,
+                                     const SenderReceipts& receipts) {
+  if (sender.identity->epoch.exchange(receipts.epoch) == receipts.epoch) {
+    return;
+  }
+  // Their senders do not know that another receiver may have had their messages since.
+  fence_sessions(now, sender);
+  sender.is_taking_over = receipts.epoch > 1 && !receipts.is_first_owner;
+  sender.ownership_time = sender.is_taking_over ? now : start_time_;
+  if (sender.is_taking_over) {
+    takeovers_.emplace_back(now + kTakeoverDelay, sender.identity->name);
+  }
+}
+
+Instant ReceiverShard::finish_takeovers(Instant now) {
+  for (; !takeovers_.empty() && takeovers_.front().first <= now; takeovers_.pop_front()) {
+    const auto found = senders_.find(takeovers_.front().second);
+    if (found != senders_.end() && now >= found->second->ownership_time + kTakeoverDelay) {
+      found->second->is_taking_over = false;
+      std::ranges::for_each(found->second->sessions, &ReceiverSession::mark_changed);
+    }
+  }
+  return takeovers_.empty() ? kNever : takeovers_.front().first;
 }
 
 Status ReceiverShard::supersede_sessions(Instant now, SenderRecord& sender,
@@ -167,7 +210,7 @@ Status ReceiverShard::limit_sessions(Instant now, SenderRecord& sender) {
     end_session(now, quietest, error);
   }
   if (sender.streams.size() >= kMaxStreamsPerSender) {
-    evict_old_streams(sender, context_->receipt_writer);
+    evict_old_streams(sender, kept_stream_count_, context_->receipt_writer);
   }
   if (sender.streams.size() >= kMaxStreamsPerSender) {
     return Error{ErrorCode::limit_exceeded,

@@ -38,6 +38,10 @@ struct StreamRecord {
   std::uint64_t completed_sequence = 0;
 
   std::size_t uncompacted_count = 0;
+  /// The receipts that an attach found in the store.
+  std::size_t loaded_count = 0;
+  /// Whether its receipts were merged since a session last had it.
+  bool is_archived = false;
   /// Receipts that are not yet stored.
   std::size_t unstored_count = 0;
   /// The position of its latest receipt in the batch being collected, if it is there.
@@ -53,16 +57,30 @@ struct StreamRecord {
   Receipt make_receipt(SequenceRange sequences = {}, Verdict verdict = Verdict::consumed) const;
 };
 
+/// What is left of the streams that were evicted.
+struct EvictionHorizon {
+  /// None of them had a verdict at or above this sequence.
+  std::uint64_t end_sequence = 0;
+  /// Their indexes were below this.
+  std::uint64_t end_index = 0;
+};
+
 struct SenderRecord {
   std::shared_ptr<SenderIdentity> identity;
   SenderPolicy policy;
   std::map<StreamId, StreamRecord> streams;
+  EvictionHorizon horizon;
   std::vector<ReceiverSession*> sessions;
   /// All memory that its messages hold, and the part for those not yet in the delivery queue.
   std::uint64_t reserved_bytes = 0;
   std::uint64_t incomplete_bytes = 0;
   /// Set until the application acknowledges EventKind::receipts_lost.
   bool is_held = false;
+  /// While set, a former owner's lease may still run; it has ended kTakeoverDelay after
+  /// `ownership_time`.
+  bool is_taking_over = false;
+  /// No other receiver has attached the name since this time.
+  Instant ownership_time;
   /// Whether the application saw a message that was then dropped without a verdict.
   bool has_unsettled_handover = false;
   Instant active_time;

@@ -90,7 +90,7 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
       authorize_(std::move(options.authorize)),
       logger_(std::move(options.log)),
       engine_(std::move(options.credentials), std::move(options.key_log)),
-      core_(config, *store_, random_),
+      core_(read_clock(), config, *store_, random_),
       addresses_(listeners.get_addresses()),
       resident_memory_(core_.get_arena(), core_.get_memory(), config.max_message_size),
       max_prefault_size_(config.link_rate / 8),

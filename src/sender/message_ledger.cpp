@@ -204,6 +204,8 @@ void MessageLedger::fill_positions(AttachRequest& request) const {
     const std::uint64_t end = index + 1 < count ? streams_[index + 1].first_sequence : kMaxCounter;
     request.streams.push_back({streams_[index].stream_id, {streams_[index].first_sequence, end}});
   }
+  request.stored_sequence = queue_.get_stored_sequence();
+  request.min_stream_index = min_stream_index_;
   request.confirmed.insert({0, queue_.get_first_sequence()});
   for (std::uint64_t sequence = queue_.get_first_sequence();
        sequence < queue_.get_stored_sequence(); ++sequence) {
@@ -213,9 +215,32 @@ void MessageLedger::fill_positions(AttachRequest& request) const {
   }
 }
 
-void MessageLedger::apply_attach_reply(Instant now, const AttachReply& reply) {
+void MessageLedger::flag_copyable_messages(Instant time) {
+  for (std::uint64_t sequence = queue_.get_first_sequence();
+       sequence < queue_.get_next_sequence() &&
+       (sequence < queue_.get_stored_sequence() ||
+        context_.outbox.was_attempted(connection_index_, sequence));
+       ++sequence) {
+    OutgoingMessage& message = queue_.get_message(sequence);
+    message.may_repeat |= message.submit_time <= time;
+  }
+}
+
+void MessageLedger::apply_attach_reply(Instant now, const AttachReply& reply, bool was_drained) {
+  const bool is_same_store = store_id_ == reply.store_id;
+  // No other process has had the name between a drained receiver and its direct successor.
+  const bool is_successor = was_drained && is_same_store && reply.epoch == epoch_ + 1 &&
+                            epoch_ != 0 && reply.lost_ranges.empty();
+  if (context_.is_durable && !is_successor) {
+    flag_copyable_messages(now - reply.exclusive_time);
+  }
+  epoch_ = reply.epoch;
+  if (!is_same_store || !min_stream_index_) {
+    min_stream_index_ = reply.min_stream_index;
+  }
   receiver_size_limit_ = reply.max_message_size;
-  if (std::exchange(store_id_, reply.store_id) != reply.store_id && context_.is_durable) {
+  store_id_ = reply.store_id;
+  if (!is_same_store && context_.is_durable) {
     context_.outbox.add_record(now, connection_index_,
                                {name_, StoredReceiptStoreId{reply.store_id}});
   }

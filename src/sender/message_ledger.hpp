@@ -29,7 +29,8 @@ class MessageLedger {
 
   /// Sets the streams and confirmed sequences of `request`.
   void fill_positions(AttachRequest& request) const;
-  void apply_attach_reply(Instant now, const AttachReply& reply);
+  /// `was_drained` tells whether the previous session ended in a drain.
+  void apply_attach_reply(Instant now, const AttachReply& reply, bool was_drained);
   /// Gives an outcome to each message that a durable outbox does not keep.
   void close();
 
@@ -41,6 +42,8 @@ class MessageLedger {
   void report_outcome(const StoredOutcome& outcome);
   void complete_message(const StoredOutcome& outcome);
   void signal_writable();
+  /// Flags what was accepted until `time` and is on the disk, from which a copy may have sent it.
+  void flag_copyable_messages(Instant time);
 
   SenderContext& context_;
   std::uint32_t connection_index_;
@@ -51,6 +54,9 @@ class MessageLedger {
   /// Oldest first; the last takes new messages.
   std::vector<StreamStart> streams_;
   std::optional<UniqueId> store_id_;
+  /// From the latest attach reply, and from the first one of that store.
+  std::uint64_t epoch_ = 0;
+  std::optional<std::uint64_t> min_stream_index_;
   RecoveredState recovered_state_;
   IntervalSet unacknowledged_;
   std::uint64_t buffered_bytes_ = 0;

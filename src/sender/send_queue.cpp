@@ -165,13 +165,10 @@ void SendQueue::rewind_to(std::uint64_t sequence) {
   }
 }
 
-void SendQueue::end_session(bool was_drained, bool is_durable) {
+void SendQueue::end_session(bool was_drained) {
   for (std::size_t index = 0; index < messages_.size(); ++index) {
     OutgoingMessage& message = messages_[index];
-    // A clone of the outbox may have transmitted any stored message.
-    const bool may_be_cloned = is_durable && first_sequence_ + index < stored_sequence_;
-    message.may_repeat |=
-        (std::exchange(message.was_transmitted, false) || may_be_cloned) && !was_drained;
+    message.may_repeat |= std::exchange(message.was_transmitted, false) && !was_drained;
   }
   rewind_to(first_sequence_);
 }

@@ -78,7 +78,7 @@ class SendQueue {
   /// Forgets that anything from `sequence` on was sent or acked.
   void rewind_to(std::uint64_t sequence);
   /// With `was_drained`, the receiver handed over no message that is still pending.
-  void end_session(bool was_drained, bool is_durable);
+  void end_session(bool was_drained);
 
   /// Returns whether the receiver has all bytes of a stored message, or had them.
   bool is_acked(std::uint64_t sequence) const;

@@ -14,6 +14,8 @@ constexpr Duration kHandshakeTimeout = 20s;
 constexpr Duration kReconnectJitter = 50ms;
 constexpr Duration kRefusalBackoff = 100ms;
 constexpr std::uint32_t kMaxBackoffExponent = 5;
+constexpr std::uint32_t kMaxFencedExponent = 7;
+constexpr Duration kContestedSessionTime = 15s;
 
 }  // namespace
 
@@ -56,6 +58,13 @@ std::vector<Route> SenderConnection::list_routes() const {
   return routes;
 }
 
+bool SenderConnection::has_alternatives() const {
+  // One address of each family is taken for one dual-stack host.
+  const std::vector<Address>& addresses = receivers_[0].addresses;
+  const std::ptrdiff_t ipv4_count = std::ranges::count_if(addresses, &Address::is_ipv4);
+  return receivers_.size() > 1 || ipv4_count > 1 || std::ssize(addresses) - ipv4_count > 1;
+}
+
 void SenderConnection::update_routes(Instant now) {
   have_addresses_changed_ = false;
   if (session_) {
@@ -70,11 +79,16 @@ void SenderConnection::update_routes(Instant now) {
 void SenderConnection::end_session(Instant now, const Error& error, bool was_drained) {
   last_round_trip_time_ = session_->get_round_trip_time();
   session_.reset();
-  ledger_.get_queue().end_session(was_drained, context_.is_durable);
+  ledger_.get_queue().end_session(was_drained);
   was_last_session_drained_ = was_drained;
   failover_time_ = now + kFailoverQuietTime;
+  // Two senders of one name at two receivers fence each other. Without a backoff, neither would
+  // outlast its kTakeoverDelay.
+  const bool is_contested =
+      error.code == ErrorCode::fenced && now < handshake_start_time_ + kContestedSessionTime;
+  fenced_count_ = is_contested ? std::min(fenced_count_ + 1, kMaxFencedExponent) : 0;
   if (!handshake_) {
-    connect_time_ = now + draw_jitter(kReconnectJitter);
+    connect_time_ = now + draw_jitter(kReconnectJitter * (1U << fenced_count_));
   }
   context_.events.push_back({EventKind::disconnected, get_name(), error});
 }
@@ -139,6 +153,11 @@ Instant SenderConnection::check_silence(Instant now) {
   }
   end_session(now, {ErrorCode::timeout,
                     fmt::format("no path answered for {:.1f} s", to_seconds(now - silence_start))});
+  if (receivers_.size() > 1) {
+    handshake_.reset();
+    receiver_index_ = (receiver_index_ + 1) % receivers_.size();
+    connect_time_ = std::min(connect_time_, now + draw_jitter(kReconnectJitter));
+  }
   return kNever;
 }
 
@@ -189,9 +208,8 @@ Instant SenderConnection::poll_handshake(Instant now, TransmitQueue& output) {
 void SenderConnection::start_handshake(Instant now) {
   const ResolvedReceiver& receiver = receivers_[receiver_index_];
   std::vector<Route> routes = list_routes();
-  // The first resolution of a name may still be running, and an earlier run of this sender may
-  // have left a standby with a lease.
-  if (now < failover_time_ && (routes.empty() || (receivers_.size() > 1 && session_count_ == 0))) {
+  // The first resolution of a name may still be running.
+  if (now < failover_time_ && routes.empty()) {
     connect_time_ = failover_time_;
     return;
   }
@@ -206,7 +224,7 @@ void SenderConnection::start_handshake(Instant now) {
                         .attach_number = ++attach_number_,
                         .is_first_attach = session_count_ == 0,
                         .has_durable_outbox = context_.is_durable,
-                        .has_standby = receivers_.size() > 1};
+                        .has_alternatives = has_alternatives()};
   // Only the primary may come back with a new store, which is then reported as lost receipts.
   if (receiver_index_ != 0) {
     request.required_store_id = ledger_.get_store_id();
@@ -228,14 +246,18 @@ void SenderConnection::finish_handshake(Instant now, Result<CompletedHandshake> 
     end_session(now, {ErrorCode::closed, "the receiver no longer knows the session"});
   }
   handshake_.reset();
+  if (has_alternatives() && now < failover_time_ &&
+      ledger_.get_store_id().value_or(reply->store_id) != reply->store_id) {
+    // The previous receiver may still be running, and cannot learn of this one from its store.
+    connect_time_ = failover_time_;
+    return;
+  }
   failure_count_ = 0;
   ++session_count_;
-  // The messages that were stored since the last session ended may have been cloned too.
-  ledger_.get_queue().end_session(was_last_session_drained_, context_.is_durable);
   session_ = std::make_unique<SenderSession>(now, context_, ledger_.get_queue(), std::move(*result),
                                              *reply);
   session_->set_routes(now, list_routes());
-  ledger_.apply_attach_reply(now, *reply);
+  ledger_.apply_attach_reply(now, *reply, was_last_session_drained_);
   context_.events.push_back({EventKind::connected, get_name()});
 }
 
@@ -252,7 +274,6 @@ void SenderConnection::fail_handshake(Instant now, const Error& error, bool was_
       end_session(now, error);
     }
     receiver_index_ = (receiver_index_ + 1) % receivers_.size();
-    connect_time_ = std::max(connect_time_, failover_time_);
   }
 }
 

@@ -30,6 +30,8 @@ class SenderConnection {
 
  private:
   std::vector<Route> list_routes() const;
+  /// Returns whether the standbys or addresses may lead to more than one running receiver.
+  bool has_alternatives() const;
   bool handle_protected_packet(Instant now, const Datagram& datagram);
   /// These return when they should next be called.
   Instant check_silence(Instant now);
@@ -50,13 +52,15 @@ class SenderConnection {
   Instant handshake_start_time_;
   /// When to start the next handshake; kNever if none is needed.
   Instant connect_time_;
-  /// No other receiver may be attached before this.
+  /// No receiver with another store may get a message before this.
   Instant failover_time_;
   Duration last_round_trip_time_{};
   std::uint64_t attach_number_ = 0;
   std::uint64_t session_count_ = 0;
   std::uint32_t failure_count_ = 0;
-  bool was_last_session_drained_ = true;
+  /// Counts the short sessions in a row that another receiver has fenced.
+  std::uint32_t fenced_count_ = 0;
+  bool was_last_session_drained_ = false;
   bool have_addresses_changed_ = false;
 };
 

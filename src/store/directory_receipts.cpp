@@ -96,7 +96,9 @@ Result<ReceiptInspection> inspect_receipts(FileSystem& file_system,
   if (!description) {
     return description.error();
   }
-  return ReceiptInspection{*description, table.export_senders()};
+  ReceiptInspection inspection{*description, table.export_senders()};
+  inspection.senders.erase(kEpochRecordName);
+  return inspection;
 }
 
 Result<std::shared_ptr<ReceiptStore>> ReceiptStore::in_directory(

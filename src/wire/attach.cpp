@@ -7,11 +7,22 @@
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kFixedPartSize = 128 + kMaxErrorTextSize;
+constexpr std::size_t kFixedPartSize = 160 + kMaxErrorTextSize;
 constexpr std::size_t kMaxStreamRangeSize = sizeof(StreamId) + 2 * kMaxVarintSize;
 
 bool read_flag(ByteReader& reader) {
   return reader.read_varint(1) != 0;
+}
+
+void write_optional_varint(ByteWriter& writer, std::optional<std::uint64_t> value) {
+  writer.write_fixed(value.has_value());
+  writer.write_varint(value.value_or(0));
+}
+
+std::optional<std::uint64_t> read_optional_varint(ByteReader& reader) {
+  const bool has_value = read_flag(reader);
+  const std::uint64_t value = reader.read_varint();
+  return has_value ? std::optional(value) : std::nullopt;
 }
 
 void write_range(ByteWriter& writer, SequenceRange range, std::uint64_t base) {
@@ -46,7 +57,7 @@ bool are_streams_valid(const std::vector<StreamRange>& streams) {
     const bool is_last = index + 1 == streams.size();
     const std::uint64_t expected_end = is_last ? kMaxCounter : streams[index + 1].sequences.begin;
     if (streams[index].sequences.end != expected_end ||
-        streams[index].sequences.begin == expected_end ||
+        streams[index].sequences.begin == expected_end || is_reserved(streams[index].stream_id) ||
         !ids.insert(streams[index].stream_id).second) {
       return false;
     }
@@ -64,11 +75,13 @@ std::vector<std::byte> encode_attach_request(const AttachRequest& request) {
   writer.write_varint(request.attach_number);
   writer.write_fixed(request.is_first_attach);
   writer.write_fixed(request.has_durable_outbox);
-  writer.write_fixed(request.has_standby);
+  writer.write_fixed(request.has_alternatives);
   writer.write_fixed(request.required_store_id.has_value());
   if (request.required_store_id) {
     writer.write_fixed(*request.required_store_id);
   }
+  writer.write_varint(request.stored_sequence);
+  write_optional_varint(writer, request.min_stream_index);
   write_stream_ranges(writer, request.streams);
   writer.write_varint(request.confirmed.size());
   std::uint64_t base = 0;
@@ -87,10 +100,12 @@ Result<AttachRequest> decode_attach_request(std::span<const std::byte> bytes) {
   request.attach_number = reader.read_varint();
   request.is_first_attach = read_flag(reader);
   request.has_durable_outbox = read_flag(reader);
-  request.has_standby = read_flag(reader);
+  request.has_alternatives = read_flag(reader);
   if (read_flag(reader)) {
     request.required_store_id = reader.read_fixed<UniqueId>();
   }
+  request.stored_sequence = reader.read_varint(kMaxCounter);
+  request.min_stream_index = read_optional_varint(reader);
   request.streams = read_stream_ranges(reader, kMaxAttachStreams);
   std::uint64_t base = 0;
   for (std::uint64_t count = reader.read_varint(kMaxPendingMessages / 2 + 1); count != 0; --count) {
@@ -122,12 +137,14 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
     writer.write_varint(reply->max_message_size);
     writer.write_varint(reply->first_window);
     writer.write_fixed(reply->is_open);
+    writer.write_varint(reply->epoch);
+    writer.write_varint(to_microseconds(reply->exclusive_time));
+    writer.write_varint(reply->min_stream_index);
     write_stream_ranges(writer, reply->lost_ranges);
     writer.write_varint(reply->settled_tags.size());
     for (const SettledTags& tags : reply->settled_tags) {
       writer.write_fixed(tags.stream_id);
-      writer.write_fixed(tags.through_tag.has_value());
-      writer.write_varint(tags.through_tag.value_or(0));
+      write_optional_varint(writer, tags.through_tag);
       writer.write_varint(tags.later_tags.size());
       for (const std::uint64_t tag : tags.later_tags) {
         writer.write_varint(tag);
@@ -153,14 +170,14 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
   reply.max_message_size = reader.read_varint(kMessageSizeLimit);
   reply.first_window = reader.read_varint(kMaxCounter);
   reply.is_open = read_flag(reader);
+  reply.epoch = reader.read_varint();
+  reply.exclusive_time = std::chrono::microseconds(reader.read_varint(kMaxTimestampMicroseconds));
+  reply.min_stream_index = reader.read_varint();
   reply.lost_ranges = read_stream_ranges(reader, kMaxLostRanges);
   reply.settled_tags.resize(reader.read_varint(kMaxSettledTagStreams));
   for (SettledTags& tags : reply.settled_tags) {
     tags.stream_id = reader.read_fixed<StreamId>();
-    const bool has_through_tag = read_flag(reader);
-    if (const std::uint64_t tag = reader.read_varint(); has_through_tag) {
-      tags.through_tag = tag;
-    }
+    tags.through_tag = read_optional_varint(reader);
     tags.later_tags.resize(reader.read_varint(kMaxLaterTags));
     for (std::uint64_t& tag : tags.later_tags) {
       tag = reader.read_varint();

@@ -15,6 +15,17 @@ inline constexpr std::size_t kMaxLostRanges = 1024;
 inline constexpr std::size_t kMaxSettledTagStreams = 8;
 inline constexpr std::size_t kMaxLaterTags = 1024;
 
+/// Stream ids that no sender may use: receipts under them describe the evicted streams.
+constexpr StreamId make_reserved_stream_id(std::uint8_t number) {
+  StreamId id;
+  id.bytes.fill(0xff);
+  id.bytes.back() = number;
+  return id;
+}
+constexpr bool is_reserved(const StreamId& id) {
+  return id == make_reserved_stream_id(id.bytes.back());
+}
+
 struct AttachRequest {
   /// Drawn by each start of a sender.
   UniqueId instance_id;
@@ -23,7 +34,8 @@ struct AttachRequest {
   /// Whether no receiver has accepted this instance's connection yet.
   bool is_first_attach = false;
   bool has_durable_outbox = false;
-  bool has_standby = false;
+  /// Whether the connection's standbys or addresses may lead to another running receiver.
+  bool has_alternatives = false;
   /// When set, a receiver with another store must refuse.
   std::optional<UniqueId> required_store_id;
   /// Oldest first, with ascending disjoint sequences. The last is the one that takes new
@@ -31,6 +43,10 @@ struct AttachRequest {
   std::vector<StreamRange> streams;
   /// The sequences whose outcomes the sender has.
   IntervalSet confirmed;
+  /// One past the last stored message.
+  std::uint64_t stored_sequence = 0;
+  /// The `min_stream_index` of the first reply from the current store, if there was one.
+  std::optional<std::uint64_t> min_stream_index;
 };
 
 struct AttachReply {
@@ -39,6 +55,13 @@ struct AttachReply {
   std::uint64_t max_message_size = 0;
   std::uint64_t first_window = 0;
   bool is_open = false;
+  /// The sender name's epoch in the store; 0 if this receiver has dropped a message that its
+  /// application had seen.
+  std::uint64_t epoch = 0;
+  /// No other receiver has had a message that was stored within this time before the reply.
+  Duration exclusive_time{};
+  /// No receiver of this store numbers the request's last stream lower.
+  std::uint64_t min_stream_index = 0;
   /// Confirmed ranges that the receipt store no longer has.
   std::vector<StreamRange> lost_ranges;
   /// Not empty if the receipts are ahead of the sender's outbox.

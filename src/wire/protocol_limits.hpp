@@ -27,8 +27,13 @@ inline constexpr Duration kMaxPollInterval = 200ms;
 /// A receiver forgets a session after this much silence.
 inline constexpr Duration kReceiverIdleTimeout = 30s;
 
-/// A sender attaches to another receiver no sooner than kFailoverQuietTime after its last packet
-/// to the previous one, which therefore knows for kReceiverLease that it is the only receiver.
+/// A receiver that takes a name over in a shared store hands nothing over for kTakeoverDelay. One
+/// that has read that it owns the name therefore knows for kOwnerLease that it is the only one.
+inline constexpr Duration kOwnerLease = 250ms;
+inline constexpr Duration kTakeoverDelay = 300ms;
+/// Receivers with different stores rely on the sender instead. It sends to another store no sooner
+/// than kFailoverQuietTime after its last packet to the previous receiver, which therefore knows
+/// for kReceiverLease that it is the only one.
 inline constexpr Duration kReceiverLease = 400ms;
 inline constexpr Duration kFailoverQuietTime = 500ms;
 

@@ -30,8 +30,6 @@ class Message:
     has_unflagged_handover: bool = False
     is_stored: bool = False
     is_refused: bool = False
-    # Whether a copy of the outbox recovered it while the original was running.
-    is_cloned: bool = False
     # The gateway processes that had it pending.
     gateways: list["Process"] = field(default_factory=list)
 
@@ -159,7 +157,6 @@ class Checker:
         gateway, tag = self.processes[record.pid], int(record.fields[0])
         self.mark_stored(gateway, tag)
         message = self.messages[tag]
-        message.is_cloned |= gateway.disk_name == "clone" and not message.submitter.has_ended
 
     def handle_accepted(self, record: Record) -> None:
         tag, _ = self.identify_message(record)
@@ -250,13 +247,12 @@ class Checker:
         """A paused process journals late, so only `call_time` proves a hand-over to be later."""
         aggregator, tag = self.processes[record.pid], int(record.fields[0])
         message = self.messages[tag]
-        # The documented limit: a receiver does not know what a running clone gives to another.
+        # `consume` has no epoch check, so a fenced receiver can confirm what its successor has.
         has_competed = self.mode in SHARED_MODES and any(
             gateway.has_competitor for gateway in message.gateways
         )
-        is_exempt = (message.is_cloned or has_competed) and tag not in aggregator.actions
         if not is_flagged:
-            is_repeat = call_time > (message.first_handover_time or call_time) and not is_exempt
+            is_repeat = call_time > (message.first_handover_time or call_time)
             is_first = not is_repeat and not message.has_unflagged_handover
             self.require(is_first, "P3 unflagged_repeat", record)
             message.has_unflagged_handover = True

@@ -95,7 +95,7 @@ class SenderLimitsTest : public testing::Test {
   TlsClientHandshakeFactory handshakes{engine, random};
   HandshakeServer server{engine, random};
   std::shared_ptr<ReceiptStore> store = make_memory_receipts(random);
-  ReceiverCore core{kConfig, *store, random};
+  ReceiverCore core{now, kConfig, *store, random};
   ReceiverShard& shard = core.get_shard(0);
   std::deque<HostileSession> sessions;
   std::set<std::string> errors;

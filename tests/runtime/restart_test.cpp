@@ -17,17 +17,18 @@ class FaultyStore final : public ReceiptStore {
     return is_failing_ ? make_error() : inner_->attach_sender(name, id);
   }
   Result<SenderReceipts> load_sender(const std::string& name) override {
+    Result<SenderReceipts> receipts = is_failing_ ? make_error() : inner_->load_sender(name);
     if (has_load_hook_.exchange(false)) {
       load_hook_();
     }
-    return is_failing_ ? make_error() : inner_->load_sender(name);
+    return receipts;
   }
   Status commit_receipts(std::span<const Receipt> receipts,
                          std::span<const ReceiptCompaction> compactions) override {
     return is_failing_ ? make_error() : inner_->commit_receipts(receipts, compactions);
   }
   void set_failing(bool is_failing) { is_failing_ = is_failing; }
-  /// The next `load_sender` calls `hook` first.
+  /// The next `load_sender` calls `hook` between its read and its return.
   void set_load_hook(std::function<void()> hook) {
     load_hook_ = std::move(hook);
     has_load_hook_ = true;
@@ -100,7 +101,11 @@ TEST_F(RestartTest, SenderRecoversMessagesAndUnacknowledgedOutcomes) {
   EXPECT_TRUE(recovered.redelivered());
   EXPECT_TRUE(has_expected_payload(recovered));
   recovered.consume();
-  consume_messages(*receiver_, 3, 4);
+  // It was on the disk before this receiver started, so a copy could have sent it to another.
+  Message early = receive_message(*receiver_);
+  EXPECT_EQ(early.tag(), 3);
+  EXPECT_TRUE(early.redelivered());
+  early.consume();
   expect_delivered(*sender_, 2);
 }
 

@@ -74,7 +74,7 @@ TEST_F(RestoreTest, WhatOnlyACloneTransmittedComesAgainFlagged) {
   // The original cannot finish a transmission of this size while its path is cut.
   send_messages(0, 1, 2_MiB);
   world_->run_for(100ms);
-  world_->clone_outbox();
+  world_->clone_outbox(world_->take_snapshot(get_sender().get_host().get_disk()));
   world_->start_sender(1);
   world_->run_for(1s);
   ASSERT_EQ(get_messages().at(0).handed_count, 1U);

@@ -43,6 +43,24 @@ TYPED_TEST(Conformance, KeepsEveryFieldAndSkipsExistingKeys) {
   EXPECT_THAT(this->load_receipts("other"), IsEmpty());
 }
 
+TYPED_TEST(Conformance, CountsTakeoversAndKeepsEpochsIfDurable) {
+  const auto count_takeovers = [this] {
+    return require_value(this->store_->count_takeovers(make_id(1))).value();
+  };
+  const std::uint64_t initial_count = count_takeovers();
+  EXPECT_EQ(this->attach_sender("gw", 1), 1);
+  EXPECT_EQ(this->attach_sender("other", 1), 1);
+  EXPECT_EQ(count_takeovers(), initial_count);
+  EXPECT_EQ(this->attach_sender("gw", 2), 2);
+  EXPECT_GT(count_takeovers(), initial_count);
+  EXPECT_FALSE(require_value(this->store_->attach_sender("gw", make_id(2))).is_first_owner);
+  EXPECT_EQ(this->attach_sender("gw", 1), 3);
+  EXPECT_GT(count_takeovers(), initial_count);
+  this->store_.reset();
+  this->store_ = require_value(this->backend_.open_store());
+  EXPECT_EQ(this->attach_sender("gw", 3), TypeParam::kIsDurable ? 4 : 1);
+}
+
 TYPED_TEST(Conformance, CompactionReplacesOnlyReceiptsThatEndAtOrBelowItsBound) {
   Receipt other_stream = make_receipt("gw", 0, 1);
   other_stream.stream_id = make_id(2);

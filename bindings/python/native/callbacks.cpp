@@ -61,6 +61,15 @@ class PythonReceiptStore final : public ReceiptStore {
         [&] { return read_sender_receipts(store_->attr("load_sender")(sender_name)); });
   }
 
+  Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& receiver_id) override {
+    return call_store<Result<std::optional<std::uint64_t>>>([&]() -> std::optional<std::uint64_t> {
+      if (!py::hasattr(*store_, "count_takeovers")) {
+        return std::nullopt;
+      }
+      return store_->attr("count_takeovers")(convert_id(receiver_id)).cast<std::uint64_t>();
+    });
+  }
+
   Status commit_receipts(std::span<const Receipt> receipts,
                          std::span<const ReceiptCompaction> compactions) override {
     return call_store<Status>([&] {

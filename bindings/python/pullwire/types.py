@@ -225,7 +225,12 @@ class ReceiptCompaction:
 
 
 class ReceiptStore(Protocol):
-    """The application's durable store. Library threads call it, and retry a call that raises."""
+    """The application's durable store. Library threads call it, and retry a call that raises.
+
+    An optional method `count_takeovers(receiver_id: bytes) -> int` returns a number that rises
+    whenever another receiver takes a name from `receiver_id`. It saves a call of `load_sender`
+    for each active sender every 150 ms.
+    """
 
     def get_id(self) -> bytes:
         """Returns the 16 random bytes drawn when the store was created."""
