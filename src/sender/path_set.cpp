@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint32_t kTimeoutsBeforeBackup = 2;
 /// A message of about this many packets is assumed when loss is weighed against delay.
 constexpr double kLossWeight = 8;
+/// A change of the reply path costs a status and its ack, so jitter must not cause one.
+constexpr Duration kMinReplyPathGain = 1ms;
 
 }  // namespace
 
@@ -60,8 +62,10 @@ void PathSet::select_paths() {
          get_rank(*path, previous_reply_path) < get_rank(*control_path_, previous_reply_path))) {
       control_path_ = path.get();
     }
-    if (path->can_reply() && (!reply_path_->can_reply() ||
-                              get_rank(*path, *path) < get_rank(*reply_path_, *reply_path_))) {
+    auto reply_rank = get_rank(*path, *path);
+    reply_rank.second += kMinReplyPathGain;
+    if (path->can_reply() &&
+        (!reply_path_->can_reply() || reply_rank < get_rank(*reply_path_, *reply_path_))) {
       reply_path_ = path.get();
     }
   }

@@ -6,8 +6,6 @@ namespace {
 constexpr std::uint32_t kWriteOffRepeats = 3;
 constexpr double kLossRateGain = 1.0 / 4096;
 constexpr Duration kTimerGranularity = 1ms;
-/// How often an unused path of a busy connection is measured.
-constexpr Duration kActiveProbeInterval = 2500ms;
 /// MTU probes cost no credit, so those of senders that start together are spread over this time.
 constexpr Duration kMtuProbeSpread = 100ms;
 
@@ -149,7 +147,8 @@ Instant SenderPath::get_timeout(const SenderPath& reply_path, Duration ack_delay
     return kNever;
   }
   const Duration slack = get_delay_margin(reply_path) + ack_delay + kTimerGranularity;
-  const Duration timeout = get_round_trip_time(reply_path) + slack + excess_delay_;
+  const Duration timeout =
+      std::max(kMinTimeout, get_round_trip_time(reply_path) + slack + excess_delay_);
   if (timeout_count_ != 0) {
     const Duration backoff = timeout * (1U << std::min(timeout_count_ - 1, 10U));
     return oldest->send_time + std::min(backoff, std::max(timeout, kMaxPollInterval));
@@ -197,7 +196,7 @@ Instant SenderPath::get_probe_time(bool is_active) const {
   if (!can_reply_) {
     return probe_send_time_ + (is_active ? kMaxPollInterval : kKeepAliveInterval);
   }
-  return send_time_ + (is_active ? kActiveProbeInterval : kKeepAliveInterval);
+  return send_time_ + kKeepAliveInterval;
 }
 
 std::optional<WriteOffFrame> SenderPath::take_write_off() {

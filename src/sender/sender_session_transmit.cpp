@@ -63,8 +63,9 @@ Instant SenderSession::get_poll_time() const {
       })) {
     return kNever;
   }
-  const Duration interval =
-      get_round_trip_time() + path->get_delay_margin(paths_.get_reply_path()) + 2 * get_ack_delay();
+  const Duration interval = std::max(
+      kMinTimeout, get_round_trip_time() + path->get_delay_margin(paths_.get_reply_path()) +
+                       2 * get_ack_delay());
   const Duration max_interval = std::max(kMaxPollInterval, 2 * window_.output_delay);
   return poll_base_time_ + std::min(max_interval, interval * (1U << std::min(poll_count_, 8U)));
 }

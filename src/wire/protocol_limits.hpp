@@ -24,6 +24,9 @@ inline constexpr std::size_t kMaxErrorTextSize = 512;
 inline constexpr Duration kKeepAliveInterval = 5s;
 /// A sender that waits for an outcome, credit or admission polls at least this often.
 inline constexpr Duration kMaxPollInterval = 200ms;
+/// A sender waits at least this long for an ack or a reply. On a short path the scheduling delays
+/// of both hosts exceed the round trip, and each spurious timeout adds to the receiver's load.
+inline constexpr Duration kMinTimeout = 20ms;
 /// A receiver forgets a session after this much silence.
 inline constexpr Duration kReceiverIdleTimeout = 30s;
 
