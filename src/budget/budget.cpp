@@ -27,7 +27,12 @@ Budget::Budget(const BudgetConfig& config)
       pacer_(std::in_place, accounts_, static_cast<double>(config.link_rate), get_buffer_bytes()),
       standing_pool_(accounts_, config.standing_credit, get_buffer_bytes()),
       link_estimator_(static_cast<double>(config.link_rate),
-                      static_cast<double>(config.link_buffer)) {}
+                      static_cast<double>(config.link_buffer)),
+      drain_estimator_(config) {}
+
+double Budget::get_available_rate() const {
+  return std::min(link_estimator_.get_rate(), drain_estimator_.get_rate());
+}
 
 double Budget::get_buffer_bytes() const {
   return static_cast<double>(std::min(config_.link_buffer, config_.socket_buffer));
@@ -44,6 +49,7 @@ void Budget::set_link_rate(std::uint64_t link_rate) {
   const std::scoped_lock lock(mutex_);
   config_.link_rate = link_rate;
   link_estimator_ = {static_cast<double>(link_rate), static_cast<double>(config_.link_buffer)};
+  drain_estimator_ = DrainEstimator(config_);
   pacer_.emplace(accounts_, static_cast<double>(link_rate), get_buffer_bytes());
   for (AccountIndex index = 0; index < accounts_.size(); ++index) {
     accounts_[index].schedule_time = kNever;
@@ -87,9 +93,15 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
   const double startup_factor = update_startup_factor(std::max(now_, now) - now_);
   now_ = std::max(now_, now);
   pacer_->observe_queue(now_, report.observation);
+  drain_estimator_.add_observation(now_, shard_index, report.observation,
+                                   accounts_.size() - free_indexes_.size());
+  if (drain_estimator_.explains_losses(now_)) {
+    report.observation.lost_bytes = 0;
+  }
   link_estimator_.add_observation(now_, std::exchange(report.observation, {}));
-  pacer_->set_available_rate(startup_factor * link_estimator_.get_rate(),
+  pacer_->set_available_rate(startup_factor * get_available_rate(),
                              standing_pool_.get_profile().distant_round_trip_time);
+  pacer_->set_min_grant_interval(drain_estimator_.get_reply_interval());
   memory_.update_consumption(now_);
   for (const AccountUpdate& update : report.updates) {
     apply_update(now_, update);
@@ -98,7 +110,7 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
 
   if (now_ >= rebalance_time_) {
     rebalance_time_ = now_ + kRebalanceInterval * (1 + accounts_.size() / 2048);
-    standing_pool_.rebalance(link_estimator_.get_rate(), changed_indexes_);
+    standing_pool_.rebalance(get_available_rate(), changed_indexes_);
     for (const AccountIndex index : changed_indexes_) {
       pacer_->schedule_account(now_, index);
     }
@@ -127,6 +139,7 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
               detection_time * 9 / 10 + from_seconds(static_cast<double>(config_.link_buffer) /
                                                      static_cast<double>(config_.link_rate)) /
                                             2,
+          .reply_interval = drain_estimator_.get_reply_interval(),
           .deadline = get_shard_deadline(now, shard)};
 }
 
@@ -141,12 +154,12 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
   const Duration detection_time = standing_pool_.get_profile().detection_time;
   if (!was_waiting && burst_detector_.add_demand(now, new_bytes, update.demand.name_share,
                                                  update.demand.round_trip_time / 2, detection_time,
-                                                 link_estimator_.get_rate())) {
+                                                 get_available_rate())) {
     if (now >= std::max(calm_time_, standing_reservation_time_)) {
       pacer_->reserve_standing_credit(now, now - detection_time);
       standing_reservation_time_ =
           now + from_seconds(static_cast<double>(standing_pool_.get_total()) /
-                             link_estimator_.get_rate() / kMaxFalseAlarmFraction);
+                             get_available_rate() / kMaxFalseAlarmFraction);
     }
     withdraw_conditional_credit();
   }
@@ -216,7 +229,7 @@ void Budget::add_statistics(ReceiverStatistics& statistics) {
   statistics.unconsumed_bytes = memory_.get_reserved();
   statistics.peak_unconsumed_bytes = std::max(statistics.unconsumed_bytes, memory_.take_peak());
   statistics.memory_budget = memory_.get_budget();
-  statistics.link_estimate = static_cast<std::uint64_t>(link_estimator_.get_rate());
+  statistics.link_estimate = static_cast<std::uint64_t>(get_available_rate());
 }
 
 }  // namespace pullwire

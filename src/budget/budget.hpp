@@ -7,6 +7,7 @@
 
 #include "budget/budget_config.hpp"
 #include "budget/burst_detector.hpp"
+#include "budget/drain_estimator.hpp"
 #include "budget/link_estimator.hpp"
 #include "budget/memory_ledger.hpp"
 #include "budget/pull_pacer.hpp"
@@ -46,6 +47,8 @@ struct BudgetState {
   DelayProfile delay_profile;
   /// From the start of a burst until conditional credit has certainly been withdrawn.
   Duration withdrawal_time{};
+  /// The time between a session's control packets that are not urgent; zero unless overloaded.
+  Duration reply_interval{};
   /// When the shard should exchange again.
   Instant deadline = kNever;
 };
@@ -87,6 +90,8 @@ class Budget {
   };
 
   double get_buffer_bytes() const;
+  /// Returns the bytes per second that both the link and the I/O threads carry.
+  double get_available_rate() const;
   void apply_update(Instant now, const AccountUpdate& update);
   void withdraw_conditional_credit();
   /// Returns the part of the link to schedule while many senders are new.
@@ -104,6 +109,7 @@ class Budget {
   std::optional<PullPacer> pacer_;
   StandingPool standing_pool_;
   LinkEstimator link_estimator_;
+  DrainEstimator drain_estimator_;
   BurstDetector burst_detector_;
   /// Served in order; a session asks again after each grant, which makes it a round robin.
   std::deque<MemoryRequest> memory_requests_;

@@ -21,20 +21,35 @@ constexpr Duration kLossRound = 100ms;
 
 }  // namespace
 
+LinkObservation& LinkObservation::operator+=(const LinkObservation& other) {
+  arrived_bytes += other.arrived_bytes;
+  lost_bytes += other.lost_bytes;
+  late_bytes += other.late_bytes;
+  min_queue_delay = std::min(min_queue_delay, other.min_queue_delay);
+  session_change_count += other.session_change_count;
+  read_packet_count += other.read_packet_count;
+  sent_packet_count += other.sent_packet_count;
+  min_socket_wait = std::min(min_socket_wait, other.min_socket_wait);
+  return *this;
+}
+
+double get_growth_factor(Duration calm_time, Duration elapsed, Duration interval) {
+  const double growth =
+      std::min(kMaxGrowth, kMinGrowth + kGrowthStep * to_seconds(calm_time) / to_seconds(interval));
+  return 1 + growth * to_seconds(elapsed) / to_seconds(interval);
+}
+
 LinkEstimator::LinkEstimator(double link_rate, double buffer_bytes)
     : link_rate_(link_rate),
       buffer_time_(from_seconds(buffer_bytes / link_rate)),
+      interval_duration_(std::max<Duration>(10ms, 2 * buffer_time_)),
       rate_(link_rate) {}
 
 void LinkEstimator::add_observation(Instant now, const LinkObservation& observation) {
-  interval_.arrived_bytes += observation.arrived_bytes;
-  interval_.lost_bytes += observation.lost_bytes;
-  interval_.late_bytes += observation.late_bytes;
-  interval_.min_queue_delay = std::min(interval_.min_queue_delay, observation.min_queue_delay);
-  interval_.session_change_count += observation.session_change_count;
-  const Duration interval = std::max<Duration>(10ms, 2 * buffer_time_);
+  interval_ += observation;
   const Duration elapsed = now - interval_start_;
-  if (elapsed >= (interval_.session_change_count >= kMinSampleCount ? interval : 10 * interval)) {
+  if (elapsed >=
+      (interval_.session_change_count >= kMinSampleCount ? 1 : 10) * interval_duration_) {
     finish_interval(now);
     interval_ = {};
     interval_start_ = now;
@@ -78,9 +93,7 @@ void LinkEstimator::finish_interval(Instant now) {
     }
   }
   if (!limit) {
-    // The increase accelerates, so that the estimate lingers near a limit but leaves a stale one.
-    const double calm_intervals = to_seconds(now - congestion_time_) / elapsed_seconds;
-    rate_ *= 1 + std::min(kMaxGrowth, kMinGrowth + kGrowthStep * calm_intervals);
+    rate_ *= get_growth_factor(now - congestion_time_, now - interval_start_, interval_duration_);
   } else if (kBackoffFactor * *limit < rate_) {
     congestion_time_ = now;
     rate_ = std::max(kBackoffFactor * *limit, kMaxDecreaseFactor * rate_);

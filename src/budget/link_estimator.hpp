@@ -18,7 +18,18 @@ struct LinkObservation {
   Duration min_queue_delay = Duration::max();
   /// How many delay samples came from another session than the one before.
   std::uint32_t session_change_count = 0;
+  /// Datagrams of any kind.
+  std::uint64_t read_packet_count = 0;
+  std::uint64_t sent_packet_count = 0;
+  /// The minimum of ShardContext::socket_wait.
+  Duration min_socket_wait = Duration::max();
+
+  LinkObservation& operator+=(const LinkObservation& other);
 };
+
+/// Returns the factor by which an estimate grows in `elapsed`, `calm_time` after it last met its
+/// limit. The growth accelerates, so that the estimate lingers near a limit but leaves a stale one.
+double get_growth_factor(Duration calm_time, Duration elapsed, Duration interval);
 
 /// Delay or loss that all paths share is the link's: foreign traffic, a degraded link or other
 /// receivers. That of one path is its sender's concern.
@@ -38,6 +49,7 @@ class LinkEstimator {
 
   double link_rate_;
   Duration buffer_time_;
+  Duration interval_duration_;
   double rate_;
   LinkObservation interval_;
   Instant interval_start_;

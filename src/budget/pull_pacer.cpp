@@ -129,12 +129,13 @@ double PullPacer::get_max_queue_bytes() const {
 }
 
 std::uint64_t PullPacer::choose_grant_size(const Account& account, const Rates& rates) const {
-  const double batch_bytes =
-      std::min({kCongestedGrantBytes, get_max_queue_bytes() / 2,
-                std::min(rates.fair_rate, rates.path_rate) * kMaxBatchSeconds});
+  const double rate = std::min(rates.fair_rate, rates.path_rate);
+  const double batch_bytes = std::min(
+      get_max_queue_bytes() / 2, std::max(std::min(kCongestedGrantBytes, rate * kMaxBatchSeconds),
+                                          rate * to_seconds(min_grant_interval_)));
   // After a refusal, a smaller grant is more likely to fit.
-  const double interval_bytes = std::min(rates.path_rate, rates.fair_rate) *
-                                to_seconds(rates.grant_interval) / (1 + account.refusal_count);
+  const double interval_bytes =
+      rate * to_seconds(rates.grant_interval) / (1 + account.refusal_count);
   const double quantum = std::max({kMinGrantBytes, batch_bytes, interval_bytes});
   // A remainder of less than half a grant is not worth a control packet of its own.
   const std::uint64_t needed = account.get_target_limit() - account.credit_limit;

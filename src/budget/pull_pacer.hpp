@@ -18,6 +18,8 @@ class PullPacer {
 
   /// Sets the part of `link_rate` that is available.
   void set_available_rate(double rate, Duration distant_round_trip_time);
+  /// Makes each grant large enough for `interval` of its account's share.
+  void set_min_grant_interval(Duration interval) { min_grant_interval_ = interval; }
   void update_demand(Instant now, AccountIndex index, const Demand& demand);
   /// Considers the account anew after its standing credit changed.
   void schedule_account(Instant now, AccountIndex index);
@@ -58,6 +60,7 @@ class PullPacer {
   double buffer_bytes_;
   double capacity_ = 0;
   Duration distant_round_trip_time_{};
+  Duration min_grant_interval_{};
   ArrivalCalendar calendar_;
   /// Entries whose time is not the account's `schedule_time` are stale.
   std::priority_queue<ScheduleEntry, std::vector<ScheduleEntry>, std::greater<>> schedule_;

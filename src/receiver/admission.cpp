@@ -131,8 +131,9 @@ std::uint64_t Admission::take_request(Instant now, Instant receive_time) {
     is_slow_ = now > slow_charge_time_ + kSlowTransferTime;
     release_slow_charge();
   }
-  if (waiting_sizes_.empty() || has_request_ || is_suspended() ||
-      now > receive_time + 3 * kMaxPollInterval + round_trip_time_) {
+  if (!needs_request() || is_suspended() ||
+      now > receive_time + 3 * (kMaxPollInterval + 2 * context_.budget_state.reply_interval) +
+                round_trip_time_) {
     return 0;
   }
   drop_admitted_entries();

@@ -21,7 +21,8 @@ class Admission {
   void fill_window(Instant now, WindowFrame& window);
   /// Returns whether the sender was told something that no longer holds and should hear so now.
   bool is_window_outdated() const;
-  bool has_waiting_messages() const { return !waiting_sizes_.empty(); }
+  /// Returns whether messages wait for memory that has not been requested from the budget.
+  bool needs_request() const { return !waiting_sizes_.empty() && !has_request_; }
 
   void handle_status(const StatusFrame& status);
   /// Ignores entries at or above `end_sequence`.

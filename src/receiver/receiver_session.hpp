@@ -86,7 +86,9 @@ class ReceiverSession {
   /// Returns how much more credit the sender name may get, which can be negative.
   double update_credit_allowance(Instant now);
   void count_sender_entries(Instant now);
+  /// The packet also waits for BudgetState::reply_interval after the previous one.
   void schedule_control(Instant time);
+  void schedule_urgent_control(Instant time);
   ConditionalOffer get_conditional_offer() const;
   void fill_window(Instant now);
   std::uint8_t choose_reply_path() const;

@@ -31,7 +31,7 @@ void ReceiverSession::mark_changed() {
 }
 
 void ReceiverSession::handle_memory_release() {
-  if (admission_.has_waiting_messages()) {
+  if (admission_.needs_request()) {
     mark_changed();
   }
 }
@@ -101,6 +101,7 @@ void ReceiverSession::apply_grant(Instant now, const Grant& grant) {
   const bool was_blocked =
       status_.spent + status_.backlog + admitted_backlog_ >
       ledger_.get_limit() + std::min(window_.conditional_credit, kMaxDeferredGrant);
+  const bool adds_credit = grant.credit_limit > ledger_.get_limit();
   ledger_.raise_limit(grant.credit_limit);
   update_credit_allowance(now);
   window_.standing_credit = grant.standing_credit;
@@ -110,13 +111,16 @@ void ReceiverSession::apply_grant(Instant now, const Grant& grant) {
     admitted_backlog_ += bytes + bytes / 16 + kBaseDatagramSize;
     mark_changed();
   }
-  schedule_control(
-      was_blocked || grant.memory != 0 ? now : now + get_max_ack_delay(status_.round_trip_time));
+  if (was_blocked && adds_credit) {
+    schedule_urgent_control(now);
+  } else {
+    schedule_control(grant.memory != 0 ? now : now + get_max_ack_delay(status_.round_trip_time));
+  }
 }
 
 void ReceiverSession::withdraw_conditional_credit(Instant now) {
   if (window_.conditional_credit != 0) {
-    schedule_control(now);
+    schedule_urgent_control(now);
     mark_changed();
   }
 }
@@ -142,6 +146,12 @@ Status ReceiverSession::run_checks(Instant now) {
 }
 
 void ReceiverSession::schedule_control(Instant time) {
+  // The sender's timeouts allow only for the delay that it was told.
+  const Duration interval = std::min(context_.budget_state.reply_interval, window_.output_delay);
+  schedule_urgent_control(std::max(time, control_send_time_ + interval));
+}
+
+void ReceiverSession::schedule_urgent_control(Instant time) {
   if (time < control_time_) {
     control_time_ = time;
     context_.control_schedule.emplace(time, id_.number);
@@ -179,7 +189,8 @@ void ReceiverSession::fill_window(Instant now) {
   window_.timestamp = now - start_time_;
   window_.echoed_timestamp = status_.timestamp + (now - status_time_);
   window_.credit_limit = ledger_.get_limit();
-  window_.output_delay = context_.output_delay;
+  window_.output_delay =
+      std::max(context_.output_delay, context_.socket_wait) + context_.budget_state.reply_interval;
   const ConditionalOffer offer = get_conditional_offer();
   window_.conditional_credit = offer.credit;
   window_.conditional_delay = offer.delay;

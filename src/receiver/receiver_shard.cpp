@@ -10,6 +10,7 @@ namespace pullwire {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kMaxSocketWait = 1s;
 constexpr std::size_t kMaxSpareDeliveryCount = 2048;
 constexpr std::uint32_t kResetHintsPerInterval = 10'000;
 /// What a settled message still counts until its receipt is stored, so that a failing store
@@ -83,7 +84,19 @@ void ReceiverShard::prefetch_sessions(std::span<const Datagram> datagrams) {
   std::ranges::for_each(prefetched_sessions_, &ReceiverSession::prefetch_state);
 }
 
+void ReceiverShard::observe_socket_wait(Instant now, Instant arrival_time) {
+  if (now != read_time_) {
+    previous_read_time_ = std::exchange(read_time_, now);
+  }
+  context_->socket_wait =
+      std::clamp<Duration>(previous_read_time_ - arrival_time, 0s, kMaxSocketWait);
+  LinkObservation& observation = context_->report.observation;
+  ++observation.read_packet_count;
+  observation.min_socket_wait = std::min(observation.min_socket_wait, context_->socket_wait);
+}
+
 void ReceiverShard::handle_datagram(Instant now, const Datagram& datagram, TransmitQueue& output) {
+  observe_socket_wait(now, datagram.arrival_time);
   if (get_packet_kind(datagram.bytes) != PacketKind::protected_packet ||
       datagram.bytes.size() > kMaxDatagramSize) {
     ++context_->statistics.invalid_packets;
@@ -208,6 +221,7 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
     schedule.pop();
     if (is_current) {
       session->send_control(now, output);
+      ++context_->report.observation.sent_packet_count;
     }
   }
   output.move_datagrams(close_packets_);

@@ -100,6 +100,7 @@ class ReceiverShard {
                    bool is_drained = false);
   /// Ends each session for which `check` fails.
   void check_sessions(Instant now, const std::function<Status(ReceiverSession&)>& check);
+  void observe_socket_wait(Instant now, Instant arrival_time);
   void settle_delivery(Instant now, Delivery& delivery);
   void exchange_with_budget(Instant now);
   void forget_idle_senders(Instant now);
@@ -124,6 +125,9 @@ class ReceiverShard {
   TransmitQueue close_packets_;
   std::vector<Grant> grants_;
   StorageHealth storage_health_;
+  /// The times of the two latest batches of datagrams.
+  Instant read_time_;
+  Instant previous_read_time_;
   Instant check_time_;
   Instant forget_time_;
   std::uint32_t reset_hint_allowance_ = 0;

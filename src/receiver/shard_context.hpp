@@ -20,6 +20,9 @@ struct ShardContext {
   BudgetState budget_state;
   bool is_draining = false;
   Duration output_delay{};
+  /// How long the latest datagram had been in the socket buffer when the previous read left it
+  /// there.
+  Duration socket_wait{};
   ShardReport report;
   /// The numbers of the sessions with news for the budget.
   std::vector<std::uint32_t> changed_sessions;

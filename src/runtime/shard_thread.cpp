@@ -15,9 +15,6 @@ constexpr int kOutputIntervalPerWriteTime = 3;
 constexpr Duration kMaxOutputInterval = 20ms;
 // Fewer transmits than this take too little time to lengthen the interval.
 constexpr std::size_t kMinTimedTransmitCount = 16;
-// Senders add the wait in the socket buffer to their timeouts. Otherwise their probes, which need
-// no credit, keep an overloaded thread's buffer full. See journal/fleet-scale.md.
-constexpr Duration kMaxInputDelay = 1s;
 
 /// Tells whether inputs come often enough for ticks to save wake-ups.
 class LoadMeter {
@@ -129,7 +126,6 @@ std::size_t ShardThread::read_sockets() {
   const Instant end_time = read_clock() + kTickInterval;
   std::size_t datagram_count = 0;
   bool has_more = true;
-  input_delay_ = {};
   while (has_more && read_clock() < end_time) {
     has_more = false;
     for (std::uint32_t socket_index = 0; socket_index < sockets_.size(); ++socket_index) {
@@ -141,10 +137,6 @@ std::size_t ShardThread::read_sockets() {
       const Instant now = read_clock();
       for (const Datagram& datagram : datagrams) {
         dispatch_datagram(now, datagram);
-      }
-      if (!datagrams.empty()) {
-        input_delay_ =
-            std::clamp(now - datagrams.back().arrival_time, input_delay_, kMaxInputDelay);
       }
     }
   }
@@ -172,8 +164,7 @@ void ShardThread::dispatch_datagram(Instant now, const Datagram& datagram) {
 
 Instant ShardThread::produce_output() {
   const Instant deadline = inspect_shard([this](ReceiverShard& shard, Instant now) {
-    shard.set_output_delay(
-        std::max(Duration(), std::max(output_interval_, input_delay_) - kTickInterval));
+    shard.set_output_delay(std::max(Duration(), output_interval_ - kTickInterval));
     // Committing first lets the outcomes leave with this round's packets.
     start_commit(now);
     const Instant next_time = shard.poll_transmit(now, output_);

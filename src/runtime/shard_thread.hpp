@@ -78,8 +78,6 @@ class ShardThread {
   DeliveryList settlements_;
   DeliveryList deliveries_;
   std::vector<Event> events_;
-  /// How long the latest datagrams waited in the socket buffer.
-  Duration input_delay_{};
   Duration output_interval_{};
   Instant next_output_time_;
 
