@@ -1,5 +1,7 @@
 #include "store/receipt_table.hpp"
 
+#include <algorithm>
+
 namespace pullwire {
 namespace {
 
@@ -87,8 +89,8 @@ void ReceiptTable::replay_frame(FrameKind kind, ByteReader& body) {
 }
 
 void ReceiptTable::encode_state(FrameBody& body) const {
-  for (const auto& [name, receipts] : senders_) {
-    for (const auto& [key, receipt] : receipts) {
+  for (const auto& [name, entries] : senders_) {
+    for (const Receipt& receipt : find_receipts(name)) {
       encode_receipt(receipt, body);
     }
   }
@@ -97,9 +99,13 @@ void ReceiptTable::encode_state(FrameBody& body) const {
 std::vector<Receipt> ReceiptTable::find_receipts(const std::string& sender_name) const {
   std::vector<Receipt> receipts;
   if (const auto sender = senders_.find(sender_name); sender != senders_.end()) {
-    for (const auto& [key, receipt] : sender->second) {
+    for (const auto& [key, receipt] : sender->second.sorted) {
       receipts.push_back(receipt);
     }
+    std::ranges::copy(sender->second.appended, std::back_inserter(receipts));
+    // Of receipts with one key, the first holds.
+    std::ranges::stable_sort(receipts, {}, get_key);
+    receipts.erase(std::ranges::unique(receipts, {}, get_key).begin(), receipts.end());
   }
   return receipts;
 }
@@ -112,19 +118,25 @@ std::map<std::string, std::vector<Receipt>> ReceiptTable::export_senders() const
   return senders;
 }
 
+ReceiptTable::Key ReceiptTable::get_key(const Receipt& receipt) {
+  return {receipt.stream_id, receipt.sequences.begin, receipt.sequences.end};
+}
+
 void ReceiptTable::insert_receipt(const Receipt& receipt) {
-  const Key key{receipt.stream_id, receipt.sequences.begin, receipt.sequences.end};
-  std::map<Key, Receipt>& receipts = senders_[receipt.sender_name];
-  const std::size_t previous_count = receipts.size();
-  receipts.try_emplace(receipts.end(), key, receipt);
-  if (receipts.size() != previous_count) {
-    encoded_size_ += estimate_size(receipt);
-  }
+  senders_[receipt.sender_name].appended.push_back(receipt);
+  encoded_size_ += estimate_size(receipt);
 }
 
 void ReceiptTable::erase_receipts(const std::string& sender_name, const StreamId& stream_id,
                                   std::uint64_t below) {
-  std::map<Key, Receipt>& receipts = senders_[sender_name];
+  auto& [receipts, appended] = senders_[sender_name];
+  for (const Receipt& receipt : appended) {
+    if ((receipt.stream_id == stream_id && receipt.sequences.end <= below) ||
+        !receipts.try_emplace(get_key(receipt), receipt).second) {
+      encoded_size_ -= estimate_size(receipt);
+    }
+  }
+  appended.clear();
   const auto end = receipts.upper_bound({stream_id, below, UINT64_MAX});
   for (auto entry = receipts.lower_bound({stream_id, 0, 0}); entry != end;) {
     if (entry->second.sequences.end <= below) {

@@ -1,6 +1,7 @@
 // The receipts of all senders in memory, and their encoding in log frames.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <tuple>
 #include <unordered_map>
@@ -38,11 +39,19 @@ class ReceiptTable {
   /// The stream, and the begin and end of the sequences.
   using Key = std::tuple<StreamId, std::uint64_t, std::uint64_t>;
 
+  /// Most receipts are erased by the next compaction, so only its survivors enter the tree.
+  struct SenderEntries {
+    std::map<Key, Receipt> sorted;
+    /// May repeat a key.
+    std::deque<Receipt> appended;
+  };
+
+  static Key get_key(const Receipt& receipt);
   void insert_receipt(const Receipt& receipt);
   void erase_receipts(const std::string& sender_name, const StreamId& stream_id,
                       std::uint64_t below);
 
-  std::unordered_map<std::string, std::map<Key, Receipt>> senders_;
+  std::unordered_map<std::string, SenderEntries> senders_;
   std::uint64_t encoded_size_ = 0;
 };
 
