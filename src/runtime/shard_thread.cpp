@@ -5,7 +5,8 @@
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kReadBufferCount = 64;
+// A larger batch leaves the first-level cache before it is decrypted.
+constexpr std::size_t kReadBufferCount = 16;
 // A busy thread runs once per tick instead of once per input, because a wake-up costs as much as
 // a dozen packets. See journal/receiver-threads.md.
 constexpr Duration kTickInterval = 500us;
