@@ -105,10 +105,7 @@ class AesGcmProtector final : public PacketProtector {
     return true;
   }
 
-  void prefetch_keys() const override {
-    prefetch_objects(open_key_.get());
-    prefetch_objects(&seal_key_);
-  }
+  void prefetch_open_key() const override { prefetch_objects(open_key_.get()); }
 
   bool is_exhausted() const override { return forgery_count_ >= options_.max_forgery_count; }
 

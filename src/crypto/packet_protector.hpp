@@ -19,8 +19,8 @@ class PacketProtector {
   /// Decrypts the body in place. Returns false, leaving it undefined, if it is not authentic.
   [[nodiscard]] virtual bool open_packet(std::uint8_t path_index, std::uint64_t packet_number,
                                          std::span<std::byte> packet) = 0;
-  /// Starts loading the keys into the cache, ahead of a packet.
-  virtual void prefetch_keys() const {}
+  /// Starts loading the key for `open_packet` into the cache.
+  virtual void prefetch_open_key() const {}
   /// Whether a usage limit of the cipher was reached, so that the session must end.
   virtual bool is_exhausted() const = 0;
 };

@@ -93,8 +93,7 @@ std::uint64_t ReceiverSession::get_end_sequence() const {
 void ReceiverSession::prefetch_state() const {
   prefetch_objects(paths_.data(), paths_.size());
   prefetch_objects(&sender_);
-  prefetch_objects(reassembly_.get_streams().back().record);
-  peer_.protector->prefetch_keys();
+  peer_.protector->prefetch_open_key();
 }
 
 std::uint64_t ReceiverSession::get_admission_end() const {
