@@ -6,6 +6,8 @@ namespace pullwire {
 namespace {
 
 constexpr Duration kStoreRetryInterval = 100ms;
+// Polling ends after this many intervals without deliveries.
+constexpr int kMaxEmptyPollCount = 4;
 
 }  // namespace
 
@@ -29,10 +31,10 @@ Result<std::shared_ptr<Inbox>> Inbox::open(DeliveryQueue& queue, const Logger& l
 Inbox::Inbox(DeliveryQueue& queue, const Logger& logger, UniqueDescriptor descriptor)
     : queue_(queue), logger_(logger), signal_(std::move(descriptor)) {}
 
-void Inbox::publish_deliveries(DeliveryList& deliveries) {
+void Inbox::publish_deliveries(DeliveryList& deliveries, Duration poll_interval) {
   if (!deliveries.empty()) {
     queue_.push_deliveries(deliveries);
-    notify_application();
+    notify_application(poll_interval);
   }
 }
 
@@ -66,7 +68,7 @@ DeliveryList Inbox::wait_for_deliveries(Instant deadline, std::size_t max_count,
     }
     if (!has_deliveries()) {
       update_signal();
-      condition_.wait_until(lock, deadline);
+      wait_for_change(lock, deadline);
     }
   }
   if (stops_at_event) {
@@ -170,15 +172,32 @@ void Inbox::discard_deliveries() {
   return_deliveries(discarded);
 }
 
-void Inbox::notify_application() {
-  {
-    const std::lock_guard lock(mutex_);
-    update_signal();
+void Inbox::notify_application(Duration poll_interval) {
+  std::unique_lock lock(mutex_);
+  update_signal();
+  if (poll_interval > 0s) {
+    poll_interval_ = poll_interval;
+    poll_end_time_ = read_clock() + kMaxEmptyPollCount * poll_interval;
   }
+  const bool needs_wake_up = poll_interval == 0s || polling_count_ == 0;
+  lock.unlock();
   if (is_stopped_) {
     discard_deliveries();
   }
-  condition_.notify_one();
+  if (needs_wake_up) {
+    condition_.notify_one();
+  }
+}
+
+void Inbox::wait_for_change(std::unique_lock<std::mutex>& lock, Instant deadline) {
+  const Instant now = read_clock();
+  if (now >= poll_end_time_) {
+    condition_.wait_until(lock, deadline);
+    return;
+  }
+  ++polling_count_;
+  condition_.wait_until(lock, std::min(deadline, now + poll_interval_));
+  --polling_count_;
 }
 
 }  // namespace pullwire

@@ -26,8 +26,9 @@ class Inbox {
   ShardMailbox& get_mailbox(std::uint32_t shard_index) { return *mailboxes_[shard_index]; }
   std::uint32_t get_shard_count() const { return static_cast<std::uint32_t>(mailboxes_.size()); }
 
-  /// Both empty their argument.
-  void publish_deliveries(DeliveryList& deliveries);
+  /// Both empty their first argument. With a `poll_interval` above 0, more deliveries are expected
+  /// soon, and waiting threads collect them at that interval instead of being woken for each batch.
+  void publish_deliveries(DeliveryList& deliveries, Duration poll_interval);
   void publish_events(std::vector<Event>& events);
 
   /// Returns nothing at `deadline`, after `stop_deliveries` and, with `stops_at_event`, once for
@@ -53,7 +54,9 @@ class Inbox {
   bool has_deliveries() const { return !is_stopped_ && !is_backing_off_ && !queue_.empty(); }
   void update_signal() { signal_.set_level(has_deliveries() || !events_.empty()); }
   /// Call it after a change that may end a wait.
-  void notify_application();
+  void notify_application(Duration poll_interval = {});
+  /// Returns at `deadline`, after a notification, or after `poll_interval_` while polling lasts.
+  void wait_for_change(std::unique_lock<std::mutex>& lock, Instant deadline);
 
   DeliveryQueue& queue_;
   const Logger& logger_;
@@ -67,6 +70,10 @@ class Inbox {
   std::condition_variable condition_;
   EventQueue events_;
   LevelSignal signal_;
+  Duration poll_interval_{};
+  Instant poll_end_time_;
+  /// The waiting threads whose timeout is at most `poll_interval_`.
+  std::uint32_t polling_count_ = 0;
   std::atomic<bool> is_stopped_ = false;
   /// The receipt store failed a read, and the next attempt is not yet due.
   bool is_backing_off_ = false;

@@ -10,6 +10,9 @@ constexpr std::size_t kReadBufferCount = 16;
 // A busy thread runs once per tick instead of once per input, because a wake-up costs as much as
 // a dozen packets. See journal/receiver-threads.md.
 constexpr Duration kTickInterval = 500us;
+// The application's threads then poll too, because a wake-up from another CPU costs more than a
+// timer's. They settle in time for the next tick.
+constexpr Duration kApplicationPollInterval = kTickInterval / 2;
 // Sending takes at most one part in this many of the thread's time. Longer pauses cover more
 // messages with each session's control packet.
 constexpr int kOutputIntervalPerWriteTime = 3;
@@ -88,14 +91,16 @@ void ShardThread::run_loop() {
   LoadMeter load_meter;
   while (true) {
     const Instant start_time = read_clock();
-    std::size_t input_count = handle_mailbox();
+    std::size_t input_count = read_sockets();
+    // Settlements come last, so that those made during the reads leave with this round's packets.
+    input_count += handle_mailbox();
     // After `handle_mailbox`, which consumes the wake-up from `stop`.
     if (is_stopping_) {
       return;
     }
-    input_count += read_sockets();
-    const Instant deadline = read_clock() >= next_output_time_ ? produce_output() : defer_output();
     const bool is_busy = load_meter.record_inputs(start_time, input_count);
+    poll_interval_ = is_busy ? kApplicationPollInterval : 0s;
+    const Instant deadline = read_clock() >= next_output_time_ ? produce_output() : defer_output();
     if (deadline <= start_time) {
       continue;
     }
@@ -176,7 +181,7 @@ Instant ShardThread::produce_output() {
   });
   resident_memory_.check_usage();
   inbox_.publish_events(events_);
-  inbox_.publish_deliveries(deliveries_);
+  inbox_.publish_deliveries(deliveries_, poll_interval_);
   if (!output_.get_transmits().empty()) {
     write_output();
   }
@@ -186,7 +191,7 @@ Instant ShardThread::produce_output() {
 Instant ShardThread::defer_output() {
   inspect_shard(
       [this](ReceiverShard& shard, Instant /*now*/) { shard.take_deliveries(deliveries_); });
-  inbox_.publish_deliveries(deliveries_);
+  inbox_.publish_deliveries(deliveries_, poll_interval_);
   return next_output_time_;
 }
 

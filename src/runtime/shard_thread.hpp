@@ -80,6 +80,8 @@ class ShardThread {
   std::vector<Event> events_;
   Duration output_interval_{};
   Instant next_output_time_;
+  /// For `Inbox::publish_deliveries`.
+  Duration poll_interval_{};
 
   std::atomic<bool> is_stopping_ = false;
   Worker commit_worker_{"pullwire-commit"};
