@@ -3,8 +3,6 @@
 namespace pullwire {
 namespace {
 
-/// How long after a lag the senders are taken to have a backlog.
-constexpr Duration kCatchUpTime = 6s;
 constexpr Duration kUpdateInterval = 10ms;
 constexpr Duration kRateTimeConstant = 300ms;
 /// An application lags when its queue has not been empty for this long and is half the target.
@@ -15,9 +13,8 @@ constexpr Duration kTargetBacklog = 250ms;
 }  // namespace
 
 bool MemoryLedger::has_spare_memory() const {
-  return !is_paused_ && unfetched_limit_ == UINT64_MAX &&
-         reserved_ + max_charge_ + budget_ / 4 < budget_ &&
-         reserved_ + max_charge_ < resident_limit_;
+  return !is_paused_ && !is_lagging_ &&
+         reserved_ + max_charge_ < std::min(get_working_size(), resident_limit_.load());
 }
 
 bool MemoryLedger::try_reserve(std::uint64_t bytes, std::uint64_t headroom) {
@@ -43,7 +40,7 @@ bool MemoryLedger::try_reserve_unscheduled(std::uint64_t bytes) {
 }
 
 bool MemoryLedger::try_reserve_scheduled(std::uint64_t bytes) {
-  return unfetched_bytes_ < unfetched_limit_ && reserved_ < backlog_limit_ && try_reserve(bytes, 0);
+  return reserved_ < admission_limit_ && try_reserve(bytes, 0);
 }
 
 void MemoryLedger::release_incomplete(std::uint64_t bytes) {
@@ -64,7 +61,7 @@ void MemoryLedger::count_fetched(std::uint64_t bytes) {
   queued_bytes_ -= bytes;
   if (queued_bytes_ == 0) {
     was_queue_empty_ = true;
-    unfetched_limit_ = UINT64_MAX;
+    is_lagging_ = false;
   }
 }
 
@@ -81,26 +78,17 @@ void MemoryLedger::update_consumption(Instant now) {
     empty_time_ = now;
   }
   // The floor keeps admission going for an application whose measured rate is zero.
-  const std::uint64_t limit =
+  const std::uint64_t work_ahead =
       std::max(budget_ / 16, static_cast<std::uint64_t>(fetch_rate_ * to_seconds(kTargetBacklog)));
-  const bool is_lagging =
-      now > empty_time_ + kLagTime && (unfetched_limit_ != UINT64_MAX || queued_bytes_ > limit / 2);
-  unfetched_limit_ = is_lagging ? limit : UINT64_MAX;
-  update_backlog_limit(now);
-}
-
-void MemoryLedger::update_backlog_limit(Instant now) {
-  // An application may also lag by holding what it has fetched.
-  if (reserved_ + queued_bytes_ > unfetched_bytes_ + budget_ / 2) {
-    catch_up_end_time_ = now + kCatchUpTime;
-  }
+  is_lagging_ = now > empty_time_ + kLagTime && (is_lagging_ || queued_bytes_ > work_ahead / 2);
   if (has_settled_.exchange(false)) {
     settle_time_ = now;
   }
-  // The senders' backlog would fill the budget, and a full budget fragments the buffer arena.
-  // An application that has stopped settling may be waiting for more, and gets all of it.
-  const bool is_limited = now < catch_up_end_time_ && now < settle_time_ + kTargetBacklog;
-  backlog_limit_ = is_limited ? budget_ / 4 * 3 : UINT64_MAX;
+  // An application that has stopped settling may be waiting for more messages.
+  const std::uint64_t limit = now < settle_time_ + kTargetBacklog ? get_working_size() : UINT64_MAX;
+  const std::uint64_t reserved = reserved_;
+  const std::uint64_t held_bytes = reserved - std::min(reserved, unfetched_bytes_.load());
+  admission_limit_ = is_lagging_ ? std::min(limit, held_bytes + work_ahead) : limit;
 }
 
 }  // namespace pullwire

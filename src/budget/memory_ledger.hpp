@@ -27,6 +27,9 @@ class MemoryLedger {
   void set_budget(std::uint64_t budget) { budget_ = budget; }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   std::uint64_t get_budget() const { return budget_; }
+  /// Returns what an application that keeps settling messages may have. A full budget would
+  /// fragment the buffer arena.
+  std::uint64_t get_working_size() const { return budget_ - budget_ / 4; }
   /// Holds reservations below the budget, to the memory that is ready for use.
   void set_resident_limit(std::uint64_t limit) { resident_limit_ = limit; }
   std::uint64_t get_resident_limit() const { return resident_limit_; }
@@ -40,7 +43,9 @@ class MemoryLedger {
   /// Returns whether senders may send messages without waiting for admission.
   bool has_spare_memory() const;
   /// Returns whether a request for `bytes` waits for free memory, not for the application.
-  bool is_exhausted_for(std::uint64_t bytes) const { return reserved_ + bytes > budget_; }
+  bool is_exhausted_for(std::uint64_t bytes) const {
+    return reserved_ + bytes > get_working_size();
+  }
 
   bool try_reserve_unscheduled(std::uint64_t bytes);
   /// For messages that are next in their session's order.
@@ -62,12 +67,11 @@ class MemoryLedger {
   /// These follow the delivery queue.
   void count_queued(std::uint64_t bytes, bool is_repeat);
   void count_fetched(std::uint64_t bytes);
-  /// Measures the application's rate, and limits admission to it while the queue is long.
+  /// Measures the application's rate, and sets the limit on admission from it.
   void update_consumption(Instant now);
 
  private:
   bool try_reserve(std::uint64_t bytes, std::uint64_t headroom);
-  void update_backlog_limit(Instant now);
 
   std::atomic<std::uint64_t> budget_;
   std::atomic<std::uint64_t> resident_limit_ = UINT64_MAX;
@@ -77,11 +81,12 @@ class MemoryLedger {
   std::atomic<std::uint64_t> reserved_ = 0;
   std::atomic<std::uint64_t> peak_ = 0;
   SlowPool slow_pool_;
-  /// Incomplete and queued bytes, and their bound while the application lags.
+  /// Nothing is admitted while `reserved_` is at or above this.
+  std::atomic<std::uint64_t> admission_limit_ = UINT64_MAX;
+  /// Whether the delivery queue has stayed long.
+  std::atomic<bool> is_lagging_ = false;
+  /// Incomplete and queued bytes.
   std::atomic<std::uint64_t> unfetched_bytes_ = 0;
-  std::atomic<std::uint64_t> unfetched_limit_ = UINT64_MAX;
-  /// A bound on `reserved_` from a lag until the senders have caught up.
-  std::atomic<std::uint64_t> backlog_limit_ = UINT64_MAX;
   std::atomic<std::uint64_t> queued_bytes_ = 0;
   /// Since the last update.
   std::atomic<std::uint64_t> fetched_bytes_ = 0;
@@ -89,7 +94,6 @@ class MemoryLedger {
   double fetch_rate_ = 0;
   Instant update_time_;
   Instant empty_time_;
-  Instant catch_up_end_time_;
   Instant settle_time_;
   std::atomic<bool> has_settled_ = false;
 };
