@@ -5,9 +5,17 @@
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kReceiptsPerCompaction = 128;
+/// A stream keeps up to this many unmerged receipts in the store. A compaction costs a durable
+/// store a write, whereas each receipt costs an in-memory store about 200 bytes.
+constexpr std::size_t kReceiptsPerDurableCompaction = 128;
+constexpr std::size_t kReceiptsPerMemoryCompaction = 16;
 
 }  // namespace
+
+ReceiptWriter::ReceiptWriter(bool is_store_durable, Listener listener)
+    : receipts_per_compaction_(is_store_durable ? kReceiptsPerDurableCompaction
+                                                : kReceiptsPerMemoryCompaction),
+      listener_(std::move(listener)) {}
 
 void ReceiptWriter::add_receipt(StreamRecord& stream, Receipt receipt,
                                 std::uint64_t memory_charge) {
@@ -35,7 +43,7 @@ void ReceiptWriter::add_stored_receipt(StreamRecord& stream, const Receipt& rece
   stream.decided.insert(receipt.sequences);
   stream.receipts.add_receipt(receipt);
   listener_(stream, receipt);
-  if (++stream.uncompacted_count >= kReceiptsPerCompaction) {
+  if (++stream.uncompacted_count >= receipts_per_compaction_) {
     stream.uncompacted_count = 0;
     const std::uint64_t below =
         std::min(stream.completed_sequence, stream.receipts.get_settled().find_absent(0));

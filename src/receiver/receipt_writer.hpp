@@ -12,7 +12,7 @@ class ReceiptWriter {
  public:
   /// Called for each receipt once it is in the store.
   using Listener = std::function<void(StreamRecord&, const Receipt&)>;
-  explicit ReceiptWriter(Listener listener) : listener_(std::move(listener)) {}
+  ReceiptWriter(bool is_store_durable, Listener listener);
 
   /// Queues `receipt`, whose sequences must have no verdict yet or be restored ones.
   /// `memory_charge` is returned by `finish_batch` with it.
@@ -46,6 +46,7 @@ class ReceiptWriter {
     bool empty() const { return streams.empty() && contents.compactions.empty(); }
   };
 
+  std::size_t receipts_per_compaction_;
   Listener listener_;
   Batch next_;
   /// The batch that is out, or that failed and must come again.
