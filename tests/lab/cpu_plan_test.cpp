@@ -44,6 +44,12 @@ TEST(CpuPlanTest, DirectRunSeparatesAggregatorsOnLargeMachinesOnly) {
   EXPECT_TRUE(make_direct_cpu_plan(load_peak(), list_cpus(2), 8).aggregators.empty());
 }
 
+TEST(CpuPlanTest, DirectRunOfManyAggregatorsLeavesMostCpusToTheGateways) {
+  Scenario scenario = load_peak();
+  scenario.aggregators.count = 8;
+  EXPECT_EQ(make_direct_cpu_plan(scenario, list_cpus(32), 1).gateways.size(), 23);
+}
+
 TEST(CpuPlanTest, ScalesTheLoadDownButNeverUp) {
   EXPECT_LT(compute_load_scale(load_peak(), 2), compute_load_scale(load_peak(), 8));
   EXPECT_EQ(compute_load_scale(load_peak(), 256), 1);
