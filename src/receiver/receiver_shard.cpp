@@ -10,6 +10,8 @@ namespace pullwire {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
+/// Each check misses the cache, so a shard with more sessions checks them half as often.
+constexpr std::size_t kManySessionCount = 1024;
 constexpr Duration kMaxSocketWait = 1s;
 constexpr std::size_t kMaxSpareDeliveryCount = 2048;
 constexpr std::uint32_t kResetHintsPerInterval = 10'000;
@@ -199,7 +201,7 @@ void ReceiverShard::exchange_with_budget(Instant now) {
 
 Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
   if (now >= check_time_) {
-    check_time_ = now + kCheckInterval;
+    check_time_ = now + kCheckInterval * (sessions_.size() > kManySessionCount ? 2 : 1);
     reset_hint_allowance_ = kResetHintsPerInterval;
     check_sessions(now, [&](ReceiverSession& session) { return session.run_checks(now); });
     forget_idle_senders(now);
