@@ -15,9 +15,12 @@ namespace pullwire::lab {
 namespace {
 
 constexpr double kTypicalPacketSize = 1400;
+constexpr double kFullPacketSize = 1500;
 /// How much traffic the arenas hold from the start, in time at the expected rate.
 constexpr Duration kInitialArenaTime = 150ms;
 constexpr double kMaxInitialArenaBytes = 512 << 20;
+/// After an outage, an aggregator's backlog adds about this multiple of its steady load.
+constexpr double kCatchUpFactor = 2;
 constexpr Duration kMaxSleep = 20ms;
 
 double get_mean_message_size(const LoadSpec& load) {
@@ -33,23 +36,31 @@ double get_mean_message_size(const LoadSpec& load) {
 }
 
 template <typename Stage>
-std::jthread start_polling_thread(Stage& stage, unsigned cpu, const EmulatorControl& control) {
-  return std::jthread([&stage, cpu, &control] {
+std::jthread start_polling_thread(std::vector<Stage*> stages, unsigned cpu,
+                                  const EmulatorControl& control) {
+  return std::jthread([stages = std::move(stages), cpu, &control] {
     set_cpu_affinity({&cpu, 1});
     while (!control.should_stop.load(std::memory_order_relaxed)) {
-      stage.poll(control.origin.load(std::memory_order_relaxed));
+      for (Stage* stage : stages) {
+        stage->poll(control.origin.load(std::memory_order_relaxed));
+      }
     }
   });
 }
 
+/// `lanes` holds each shard's up lane, then its down lane.
 void run_polling_threads(std::deque<Lane>& lanes, IngressStage& ingress,
                          std::span<const unsigned> cpus, const EmulatorControl& control) {
+  std::vector<std::vector<Lane*>> lanes_by_thread(cpus.size() - 1);
+  for (std::size_t index = 0; index < lanes.size(); ++index) {
+    lanes_by_thread[index * lanes_by_thread.size() / lanes.size()].push_back(&lanes[index]);
+  }
   std::vector<std::jthread> threads;
   threads.reserve(cpus.size());
-  for (Lane& lane : lanes) {
-    threads.push_back(start_polling_thread(lane, cpus[threads.size()], control));
+  for (const std::vector<Lane*>& thread_lanes : lanes_by_thread) {
+    threads.push_back(start_polling_thread(thread_lanes, cpus[threads.size()], control));
   }
-  threads.push_back(start_polling_thread(ingress, cpus.back(), control));
+  threads.push_back(start_polling_thread<IngressStage>({&ingress}, cpus.back(), control));
 }
 
 void run_sleeping_loop(std::deque<Lane>& lanes, IngressStage& ingress,
@@ -97,20 +108,21 @@ double estimate_packet_rate(const Scenario& scenario) {
   const AggregatorSpec& aggregators = scenario.aggregators;
   const bool has_burst = std::ranges::any_of(
       scenario.events, [](const Event& event) { return event.kind == EventKind::burst; });
-  const double burst_bits_per_second =
-      has_burst
-          ? aggregators.link_bits_per_second * (aggregators.shared_link ? 1 : aggregators.count)
-          : 0;
+  const double link_bits_per_second =
+      aggregators.link_bits_per_second * (aggregators.shared_link ? 1 : aggregators.count);
   double access_bits_per_second = 0;
   for (const GatewaySpec& gateway : scenario.gateways) {
     for (const PathSpec& path : gateway.paths) {
       access_bits_per_second += path.up_bits_per_second;
     }
   }
-  constexpr double kPacketBits = 8 * kTypicalPacketSize;
-  return std::min(
-      access_bits_per_second / kPacketBits,
-      std::max(burst_bits_per_second / kPacketBits, estimate_poisson_packet_rate(scenario)));
+  constexpr double kPacketBits = 8 * kFullPacketSize;
+  const double steady_rate = estimate_poisson_packet_rate(scenario);
+  const double backlog_rate =
+      scenario.has_outage() ? steady_rate + kCatchUpFactor * steady_rate / aggregators.count : 0;
+  const double link_rate = link_bits_per_second / kPacketBits;
+  return std::min(access_bits_per_second / kPacketBits,
+                  std::max(steady_rate, has_burst ? link_rate : std::min(link_rate, backlog_rate)));
 }
 
 EmulatorStatistics run_emulator(const Scenario& scenario, Network& network,

@@ -29,20 +29,14 @@ struct EmulatorStatistics {
   DirectionStatistics down;
 };
 
-/// Returns the threads that busy-polling needs for `shard_count`: one per shard and direction and
-/// one for the ingress links.
-constexpr std::uint32_t get_polling_thread_count(std::uint32_t shard_count) {
-  return 2 * shard_count + 1;
-}
-
 /// Returns the packets per second that the highest Poisson rate of `scenario` sends up.
 double estimate_poisson_packet_rate(const Scenario& scenario);
-/// Also takes bursts and the access links' rates into account.
+/// Also takes bursts, outages and the access links' rates into account.
 double estimate_packet_rate(const Scenario& scenario);
 
-/// Carries packets through `network` until `control.should_stop`. `polling_cpus` has
-/// get_polling_thread_count() elements, and a thread busy-polls on each. If it is empty, the
-/// calling thread does everything and sleeps while idle.
+/// Carries packets through `network` until `control.should_stop`. A thread busy-polls on each of
+/// `polling_cpus`: one per shard, or one per shard and direction, and one for the ingress links. If
+/// it is empty, the calling thread does everything and sleeps while idle.
 EmulatorStatistics run_emulator(const Scenario& scenario, Network& network,
                                 std::span<const ShardDevices> shards,
                                 std::span<const unsigned> polling_cpus, EmulatorControl& control);

@@ -5,6 +5,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
+#include <functional>
+#include <iterator>
 
 #include "lab/emulator/emulator.hpp"
 
@@ -25,8 +28,19 @@ std::vector<unsigned> take_last_cpus(std::vector<unsigned>& cpus, std::size_t co
   return taken;
 }
 
-std::uint32_t get_max_shard_count(std::size_t cpu_count) {
-  return cpu_count < kMinPollingCpuCount ? 0 : static_cast<std::uint32_t>((cpu_count / 2 - 1) / 2);
+std::uint32_t get_max_shard_count(std::size_t cpu_count, std::uint32_t threads_per_shard) {
+  const std::size_t count = threads_per_shard == 1 ? (cpu_count + 3) / 4 : (cpu_count / 2 - 1) / 2;
+  return cpu_count < kMinPollingCpuCount ? 0 : static_cast<std::uint32_t>(count);
+}
+
+/// Returns the CPU that has completed the most disk requests.
+unsigned find_disk_interrupt_cpu() {
+  std::ifstream file("/proc/softirqs");
+  std::string word;
+  while (file >> word && word != "BLOCK:") {
+  }
+  const std::vector<std::uint64_t> counts{std::istream_iterator<std::uint64_t>(file), {}};
+  return static_cast<unsigned>(std::ranges::max_element(counts) - counts.begin());
 }
 
 }  // namespace
@@ -40,20 +54,24 @@ std::vector<unsigned> list_usable_cpus() {
       cpus.push_back(cpu);
     }
   }
+  std::ranges::stable_partition(cpus, std::bind_front(std::equal_to(), find_disk_interrupt_cpu()));
   return cpus;
 }
 
-Result<CpuPlan> make_cpu_plan(const Scenario& scenario, std::vector<unsigned> cpus,
-                              std::uint32_t shard_count) {
+Result<CpuPlan> make_cpu_plan(const Scenario& scenario, Transport transport,
+                              std::vector<unsigned> cpus, std::uint32_t shard_count) {
+  // Writing a TCP acknowledgement runs the sender's transmit path on the emulator's thread, so each
+  // direction needs its own.
+  const std::uint32_t threads_per_shard = transport == Transport::pullwire ? 1 : 2;
   if (shard_count == 0) {
     const double packet_rate = estimate_packet_rate(scenario);
     if (cpus.size() < kMinPollingCpuCount || packet_rate <= kMaxSleepingPacketRate) {
       return CpuPlan{};
     }
     shard_count = std::min(static_cast<std::uint32_t>(std::ceil(packet_rate / kPacketRatePerShard)),
-                           get_max_shard_count(cpus.size()));
+                           get_max_shard_count(cpus.size(), threads_per_shard));
   }
-  const std::size_t thread_count = get_polling_thread_count(shard_count);
+  const std::size_t thread_count = std::size_t{shard_count} * threads_per_shard + 1;
   if (thread_count + 2 > cpus.size()) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("--emulator-shards {} needs {} CPUs; this process may use {}",
@@ -82,7 +100,7 @@ CpuPlan make_direct_cpu_plan(const Scenario& scenario, std::vector<unsigned> cpu
 
 double compute_load_scale(const Scenario& scenario, std::size_t cpu_count) {
   const double capacity = std::max(
-      kPacketRatePerShard * get_max_shard_count(cpu_count),
+      kPacketRatePerShard * get_max_shard_count(cpu_count, 2),
       std::min(kMaxSleepingPacketRate, kSleepingPacketRatePerCpu * static_cast<double>(cpu_count)));
   return std::min(1.0, capacity / std::max(1.0, estimate_poisson_packet_rate(scenario)));
 }

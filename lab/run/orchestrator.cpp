@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "lab/emulator/cpu_affinity.hpp"
 #include "lab/run/process_events.hpp"
 
 namespace pullwire::lab {
@@ -78,8 +79,8 @@ Status Orchestrator::start_processes() {
     aggregators.cpus = cpus.aggregators;
     gateways.cpus = cpus.gateways;
   } else {
-    const Result<CpuPlan> cpus =
-        make_cpu_plan(scenario_, list_usable_cpus(), options_.emulator_shards);
+    const Result<CpuPlan> cpus = make_cpu_plan(scenario_, options_.launch.transport,
+                                               list_usable_cpus(), options_.emulator_shards);
     if (!cpus) {
       return cpus.error();
     }
@@ -90,6 +91,10 @@ Status Orchestrator::start_processes() {
       return network.error();
     }
     network_ = *std::move(network);
+    // Kills, snapshots and restarts must not take a polling thread's CPU.
+    std::vector<unsigned> own_cpus = cpus->gateways;
+    own_cpus.insert(own_cpus.end(), cpus->aggregators.begin(), cpus->aggregators.end());
+    set_cpu_affinity(own_cpus);
     metadata_.notes.push_back(describe_cpu_plan(*cpus));
     aggregators = {network_->get_aggregator_namespace(), cpus->aggregators, log_descriptor_};
     gateways = {network_->get_gateway_namespace(), cpus->gateways, log_descriptor_};

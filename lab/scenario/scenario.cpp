@@ -39,6 +39,13 @@ std::string_view to_string(EventKind kind) {
   return kEventNames.at(static_cast<std::size_t>(kind));
 }
 
+bool Scenario::has_outage() const {
+  return std::ranges::any_of(events, [](const Event& event) {
+    return event.kind == EventKind::kill_aggregator || event.kind == EventKind::kill_gateways ||
+           event.kind == EventKind::pause_aggregator || event.kind == EventKind::pause_gateways;
+  });
+}
+
 bool Event::selects_gateway(std::uint32_t gateway) const {
   return std::binary_search(gateways.begin(), gateways.end(), gateway);
 }

@@ -157,6 +157,9 @@ struct Scenario {
   LoadSpec load;
   /// Sorted by `at`; ties keep file order.
   std::vector<Event> events;
+
+  /// Whether an event kills or pauses a process.
+  bool has_outage() const;
 };
 
 /// Parses TOML text. Each of `overrides` is KEY=VALUE with a dotted key, such as

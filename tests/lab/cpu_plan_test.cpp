@@ -20,7 +20,7 @@ std::vector<unsigned> list_cpus(std::size_t count) {
 
 TEST(CpuPlanTest, GivesEachRoleItsOwnCpus) {
   for (std::size_t count = 8; count <= 64; ++count) {
-    const CpuPlan plan = *make_cpu_plan(load_peak(), list_cpus(count), 0);
+    const CpuPlan plan = *make_cpu_plan(load_peak(), Transport::tcp_bbr, list_cpus(count), 0);
     std::multiset<unsigned> used;
     for (const auto* cpus : {&plan.emulator, &plan.aggregators, &plan.gateways}) {
       EXPECT_FALSE(cpus->empty());
@@ -31,10 +31,19 @@ TEST(CpuPlanTest, GivesEachRoleItsOwnCpus) {
   }
 }
 
+TEST(CpuPlanTest, LeavesGatewaysTheCpusThatUdpEmulationDoesNotNeed) {
+  const CpuPlan tcp_plan = *make_cpu_plan(load_peak(), Transport::tcp_bbr, list_cpus(32), 0);
+  const CpuPlan udp_plan = *make_cpu_plan(load_peak(), Transport::pullwire, list_cpus(32), 0);
+  EXPECT_GT(udp_plan.gateways.size(), tcp_plan.gateways.size());
+  EXPECT_EQ(udp_plan.aggregators.size(), tcp_plan.aggregators.size());
+  EXPECT_EQ(make_cpu_plan(load_peak(), Transport::pullwire, list_cpus(8), 2)->emulator.size(), 3);
+}
+
 TEST(CpuPlanTest, DoesNotPollOnSmallMachinesOrUnderLightLoad) {
-  EXPECT_TRUE(make_cpu_plan(load_peak(), list_cpus(2), 0)->emulator.empty());
-  EXPECT_TRUE(make_cpu_plan(scale_load(load_peak(), 0.01), list_cpus(32), 0)->emulator.empty());
-  EXPECT_FALSE(make_cpu_plan(load_peak(), list_cpus(2), 1));
+  EXPECT_TRUE(make_cpu_plan(load_peak(), Transport::tcp_bbr, list_cpus(2), 0)->emulator.empty());
+  EXPECT_TRUE(make_cpu_plan(scale_load(load_peak(), 0.01), Transport::tcp_bbr, list_cpus(32), 0)
+                  ->emulator.empty());
+  EXPECT_FALSE(make_cpu_plan(load_peak(), Transport::tcp_bbr, list_cpus(2), 1));
 }
 
 TEST(CpuPlanTest, DirectRunSeparatesAggregatorsOnLargeMachinesOnly) {
