@@ -45,6 +45,12 @@ class IngressLink {
   IngressResult offer(Instant now, std::uint32_t aggregator, std::uint32_t ip_size,
                       std::uint32_t udp_payload_size);
 
+  /// Returns how long the packets that are queued at `now` take to leave.
+  Duration measure_queue_delay(Instant now) {
+    enqueue_cross_traffic(now);
+    return serializer_.get_queue_delay(now);
+  }
+
   /// Element i covers the i-th (dilated) timeline interval from t=0. The vector ends at the last
   /// interval in which a packet was offered.
   const std::vector<IngressCounters>& get_timeline(std::uint32_t aggregator) const {

@@ -78,6 +78,17 @@ void trace_world(World& world) {
   }
 }
 
+/// A packet keeps the departure time that it got at a degraded rate, up to minutes ahead.
+void drain_ingress_queues(World& world) {
+  Environment& environment = world.get_environment();
+  Duration delay{};
+  for (std::uint32_t index = 0; index < world.get_config().scenario.aggregators.count; ++index) {
+    lab::IngressLink& link = environment.get_fabric().get_network().get_ingress_link(index);
+    delay = std::max(delay, link.measure_queue_delay(environment.get_loop().get_time()));
+  }
+  world.run_for(delay);
+}
+
 void count_observations(World& world, std::map<std::string, std::uint64_t>& counts) {
   for (const lab::Event& event : world.get_config().scenario.events) {
     ++counts[fmt::format("fault.{}", to_string(event.kind))];
@@ -120,6 +131,7 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
   world.run_for(config.scenario.duration);
 
   injector.heal_world();
+  drain_ingress_queues(world);
   for (ObservedSender& sender : world.get_senders()) {
     sender.send_message(draw_message(random, config, 0));
   }

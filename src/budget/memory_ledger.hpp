@@ -62,6 +62,7 @@ class MemoryLedger {
   bool try_reserve_slow(Instant now, Instant wait_start, std::uint64_t bytes) {
     return slow_pool_.try_reserve(now, wait_start, bytes, budget_ / 2);
   }
+  bool has_slow_waiter(Instant now) { return slow_pool_.has_waiter(now); }
   void release_slow(std::uint64_t bytes) { slow_pool_.release(bytes); }
 
   /// These follow the delivery queue.

@@ -25,6 +25,12 @@ class SlowPool {
     return fits;
   }
 
+  /// Returns whether a request was refused just now.
+  bool has_waiter(Instant now) {
+    const std::scoped_lock lock(mutex_);
+    return turn_wait_start_ != kNever && now < turn_expiry_;
+  }
+
   void release(std::uint64_t bytes) {
     const std::scoped_lock lock(mutex_);
     reserved_ -= bytes;

@@ -222,10 +222,11 @@ void Admission::check_progress(Instant now, std::uint64_t credit_limit) {
   } else {
     try_charge_slow_pool(now, incomplete_bytes);
   }
-  // Another session of the name may wait for the name's own limits, which the budget does not see.
-  if ((is_stalled && sender_.sessions.size() > 1) ||
-      (context_.budget_state.is_memory_exhausted &&
-       (is_stalled || (is_slow_ && slow_charge_ == 0)))) {
+  // The budget sees no request from a session that waits for its name's limits or the slow pool.
+  const bool is_exhausted = context_.budget_state.is_memory_exhausted;
+  if ((is_stalled && (is_exhausted || sender_.sessions.size() > 1 ||
+                      (slow_charge_ != 0 && context_.memory.has_slow_waiter(now)))) ||
+      (is_exhausted && is_slow_ && slow_charge_ == 0)) {
     // Otherwise a sender just below kMinRate would start the same message again for ever.
     stall_count_ = std::min(kMaxStallCount, stall_count_ + (is_stalled && progress != 0 ? 1 : 0));
     revoke_from(0);

@@ -65,6 +65,16 @@ bool SenderConnection::has_alternatives() const {
   return receivers_.size() > 1 || ipv4_count > 1 || std::ssize(addresses) - ipv4_count > 1;
 }
 
+bool SenderConnection::trusts_reset_hint(const Address& address) const {
+  // After a change of addresses, only the new ones can tell that the session is gone.
+  const auto is_listed = [&](const Address& other) {
+    return std::ranges::count(receivers_[receiver_index_].addresses, other) != 0;
+  };
+  return session_->get_silence_start() != kNever ||
+         std::ranges::count(answering_addresses_, address) != 0 ||
+         std::ranges::none_of(answering_addresses_, is_listed);
+}
+
 void SenderConnection::update_routes(Instant now) {
   have_addresses_changed_ = false;
   if (session_) {
@@ -111,7 +121,8 @@ bool SenderConnection::handle_datagram(Instant now, const Datagram& datagram) {
   if (kind == PacketKind::protected_packet) {
     return handle_protected_packet(now, datagram);
   }
-  if (!handshake_ && connect_time_ == kNever) {
+  // Another address may lead to another receiver, which never had the session.
+  if (!handshake_ && connect_time_ == kNever && trusts_reset_hint(datagram.route.remote)) {
     // Waiting for a round trip lets a live session refute a forged hint.
     connect_time_ = now + std::min(session_->get_round_trip_time(), kMaxPollInterval) +
                     draw_jitter(kReconnectJitter);
@@ -123,6 +134,10 @@ bool SenderConnection::handle_protected_packet(Instant now, const Datagram& data
   const ReceiverPacket* packet = session_->handle_datagram(now, datagram);
   if (packet == nullptr) {
     return false;
+  }
+  if (std::ranges::count(answering_addresses_, datagram.route.remote) == 0 &&
+      answering_addresses_.size() < kMaxPathCount) {
+    answering_addresses_.push_back(datagram.route.remote);
   }
   // The packet may change the positions that a running handshake has stated.
   handshake_.reset();
@@ -254,6 +269,7 @@ void SenderConnection::finish_handshake(Instant now, Result<CompletedHandshake> 
   }
   failure_count_ = 0;
   ++session_count_;
+  answering_addresses_ = {result->peer.route.remote};
   session_ = std::make_unique<SenderSession>(now, context_, ledger_.get_queue(), std::move(*result),
                                              *reply);
   session_->set_routes(now, list_routes());

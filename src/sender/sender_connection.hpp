@@ -32,6 +32,7 @@ class SenderConnection {
   std::vector<Route> list_routes() const;
   /// Returns whether the standbys or addresses may lead to more than one running receiver.
   bool has_alternatives() const;
+  bool trusts_reset_hint(const Address& address) const;
   bool handle_protected_packet(Instant now, const Datagram& datagram);
   /// These return when they should next be called.
   Instant check_silence(Instant now);
@@ -47,6 +48,8 @@ class SenderConnection {
   std::size_t receiver_index_ = 0;
   MessageLedger ledger_;
   std::unique_ptr<SenderSession> session_;
+  /// The receiver's addresses that are known to lead to `session_`.
+  std::vector<Address> answering_addresses_;
   /// May run beside a session that an unauthenticated reset hint has put in doubt.
   std::unique_ptr<ClientHandshake> handshake_;
   Instant handshake_start_time_;

@@ -97,6 +97,19 @@ TEST_F(MemoryTest, SlowSendersTakeTurnsInTheirPool) {
   world_->finish_work();
 }
 
+TEST_F(MemoryTest, DeadSenderDoesNotKeepTheSlowPool) {
+  add_gateways(2, {make_path(50ms, 1)});
+  config_.deployment.max_message_size = 512_KiB;
+  config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
+  start_world();
+  send_messages(1, 4, 512_KiB);
+  world_->run_for(3s);
+  send_messages(0, 1, 512_KiB);
+  world_->run_for(3s);
+  world_->kill_sender(0);
+  EXPECT_LT(world_->finish_work(), 12s);
+}
+
 TEST_F(MemoryTest, PayloadWithoutRoomIsTrimmedAndPulledLater) {
   add_gateways(8, {make_path(40ms, 100)});
   config_.deployment.max_message_size = 256_KiB;

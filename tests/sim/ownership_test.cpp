@@ -156,6 +156,14 @@ TEST_F(OwnershipTest, PausedReceiverBehindTheAddressesRepeatsNothing) {
   expect_all_delivered_once(1s);
 }
 
+TEST_F(OwnershipTest, OtherReceiverBehindTheAddressesEndsNoSession) {
+  config_.scenario.aggregators.standby = true;
+  config_.deployment.hides_standbys = true;
+  start_world();
+  world_->run_for(20s);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::connected), 1U);
+}
+
 TEST_F(OwnershipTest, SendersOfOneNameAtTwoReceiversBothProgress) {
   config_.scenario.aggregators.standby = true;
   start_world();

@@ -19,7 +19,7 @@ struct StoreOptions {
   Duration statement_timeout = std::chrono::seconds(10);
   /// How long a takeover waits for the former owner's open transaction before it terminates that
   /// server process. This needs the same database role, or membership of `pg_signal_backend`.
-  Duration takeover_timeout = std::chrono::milliseconds(500);
+  Duration takeover_timeout = std::chrono::milliseconds(200);
 };
 
 /// Connects and creates the `pullwire_*` tables. The store has its own connections, and replaces
