@@ -88,14 +88,10 @@ Result<Scenario> load_launch_scenario(const CommonLaunch& launch) {
 }
 
 Status check_transport_support(const Scenario& scenario, Transport transport) {
-  const bool has_kill = std::ranges::any_of(scenario.events, [](const Event& event) {
-    return event.kind == EventKind::kill_aggregator || event.kind == EventKind::kill_gateways;
-  });
-  if (transport != Transport::pullwire &&
-      (has_kill || scenario.durable || scenario.aggregators.standby)) {
-    return Error{ErrorCode::invalid_argument,
-                 fmt::format("transport {} does not support durable, standby or kill events",
-                             to_string(transport))};
+  if (transport != Transport::pullwire && (scenario.durable || scenario.aggregators.standby)) {
+    return Error{
+        ErrorCode::invalid_argument,
+        fmt::format("transport {} does not support durable or standby", to_string(transport))};
   }
   return {};
 }

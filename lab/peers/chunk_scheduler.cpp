@@ -128,7 +128,7 @@ Subflow* ChunkScheduler::select_subflow(std::uint32_t length, std::uint64_t back
 }
 
 void ChunkScheduler::write_chunk(Subflow& subflow, const ChunkHeader& chunk, Instant now) {
-  subflow.write_chunk(chunk, queue_.get_bytes(chunk));
+  subflow.write_chunk(queue_.complete_header(chunk), queue_.get_bytes(chunk));
   if (is_striped()) {
     subflow.track_chunk(chunk, now);
   }

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 
 namespace pullwire::lab {
 
@@ -14,6 +15,11 @@ struct ChunkHeader {
   std::uint32_t message_size = 0;
   std::uint32_t offset = 0;
   std::uint32_t length = 0;
+  /// The gateway will not send the messages from this index up to `index`, as they are acknowledged
+  /// or lost. A restarted aggregator must not wait for them.
+  std::uint32_t skipped_from = std::numeric_limits<std::uint32_t>::max();
+  /// The message was transmitted on a connection that has failed, so it may have been handed over.
+  std::uint32_t is_resent = 0;
 };
 
 inline constexpr std::uint32_t kMaxChunkLength = kMaxRecordSize - sizeof(ChunkHeader);

@@ -27,8 +27,9 @@ bool MessageQueue::erase_message(std::uint32_t index) {
 }
 
 void MessageQueue::rewind_messages() {
-  unsent_.clear();
   for (auto& [index, entry] : messages_) {
+    const bool was_unsent = unsent_.erase(get_priority(index, entry)) > 0 && entry.sent_bytes == 0;
+    entry.is_resent |= !was_unsent;
     entry.sent_bytes = 0;
     unsent_.insert(get_priority(index, entry));
   }
@@ -56,6 +57,13 @@ void MessageQueue::pop_chunk() {
     node.value() = get_priority(index, entry);
     unsent_.insert(unsent_.begin(), std::move(node));
   }
+}
+
+ChunkHeader MessageQueue::complete_header(ChunkHeader chunk) const {
+  const auto entry = messages_.find(chunk.index);
+  chunk.skipped_from = entry == messages_.begin() ? 0 : std::prev(entry)->first + 1;
+  chunk.is_resent = entry->second.is_resent ? 1 : 0;
+  return chunk;
 }
 
 std::span<const std::byte> MessageQueue::get_bytes(const ChunkHeader& chunk) const {

@@ -27,7 +27,9 @@ class MessageQueue {
   /// Returns the next chunk to transmit.
   std::optional<ChunkHeader> peek_chunk() const;
   void pop_chunk();
-  /// Requires that the chunk's message is in the queue.
+  /// These two require that the chunk's message is in the queue.
+  /// Returns `chunk` with the current `skipped_from` and `is_resent`.
+  ChunkHeader complete_header(ChunkHeader chunk) const;
   std::span<const std::byte> get_bytes(const ChunkHeader& chunk) const;
   /// Returns the unsent bytes that the receiver may need together with the next chunk: all of them
   /// if ordered, and otherwise the rest of its message.
@@ -37,6 +39,7 @@ class MessageQueue {
   struct Entry {
     SharedPayload payload;
     std::uint32_t sent_bytes = 0;
+    bool is_resent = false;
 
     std::uint32_t get_size() const { return static_cast<std::uint32_t>(payload.bytes.size()); }
     std::uint32_t get_remainder() const { return get_size() - sent_bytes; }

@@ -2,6 +2,24 @@
 
 namespace pullwire::lab {
 
+std::uint64_t Reassembler::skip_messages(const ChunkHeader& chunk) {
+  if (complete_.find_absent(chunk.skipped_from) >= chunk.index) {
+    return 0;
+  }
+  std::uint64_t discarded_bytes = 0;
+  std::erase_if(partial_, [&](const auto& entry) {
+    const auto& [index, partial] = entry;
+    if (index < chunk.skipped_from || index >= chunk.index || complete_.contains(index)) {
+      return false;
+    }
+    discarded_bytes += partial.received_bytes;
+    reserved_bytes_ -= partial.message.size;
+    return true;
+  });
+  complete_.insert({chunk.skipped_from, chunk.index});
+  return discarded_bytes;
+}
+
 std::optional<std::span<std::byte>> Reassembler::locate_chunk(const ChunkHeader& chunk) {
   if (complete_.contains(chunk.index)) {
     return std::nullopt;
@@ -11,9 +29,11 @@ std::optional<std::span<std::byte>> Reassembler::locate_chunk(const ChunkHeader&
   if (is_new) {
     message = {chunk.index, chunk.message_size,
                std::make_unique_for_overwrite<std::byte[]>(chunk.message_size)};
+    reserved_bytes_ += message.size;
   } else if (message.size != chunk.message_size) {
     return std::nullopt;
   }
+  message.is_resent |= chunk.is_resent != 0;
   return message.get_payload().subspan(chunk.offset, chunk.length);
 }
 
@@ -30,16 +50,13 @@ std::uint64_t Reassembler::commit_chunk(const ChunkHeader& chunk) {
 }
 
 std::optional<AssembledMessage> Reassembler::pop_message() {
-  const std::uint32_t index = is_ordered_ ? next_index_ : last_committed_index_;
-  if (!complete_.contains(index)) {
+  const auto entry = is_ordered_ ? partial_.begin() : partial_.find(last_committed_index_);
+  if (entry == partial_.end() ||
+      complete_.find_absent(is_ordered_ ? 0 : entry->first) <= entry->first) {
     return std::nullopt;
   }
-  auto node = partial_.extract(index);
-  if (!node) {
-    return std::nullopt;
-  }
-  ++next_index_;
-  return std::move(node.mapped().message);
+  reserved_bytes_ -= entry->second.message.size;
+  return std::move(partial_.extract(entry).mapped().message);
 }
 
 void Reassembler::record_ack(const AckFrame& ack) {

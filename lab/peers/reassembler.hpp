@@ -14,6 +14,7 @@ struct AssembledMessage {
   std::uint32_t index = 0;
   std::uint32_t size = 0;
   std::unique_ptr<std::byte[]> bytes;
+  bool is_resent = false;
 
   std::span<std::byte> get_payload() const { return {bytes.get(), size}; }
 };
@@ -22,13 +23,18 @@ class Reassembler {
  public:
   explicit Reassembler(bool is_ordered) : is_ordered_(is_ordered) {}
 
+  /// Stops waiting for the messages that `chunk` says will not come.
+  /// Returns how many received bytes it discarded.
+  std::uint64_t skip_messages(const ChunkHeader& chunk);
   /// Returns where the chunk's bytes belong, or nothing if they are not needed. The chunk must lie
   /// within `message_size`. Call `commit_chunk` once they are there.
   std::optional<std::span<std::byte>> locate_chunk(const ChunkHeader& chunk);
   /// Returns how many of the chunk's bytes were new.
   std::uint64_t commit_chunk(const ChunkHeader& chunk);
-  /// Returns the next message to hand over. Call it until it returns nothing after each commit.
+  /// Returns the next message to hand over. Call it until it returns nothing after each chunk.
   std::optional<AssembledMessage> pop_message();
+  /// Returns the full size of the messages that have begun to arrive and are not popped yet.
+  std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }
 
   void record_ack(const AckFrame& ack);
   /// Returns the ack of a message that the application has settled.
@@ -43,10 +49,10 @@ class Reassembler {
 
   bool is_ordered_;
   std::map<std::uint32_t, PartialMessage> partial_;
+  std::uint64_t reserved_bytes_ = 0;
   std::uint32_t last_committed_index_ = 0;
+  /// Skipped messages count as complete.
   IntervalSet complete_;
-  /// If ordered, the next message to hand over.
-  std::uint32_t next_index_ = 0;
   IntervalSet settled_;
   IntervalSet rejected_;
 };

@@ -74,6 +74,14 @@ Result<UniqueDescriptor> open_tcp_socket(const Address& remote, const TcpOptions
       !set_limit(IPPROTO_TCP, TCP_NOTSENT_LOWAT, options.unsent_limit)) {
     return make_errno_error("set TCP_MAXSEG, SO_MAX_PACING_RATE or TCP_NOTSENT_LOWAT");
   }
+  // Keep-alives reveal an aggregator that rebooted while the gateway only waited for its acks. The
+  // largest probe count lets a connection outlast a cut. MPTCP before Linux 6.10 refuses them.
+  constexpr int kMaxProbeCount = 127;
+  set_option(*opened, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_option(*opened, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  if (set_option(*opened, IPPROTO_TCP, TCP_KEEPCNT, kMaxProbeCount)) {
+    set_option(*opened, SOL_SOCKET, SO_KEEPALIVE, 1);
+  }
   if (options.local_address) {
     if (const Status bound = bind_socket(*opened, *options.local_address); !bound) {
       return bound.error();

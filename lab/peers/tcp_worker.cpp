@@ -49,13 +49,16 @@ TcpWorker::TcpWorker(const TcpServer& server, UniqueDescriptor poller,
 
 void TcpWorker::run_until(const std::stop_token& stop) {
   // A worker whose application lags stops reading, which closes the senders' windows. Half of the
-  // memory budget is left for partial messages, which TCP cannot bound without a deadlock.
+  // memory budget is left for partial messages.
   const std::uint64_t max_held_bytes =
       scenario_.aggregators.memory_budget_bytes / 2 / server_.workers.size();
   while (!stop.stop_requested()) {
     const Duration timeout = server_.application.get_wait_timeout(queue_);
     if (held_bytes_ > max_held_bytes) {
       std::this_thread::sleep_for(timeout);
+    } else if (!paused_sessions_.empty() && has_free_memory()) {
+      resume_session(*paused_sessions_.front());
+      wait_and_read(Duration::zero());
     } else {
       wait_and_read(timeout);
     }
@@ -108,6 +111,9 @@ std::unique_ptr<TlsStream> TcpWorker::remove_connection(int descriptor) {
 }
 
 void TcpWorker::handle_readable(Connection& connection) {
+  if (connection.session != nullptr && !admit_session(*connection.session)) {
+    return;
+  }
   TlsStream& stream = *connection.stream;
   stream.receive_input(scratch_);
   if (connection.session != nullptr) {
@@ -117,6 +123,31 @@ void TcpWorker::handle_readable(Connection& connection) {
     dispatch_connection(remove_connection(stream.get_descriptor()));
   } else if (stream.has_failed()) {
     remove_connection(stream.get_descriptor());
+  }
+}
+
+bool TcpWorker::has_free_memory() const {
+  // Admitted sessions may start further messages, so a quarter of the budget is left for those.
+  return held_bytes_ + reserved_bytes_ <=
+         scenario_.aggregators.memory_budget_bytes * 3 / 4 / server_.workers.size();
+}
+
+bool TcpWorker::admit_session(Session& session) {
+  if (!session.is_paused && session.reassembler.get_reserved_bytes() == 0 && !has_free_memory()) {
+    session.is_paused = true;
+    paused_sessions_.push_back(&session);
+    for (const TlsStream* stream : session.streams) {
+      epoll_ctl(poller_.get(), EPOLL_CTL_DEL, stream->get_descriptor(), nullptr);
+    }
+  }
+  return !session.is_paused;
+}
+
+void TcpWorker::resume_session(Session& session) {
+  std::erase(paused_sessions_, &session);
+  session.is_paused = false;
+  for (const TlsStream* stream : session.streams) {
+    PW_CHECK(watch_descriptor(poller_, stream->get_descriptor(), EPOLLIN));
   }
 }
 
@@ -138,6 +169,10 @@ void TcpWorker::adopt_connections() {
     Session& session =
         sessions_.try_emplace(gateway, Session{gateway, Reassembler(scenario_.load.ordered)})
             .first->second;
+    // The new stream's first input may start a message, whose rest needs the other streams.
+    if (session.is_paused) {
+      resume_session(session);
+    }
     session.streams.push_back(stream.get());
     Connection& connection = add_connection(std::move(stream));
     connection.session = &session;
@@ -147,6 +182,8 @@ void TcpWorker::adopt_connections() {
 
 void TcpWorker::read_chunks(Connection& connection) {
   TlsStream& stream = *connection.stream;
+  const Reassembler& reassembler = connection.session->reassembler;
+  reserved_bytes_ -= reassembler.get_reserved_bytes();
   ChunkHeader chunk;
   bool is_valid = true;
   while (is_valid) {
@@ -156,6 +193,7 @@ void TcpWorker::read_chunks(Connection& connection) {
     }
     is_valid = size == sizeof chunk && read_chunk(stream, *connection.session, chunk);
   }
+  reserved_bytes_ += reassembler.get_reserved_bytes();
   if (!is_valid || stream.has_failed()) {
     remove_connection(stream.get_descriptor());
   }
@@ -166,6 +204,7 @@ bool TcpWorker::read_chunk(TlsStream& stream, Session& session, const ChunkHeade
       std::uint64_t{chunk.offset} + chunk.length > chunk.message_size) {
     return false;
   }
+  unconsumed_bytes_ -= session.reassembler.skip_messages(chunk);
   const auto destination = session.reassembler.locate_chunk(chunk);
   const auto output = destination.value_or(std::span(discarded_).first(chunk.length));
   if (!output.empty() && stream.read_plaintext(output) != output.size()) {
@@ -173,18 +212,17 @@ bool TcpWorker::read_chunk(TlsStream& stream, Session& session, const ChunkHeade
   }
   const auto position = std::ranges::find(session.streams, &stream);
   std::rotate(session.streams.begin(), position, position + 1);
-  if (!destination) {
-    if (const auto ack = session.reassembler.find_ack(chunk.index)) {
-      queue_ack(session, *ack);
+  if (destination) {
+    const std::uint64_t unconsumed = unconsumed_bytes_ += session.reassembler.commit_chunk(chunk);
+    if (unconsumed > peak_bytes_) {
+      peak_bytes_ = unconsumed;
     }
-    return true;
-  }
-  const std::uint64_t unconsumed = unconsumed_bytes_ += session.reassembler.commit_chunk(chunk);
-  if (unconsumed > peak_bytes_) {
-    peak_bytes_ = unconsumed;
+  } else if (const auto ack = session.reassembler.find_ack(chunk.index)) {
+    queue_ack(session, *ack);
   }
   while (auto message = session.reassembler.pop_message()) {
-    hand_over_message(session, *std::move(message), false);
+    const bool is_resent = message->is_resent;
+    hand_over_message(session, *std::move(message), is_resent);
   }
   return true;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <stop_token>
@@ -41,6 +42,7 @@ class TcpWorker {
     std::vector<TlsStream*> streams;
     std::vector<AckFrame> acks;
     bool has_output = false;
+    bool is_paused = false;
   };
   struct Connection {
     std::unique_ptr<TlsStream> stream;
@@ -58,6 +60,11 @@ class TcpWorker {
   Connection& add_connection(std::unique_ptr<TlsStream> stream);
   std::unique_ptr<TlsStream> remove_connection(int descriptor);
   void handle_readable(Connection& connection);
+  bool has_free_memory() const;
+  /// Without free memory, stops reading from a session that has no partial message, and returns
+  /// false. Its data then waits in the kernel, and its window closes.
+  bool admit_session(Session& session);
+  void resume_session(Session& session);
   void dispatch_connection(std::unique_ptr<TlsStream> stream);
   void adopt_connections();
   /// Removes the connection if it has failed.
@@ -81,13 +88,16 @@ class TcpWorker {
   std::unordered_map<int, Connection> connections_;
   std::map<std::uint32_t, Session> sessions_;
   std::vector<Session*> sessions_with_output_;
+  std::deque<Session*> paused_sessions_;
   ConsumerQueue<HeldMessage> queue_;
   std::vector<std::byte> scratch_;
   std::vector<std::byte> discarded_;
 
   /// Of the messages in `queue_`.
   std::uint64_t held_bytes_ = 0;
-  /// Of those and of the partial messages.
+  /// The sum over the sessions' reassemblers.
+  std::uint64_t reserved_bytes_ = 0;
+  /// Of the messages in `queue_`, and the received part of the partial messages.
   std::atomic<std::uint64_t> unconsumed_bytes_{0};
   std::atomic<std::uint64_t> peak_bytes_{0};
 };

@@ -89,6 +89,14 @@ TEST_P(TransportTest, DeliversEveryMessageOverImpairedPaths) {
   EXPECT_GE(summary["latency_ms"]["p50"], 4) << "no path has a shorter round trip";
 }
 
+TEST_P(TransportTest, RecoversFromRestartsWithoutDurableState) {
+  const nlohmann::json summary = run_without_violation(
+      {"--transport", GetParam(), "--set", "aggregators.consume_jitter_ms=50", "--set", R"(events=[
+      {at_s=0.5, for_s=0.2, kind="kill_aggregator"},
+      {at_s=1.2, for_s=0.2, kind="kill_gateways", fraction=0.5}])"});
+  EXPECT_GT(summary["reconnects"], 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Lab, TransportTest,
                          testing::Values("pullwire", "tcp-cubic", "tcp-bbr", "mptcp",
                                          "tcp-striped"));

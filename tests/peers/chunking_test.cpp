@@ -23,7 +23,7 @@ MessageQueue make_queue(bool is_ordered, const std::vector<std::uint32_t>& sizes
 std::vector<ChunkHeader> take_chunks(MessageQueue& queue) {
   std::vector<ChunkHeader> chunks;
   for (; queue.peek_chunk(); queue.pop_chunk()) {
-    chunks.push_back(*queue.peek_chunk());
+    chunks.push_back(queue.complete_header(*queue.peek_chunk()));
   }
   return chunks;
 }
@@ -40,6 +40,7 @@ std::vector<std::uint32_t> reassemble_chunks(bool is_ordered, const MessageQueue
   Reassembler reassembler(is_ordered);
   std::vector<std::uint32_t> indexes;
   for (const ChunkHeader& chunk : chunks) {
+    reassembler.skip_messages(chunk);
     if (const auto destination = reassembler.locate_chunk(chunk)) {
       std::ranges::copy(queue.get_bytes(chunk), destination->begin());
       reassembler.commit_chunk(chunk);
@@ -98,6 +99,36 @@ TEST(Reassembler, OnlyAnUnorderedMessageOvertakes) {
   const std::vector<ChunkHeader> second_only = {take_chunks(queue).back()};
   EXPECT_THAT(reassemble_chunks(true, queue, second_only), ElementsAre());
   EXPECT_THAT(reassemble_chunks(false, queue, second_only), ElementsAre(1));
+}
+
+TEST(MessageQueue, FlagsOnlyTheTransmittedMessagesAfterARewind) {
+  MessageQueue queue = make_queue(true, {0, 10, 20});
+  queue.pop_chunk();
+  queue.pop_chunk();
+  queue.rewind_messages();
+  using testing::Field;
+  EXPECT_THAT(take_chunks(queue),
+              ElementsAre(Field(&ChunkHeader::is_resent, 1), Field(&ChunkHeader::is_resent, 1),
+                          Field(&ChunkHeader::is_resent, 0)));
+}
+
+TEST(Reassembler, DoesNotWaitForMessagesAcknowledgedBeforeARestart) {
+  MessageQueue queue = make_queue(true, {10, 20, 30, 40, 50});
+  queue.erase_message(0);
+  queue.erase_message(2);
+  std::vector<ChunkHeader> chunks = take_chunks(queue);
+  std::ranges::reverse(chunks);
+  EXPECT_THAT(reassemble_chunks(true, queue, chunks), ElementsAre(1, 3, 4));
+}
+
+TEST(Reassembler, DiscardsThePartialMessageOfARestartedGateway) {
+  Reassembler reassembler(true);
+  const ChunkHeader partial{.index = 0, .message_size = 100, .length = 40};
+  reassembler.locate_chunk(partial);
+  reassembler.commit_chunk(partial);
+  EXPECT_EQ(reassembler.get_reserved_bytes(), 100);
+  EXPECT_EQ(reassembler.skip_messages({.index = 1, .skipped_from = 0}), 40);
+  EXPECT_EQ(reassembler.get_reserved_bytes(), 0);
 }
 
 TEST(Reassembler, RemembersTheAckOfASettledMessage) {
