@@ -55,7 +55,7 @@ class SenderRuntime {
   /// Returns `function(core)`.
   template <typename Function>
   auto inspect_core(const Function& function) {
-    const std::lock_guard lock(mutex_);
+    const Lock lock = acquire_lock();
     return function(std::as_const(core_));
   }
 
@@ -73,6 +73,9 @@ class SenderRuntime {
     bool expects_writable = false;
   };
 
+  /// Locks `mutex_`. A thread that transmits a long backlog cannot take it twice in a row while
+  /// another waits here.
+  Lock acquire_lock();
   void run_loop();
   /// Does the I/O thread's work on the calling thread until the first input or `deadline`.
   void run_io_once(Lock& lock, Instant deadline);
@@ -111,6 +114,8 @@ class SenderRuntime {
   /// Used by `outbox_worker_` only.
   std::unique_ptr<OutboxStore> outbox_;
 
+  /// Held by the next thread to get `mutex_`.
+  std::mutex entry_mutex_;
   std::mutex mutex_;
   SenderCore core_;
   SenderPoller poller_;
