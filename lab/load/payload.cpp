@@ -1,5 +1,6 @@
 #include "lab/load/payload.hpp"
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <memory>
@@ -10,6 +11,8 @@ namespace pullwire::lab {
 namespace {
 
 constexpr std::uint64_t kPayloadKey = 0x7061796c;
+/// The hardware prefetcher stops at each page, and a payload often comes from another core.
+constexpr std::size_t kPrefetchDistance = 4096;
 
 /// Two 64-bit lanes: the vector width that every 64-bit target has.
 using Vector = std::uint64_t __attribute__((vector_size(16)));
@@ -62,6 +65,7 @@ bool verify_payload(std::uint64_t seed, MessageKey key, std::span<const std::byt
   BlockGenerator generator(seed, key, payload.size());
   Vector difference{};
   for (; payload.size() >= sizeof(Block); payload = payload.subspan(sizeof(Block))) {
+    __builtin_prefetch(&payload[std::min(kPrefetchDistance, payload.size() - 1)]);
     const Block expected = generator.generate_block();
 #pragma GCC unroll 4
     for (std::size_t index = 0; index < kVectorCount; ++index) {
