@@ -30,8 +30,7 @@ bool PartialMessage::add_frame(const DataFrame& frame) {
     std::memcpy(&payload_[frame.offset], frame.bytes.data(), frame.bytes.size());
     received_bytes_ += new_bytes;
     // The next frame usually follows, and its stores would otherwise wait for memory.
-    const std::span<std::byte> rest = payload_.subspan(frame.offset + frame.bytes.size());
-    prefetch_objects(rest.data(), std::min(rest.size(), frame.bytes.size()));
+    prefetch_successor(payload_, frame.offset, frame.bytes.size());
   }
   if (!repair_blocks_.empty()) {
     std::erase_if(repair_blocks_, [&](RepairBlock& block) { return try_recover(block); });

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/prefetch.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -123,6 +125,8 @@ Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_posi
         std::min({available->end, positions.end, begin + writer.get_remaining() - header_size});
     frame.bytes = message.payload.bytes.subspan(frame.offset, position - begin);
     write_frame(writer, frame);
+    // The next frame's bytes load while this packet is encrypted.
+    prefetch_successor(message.payload.bytes, frame.offset, frame.bytes.size());
     message.max_fragment_size =
         std::max(message.max_fragment_size, static_cast<std::uint32_t>(frame.bytes.size()));
     if (position != positions.end) {
