@@ -162,7 +162,7 @@ std::vector<Completion::Data> SenderRuntime::wait_for_completions(Duration timeo
   const Instant deadline = make_deadline(timeout);
   Lock lock = acquire_lock();
   while (!has_output() && read_clock() < deadline) {
-    if (is_application_polling_ || !poller_.supports_application_wait()) {
+    if (is_application_polling_ || is_io_thread_busy_ || !poller_.supports_application_wait()) {
       output_condition_.wait_until(lock, deadline);
     } else {
       run_io_once(lock, deadline);

@@ -105,6 +105,7 @@ void SenderRuntime::run_loop() {
     read_sockets(ready);
     poll_core();
     const bool may_block = poll_time_ > read_clock();
+    is_io_thread_busy_ = !may_block;
     if (may_block) {
       poller_.set_timer(poll_time_);
     }
@@ -201,7 +202,7 @@ void SenderRuntime::publish_event(Event event) {
 }
 
 void SenderRuntime::finish_update(Lock& lock) {
-  if (state_ < State::closed && !has_new_connection_) {
+  if (state_ < State::closed && !has_new_connection_ && !is_io_thread_busy_) {
     poll_core();
     advance_timer();
   } else {

@@ -127,6 +127,8 @@ class SenderRuntime {
   /// When the core or `unread_sockets_` next need attention.
   Instant poll_time_ = kNever;
   SenderPoller::ReadySet unread_sockets_;
+  /// The I/O thread polls the core again at once, so other threads leave the transmission to it.
+  bool is_io_thread_busy_ = false;
   /// An application thread is inside `run_io_once`; and nobody has woken it yet.
   bool is_application_polling_ = false;
   bool is_application_asleep_ = false;
