@@ -78,7 +78,9 @@ Instant SentPackets::get_loss_deadline() const {
 
 void SentPackets::declare_lost(std::uint32_t truncated_number, PacketObserver& observer) {
   const std::uint64_t number = expand_truncated(truncated_number, get_next_number());
-  if (number >= first_number_ && number < get_next_number()) {
+  // A packet without data costs no credit. Repeating it at once would keep the link's queue full.
+  if (number >= first_number_ && number < get_next_number() &&
+      get_packet(number).positions.begin != get_packet(number).positions.end) {
     mark_lost(get_packet(number), observer);
   }
 }
