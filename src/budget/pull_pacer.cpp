@@ -81,6 +81,14 @@ void PullPacer::update_demand(Instant now, AccountIndex index, const Demand& dem
         from_seconds(to_seconds(account.arrival_end_time - earliest_arrival) / speedup);
     account.schedule_time = kNever;
   }
+  // Nor must a grant under a rate cap that has been lifted or raised.
+  if (const double old_cap = account.demand.rate_cap;
+      old_cap != 0 && (demand.rate_cap == 0 || demand.rate_cap > old_cap) &&
+      account.fair_time > now) {
+    const double scale = demand.rate_cap == 0 ? 0 : old_cap / demand.rate_cap;
+    account.fair_time = now + from_seconds(to_seconds(account.fair_time - now) * scale);
+    account.schedule_time = kNever;
+  }
   account.demand = demand;
   schedule_account(now, index);
 }
