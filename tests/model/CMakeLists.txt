@@ -2,7 +2,8 @@ set(check_model ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh)
 
 add_test(NAME Model.Consume COMMAND ${check_model} -DFAULT_COUNT=1)
 add_test(NAME Model.Transactional COMMAND ${check_model} -DFAULT_COUNT=1 -DTRANSACTIONAL)
-set_tests_properties(Model.Consume Model.Transactional PROPERTIES
+add_test(NAME Model.WithoutCopies COMMAND ${check_model} -DFAULT_COUNT=1 -DWITHOUT_COPIES)
+set_tests_properties(Model.Consume Model.Transactional Model.WithoutCopies PROPERTIES
                      PASS_REGULAR_EXPRESSION "errors: 0"
                      FAIL_REGULAR_EXPRESSION "Search not completed")
 
@@ -15,8 +16,10 @@ endfunction()
 
 add_mutant_test(CLAIM_CHECKS_ONLY_EPOCH -DTRANSACTIONAL)
 add_mutant_test(DRAIN_IGNORES_HELD_MESSAGES)
-add_mutant_test(NO_FLAG_AFTER_RECONNECT)
-add_mutant_test(NO_FLAG_AFTER_RECOVERY)
+add_mutant_test(DRAIN_TRUSTS_ANY_EPOCH)
+add_mutant_test(NO_FLAG_AFTER_RECONNECT -DWITHOUT_COPIES)
+add_mutant_test(NO_FLAG_AFTER_RECOVERY -DWITHOUT_COPIES)
+add_mutant_test(NO_FLAG_FOR_COPIES)
 add_mutant_test(NO_LEASE)
 add_mutant_test(NO_ORDER)
 add_mutant_test(NO_POSITION_COMPARISON)

@@ -4,6 +4,7 @@
  * Any FAULT_COUNT faults happen at any points. docs/storage.md lists what is left out.
  *
  * -DTRANSACTIONAL: the application writes receipts in its own transaction.
+ * -DWITHOUT_COPIES: no copy of the outbox runs, and the sender flags nothing for one.
  * -DMUTANT_<name>: removes one safeguard, and must make an assertion fail.
  */
 #define MESSAGE_COUNT 2
@@ -40,6 +41,9 @@ typedef Receiver {
   byte in_flight;           /* The messages transmitted in this session. */
   byte in_flight_flagged;
   bool has_lease;
+  bool is_taking_over;
+  bool has_dropped_handover;
+  byte earlier_messages;    /* Those stored before SenderRecord::ownership_time. */
   byte epoch;
   Receipts stored;
   Receipts unstored;
@@ -68,6 +72,7 @@ bool may_change_receiver;  /* Only a timeout, a crash or a restart makes the sen
 bool is_attached;
 byte transmitted;
 byte may_repeat;
+byte drained_epoch;        /* Not 0 from a drain until the next attach. */
 mtype unsynced_outcomes[MESSAGE_COUNT] = absent;
 
 Receiver receivers[2];
@@ -115,6 +120,9 @@ inline record_verdict(m, consumes) {
   ever_rejected = ever_rejected | (consumes -> 0 : BIT(m))
 }
 
+#define PENDING_MESSAGES \
+  ((outbox.state[0] == pending -> 1 : 0) | (outbox.state[1] == pending -> 2 : 0))
+
 #include "sender.pml"
 #include "receiver.pml"
 
@@ -138,6 +146,8 @@ inline record_verdict(m, consumes) {
   :: d_step { attach_in_store(r) } \
   :: d_step { open_session(r) } \
   :: d_step { finish_attach(r) } \
+  :: d_step { finish_takeover(r) } \
+  :: d_step { attach_copy(r); skip } \
   :: d_step { notice_missing_session(r) } \
   :: d_step { commit_receipts(r) } \
   :: d_step { acknowledge_lost_receipts(r) } \

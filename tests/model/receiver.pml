@@ -24,6 +24,47 @@ inline clear_attach(r) {
   clear_receipts(receivers[r].attach_receipts)
 }
 
+/* ReceiverShard::update_ownership. */
+inline update_ownership(r, new_epoch) {
+  if
+  :: new_epoch != receivers[r].epoch && new_epoch > 1 ->
+     receivers[r].is_taking_over = true;
+     receivers[r].earlier_messages = PENDING_MESSAGES
+  :: else
+  fi;
+  receivers[r].epoch = new_epoch
+}
+
+/* ReceiverShard::finish_takeovers. The delay is longer than the other receiver's lease. */
+inline finish_takeover(r) {
+  receivers[r].is_taking_over;
+#ifndef MUTANT_NO_LEASE
+  receivers[1 - r].has_lease = false;
+#endif
+  receivers[r].is_taking_over = false
+}
+
+#ifdef WITHOUT_COPIES
+#define CAN_COPY false
+#else
+#define CAN_COPY true
+#endif
+
+/* A copy of the outbox starts, takes the streams over, sends its messages flagged, and stops. */
+inline attach_copy(r) {
+  CAN_COPY && faults_left > 0 && PENDING_MESSAGES != 0 && receivers[r].attach_state == idle &&
+      (store_owner == r || message_in_doubt == MESSAGE_COUNT);
+  faults_left--;
+  has_repeat_cause = true;
+  store_epoch = (store_owner == r -> store_epoch : store_epoch + 1);
+  store_owner = r;
+  update_ownership(r, store_epoch);
+  merge_receipts(receivers[r].stored, store);
+  receivers[r].has_session = false;
+  receivers[r].in_flight = PENDING_MESSAGES;
+  receivers[r].in_flight_flagged = PENDING_MESSAGES
+}
+
 #define LOST_IDS(r) (receivers[r].attach_confirmed_ids & ~SETTLED(receivers[r].attach_receipts))
 
 /* ReceiverShard::open_session and compare_positions. */
@@ -31,8 +72,7 @@ inline open_session(r) {
   receivers[r].attach_state == store_read;
   end_receiver_session(r);
   receivers[r].has_session = true;
-  receivers[r].has_lease = false;
-  receivers[r].epoch = receivers[r].attach_epoch;
+  update_ownership(r, receivers[r].attach_epoch);
   merge_receipts(receivers[r].stored, receivers[r].attach_receipts);
 #ifndef MUTANT_NO_POSITION_COMPARISON
   receivers[r].unrestored_ids = receivers[r].unrestored_ids | LOST_IDS(r);
@@ -62,7 +102,7 @@ inline acknowledge_lost_receipts(r) {
 /* Reassembly::deliver_message. The data may arrive long after the sender has left. */
 inline reassemble_message(r, m) {
   HAS(receivers[r].in_flight, m) && !IS_DONE(r, m) && IS_NEXT(r, m) &&
-      receivers[r].unrestored_ids == 0;
+      receivers[r].unrestored_ids == 0 && !receivers[r].is_taking_over;
   DELIVERY(r, m).state = queued;
   DELIVERY(r, m).epoch = receivers[r].epoch;
   DELIVERY(r, m).is_redelivered = HAS(receivers[r].in_flight_flagged, m);
@@ -98,7 +138,10 @@ inline fence_receiver(r) {
   FOR_MESSAGES {
     if
     :: DELIVERY(r, loop_index).state == held -> DELIVERY(r, loop_index).is_stale_generation = true
-    :: else -> clear_delivery(r, loop_index)
+    :: else ->
+       receivers[r].has_dropped_handover =
+           receivers[r].has_dropped_handover || DELIVERY(r, loop_index).was_handed_over;
+       clear_delivery(r, loop_index)
     fi
   }
 }
@@ -122,10 +165,12 @@ inline pop_delivery(r, m) {
      clear_delivery(r, m)
   :: else ->
      if
-     :: store_epoch != receivers[r].epoch || DELIVERY(r, m).is_stale_generation -> fence_receiver(r)
+     :: store_epoch != DELIVERY(r, m).epoch || DELIVERY(r, m).is_stale_generation ->
+        fence_receiver(r)
      :: else ->
-        DELIVERY(r, m).epoch = store_epoch;
-        DELIVERY(r, m).is_redelivered = true;
+        receivers[r].has_lease = true;
+        DELIVERY(r, m).is_redelivered =
+            DELIVERY(r, m).is_redelivered || DELIVERY(r, m).was_handed_over;
         hand_over(r, m)
      fi
   fi
@@ -212,6 +257,9 @@ inline restart_receiver(r) {
   clear_attach(r);
   receivers[r].attach_state = idle;
   receivers[r].has_lease = false;
+  receivers[r].is_taking_over = false;
+  receivers[r].has_dropped_handover = false;
+  receivers[r].earlier_messages = PENDING_MESSAGES;
   receivers[r].epoch = 0;
   receivers[r].unrestored_ids = 0;
   clear_receipts(receivers[r].stored);
@@ -235,8 +283,10 @@ inline crash_receiver(r) {
 /* ReceiverShard::close, with nothing unsettled and every outcome received. No repeat follows. */
 inline drain_receiver(r) {
   faults_left > 0 && is_attached && target == r && receivers[r].has_session &&
-      SETTLED(receivers[r].unstored) == 0 && IS_DRAINED(r, 0) && IS_DRAINED(r, 1);
+      SETTLED(receivers[r].unstored) == 0 && IS_DRAINED(r, 0) && IS_DRAINED(r, 1) &&
+      !receivers[r].has_dropped_handover;
   faults_left--;
+  drained_epoch = receivers[r].epoch;
   restart_receiver(r);
   end_sender_session(true)
 }
@@ -246,6 +296,8 @@ inline wipe_store() {
   crash_receiver(0);
   crash_receiver(1);
   clear_receipts(store);
+  store_epoch = 0;
+  drained_epoch = 0;
   message_in_doubt = MESSAGE_COUNT;
   ever_applied = 0;
   was_store_wiped = true

@@ -11,7 +11,7 @@ inline submit_message() {
 
 #define IS_UNANSWERED(m) (outbox.state[m] == pending && unsynced_outcomes[m] == absent)
 
-/* SenderConnection::start_handshake. The quiet time lets the other receiver's lease expire. */
+/* SenderConnection::start_handshake. */
 inline request_attach(r) {
   target == NO_RECEIVER && receivers[r].attach_state == idle &&
       (r == last_target || may_change_receiver);
@@ -19,9 +19,6 @@ inline request_attach(r) {
   last_target = r;
   may_change_receiver = false;
   has_repeat_cause = has_repeat_cause || r != 0;
-#ifndef MUTANT_NO_LEASE
-  receivers[1 - r].has_lease = false;
-#endif
   receivers[r].attach_state = requested;
   FOR_MESSAGES {
     if
@@ -32,11 +29,31 @@ inline request_attach(r) {
   }
 }
 
+#if defined(WITHOUT_COPIES) || defined(MUTANT_NO_FLAG_FOR_COPIES)
+#define COPYABLE_MESSAGES(r) 0
+#else
+#ifdef MUTANT_DRAIN_TRUSTS_ANY_EPOCH
+#define IS_SUCCESSOR(r) (drained_epoch != 0)
+#else
+#define IS_SUCCESSOR(r) (drained_epoch != 0 && receivers[r].epoch == drained_epoch + 1)
+#endif
+/* MessageLedger::apply_attach_reply. */
+#define COPYABLE_MESSAGES(r) \
+  (receivers[r].has_dropped_handover -> PENDING_MESSAGES : \
+   (IS_SUCCESSOR(r) -> 0 : receivers[r].earlier_messages & PENDING_MESSAGES))
+#endif
+
 /* SenderConnection::finish_handshake. The reply to an abandoned handshake is ignored. */
 inline finish_attach(r) {
   receivers[r].attach_state == replied;
   receivers[r].attach_state = idle;
-  is_attached = is_attached || target == r
+  if
+  :: target == r && !is_attached ->
+     is_attached = true;
+     may_repeat = may_repeat | COPYABLE_MESSAGES(r);
+     drained_epoch = 0
+  :: else
+  fi
 }
 
 /* SendQueue::end_session. */
@@ -67,8 +84,7 @@ inline transmit_message(r, m) {
   if
   :: receivers[r].has_session ->
      add_member(receivers[r].in_flight, m);
-     receivers[r].in_flight_flagged = receivers[r].in_flight_flagged | (may_repeat & BIT(m));
-     receivers[r].has_lease = true
+     receivers[r].in_flight_flagged = receivers[r].in_flight_flagged | (may_repeat & BIT(m))
   :: else
   fi
 }
@@ -115,6 +131,7 @@ inline sync_outcome(m) {
 inline restart_sender() {
   time_out_session();
   may_repeat = 0;
+  drained_epoch = 0;
 #ifndef MUTANT_REUSED_STREAM_ID
   stream_index++;
 #endif

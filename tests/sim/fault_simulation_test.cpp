@@ -30,7 +30,8 @@ TEST_P(RegressionSeedTest, KeepsEveryGuarantee) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                          testing::Values(621, 1461, 1463, 1989, 2123, 2883, 3380, 3457, 6051, 7431,
                                          9613, 10884, 12454, 14023, 39258, 49338, 59004, 63542,
-                                         13490, 32189, 38350, 49519, 77839, 4984, 75811, 76080),
+                                         13490, 32189, 38350, 49519, 77839, 4984, 75811, 76080, 608,
+                                         5677, 37924),
                          testing::PrintToStringParamName());
 
 TEST(FaultSimulationTest, SeedDeterminesTheRun) {
