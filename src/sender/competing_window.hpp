@@ -1,61 +1,60 @@
-// Keeps a share of a bottleneck whose queue another flow fills.
+// Shares a bottleneck with flows that fill its buffer.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <utility>
+#include <optional>
 
-#include "base/time.hpp"
+#include "sender/overflow_detector.hpp"
+#include "sender/share_estimator.hpp"
 
 namespace pullwire {
 
-/// A sender that yields to delay starves beside TCP, which yields only to loss. While another flow
-/// keeps a queue, this window, which also yields only to loss, is a lower bound on the bytes that
-/// may be in flight.
+/// A sender that yields to delay starves beside TCP in a deep buffer, and one that ignores a little
+/// loss starves CUBIC in a shallow one. This window follows CUBIC's curve and aims at a little
+/// under half of the bottleneck. It is a lower bound on the bytes that may be in flight, and after
+/// an overflow an upper bound too. It is off until the uplink has limited the sender for seconds,
+/// or another flow's queue was measured.
 class CompetingWindow {
  public:
-  /// Returns 0 unless the sender is competing.
-  double get_bytes() const { return is_competing_ ? bytes_ : 0; }
+  /// Returns 0 while the window is off.
+  double get_bytes() const { return bytes_; }
+  /// Returns the bytes per second that fill the window.
+  double get_rate() const { return rate_; }
+  bool is_upper_bound() const { return is_upper_bound_; }
 
-  /// Has no effect while competing. A window of the recent past is kept if it is not much larger
-  /// than `initial_bytes`, as the other flow's queue is empty for a moment after each back-off.
-  void start_competing(double initial_bytes) {
-    was_last_test_clear_ = false;
-    if (!std::exchange(is_competing_, true)) {
-      bytes_ = std::max({kMinBytes, initial_bytes, std::min(bytes_, 2 * initial_bytes)});
-    }
-  }
-  /// The second call in a row ends the competition.
-  void add_clear_test() {
-    is_competing_ = is_competing_ && !std::exchange(was_last_test_clear_, true);
-  }
-
-  /// `was_limited` is whether the sender had more to send than it was allowed.
-  void finish_round(Duration round_trip_time, bool was_limited, bool had_loss) {
-    if (had_loss && recovery_round_count_ == 0) {
-      bytes_ = std::max(kMinBytes, bytes_ * kBackoffFactor);
-      recovery_round_count_ = kRecoveryRounds;
-      return;
-    }
-    recovery_round_count_ -= recovery_round_count_ != 0 ? 1 : 0;
-    if (was_limited && is_competing_) {
-      bytes_ += kIncreaseBytes + bytes_ * kGrowthPerSecond * to_seconds(round_trip_time);
-    }
-  }
+  /// Calls are in the order of `feedback.sent_bytes`. `link_rate` is the estimate of the
+  /// delay-based model in bytes per second.
+  void add_feedback(Instant now, const UplinkFeedback& feedback, double link_rate);
+  /// Returns how long the sender should pause after its latest packet, to measure its share.
+  Duration finish_round(const UplinkRound& round, double link_rate);
 
  private:
-  static constexpr double kMinBytes = 6'000;
-  static constexpr double kIncreaseBytes = 3'000;
-  /// CUBIC grows with time and not with round trips, and would win on a long queue without this.
-  static constexpr double kGrowthPerSecond = 0.15;
-  static constexpr double kBackoffFactor = 0.7;
-  /// Losses this soon after a back-off count as the same overflow.
-  static constexpr std::uint32_t kRecoveryRounds = 3;
+  bool is_shared() const;
+  bool is_bulk() const;
+  /// Returns whether the window is so far below its last overflow that it cannot cause another.
+  bool is_backed_off() const;
+  void update_window(const UplinkRound& round, bool has_queue);
+  /// Returns whether the round's loss proved random.
+  bool test_for_random_loss(const UplinkRound& round, bool has_queue);
+  void back_off(const UplinkRound& round, bool has_queue);
+  void grow(const UplinkRound& round, bool has_queue);
 
+  ShareEstimator share_;
+  OverflowDetector overflow_;
   double bytes_ = 0;
-  bool is_competing_ = false;
-  bool was_last_test_clear_ = false;
+  double rate_ = 0;
+  /// The window at the last overflow, and the time until the curve returns to it.
+  double plateau_bytes_ = 0;
+  double plateau_seconds_ = 0;
+  bool is_upper_bound_ = false;
+  /// Whether, since the last overflow, no queue was longer than the delay-based model's own.
+  bool is_buffer_shallow_ = false;
   std::uint32_t recovery_round_count_ = 0;
+  double backed_off_packet_count_ = 0;
+  Duration limited_time_{};
+  /// `UplinkMark::sent_bytes` at the start of the pause whose effect is not yet measured.
+  std::optional<std::uint64_t> pause_bytes_;
+  std::uint32_t unmeasured_round_count_ = 0;
 };
 
 }  // namespace pullwire

@@ -56,6 +56,7 @@ UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
           .sent_bytes = mark.sent_bytes,
           .queue_delay = get_queue_delay(end),
           .jitter = jitter,
+          .excess_delay = one_way_delay - minimum_delay,
           .foreign_delay = is_first_of_run
                                ? std::optional(get_queue_delay(end) - mark.expected_delay)
                                : std::nullopt,
@@ -75,9 +76,9 @@ void RateSampler::update_run_start(const UplinkMark& mark, const Anchor& end,
       previous_.send_time + get_queue_delay(previous_) < end.send_time) {
     run_start_ = {mark.busy_start_time, base_delay_, mark.busy_start_bytes, previous_.sent_count,
                   previous_.acked_count};
-    // A queue that a run's first packets meet is not of its making.
-    if (mark.sent_bytes - mark.busy_start_bytes <= kShortRunBytes &&
-        get_queue_delay(end) - mark.expected_delay > 2 * get_noise_scale(round_trip_time)) {
+    // A measured start is exact. The base delay is not: on a slow link it may hold a packet's
+    // transmission time, and it lacks a queue that the run's first packets meet.
+    if (mark.sent_bytes - mark.busy_start_bytes <= kShortRunBytes) {
       run_start_ = end;
     }
   }

@@ -26,6 +26,8 @@ struct UplinkFeedback {
   /// Its time in the bottleneck, correct to within `jitter`.
   Duration queue_delay{};
   Duration jitter{};
+  /// Its delay above the path's minimum. It includes jitter, and a short queue of other flows.
+  Duration excess_delay{};
   /// For the first ack after the modelled queue was empty: the delay that the model did not expect.
   std::optional<Duration> foreign_delay;
   /// Whether the path's minimum delay fell, so that the queue may not have been empty before.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/protocol_limits.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -28,8 +30,10 @@ constexpr double kRecurringBackoff = 0.85;
 constexpr Duration kMinEmptyingInterval = 2s;
 constexpr Duration kMaxEmptyingInterval = 4s;
 constexpr int kEmptyingRoundTrips = 16;
-/// A rate that has fallen by this factor may be yielding to another flow.
-constexpr double kSuspiciousDecrease = 0.75;
+/// While the competing window is the limit, its pacing rate is what binds. The flight may exceed it
+/// by this factor, as acks come in batches. Bursts are short, because the buffer is nearly full.
+constexpr double kCompetingFlightFactor = 1.25;
+constexpr Duration kCompetingBurstTime = 1ms;
 
 Duration get_base_target_delay(Duration round_trip_time) {
   return std::max(kMinTargetDelay, round_trip_time / 8);
@@ -46,15 +50,27 @@ bool UplinkModel::is_accelerating() const {
 }
 
 double UplinkModel::get_pacing_rate() const {
+  if (competing_window_.is_upper_bound()) {
+    return competing_window_.get_rate();
+  }
   const double gain = is_accelerating() ? kAccelerationGain : kProbeGain;
-  return std::max(competing_rate_, rate_ * (1 + (gain - 1) * queue_scale_.get_factor()));
+  return std::max(kProbeGain * competing_window_.get_rate(),
+                  rate_ * (1 + (gain - 1) * queue_scale_.get_factor()));
 }
 
 Duration UplinkModel::get_target_delay(Duration round_trip_time) const {
   return std::max(get_base_target_delay(round_trip_time), from_seconds(kMinTargetBytes / rate_));
 }
 
+Duration UplinkModel::scale_burst_time(Duration burst_time) const {
+  return std::min(scale_duration(burst_time, queue_scale_.get_factor()),
+                  competing_window_.is_upper_bound() ? kCompetingBurstTime : Duration::max());
+}
+
 double UplinkModel::get_window(Duration round_trip_time) const {
+  if (competing_window_.is_upper_bound()) {
+    return kCompetingFlightFactor * competing_window_.get_bytes();
+  }
   const double seconds = to_seconds(2 * round_trip_time + 10ms);
   const double proven_window =
       std::max(initial_window_, kAccelerationGain * proven_rate_ * seconds);
@@ -66,7 +82,8 @@ Instant UplinkModel::get_queue_release_time(Duration round_trip_time) const {
   if (is_emptying_) {
     return drain_time_ + get_target_delay(round_trip_time);
   }
-  if (static_cast<double>(bytes_in_flight_) < competing_window_.get_bytes()) {
+  if (competing_window_.is_upper_bound() ||
+      static_cast<double>(bytes_in_flight_) < competing_window_.get_bytes()) {
     return {};
   }
   const Duration target =
@@ -77,33 +94,34 @@ Instant UplinkModel::get_queue_release_time(Duration round_trip_time) const {
 std::uint64_t UplinkModel::get_allowance(Instant now, Duration burst_time,
                                          Duration round_trip_time) const {
   const double room = get_window(round_trip_time) - static_cast<double>(bytes_in_flight_);
-  const Duration burst = scale_duration(burst_time, queue_scale_.get_factor());
+  const Duration burst = scale_burst_time(burst_time);
   const Duration lead =
       std::max({now, pacing_time_, get_queue_release_time(round_trip_time)}) - now;
   // Waiting for half a burst keeps batches large and wake-ups few.
-  if (room <= 0 || is_flushing() || lead > burst / 2) {
+  if (room <= 0 || lead > burst / 2) {
     return 0;
+  }
+  if (probe_gap_ != Duration()) {
+    return 1;
   }
   return static_cast<std::uint64_t>(std::min(room, to_seconds(burst - lead) * get_pacing_rate())) +
          1;
 }
 
 Instant UplinkModel::get_next_send_time(Duration burst_time, Duration round_trip_time) const {
-  if (is_flushing() || static_cast<double>(bytes_in_flight_) >= get_window(round_trip_time)) {
+  if (static_cast<double>(bytes_in_flight_) >= get_window(round_trip_time)) {
     return kNever;
   }
   return std::max(pacing_time_, get_queue_release_time(round_trip_time)) -
-         scale_duration(burst_time, queue_scale_.get_factor()) / 8;
+         scale_burst_time(burst_time) / 8;
 }
 
 UplinkMark UplinkModel::add_packet(Instant now, std::uint32_t wire_size) {
-  if (drain_time_ <= now && !is_flushing()) {
-    if (bytes_in_flight_ == 0 || (is_emptying_ && flush_bytes_ != 0)) {
-      flushed_run_bytes_ = sent_bytes_;
-    }
+  if (drain_time_ <= now) {
     drain_time_ = busy_start_time_ = now;
     busy_start_bytes_ = sent_bytes_;
     is_emptying_ = false;
+    pacing_time_ = std::max(pacing_time_, now + std::exchange(probe_gap_, {}));
   }
   drain_time_ = std::max(drain_time_, now) + from_seconds(wire_size / rate_);
   pacing_time_ = std::max(pacing_time_, now) + from_seconds(wire_size / get_pacing_rate());
@@ -115,6 +133,9 @@ UplinkMark UplinkModel::add_packet(Instant now, std::uint32_t wire_size) {
 void UplinkModel::handle_acked(const SentPacket& packet) {
   const bool was_in_flight = packet.state == SentPacket::State::in_flight;
   bytes_in_flight_ -= was_in_flight ? packet.wire_size : 0;
+  ++round_.acked_count;
+  round_.acked_bytes += packet.wire_size;
+  round_.lost_count -= !was_in_flight && round_.lost_count != 0 ? 1 : 0;
   acked_busy_start_time_ = packet.uplink_mark.busy_start_time;
   if (packet.uplink_mark.sent_bytes > packet.uplink_mark.busy_start_bytes + kMinWindow) {
     truncated_run_count_ = 0;
@@ -138,29 +159,37 @@ void UplinkModel::handle_lost(const SentPacket& packet, bool is_timeout) {
   }
   const bool is_overflow_plausible =
       is_truncated && (saturated_rate_ == 0 || truncated_run_count_ >= kMaxTruncatedRuns);
-  if (packet.uplink_mark.sent_bytes > backoff_bytes_ && (!is_timeout || is_overflow_plausible)) {
-    losses_.count_packets(0, 1);
-    round_.had_loss = true;
+  if (!is_timeout || is_overflow_plausible) {
+    ++round_.lost_count;
+    losses_.count_packets(0, packet.uplink_mark.sent_bytes > backoff_bytes_ ? 1 : 0);
   }
 }
 
 void UplinkModel::add_feedback(Instant now, UplinkFeedback feedback) {
-  // The delay comes from one receiver's clock, and must not block the other connections for long.
-  feedback.queue_delay =
-      std::clamp(feedback.queue_delay, 0ns, std::max(0ns, now - feedback.send_time));
+  // The delays come from one receiver's clock, and must not block the other connections for long.
+  const Duration max_delay = std::max(0ns, now - feedback.send_time);
+  feedback.queue_delay = std::clamp(feedback.queue_delay, 0ns, max_delay);
+  // The path's minimum may be that of a small packet, and transmission time is no queue.
+  feedback.excess_delay =
+      std::clamp(feedback.excess_delay - from_seconds(kMinTargetBytes / rate_), 0ns, max_delay);
+  // An ack of another connection may already have reported a later packet.
+  const bool is_latest = feedback.sent_bytes > corrected_bytes_;
+  if (is_latest) {
+    competing_window_.add_feedback(now, feedback, rate_);
+  }
   if (feedback.rate_sample) {
     update_rate(*feedback.rate_sample);
   }
+  ++round_.feedback_count;
   round_.min_queue_delay = std::min(round_.min_queue_delay, feedback.queue_delay);
+  round_.max_excess_delay = std::max(round_.max_excess_delay, feedback.excess_delay);
+  round_.total_excess_delay += feedback.excess_delay;
   round_.had_lower_minimum = round_.had_lower_minimum || feedback.has_lower_minimum;
-  if (feedback.foreign_delay) {
-    test_for_competition(now, feedback);
-  }
-  if (feedback.sent_bytes > round_.end_bytes) {
-    finish_round(now, feedback);
-  }
-  if (feedback.sent_bytes > corrected_bytes_) {
+  if (is_latest) {
     correct_queue(feedback);
+  }
+  if (feedback.sent_bytes > round_.start_bytes) {
+    finish_round(now, feedback);
   }
 }
 
@@ -189,51 +218,32 @@ void UplinkModel::correct_queue(const UplinkFeedback& feedback) {
   }
 }
 
-void UplinkModel::test_for_competition(Instant now, const UplinkFeedback& feedback) {
-  const Duration round_trip_time = now - feedback.send_time;
-  has_met_queue_ = feedback.foreign_delay >
-                   get_base_target_delay(round_trip_time - feedback.queue_delay) + feedback.jitter;
-  const bool was_flushed = flushed_run_bytes_ && feedback.sent_bytes > *flushed_run_bytes_;
-  if (!has_met_queue_) {
-    uncontended_rate_ = rate_;
-    competing_window_.add_clear_test();
-  } else if (was_flushed && saturated_rate_ != 0) {
-    const double initial_rate = std::min(uncontended_rate_, 2 * proven_rate_);
-    competing_window_.start_competing(initial_rate * to_seconds(round_trip_time));
-  }
-  if (was_flushed) {
-    flushed_run_bytes_.reset();
-  }
-}
-
 void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
-  const Round round = std::exchange(round_, {.end_bytes = sent_bytes_});
+  UplinkRound round = std::exchange(round_, {.start_time = now, .start_bytes = sent_bytes_});
+  round.end_time = now;
+  round.sent_bytes = sent_bytes_ - round.start_bytes;
+  round.round_trip_time = now - feedback.send_time;
+  round.queue_delay = feedback.queue_delay;
+  round.jitter = feedback.jitter;
   if (const std::optional<double> overflow_share = losses_.finish_round()) {
     back_off(1 - *overflow_share);
   } else {
     queue_scale_.add_clean_round();
-    if (round.was_limited && !round.had_loss && rate_ < kMinMeasurableRate &&
+    if (round.was_limited && round.lost_count == 0 && rate_ < kMinMeasurableRate &&
         round.min_queue_delay < from_seconds(kMinTargetBytes / rate_ / 4)) {
       rate_ *= kUnmeasuredGrowth;
     }
   }
-
-  const Duration round_trip_time = now - feedback.send_time;
-  competing_window_.finish_round(round_trip_time, round.was_limited, round.had_loss);
-  competing_rate_ = kProbeGain * competing_window_.get_bytes() / to_seconds(round_trip_time + 1us);
-
-  // A falling rate or a long queue may be another flow's doing, which emptying the queue reveals.
-  const Duration target = get_target_delay(round_trip_time - feedback.queue_delay);
-  const bool is_suspicious = competing_window_.get_bytes() == 0 &&
-                             feedback.sent_bytes > busy_start_bytes_ &&
-                             (has_met_queue_ || round.had_lower_minimum ||
-                              rate_ < kSuspiciousDecrease * uncontended_rate_ ||
-                              round.min_queue_delay > 3 * target + feedback.jitter);
-  const Duration max_busy_time =
-      std::clamp(kEmptyingRoundTrips * round_trip_time, kMinEmptyingInterval, kMaxEmptyingInterval);
-  if (!is_emptying_ && (is_suspicious || now > busy_start_time_ + max_busy_time)) {
+  if (saturated_rate_ != 0) {
+    pacing_time_ = std::max(pacing_time_, now) + competing_window_.finish_round(round, rate_);
+  }
+  const Duration max_busy_time = std::clamp(kEmptyingRoundTrips * round.round_trip_time,
+                                            kMinEmptyingInterval, kMaxEmptyingInterval);
+  if (now > busy_start_time_ + max_busy_time) {
     is_emptying_ = true;
-    flush_bytes_ = has_met_queue_ && round.was_limited ? sent_bytes_ : 0;
+    probe_gap_ = get_max_ack_delay(round.round_trip_time - round.queue_delay) * 3 / 2;
+  } else if (round.had_lower_minimum && feedback.sent_bytes > busy_start_bytes_) {
+    is_emptying_ = true;
   }
 }
 

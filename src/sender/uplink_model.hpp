@@ -13,7 +13,8 @@ namespace pullwire {
 /// Models the bottleneck as a FIFO queue that drains at the estimated rate, corrects that queue by
 /// each measured delay, and sends while it is short. If the link is faster than the estimate, the
 /// corrections make room for more, which probes for the rate. Random loss and idle gaps leave the
-/// estimate alone. journal/uplink-model.md has the measurements.
+/// estimate alone. Beside other flows, `CompetingWindow` overrules it.
+/// journal/uplink-model.md has the measurements.
 class UplinkModel {
  public:
   /// Returns bytes per second.
@@ -40,24 +41,14 @@ class UplinkModel {
   static constexpr double kInitialRate = 100_mbit;
   static constexpr double kInitialWindow = 128 * 1024;
 
-  /// Ends with the ack of a packet that was sent after it began.
-  struct Round {
-    std::uint64_t end_bytes = 0;
-    Duration min_queue_delay = Duration::max();
-    bool was_limited = false;
-    bool had_loss = false;
-    bool had_lower_minimum = false;
-  };
-
   bool is_accelerating() const;
   Duration get_target_delay(Duration round_trip_time) const;
-  bool is_flushing() const { return corrected_bytes_ < flush_bytes_ && bytes_in_flight_ != 0; }
+  Duration scale_burst_time(Duration burst_time) const;
   double get_window(Duration round_trip_time) const;
   /// Returns the time from which the modelled queue is short enough for another burst.
   Instant get_queue_release_time(Duration round_trip_time) const;
   void update_rate(const RateSample& sample);
   void correct_queue(const UplinkFeedback& feedback);
-  void test_for_competition(Instant now, const UplinkFeedback& feedback);
   void finish_round(Instant now, const UplinkFeedback& feedback);
   void back_off(double delivered_share);
 
@@ -66,28 +57,21 @@ class UplinkModel {
   double proven_rate_ = 0;
   /// The estimate when the bottleneck was last met; 0 until then.
   double saturated_rate_ = 0;
-  /// The estimate when no other flow last had a queue.
-  double uncontended_rate_ = kInitialRate;
   /// The bytes in flight that need no proven rate.
   double initial_window_ = kInitialWindow;
-  /// The pacing rate that fills the competing window.
-  double competing_rate_ = 0;
   LossClassifier losses_;
   QueueScale queue_scale_;
   CompetingWindow competing_window_;
-  Round round_;
+  UplinkRound round_;
 
   Instant drain_time_;
   Instant pacing_time_;
   Instant busy_start_time_;
   /// Whether sending pauses until the modelled queue is empty.
   bool is_emptying_ = false;
-  /// Whether the last test met an unexpected queue. As the model may be wrong, the next one waits
-  /// for the acks of everything that was sent, up to `flush_bytes_`.
-  bool has_met_queue_ = false;
-  std::uint64_t flush_bytes_ = 0;
-  /// `sent_bytes_` when the last run began that surely had none of the sender's packets ahead.
-  std::optional<std::uint64_t> flushed_run_bytes_;
+  /// If not 0, one packet follows the emptying, and then a pause this long. That packet then has an
+  /// ack of its own, which reports a delay without any of the sender's queue.
+  Duration probe_gap_{};
   Instant acked_busy_start_time_ = Instant::min();
   /// The latest run whose tail timed out, and how many did since a long run last got through.
   Instant truncated_run_;
