@@ -23,6 +23,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+DEFAULT_LAB = str(Path(__file__).parent.parent / "build/release/bin/pullwire-lab")
 DEFAULT_FIGURES = [
     "latency_ms.p50",
     "latency_ms.p99",
@@ -141,8 +142,12 @@ def parse_variant(text: str, arguments: argparse.Namespace) -> Variant:
     return Variant(label, [program, "simulate" if arguments.simulate else "run", *words])
 
 
+def get_run_directory(variant: Variant, scenario: Path, seed: int, output: Path) -> Path:
+    return output / re.sub(r"[^\w.=-]+", "-", f"{scenario.stem}-{variant.label}-{seed}")
+
+
 def run_variant(variant: Variant, scenario: Path, seed: int, output: Path) -> dict[str, Any]:
-    directory = output / re.sub(r"[^\w.=-]+", "-", f"{scenario.stem}-{variant.label}-{seed}")
+    directory = get_run_directory(variant, scenario, seed, output)
     summary_path = directory / "summary.json"
     summary_path.unlink(missing_ok=True)
     command = [*variant.command[:2], str(scenario), *variant.command[2:]]
@@ -173,9 +178,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--figure", action="append", help="a dotted path in summary.json; repeatable"
     )
-    parser.add_argument(
-        "--lab", default=str(Path(__file__).parent.parent / "build/release/bin/pullwire-lab")
-    )
+    parser.add_argument("--lab", default=DEFAULT_LAB)
     return parser.parse_args()
 
 
