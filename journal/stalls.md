@@ -1,0 +1,26 @@
+# Stalls after the world has healed
+
+## Problem
+
+Nine of 100,000 seeds went 32 to 60 s without an outcome. A seed replays only on its own commit, so I made
+`faults` print every stall of 20 s or more, and read those of 46,000 new seeds. I expected the uplink
+model, which had caused the earlier ones. It caused none.
+
+| Cause | Seeds | Stall before / after | Fix |
+| --- | --- | --- | --- |
+| The simulator. A link fixes a packet's departure when it arrives, so 4 MiB queued at a degraded rate still took up to a minute after healing. | 10162, 12451, 14611 | 21-51 s / 0.5-3.8 s | The stall is counted from when that queue has drained. |
+| A dead session kept its *name's* share of memory until its 30 s timeout. Its sibling made no request, so the budget never looked exhausted. | 138, 180, 2058 | 29-30 s / 0.3 s (138) | A stalled session is revoked whenever its name has another. |
+| A paused sender kept the slow pool in the same way. | 4097, 18420 | 27-30 s / 0.4-3.9 s | It is revoked when the pool has a waiter. |
+| A grant under a cap of 1,000 B/s put the next one 25 s ahead, and lifting the cap did not move it. | 36424 | 24 s / 2.3 s | The pacer rescales that time. |
+| A trimmed status was repeated at once and trimmed again. One sender 0.7 ms away kept a 6 Mbit/s ingress full with 8,000 polls a second. | 37924 | no end / 0.4 s | Hints for packets without data are ignored. |
+| A second receiver behind `addresses` answered path probes with reset hints: 996 reconnects. | 9126 | 22 s / 2.8 s | A hint counts only from an address that has served the session, or once all paths are silent. |
+| An uplink queue of one packet always dropped the handshake to the second address. | 608 | no end / 15.5 s | The routes take turns to be first. |
+
+The last two need the new worlds with a hidden standby. My first fix for the hints had no exception for
+a silent session, and turned a failover behind `addresses` from under a second into 15 s.
+
+## Left alone
+
+- After delays of seconds, a path's timeout can be 8 s, and three of them precede a failover (15802 and
+  35949, 26 s). Probing faster would lose the acks of a path that really is that slow.
+- A sender without standbys waits 15 s for a paused receiver, by design. Most stalls of 8 to 16 s are this.

@@ -1,0 +1,66 @@
+# Flagging repeats without the sender's word
+
+## Problem
+
+A receiver learned of possible repeats from its sender only: a flag on each message, and a lease that
+ran from the sender's last packet. Both assume that one sender process knows where its messages have
+been. The simulator's oracle and the audit exempted three cases in which it does not:
+
+1. A copy of the outbox gives a message to an *earlier* process, which crashes. The original then sends
+   it unflagged, at its first attach or after a drain.
+2. A copy, or a second sender of the name, talks to a standby while the original keeps the primary's
+   lease alive. The primary hands over what the standby already has.
+3. `addresses` lead to two running receivers. The sender declared no standby, so there was no lease.
+
+Only the process that accepted a message ever sends it unflagged; every copy recovers it and flags it.
+So the question is when that one transmission may be handed over without the flag.
+
+## Earlier processes: options
+
+| Option | Verdict |
+| --- | --- |
+| Flag all that was stored before the receiver owned the name | Complete, and needs no store. But it flags the whole backlog across a planned restart. |
+| A marker in the store for each stream that a copy has attached | Flags nothing without a copy. It costs a sync in every attach after a gateway's restart, needs its own eviction, and a wiped or in-memory store loses it, so the first rule is needed anyway. |
+| A token that a drain writes and the next start consumes | Needs a new record in every store, and a write during shutdown. |
+| **The first rule, except when the epoch is exactly one above that of a drained receiver** | Chosen. The epoch already counts owners. |
+
+The reply carries a duration, not a time, and the sender subtracts it from the reply's arrival, so
+network delay only flags more. Local stores had a constant epoch; it now counts the receivers that have
+used the store, as one reserved receipt written at the first attach. An epoch for each name would have
+put 600 syncs into a restart.
+
+The earlier design rejected the first rule because it flags the messages of a gateway that starts before
+its aggregator. It does, and `RestartTest.SenderRecoversMessagesAndUnacknowledgedOutcomes` now expects
+that. In exchange a reconnect to the same process no longer flags what was never transmitted.
+
+**What cannot be closed.** Drain, cut the sender off, let a copy deliver to a new process, restore the
+store to its state at the drain, start again. No byte at either end differs from a planned restart. So
+either planned restarts are flagged or this repeat is not; I kept the unflagged restart, and the manual
+says so. The oracle has no exemption for it, as random schedules have not produced it.
+
+## Later processes: a lease from the store
+
+The old owner must find out by itself, so it polls the store, and the new owner waits for longer than a
+poll is valid (250 and 300 ms). Reading each active sender that often would be one query per message
+with 10,000 gateways. `count_takeovers` is one query for all names:
+`SUM(epoch) - COUNT(owner = me)` changes with every foreign attach and with none of the receiver's own,
+and needs no new column. Only when it changes is each sender read again, at its next hand-over.
+
+The sender's lease stays, for receivers with different stores, but only flags. Its quiet time now applies
+only when the store changes, which removed the 500 ms wait before the first attach.
+
+## What went wrong on the way
+
+- Handing over a message of an older epoch after the name came back, as before, ignores the delay of the
+  new takeover. Such messages are now dropped, and the name's other sessions end when the epoch changes.
+- Two senders of one name at two receivers would each fence the other within its 300 ms, for ever. A
+  sender now backs off, up to 6.4 s, when short sessions end as `fenced`.
+- With the exemptions gone, seed 5677 failed as "handed over again although the store has its receipt".
+  It was flagged and correct: `consume()` has no epoch check, so a fenced receiver confirmed the message
+  to one copy after the standby had read the receipts for the other. The oracle now allows a *flagged*
+  repeat in exactly that setting (standby, copy, no transaction).
+- Worlds with two receivers behind `addresses` found two stalls; see `stalls.md`.
+
+In the Spin model, the flags after a reconnect and after a recovery became redundant with the new rule,
+so their mutants survived on paper. They still matter for an outbox in memory, and run with
+`-DWITHOUT_COPIES`.
