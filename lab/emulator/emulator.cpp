@@ -104,7 +104,7 @@ double estimate_poisson_packet_rate(const Scenario& scenario) {
   return message_rate * scenario.aggregators.count * packets_per_message;
 }
 
-double estimate_packet_rate(const Scenario& scenario) {
+double estimate_packet_rate(const Scenario& scenario, double burst_factor) {
   const AggregatorSpec& aggregators = scenario.aggregators;
   const bool has_burst = std::ranges::any_of(
       scenario.events, [](const Event& event) { return event.kind == EventKind::burst; });
@@ -122,7 +122,8 @@ double estimate_packet_rate(const Scenario& scenario) {
       scenario.has_outage() ? steady_rate + kCatchUpFactor * steady_rate / aggregators.count : 0;
   const double link_rate = link_bits_per_second / kPacketBits;
   return std::min(access_bits_per_second / kPacketBits,
-                  std::max(steady_rate, has_burst ? link_rate : std::min(link_rate, backlog_rate)));
+                  std::max(steady_rate, has_burst ? burst_factor * link_rate
+                                                  : std::min(link_rate, backlog_rate)));
 }
 
 EmulatorStatistics run_emulator(const Scenario& scenario, Network& network,
@@ -130,7 +131,7 @@ EmulatorStatistics run_emulator(const Scenario& scenario, Network& network,
                                 std::span<const unsigned> polling_cpus, EmulatorControl& control) {
   const auto shard_count = static_cast<std::uint32_t>(shards.size());
   const double arena_bytes =
-      std::min(kMaxInitialArenaBytes, estimate_packet_rate(scenario) * kTypicalPacketSize *
+      std::min(kMaxInitialArenaBytes, estimate_packet_rate(scenario, 1) * kTypicalPacketSize *
                                           to_seconds(kInitialArenaTime) * scenario.time_dilation);
 
   // The arenas are declared first because everything after them holds packets.

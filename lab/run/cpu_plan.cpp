@@ -19,6 +19,16 @@ constexpr double kPacketRatePerShard = 80'000;
 constexpr double kMaxSleepingPacketRate = 20'000;
 constexpr double kSleepingPacketRatePerCpu = 5'000;
 
+struct EmulatorDemand {
+  std::uint32_t threads_per_shard;
+  double burst_factor;
+};
+/// Writing an acknowledgement runs the sender's transmit path on the emulator's thread, so each
+/// direction needs its own. In a burst the senders offer several times the link's rate.
+constexpr EmulatorDemand kTcpDemand = {2, 3};
+/// A burst stays within the link's rate, in long segmentation-offload batches.
+constexpr EmulatorDemand kPullwireDemand = {1, 0.8};
+
 constexpr std::size_t kMinPollingCpuCount = 8;
 constexpr std::size_t kCpusPerAggregator = 6;
 
@@ -60,11 +70,10 @@ std::vector<unsigned> list_usable_cpus() {
 
 Result<CpuPlan> make_cpu_plan(const Scenario& scenario, Transport transport,
                               std::vector<unsigned> cpus, std::uint32_t shard_count) {
-  // Writing a TCP acknowledgement runs the sender's transmit path on the emulator's thread, so each
-  // direction needs its own.
-  const std::uint32_t threads_per_shard = transport == Transport::pullwire ? 1 : 2;
+  const auto [threads_per_shard, burst_factor] =
+      transport == Transport::pullwire ? kPullwireDemand : kTcpDemand;
   if (shard_count == 0) {
-    const double packet_rate = estimate_packet_rate(scenario);
+    const double packet_rate = estimate_packet_rate(scenario, burst_factor);
     if (cpus.size() < kMinPollingCpuCount || packet_rate <= kMaxSleepingPacketRate) {
       return CpuPlan{};
     }
@@ -100,7 +109,7 @@ CpuPlan make_direct_cpu_plan(const Scenario& scenario, std::vector<unsigned> cpu
 
 double compute_load_scale(const Scenario& scenario, std::size_t cpu_count) {
   const double capacity = std::max(
-      kPacketRatePerShard * get_max_shard_count(cpu_count, 2),
+      kPacketRatePerShard * get_max_shard_count(cpu_count, kTcpDemand.threads_per_shard),
       std::min(kMaxSleepingPacketRate, kSleepingPacketRatePerCpu * static_cast<double>(cpu_count)));
   return std::min(1.0, capacity / std::max(1.0, estimate_poisson_packet_rate(scenario)));
 }
