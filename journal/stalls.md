@@ -23,4 +23,4 @@ a silent session, and turned a failover behind `addresses` from under a second i
 
 - After delays of seconds, a path's timeout can be 8 s, and three of them precede a failover (15802 and
   35949, 26 s). Probing faster would lose the acks of a path that really is that slow.
-- A sender without standbys waits 15 s for a paused receiver, by design. Most stalls of 8 to 16 s are this.
+- A sender without standbys waits 15 s for a paused receiver, by design (20890).

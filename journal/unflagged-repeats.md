@@ -62,5 +62,5 @@ only when the store changes, which removed the 500 ms wait before the first atta
 - Worlds with two receivers behind `addresses` found two stalls; see `stalls.md`.
 
 In the Spin model, the flags after a reconnect and after a recovery became redundant with the new rule,
-so their mutants survived on paper. They still matter for an outbox in memory, and run with
+so I expected their mutants to survive. They still matter for an outbox in memory, and run with
 `-DWITHOUT_COPIES`.
