@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "budget/delay_profile.hpp"
 #include "wire/packet_header.hpp"
 
 namespace pullwire {
@@ -27,9 +28,7 @@ struct Demand {
   double name_share = 1;
   /// Bytes per second; 0 is unlimited.
   double rate_cap = 0;
-  /// What the sender may spend ahead of its grants, and after what wait.
-  std::uint64_t conditional_credit = 0;
-  Duration conditional_delay{};
+  ConditionalOffer offer;
 
   double get_total_weight() const { return weight * memory_weight; }
 };
@@ -65,6 +64,10 @@ struct Account {
     constexpr std::uint64_t kLossReserve = 4'800;
     return demand.target + std::max(standing_credit,
                                     demand.target > demand.spent + kLossReserve ? kLossReserve : 0);
+  }
+  /// Returns the conditional credit that it has spent and no grant has repaid.
+  std::uint64_t get_overdraft() const {
+    return demand.spent - std::min(demand.spent, credit_limit);
   }
   std::uint64_t get_held_credit() const {
     return credit_limit - std::min(credit_limit, demand.spent);

@@ -110,7 +110,10 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
 
   if (now_ >= rebalance_time_) {
     rebalance_time_ = now_ + kRebalanceInterval * (1 + accounts_.size() / 2048);
-    standing_pool_.rebalance(get_available_rate(), changed_indexes_);
+    standing_pool_.rebalance(get_available_rate(),
+                             from_seconds(static_cast<double>(config_.link_buffer) /
+                                          static_cast<double>(config_.link_rate)),
+                             changed_indexes_);
     for (const AccountIndex index : changed_indexes_) {
       pacer_->schedule_account(now_, index);
     }
@@ -134,11 +137,6 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
               !memory_requests_.empty() && memory_.is_exhausted_for(memory_requests_.front().bytes),
           .offers_conditional_credit = now_ >= calm_time_,
           .delay_profile = standing_pool_.get_profile(),
-          // The ingress queue delays the evidence of a burst.
-          .withdrawal_time =
-              detection_time * 9 / 10 + from_seconds(static_cast<double>(config_.link_buffer) /
-                                                     static_cast<double>(config_.link_rate)) /
-                                            2,
           .reply_interval = drain_estimator_.get_reply_interval(),
           .deadline = get_shard_deadline(now, shard)};
 }
@@ -156,15 +154,14 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
                                                  update.demand.round_trip_time / 2, detection_time,
                                                  get_available_rate())) {
     if (now >= std::max(calm_time_, standing_reservation_time_)) {
-      pacer_->reserve_standing_credit(now, now - detection_time);
+      const double bytes = pacer_->reserve_burst(now, now - detection_time, new_bytes);
       standing_reservation_time_ =
-          now + from_seconds(static_cast<double>(standing_pool_.get_total()) /
-                             get_available_rate() / kMaxFalseAlarmFraction);
+          now + from_seconds(bytes / get_available_rate() / kMaxFalseAlarmFraction);
     }
     withdraw_conditional_credit();
   }
   if (!was_waiting && account.get_ungranted_demand() != 0 && now >= calm_time_) {
-    account.unreserved_credit = account.demand.conditional_credit;
+    account.unreserved_credit = account.demand.offer.credit;
   }
   if (account.schedule_time != kNever) {
     shard.unsatisfied_indexes.push_back(update.index);

@@ -45,8 +45,6 @@ struct BudgetState {
   bool is_memory_exhausted = false;
   bool offers_conditional_credit = false;
   DelayProfile delay_profile;
-  /// From the start of a burst until conditional credit has certainly been withdrawn.
-  Duration withdrawal_time{};
   /// The time between a session's control packets that are not urgent; zero unless overloaded.
   Duration reply_interval{};
   /// When the shard should exchange again.

@@ -176,8 +176,11 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
   const auto size = static_cast<double>(bytes);
   const Instant start =
       std::max(account.arrival_end_time,
-               now + (is_conditional ? demand.conditional_delay : demand.round_trip_time));
-  const Duration duration = from_seconds(size / rates.path_rate);
+               now + std::min(demand.round_trip_time,
+                              is_conditional ? demand.offer.delay : Duration::max()));
+  // What has been spent ahead of this grant takes no more link time.
+  const auto unspent_size = static_cast<double>(bytes - std::min(bytes, account.get_overdraft()));
+  const Duration duration = from_seconds(unspent_size / rates.path_rate);
   // Distant senders reserve first. So a top-up or a refused grant may queue deeper, and the more
   // so the nearer its sender is.
   const double nearness =
@@ -187,8 +190,8 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
       account.get_ungranted_demand() == 0 ? kTopUpPriority : 0,
       kMaxPriority * nearness * std::min(1.0, account.refusal_count / kRefusalsForPriority));
   if (is_conditional) {
-    calendar_.force_reserve(start, duration, size);
-  } else if (!calendar_.try_reserve(start, duration, size,
+    calendar_.force_reserve(start, duration, unspent_size);
+  } else if (!calendar_.try_reserve(start, duration, unspent_size,
                                     get_max_queue_bytes() * (1 + priority))) {
     ++account.refusal_count;
     return now + 2 * calendar_.get_slot_duration();
@@ -268,16 +271,25 @@ void PullPacer::observe_queue(Instant now, const LinkObservation& observation) {
   queue_sample_time_ = now;
 }
 
-void PullPacer::reserve_standing_credit(Instant now, Instant start) {
+double PullPacer::reserve_burst(Instant now, Instant start, std::uint64_t message_size) {
   calendar_.advance_to(now);
+  double total_bytes = 0;
   for (const Account& account : accounts_) {
     if (account.is_open) {
+      const Demand& demand = account.demand;
+      const Instant arrival_time = start + demand.round_trip_time / 2;
       const double bytes = std::min(static_cast<double>(account.standing_credit),
-                                    get_max_rate(account.demand) * to_seconds(kMaxBurstTime));
-      calendar_.force_reserve(start + account.demand.round_trip_time / 2,
-                              from_seconds(bytes / get_max_rate(account.demand)), bytes);
+                                    get_max_rate(demand) * to_seconds(kMaxBurstTime));
+      calendar_.force_reserve(arrival_time, from_seconds(bytes / get_max_rate(demand)), bytes);
+      const Duration early_time = std::min(demand.offer.delay, kMaxBurstTime);
+      const double early_bytes =
+          std::clamp(static_cast<double>(message_size) - bytes, 0.0,
+                     static_cast<double>(demand.offer.early_rate) * to_seconds(early_time));
+      calendar_.force_reserve(arrival_time, early_time, early_bytes);
+      total_bytes += bytes + early_bytes;
     }
   }
+  return total_bytes;
 }
 
 }  // namespace pullwire

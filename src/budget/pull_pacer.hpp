@@ -27,8 +27,9 @@ class PullPacer {
   void issue_grants(Instant now, std::vector<AccountIndex>& granted);
   /// Corrects the calendar by the queue that the senders' one-way delays show.
   void observe_queue(Instant now, const LinkObservation& observation);
-  /// Reserves link time for the standing credit of every sender, as if all had sent at `start`.
-  void reserve_standing_credit(Instant now, Instant start);
+  /// Reserves link time for the standing credit and the early rate of every sender, as if each had
+  /// sent a message of `message_size` at `start`. Returns the reserved bytes.
+  double reserve_burst(Instant now, Instant start, std::uint64_t message_size);
 
   Instant get_deadline() const { return schedule_.empty() ? kNever : schedule_.top().first; }
   /// Returns how long the link needs for the demand that only the link holds back.

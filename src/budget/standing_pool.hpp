@@ -4,20 +4,12 @@
 #include <optional>
 
 #include "budget/account.hpp"
+#include "budget/delay_profile.hpp"
 
 namespace pullwire {
 
-/// What the senders' round trips mean for all of them.
-struct DelayProfile {
-  /// How long a burst of all senders takes to become evident at the receiver.
-  Duration detection_time{};
-  /// The round trip of the distant senders, which set the tail of the latency.
-  Duration distant_round_trip_time{};
-};
-
-/// Distant senders get larger shares, because waiting for a grant costs them more. By default the
-/// shares are as large as they can be while the queue, if every sender spent its share at the same
-/// moment, still fits the buffer. Unequal delays spread those arrivals.
+/// By default the standing credit and the early rates are as large as they can be while the queue,
+/// if every sender spent them at the same moment, still fits the buffer.
 class StandingPool {
  public:
   StandingPool(AccountTable& accounts, std::optional<std::uint64_t> configured_total,
@@ -29,25 +21,20 @@ class StandingPool {
   /// Frees what the account has reported spent since its share was lowered.
   void settle_account(Account& account);
   /// Recomputes the shares, and appends the accounts whose share changed to `changed`.
-  void rebalance(double link_rate, std::vector<AccountIndex>& changed);
+  /// `queue_time` is how long a full ingress buffer delays a packet.
+  void rebalance(double link_rate, Duration queue_time, std::vector<AccountIndex>& changed);
 
   const DelayProfile& get_profile() const { return profile_; }
-  std::uint64_t get_total() const { return total_; }
 
  private:
   struct Member {
-    double delay_seconds = 0;
+    Duration round_trip_time{};
     /// What it counts in the DelayProfile. A name counts once, and an unknown delay not at all.
     double rank_share = 0;
-    double weight = 0;
-    /// What the link can have carried of a burst by the time that this member's share arrives.
-    double drained_bytes = 0;
   };
 
-  double get_weight(Duration round_trip_time) const;
-  void update_members(double link_rate);
-  /// Returns the share per unit of weight.
-  double find_safe_share() const;
+  /// Returns the standing credit per sender that is safe. `members` is not empty.
+  double update_profile(std::vector<Member>& members, double link_rate, Duration queue_time);
   std::uint64_t get_free_bytes() const { return total_ - std::min(total_, charged_bytes_); }
 
   AccountTable& accounts_;
@@ -55,8 +42,7 @@ class StandingPool {
   double buffer_bytes_;
   std::uint64_t total_;
   std::uint64_t charged_bytes_ = 0;
-  /// The open accounts, nearest first.
-  std::vector<Member> members_;
+
   DelayProfile profile_;
 };
 

@@ -67,11 +67,6 @@ class ReceiverSession {
   ConnectionStatistics get_statistics(Instant now) const;
 
  private:
-  struct ConditionalOffer {
-    std::uint64_t credit = 0;
-    Duration delay{};
-  };
-
   Status handle_frames(Instant now, const Datagram& datagram, std::uint8_t path_index);
   Status handle_status(Instant now, const StatusFrame& status);
   Status handle_data(Instant now, const DataFrame& frame);
@@ -127,6 +122,8 @@ class ReceiverSession {
   /// The bound on SenderRecord::unearned_credit, and the counters that it already includes.
   double max_unearned_credit_;
   CreditStatistics charged_counters_;
+  /// The bytes that arrived in about the last second.
+  DecayingSum recent_bytes_{1s};
 
   /// What the sender was last told, or is about to be.
   WindowFrame window_;

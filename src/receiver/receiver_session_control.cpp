@@ -10,7 +10,7 @@ namespace {
 /// Room for the header, a challenge, a window and a short ack.
 constexpr std::size_t kMinControlSize = 176;
 constexpr std::size_t kMaxTrimmedFrameSize = 6;
-constexpr double kMaxConditionalCredit = 512e3;
+
 /// A grant up to this size may wait for the outcome if conditional credit covers it.
 constexpr std::uint64_t kMaxDeferredGrant = 16_KiB;
 constexpr double kLargeMessageSize = 512_KiB;
@@ -42,6 +42,7 @@ double ReceiverSession::update_credit_allowance(Instant now) {
   const auto granted = static_cast<double>(counters.granted - previous.granted);
   const auto arrived =
       static_cast<double>(counters.arrived + counters.late - previous.arrived - previous.late);
+  recent_bytes_.add_value(now, arrived);
   return max_unearned_credit_ -
          sender_.unearned_credit.add_value(now, granted - kCreditPerArrivedByte * arrived);
 }
@@ -91,8 +92,8 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
                      .name_share = 1 / active_count,
                      .rate_cap = static_cast<double>(policy.rate_cap) /
                                  static_cast<double>(sender_.sessions.size()),
-                     .conditional_credit = window_.conditional_credit,
-                     .conditional_delay = window_.conditional_delay},
+                     .offer = {window_.conditional_credit, window_.conditional_delay,
+                               window_.early_rate}},
           .requested_memory = admission_.take_request(now, receive_time_)};
 }
 
@@ -163,8 +164,7 @@ bool ReceiverSession::tell_first_window(Instant now) {
   return window_.is_open;
 }
 
-ReceiverSession::ConditionalOffer ReceiverSession::get_conditional_offer() const {
-  const Duration detection_time = context_.budget_state.delay_profile.detection_time;
+ConditionalOffer ReceiverSession::get_conditional_offer() const {
   if (!context_.budget_state.offers_conditional_credit || sender_.policy.rate_cap != 0 ||
       sender_.unearned_credit.get_sum() > max_unearned_credit_) {
     return {};
@@ -174,15 +174,8 @@ ReceiverSession::ConditionalOffer ReceiverSession::get_conditional_offer() const
       (status_.number == 0 || status_.spent + status_.backlog > ledger_.get_limit())) {
     return {};
   }
-  // The sender waits for as long as a withdrawal would take to reach it.
-  const Duration delay = context_.budget_state.withdrawal_time + status_.round_trip_time / 2;
-  const Duration gain = status_.round_trip_time - delay;
-  if (gain < detection_time / 3) {
-    return {};
-  }
-  return {static_cast<std::uint64_t>(std::min(
-              kMaxConditionalCredit, static_cast<double>(status_.rate) * to_seconds(gain))),
-          delay};
+  return context_.budget_state.delay_profile.make_offer(
+      status_.round_trip_time, static_cast<double>(status_.rate), recent_bytes_.get_sum());
 }
 
 void ReceiverSession::fill_window(Instant now) {
@@ -194,6 +187,7 @@ void ReceiverSession::fill_window(Instant now) {
   const ConditionalOffer offer = get_conditional_offer();
   window_.conditional_credit = offer.credit;
   window_.conditional_delay = offer.delay;
+  window_.early_rate = offer.early_rate;
   ledger_.allow_overdraft(offer.credit);
   window_.latency_target =
       // About what a distant sender needs for a message that waits for conditional credit.

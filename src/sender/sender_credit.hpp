@@ -35,6 +35,11 @@ class SenderCredit {
     std::uint64_t demand = 0;
   };
 
+  std::uint64_t get_spending_limit() const;
+  /// Returns 0 if the backlog needs no early credit, or may have none.
+  std::uint64_t get_early_step() const;
+  Instant get_early_step_time() const;
+
   std::uint64_t limit_;
   std::uint64_t standing_;
   /// Includes `forfeited_`. Exceeds `limit_` by the conditional credit in use.
@@ -48,6 +53,13 @@ class SenderCredit {
   RingBuffer<DemandStep> demand_steps_;
   std::uint64_t demand_ = 0;
   std::uint64_t matured_demand_ = 0;
+  /// Bytes per second.
+  double early_rate_ = 0;
+  /// How far conditional credit may be spent without the wait. It rises in steps, out of a token
+  /// bucket that was empty at `early_time_`.
+  std::uint64_t early_limit_ = 0;
+  Instant early_time_;
+
   /// The receiver waits to hear that the former standing credit is no longer held.
   bool was_standing_reduced_ = false;
 };

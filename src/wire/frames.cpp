@@ -99,6 +99,7 @@ void read_window(ByteReader& reader, WindowFrame& frame) {
   frame.standing_credit = reader.read_varint(kMaxCounter);
   frame.conditional_credit = reader.read_varint(kMaxCounter);
   frame.conditional_delay = read_duration(reader, to_microseconds(kMaxRoundTripTime));
+  frame.early_rate = reader.read_varint(kMaxCounter);
   frame.latency_target = read_duration(reader, to_microseconds(4 * kMaxRoundTripTime));
   frame.output_delay = read_duration(reader, to_microseconds(kMaxRoundTripTime));
   frame.admitted_sequence = reader.read_varint(2 * kMaxCounter);
@@ -314,6 +315,7 @@ void write_frame(ByteWriter& writer, const WindowFrame& frame) {
   writer.write_varint(frame.standing_credit);
   writer.write_varint(frame.conditional_credit);
   write_duration(writer, frame.conditional_delay);
+  writer.write_varint(frame.early_rate);
   write_duration(writer, frame.latency_target);
   write_duration(writer, frame.output_delay);
   writer.write_varint(frame.admitted_sequence);

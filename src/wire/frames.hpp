@@ -107,6 +107,8 @@ struct WindowFrame {
   /// What the sender may spend beyond `credit_limit` once it has waited `conditional_delay`.
   std::uint64_t conditional_credit = 0;
   Duration conditional_delay{};
+  /// Bytes per second at which it may spend conditional credit before that wait is over.
+  std::uint64_t early_rate = 0;
   /// A message that would take longer than this after a retransmission is worth repair frames.
   Duration latency_target{};
   /// How long a busy receiver holds its packets back, on top of the ack delay.

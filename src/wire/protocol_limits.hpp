@@ -45,4 +45,7 @@ constexpr Duration get_max_ack_delay(Duration round_trip_time) {
   return std::clamp<Duration>(round_trip_time / 6, 1ms, 25ms);
 }
 
+/// An unused early rate accumulates for this long.
+inline constexpr Duration kEarlyBucketTime = 4ms;
+
 }  // namespace pullwire

@@ -45,7 +45,8 @@ local function read_window(reader)
   reader:read_field("flags")
   reader:add_flags("open congested")
   reader:read_fields("timestamp_us echoed_timestamp_us credit_limit standing_credit "
-                     .. "conditional_credit conditional_delay_us latency_target_us output_delay_us "
+                     .. "conditional_credit conditional_delay_us early_rate latency_target_us "
+                     .. "output_delay_us "
                      .. "admitted_sequence window_epoch revoked_sequence")
 end
 
@@ -89,7 +90,7 @@ local FRAMES = {
   [0x08] = {name = "window", read = read_window,
             fields = "flags:1 open:flag congested:flag timestamp_us echoed_timestamp_us "
                      .. "credit_limit standing_credit conditional_credit conditional_delay_us "
-                     .. "latency_target_us output_delay_us admitted_sequence window_epoch "
+                     .. "early_rate latency_target_us output_delay_us admitted_sequence window_epoch "
                      .. "revoked_sequence"},
   [0x09] = {name = "ack", fields = "path delay_us further_range_count end gap length",
             read = read_ack},
