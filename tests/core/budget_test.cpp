@@ -5,6 +5,7 @@
 #include "budget/credit_ledger.hpp"
 #include "budget/memory_ledger.hpp"
 #include "budget/standing_pool.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
@@ -74,32 +75,46 @@ TEST(BurstDetectorTest, ManyMessagesAreABurstAndOneLargeMessageIsNot) {
   EXPECT_LT(distant_count, 30);
 }
 
-std::vector<std::uint64_t> divide_standing_credit(Duration spread) {
+struct Division {
+  std::uint64_t standing_credit = 0;
+  DelayProfile profile;
+};
+
+/// Divides a 1 MiB buffer among 200 senders with round trips from 10 ms to 10 ms + `spread`.
+Division divide_credit(Duration spread) {
   AccountTable accounts(200);
   StandingPool pool(accounts, std::nullopt, 1_MiB);
   for (std::size_t index = 0; index < accounts.size(); ++index) {
     accounts[index] = {.is_open = true, .demand = {.round_trip_time = 10ms + spread * index / 200}};
   }
   std::vector<AccountIndex> changed;
-  pool.rebalance(1e9, changed);
-  std::vector<std::uint64_t> shares;
-  for (const Account& account : accounts) {
-    shares.push_back(account.standing_credit);
-  }
-  return shares;
+  pool.rebalance(1e9, 1ms, changed);
+  return {accounts.back().standing_credit, pool.get_profile()};
 }
 
 TEST(StandingPoolTest, EqualDelaysShareNoMoreThanTheBuffer) {
-  const std::vector<std::uint64_t> shares = divide_standing_credit({});
-  EXPECT_EQ(shares.front(), shares.back());
-  EXPECT_LE(shares.front() * shares.size(), 1_MiB);
-  EXPECT_GT(shares.front() * shares.size(), 512_KiB);
+  const Division division = divide_credit({});
+  const double early_bytes = division.profile.distant_early_rate * to_seconds(kEarlyBucketTime);
+  const double total_bytes = 200 * (static_cast<double>(division.standing_credit) + early_bytes);
+  EXPECT_LE(total_bytes, 1_MiB);
+  EXPECT_GT(total_bytes, 512_KiB);
 }
 
 TEST(StandingPoolTest, SpreadDelaysAllowMoreAndFavourDistantSenders) {
-  const std::vector<std::uint64_t> shares = divide_standing_credit(40ms);
-  EXPECT_GT(shares.front(), divide_standing_credit({}).front());
-  EXPECT_GT(shares.back(), 3 * shares.front());
+  const Division division = divide_credit(40ms);
+  EXPECT_GT(division.standing_credit, divide_credit({}).standing_credit);
+  const ConditionalOffer distant_offer = division.profile.make_offer(50ms, 1e8, 0);
+  EXPECT_GT(distant_offer.early_rate, 3 * division.profile.make_offer(30ms, 1e8, 0).early_rate);
+  EXPECT_LT(distant_offer.delay, 50ms);
+}
+
+TEST(DelayProfileTest, NearSenderGetsAnOfferOnlyForItsRecentRate) {
+  const DelayProfile profile = divide_credit(40ms).profile;
+  EXPECT_EQ(profile.make_offer(10ms, 1e8, 0).credit, 0U);
+  const ConditionalOffer offer = profile.make_offer(10ms, 1e8, 4e6);
+  EXPECT_GT(offer.early_rate, 0U);
+  EXPECT_LE(offer.early_rate, 4'000'000U);
+  EXPECT_LE(offer.credit, 40'000U);
 }
 
 TEST(MemoryLedgerTest, UnscheduledMessagesLeaveRoomForOneLargestMessage) {

@@ -43,6 +43,33 @@ TEST(SenderCreditTest, EachByteWaitsForConditionalCreditByItself) {
   EXPECT_GE(credit.get_available(), 400'000U);
 }
 
+TEST(SenderCreditTest, EarlyRateIsSpentDuringTheWaitAndEndsWithTheOffer) {
+  SenderCredit credit(10'000);
+  WindowFrame offer = kOffer;
+  offer.early_rate = 5'000'000;
+  credit.apply_window(offer, kNever);
+  for (Instant now = kStart; now < kStart + 20ms; now = credit.get_deadline()) {
+    credit.set_backlog(now, 400'000 - credit.get_spent());
+    credit.spend(credit.get_available());
+    const auto allowed_bytes = 5'000 * ((now - kStart + kEarlyBucketTime) / 1ms);
+    EXPECT_LE(credit.get_spent(), 10'000 + allowed_bytes);
+  }
+  EXPECT_GE(credit.get_spent(), 100'000U);
+  credit.apply_window({.credit_limit = 10'000, .standing_credit = 10'000}, kNever);
+  credit.set_backlog(kStart + 1s, 400'000);
+  EXPECT_EQ(credit.get_available(), 0U);
+  EXPECT_EQ(credit.get_deadline(), kNever);
+}
+
+TEST(SenderCreditTest, SmallEarlyRateGivesNoCreditAtOnce) {
+  SenderCredit credit(10'000);
+  WindowFrame offer = kOffer;
+  offer.early_rate = 100'000;
+  credit.apply_window(offer, kNever);
+  credit.set_backlog(kStart, 400'000);
+  EXPECT_EQ(credit.get_available(), 10'000U);
+}
+
 TEST(SenderCreditTest, RenewedOfferDoesNotReleaseWhatWaitedThroughAWithdrawal) {
   SenderCredit credit(10'000);
   credit.apply_window(kOffer, kNever);

@@ -31,7 +31,8 @@ EXPECTED_FRAMES = [
     "path_response token=1152921504606846976",
     "close error=14 message_size=3 message=why final_outcome_index_plus_one=9",
     "window flags=2 open=0 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
-    " standing_credit=4 conditional_credit=5 conditional_delay_us=6 latency_target_us=10"
+    " standing_credit=4 conditional_credit=5 conditional_delay_us=6 early_rate=77"
+    " latency_target_us=10"
     " output_delay_us=11"
     " admitted_sequence=7 window_epoch=8 revoked_sequence=9",
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",

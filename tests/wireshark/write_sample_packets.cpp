@@ -77,6 +77,7 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .standing_credit = 4,
                                   .conditional_credit = 5,
                                   .conditional_delay = microseconds(6),
+                                  .early_rate = 77,
                                   .latency_target = microseconds(10),
                                   .output_delay = microseconds(11),
                                   .admitted_sequence = 7,

@@ -46,8 +46,7 @@ local function read_window(reader)
   reader:add_flags("open congested")
   reader:read_fields("timestamp_us echoed_timestamp_us credit_limit standing_credit "
                      .. "conditional_credit conditional_delay_us early_rate latency_target_us "
-                     .. "output_delay_us "
-                     .. "admitted_sequence window_epoch revoked_sequence")
+                     .. "output_delay_us admitted_sequence window_epoch revoked_sequence")
 end
 
 local function read_ack(reader)
@@ -90,8 +89,8 @@ local FRAMES = {
   [0x08] = {name = "window", read = read_window,
             fields = "flags:1 open:flag congested:flag timestamp_us echoed_timestamp_us "
                      .. "credit_limit standing_credit conditional_credit conditional_delay_us "
-                     .. "early_rate latency_target_us output_delay_us admitted_sequence window_epoch "
-                     .. "revoked_sequence"},
+                     .. "early_rate latency_target_us output_delay_us admitted_sequence "
+                     .. "window_epoch revoked_sequence"},
   [0x09] = {name = "ack", fields = "path delay_us further_range_count end gap length",
             read = read_ack},
   [0x0a] = {name = "outcomes", value_names = {verdict = VERDICTS}, read = read_outcomes,
