@@ -37,10 +37,7 @@ struct Account {
   SessionId session_id;
   bool is_open = false;
   Demand demand;
-  /// Includes `withheld_credit`.
   std::uint64_t credit_limit = 0;
-  /// Credit whose link time is reserved so far ahead that the sender may not have it yet.
-  std::uint64_t withheld_credit = 0;
   std::uint64_t standing_credit = 0;
   /// What it takes out of the standing pool; above `standing_credit` until it reports less held.
   std::uint64_t standing_charge = 0;
@@ -56,8 +53,8 @@ struct Account {
 
   /// Conditional credit that is being spent and has no reservation yet.
   std::uint64_t unreserved_credit = 0;
+  std::uint32_t refusal_count = 0;
 
-  bool awaits_pacer() const { return schedule_time != kNever || withheld_credit != 0; }
   std::uint64_t get_ungranted_demand() const {
     return demand.target - std::min(demand.target, credit_limit);
   }

@@ -42,8 +42,7 @@ ArrivalCalendar::Reservation ArrivalCalendar::make_reservation(Instant start, Du
 }
 
 template <typename Visitor>
-std::optional<std::int64_t> ArrivalCalendar::visit_changes(const Reservation& reservation,
-                                                           Visitor visit) {
+bool ArrivalCalendar::visit_changes(const Reservation& reservation, Visitor visit) {
   double queue_bytes = get_slot(reservation.first_index - 1).queue_bytes;
   for (std::int64_t index = reservation.first_index; index < current_index_ + kSlotCount - 1;
        ++index) {
@@ -56,25 +55,21 @@ std::optional<std::int64_t> ArrivalCalendar::visit_changes(const Reservation& re
       break;
     }
     if (!visit(slot, arriving_bytes, queue_bytes)) {
-      return index;
+      return false;
     }
   }
-  return std::nullopt;
+  return true;
 }
 
-Instant ArrivalCalendar::reserve_earliest(Instant start, Duration duration, double bytes,
-                                          double max_queue_bytes) {
-  while (start < Instant((current_index_ + kHorizon) * slot_duration_)) {
-    const std::optional<std::int64_t> full_index = visit_changes(
-        make_reservation(start, duration, bytes),
-        [&](Slot&, double, double queue_bytes) { return queue_bytes <= max_queue_bytes; });
-    if (!full_index) {
-      break;
-    }
-    start = std::max(start + slot_duration_, Instant((*full_index + 1) * slot_duration_));
+bool ArrivalCalendar::try_reserve(Instant start, Duration duration, double bytes,
+                                  double max_queue_bytes) {
+  const bool fits = visit_changes(
+      make_reservation(start, duration, bytes),
+      [&](Slot&, double, double queue_bytes) { return queue_bytes <= max_queue_bytes; });
+  if (fits) {
+    force_reserve(start, duration, bytes);
   }
-  force_reserve(start, duration, bytes);
-  return start;
+  return fits;
 }
 
 void ArrivalCalendar::raise_queue(double queue_bytes) {

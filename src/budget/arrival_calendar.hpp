@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "base/time.hpp"
@@ -20,9 +19,9 @@ class ArrivalCalendar {
   void set_rate(double rate);
   void advance_to(Instant now);
 
-  /// Reserves `bytes` that arrive evenly during `duration`, at the first time from `start` on at
-  /// which they never lengthen the queue beyond `max_queue_bytes`. Returns that time.
-  Instant reserve_earliest(Instant start, Duration duration, double bytes, double max_queue_bytes);
+  /// Reserves `bytes` that arrive evenly during `[start, start + duration)`, unless they would
+  /// lengthen the queue beyond `max_queue_bytes` at any time.
+  bool try_reserve(Instant start, Duration duration, double bytes, double max_queue_bytes);
   /// Adds what is needed for the present queue to be at least `queue_bytes`.
   void raise_queue(double queue_bytes);
   /// Reserves whatever the queue becomes.
@@ -43,9 +42,9 @@ class ArrivalCalendar {
   Reservation make_reservation(Instant start, Duration duration, double bytes) const;
   Slot& get_slot(std::int64_t index);
   /// Calls `visit(slot, arriving_bytes, queue_bytes)` for each slot that `reservation` changes,
-  /// until it returns false. Returns the index of that slot, if any.
+  /// until it returns false. Returns whether every call returned true.
   template <typename Visitor>
-  std::optional<std::int64_t> visit_changes(const Reservation& reservation, Visitor visit);
+  bool visit_changes(const Reservation& reservation, Visitor visit);
 
   Duration slot_duration_;
   double buffer_bytes_;

@@ -54,9 +54,6 @@ void Budget::set_link_rate(std::uint64_t link_rate) {
   for (AccountIndex index = 0; index < accounts_.size(); ++index) {
     accounts_[index].schedule_time = kNever;
     accounts_[index].fair_time = now_;
-    if (std::exchange(accounts_[index].withheld_credit, 0) != 0) {
-      post_grant(index);
-    }
     pacer_->schedule_account(now_, index);
   }
 }
@@ -166,7 +163,7 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
   if (!was_waiting && account.get_ungranted_demand() != 0 && now >= calm_time_) {
     account.unreserved_credit = account.demand.offer.credit;
   }
-  if (account.awaits_pacer()) {
+  if (account.schedule_time != kNever) {
     shard.unsatisfied_indexes.push_back(update.index);
   }
   if (update.requested_memory != 0) {
@@ -205,8 +202,8 @@ void Budget::admit_messages() {
 void Budget::post_grant(AccountIndex index, std::uint64_t memory) {
   const Account& account = accounts_[index];
   shards_[account.session_id.shard_index].grants.push_back(
-      {account.session_id.number, account.credit_limit - account.withheld_credit,
-       account.standing_credit, account.is_congested, memory});
+      {account.session_id.number, account.credit_limit, account.standing_credit,
+       account.is_congested, memory});
 }
 
 Instant Budget::get_shard_deadline(Instant now, ShardState& shard) {
@@ -215,7 +212,7 @@ Instant Budget::get_shard_deadline(Instant now, ShardState& shard) {
     std::ranges::sort(indexes);
     indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
   }
-  while (!indexes.empty() && !accounts_[indexes.back()].awaits_pacer()) {
+  while (!indexes.empty() && accounts_[indexes.back()].schedule_time == kNever) {
     indexes.pop_back();
   }
   const Instant link_deadline =

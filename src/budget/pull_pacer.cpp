@@ -15,19 +15,22 @@ constexpr double kMaxHeadroom = 0.08;
 constexpr double kReferenceBufferRatio = 0.125;
 /// The part of the buffer that grants may fill; the rest absorbs errors in arrival times.
 constexpr double kQueueFraction = 0.2;
-
 /// Fair shares sum to more than the link, so that the calendar always has a grant to place.
 constexpr double kOvercommitment = 1.4;
-
 constexpr double kCongestedGrantBytes = 32 * 1024;
-
+/// While an account is refused this often, the sum of the shares falls towards kMinCommitment.
+constexpr std::uint32_t kStarvedRefusalCount = 16;
+constexpr double kMinCommitment = 0.95;
+constexpr double kReductionPerSecond = 1;
 /// A burst that is only presumed holds back grants for no longer than this.
 constexpr Duration kMaxBurstTime = 250ms;
 /// A batch takes a slow sender at most this long.
 constexpr double kMaxBatchSeconds = 0.15;
-/// A top-up may cause this multiple of the usual queue, and so overtakes the grants of backlogs.
-constexpr double kTopUpQueueFactor = 1.4;
-
+/// A priority of 1 doubles the queue that a grant may cause.
+constexpr double kTopUpPriority = 0.4;
+constexpr double kMaxPriority = 1;
+constexpr double kMinNearness = 0.25;
+constexpr double kRefusalsForPriority = 8;
 constexpr std::uint32_t kQueueSampleCount = 16;
 constexpr double kMinGrantBytes = 2 * kBaseDatagramSize;
 constexpr double kMinRate = 4'000;
@@ -107,26 +110,18 @@ void PullPacer::issue_grants(Instant now, std::vector<AccountIndex>& granted) {
   if (now >= fair_rate_time_) {
     update_fair_rate(now);
   }
-  while (!schedule_.empty() && schedule_.top().first <= now) {
+  while (get_deadline() <= now) {
     const auto [time, index] = schedule_.top();
     schedule_.pop();
-    if (accounts_[index].is_open && accounts_[index].schedule_time == time) {
-      set_schedule_time(index, grant_credit(now, index));
+    Account& account = accounts_[index];
+    if (account.is_open && account.schedule_time == time) {
+      const std::uint64_t previous_limit = account.credit_limit;
+      set_schedule_time(index, grant_credit(now, account));
+      if (account.credit_limit != previous_limit) {
+        granted.push_back(index);
+      }
     }
   }
-  for (; !releases_.empty() && releases_.top().time <= now; releases_.pop()) {
-    const Release& release = releases_.top();
-    Account& account = accounts_[release.index];
-    if (account.is_open && account.session_id == release.session_id) {
-      account.withheld_credit -= release.bytes;
-      granted.push_back(release.index);
-    }
-  }
-}
-
-Instant PullPacer::get_deadline() const {
-  return std::min(schedule_.empty() ? kNever : schedule_.top().first,
-                  releases_.empty() ? kNever : releases_.top().time);
 }
 
 PullPacer::Rates PullPacer::get_rates(const Demand& demand) const {
@@ -144,39 +139,33 @@ double PullPacer::get_max_queue_bytes() const {
 std::uint64_t PullPacer::choose_grant_size(const Account& account, const Rates& rates) const {
   const double rate = std::min(rates.fair_rate, rates.path_rate);
   const double batch_bytes = std::min(
-      get_max_queue_bytes() / 2,
-      std::max(
-          std::min(kCongestedGrantBytes * account.demand.memory_weight, rate * kMaxBatchSeconds),
-          rate * to_seconds(min_grant_interval_)));
-
-  const double interval_bytes = rate * to_seconds(rates.grant_interval);
-  const double quantum =
-      std::max({kMinGrantBytes, batch_bytes, std::min(interval_bytes, get_max_queue_bytes())});
+      get_max_queue_bytes() / 2, std::max(std::min(kCongestedGrantBytes, rate * kMaxBatchSeconds),
+                                          rate * to_seconds(min_grant_interval_)));
+  // After a refusal, a smaller grant is more likely to fit.
+  const double interval_bytes =
+      rate * to_seconds(rates.grant_interval) / (1 + account.refusal_count);
+  const double quantum = std::max({kMinGrantBytes, batch_bytes, interval_bytes});
   // A remainder of less than half a grant is not worth a control packet of its own.
   const std::uint64_t needed = account.get_target_limit() - account.credit_limit;
   return static_cast<double>(needed) <= 1.5 * quantum ? needed
                                                       : static_cast<std::uint64_t>(quantum);
 }
 
-Instant PullPacer::grant_credit(Instant now, AccountIndex index) {
-  Account& account = accounts_[index];
+Instant PullPacer::grant_credit(Instant now, Account& account) {
   const Demand& demand = account.demand;
   const Rates rates = get_rates(demand);
   const Duration lead = demand.round_trip_time + rates.grant_interval;
-  // While the calendar is full, a near sender reserves as far ahead as a distant one.
-  const Duration booking_lead =
-      account.withheld_credit == 0 ? lead : std::max(lead, distant_round_trip_time_ * 5 / 4);
+  account.is_congested = rates.fair_rate < rates.path_rate || account.refusal_count != 0;
   // A sender that does not spend what it has gets no more until it reports again.
-  const double max_held = rates.path_rate * to_seconds(2 * lead + booking_lead + 4ms) +
-                          4 * kCongestedGrantBytes + static_cast<double>(account.standing_credit);
+  const double max_held = rates.path_rate * to_seconds(3 * lead + 4ms) + 4 * kCongestedGrantBytes +
+                          static_cast<double>(account.standing_credit);
   if (account.credit_limit >= account.get_target_limit() ||
       static_cast<double>(account.get_held_credit()) > max_held) {
     return kNever;
   }
   // The sender spends conditional credit whether or not it is granted, and earlier.
-  const bool is_conditional = account.unreserved_credit != 0 && account.withheld_credit == 0;
-  if (const Instant allowed_time =
-          std::max(account.fair_time, account.arrival_end_time - booking_lead);
+  const bool is_conditional = account.unreserved_credit != 0;
+  if (const Instant allowed_time = std::max(account.fair_time, account.arrival_end_time - lead);
       allowed_time > now && !is_conditional) {
     return allowed_time;
   }
@@ -185,27 +174,29 @@ Instant PullPacer::grant_credit(Instant now, AccountIndex index) {
                                              std::exchange(account.unreserved_credit, 0))
                                   : choose_grant_size(account, rates);
   const auto size = static_cast<double>(bytes);
-  const Instant earliest_start =
+  const Instant start =
       std::max(account.arrival_end_time,
                now + std::min(demand.round_trip_time,
                               is_conditional ? demand.offer.delay : Duration::max()));
   // What has been spent ahead of this grant takes no more link time.
   const auto unspent_size = static_cast<double>(bytes - std::min(bytes, account.get_overdraft()));
   const Duration duration = from_seconds(unspent_size / rates.path_rate);
-  Instant start = earliest_start;
+  // Distant senders reserve first. So a top-up or a refused grant may queue deeper, and the more
+  // so the nearer its sender is.
+  const double nearness =
+      std::max(kMinNearness,
+               1 - to_seconds(demand.round_trip_time) / to_seconds(distant_round_trip_time_ + 1us));
+  const double priority = std::max(
+      account.get_ungranted_demand() == 0 ? kTopUpPriority : 0,
+      kMaxPriority * nearness * std::min(1.0, account.refusal_count / kRefusalsForPriority));
   if (is_conditional) {
     calendar_.force_reserve(start, duration, unspent_size);
-  } else {
-    const double queue_factor = account.get_ungranted_demand() == 0 ? kTopUpQueueFactor : 1;
-    start = calendar_.reserve_earliest(start, duration, unspent_size,
-                                       get_max_queue_bytes() * queue_factor);
+  } else if (!calendar_.try_reserve(start, duration, unspent_size,
+                                    get_max_queue_bytes() * (1 + priority))) {
+    ++account.refusal_count;
+    return now + 2 * calendar_.get_slot_duration();
   }
-  const bool is_delayed = start != earliest_start;
-  account.is_congested = rates.fair_rate < rates.path_rate || is_delayed;
-  // A grant that continues the previous one may come early, as the sender is still busy.
-  releases_.push({is_conditional ? now : start - (is_delayed ? demand.round_trip_time : lead),
-                  index, account.session_id, bytes});
-  account.withheld_credit += bytes;
+  account.refusal_count = account.refusal_count * 3 / 4;
   account.credit_limit += bytes;
   account.arrival_end_time = start + duration;
   account.fair_time = std::max(account.fair_time, now - rates.grant_interval / 2) +
@@ -213,12 +204,20 @@ Instant PullPacer::grant_credit(Instant now, AccountIndex index) {
   return account.credit_limit < account.get_target_limit() ? now : kNever;
 }
 
-double PullPacer::get_overcommitment() const {
-  // The calendar shares an excess equally, whatever the weights.
-  const bool has_equal_weights = std::ranges::all_of(waiting_indexes_, [&](AccountIndex index) {
-    return accounts_[index].demand.weight == accounts_[waiting_indexes_[0]].demand.weight;
-  });
-  return has_equal_weights ? kOvercommitment : 1;
+double PullPacer::update_overcommitment(Instant now) {
+  has_starved_account_ = false;
+  bool has_unequal_weights = false;
+  for (const AccountIndex index : waiting_indexes_) {
+    const Account& account = accounts_[index];
+    has_starved_account_ |= account.refusal_count >= kStarvedRefusalCount;
+    has_unequal_weights |= account.demand.weight != accounts_[waiting_indexes_[0]].demand.weight;
+  }
+  const Duration elapsed =
+      std::min<Duration>(now - fair_rate_time_, 10ms) + 2 * calendar_.get_slot_duration();
+  share_reduction_ +=
+      kReductionPerSecond * to_seconds(elapsed) * (has_starved_account_ ? 1 : -0.25);
+  share_reduction_ = std::clamp(share_reduction_, 0.0, kOvercommitment - kMinCommitment);
+  return std::min(kOvercommitment - share_reduction_, has_unequal_weights ? 1.0 : kOvercommitment);
 }
 
 void PullPacer::update_fair_rate(Instant now) {
@@ -228,7 +227,7 @@ void PullPacer::update_fair_rate(Instant now) {
     is_waiting_[index] = is_waiting;
     return !is_waiting;
   });
-  const double shared_rate = capacity_ * get_overcommitment();
+  const double shared_rate = capacity_ * update_overcommitment(now);
   // Weighted max-min fairness: senders that are slower than the level leave the rest to the others.
   double level = 0;
   double backlog_bytes = 0;

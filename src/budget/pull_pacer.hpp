@@ -9,8 +9,8 @@
 
 namespace pullwire {
 
-/// A grant waits until the account's weighted max-min share of the link and its paths allow it. It
-/// then takes the first free time on the arrival calendar, and is released one round trip earlier.
+/// A grant needs three things: the account's weighted max-min share of the link allows it, its
+/// paths can carry it, and the arrival calendar has room for it one round trip from now.
 class PullPacer {
  public:
   /// `buffer_bytes` is the smallest buffer between the link and the application.
@@ -23,7 +23,7 @@ class PullPacer {
   void update_demand(Instant now, AccountIndex index, const Demand& demand);
   /// Considers the account anew after its standing credit changed.
   void schedule_account(Instant now, AccountIndex index);
-  /// Appends to `granted` the accounts whose released credit it raised.
+  /// Appends to `granted` the accounts whose `credit_limit` it raised.
   void issue_grants(Instant now, std::vector<AccountIndex>& granted);
   /// Corrects the calendar by the queue that the senders' one-way delays show.
   void observe_queue(Instant now, const LinkObservation& observation);
@@ -31,22 +31,12 @@ class PullPacer {
   /// sent a message of `message_size` at `start`. Returns the reserved bytes.
   double reserve_burst(Instant now, Instant start, std::uint64_t message_size);
 
-  Instant get_deadline() const;
+  Instant get_deadline() const { return schedule_.empty() ? kNever : schedule_.top().first; }
   /// Returns how long the link needs for the demand that only the link holds back.
   Duration get_backlog_time() const { return backlog_time_; }
 
  private:
   using ScheduleEntry = std::pair<Instant, AccountIndex>;
-
-  struct Release {
-    Instant time;
-    AccountIndex index = 0;
-    /// Tells the account from a later one with the same index.
-    SessionId session_id;
-    std::uint64_t bytes = 0;
-
-    bool operator>(const Release& other) const { return time > other.time; }
-  };
 
   /// In bytes per second.
   struct Rates {
@@ -61,9 +51,10 @@ class PullPacer {
   std::uint64_t choose_grant_size(const Account& account, const Rates& rates) const;
   void set_schedule_time(AccountIndex index, Instant time);
   /// Returns when to consider the account again.
-  Instant grant_credit(Instant now, AccountIndex index);
-  /// Returns the sum of the fair shares as a multiple of the capacity.
-  double get_overcommitment() const;
+  Instant grant_credit(Instant now, Account& account);
+  /// Returns the sum of the fair shares as a multiple of the capacity. The calendar takes the
+  /// excess from the nearest and the heaviest senders, so it must shrink where that matters.
+  double update_overcommitment(Instant now);
   void update_fair_rate(Instant now);
 
   AccountTable& accounts_;
@@ -74,14 +65,14 @@ class PullPacer {
   ArrivalCalendar calendar_;
   /// Entries whose time is not the account's `schedule_time` are stale.
   std::priority_queue<ScheduleEntry, std::vector<ScheduleEntry>, std::greater<>> schedule_;
-  std::priority_queue<Release, std::vector<Release>, std::greater<>> releases_;
   /// The accounts with ungranted demand, and some that had it at the last update.
   std::vector<AccountIndex> waiting_indexes_;
   std::vector<bool> is_waiting_;
   /// Bytes per second and unit of weight.
   double fair_rate_ = 0;
   Instant fair_rate_time_;
-
+  bool has_starved_account_ = false;
+  double share_reduction_ = 0;
   Duration backlog_time_{};
   /// The measurement of the queue in progress, and its start.
   Duration queue_delay_ = Duration::max();
