@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/datagram.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
@@ -31,6 +32,8 @@ constexpr double kTopUpPriority = 0.4;
 constexpr double kMaxPriority = 1;
 constexpr double kMinNearness = 0.25;
 constexpr double kRefusalsForPriority = 8;
+/// This many refusals give a sender the highest priority, however distant it seems.
+constexpr double kRefusalsForNearness = 128;
 constexpr std::uint32_t kQueueSampleCount = 16;
 constexpr double kMinGrantBytes = 2 * kBaseDatagramSize;
 constexpr double kMinRate = 4'000;
@@ -184,11 +187,12 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
   // Distant senders reserve first. So a top-up or a refused grant may queue deeper, and the more
   // so the nearer its sender is.
   const double nearness =
-      std::max(kMinNearness,
-               1 - to_seconds(demand.round_trip_time) / to_seconds(distant_round_trip_time_ + 1us));
-  const double priority = std::max(
-      account.get_ungranted_demand() == 0 ? kTopUpPriority : 0,
-      kMaxPriority * nearness * std::min(1.0, account.refusal_count / kRefusalsForPriority));
+      std::max(kMinNearness, 1 - to_seconds(demand.round_trip_time) /
+                                     to_seconds(distant_round_trip_time_ + 1us)) +
+      account.refusal_count / kRefusalsForNearness;
+  const double priority = std::max(account.get_ungranted_demand() == 0 ? kTopUpPriority : 0,
+                                   kMaxPriority * std::min(1.0, nearness) *
+                                       std::min(1.0, account.refusal_count / kRefusalsForPriority));
   if (is_conditional) {
     calendar_.force_reserve(start, duration, unspent_size);
   } else if (!calendar_.try_reserve(start, duration, unspent_size,
@@ -282,9 +286,9 @@ double PullPacer::reserve_burst(Instant now, Instant start, std::uint64_t messag
                                     get_max_rate(demand) * to_seconds(kMaxBurstTime));
       calendar_.force_reserve(arrival_time, from_seconds(bytes / get_max_rate(demand)), bytes);
       const Duration early_time = std::min(demand.offer.delay, kMaxBurstTime);
-      const double early_bytes =
-          std::clamp(static_cast<double>(message_size) - bytes, 0.0,
-                     static_cast<double>(demand.offer.early_rate) * to_seconds(early_time));
+      const double early_bytes = std::clamp(
+          static_cast<double>(message_size) - bytes, 0.0,
+          static_cast<double>(demand.offer.early_rate) * to_seconds(early_time + kEarlyBucketTime));
       calendar_.force_reserve(arrival_time, early_time, early_bytes);
       total_bytes += bytes + early_bytes;
     }

@@ -185,6 +185,10 @@ void ReceiverSession::fill_window(Instant now) {
   window_.output_delay =
       std::max(context_.output_delay, context_.socket_wait) + context_.budget_state.reply_interval;
   const ConditionalOffer offer = get_conditional_offer();
+  if (offer.credit != 0 && window_.conditional_credit == 0) {
+    // The budget must know the offer before a burst, also that of an idle sender.
+    mark_changed();
+  }
   window_.conditional_credit = offer.credit;
   window_.conditional_delay = offer.delay;
   window_.early_rate = offer.early_rate;
