@@ -32,8 +32,7 @@ constexpr double kTopUpPriority = 0.4;
 constexpr double kMaxPriority = 1;
 constexpr double kMinNearness = 0.25;
 constexpr double kRefusalsForPriority = 8;
-/// This many refusals give a sender the highest priority, however distant it seems.
-constexpr double kRefusalsForNearness = 128;
+
 constexpr std::uint32_t kQueueSampleCount = 16;
 constexpr double kMinGrantBytes = 2 * kBaseDatagramSize;
 constexpr double kMinRate = 4'000;
@@ -187,12 +186,12 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
   // Distant senders reserve first. So a top-up or a refused grant may queue deeper, and the more
   // so the nearer its sender is.
   const double nearness =
-      std::max(kMinNearness, 1 - to_seconds(demand.round_trip_time) /
-                                     to_seconds(distant_round_trip_time_ + 1us)) +
-      account.refusal_count / kRefusalsForNearness;
-  const double priority = std::max(account.get_ungranted_demand() == 0 ? kTopUpPriority : 0,
-                                   kMaxPriority * std::min(1.0, nearness) *
-                                       std::min(1.0, account.refusal_count / kRefusalsForPriority));
+      std::max(kMinNearness,
+               1 - to_seconds(demand.round_trip_time) / to_seconds(distant_round_trip_time_ + 1us));
+  const double priority =
+      account.get_ungranted_demand() == 0
+          ? kTopUpPriority
+          : kMaxPriority * nearness * std::min(1.0, account.refusal_count / kRefusalsForPriority);
   if (is_conditional) {
     calendar_.force_reserve(start, duration, unspent_size);
   } else if (!calendar_.try_reserve(start, duration, unspent_size,
