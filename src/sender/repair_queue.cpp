@@ -43,7 +43,11 @@ void RepairQueue::protect_message(Instant now, const SendQueue& queue, std::uint
       {message.size, kMaxBlockCount * kMaxBlockSymbols * stride,
        stride + static_cast<std::uint64_t>(conditions.send_rate *
                                            to_seconds(conditions.round_trip_time))});
-  for (std::uint64_t offset = message.size - tail_bytes; offset < message.size;) {
+  // The last block comes first: credit may run out, and its retransmission would take longest.
+  const std::uint64_t max_block_bytes = kMaxBlockSymbols * stride;
+  for (std::uint64_t count = (tail_bytes + max_block_bytes - 1) / max_block_bytes; count > 0;
+       --count) {
+    const std::uint64_t offset = message.size - tail_bytes + (count - 1) * max_block_bytes;
     const Interval range = get_block_range(message.size, offset, stride);
     const std::uint64_t block_bytes = range.end - range.begin;
     const std::uint64_t row_bytes = std::min(stride, block_bytes);
@@ -62,7 +66,6 @@ void RepairQueue::protect_message(Instant now, const SendQueue& queue, std::uint
       queued_bytes_ += row_bytes;
       allowance_bytes_ -= static_cast<double>(row_bytes);
     }
-    offset = range.end;
   }
 }
 
