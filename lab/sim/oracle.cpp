@@ -8,6 +8,13 @@
 
 namespace pullwire::sim {
 
+namespace {
+
+/// From the store's read to the `connected` event.
+constexpr Duration kMaxAttachTime = 200ms;
+
+}  // namespace
+
 std::uint32_t get_rejection_code(Tag tag) {
   return static_cast<std::uint32_t>(tag * 2'654'435'761U);
 }
@@ -38,9 +45,18 @@ std::uint32_t Oracle::get_name_index(const MessageHistory& message) const {
   return senders_[message.sender].description.name_index;
 }
 
+void Oracle::record_receipt(MessageHistory& message) {
+  message.receipt_time = message.receipt_time.value_or(environment_.get_elapsed());
+}
+
+bool Oracle::has_many_streams(std::uint32_t name_index) const {
+  return start_counts_.at(name_index) > kept_stream_count_;
+}
+
 bool Oracle::may_be_evicted(std::uint32_t name_index) const {
-  return rolled_back_names_.contains(name_index) &&
-         start_counts_.at(name_index) > kept_stream_count_;
+  return has_many_streams(name_index) &&
+         (rolled_back_names_.contains(name_index) ||
+          std::ranges::any_of(aggregators_, &Aggregator::has_foreign_receipts));
 }
 
 void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& pending_tags,
@@ -109,10 +125,9 @@ void Oracle::record_completion(std::uint32_t sender, const Completion::Data& com
   if (message.first_taken_time && completion.outcome != Outcome::unknown) {
     connection.latest_confirmed_take =
         std::max(connection.latest_confirmed_take, *message.first_taken_time);
-    // `consume` has no epoch check: a fenced receiver may confirm a message to one copy of an
-    // outbox after its successor has read the receipts for the other.
-    message.has_receipt |= !aggregators_[message.aggregator].has_lost_receipts &&
-                           !(has_standby_ && cloned_names_.contains(get_name_index(message)));
+    if (!aggregators_[message.aggregator].has_lost_receipts) {
+      record_receipt(message);
+    }
   }
   if (!message.outcome) {
     message.outcome = completion.outcome;
@@ -229,11 +244,16 @@ bool Oracle::record_hand_over(ReceiverProcess process, const Delivery& delivery)
 
 void Oracle::check_repeat(ReceiverProcess process, const Delivery& delivery) {
   const MessageHistory& message = messages_[delivery.tag];
+  // `consume` has no epoch check, so a fenced receiver may store a receipt after its successor has
+  // read the store for an attach.
+  const bool is_late_receipt =
+      has_standby_ && !message.is_committed &&
+      message.receipt_time > attach_times_[{process, delivery.sender->name}] - kMaxAttachTime;
   if (!delivery.is_redelivered) {
     report_violation("P3", delivery.tag, "a repeat is not flagged");
   } else if (message.holders.contains(process)) {
     report_violation("P3", delivery.tag, "handed over twice by one process without a release");
-  } else if (message.has_receipt) {
+  } else if (message.receipt_time && !is_late_receipt) {
     report_violation("P3", delivery.tag, "handed over again although the store has its receipt");
   }
 }
@@ -280,16 +300,31 @@ void Oracle::record_verdict(Tag tag, Verdict verdict, bool is_committed) {
   }
   message.verdict = verdict;
   message.first_taken_time = message.first_taken_time.value_or(environment_.get_elapsed());
-  message.has_receipt |= is_committed;
+  if (is_committed) {
+    message.is_committed = true;
+    record_receipt(message);
+  }
+  // A copy of the outbox has made up for a receipt that the store had lost.
+  for (Sender& sender : senders_) {
+    Connection& connection = sender.connections[message.aggregator];
+    if (message.outcome && sender.description.name_index == get_name_index(message)) {
+      connection.expects_receipts_lost &= !connection.receiver_expects_receipts_lost;
+      connection.receiver_expects_receipts_lost = false;
+    }
+  }
 }
 
 void Oracle::record_receiver_event(ReceiverProcess process, const Event& event) {
   const std::size_t aggregator = process.host % aggregators_.size();
+  if (event.kind == EventKind::connected) {
+    attach_times_[{process, event.peer_name}] = environment_.get_elapsed();
+  }
   if (event.kind != EventKind::receipts_lost) {
     return;
   }
+  // A delayed attach may list streams that have been evicted since.
   if (!aggregators_[aggregator].has_lost_receipts &&
-      !may_be_evicted(parse_sender_index(event.peer_name))) {
+      !has_many_streams(parse_sender_index(event.peer_name))) {
     environment_.report_violation("P5: receipts_lost, but the store was never rolled back");
   }
   for (Sender& sender : senders_) {
@@ -315,14 +350,13 @@ void Oracle::record_outbox_rollback(std::uint32_t sender, Duration snapshot_time
   }
   for (const MessageHistory& message : messages_) {
     state.connections[message.aggregator].expects_outbox_behind |=
-        message.sender == sender && message.accept_time > snapshot_time && message.has_receipt;
+        message.sender == sender && message.accept_time > snapshot_time && message.receipt_time;
   }
 }
 
 void Oracle::record_outbox_clone(std::uint32_t sender) {
   senders_[sender].obligations.clear();
   rolled_back_names_.insert(senders_[sender].description.name_index);
-  cloned_names_.insert(senders_[sender].description.name_index);
 }
 
 void Oracle::record_receiver_stop(ReceiverProcess process, StopCause cause) {
@@ -337,14 +371,18 @@ void Oracle::record_receiver_stop(ReceiverProcess process, StopCause cause) {
     return;
   }
   for (MessageHistory& message : messages_) {
-    message.has_receipt |= cause == StopCause::drain && message.holders.contains(process);
+    if (cause == StopCause::drain && message.holders.contains(process)) {
+      record_receipt(message);
+    }
   }
 }
 
 void Oracle::record_receipt_loss(std::uint32_t aggregator) {
   aggregators_[aggregator].has_lost_receipts = true;
   for (MessageHistory& message : messages_) {
-    message.has_receipt &= message.aggregator != aggregator;
+    if (message.aggregator == aggregator) {
+      message.receipt_time.reset();
+    }
   }
   for (Sender& sender : senders_) {
     sender.connections[aggregator].expects_outbox_behind = false;

@@ -42,8 +42,10 @@ struct MessageHistory {
   std::set<ReceiverProcess> holders;
   std::optional<Verdict> verdict;
   std::optional<Duration> first_taken_time;
-  /// Whether the receipt is known to be in the store as it is now.
-  bool has_receipt = false;
+  /// Since when the receipt is known to be in the store as it is now.
+  std::optional<Duration> receipt_time;
+  /// Whether the application has written it in its own transaction.
+  bool is_committed = false;
 
   /// The first outcome.
   std::optional<Outcome> outcome;
@@ -149,7 +151,9 @@ class Oracle {
   void record_stored_range(Sender& sender, std::uint32_t aggregator, const StreamRange& range);
   void record_receipt_loss(std::uint32_t aggregator);
   std::uint32_t get_name_index(const MessageHistory& message) const;
-  /// Whether a restored outbox may be older than the oldest receipts that are kept.
+  void record_receipt(MessageHistory& message);
+  bool has_many_streams(std::uint32_t name_index) const;
+  /// Whether a recovered message of the name may have the sequence number of an evicted one.
   bool may_be_evicted(std::uint32_t name_index) const;
 
   Environment& environment_;
@@ -162,7 +166,8 @@ class Oracle {
   std::vector<Aggregator> aggregators_;
   /// The names with an outbox that was rolled back, wiped or cloned.
   std::set<std::uint32_t> rolled_back_names_;
-  std::set<std::uint32_t> cloned_names_;
+  /// The latest `connected` event of each process and sender name.
+  std::map<std::pair<ReceiverProcess, std::string>, Duration> attach_times_;
   /// By name index.
   std::map<std::uint32_t, std::uint32_t> start_counts_;
   /// Released messages that have not come again.

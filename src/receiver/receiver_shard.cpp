@@ -169,6 +169,13 @@ void ReceiverShard::settle_delivery(Instant now, Delivery& delivery) {
       context_->receipt_writer.add_receipt(stream, std::move(receipt), kReceiptCharge);
       charge -= kReceiptCharge;
     }
+  } else if (stream.owner != nullptr) {
+    // The attach of another connection of this name found the application's receipt first.
+    for (const OutcomeRun& run : stream.receipts.list_outcomes({sequence, sequence + 1})) {
+      stream.owner->handle_receipt(
+          now, stream,
+          delivery.make_receipt(run.verdict, run.rejection_code, run.rejection_reason));
+    }
   }
   context_->memory.release_fetched(charge);
   for (ReceiverSession* session : sender.sessions) {

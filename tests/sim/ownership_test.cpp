@@ -175,6 +175,17 @@ TEST_F(OwnershipTest, SendersOfOneNameAtTwoReceiversBothProgress) {
   EXPECT_GT(count_delivered(kClone), 1500U);
 }
 
+TEST_F(OwnershipTest, AttachOfAnotherSenderOfTheNameLosesNoOutcome) {
+  start_world();
+  // The application commits, releases the message, and does not ask for it again yet.
+  get_receiver().access_behavior() = {.batch_interval = 1s, .release_after_commit_probability = 1};
+  send_messages(kOriginal, 1, 100);
+  world_->run_for(100ms);
+  world_->clone_outbox({});
+  world_->start_sender(kClone);
+  expect_all_delivered_once(3s);
+}
+
 TEST_F(OwnershipTest, DeadSessionDoesNotKeepTheMemoryOfItsName) {
   config_.deployment.max_message_size = 256_KiB;
   config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
