@@ -3,7 +3,8 @@
 ## Problem
 
 Nine of 100,000 seeds went 32 to 60 s without an outcome. A seed replays only on its own commit, so I made
-`faults` print every stall of 20 s or more, and read those of 46,000 new seeds. I expected the uplink
+`faults` print every stall of 20 s or more, and read those of 46,000 new seeds, and the longest of
+180,000 more. I expected the uplink
 model, which had caused the earlier ones. It caused none.
 
 | Cause | Seeds | Stall before / after | Fix |
@@ -13,6 +14,7 @@ model, which had caused the earlier ones. It caused none.
 | A paused sender kept the slow pool in the same way. | 4097, 18420 | 27-30 s / 0.4-3.9 s | It is revoked when the pool has a waiter. |
 | A grant under a cap of 1,000 B/s put the next one 25 s ahead, and lifting the cap did not move it. | 36424 | 24 s / 2.3 s | The pacer rescales that time. |
 | A trimmed status was repeated at once and trimmed again. One sender 0.7 ms away kept a 6 Mbit/s ingress full with 8,000 polls a second. | 37924 | no end / 0.4 s | Hints for packets without data are ignored. |
+| A paused sender's progress was checked every eight round trips, and it had last reported 4 s. | 126836 | 30 s / at most 12.5 s | That interval is capped. |
 | A second receiver behind `addresses` answered path probes with reset hints: 996 reconnects. | 9126 | 22 s / 2.8 s | A hint counts only from an address that has served the session, or once all paths are silent. |
 | An uplink queue of one packet always dropped the handshake to the second address. | 608 | no end / 15.5 s | The routes take turns to be first. |
 

@@ -58,7 +58,11 @@ only when the store changes, which removed the 500 ms wait before the first atta
 - With the exemptions gone, seed 5677 failed as "handed over again although the store has its receipt".
   It was flagged and correct: `consume()` has no epoch check, so a fenced receiver confirmed the message
   to one copy after the standby had read the receipts for the other. The oracle now allows a *flagged*
-  repeat in exactly that setting (standby, copy, no transaction).
+  repeat when the receipt, written without a transaction, came after that attach. Four more seeds showed
+  that a drain or a restarted sender does the same without a copy.
+- A second sender of the name exposed an older bug (150896, 269544, 275278). Its attach read a receipt that
+  the application had committed for the first, so the settlement looked like a duplicate and that
+  outcome was never sent.
 - Worlds with two receivers behind `addresses` found two stalls; see `stalls.md`.
 
 In the Spin model, the flags after a reconnect and after a recovery became redundant with the new rule,

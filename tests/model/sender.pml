@@ -124,6 +124,8 @@ inline sync_outcome(m) {
   unsynced_outcomes[m] = absent;
   transmitted = transmitted & ~BIT(m);
   may_repeat = may_repeat & ~BIT(m);
+  receivers[0].earlier_messages = receivers[0].earlier_messages & ~BIT(m);
+  receivers[1].earlier_messages = receivers[1].earlier_messages & ~BIT(m);
   report_outcome(m, outbox.state[m])
 }
 
