@@ -4,6 +4,11 @@ namespace pullwire {
 namespace {
 
 constexpr std::uint32_t kWriteOffRepeats = 3;
+/// Losses come in runs of packets. A path that has just timed out sends this many probes without
+/// waiting for their timeouts, at a growing multiple of the ack delay, which includes the
+/// receiver's lag.
+constexpr std::uint32_t kFastProbeCount = 24;
+constexpr std::uint32_t kProbesPerInterval = 8;
 constexpr double kLossRateGain = 1.0 / 4096;
 constexpr Duration kTimerGranularity = 1ms;
 /// MTU probes cost no credit, so those of senders that start together are spread over this time.
@@ -93,7 +98,7 @@ bool SenderPath::handle_ack(Instant now, const AckFrame& frame, Instant arrival_
     return false;
   }
   is_usable_ = true;
-  timeout_count_ = 0;
+  timeout_count_ = unanswered_probe_count_ = 0;
   ack_time_ = now;
   if (highest->is_mtu_probe) {
     return false;
@@ -181,7 +186,7 @@ Instant SenderPath::get_deadline(const SenderPath& reply_path, Duration ack_dela
   return std::min(sent_packets_.get_loss_deadline(), get_timeout(reply_path, ack_delay));
 }
 
-Instant SenderPath::get_probe_time(bool is_active) const {
+Instant SenderPath::get_probe_time(bool is_active, Duration ack_delay) const {
   if (is_retired_) {
     return kNever;
   }
@@ -189,7 +194,11 @@ Instant SenderPath::get_probe_time(bool is_active) const {
     return send_time_;
   }
   if (!is_usable_) {
-    // Each probe waits for the previous one's timeout; an idle connection probes a dead path less.
+    if (is_active && timeout_count_ != 0 && unanswered_probe_count_ < kFastProbeCount) {
+      return send_time_ + ack_delay * (1 + unanswered_probe_count_ / kProbesPerInterval);
+    }
+    // Each later probe waits for the previous one's timeout; an idle connection probes a dead path
+    // less.
     const Duration pause = is_active || timeout_count_ < 8 ? 0s : 1s;
     return has_unanswered_packet() ? kNever : send_time_ + pause;
   }

@@ -65,8 +65,11 @@ class SenderPath final : private PacketObserver {
   bool take_loss_flag() { return std::exchange(has_new_loss_, false); }
 
   /// Returns when the path needs a probe. `is_active` is whether the connection has traffic.
-  Instant get_probe_time(bool is_active) const;
-  void mark_probe_sent(Instant now) { probe_send_time_ = now; }
+  Instant get_probe_time(bool is_active, Duration ack_delay) const;
+  void mark_probe_sent(Instant now) {
+    probe_send_time_ = now;
+    ++unanswered_probe_count_;
+  }
   MtuSearch& get_mtu_search() { return mtu_search_; }
   /// Returns the frame for the next status if spending was recently written off.
   std::optional<WriteOffFrame> take_write_off();
@@ -108,6 +111,7 @@ class SenderPath final : private PacketObserver {
   std::uint64_t written_off_spend_ = 0;
   std::uint32_t write_off_repeat_count_ = 0;
   std::uint32_t timeout_count_ = 0;
+  std::uint32_t unanswered_probe_count_ = 0;
   bool is_retired_ = false;
   bool is_usable_ = false;
   bool can_reply_ = false;

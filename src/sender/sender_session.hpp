@@ -69,6 +69,8 @@ class SenderSession {
   Instant send_data(Instant now, TransmitQueue& output);
   Instant send_probes(Instant now, TransmitQueue& output);
   /// Returns the wire size of the packet, or 0 if there is no data or credit for one.
+  /// Returns whether the first packet of a burst should carry a status.
+  bool is_status_useful(Instant now) const;
   std::uint32_t send_data_packet(Instant now, SenderPath& path, bool with_status,
                                  TransmitQueue& output);
   /// Returns the wire size of the packet.
@@ -100,6 +102,7 @@ class SenderSession {
   Instant status_time_;
   /// `spent + backlog` and the reply path of the last status.
   std::uint64_t reported_demand_ = 0;
+  std::uint64_t reported_spent_ = 0;
   std::uint8_t reported_reply_path_ = 0;
   /// The receiver was told the sizes of the messages below this.
   std::uint64_t listed_sequence_ = 0;

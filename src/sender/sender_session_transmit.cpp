@@ -7,6 +7,8 @@ namespace {
 /// An upper bound on a data packet's wire bytes other than positions, with IPv6 and a status.
 constexpr std::uint64_t kMaxPacketOverhead = 320;
 constexpr std::uint64_t kMaxStatusSize = 170;
+/// On a slow line every packet is a burst, and a status in each would cost 4% of the line.
+constexpr std::uint64_t kStatusSpacingBytes = 12'000;
 /// Flushing the queue at this size bounds its memory and keeps it in the cache.
 constexpr std::size_t kMaxQueuedBytes = 256_KiB;
 constexpr std::uint64_t kMaxListedPerPacket = 128;
@@ -159,7 +161,8 @@ Instant SenderSession::send_data(Instant now, TransmitQueue& output) {
       if (output.get_byte_count() >= kMaxQueuedBytes) {
         return now;
       }
-      const std::uint32_t wire_size = send_data_packet(now, path, sent_bytes == 0, output);
+      const std::uint32_t wire_size =
+          send_data_packet(now, path, sent_bytes == 0 && is_status_useful(now), output);
       if (wire_size == 0) {
         is_backlogged_ = get_backlog() != 0;
         return kNever;
@@ -173,6 +176,13 @@ Instant SenderSession::send_data(Instant now, TransmitQueue& output) {
   }
   is_backlogged_ = get_backlog() != 0;
   return is_backlogged_ ? std::max(deadline, now + 1us) : kNever;
+}
+
+bool SenderSession::is_status_useful(Instant now) const {
+  const std::uint64_t spent = credit_.get_spent();
+  return is_status_due_ || spent + get_backlog() > reported_demand_ ||
+         spent >= reported_spent_ + kStatusSpacingBytes ||
+         now >= status_time_ + std::min(get_round_trip_time(), kMaxPollInterval);
 }
 
 std::uint32_t SenderSession::send_data_packet(Instant now, SenderPath& path, bool with_status,
@@ -250,10 +260,10 @@ Instant SenderSession::send_probes(Instant now, TransmitQueue& output) {
   const bool is_active = queue_.has_stored_messages() || now < data_send_time_ + 1s;
   Instant deadline = kNever;
   for (const auto& path : paths_) {
-    if (now >= path->get_probe_time(is_active)) {
+    if (now >= path->get_probe_time(is_active, get_ack_delay())) {
       send_control_packet(now, *path, true, output);
     }
-    deadline = std::min(deadline, path->get_probe_time(is_active));
+    deadline = std::min(deadline, path->get_probe_time(is_active, get_ack_delay()));
     if (!path->is_usable()) {
       continue;
     }
@@ -330,6 +340,7 @@ void SenderSession::write_status(Instant now, ByteWriter& writer) {
     }
   }
   status_time_ = now;
+  reported_spent_ = status.spent;
   reported_demand_ = status.spent + status.backlog;
   reported_reply_path_ = status.reply_path;
   is_status_due_ = false;

@@ -31,6 +31,33 @@ TEST_F(PathTest, BackupPathCarriesPayloadOnlyWhileNoOtherWorks) {
   expect_no_reconnect();
 }
 
+TEST_F(PathTest, RunsOfLossesDoNotIdleTheOnlyPath) {
+  lab::PathSpec path = make_path(50ms, 20);
+  path.loss = 0.08;
+  path.loss_burst = 4;
+  add_gateways(16, {path});
+  start_world();
+  world_->run_for(10s);
+  expect_no_reconnect();
+  run_steady_load(10s, 500);
+  expect_all_delivered_once(20s);
+  // The maximum is that of the longest run of losses, which has no bound.
+  const auto late_count = std::ranges::count_if(get_messages(), [](const MessageHistory& message) {
+    return message.outcome_time.value_or(1h) - message.accept_time > 300ms;
+  });
+  EXPECT_LT(late_count, std::ssize(get_messages()) / 20);
+}
+
+TEST_F(PathTest, SlowLineCarriesFewBytesOtherThanPayload) {
+  lab::PathSpec path = make_path(50ms, 1);
+  path.buffer = 2s;
+  add_gateways(1, {path});
+  start_world();
+  send_messages(0, 2, 1_MiB);
+  expect_all_delivered_once(20s);
+  EXPECT_LT(get_offered_bytes(0), 2_MiB * 109 / 100);
+}
+
 class CutTest : public WorldTest, public testing::WithParamInterface<lab::CutDirection> {};
 
 TEST_P(CutTest, TrafficFailsOverAndThePathReturns) {
