@@ -11,6 +11,11 @@ constexpr std::uint32_t kMinSampleCount = 16;
 constexpr double kMinRateFraction = 1.0 / 64;
 constexpr double kBackoffFactor = 0.96;
 constexpr double kMaxDecreaseFactor = 0.75;
+/// TCP keeps a queue in a deep buffer whatever the others send. So delay lowers the estimate below
+/// this share of the link only soon after an interval that lost 1 / kHeavyLossDivisor.
+constexpr double kMinDelayRateFraction = 0.4;
+constexpr std::uint64_t kHeavyLossDivisor = 8;
+constexpr Duration kHeavyLossMemory = 2s;
 constexpr double kBaselineGain = 1.0 / 256;
 /// The growth per interval starts here, and rises with each calm interval up to the maximum.
 constexpr double kMinGrowth = 0.002;
@@ -88,8 +93,12 @@ void LinkEstimator::finish_interval(Instant now) {
   std::optional<double> limit;
   if (interval_.session_change_count >= kMinSampleCount) {
     limit = find_overflow_rate(now, arrival_rate);
-    if (has_common_delay()) {
-      limit = arrival_rate;
+    if (interval_.lost_bytes > interval_.late_bytes + interval_.arrived_bytes / kHeavyLossDivisor) {
+      heavy_loss_expiry_ = now + kHeavyLossMemory;
+    }
+    const double min_rate = now < heavy_loss_expiry_ ? 0 : kMinDelayRateFraction * link_rate_;
+    if (has_common_delay() && rate_ > min_rate) {
+      limit = std::max(arrival_rate, min_rate);
     }
   }
   if (!limit) {

@@ -54,6 +54,7 @@ class LinkEstimator {
   LinkObservation interval_;
   Instant interval_start_;
   Instant congestion_time_;
+  Instant heavy_loss_expiry_;
   /// What the paths show whatever the load.
   double baseline_delay_seconds_ = 0;
   LossClassifier losses_;

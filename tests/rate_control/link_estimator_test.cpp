@@ -57,6 +57,12 @@ TEST_F(LinkEstimatorTest, FollowsAPolicerByLossAlone) {
   EXPECT_LT(run_for(5s, make_slow_link(false)), 0.65);
 }
 
+TEST_F(LinkEstimatorTest, KeepsAShareBesideAFlowThatHoldsAQueue) {
+  const auto hold_queue = [](LinkObservation& observation) { observation.min_queue_delay = 100ms; };
+  run_for(500ms, hold_queue);
+  EXPECT_GT(run_for(2s, hold_queue), 0.35);
+}
+
 TEST_F(LinkEstimatorTest, IgnoresTheDelayAndLossOfASingleSender) {
   EXPECT_EQ(run_for(1s,
                     [](LinkObservation& observation) {
