@@ -302,8 +302,9 @@ Instant ReceiverHost::run_shard_iteration(std::uint32_t index) {
     shard.handle_settlements(now, io.settlements);
   }
   const Instant deadline = shard.poll_transmit(now, queue);
-  io.thread.spend_cpu_time(packet_cost *
-                           (read_count + kSendCostFactor * queue.get_transmits().size()));
+  const Duration send_time = packet_cost * kSendCostFactor * queue.get_transmits().size();
+  shard.add_send_time(send_time);
+  io.thread.spend_cpu_time(packet_cost * read_count + send_time);
   flush_transmit_queue();
   start_receipt_commit(index);
   forward_shard_output(shard);

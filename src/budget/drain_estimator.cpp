@@ -34,6 +34,9 @@ constexpr Duration kLossDetectionTime = 200ms;
 constexpr double kReplyIntervalSlope = 0.25;
 constexpr Duration kMinReplyInterval = -25ms;
 constexpr Duration kMaxReplyInterval = 500ms;
+/// Threads that spend more than this part of their time sending get a short interval at once.
+constexpr double kMaxSendFraction = 0.3;
+constexpr Duration kSendBoundReplyInterval = 20ms;
 /// At the longest useful reply interval, the threads read this many packets per reply.
 constexpr double kPacketsPerReply = 32;
 /// Arrivals above this part of the capacity show that it limits the senders.
@@ -125,9 +128,16 @@ void DrainEstimator::update_reply_interval(Duration elapsed, std::size_t session
       (capacity_ < link_rate_ && get_work_bytes(total) > kSaturatedFraction * capacity_ * seconds);
   const double useful_seconds = kPacketsPerReply * static_cast<double>(session_count) * seconds /
                                 static_cast<double>(total.read_packet_count + 1);
-  const Duration target =
-      is_overloaded ? from_seconds(std::min(useful_seconds, to_seconds(kMaxReplyInterval)))
-                    : kMinReplyInterval;
+  const bool is_send_bound = to_seconds(total.send_time) >
+                             kMaxSendFraction * seconds * static_cast<double>(shards_.size());
+  Duration target = kMinReplyInterval;
+  if (is_overloaded || is_send_bound) {
+    const Duration limit = is_overloaded ? kMaxReplyInterval : kSendBoundReplyInterval;
+    target = from_seconds(std::min(useful_seconds, to_seconds(limit)));
+  }
+  if (is_send_bound) {
+    reply_interval_ = get_reply_interval();
+  }
   const Duration step = from_seconds(kReplyIntervalSlope * seconds);
   reply_interval_ = std::clamp(target, reply_interval_ - step, reply_interval_ + step);
 }

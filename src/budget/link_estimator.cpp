@@ -34,6 +34,7 @@ LinkObservation& LinkObservation::operator+=(const LinkObservation& other) {
   session_change_count += other.session_change_count;
   read_packet_count += other.read_packet_count;
   sent_packet_count += other.sent_packet_count;
+  send_time += other.send_time;
   min_socket_wait = std::min(min_socket_wait, other.min_socket_wait);
   return *this;
 }

@@ -21,6 +21,7 @@ struct LinkObservation {
   /// Datagrams of any kind.
   std::uint64_t read_packet_count = 0;
   std::uint64_t sent_packet_count = 0;
+  Duration send_time{};
   /// The minimum of ShardContext::socket_wait.
   Duration min_socket_wait = Duration::max();
 

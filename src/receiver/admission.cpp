@@ -197,7 +197,8 @@ void Admission::check_progress(Instant now, std::uint64_t credit_limit) {
   const std::uint64_t incomplete_bytes = reassembly_.get_incomplete_bytes();
   const Duration elapsed = now - progress_time_;
   if (incomplete_bytes != 0 &&
-      elapsed < 500ms + std::min(8 * round_trip_time_, 3 * kMaxRoundTripTime)) {
+      elapsed < 500ms + std::min(8 * round_trip_time_ + 4 * context_.budget_state.reply_interval,
+                                 3 * kMaxRoundTripTime)) {
     return;
   }
   const auto progress = static_cast<double>(reassembly_.get_received_bytes() - progress_bytes_);

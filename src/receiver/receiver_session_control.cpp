@@ -182,8 +182,7 @@ void ReceiverSession::fill_window(Instant now) {
   window_.timestamp = now - start_time_;
   window_.echoed_timestamp = status_.timestamp + (now - status_time_);
   window_.credit_limit = ledger_.get_limit();
-  window_.output_delay =
-      std::max(context_.output_delay, context_.socket_wait) + context_.budget_state.reply_interval;
+  window_.output_delay = context_.socket_wait + context_.budget_state.reply_interval;
   const ConditionalOffer offer = get_conditional_offer();
   if (offer.credit != 0 && window_.conditional_credit == 0) {
     // The budget must know the offer before a burst, also that of an idle sender.

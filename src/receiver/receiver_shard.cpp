@@ -252,8 +252,8 @@ void ReceiverShard::forget_idle_senders(Instant now) {
   });
 }
 
-void ReceiverShard::set_output_delay(Duration delay) {
-  context_->output_delay = delay;
+void ReceiverShard::add_send_time(Duration duration) {
+  context_->report.observation.send_time += duration;
 }
 
 void ReceiverShard::take_deliveries(DeliveryList& output) {

@@ -52,8 +52,8 @@ class ReceiverShard {
   /// Runs timers, exchanges with the budget, queues datagrams and returns the next call's time.
   Instant poll_transmit(Instant now, TransmitQueue& output);
 
-  /// Tells the senders that `poll_transmit` may come up to `delay` late, so that they wait longer.
-  void set_output_delay(Duration delay);
+  /// Takes the time spent sending the output. If that is much, control packets are spaced out.
+  void add_send_time(Duration duration);
 
   /// Appends complete messages, for `DeliveryQueue::push_deliveries`.
   void take_deliveries(DeliveryList& output);

@@ -19,7 +19,6 @@ struct ShardContext {
   /// As of the latest exchange.
   BudgetState budget_state;
   bool is_draining = false;
-  Duration output_delay{};
   /// How long the latest datagram had been in the socket buffer when the previous read left it
   /// there.
   Duration socket_wait{};

@@ -13,12 +13,6 @@ constexpr Duration kTickInterval = 500us;
 // The application's threads then poll too, because a wake-up from another CPU costs more than a
 // timer's. They settle in time for the next tick.
 constexpr Duration kApplicationPollInterval = kTickInterval / 2;
-// Sending takes at most one part in this many of the thread's time. Longer pauses cover more
-// messages with each session's control packet.
-constexpr int kOutputIntervalPerWriteTime = 3;
-constexpr Duration kMaxOutputInterval = 20ms;
-// Fewer transmits than this take too little time to lengthen the interval.
-constexpr std::size_t kMinTimedTransmitCount = 16;
 
 /// Tells whether inputs come often enough for ticks to save wake-ups.
 class LoadMeter {
@@ -100,7 +94,7 @@ void ShardThread::run_loop() {
     }
     const bool is_busy = load_meter.record_inputs(start_time, input_count);
     poll_interval_ = is_busy ? kApplicationPollInterval : 0s;
-    const Instant deadline = read_clock() >= next_output_time_ ? produce_output() : defer_output();
+    const Instant deadline = produce_output();
     if (deadline <= start_time) {
       continue;
     }
@@ -170,7 +164,7 @@ void ShardThread::dispatch_datagram(Instant now, const Datagram& datagram) {
 
 Instant ShardThread::produce_output() {
   const Instant deadline = inspect_shard([this](ReceiverShard& shard, Instant now) {
-    shard.set_output_delay(std::max(Duration(), output_interval_ - kTickInterval));
+    shard.add_send_time(std::exchange(send_time_, 0s));
     // Committing first lets the outcomes leave with this round's packets.
     start_commit(now);
     const Instant next_time = shard.poll_transmit(now, output_);
@@ -183,29 +177,11 @@ Instant ShardThread::produce_output() {
   inbox_.publish_events(events_);
   inbox_.publish_deliveries(deliveries_, poll_interval_);
   if (!output_.get_transmits().empty()) {
-    write_output();
+    const Instant start_time = read_clock();
+    writer_.write_datagrams(output_, sockets_);
+    send_time_ = read_clock() - start_time;
   }
   return deadline;
-}
-
-Instant ShardThread::defer_output() {
-  inspect_shard(
-      [this](ReceiverShard& shard, Instant /*now*/) { shard.take_deliveries(deliveries_); });
-  inbox_.publish_deliveries(deliveries_, poll_interval_);
-  return next_output_time_;
-}
-
-void ShardThread::write_output() {
-  // Unlike elapsed time, CPU time does not grow when the thread is preempted, but reading it is a
-  // system call.
-  const bool is_timed = output_.get_transmits().size() >= kMinTimedTransmitCount;
-  const Instant start_time = read_clock();
-  const Duration start_cpu_time = is_timed ? read_thread_cpu_time() : 0s;
-  writer_.write_datagrams(output_, sockets_);
-  const Duration interval =
-      is_timed ? kOutputIntervalPerWriteTime * (read_thread_cpu_time() - start_cpu_time) : 0s;
-  output_interval_ += (std::min(interval, kMaxOutputInterval) - output_interval_) / 8;
-  next_output_time_ = output_interval_ > kTickInterval ? start_time + output_interval_ : Instant();
 }
 
 bool ShardThread::start_commit(Instant now) {

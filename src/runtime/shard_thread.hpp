@@ -48,10 +48,8 @@ class ShardThread {
   std::size_t handle_mailbox();
   std::size_t read_sockets();
   void dispatch_datagram(Instant now, const Datagram& datagram);
-  /// Both pass on the complete messages and return the time of the next `produce_output`.
+  /// Passes on the complete messages, and returns the time of the next call.
   Instant produce_output();
-  Instant defer_output();
-  void write_output();
   /// Requires `mutex_`. Returns whether the shard was given a result.
   bool start_commit(Instant now);
   void commit_batch();
@@ -78,8 +76,7 @@ class ShardThread {
   DeliveryList settlements_;
   DeliveryList deliveries_;
   std::vector<Event> events_;
-  Duration output_interval_{};
-  Instant next_output_time_;
+  Duration send_time_{};
   /// For `Inbox::publish_deliveries`.
   Duration poll_interval_{};
 

@@ -42,12 +42,6 @@ void clear_event_descriptor(const UniqueDescriptor& descriptor) {
   eventfd_read(descriptor.get(), &count);
 }
 
-Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
 Instant make_deadline(Duration timeout) {
   const Instant now = read_clock();
   return timeout >= kNever - now ? kNever : now + std::max(timeout, Duration::zero());

@@ -43,9 +43,6 @@ inline Instant read_clock() {
   return std::chrono::steady_clock::now();
 }
 
-/// Returns the CPU time that the calling thread has used.
-Duration read_thread_cpu_time();
-
 /// Returns the time `timeout` from now, saturating at kNever. A negative `timeout` counts as 0.
 Instant make_deadline(Duration timeout);
 /// A negative `duration` counts as 0.
