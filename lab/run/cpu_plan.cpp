@@ -98,10 +98,10 @@ CpuPlan make_direct_cpu_plan(const Scenario& scenario, std::vector<unsigned> cpu
   if (cpus.size() < kMinPollingCpuCount) {
     return {};
   }
-  // A message costs its gateway at least twice as much CPU as its aggregator.
+  // A message costs its gateway about three times as much CPU as its aggregator.
   const std::size_t single_count = std::max(kCpusPerAggregator, io_thread_count + 2);
-  const std::size_t count = std::min(single_count * scenario.aggregators.count,
-                                     std::max(single_count, cpus.size() * 3 / 10));
+  const std::size_t count =
+      std::min(single_count * scenario.aggregators.count, std::max(single_count, cpus.size() / 4));
   CpuPlan plan{.aggregators = take_last_cpus(cpus, std::min(count, cpus.size() / 2))};
   plan.gateways = std::move(cpus);
   return plan;

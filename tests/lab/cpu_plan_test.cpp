@@ -56,7 +56,7 @@ TEST(CpuPlanTest, DirectRunSeparatesAggregatorsOnLargeMachinesOnly) {
 TEST(CpuPlanTest, DirectRunOfManyAggregatorsLeavesMostCpusToTheGateways) {
   Scenario scenario = load_peak();
   scenario.aggregators.count = 8;
-  EXPECT_EQ(make_direct_cpu_plan(scenario, list_cpus(32), 1).gateways.size(), 23);
+  EXPECT_EQ(make_direct_cpu_plan(scenario, list_cpus(32), 1).gateways.size(), 24);
 }
 
 TEST(CpuPlanTest, ScalesTheLoadDownButNeverUp) {
