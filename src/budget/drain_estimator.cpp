@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kInterval = 10ms;
 /// A socket wait above this, or one for this part of the socket buffer, is a backlog.
-constexpr Duration kMaxIdleWait = 500us;
+constexpr Duration kMaxIdleWait = 1ms;
 constexpr double kMaxIdleBufferFraction = 0.25;
 /// The rate is lowered so that a backlog drains in this time.
 constexpr Duration kDrainTime = 100ms;
@@ -93,9 +93,12 @@ void DrainEstimator::update_capacity(Duration elapsed) {
   for (ShardState& shard : shards_) {
     const double work_bytes = get_work_bytes(shard.observation);
     const Duration wait = shard.observation.min_socket_wait;
-    if (work_bytes == 0 || wait == Duration::max() ||
-        (wait <= kMaxIdleWait &&
-         to_seconds(wait) / seconds * work_bytes <= kMaxIdleBufferFraction * socket_buffer_)) {
+    const bool is_backlogged = work_bytes != 0 && wait != Duration::max() &&
+                               (wait > kMaxIdleWait || to_seconds(wait) / seconds * work_bytes >
+                                                           kMaxIdleBufferFraction * socket_buffer_);
+    max_wait = is_backlogged ? std::max(max_wait, wait) : max_wait;
+    // A thread with spare capacity clears a preemption or a page fault within an interval.
+    if (!std::exchange(shard.was_backlogged, is_backlogged) || !is_backlogged) {
       continue;
     }
     const double decay = get_decay_factor(elapsed, kBacklogRateTime);
@@ -104,7 +107,6 @@ void DrainEstimator::update_capacity(Duration elapsed) {
     // The total at which this shard, with its usual share, has as much as it can read.
     limit = std::min(limit.value_or(link_rate_), shard.backlog_work_bytes / shard.backlog_seconds *
                                                      total_work_bytes / shard.work_bytes);
-    max_wait = std::max(max_wait, wait);
   }
   if (limit) {
     backlog_time_ = interval_start_;

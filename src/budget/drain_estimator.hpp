@@ -32,6 +32,7 @@ class DrainEstimator {
     double work_bytes = 0;
     double backlog_work_bytes = 0;
     double backlog_seconds = 0;
+    bool was_backlogged = false;
   };
 
   void update_capacity(Duration elapsed);

@@ -90,8 +90,12 @@ void ReceiverShard::observe_socket_wait(Instant now, Instant arrival_time) {
   if (now != read_time_) {
     previous_read_time_ = std::exchange(read_time_, now);
   }
-  context_->socket_wait =
-      std::clamp<Duration>(previous_read_time_ - arrival_time, 0s, kMaxSocketWait);
+  if (arrival_time >= previous_read_time_) {
+    backlog_start_time_ = now;
+  }
+  // What a packet waited during a pause of the thread says nothing about the next packet.
+  context_->socket_wait = std::clamp<Duration>(
+      previous_read_time_ - std::max(arrival_time, backlog_start_time_), 0s, kMaxSocketWait);
   LinkObservation& observation = context_->report.observation;
   ++observation.read_packet_count;
   observation.min_socket_wait = std::min(observation.min_socket_wait, context_->socket_wait);

@@ -128,6 +128,8 @@ class ReceiverShard {
   /// The times of the two latest batches of datagrams.
   Instant read_time_;
   Instant previous_read_time_;
+  /// The last batch with a datagram that no earlier read had left in the socket.
+  Instant backlog_start_time_;
   Instant check_time_;
   Instant forget_time_;
   std::uint32_t reset_hint_allowance_ = 0;

@@ -59,5 +59,16 @@ TEST_F(OverloadTest, PauseOfTheReceiverLeavesTheEstimate) {
   }
 }
 
+TEST_F(OverloadTest, SendersWhosePacketsWereDroppedInAPauseResumePromptly) {
+  config_.host_model.packet_cost = 5us;
+  config_.deployment.socket_buffer = 64_KiB;
+  start_world();
+  run_steady_load(100ms, 1000);
+  get_receiver().get_host().get_process().pause();
+  run_steady_load(1s, 1000);
+  get_receiver().get_host().get_process().resume();
+  expect_all_delivered_once(1s);
+}
+
 }  // namespace
 }  // namespace pullwire::sim
