@@ -1,5 +1,7 @@
 #include "sender/sender_credit.hpp"
 
+#include "base/datagram.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -74,19 +76,34 @@ void SenderCredit::set_backlog(Instant now, std::uint64_t backlog) {
   }
 }
 
+bool SenderCredit::needs_forfeit_report() const {
+  return get_held() > standing_ + (was_standing_reduced_ ? 0 : kMaxUnreportedForfeit);
+}
+
 bool SenderCredit::forfeit_expired(Instant now) {
   if (now < expiry_ || get_held() <= standing_) {
     return false;
   }
+  const bool needs_report = needs_forfeit_report();
   const std::uint64_t excess = get_held() - standing_;
   spent_ += excess;
   forfeited_ += excess;
-  return std::exchange(was_standing_reduced_, false) || excess > kMaxUnreportedForfeit;
+  was_standing_reduced_ = false;
+  return needs_report;
 }
 
-Instant SenderCredit::get_deadline() const {
-  return std::min({get_held() > standing_ ? expiry_ : kNever,
-                   demand_steps_.empty() ? kNever : demand_steps_.front().time,
+Instant SenderCredit::get_deadline(std::uint64_t backlog) const {
+  const Instant expiry = needs_forfeit_report() ? expiry_ : kNever;
+  const std::uint64_t needed_limit = spent_ + std::min<std::uint64_t>(backlog, kBaseDatagramSize);
+  if (backlog == 0 || needed_limit <= get_spending_limit() ||
+      needed_limit > limit_ + conditional_) {
+    return expiry;
+  }
+  std::size_t index = 0;
+  while (index < demand_steps_.size() && demand_steps_[index].demand < needed_limit) {
+    ++index;
+  }
+  return std::min({expiry, index < demand_steps_.size() ? demand_steps_[index].time : kNever,
                    get_early_step_time()});
 }
 

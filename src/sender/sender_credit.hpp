@@ -25,8 +25,9 @@ class SenderCredit {
   void spend(std::uint64_t bytes) { spent_ += bytes; }
   /// Gives up expired credit above the standing credit. Returns whether to report it at once.
   bool forfeit_expired(Instant now);
-  /// Returns when credit next expires or becomes available.
-  Instant get_deadline() const;
+  /// Returns when a forfeit must be reported, or when `backlog` next gets the credit for a packet.
+  /// Other changes are not worth a wake-up, and take effect at the next call.
+  Instant get_deadline(std::uint64_t backlog) const;
 
  private:
   /// `spent + backlog` rose to `demand`, which may be spent conditionally from `time` on.
@@ -39,6 +40,7 @@ class SenderCredit {
   /// Returns 0 if the backlog needs no early credit, or may have none.
   std::uint64_t get_early_step() const;
   Instant get_early_step_time() const;
+  bool needs_forfeit_report() const;
 
   std::uint64_t limit_;
   std::uint64_t standing_;

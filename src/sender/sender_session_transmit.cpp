@@ -127,8 +127,8 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
       send_control_packet(now, *path, false, output);
     }
   }
-  deadline =
-      std::min({deadline, send_probes(now, output), credit_.get_deadline(), get_poll_time()});
+  deadline = std::min(
+      {deadline, send_probes(now, output), credit_.get_deadline(get_backlog()), get_poll_time()});
   for (const auto& path : paths_) {
     deadline = std::min(deadline, path->get_deadline(paths_.get_reply_path(), ack_delay));
   }

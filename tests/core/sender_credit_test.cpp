@@ -48,7 +48,7 @@ TEST(SenderCreditTest, EarlyRateIsSpentDuringTheWaitAndEndsWithTheOffer) {
   WindowFrame offer = kOffer;
   offer.early_rate = 5'000'000;
   credit.apply_window(offer, kNever);
-  for (Instant now = kStart; now < kStart + 20ms; now = credit.get_deadline()) {
+  for (Instant now = kStart; now < kStart + 20ms; now = credit.get_deadline(100'000)) {
     credit.set_backlog(now, 400'000 - credit.get_spent());
     credit.spend(credit.get_available());
     const auto allowed_bytes = 5'000 * ((now - kStart + kEarlyBucketTime) / 1ms);
@@ -58,7 +58,21 @@ TEST(SenderCreditTest, EarlyRateIsSpentDuringTheWaitAndEndsWithTheOffer) {
   credit.apply_window({.credit_limit = 10'000, .standing_credit = 10'000}, kNever);
   credit.set_backlog(kStart + 1s, 400'000);
   EXPECT_EQ(credit.get_available(), 0U);
-  EXPECT_EQ(credit.get_deadline(), kNever);
+  EXPECT_EQ(credit.get_deadline(400'000), kNever);
+}
+
+TEST(SenderCreditTest, DeadlineIsSetOnlyForAChangeThatSendsAPacket) {
+  SenderCredit credit(10'000);
+  credit.apply_window(kOffer, kNever);
+  credit.set_backlog(kStart, 50'000);
+  EXPECT_EQ(credit.get_deadline(50'000), kNever);
+  credit.spend(10'000);
+  EXPECT_EQ(credit.get_deadline(40'000), kStart + kOffer.conditional_delay);
+  EXPECT_EQ(credit.get_deadline(0), kNever);
+  credit.apply_window({.credit_limit = 20'300, .standing_credit = 10'000}, kStart + 1s);
+  EXPECT_EQ(credit.get_deadline(0), kNever);
+  credit.apply_window({.credit_limit = 90'000, .standing_credit = 10'000}, kStart + 2s);
+  EXPECT_EQ(credit.get_deadline(0), kStart + 2s);
 }
 
 TEST(SenderCreditTest, SmallEarlyRateGivesNoCreditAtOnce) {
