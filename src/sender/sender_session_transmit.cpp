@@ -116,7 +116,10 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
 
   deadline = std::min(deadline, send_data(now, output));
   const std::uint64_t demand = get_backlog() + announced_bytes_;
-  if (demand > credit_.get_held() && credit_.get_spent() + demand > reported_demand_) {
+  // The grant for an open request also tops up the standing credit.
+  const std::uint64_t expected_limit =
+      reported_demand_ + (reported_demand_ > window_.credit_limit ? window_.standing_credit : 0);
+  if (demand > credit_.get_held() && credit_.get_spent() + demand > expected_limit) {
     // A lagging receiver would read several requests at once, and each adds to its load.
     const Instant request_time = status_time_ + get_receiver_lag();
     is_status_due_ |= now >= request_time;
