@@ -30,7 +30,8 @@ void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Durati
     progress_time_ = now;
   }
   unsent_index_ = std::max(unsent_index_, first_index_);
-  if (now > std::max(progress_time_ + timeout, rewind_time_)) {
+  // Each poll brings the oldest runs, so an idle session makes slow progress past a loss for ever.
+  if (now > std::max(std::min(progress_time_, send_time_) + timeout, rewind_time_)) {
     rewind_time_ =
         now + kRepeatTimePerRun * static_cast<std::int64_t>(unsent_index_ - first_index_);
     unsent_index_ = first_index_;
@@ -65,7 +66,10 @@ void OutcomeLog::write_runs(Instant now, ByteWriter& writer, OutcomesFrame& fram
   if (unsent_index_ == first_index_) {
     progress_time_ = now;
   }
-  unsent_index_ = std::max(unsent_index_, frame.end_index);
+  if (frame.end_index > unsent_index_) {
+    unsent_index_ = frame.end_index;
+    send_time_ = now;
+  }
   frozen_index_ = std::max(frozen_index_, frame.end_index);
   write_frame(writer, frame);
 }

@@ -32,6 +32,8 @@ class OutcomeLog {
   std::uint64_t frozen_index_ = 0;
   /// When the oldest run was first sent or became the oldest.
   Instant progress_time_;
+  /// When `unsent_index_` last rose.
+  Instant send_time_;
   /// The earliest time at which all runs may be sent again.
   Instant rewind_time_ = Instant::min();
 };

@@ -65,5 +65,23 @@ TEST(OutcomeLogTest, RunsThatSpanSeveralPacketsAreResentFromTheFirstMissingOne) 
   EXPECT_EQ(frame.runs.at(0).sequences.begin, 5U);
 }
 
+TEST(OutcomeLogTest, LostRunsAreSentAgainDespiteSlowProgress) {
+  OutcomeLog log;
+  for (std::uint64_t sequence = 0; sequence < 100; ++sequence) {
+    log.append_run({{sequence, sequence + 1}, Verdict::rejected, 1, std::string(200, 'x')});
+  }
+  const Instant start(1s);
+  OutcomesFrame frame;
+  while (log.has_unsent_runs()) {
+    std::array<std::byte, 1000> packet{};
+    ByteWriter writer(packet);
+    log.write_runs(start, writer, frame);
+  }
+  log.handle_acknowledgement(start + 100ms, 4, 150ms);
+  EXPECT_FALSE(log.has_unsent_runs());
+  log.handle_acknowledgement(start + 200ms, 8, 150ms);
+  EXPECT_TRUE(log.has_unsent_runs());
+}
+
 }  // namespace
 }  // namespace pullwire
