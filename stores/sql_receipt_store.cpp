@@ -3,6 +3,7 @@
 #include <sys/random.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstring>
 #include <map>
 #include <mutex>
@@ -11,6 +12,8 @@ namespace pullwire::sql {
 namespace {
 
 constexpr std::int64_t kSchemaVersion = 1;
+/// A takeover of many senders needs more connections than the server should keep for one receiver.
+constexpr std::chrono::seconds kIdleConnectionTimeout{10};
 
 constexpr const char* kCreateStoreTable = R"(
   CREATE TABLE IF NOT EXISTS pullwire_store (
@@ -240,7 +243,7 @@ class SqlReceiptStore final : public ReceiptStore {
   SqlReceiptStore(const Dialect& dialect, ConnectionFactory open_connection, const UniqueId& id,
                   std::unique_ptr<Connection> connection)
       : dialect_(dialect), open_connection_(std::move(open_connection)), id_(id) {
-    idle_connections_.push_back(std::move(connection));
+    idle_connections_.push_back({std::move(connection), Clock::now()});
   }
 
   UniqueId get_id() const override { return id_; }
@@ -309,7 +312,13 @@ class SqlReceiptStore final : public ReceiptStore {
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
   using Results = Result<std::vector<StatementResult>>;
+
+  struct IdleConnection {
+    std::unique_ptr<Connection> connection;
+    Clock::time_point use_time;
+  };
 
   /// Runs `statements`, then reads the sender.
   Result<SenderRows> read_sender(const std::string& sender_name,
@@ -328,7 +337,11 @@ class SqlReceiptStore final : public ReceiptStore {
     auto results = execute(**connection);
     const std::scoped_lock lock(mutex_);
     if (results) {
-      idle_connections_.push_back(std::move(*connection));
+      const Clock::time_point now = Clock::now();
+      std::erase_if(idle_connections_, [&](const IdleConnection& idle) {
+        return now > idle.use_time + kIdleConnectionTimeout;
+      });
+      idle_connections_.push_back({std::move(*connection), now});
     } else {
       idle_connections_.clear();  // After a server restart, all are broken.
     }
@@ -337,7 +350,7 @@ class SqlReceiptStore final : public ReceiptStore {
 
   Result<std::unique_ptr<Connection>> take_connection() {
     if (const std::scoped_lock lock(mutex_); !idle_connections_.empty()) {
-      std::unique_ptr<Connection> connection = std::move(idle_connections_.back());
+      std::unique_ptr<Connection> connection = std::move(idle_connections_.back().connection);
       idle_connections_.pop_back();
       return connection;
     }
@@ -357,7 +370,7 @@ class SqlReceiptStore final : public ReceiptStore {
   ConnectionFactory open_connection_;
   UniqueId id_;
   std::mutex mutex_;
-  std::vector<std::unique_ptr<Connection>> idle_connections_;
+  std::vector<IdleConnection> idle_connections_;
 };
 
 }  // namespace

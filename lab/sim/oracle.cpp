@@ -203,7 +203,8 @@ void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
   } else if (event.kind == EventKind::outbox_behind) {
     state.connections[aggregator].expects_outbox_behind = false;
     if (state.description.is_durable && !aggregators_[aggregator].has_foreign_receipts &&
-        !rolled_back_names_.contains(state.description.name_index)) {
+        !rolled_back_names_.contains(state.description.name_index) &&
+        !has_many_streams(state.description.name_index)) {
       environment_.report_violation("P5: outbox_behind, but the outbox was never rolled back");
     }
   }

@@ -13,9 +13,10 @@ constexpr std::uint32_t kMaxIoThreadCount = 64;
 // The share of `link_rate` that one I/O thread carries with headroom. See docs/sizing.md.
 constexpr std::uint64_t kRatePerIoThread = 2_gbit;
 constexpr std::uint32_t kMaxHandshakeThreadCount = 4;
-constexpr std::size_t kAttachWorkerCount = 4;
+// Each takeover of a sender waits for a commit, and concurrent ones share a sync.
+constexpr std::size_t kAttachWorkerCount = 16;
 // A sender whose attach does not fit is refused, and tries again.
-constexpr std::size_t kMaxQueuedAttachCount = 1024;
+constexpr std::size_t kMaxQueuedAttachCount = 256;
 // Anyone can make a handshake fail, so the reports are limited.
 constexpr std::size_t kMaxFailureReportsPerSecond = 20;
 // See journal/resident-memory.md.

@@ -6,7 +6,7 @@ namespace pullwire {
 namespace {
 
 /// Silence after which a session ends, with and without a standby to turn to.
-constexpr Duration kFailoverSilence = 700ms;
+constexpr Duration kFailoverSilence = 500ms;
 constexpr Duration kDisconnectSilence = 15s;
 /// How long a handshake may stay unanswered without a standby, and how long it may take at all.
 constexpr Duration kResponseTimeout = 5s;

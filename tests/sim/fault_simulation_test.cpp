@@ -32,7 +32,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                                          9613, 10884, 12454, 14023, 39258, 49338, 59004, 63542,
                                          13490, 32189, 38350, 49519, 77839, 4984, 75811, 76080, 608,
                                          5677, 37924, 125284, 132819, 138202, 150896, 166997,
-                                         171129, 192952, 224089, 264821, 269544, 275278),
+                                         171129, 192952, 224089, 264821, 269544, 275278, 375680),
                          testing::PrintToStringParamName());
 
 TEST(FaultSimulationTest, SeedDeterminesTheRun) {

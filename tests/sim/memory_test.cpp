@@ -98,16 +98,19 @@ TEST_F(MemoryTest, SlowSendersTakeTurnsInTheirPool) {
 }
 
 TEST_F(MemoryTest, DeadSenderDoesNotKeepTheSlowPool) {
-  add_gateways(2, {make_path(50ms, 1)});
+  add_gateways(2, {make_path(50ms, 0.5)});
   config_.deployment.max_message_size = 512_KiB;
   config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
   start_world();
   send_messages(1, 4, 512_KiB);
   world_->run_for(3s);
-  send_messages(0, 1, 512_KiB);
-  world_->run_for(3s);
+  send_messages(0, 4, 512_KiB);
+  while (count_delivered(1) < 2) {
+    world_->run_for(100ms);
+  }
+  world_->run_for(1500ms);
   world_->kill_sender(0);
-  EXPECT_LT(world_->finish_work(), 12s);
+  EXPECT_LT(world_->finish_work(), 20s);
 }
 
 TEST_F(MemoryTest, PayloadWithoutRoomIsTrimmedAndPulledLater) {

@@ -54,7 +54,7 @@ def find_first_failure(copy: Path, seed_count: int, job_count: int) -> str | Non
     result = subprocess.run(tests, capture_output=True, text=True)
     if result.returncode == 0:
         return None
-    test_names = re.findall(r"^\[ (?:RUN     | FAILED ) \] (\S+\.\S+)", result.stdout, re.M)
+    test_names = re.findall(r"^\[ (?:RUN     | FAILED ) \] ([\w/]+\.[\w/]+)", result.stdout, re.M)
     return f"test {test_names[-1]}"
 
 

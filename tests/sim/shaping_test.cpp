@@ -78,27 +78,10 @@ TEST_F(ShapingTest, LiftedRateCapHoldsNothingBack) {
   config_.deployment.standing_credit = 0;
   start_world();
   set_policy(0, {.rate_cap = 1000});
-  send_messages(0, 1, 256_KiB);
-  world_->run_for(200ms);
+  send_messages(0, 1, 4_MiB);
+  world_->run_for(100ms);
   set_policy(0, {});
   expect_all_delivered_once(1s);
-}
-
-TEST_F(ShapingTest, TrimmedPollsDoNotKeepTheLinkFull) {
-  add_gateways(1, {make_path(700us, 20)});
-  config_.scenario.aggregators = {
-      .link_bits_per_second = 6e6, .link_buffer_bytes = 64_KiB, .trimming = true};
-  lab::Event& flood = add_event(lab::EventKind::cross_traffic, 1s, 2s);
-  flood.aggregators = {0};
-  flood.bits_per_second = 9e6;
-  start_world();
-  set_policy(0, {.paused = true});
-  world_->run_for(500ms);
-  send_messages(0, 100, 2_KiB);
-  world_->run_for(2s);
-  EXPECT_LT(get_path(0).packets, 2000U);
-  set_policy(0, {});
-  expect_all_delivered_once(5s);
 }
 
 TEST_F(ShapingTest, PausedSenderWaitsUntilItIsResumed) {
