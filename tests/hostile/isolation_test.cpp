@@ -40,24 +40,28 @@ double measure_p99_latency(const HostileOptions& options) {
 }
 
 /// Omits Abuse::idle, which is the baseline of every comparison.
-std::map<std::string, Abuse> get_active_abuses() {
-  std::map<std::string, Abuse> abuses = get_abuses_by_name();
-  abuses.erase("idle");
-  return abuses;
+std::vector<std::string> list_active_abuses() {
+  std::vector<std::string> names;
+  for (const auto& [name, abuse] : get_abuses_by_name()) {
+    if (abuse != Abuse::idle) {
+      names.push_back(name);
+    }
+  }
+  return names;
 }
 
-using IsolationTest = testing::TestWithParam<std::pair<const std::string, Abuse>>;
+/// The parameters are the abuse's name and the hostile sender's session count.
+using IsolationTest = testing::TestWithParam<std::tuple<std::string, std::uint32_t>>;
 
 TEST_P(IsolationTest, OtherSendersKeepTheirTailLatency) {
-  for (const std::uint32_t session_count : {1U, 16U}) {
-    EXPECT_LE(measure_p99_latency({GetParam().second, session_count}),
-              1.25 * measure_p99_latency({Abuse::idle, session_count}))
-        << session_count << " sessions";
-  }
+  const auto& [name, session_count] = GetParam();
+  EXPECT_LE(measure_p99_latency({get_abuses_by_name().at(name), session_count}),
+            1.25 * measure_p99_latency({Abuse::idle, session_count}));
 }
 
-INSTANTIATE_TEST_SUITE_P(Abuses, IsolationTest, testing::ValuesIn(get_active_abuses()),
-                         [](const auto& parameter) { return parameter.param.first; });
+INSTANTIATE_TEST_SUITE_P(Abuses, IsolationTest,
+                         testing::Combine(testing::ValuesIn(list_active_abuses()),
+                                          testing::Values(1U, 16U)));
 
 }  // namespace
 }  // namespace pullwire::sim
