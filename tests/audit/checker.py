@@ -12,6 +12,9 @@ from dataclasses import dataclass, field
 from journal import Record
 
 MIN_CHARGE = 256
+# What a receiver keeps: rejections per stream, and streams per sender name.
+KEPT_REJECTION_COUNT = 128
+KEPT_STREAM_COUNT = 1024
 SHARED_MODES = ("postgres", "transaction")
 
 
@@ -60,6 +63,8 @@ class Process:
     queue: list[int] = field(default_factory=list)
     pending_tags: set[int] = field(default_factory=set)
     reported_tags: set[int] = field(default_factory=set)
+    # Gateway: the tags that it submitted and an application rejected.
+    rejected_tags: set[int] = field(default_factory=set)
     # Gateway: payloads without an outcome. Aggregator: unsettled payloads.
     held_bytes: int = 0
     # Aggregator: the last action on each tag, and the released tags that have not come again.
@@ -156,7 +161,6 @@ class Checker:
         self.add_pending_tag(record)
         gateway, tag = self.processes[record.pid], int(record.fields[0])
         self.mark_stored(gateway, tag)
-        message = self.messages[tag]
 
     def handle_accepted(self, record: Record) -> None:
         tag, _ = self.identify_message(record)
@@ -210,12 +214,24 @@ class Checker:
             message.outcomes.add(outcome)
             self.require(gateway.is_closing and not message.is_stored, "P2 early_outcome", record)
         else:
-            # A verdict is forgotten only after a gateway had it: one whose outbox was replaced, or
-            # one that ended before storing it, after the receiver had lost the receipt.
-            is_lost_twice = tag in self.lost_tags and gateway is not message.submitter
-            is_forgotten = message.verdicts and (gateway.name in self.copied_names or is_lost_twice)
             is_abandoned = gateway.is_closing and not message.is_stored
-            self.require(is_forgotten or is_abandoned, "P2 early_outcome", record)
+            self.require(is_abandoned or self.may_forget(gateway, tag), "P2 early_outcome", record)
+
+    def may_forget(self, gateway: Process, tag: int) -> bool:
+        """Whether the receiver may have no verdict for a message that `gateway` has recovered."""
+        message = self.messages[tag]
+        if gateway is message.submitter and not gateway.has_competitor:
+            return False
+        # The gateway ended before storing the outcome, after the receiver had lost the receipt.
+        if message.verdicts and tag in self.lost_tags:
+            return True
+        if gateway.name not in self.copied_names:
+            return False
+        if sum(other.name == gateway.name for other in self.gateways) > KEPT_STREAM_COUNT:
+            return True
+        later_count = sum(other >= tag for other in message.submitter.rejected_tags)
+        is_erased = tag in self.erased_tags
+        return bool(message.verdicts) and (is_erased or later_count > KEPT_REJECTION_COUNT)
 
     def handle_closed(self, record: Record) -> None:
         gateway = self.processes[record.pid]
@@ -288,6 +304,8 @@ class Checker:
         if not message.verdicts and tag in message.submitter.pending_tags:
             message.submitter.held_bytes -= max(message.size, MIN_CHARGE)
         message.verdicts.add(int(record.fields[1]))
+        if record.fields[1] != "0":
+            message.submitter.rejected_tags.add(tag)
         aggregator.disk.settled_tags.add(tag)
 
     def handle_copied(self, record: Record) -> None:
@@ -323,7 +341,8 @@ class Checker:
 
     def handle_receipts_lost(self, record: Record) -> None:
         process, tags = self.processes[record.pid], self.list_tags(record)
-        self.require(self.rollback_count, "P5 false_receipts_lost", record)
+        is_true = self.rollback_count and self.erased_tags.issuperset(tags)
+        self.require(is_true, "P5 false_receipts_lost", record)
         self.lost_tags.update(tags)
         self.due_lost_reports -= {(process.role, tag) for tag in tags}
         if process.role == "gateway":

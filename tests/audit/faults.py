@@ -27,9 +27,10 @@ IMPAIRMENTS = (
 
 
 class FaultSchedule:
-    def __init__(self, cluster: Cluster, max_wait: float) -> None:
-        """`max_wait` is the longest time between two faults, in seconds."""
-        self.cluster, self.max_wait = cluster, max_wait
+    def __init__(self, cluster: Cluster, max_wait: float, backup_age: int = 70) -> None:
+        """`max_wait` is the longest time between two faults, in seconds. `backup_age` is the number
+        of starts after which `restore_old_outbox` restores its snapshot."""
+        self.cluster, self.max_wait, self.backup_age = cluster, max_wait, backup_age
         self.random = random.Random(cluster.seed)
         self.nodes = [*cluster.aggregators, *cluster.gateways]
         self.durable_nodes = [node for node in self.nodes if node.disk != "memory"]
@@ -39,6 +40,7 @@ class FaultSchedule:
         self.final_steps: list[Step] = [self.isolate_gateway, self.cut_one_path, self.clone_outbox]
         self.final_steps += [self.restore_disk, self.restore_disk, self.wipe_disk]
         self.final_steps += [self.clone_disconnected_outbox, self.roll_back_running_database]
+        self.final_steps += [self.clone_outbox_to_standby, self.restore_old_outbox]
 
     def run_step(self, step: Step) -> None:
         self.cluster.journal.write_record(0, "fault", step.__name__)
@@ -177,6 +179,10 @@ class FaultSchedule:
             cluster.stop_node(cluster.aggregators[0])
             cluster.stop_node(cluster.clone)
         self.remove_faults()
+        self.end_copies()
+
+    def end_copies(self) -> None:
+        cluster = self.cluster
         self.sleep_randomly()
         cluster.start_node(cluster.clone)
         # Either copy may be superseded until the other has ended, so both are told to end.
@@ -192,6 +198,38 @@ class FaultSchedule:
         self.cluster.start_node(gateway)
         self.sleep_randomly()
         self.clone_outbox()
+
+    def clone_outbox_to_standby(self) -> None:
+        """Runs two copies of untransmitted messages, each able to reach another aggregator."""
+        cluster, gateway = self.cluster, self.cluster.gateways[0]
+        cluster.stop_node(gateway)
+        self.set_conditions(IMPAIRMENTS[0], gateway)
+        cluster.start_node(gateway)
+        self.sleep_randomly()
+        self.take_snapshot(gateway, cluster.clone.disk)
+        if cluster.database:
+            self.set_conditions(IMPAIRMENTS[0], cluster.clone, cluster.aggregators[0])
+        index = len(cluster.journal.records)
+        cluster.start_node(cluster.clone)
+        pid = cluster.clone.get_pid()
+        cluster.journal.wait_for_record(
+            index, lambda record: record[1:3] == (pid, "connected"), "the clone's connection"
+        )
+        self.set_conditions(Conditions(), gateway, cluster.aggregators[0])
+        self.sleep_randomly()
+        self.remove_faults()
+        self.end_copies()
+
+    def restore_old_outbox(self) -> None:
+        """Restores an outbox from `backup_age` starts ago, each of which settled a message."""
+        cluster, gateway = self.cluster, self.cluster.gateways[0]
+        cluster.wait_for_progress([gateway])
+        self.take_snapshot(gateway, "old.snapshot")
+        for _ in range(self.backup_age):
+            cluster.stop_node(gateway)
+            cluster.start_node(gateway)
+            cluster.wait_for_progress([gateway])
+        self.replace_disk(gateway.disk, "old.snapshot")
 
     def run_episode(self, final_step: Step | None) -> None:
         for _ in range(self.random.randint(1, 5)):

@@ -20,12 +20,15 @@ from cluster import MODES, Cluster
 from faults import FaultSchedule
 
 
-def run_seed(seed: int, episode_count: int, max_wait: float) -> Counter[str]:
+def run_seed(seed: int, options: argparse.Namespace) -> Counter[str]:
     mode = MODES[seed // 2 % len(MODES)]
     directory = Path(tempfile.mkdtemp(prefix=f"audit-{seed}-"))
     cluster = Cluster(directory, mode, seed)
-    schedule = FaultSchedule(cluster, max_wait)
-    schedule.run_episodes(schedule.draw_final_steps(episode_count))
+    schedule = FaultSchedule(cluster, options.max_wait, options.backup_age)
+    final_steps = schedule.draw_final_steps(options.episodes)
+    if options.final_step:
+        final_steps = [getattr(schedule, options.final_step)] * options.episodes
+    schedule.run_episodes(final_steps)
     violations = check_journal(cluster.journal.records)
     counts = count_records(cluster.journal.records)
     counts["failed runs" if violations else "passed runs"] += 1
@@ -44,9 +47,11 @@ def main() -> int:
     parser.add_argument("--seed-count", type=int, default=8)
     parser.add_argument("--episodes", type=int, default=10)
     parser.add_argument("--max-wait", type=float, default=2.0, help="seconds between faults")
+    parser.add_argument("--final-step", help="a method of FaultSchedule that ends every episode")
+    parser.add_argument("--backup-age", type=int, default=70, help="for restore_old_outbox")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
-    run = functools.partial(run_seed, episode_count=options.episodes, max_wait=options.max_wait)
+    run = functools.partial(run_seed, options=options)
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     with ProcessPoolExecutor(options.jobs) as executor:
         counts = sum(executor.map(run, seeds), Counter[str]())

@@ -83,6 +83,11 @@ EDITS = (
     ("P2 early_outcome", "2 closing\n", ""),
     ("P2 early_outcome", "3 s:2 delivered", "3 s:2 unknown"),
     ("P2 early_outcome", "5 s:3 0", "5 s:3 1"),
+    (
+        "P2 early_outcome",
+        END,
+        "0 copied empty outbox\n6 started gateway gw outbox\n6 outcome 1 s:0 unknown 0",
+    ),
     ("P2 no_outcome", "2 outcome 5 s:3 not_delivered 0\n", ""),
     ("P2 false_not_delivered", "2 closed", "3 handed 5 s:3 gw 0 1 NOW"),
     ("P3 wrong_identity", "s:2 gw 1", "s:9 gw 1"),
@@ -97,6 +102,11 @@ EDITS = (
     ("P4 restart_order", "0 ledger 1", "3 handed 8 t:1 volatile 0 1 NOW\n0 ledger 1"),
     ("P5 lost_message", "2 acknowledge 2\n", ""),
     ("P5 false_receipts_lost", END, "3 receipts_lost gw s 0 1"),
+    (
+        "P5 false_receipts_lost",
+        END,
+        "0 copied receipts new.snapshot\n0 copied new.snapshot receipts\n3 receipts_lost gw s 0 1",
+    ),
     ("P5 false_outbox_behind", END, "2 outbox_behind agg"),
     ("P5 unreported_receipt_loss", END, f"0 copied receipts.snapshot receipts\n{END}"),
     (

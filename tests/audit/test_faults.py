@@ -17,7 +17,9 @@ class FaultTest(unittest.TestCase):
         schedule.run_episodes([getattr(schedule, name) for name in step_names])
         self.assertEqual(check_journal(cluster.journal.records), [])
         counts = count_records(cluster.journal.records)
-        for name in ("outcome delivered", "outcome rejected", "release", *expected_records):
+        # "handed 0" is an unflagged hand-over: flagging every one would satisfy the checker.
+        common_records = ("outcome delivered", "outcome rejected", "release", "handed 0")
+        for name in (*common_records, *expected_records):
             self.assertGreater(counts[name], 0, name)
 
     def test_receipts_in_memory(self) -> None:
