@@ -64,7 +64,8 @@ class ChunkSchedulerTest : public testing::Test {
         socket) {
       streams_.push_back(std::make_unique<TlsStream>(std::move(socket), credentials_, ""));
     }
-    std::array<ChunkHeader, kMaxRecordSize / sizeof(ChunkHeader)> record;
+    // Each read must take a whole record, so that the next one starts with a header.
+    std::array<ChunkHeader, kMaxRecordSize / sizeof(ChunkHeader) + 1> record;
     for (const auto& stream : std::span(streams_).subspan(unread_stream_count_)) {
       stream->receive_input(scratch_);
       while (stream->read_plaintext(std::as_writable_bytes(std::span(record))) > 0) {
