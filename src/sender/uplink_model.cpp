@@ -69,7 +69,10 @@ Duration UplinkModel::scale_burst_time(Duration burst_time) const {
 
 double UplinkModel::get_window(Duration round_trip_time) const {
   if (competing_window_.is_upper_bound()) {
-    return kCompetingFlightFactor * competing_window_.get_bytes();
+    // The window is for the nearest receiver, whose acks end the rounds.
+    return kCompetingFlightFactor *
+           std::max(competing_window_.get_bytes(),
+                    competing_window_.get_rate() * to_seconds(round_trip_time));
   }
   const double seconds = to_seconds(2 * round_trip_time + 10ms);
   const double proven_window =
