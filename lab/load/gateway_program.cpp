@@ -87,6 +87,7 @@ void record_usage(const RunContext& context, GatewayTotals& totals, const StopWa
 }  // namespace
 
 Status run_gateways(const GatewayLaunch& launch, const StopWaiter& wait_for_stop) {
+  retain_freed_memory();
   const auto opened = RunContext::open(launch.common);
   if (!opened) {
     return opened.error();

@@ -9,6 +9,10 @@
 namespace pullwire::lab {
 namespace {
 
+/// Generating such a payload takes up to a millisecond, so several that are due close together
+/// are generated ahead.
+constexpr std::uint32_t kLargePayloadSize = 2_MiB;
+constexpr std::size_t kMaxLargePayloadCount = 4;
 /// How long after its scheduled end a pause may last.
 constexpr Duration kPauseMargin = 100ms;
 
@@ -80,7 +84,7 @@ void MessageFlow::resume_from(const OutboxContents& outbox) {
   stored_end_ = next_index_;
   if (is_restart_) {
     excused_until_ = context_->get_time();
-    next_payload_ = {};
+    payloads_.clear();
   }
 }
 
@@ -102,11 +106,13 @@ Result<Duration> MessageFlow::submit_due_messages(GatewayTransport& transport) {
     if (due > now) {
       return std::min(due, announce_due_messages(transport, now));
     }
-    prepare_payload(now);
+    if (payloads_.empty()) {
+      prepare_payload(now);
+    }
     // Recorded first, so that a kill cannot leave a transmitted message unrecorded.
     record.record_acceptance(now.count());
     const Status status =
-        transport.try_send(record.key.aggregator, record.key.index, next_payload_);
+        transport.try_send(record.key.aggregator, record.key.index, payloads_.front());
     if (!status) {
       record.accepted = false;
       is_blocked_ = true;
@@ -120,16 +126,19 @@ Result<Duration> MessageFlow::submit_due_messages(GatewayTransport& transport) {
     }
     record_lateness(due, now);
     await_outcome(next_index_);
-    next_payload_ = {};
+    payloads_.erase(payloads_.begin());
   }
   return Duration::max();
 }
 
 void MessageFlow::prepare_payload(Duration horizon) {
-  if (!next_payload_.owner && next_index_ < records_.size() &&
-      Duration(records_[next_index_].due_ns) <= horizon) {
-    const SendRecord& record = records_[next_index_];
-    next_payload_ = generate_payload(context_->get_scenario().seed, record.key, record.size);
+  const std::size_t index = next_index_ + payloads_.size();
+  if (index >= records_.size() || Duration(records_[index].due_ns) > horizon) {
+    return;
+  }
+  const SendRecord& record = records_[index];
+  if (payloads_.size() < (record.size >= kLargePayloadSize ? kMaxLargePayloadCount : 1)) {
+    payloads_.push_back(generate_payload(context_->get_scenario().seed, record.key, record.size));
   }
 }
 
@@ -176,7 +185,7 @@ void MessageFlow::abandon_doubtful_messages() {
       records_[end - 1].abandoned = true;
     }
     next_index_ = stored_end_ = doubtful_end_;
-    next_payload_ = {};
+    payloads_.clear();
     excused_until_ = context_->get_time();
   }
 }

@@ -21,7 +21,7 @@ class MessageFlow {
   void resume_from(const OutboxContents& outbox);
   /// Announces and submits what is due, and returns when to call again.
   Result<Duration> submit_due_messages(GatewayTransport& transport);
-  /// Generates the next payload if it is due by `horizon`.
+  /// Generates one more payload, if few are ready and its message is due by `horizon`.
   void prepare_payload(Duration horizon);
 
   void handle_connected();
@@ -54,8 +54,8 @@ class MessageFlow {
   std::size_t doubtful_end_ = 0;
   std::size_t announced_end_ = 0;
   std::size_t stored_end_ = 0;
-  /// The payload of `next_index_`, if it has an owner.
-  SharedPayload next_payload_;
+  /// For the messages from `next_index_` on.
+  std::vector<SharedPayload> payloads_;
 
   /// By index: the transport holds the message and has not reported its outcome.
   std::vector<bool> is_awaited_;

@@ -1,8 +1,12 @@
 #include "lab/load/process_usage.hpp"
 
+#include <malloc.h>
+
 #include <ctime>
 #include <fstream>
 #include <string>
+
+#include "pullwire/types.hpp"
 
 namespace pullwire::lab {
 namespace {
@@ -32,6 +36,11 @@ std::uint64_t read_rss_bytes() {
 // Unlike `ru_maxrss`, this does not include the parent's memory from before exec.
 std::uint64_t read_peak_rss_bytes() {
   return read_memory_field("VmHWM:");
+}
+
+void retain_freed_memory() {
+  mallopt(M_MMAP_THRESHOLD, 32_MiB);
+  mallopt(M_TRIM_THRESHOLD, 64_MiB);
 }
 
 }  // namespace pullwire::lab

@@ -1,9 +1,8 @@
-#include <malloc.h>
-
 #include <algorithm>
 #include <thread>
 
 #include "lab/load/identities.hpp"
+#include "lab/load/process_usage.hpp"
 #include "lab/peers/tcp_socket.hpp"
 #include "lab/peers/tcp_transport.hpp"
 #include "lab/peers/tcp_worker.hpp"
@@ -39,10 +38,7 @@ class TcpAggregator final : public AggregatorTransport {
 
 Result<std::unique_ptr<AggregatorTransport>> open_tcp_aggregator(AggregatorApplication& application,
                                                                  const AggregatorLaunch& launch) {
-  // Freed message buffers stay in the heap, so that large messages cause no page faults.
-  mallopt(M_MMAP_THRESHOLD, 32_MiB);
-  mallopt(M_TRIM_THRESHOLD, 64_MiB);
-
+  retain_freed_memory();
   auto credentials =
       application.get_context().load_credentials(get_aggregator_name(launch.aggregator));
   if (!credentials) {
