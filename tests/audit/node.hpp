@@ -28,8 +28,15 @@ inline std::atomic<bool> has_user_signal = false;
 inline void configure_signals() {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   std::signal(SIGXFSZ, SIG_IGN);
-  std::signal(SIGTERM, [](int /*number*/) { has_close_request = true; });
-  std::signal(SIGUSR1, [](int /*number*/) { has_user_signal = true; });
+  // ThreadSanitizer's std::signal omits SA_RESTART, and a write to the full journal pipe would
+  // fail.
+  struct sigaction action {};
+  action.sa_handler = [](int number) {
+    (number == SIGTERM ? has_close_request : has_user_signal) = true;
+  };
+  action.sa_flags = SA_RESTART;
+  ::sigaction(SIGTERM, &action, nullptr);
+  ::sigaction(SIGUSR1, &action, nullptr);
 }
 
 inline std::int64_t read_clock() {

@@ -63,6 +63,9 @@ class RestartTest : public testing::Test {
   void SetUp() override {
     start_receiver();
     start_sender();
+    // The sender dates the receiver's start from the attach reply, so a late reply flags the
+    // messages that were stored before it.
+    wait_until([this] { return sender_->get_statistics().connections.at(0).connected; });
   }
 
   TemporaryDirectory directory_;
