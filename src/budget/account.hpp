@@ -62,8 +62,9 @@ struct Account {
   /// standing credit, so that repair frames and a retransmission need no further round trip.
   std::uint64_t get_target_limit() const {
     constexpr std::uint64_t kLossReserve = 4'800;
-    return demand.target + std::max(standing_credit,
-                                    demand.target > demand.spent + kLossReserve ? kLossReserve : 0);
+    // The reserve mostly expires unused, which a congested link cannot afford.
+    const bool has_reserve = !is_congested && demand.target > demand.spent + kLossReserve;
+    return demand.target + std::max(standing_credit, has_reserve ? kLossReserve : 0);
   }
   /// Returns the conditional credit that it has spent and no grant has repaid.
   std::uint64_t get_overdraft() const {
