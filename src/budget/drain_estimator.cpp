@@ -30,8 +30,10 @@ constexpr double kMinDataFraction = 0.5;
 /// A gap shows about a round trip after the drop.
 constexpr Duration kLossDetectionTime = 200ms;
 
-/// The reply interval changes by this much per second, and leaves zero after 100 ms of overload.
-constexpr double kReplyIntervalSlope = 0.25;
+/// The reply interval rises by this much per second, and leaves zero after 100 ms of overload.
+constexpr double kReplyIntervalIncrease = 0.25;
+/// It falls by this much and by its own value per second. A faster fall restores the overload.
+constexpr double kMinReplyIntervalDecrease = 0.04;
 constexpr Duration kMinReplyInterval = -25ms;
 constexpr Duration kMaxReplyInterval = 500ms;
 /// Threads that spend more than this part of their time sending get a short interval at once.
@@ -140,8 +142,9 @@ void DrainEstimator::update_reply_interval(Duration elapsed, std::size_t session
   if (is_send_bound) {
     reply_interval_ = get_reply_interval();
   }
-  const Duration step = from_seconds(kReplyIntervalSlope * seconds);
-  reply_interval_ = std::clamp(target, reply_interval_ - step, reply_interval_ + step);
+  const double decrease = kMinReplyIntervalDecrease + to_seconds(get_reply_interval());
+  reply_interval_ = std::clamp(target, reply_interval_ - from_seconds(decrease * seconds),
+                               reply_interval_ + from_seconds(kReplyIntervalIncrease * seconds));
 }
 
 }  // namespace pullwire
