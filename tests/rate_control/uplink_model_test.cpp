@@ -15,8 +15,9 @@ TEST(UplinkModelTest, FindsAnUnknownRateAndKeepsTheQueueShort) {
     const auto& flow = bottleneck.add_flow<PullwireFlow>();
     bottleneck.run_for(3s);
     EXPECT_EQ(bottleneck.run_for(12s), 0);
-    EXPECT_GT(flow.megabits_per_second, 0.93 * megabits);
-    EXPECT_LT(flow.max_queue_delay, megabits == 1 ? 50ms : 20ms);
+    EXPECT_GT(flow.megabits_per_second, 0.98 * megabits);
+    // At 1 Mbit/s a packet takes 12 ms, and the delay includes its own transmission.
+    EXPECT_LT(flow.max_queue_delay, megabits == 1 ? 40ms : 15ms);
   }
 }
 
