@@ -149,7 +149,7 @@ bool CompetingWindow::test_for_random_loss(const UplinkRound& round, bool has_qu
     return false;
   }
   backed_off_packet_count_ += round.acked_count + round.lost_count;
-  if (round.lost_count == 0 || has_queue || is_shared()) {
+  if (round.lost_count == 0 || has_queue || is_shared() || overflow_.is_loss_excessive()) {
     return false;
   }
   overflow_.set_random_loss(round.lost_count / std::exchange(backed_off_packet_count_, 0));
@@ -158,7 +158,7 @@ bool CompetingWindow::test_for_random_loss(const UplinkRound& round, bool has_qu
 
 void CompetingWindow::back_off(const UplinkRound& round, bool has_queue) {
   // Without a queue, a burst overflowed a tiny buffer before the link was full.
-  if (is_bulk() && (has_queue || is_shared() || is_upper_bound_)) {
+  if (is_bulk() && (has_queue || is_shared() || is_upper_bound_ || overflow_.is_loss_excessive())) {
     if (!std::exchange(is_upper_bound_, true)) {
       // Until now the delay-based model may have sent more than the window.
       const Duration length = std::max(round.round_trip_time, round.end_time - round.start_time);

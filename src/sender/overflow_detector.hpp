@@ -41,6 +41,10 @@ class OverflowDetector {
     return lost_count_ > packet_count_ * (random_loss_ + excess) + kMinLossCount;
   }
 
+  /// Returns whether the recent loss is too high to be random. A buffer that has been full for
+  /// longer than the minimum delay is remembered shows no queue, but only this.
+  bool is_loss_excessive() const { return exceeds_random_loss(kMaxRandomLoss - random_loss_); }
+
   /// `loss` is the share of packets lost after a back-off, while there was no queue.
   void set_random_loss(double loss) {
     // Its sample is short, and the recent share may include an overflow.

@@ -42,6 +42,16 @@ INSTANTIATE_TEST_SUITE_P(Buffers, FairnessTest,
                                          "rtt_ms=30, buffer_ms=60, jitter_ms=4, loss=0.0001",
                                          "rtt_ms=60, buffer_ms=500"));
 
+TEST(CompetingWindowTest, ManySendersDoNotKeepAShallowBufferOverflowing) {
+  Bottleneck bottleneck("rtt_ms=20, mbit=50, buffer_ms=10");
+  for (int count = 0; count < 10; ++count) {
+    bottleneck.add_flow<PullwireFlow>();
+    bottleneck.run_for(700ms);
+  }
+  bottleneck.run_for(7s);
+  EXPECT_LT(bottleneck.run_for(15s), 0.2);
+}
+
 TEST(CompetingWindowTest, DrainsTheQueueWhenTheOtherFlowEnds) {
   Bottleneck bottleneck("rtt_ms=20, mbit=20, buffer_ms=80");
   const auto& flow = bottleneck.add_flow<PullwireFlow>();
