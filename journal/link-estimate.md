@@ -57,6 +57,8 @@ without a buffer never lets that rate through, so it is still found. The last tw
 two changes at the sender: one overflow no longer shrinks its bursts, and it reports a rate while all
 its paths have timed out.
 
+Delay without loss lowers the estimate only to 40% of the link; [tcp-fairness.md](tcp-fairness.md) says why.
+
 ## Known limits
 
 It takes samples from at least 16 changes of sender in an interval. With one or two senders the

@@ -40,7 +40,7 @@ The first model wins three rows by overflowing the buffer, which is what starved
    declared losses lagged, and took a buffer's overflow for a higher rate.
 4. **`LossClassifier`.** The loss just after a back-off is the random baseline. Only loss well above it
    lowers the rate, and only a recurrence shrinks the bursts (`QueueScale`).
-5. **`CompetingWindow`.** Every 2 to 4 s, and when the rate falls, the sender lets its queue empty. A
+5. **`CompetingWindow`**, since replaced ([tcp-fairness.md](tcp-fairness.md)). Every 2 to 4 s, and when the rate falls, the sender lets its queue empty. A
    delay that remains is another flow's, and a loss-based window then becomes a lower bound.
 
 Each part switched off by itself, in an intermediate version (ms / drops):
@@ -120,7 +120,8 @@ warm-up of 4 s. Goodput in Mbit/s, pullwire / TCP. The first model has one run, 
 | 20 ms, 50, 100 ms | BBR | 12 / 35 | 28 / 18, 33 / 14, 29 / 18 |
 | 60 ms, 20, 500 ms | BBR | 15 / 4 | 14 / 4, **16 / 2**, 13 / 5 |
 
-The bold cells are not solved. A buffer of a tenth of the round trip gives no delay signal, and a
+The bold cells were not solved by that version; [tcp-fairness.md](tcp-fairness.md) continues.
+ A buffer of a tenth of the round trip gives no delay signal, and a
 sender that tolerates 2% of random loss outlasts CUBIC there; lowering the rate by 15% or 30% on
 recurring overflow gave CUBIC 4 and 1 Mbit/s. BBR causes loss in every round trip on a buffer of one
 round trip, and the competing window yields to it.
