@@ -86,6 +86,11 @@ void Budget::close_account(AccountIndex index) {
   free_indexes_.push_back(index);
 }
 
+std::size_t Budget::count_accounts() const {
+  const std::scoped_lock lock(mutex_);
+  return accounts_.size() - free_indexes_.size();
+}
+
 BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport& report,
                              std::vector<Grant>& grants) {
   const std::scoped_lock lock(mutex_);

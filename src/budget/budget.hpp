@@ -67,6 +67,7 @@ class Budget {
   };
   Result<OpenedAccount> open_account(SessionId session_id);
   void close_account(AccountIndex index);
+  std::size_t count_accounts() const;
 
   /// Takes and empties `report`, runs the pacer and admission for all shards, and replaces
   /// `grants` with those for this shard.

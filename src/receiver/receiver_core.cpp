@@ -97,6 +97,10 @@ Status ReceiverCore::set_memory_budget(std::uint64_t memory_budget) {
   return status;
 }
 
+std::uint64_t ReceiverCore::count_sessions() const {
+  return budget_->count_accounts();
+}
+
 MemoryLedger& ReceiverCore::get_memory() {
   return budget_->get_memory();
 }

@@ -39,6 +39,7 @@ class ReceiverCore {
   DeliveryQueue& get_delivery_queue() { return delivery_queue_; }
   BufferArena& get_arena() { return *arena_; }
   MemoryLedger& get_memory();
+  std::uint64_t count_sessions() const;
 
   Status set_link_rate(std::uint64_t link_rate);
   Status set_memory_budget(std::uint64_t memory_budget);

@@ -134,8 +134,9 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
 }
 
 void ReceiverRuntime::queue_attach(HandshakeThread& thread, IncomingHandshake handshake) {
+  ++handshake_count_;
   resident_memory_.expect_usage(
-      std::min(max_prefault_size_, ++handshake_count_ * kPrefaultSizePerSender));
+      std::min(max_prefault_size_, (core_.count_sessions() + 1) * kPrefaultSizePerSender));
   const std::uint64_t handshake_id = handshake.handshake_id;
   const std::string& name = handshake.peer.name;
   Worker& worker = *attach_workers_[std::hash<std::string>()(name) % attach_workers_.size()];
