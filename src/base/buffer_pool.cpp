@@ -7,6 +7,8 @@ namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxSmallSize = 8 << 10;
+/// The arena's granularity would waste more of a buffer up to this size than a size class does.
+constexpr std::size_t kMaxTinySize = 2 << 10;
 constexpr std::size_t kMaxCachedBytes = 2 << 20;
 
 struct SizeClass {
@@ -24,11 +26,12 @@ SizeClass get_size_class(std::size_t size) {
 
 }  // namespace
 
-Buffer BufferPool::allocate_buffer(std::size_t size) {
+Buffer BufferPool::allocate_buffer(std::size_t size, bool is_memory_short) {
   const SizeClass size_class = get_size_class(size);
   Buffer buffer;
   buffer.size_ = size;
-  if (size > kMaxSmallSize) {
+  buffer.is_from_arena_ = size > (is_memory_short ? kMaxTinySize : kMaxSmallSize);
+  if (buffer.is_from_arena_) {
     buffer.storage_ = arena_->allocate_bytes(size);
   } else if (size_class.index < free_lists_.size() && !free_lists_[size_class.index].empty()) {
     buffer.storage_ = std::move(free_lists_[size_class.index].back());
@@ -42,7 +45,7 @@ Buffer BufferPool::allocate_buffer(std::size_t size) {
 
 void BufferPool::recycle_buffer(Buffer buffer) {
   const SizeClass size_class = get_size_class(buffer.size_);
-  if (!buffer.storage_ || buffer.size_ > kMaxSmallSize ||
+  if (!buffer.storage_ || buffer.is_from_arena_ ||
       cached_bytes_ + size_class.capacity > kMaxCachedBytes) {
     return;
   }

@@ -21,6 +21,7 @@ class Buffer {
   friend class BufferPool;
   std::shared_ptr<std::byte[]> storage_;
   std::size_t size_ = 0;
+  bool is_from_arena_ = false;
 };
 
 /// Free lists by size class for small buffers; large ones come from `arena`. Not thread-safe.
@@ -28,7 +29,9 @@ class BufferPool {
  public:
   explicit BufferPool(std::shared_ptr<BufferArena> arena) : arena_(std::move(arena)) {}
 
-  Buffer allocate_buffer(std::size_t size);
+  /// With `is_memory_short`, small buffers come from the arena too. That is slower, but the heap of
+  /// each thread would keep its largest size on top of a full arena.
+  Buffer allocate_buffer(std::size_t size, bool is_memory_short = false);
   void recycle_buffer(Buffer buffer);
 
  private:

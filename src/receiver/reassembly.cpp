@@ -51,7 +51,8 @@ void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size) {
   }
   std::unique_ptr<Delivery> delivery = std::move(spares.back());
   spares.pop_back();
-  delivery->payload = context_.buffer_pool.allocate_buffer(size);
+  delivery->payload =
+      context_.buffer_pool.allocate_buffer(size, !context_.budget_state.is_memory_open);
   PartialMessage contents(delivery->payload.get_bytes());
   recent_slot_ = slots_.emplace(sequence, Slot{std::move(delivery), std::move(contents)}).first;
   const std::uint64_t charge = get_memory_charge(size);
