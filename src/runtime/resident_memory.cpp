@@ -15,10 +15,9 @@ void ResidentMemory::expect_usage(std::uint64_t size) {
 
 bool ResidentMemory::needs_growth() const {
   const std::uint64_t limit = memory_.get_resident_limit();
-  const std::uint64_t likely_usage = std::min(
-      std::max(2 * memory_.get_reserved(), expected_usage_.load()), memory_.get_working_size());
   return limit < memory_.get_budget() &&
-         std::max(likely_usage, memory_.get_refused_usage()) > limit;
+         std::max({2 * memory_.get_reserved(), memory_.get_refused_usage(),
+                   expected_usage_.load()}) > limit;
 }
 
 void ResidentMemory::check_usage() {
