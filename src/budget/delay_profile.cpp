@@ -9,7 +9,8 @@ namespace pullwire {
 namespace {
 
 constexpr double kMinConditionalCredit = 2 * kBaseDatagramSize;
-constexpr double kMaxConditionalCredit = 512e3;
+/// Bounds what a sender releases at its full rate if a withdrawal comes late.
+constexpr double kMaxWaitingCredit = 512e3;
 /// The part of a sender's recent rate that needs no grant. In a burst it replaces the sender's
 /// ordinary traffic, of which the rest has been granted already.
 constexpr double kRecentRateFraction = 0.5;
@@ -22,7 +23,7 @@ double DelayProfile::get_early_weight(Duration round_trip_time) const {
       std::min(1.0, to_seconds(round_trip_time + 1us) / to_seconds(distant_round_trip_time + 1us));
   weight *= weight;
   weight *= weight;
-  return weight * weight;
+  return std::max(weight * weight, min_early_weight);
 }
 
 ConditionalOffer DelayProfile::make_offer(Duration round_trip_time, double path_rate,
@@ -31,14 +32,15 @@ ConditionalOffer DelayProfile::make_offer(Duration round_trip_time, double path_
   const Duration delay = withdrawal_time + round_trip_time / 2;
   const Duration gain = round_trip_time - delay;
   const double early_rate =
-      std::min(path_rate, std::max(distant_early_rate * get_early_weight(round_trip_time),
-                                   kRecentRateFraction * recent_rate));
-  const double credit = std::max(gain < detection_time / 3 ? 0 : path_rate * to_seconds(gain),
-                                 early_rate * to_seconds(round_trip_time));
+      std::min(path_rate, distant_early_rate * get_early_weight(round_trip_time) +
+                              kRecentRateFraction * recent_rate);
+  const double waiting_credit =
+      gain < detection_time / 3 ? 0 : std::min(kMaxWaitingCredit, path_rate * to_seconds(gain));
+  const double credit = std::max(waiting_credit, early_rate * to_seconds(round_trip_time));
   if (credit < kMinConditionalCredit) {
     return {};
   }
-  return {.credit = static_cast<std::uint64_t>(std::min(kMaxConditionalCredit, credit)),
+  return {.credit = static_cast<std::uint64_t>(credit),
           .delay = std::min(delay, kMaxRoundTripTime),
           .early_rate = static_cast<std::uint64_t>(early_rate)};
 }

@@ -23,8 +23,11 @@ struct DelayProfile {
   Duration withdrawal_time{};
   /// The round trip of the distant senders, which set the tail of the latency.
   Duration distant_round_trip_time{};
-  /// The early rate of a distant sender, in bytes per second.
+  /// The early rate of a distant sender, in bytes per second, unless its paths carry less.
   double distant_early_rate = 0;
+
+  /// The part of that rate which even the nearest sender gets.
+  double min_early_weight = 0;
 
   /// Returns a sender's early rate as a part of `distant_early_rate`.
   double get_early_weight(Duration round_trip_time) const;

@@ -70,11 +70,13 @@ double StandingPool::update_profile(std::vector<Member>& members, double link_ra
       profile_.detection_time * 9 / 10 + std::max(queue_time / 2, profile_.detection_time / 3);
   profile_.distant_round_trip_time = get_round_trip_time(kDistantQuantile * name_count);
 
+  // Among few senders, each one's messages are in the tail.
+  profile_.min_early_weight =
+      1 / std::max(1.0, name_count / kMinShareCount) / std::max(1.0, name_count / kMinShareCount);
   const BurstModel model(round_trip_times, profile_, link_rate);
   const double standing_bytes = buffer_bytes_ * kStandingFraction;
   const double share = model.find_standing_share(standing_bytes / kMinShareCount, standing_bytes);
-  profile_.distant_early_rate =
-      model.find_early_rate(link_rate / kMinShareCount, share, buffer_bytes_);
+  profile_.distant_early_rate = model.find_early_rate(link_rate, share, buffer_bytes_);
 
   return share;
 }

@@ -34,8 +34,9 @@ void RepairQueue::protect_message(Instant now, const SendQueue& queue, std::uint
                                   const RepairConditions& conditions) {
   const OutgoingMessage& message = queue.get_message(sequence);
   allowance_bytes_ = std::min(kMaxAllowanceBytes, allowance_bytes_ + kMaxOverhead * message.size);
+  // A timeout takes over a round trip, and the retransmission usually a slower path.
   if (!conditions.may_need_repair() || message.size == 0 ||
-      now - message.submit_time + 2 * conditions.round_trip_time < conditions.latency_target) {
+      now - message.submit_time + 5 * conditions.round_trip_time / 2 < conditions.latency_target) {
     return;
   }
   const std::uint64_t stride = message.max_fragment_size;
