@@ -4,8 +4,9 @@ namespace pullwire {
 
 ResidentMemory::ResidentMemory(BufferArena& arena, MemoryLedger& memory,
                                std::uint64_t max_message_size)
-    : arena_(arena), memory_(memory), untouched_allowance_(8_MiB + 3 * max_message_size) {
-  memory_.set_resident_limit(untouched_allowance_);
+    : arena_(arena), memory_(memory) {
+  // A small load never waits for touched pages.
+  memory_.set_resident_limit(8_MiB + 3 * max_message_size);
 }
 
 void ResidentMemory::expect_usage(std::uint64_t size) {
@@ -27,9 +28,7 @@ void ResidentMemory::check_usage() {
 }
 
 void ResidentMemory::grow_limit() {
-  const auto get_usable_bytes = [&] {
-    return untouched_allowance_ + memory_.get_reserved() + arena_.get_free_size();
-  };
+  const auto get_usable_bytes = [&] { return memory_.get_reserved() + arena_.get_free_size(); };
   // Small messages take no space in the arena, so its free space may already allow more.
   const std::uint64_t limit = memory_.get_resident_limit();
   if (get_usable_bytes() < std::min(limit + limit / 8, memory_.get_budget())) {

@@ -27,8 +27,7 @@ class ResidentMemory {
 
   BufferArena& arena_;
   MemoryLedger& memory_;
-  /// What may be admitted beyond the touched pages, so that a small load never waits.
-  const std::uint64_t untouched_allowance_;
+
   std::atomic<std::uint64_t> expected_usage_ = 0;
   std::atomic<bool> is_growing_ = false;
   Worker worker_{"pullwire-memory"};
