@@ -12,6 +12,12 @@ constexpr Duration kTargetBacklog = 250ms;
 
 }  // namespace
 
+std::uint64_t MemoryLedger::get_complete_bytes() const {
+  // The three counters change independently.
+  const std::uint64_t bytes = reserved_ + queued_bytes_;
+  return bytes - std::min<std::uint64_t>(bytes, unfetched_bytes_);
+}
+
 bool MemoryLedger::has_spare_memory() const {
   return !is_paused_ && !is_lagging_ &&
          reserved_ + max_charge_ < std::min(get_working_size(), resident_limit_.load());

@@ -36,6 +36,8 @@ class MemoryLedger {
   /// Returns the total that the latest reservation refused by the resident limit needed.
   std::uint64_t get_refused_usage() const { return refused_usage_; }
   std::uint64_t get_reserved() const { return reserved_; }
+  /// Returns the part of `get_reserved` that is queued or held by the application.
+  std::uint64_t get_complete_bytes() const;
   /// Returns the maximum of `get_reserved` since the previous call.
   std::uint64_t take_peak() { return peak_.exchange(reserved_); }
   /// Returns the bound on one sender name's incomplete messages.

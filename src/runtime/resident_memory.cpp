@@ -28,8 +28,12 @@ void ResidentMemory::check_usage() {
 }
 
 void ResidentMemory::grow_limit() {
-  const auto get_usable_bytes = [&] { return memory_.get_reserved() + arena_.get_free_size(); };
-  // Small messages take no space in the arena, so its free space may already allow more.
+  // Small messages take no space in the arena, so its free space may already allow more. An
+  // incomplete message may not have taken its space yet.
+  const auto get_usable_bytes = [&] {
+    return std::max(arena_.get_mapped_size(),
+                    memory_.get_complete_bytes() + arena_.get_free_size());
+  };
   const std::uint64_t limit = memory_.get_resident_limit();
   if (get_usable_bytes() < std::min(limit + limit / 8, memory_.get_budget())) {
     arena_.add_resident_region();
