@@ -17,6 +17,8 @@ constexpr std::size_t kMinShareCount = 8;
 /// A burst is evident once this part of the senders, and at least this many, were heard.
 constexpr double kDetectionFraction = 0.05;
 constexpr double kMinDetectionCount = 24;
+/// How late busy hosts may start their part of a burst, or send the withdrawals.
+constexpr Duration kHostDelay = 4500us;
 /// Less credit than this carries no full packet, so no change within it is worth a control packet.
 constexpr std::uint64_t kMinAdjustedCredit = kBaseDatagramSize;
 
@@ -65,9 +67,9 @@ double StandingPool::update_profile(std::vector<Member>& members, double link_ra
   };
   profile_.detection_time =
       get_round_trip_time(std::max(kMinDetectionCount, kDetectionFraction * name_count)) / 2;
-  // The ingress queue delays the evidence of a burst.
+  // A deep queue delays the evidence of a burst; a shallow one cannot absorb a late withdrawal.
   profile_.withdrawal_time =
-      profile_.detection_time * 9 / 10 + std::max(queue_time / 2, profile_.detection_time / 3);
+      profile_.detection_time * 9 / 10 + std::max(queue_time / 2, kHostDelay - queue_time);
   profile_.distant_round_trip_time = get_round_trip_time(kDistantQuantile * name_count);
 
   // Among few senders, each one's messages are in the tail.
