@@ -74,16 +74,7 @@ void PullPacer::set_schedule_time(AccountIndex index, Instant time) {
 
 void PullPacer::update_demand(Instant now, AccountIndex index, const Demand& demand) {
   Account& account = accounts_[index];
-  // Earlier grants will be spent at the new rate, so they must not delay the next one.
-  const double speedup = std::max(kMinRate, demand.rate) / std::max(kMinRate, account.demand.rate);
-  const Instant earliest_arrival = now + demand.round_trip_time;
-  if (speedup > 1.5 && account.arrival_end_time > earliest_arrival) {
-    account.arrival_end_time =
-        earliest_arrival +
-        from_seconds(to_seconds(account.arrival_end_time - earliest_arrival) / speedup);
-    account.schedule_time = kNever;
-  }
-  // Nor must a grant under a rate cap that has been lifted or raised.
+  // A grant under a rate cap that has been lifted or raised must not delay the next one.
   if (const double old_cap = account.demand.rate_cap;
       old_cap != 0 && (demand.rate_cap == 0 || demand.rate_cap > old_cap) &&
       account.fair_time > now) {
@@ -92,6 +83,14 @@ void PullPacer::update_demand(Instant now, AccountIndex index, const Demand& dem
     account.schedule_time = kNever;
   }
   account.demand = demand;
+  // Nor must grants that have expired, or are spent faster than they were reserved.
+  const Instant latest_arrival = now + demand.round_trip_time +
+                                 from_seconds(static_cast<double>(account.get_held_credit()) /
+                                              std::max(kMinRate, std::min(demand.rate, capacity_)));
+  if (account.arrival_end_time > latest_arrival) {
+    account.arrival_end_time = latest_arrival;
+    account.schedule_time = kNever;
+  }
   schedule_account(now, index);
 }
 
