@@ -49,6 +49,15 @@ for wait in (receiver.receive, sender.poll_completions, sender.flush):
     threading.Thread(target=wait, daemon=True).start()
 """
         self.run_program(sys.executable, "-c", PRELUDE + script)
+        # This destructor runs during finalization, and outlasts the threads' current waits.
+        script += """
+import sys, time
+class SlowExit:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.3)
+sys.modules["slow_exit"] = SlowExit()
+"""
+        self.run_program(sys.executable, "-c", PRELUDE + script)
 
     def test_examples_exchange_lines(self) -> None:
         examples = SOURCE_DIRECTORY / "examples/python"

@@ -80,6 +80,16 @@ Duration convert_timeout(Timeout timeout) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(*timeout));
 }
 
+GilRelease::~GilRelease() {
+  try {
+    PyEval_RestoreThread(state_);
+  } catch (...) {
+    while (true) {
+      ::pause();
+    }
+  }
+}
+
 void check_signals() {
   if (PyErr_CheckSignals() != 0) {
     throw py::error_already_set();

@@ -38,27 +38,24 @@ T get_value(Result<T> result) {
   return *std::move(result);
 }
 
-/// Calls `function` with the GIL released. Unlike py::gil_scoped_release it takes the GIL back
-/// outside a destructor, because that ends a daemon thread by unwinding at interpreter exit.
+/// Releases the GIL for its lifetime. At interpreter exit, Python ends a daemon thread that asks
+/// for the GIL by unwinding it, which would release Python objects without the GIL. Unlike
+/// py::gil_scoped_release, this blocks such a thread until the process ends.
+class GilRelease {
+ public:
+  GilRelease() = default;
+  GilRelease(const GilRelease&) = delete;
+  GilRelease& operator=(const GilRelease&) = delete;
+  ~GilRelease();
+
+ private:
+  PyThreadState* state_ = PyEval_SaveThread();
+};
+
 template <typename Function>
 auto call_without_gil(Function&& function) {
-  if constexpr (std::is_void_v<decltype(function())>) {
-    call_without_gil([&] { return function(), true; });
-  } else {
-    std::optional<decltype(function())> result;
-    std::exception_ptr exception;
-    PyThreadState* state = PyEval_SaveThread();
-    try {
-      result.emplace(function());
-    } catch (...) {
-      exception = std::current_exception();
-    }
-    PyEval_RestoreThread(state);
-    if (exception) {
-      std::rethrow_exception(exception);
-    }
-    return std::move(*result);
-  }
+  const GilRelease release;
+  return function();
 }
 
 /// Python runs signal handlers between waits of at most this length.
@@ -100,11 +97,11 @@ void run_interruptibly(std::function<Status()> call);
 template <typename Endpoint>
 std::shared_ptr<Endpoint> share_endpoint(Endpoint endpoint) {
   return {new Endpoint(std::move(endpoint)), [](Endpoint* pointer) {
-            PyThreadState* state = PyGILState_Check() != 0 ? PyEval_SaveThread() : nullptr;
-            delete pointer;
-            if (state != nullptr) {
-              PyEval_RestoreThread(state);
+            std::optional<GilRelease> release;
+            if (PyGILState_Check() != 0) {
+              release.emplace();
             }
+            delete pointer;
           }};
 }
 
