@@ -279,12 +279,15 @@ class Checker:
 
     def check_release_order(self, aggregator: Process, tag: int) -> None:
         message = self.messages[tag]
+        # With a shared store, a receipt from a transaction or a standby may settle it instead.
+        if self.mode in SHARED_MODES:
+            aggregator.released_tags = {
+                each for each in aggregator.released_tags if not self.messages[each].verdicts
+            }
         for released_tag in aggregator.released_tags:
             released = self.messages[released_tag]
-            # With a shared store, a receipt from a transaction or a standby may settle it instead.
-            is_settled = released.verdicts and self.mode in SHARED_MODES
             is_earlier = released.submitter is message.submitter and released_tag < tag
-            may_overtake = is_settled or not is_earlier or not message.is_ordered
+            may_overtake = not is_earlier or not message.is_ordered
             self.require(may_overtake, "P4 release_order", (released_tag, tag))
 
     def end_hold(self, record: Record) -> tuple[Process, int]:

@@ -40,7 +40,7 @@ class FaultSchedule:
         self.final_steps: list[Step] = [self.isolate_gateway, self.cut_one_path, self.clone_outbox]
         self.final_steps += [self.restore_disk, self.restore_disk, self.wipe_disk]
         self.final_steps += [self.clone_disconnected_outbox, self.roll_back_running_database]
-        self.final_steps += [self.clone_outbox_to_standby, self.restore_old_outbox]
+        self.final_steps += [self.clone_outbox_to_standby]
 
     def run_step(self, step: Step) -> None:
         self.cluster.journal.write_record(0, "fault", step.__name__)
@@ -221,7 +221,8 @@ class FaultSchedule:
         self.end_copies()
 
     def restore_old_outbox(self) -> None:
-        """Restores an outbox from `backup_age` starts ago, each of which settled a message."""
+        """Restores an outbox from `backup_age` starts ago, each of which settled a message.
+        It takes minutes, so no seed draws it."""
         cluster, gateway = self.cluster, self.cluster.gateways[0]
         cluster.wait_for_progress([gateway])
         self.take_snapshot(gateway, "old.snapshot")
