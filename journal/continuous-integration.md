@@ -24,3 +24,23 @@ elsewhere. It was left as it is.
 
 The hostile-sender tests are the slowest C++ tests under ASan. One of the nine compared the idle sender
 with itself, could not fail, and was removed.
+
+## The linters beside the other steps
+
+A later cold run took 893 s. The test steps leave most CPUs idle behind their slowest cases, so
+`.ci/run` now starts `make lint` at the lowest priority at once and collects it last. Running the three
+builds' tests at the same time as well would have loaded the tests that use real time, and was not
+tried. Each isolation test was split by session count, which halves the slowest test.
+
+## Looking for flaky tests
+
+The 208 tests of the programs that use sockets, threads or processes ran in a loop on 8-core machines,
+in release, ASan and TSan: once with 48 tests at a time, and once as four runs of 4 tests on 2 cores
+each. Reading the tests had found none of these.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| `ChunkSchedulerTest`, two cases | See `peers.md`. | The peer; the test server. |
+| `audit.test_faults` under TSan: two programs aborted without output | Both had just been sent SIGUSR1. TSan's `signal` omits `SA_RESTART`, and the only silent abort is a failed write to the journal pipe. Inferred, not reproduced. | `sigaction`. |
+| Three `RestartTest` cases: a first hand-over was flagged | The sender dates the receiver's start from the attach reply. A late reply makes a message seem older than the receiver, and such a message is flagged, as documented. | The fixture waits for the connection. |
+| `python.test_process` under UBSan | A daemon thread's wait ended during interpreter finalization, and Python unwound it through pybind11. That also released Python objects without the GIL. | The binding blocks such a thread. The test now forces the case. |

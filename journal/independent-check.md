@@ -149,3 +149,36 @@ not run again. These corrections to the audit's own checker have had no second r
 
 Two changes to memory admission followed. On `a508cf7`, the last change to the library, seeds 400 to 431
 (1,098,467 messages) passed with the same checker.
+
+## Second reading
+
+By a model that wrote neither the audit nor the library's protocol.
+
+**The four corrections are sound.**
+
+| Correction | Verdict |
+| --- | --- |
+| A running receiver may store a verdict after a rollback | Right. It exempts only messages that had no outcome at the rollback, for which no report is promised. |
+| libpq's notices are silenced | Right. It concerns the audit's own connection; any other stray output still fails a run. |
+| `unknown` after `receipts_lost` and a recovery (seed 72) | Allowed by `guarantees.md`, but it trusted the library's own report. See the second gap. |
+| Acknowledged ranges count as stored (seed 251) | Right. It waives only a second report of the same loss. |
+
+**Gaps, now closed.** Each of the first two has a new edit in `test_checker.py`.
+
+1. Once an outbox had been copied, any settled message of its name could end as `unknown` for the rest
+   of the run. `guarantees.md` promises the original outcome. `unknown` now needs an erased receipt, more
+   than 128 later rejections in the stream, or more than 1,024 starts.
+2. After any rollback, any range could be reported as lost, which would then have excused `unknown`.
+   Every reported message must now be one whose receipt a rollback may have erased.
+3. A library that flagged every hand-over would have passed. The short runs now require unflagged ones.
+   The list of reasons for flagging a first hand-over is still not checked.
+4. No step made two copies of an outbox reach different receivers of one store; that happened only by
+   chance. `clone_outbox_to_standby` does. On 2166236, before repeats were flagged by the store's
+   ownership, it fails 3 of the 4 seeds with a standby (`unflagged_repeat`); afterwards 0 of 8 seeds.
+5. No run restarted a gateway often enough to evict a stream. `restore_old_outbox` does, with
+   `--final-step restore_old_outbox --backup-age 1100`. At 70 starts it did not reproduce the old limit of 64
+   on 2166236 (two runs), so that age proves nothing about eviction.
+
+Still not checked, as listed above: P6, power loss, SQLite, `settled_tags`, and two clauses of P4 and P8.
+A clone with a shared store is still exempt from `repeat_after_outcome`, which is right: P3 asks only
+that such a repeat be flagged and take effect once, and both are checked.

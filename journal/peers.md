@@ -86,3 +86,49 @@ With the emulator at nice -20 and other work on the machine, the aggregator was 
 emulator stayed on time. The runs counted as valid, and gave p99 331 for `tcp-bbr` and 108, 133 and 4,130 for
 `tcp-striped` (reinjecting after 1.25, 1.5 and 2 round trips). With the same priority for every process
 of the run, `tcp-bbr` gave 177 and the last two 91 and 95. Nothing checks the aggregator's wait for a CPU.
+
+## A stalled subflow that looked healthy
+
+`ReinjectsTheChunksOfAStalledSubflow` hung once in CI. It passed 400 runs of 400 at a load average of
+100, and failed about 15% of them at 250. A dump at the deadline showed subflows that were full, tracked
+no chunk and were not stalled. A subflow remembered only its first overdue chunk. When TCP acknowledged
+that one late, the stall ended, although later chunks were overdue too; the scheduler then preferred
+that subflow for their reinjection and waited for ever. It now keeps every overdue chunk: 0 failures in
+500 runs under similar load. The test was right and is unchanged.
+
+## Restarts
+
+The TCP aggregator "never recovered" from a restart in `fleet-scale.md`. Its ordered reassembly
+started at message 0 of each gateway, which had long been acknowledged; everything else piled up behind
+it. Options:
+
+- A hello per connection with the first pending index. Acks come out of order, and an old aggregator's
+  last ones can arrive after the hello, so the list of gaps would have to be updated. Not built.
+- Chosen: each chunk names the run of messages just before its own that will not come, as of when it is
+  written, and whether it was on a connection that failed. That is 8 bytes per chunk, and it covers a
+  restarted gateway too. Keep-alives find an aggregator that rebooted without a reset; that case was
+  not tested.
+
+`peak.toml` at 20,000 messages/s with the aggregator down for 2 s: no violation, and 99% of gateways had
+a confirmation after 1,082 ms (`tcp-bbr`) and 2,402 ms (`tcp-striped`). Both runs were invalid.
+
+The longer header broke the test server, whose buffer was a whole number of headers and now 16 bytes
+short of a record. I ran that test once before pushing; it failed in about half of the repeated runs.
+
+## Bounding partial messages
+
+I had thought that TCP cannot bound them without a deadlock. It can nearly: a worker that is short of
+memory stops reading from gateways that have no partial message, and always reads the others. With
+`tcp-striped` on `incast` dilated 5 times, where 6 violations had been, there is none in two runs, and
+the peak is 147 and 167 MiB of 256. The data waits in the kernel instead, which no figure counts. Both
+runs were invalid (emulator late); the second 1 MiB burst took 1,518 and 936 ms.
+
+## `mptcp` beside pullwire
+
+| Set-up, 26 CPUs of the shared machine | Result |
+| --- | --- |
+| Undilated, seeds 1 and 2 | Invalid: the emulator was 0.5 to 1 s late. p50 7.7 and 5.7 s, with messages unconfirmed after 30 s. pullwire's runs in between were invalid too (p99 769 and 636; the host took 9 and 30 s of CPU). |
+| Dilated 2 times, 5 shards | Invalid: 10 ms late. p99 450; one connection had 24 messages unconfirmed after 5 s. |
+| Dilated 3 times, 6 shards, seeds 1 to 3 (commit 5401601) | All valid. p99 462, 442 and 416 against pullwire's 59.0, 60.9 and 60.9: ratios of 0.13 to 0.15. |
+
+The dilated figures agree with the undilated reference of 436.

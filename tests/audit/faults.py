@@ -27,7 +27,7 @@ IMPAIRMENTS = (
 
 
 class FaultSchedule:
-    def __init__(self, cluster: Cluster, max_wait: float, backup_age: int = 70) -> None:
+    def __init__(self, cluster: Cluster, max_wait: float, backup_age: int = 1100) -> None:
         """`max_wait` is the longest time between two faults, in seconds. `backup_age` is the number
         of starts after which `restore_old_outbox` restores its snapshot."""
         self.cluster, self.max_wait, self.backup_age = cluster, max_wait, backup_age

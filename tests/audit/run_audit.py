@@ -48,7 +48,7 @@ def main() -> int:
     parser.add_argument("--episodes", type=int, default=10)
     parser.add_argument("--max-wait", type=float, default=2.0, help="seconds between faults")
     parser.add_argument("--final-step", help="a method of FaultSchedule that ends every episode")
-    parser.add_argument("--backup-age", type=int, default=70, help="for restore_old_outbox")
+    parser.add_argument("--backup-age", type=int, default=1100, help="for restore_old_outbox")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     run = functools.partial(run_seed, options=options)
