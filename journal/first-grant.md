@@ -2,7 +2,7 @@
 
 Problem: with safe standing credit, p99 on `peak` was 81.5 ms; with unlimited standing credit it was
 55.3 ms and bursts were ruinous. The goal was 55 ms with bursts that drop nothing. **That goal was
-missed: the safe default reaches about 64 ms in simulation.**
+missed: the safe default reaches about 64 ms in simulation.** `early-rate.md` continues from there.
 
 All figures here are simulated (`pullwire-lab simulate`, `peak.toml` for 9 s, seed 1) unless stated.
 Commit `7d2335f` has each mechanism behind an environment switch, which a later commit removed.

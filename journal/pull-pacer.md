@@ -59,3 +59,21 @@ provides fairness.
   under dilation, so its data arrives later than booked. The pacer now leaves up to 40% of the link free while
   many accounts are new: no drop on four seeds, and 94 instead of 1,453 with a 512 KiB buffer. The cold burst
   takes 30 to 70 ms longer.
+
+## Reserving the first free time instead of refusing (failed)
+
+Refusals need the priority by nearness and the decaying overcommitment. Commit `2603c00` removes both: a grant
+takes the first time at which it fits, and is released one round trip earlier. It is reverted. Seed 2:
+
+| Variant | 48,000/s: p99, hubs' p99, drops | `incast`: drops | 512 KiB: drops |
+| --- | --- | --- | --- |
+| Refusing (kept) | 82, 139 ms, 0.003% | 0.096% | 0.13% |
+| First free time, as far ahead as a distant sender | 73, 68 ms, 0.37% | 1.0% | 1.4% |
+| The same, one waiting grant per account | 98, 198 ms, 0.034% | 0.49% | |
+
+It is fair to near senders, as hoped. But their refused grants had been the pacer's only quick correction:
+once they too are booked 30 ms ahead, nothing can answer a queue that the model did not predict. That is my
+explanation; I did not isolate it. (The 0.096% of the kept pacer was a fault fixed in `early-rate.md`.)
+
+A near sender could still starve behind distant senders' *top-ups*, whose priority aged like that of a backlog.
+My first fix, ageing every refused grant further, only raised theirs too. Top-ups no longer age.

@@ -47,3 +47,12 @@ what the application holds counts too, and the limit lifts if it stops settling,
 
 During seed 3 the machine was disturbed: the runs right after it were invalid for TCP as well. A receiver that is
 short of CPU fills its budget with partial messages, which this limit does not cover.
+
+## The limit ran ahead of the touched pages
+
+`incast` still dropped thousands of packets at the sockets in some runs. Timing each round of the I/O threads
+showed reads of 8 to 33 ms just after a burst began, in the second burst too, while RSS jumped by 64 MiB. Two
+causes: the allowance of 20 MiB of untouched memory stayed on top of the limit for ever, and a scheduled
+reservation, which has no buffer yet, was counted both as reserved and as free space. Three bursts behind a
+512 KiB buffer, one run each on a busy machine: 22,382 socket drops before, 7,733 without the allowance, and
+1,865 with both fixed.

@@ -32,3 +32,13 @@ default.
   and 1% gave 62.0 at 1.068 (measured before the safety fixes in `first-grant.md`). It is 0.7%.
 - **Not under backlog.** At first every message in a congested link's backlog was past the target and got
   repair: `peak-bursts` sent 1.105 and drained more slowly. Now only a sender's last message does: 1.072.
+
+## Later changes
+
+- **The last block first.** Five of 600 senders finished an `incast` burst 40 to 70 ms late. Their traces
+  showed one lost packet near the end, no repair for it, and no credit left to resend it. The rows were
+  queued from the first block on, so those of the last block were the ones dropped when credit ran out.
+  Reversing the order took the second burst from 840 and 823 ms (seeds 2, 3) to 769 and 765. A larger credit
+  reserve instead cost 10 to 30 ms, because the calendar books it.
+- **A retransmission counts as 1.5 round trips**, not 1: a timeout takes longer than one, and the copy usually
+  takes a slower path. p99 fell by 0.4 ms for 0.5% more bytes.

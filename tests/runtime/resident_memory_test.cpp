@@ -24,8 +24,13 @@ TEST(ResidentMemoryTest, RefusedReservationSucceedsOnceItsPagesAreTouched) {
   while (!memory.try_reserve_scheduled(60_MiB)) {
     std::this_thread::sleep_for(1ms);
   }
+  resident_memory.check_usage();
+  while (memory.get_resident_limit() < 120_MiB) {
+    std::this_thread::sleep_for(1ms);
+  }
   resident_memory.stop();
-  EXPECT_GE(arena.get_mapped_size(), 48_MiB);
+  // The reservation has no buffer yet, and must not count on top of the free space.
+  EXPECT_LE(memory.get_resident_limit(), arena.get_mapped_size());
 }
 
 }  // namespace
