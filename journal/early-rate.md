@@ -50,7 +50,7 @@ The model's one free constant is the ordinary load that it assumes. Drops of one
 | 0.73 | | | 32 |
 | 0.77, and 0.9 of the buffer | 60.2 | 0 | |
 
-It is 0.7. Those two are the worst of seven seeds; the others dropped nothing. In seed 4 ordinary traffic
+It is 0.7. Each column is the worst of four seeds; the others dropped nothing. In seed 4 ordinary traffic
 had the link full when the burst came, and the inflow stayed at 1.3 times the link for 20 ms.
 
 With three senders on long, fast paths (`few-fast.toml`) every message had waited a whole round trip. Adding
