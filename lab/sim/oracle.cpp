@@ -362,11 +362,6 @@ void Oracle::record_outbox_clone(std::uint32_t sender) {
 
 void Oracle::record_receiver_stop(ReceiverProcess process, StopCause cause) {
   const auto aggregator = static_cast<std::uint32_t>(process.host % aggregators_.size());
-  for (Sender& sender : senders_) {
-    // The process may have stored its catch-up and died before its reply got through.
-    Connection& connection = sender.connections[aggregator];
-    connection.expects_receipts_lost &= connection.receiver_expects_receipts_lost;
-  }
   if (!has_durable_receipts_) {
     record_receipt_loss(aggregator);
     return;

@@ -108,8 +108,11 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
   return comparison;
 }
 
-void restore_lost_ranges(SenderRecord& sender, ReceiptWriter& writer) {
+void restore_lost_ranges(SenderRecord& sender, ReceiptWriter& writer, bool is_store_durable) {
   for (auto& [id, stream] : sender.streams) {
+    if (is_store_durable && !stream.unreported.empty()) {
+      continue;
+    }
     for (const Interval& range : std::exchange(stream.unrestored, {})) {
       writer.add_receipt(stream, stream.make_receipt(range, Verdict::forgotten));
     }

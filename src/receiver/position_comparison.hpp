@@ -22,7 +22,8 @@ struct PositionComparison {
 PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& request,
                                      const SenderReceipts& stored);
 
-/// Queues receipts that mark the unrestored ranges as settled with a forgotten verdict.
-void restore_lost_ranges(SenderRecord& sender, ReceiptWriter& writer);
+/// Queues receipts that mark the unrestored ranges as settled with a forgotten verdict. They hide
+/// the loss from the next receiver of a durable store, so there they wait until the sender knows.
+void restore_lost_ranges(SenderRecord& sender, ReceiptWriter& writer, bool is_store_durable);
 
 }  // namespace pullwire

@@ -5,6 +5,7 @@
 
 #include "base/prefetch.hpp"
 #include "path/packet_builder.hpp"
+#include "receiver/position_comparison.hpp"
 
 namespace pullwire {
 namespace {
@@ -233,6 +234,9 @@ Status ReceiverSession::handle_status(Instant now, const StatusFrame& status) {
     // The sender has the attach reply, and with it the news of lost receipts.
     for (const SessionStream& stream : reassembly_.get_streams()) {
       stream.record->unreported.clear();
+    }
+    if (!sender_.is_held) {
+      restore_lost_ranges(sender_, context_.receipt_writer, true);
     }
   }
   status_ = status;

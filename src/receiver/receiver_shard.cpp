@@ -309,7 +309,7 @@ void ReceiverShard::acknowledge_lost_receipts(Instant now, const std::string& se
     SenderRecord& sender = *found->second;
     sender.is_held = false;
     sender.active_time = now;
-    restore_lost_ranges(sender, context_->receipt_writer);
+    restore_lost_ranges(sender, context_->receipt_writer, is_store_durable_);
     for (ReceiverSession* session : sender.sessions) {
       session->mark_changed();
     }

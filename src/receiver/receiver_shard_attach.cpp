@@ -228,7 +228,7 @@ void ReceiverShard::report_comparison(SenderRecord& sender, const AttachRequest&
     // An in-memory store is expected to be empty after a restart.
     sender.is_held = is_store_durable_;
     if (!sender.is_held) {
-      restore_lost_ranges(sender, context_->receipt_writer);
+      restore_lost_ranges(sender, context_->receipt_writer, is_store_durable_);
     }
   }
   for (const SessionStream& stream : comparison.streams) {

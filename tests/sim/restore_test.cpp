@@ -53,6 +53,25 @@ TEST_F(RestoreTest, SenderWaitsUntilLostReceiptsAreAcknowledged) {
   expect_all_delivered_once(3s);
 }
 
+TEST_F(RestoreTest, SenderThatMissedTheReplyStillHearsOfLostReceipts) {
+  start_world();
+  deliver_messages(5);
+  world_->restore_receipts(0, {});
+  world_->start_receiver(0);
+  send_messages(0, 1, 2_KiB);
+  get_receiver().access_behavior().lost_receipts_delay = 0s;
+  while (get_receiver().get_event_count(EventKind::receipts_lost) == 0) {
+    world_->run_for(10us);
+  }
+  world_->kill_sender(0);
+  world_->run_for(100ms);
+  world_->kill_receiver(0);
+  world_->start_receiver(0);
+  world_->start_sender(0);
+  expect_all_delivered_once(3s);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
+}
+
 TEST_F(RestoreTest, OldStoreDoesNotMakeTheOutboxLookOld) {
   start_world();
   deliver_messages(1);
