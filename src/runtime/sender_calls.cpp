@@ -14,7 +14,7 @@ Error make_closed_error() {
 }  // namespace
 
 Status SenderRuntime::update_if_open(const std::function<Status(Instant)>& change) {
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   if (state_ != State::open) {
     return make_closed_error();
   }
@@ -28,7 +28,7 @@ Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) {
   if (!parsed) {
     return parsed.error();
   }
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   if (state_ != State::open) {
     return make_closed_error();
   }
@@ -49,7 +49,7 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
                                               const SendOptions& options,
                                               std::optional<Duration> timeout) {
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   if (const auto* bytes = std::get_if<std::span<const std::byte>>(&payload)) {
     if (const Status status = wait_for_capacity(lock, connection_index, bytes->size(), deadline);
         !status) {
@@ -57,7 +57,7 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
     }
     lock.unlock();
     payload = payload_pool_.copy_payload(*bytes);
-    lock = acquire_lock();
+    lock.lock();
   }
   auto& shared = std::get<SharedPayload>(payload);
   if (const Status status =
@@ -98,7 +98,7 @@ Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uin
   const auto is_stored = [&] {
     return core_.get_progress(connection_index).stored_sequence > sequence;
   };
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   progress_condition_.wait(lock, [&] { return is_stored() || state_ >= State::closed; });
   if (!is_stored()) {
     return Error{ErrorCode::closed, "the sender was closed before the outbox stored the message"};
@@ -116,7 +116,7 @@ void SenderRuntime::announce_message(std::uint32_t connection_index, std::uint64
 }
 
 void SenderRuntime::acknowledge_outcome(std::uint32_t connection_index, std::uint64_t sequence) {
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   if (state_ == State::shut_down) {
     return;
   }
@@ -135,7 +135,7 @@ void SenderRuntime::acknowledge_outcome(std::uint32_t connection_index, std::uin
 Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Duration timeout,
                             bool is_closing) {
   const Instant deadline = make_deadline(timeout);
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   std::vector<std::pair<std::uint32_t, std::uint64_t>> targets;
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     if (connection_index.value_or(index) == index) {
@@ -160,7 +160,7 @@ Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Durat
 
 std::vector<Completion::Data> SenderRuntime::wait_for_completions(Duration timeout) {
   const Instant deadline = make_deadline(timeout);
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   while (!has_output() && read_clock() < deadline) {
     if (is_application_polling_ || is_io_thread_busy_ || !poller_.supports_application_wait()) {
       output_condition_.wait_until(lock, deadline);
@@ -177,13 +177,13 @@ std::vector<Completion::Data> SenderRuntime::wait_for_completions(Duration timeo
 }
 
 std::vector<Event> SenderRuntime::take_events() {
-  const Lock lock = acquire_lock();
+  const std::lock_guard lock(mutex_);
   signal_.set_level(!completions_.empty());
   return events_.take_events();
 }
 
 int SenderRuntime::observe_descriptor() {
-  const Lock lock = acquire_lock();
+  const std::lock_guard lock(mutex_);
   return signal_.observe_descriptor();
 }
 

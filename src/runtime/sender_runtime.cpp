@@ -90,15 +90,10 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       signal_(std::move(resources.signal_descriptor)),
       resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)) {}
 
-SenderRuntime::Lock SenderRuntime::acquire_lock() {
-  const std::lock_guard entry_lock(entry_mutex_);
-  return Lock(mutex_);
-}
-
 void SenderRuntime::run_loop() {
   SenderPoller::ReadySet ready;
   while (true) {
-    Lock lock = acquire_lock();
+    Lock lock(mutex_);
     if (state_ >= State::closed) {
       return;
     }
@@ -119,7 +114,7 @@ void SenderRuntime::run_io_once(Lock& lock, Instant deadline) {
   is_application_polling_ = is_application_asleep_ = true;
   lock.unlock();
   const SenderPoller::ReadySet ready = poller_.wait_on_application_thread(deadline - read_clock());
-  lock = acquire_lock();
+  lock.lock();
   is_application_polling_ = is_application_asleep_ = false;
   if (state_ >= State::closed) {
     // This thread may have taken the timer event that was to end the I/O thread.
@@ -230,7 +225,7 @@ void SenderRuntime::notify_application(Lock& lock) {
 
 void SenderRuntime::commit_batch(std::span<const OutboxRecord> records) {
   Status status = outbox_->commit_records(records);
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   core_.handle_outbox_result(read_clock(), status);
   commit_status_ = std::move(status);
   is_batch_out_ = false;
@@ -242,13 +237,13 @@ Status SenderRuntime::commit_remaining_records(Lock& lock) {
   commit_status_ = {};
   has_progress_ = true;
   finish_update(lock);
-  lock = acquire_lock();
+  lock.lock();
   progress_condition_.wait(lock, [this] { return !is_batch_out_; });
   return commit_status_;
 }
 
 void SenderRuntime::apply_resolution(NameResolver::Resolution resolution) {
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   if (state_ >= State::closed) {
     return;
   }
@@ -264,7 +259,7 @@ void SenderRuntime::apply_resolution(NameResolver::Resolution resolution) {
 
 Status SenderRuntime::close(Duration timeout) {
   {
-    const Lock lock = acquire_lock();
+    const std::lock_guard lock(mutex_);
     drain_deadline_ = std::min(drain_deadline_, make_deadline(timeout));
     progress_condition_.notify_all();
   }
@@ -272,13 +267,13 @@ Status SenderRuntime::close(Duration timeout) {
   if (close_status_) {
     return *close_status_;
   }
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   state_ = State::draining;
   has_progress_ = true;
   notify_application(lock);
   const Status drain_status = flush(std::nullopt, timeout, true);
 
-  lock = acquire_lock();
+  lock.lock();
   progress_condition_.wait(lock, [this] { return !is_batch_out_; });
   state_ = State::closed;
   const Instant now = read_clock();
@@ -296,7 +291,7 @@ Status SenderRuntime::close(Duration timeout) {
 
 void SenderRuntime::shut_down() {
   static_cast<void>(close(Duration::zero()));
-  Lock lock = acquire_lock();
+  Lock lock(mutex_);
   // After a failure the outcomes come again at the next start, which is safe.
   static_cast<void>(commit_remaining_records(lock));
   state_ = State::shut_down;

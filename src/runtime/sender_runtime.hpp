@@ -9,6 +9,7 @@
 #include "handshake/openssl_engine.hpp"
 #include "runtime/datagram_reader.hpp"
 #include "runtime/event_queue.hpp"
+#include "runtime/fair_mutex.hpp"
 #include "runtime/level_signal.hpp"
 #include "runtime/name_resolver.hpp"
 #include "runtime/payload_pool.hpp"
@@ -55,7 +56,7 @@ class SenderRuntime {
   /// Returns `function(core)`.
   template <typename Function>
   auto inspect_core(const Function& function) {
-    const Lock lock = acquire_lock();
+    const std::lock_guard lock(mutex_);
     return function(std::as_const(core_));
   }
 
@@ -64,7 +65,7 @@ class SenderRuntime {
   void shut_down();
 
  private:
-  using Lock = std::unique_lock<std::mutex>;
+  using Lock = std::unique_lock<FairMutex>;
   enum class State : std::uint8_t { open, draining, closed, shut_down };
 
   struct ConnectionState {
@@ -73,9 +74,6 @@ class SenderRuntime {
     bool expects_writable = false;
   };
 
-  /// Locks `mutex_`. A thread that transmits a long backlog cannot take it twice in a row while
-  /// another waits here.
-  Lock acquire_lock();
   void run_loop();
   /// Does the I/O thread's work on the calling thread until the first input or `deadline`.
   void run_io_once(Lock& lock, Instant deadline);
@@ -114,9 +112,7 @@ class SenderRuntime {
   /// Used by `outbox_worker_` only.
   std::unique_ptr<OutboxStore> outbox_;
 
-  /// Held by the next thread to get `mutex_`.
-  std::mutex entry_mutex_;
-  std::mutex mutex_;
+  FairMutex mutex_;
   SenderCore core_;
   SenderPoller poller_;
   UplinkSet uplinks_{core_, poller_, logger_};
@@ -144,9 +140,9 @@ class SenderRuntime {
   EventQueue events_;
   LevelSignal signal_;
   /// Signals completions, events and `close`.
-  std::condition_variable output_condition_;
+  std::condition_variable_any output_condition_;
   /// Signals what `send`, `flush` and `close` wait for, after `has_progress_` was set.
-  std::condition_variable progress_condition_;
+  std::condition_variable_any progress_condition_;
   bool has_progress_ = false;
 
   std::mutex close_mutex_;
