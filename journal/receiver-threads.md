@@ -17,7 +17,7 @@ a contended host and is mostly void. So some rows below have a count and no CPU 
 | Fewer control packets | See [sender-wake-ups.md](sender-wake-ups.md): 13%. |
 | One arena for buffers | See [message-buffers.md](message-buffers.md). |
 | Interval sets hold two ranges inline; the receipt table hashes its senders | `memcmp` fell from 2.4% to 0.7% of the profile. |
-| Prefetch the sessions, paths and keys of a whole batch | Lookup and prefetch take 3 to 4% of the profile. No gain was shown in CPU: 52.9 µs without and 53.6 with, in one pair of disturbed runs. Kept for 10,000 sessions, where it is unmeasured; a candidate for removal. |
+| Prefetch the sessions, paths and keys of a whole batch | Lookup and prefetch take 3 to 4% of the profile. No gain was shown in CPU: 52.9 µs without and 53.6 with, in one pair of disturbed runs. The second round, below, shows 3%. |
 | No kernel timestamps (an experiment) | 53.6 against 53.6 µs. They stay. |
 | OpenSSL 3.0 instead of ipsec-mb (an experiment) | 64.5 against 53.6 µs, in one pair of disturbed runs. |
 | Two threads instead of three | On the Zen 3 they saturate: 160,000 to 370,000 socket drops in each of three runs. The default for 8 Gbit/s is now four. |
@@ -35,7 +35,7 @@ about 11 µs of that, so with OpenSSL pullwire would cost more than TCP. On that
 `sendmmsg`, AES and the application alone come to 31 µs, which is already 0.55 of TCP. The cause is
 structural. A message is 14 packets that arrive one by one from a 100 Mbit/s line, so GRO finds
 little to merge, and each is a kernel call's worth of work in the process. TCP does that work in
-softirq and reads many packets at once. Not tried: AF_XDP, which needs privileges.
+softirq and reads many packets at once.
 
 ## 400,000 small messages
 
@@ -57,3 +57,50 @@ preemption does not lengthen the pause.
 **Open.** Credit follows the link, not the threads. Offered more than they can read, they drop at
 the socket and goodput falls below their capacity. Offered 400,000 a second on the busy host, 1, 2, 4
 and 8 threads confirmed 46,000, 142,000, 272,000 and 378,000.
+
+## Second round: cache misses, measured in time slices
+
+**A method that works on a disturbed host.** Two labs side by side on the same CPUs compare gateways to
+1%, but aggregators only to 10%, since one thread's speed depends on which core it shares. What worked:
+switch the variant every 20 ms *inside one run*, and divide each variant's process time by its packets.
+That repeats to about 1.5%. The runs below are of half the peak (300 gateways, two I/O threads) on the
+Zen 5. Each figure is one run's change in CPU per packet.
+
+The profile there, in µs per message: `recvmmsg` 22, `sendmmsg` 14, AES 7, protocol 34 with no function
+above 3, copy and erasure code 3, wake-ups 3, application 13. The TCP peer had 94 in all. So with no protocol work
+at all the ratio would be 0.65. There are 1.07 system calls and 0.34 context switches per message,
+against TCP's 6.2 and 1.15: calls are not the cost, cold memory is.
+
+| Change | Its own effect | |
+| --- | --- | --- |
+| 16 buffers per `recvmmsg` instead of 64 | -2.1, -5.4%. 8 and 4 are no better. | Kept |
+| Prefetch the next frame's destination | -2.8, -5.4, -2.4, -4.6% with `prefetchw`; the portable instruction, which is used, gains about 1% less | Kept |
+| Non-temporal stores for the copy instead | -1.3, -4.3% | Dropped |
+| Session prefetch as a whole, now that it can be resolved | Without it: +3.4, +4.0, +2.7, -0.4, +3.4% | Kept |
+| Do not prefetch the sealing key | -1.3, -4.5% | Kept |
+| Do not prefetch the stream record | -2.8, -2.1% | Kept |
+| Receipts are appended, and sorted only if they survive a compaction | Tree insertion and `malloc` were 2.5 of 77 µs in the profile; not timed by itself | Kept |
+| A waiting application thread polls every half tick instead of being woken | Four threads: -3.3, -1.8, -3.0, -2.4%. Two threads: -0.2, +1.6%. | Kept |
+| A direct-mapped table in front of the session hash map | -0.2, +1.8, -0.3, -1.8, +0.6%, although the lookup was 3% of the profile | Dropped |
+| Prefetch the sessions that are due a control packet | -4.2, -1.6, -2.2, +0.7, -0.1% | Dropped |
+| Prefetch for settlements; the reassembly slot; only the arrival path; 8 KiB of a payload for the application | Each between -2.6 and +0.4% | Dropped |
+| Huge pages for the heap (side by side) | +4, +7%, within that method's noise | Dropped |
+| A tick of 1 ms | Four threads: -6.7, -6.2%. Two: -3.0%. | Dropped, see below |
+
+**Wrong guess:** that a function's share of the profile is what its removal gains. The line fill
+buffers are the limit, so a miss that is removed often reappears in the next function, and prefetching
+less gained as much as prefetching more.
+
+On the idle Zen 3, three 7 s runs of `peak.toml` each:
+
+| | µs per message | p99, ms |
+| --- | --- | --- |
+| Before, `2166236` | 59.9, 58.7, 58.3 | 73.7, 66.4, 66.7 |
+| After, `b1379f5` | 54.8, 51.0, 56.0 | 66.3, 66.7, 66.5 |
+| After, with a tick of 1 ms | 48.8, 50.7, 53.2 | 69.6, 67.4, 69.3 |
+| TCP, BBR, TLS | 58.3, 58.9, 56.7 | 90.6, 102.6, 101.7 |
+
+The longer tick buys 6% for 1 to 3 ms of p99, which is the headline, so it stays at 500 µs. The gain on
+this machine is about half the sum of the rows above. [af-xdp.md](af-xdp.md) has the attempt to
+replace the socket. Not tried: AES-GCM with 256-bit VAES, which Zen 3 has and ipsec-mb 1.3 does not
+use. It might save 4 µs, and would be our own cipher code.

@@ -43,3 +43,27 @@ TCP needs the first two only. It paces and handles acks in softirq, which is not
 20 µs per message against 7 to 9 here, and more that the emulator's threads are charged for. Not
 tried: handing bursts to the kernel with `SO_TXTIME`. It would remove the timer row, but needs the `fq`
 queueing discipline on every uplink, and commits bytes to a path earlier.
+
+## Second round
+
+Two labs that run side by side on the same CPUs, at a quarter of the peak each, compare gateway CPU to
+about 1% even while the host's speed drifts. Each figure below is one such pair on the Zen 5.
+
+Early rates had lowered p99 by 5 ms and raised the wake-ups to 3.36 per message, counting every `send`.
+A count by cause and effect showed that over a fifth of them sent nothing and reported nothing.
+
+| Change | Its own effect | |
+| --- | --- | --- |
+| A credit timer is set only if it leads to a packet. Expiry and maturing are otherwise applied at the next call. | 0.34 fewer wake-ups per message; CPU -4.4%; simulated p99 unchanged | Kept |
+| No new request while one is open, unless the demand has outgrown it by the standing credit, which its grant tops up anyway | Simulated `sendmmsg` calls 1.86 to 1.55 per message; CPU -5.3%; simulated p99 58.8 to 58.7 and 61.0 to 61.0 ms, with cuts 95.5 to 96.8 in the worst second | Kept |
+| Ack delay RTT/3 instead of RTT/6 | Control packets 1.45 to 1.29 per message at the same p99, but CPU only -0.9%. It also halves the uplink model's samples. | Dropped |
+| Deferring grants up to 100 KB that conditional credit covers | Control packets -2% | Dropped |
+| Early steps of 24,000 bytes, and no timer for early rates below 1.5 MB/s | CPU -6.8%; either alone costs about 0.6 ms of simulated p99 | Dropped |
+| Leave the timer early if the application's own deadline comes first | +0.4% | Dropped |
+| Link-time optimisation and `-fno-plt` | -1.3, -1.7, +3.4% | Dropped |
+| After each wake-up, prefetch a recorded set of the sender's cache lines | -2.3%; -4.9% with the pages of libc and the vDSO; no more with the library's code | Dropped: too intricate |
+
+**The target is still missed.** What is left per message, beside the send and the outcome that TCP has
+too: 0.40 timers that release early or conditional credit, 0.2 grants, 0.06 pacing timers, and 0.35
+acks and grants after which nothing happens. The first two are what the lower p99 is made of. TCP does
+the same work in softirq, which is not process time.
