@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kInitialTimeout = 100ms;
 constexpr Duration kMaxTimeout = 300ms;
+// A full receiver spends its time on handshakes only if the waiting senders rarely ask again.
+constexpr Duration kFullServerTimeout = 800ms;
 // Covers the receiver's TLS work and its read of the receipt store.
 constexpr Duration kProcessingAllowance = 25ms;
 constexpr double kJitterFraction = 0.2;
@@ -120,9 +122,16 @@ class TlsClientHandshake final : public ClientHandshake {
       select_route(route, packet, arrival_time);
       restart_timer(now);
     }
-    if (is_new_token && &route == current_route_) {
+    if (&route != current_route_) {
+      return;
+    }
+    if (is_new_token) {
       route.next_fragment_index = 0;
       route.is_packet_due = true;
+    } else if (!std::exchange(is_server_full_, true)) {
+      const double factor = 1 - random_->draw_fraction() / 2;
+      timeout_time_ =
+          std::max(timeout_time_, now + from_seconds(to_seconds(kFullServerTimeout) * factor));
     }
   }
 
@@ -194,10 +203,10 @@ class TlsClientHandshake final : public ClientHandshake {
     } else if (state_id_ != 0 && now - progress_time_ > kProgressTimeout) {
       finish_with_error(ErrorCode::timeout, "did not complete the handshake");
     } else {
+      const bool is_waiting_for_room = std::exchange(is_server_full_, false) && state_id_ == 0;
       for (ClientRoute& route : routes_) {
         route.next_fragment_index = 0;
-        route.is_packet_due = true;
-        route.is_probe_due = true;
+        route.is_packet_due = route.is_probe_due = !is_waiting_for_room || &route == current_route_;
       }
       has_current_route_answered_ = false;
       restart_timer(now);
@@ -261,6 +270,8 @@ class TlsClientHandshake final : public ClientHandshake {
   TlsExchange exchange_;
   std::vector<ClientRoute> routes_;
   ClientRoute* current_route_ = nullptr;
+  /// Set by a repeated retry on the current route, until the next timeout.
+  bool is_server_full_ = false;
   bool has_current_route_answered_ = false;
 
   Instant start_time_;

@@ -52,7 +52,7 @@ std::optional<std::uint64_t> SourceTable::find_excess_handshake(const Address& r
   const auto own = sources_.find(get_prefix(remote));
   const std::size_t own_size = own == sources_.end() ? 0 : own->second.keys.size();
   // Without the factor, busy sources of similar size would keep discarding each other's work.
-  if (by_size_.empty() || by_size_.rbegin()->first < 2 * own_size + 2) {
+  if (by_size_.empty() || by_size_.rbegin()->first < 8 * own_size + 2) {
     return std::nullopt;
   }
   return sources_.at(by_size_.rbegin()->second).keys.begin()->second;

@@ -27,8 +27,8 @@ class SourceTable {
   std::size_t get_handshake_count() const { return all_keys_.size(); }
   /// The table is not empty.
   HandshakeKey get_oldest_handshake() const { return *all_keys_.begin(); }
-  /// Returns the oldest handshake of the largest source, if that source is at least twice as large
-  /// as that of `remote` with one more slot.
+  /// Returns the oldest handshake of the largest source, if that source is at least 8 times as
+  /// large as that of `remote` with one more slot.
   std::optional<std::uint64_t> find_excess_handshake(const Address& remote) const;
 
   /// Does nothing if the handshake is already queued.

@@ -14,7 +14,8 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr std::size_t kManySessionCount = 1024;
 constexpr Duration kMaxSocketWait = 1s;
 constexpr std::size_t kMaxSpareDeliveryCount = 2048;
-constexpr std::uint32_t kResetHintsPerInterval = 10'000;
+/// More than can attach in that time. After a restart, further hints would only take CPU from that.
+constexpr std::uint32_t kResetHintsPerInterval = 1000;
 /// What a settled message still counts until its receipt is stored, so that a failing store
 /// becomes back-pressure.
 constexpr std::uint64_t kReceiptCharge = 256;
