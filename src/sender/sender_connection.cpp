@@ -122,7 +122,11 @@ bool SenderConnection::handle_datagram(Instant now, const Datagram& datagram) {
     return handle_protected_packet(now, datagram);
   }
   // Another address may lead to another receiver, which never had the session.
-  if (!handshake_ && connect_time_ == kNever && trusts_reset_hint(datagram.route.remote)) {
+  if (!trusts_reset_hint(datagram.route.remote)) {
+    return true;
+  }
+  session_->handle_reset_hint();
+  if (!handshake_ && connect_time_ == kNever) {
     // Waiting for a round trip lets a live session refute a forged hint.
     connect_time_ = now + std::min(session_->get_round_trip_time(), kMaxPollInterval) +
                     draw_jitter(kReconnectJitter);

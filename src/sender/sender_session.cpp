@@ -84,6 +84,7 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
   const bool was_answered = !arrival->is_out_of_order;
   receive_time_ = now;
   unanswered_time_ = kNever;
+  is_presumed_reset_ = false;
   if (packet.path_challenge) {
     arrival_path->pending_challenge = packet.path_challenge;
   }

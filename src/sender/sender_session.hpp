@@ -37,6 +37,8 @@ class SenderSession {
 
   /// Returns the packet, for its outcomes and close frame, or null if it is not valid.
   const ReceiverPacket* handle_datagram(Instant now, const Datagram& datagram);
+  /// Until the next valid packet, the paths are probed as those of an idle session.
+  void handle_reset_hint() { is_presumed_reset_ = true; }
   Instant poll_transmit(Instant now, TransmitQueue& output);
   void send_close(Instant now, const Error& error, TransmitQueue& output);
 
@@ -117,6 +119,7 @@ class SenderSession {
   std::uint32_t poll_count_ = 0;
   /// The first packet since `receive_time_`, or kNever.
   Instant unanswered_time_ = kNever;
+  bool is_presumed_reset_ = false;
   bool is_backlogged_ = false;
   /// The recent peak of how long acks waited at the receiver beyond its ack delay.
   Duration receiver_lag_{};

@@ -260,7 +260,8 @@ std::uint32_t SenderSession::finish_charged_packet(Instant now, SenderPath& path
 }
 
 Instant SenderSession::send_probes(Instant now, TransmitQueue& output) {
-  const bool is_active = queue_.has_stored_messages() || now < data_send_time_ + 1s;
+  const bool is_active =
+      !is_presumed_reset_ && (queue_.has_stored_messages() || now < data_send_time_ + 1s);
   Instant deadline = kNever;
   for (const auto& path : paths_) {
     if (now >= path->get_probe_time(is_active, get_ack_delay())) {
