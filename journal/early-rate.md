@@ -64,9 +64,17 @@ the credit took p50 from 93 to 53 ms and p99 from 232 to 157; on `satellite.toml
 - **More repair** (a seventh of the residual loss, and near senders too): 0.6 ms for 3.3% more bytes. Without
   any loss p99 is only 2.8 ms lower.
 - **Other weights.** The 4th power lost 0.7 ms; the 6th and the 12th changed nothing.
-- **More link for large backlogs in a burst**, so that messages behind them finish sooner: the worst seed's
-  64 KiB burst fell from 276 to 228 ms, but the others rose by 10 to 20 and p99 within the burst by 9%.
+
 - **The whole recent rate**: p50 21.5, but about 1,000 drops on one seed of three.
+
+## The last messages of a burst
+
+A 64 KiB burst on top of the peak ends with the senders that had several MiB queued before it. Weighting
+senders by their backlog, always, took the worst seed from 276 to 228 ms but added 10 to 20 to the others, and
+would have overridden the configured weights. Weighting by the size of the oldest message, for 250 ms after a
+burst, took seeds 1 to 4 of `peak-bursts` from about 272, 212, 180 and 157 ms to 211, 187, 176 and 203. It costs
+the other messages up to 5% of their p99 in that time. It starts one distant round trip after the detection:
+starting at once dropped 476 packets instead of 137.
 
 ## Three faults that it exposed
 

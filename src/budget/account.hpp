@@ -23,14 +23,14 @@ struct Demand {
   Duration round_trip_time{};
   double weight = 1;
   /// A temporary factor on `weight`.
-  double memory_weight = 1;
+  double size_weight = 1;
   /// The part of its sender name that it stands for: the inverse of the name's active sessions.
   double name_share = 1;
   /// Bytes per second; 0 is unlimited.
   double rate_cap = 0;
   ConditionalOffer offer;
 
-  double get_total_weight() const { return weight * memory_weight; }
+  double get_total_weight() const { return weight * size_weight; }
 };
 
 struct Account {

@@ -15,6 +15,8 @@ constexpr Duration kRebalanceInterval = 100ms;
 constexpr double kStartupHeadroom = 0.4;
 constexpr double kMinStartupCount = 32;
 constexpr Duration kMinCalmTime = 20ms;
+/// A backlog that lasts longer is an overload, and is shared by the configured weights alone.
+constexpr Duration kBurstDrainTime = 250ms;
 /// A backlog that takes this many detection times to drain withdraws conditional credit too.
 constexpr int kMaxCalmBacklogFactor = 8;
 
@@ -141,6 +143,8 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
           .is_memory_exhausted =
               !memory_requests_.empty() && memory_.is_exhausted_for(memory_requests_.front().bytes),
           .offers_conditional_credit = now_ >= calm_time_,
+          .is_draining_burst =
+              now_ >= burst_arrival_time_ && now_ < burst_arrival_time_ + kBurstDrainTime,
           .delay_profile = standing_pool_.get_profile(),
           .reply_interval = drain_estimator_.get_reply_interval(),
           .deadline = get_shard_deadline(now, shard)};
@@ -160,6 +164,7 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
                                                  get_available_rate())) {
     if (now >= std::max(calm_time_, standing_reservation_time_)) {
       const double bytes = pacer_->reserve_burst(now, now - detection_time, new_bytes);
+      burst_arrival_time_ = now + standing_pool_.get_profile().distant_round_trip_time;
       standing_reservation_time_ =
           now + from_seconds(bytes / get_available_rate() / kMaxFalseAlarmFraction);
     }

@@ -44,6 +44,8 @@ struct BudgetState {
   /// Whether a request waits because the memory budget is full.
   bool is_memory_exhausted = false;
   bool offers_conditional_credit = false;
+  /// Whether a burst began a short time ago, and its unscheduled part has arrived.
+  bool is_draining_burst = false;
   DelayProfile delay_profile;
   /// The time between a session's control packets that are not urgent; zero unless overloaded.
   Duration reply_interval{};
@@ -119,6 +121,8 @@ class Budget {
   double new_account_count_ = 0;
   /// Conditional credit is withdrawn until this time.
   Instant calm_time_;
+  /// When the unscheduled part of the latest burst has arrived.
+  Instant burst_arrival_time_;
   /// When the standing credit may next be put on the calendar.
   Instant standing_reservation_time_;
 };

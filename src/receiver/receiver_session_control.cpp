@@ -14,7 +14,7 @@ constexpr std::size_t kMaxTrimmedFrameSize = 6;
 /// A grant up to this size may wait for the outcome if conditional credit covers it.
 constexpr std::uint64_t kMaxDeferredGrant = 16_KiB;
 constexpr double kLargeMessageSize = 512_KiB;
-constexpr double kMaxMemoryWeight = 8;
+constexpr double kMaxSizeWeight = 8;
 constexpr int kMaxPacketsPerControl = 8;
 constexpr Duration kWindowRepeatInterval = 500ms;
 /// A session that was heard this recently shares its sender name's weight and allowance.
@@ -75,12 +75,13 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
   const auto max_target =
       static_cast<std::uint64_t>(std::max(0.0, static_cast<double>(ledger_.get_limit()) +
                                                    std::min(allowance, allowance / active_count)));
-  // While memory is short, a large reservation gets more of the link, and so returns sooner.
-  const double memory_weight =
-      context_.budget_state.is_memory_open
+  // A large message gets more of the link while memory is short, so that its reservation returns
+  // sooner, and after a burst, whose last messages are those behind a large one.
+  const double size_weight =
+      context_.budget_state.is_memory_open && !context_.budget_state.is_draining_burst
           ? 1
           : std::clamp(static_cast<double>(reassembly_.get_oldest_size()) / kLargeMessageSize, 1.0,
-                       kMaxMemoryWeight);
+                       kMaxSizeWeight);
   return {.index = account_index_,
           .demand = {.spent = status_.spent,
                      .target =
@@ -88,7 +89,7 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
                      .rate = static_cast<double>(status_.rate),
                      .round_trip_time = status_.round_trip_time,
                      .weight = policy.weight / active_count,
-                     .memory_weight = memory_weight,
+                     .size_weight = size_weight,
                      .name_share = 1 / active_count,
                      .rate_cap = static_cast<double>(policy.rate_cap) /
                                  static_cast<double>(sender_.sessions.size()),
