@@ -56,7 +56,8 @@ preemption does not lengthen the pause.
 
 **Open.** Credit follows the link, not the threads. Offered more than they can read, they drop at
 the socket and goodput falls below their capacity. Offered 400,000 a second on the busy host, 1, 2, 4
-and 8 threads confirmed 46,000, 142,000, 272,000 and 378,000.
+and 8 threads confirmed 46,000, 142,000, 272,000 and 378,000. [overload.md](overload.md) has the later
+fix, which also replaced the output pacing.
 
 ## Second round: cache misses, measured in time slices
 

@@ -74,7 +74,7 @@ void add_totals(const ReceiverStatistics& source, FamilyBuilder& builder) {
       {"connections", "Open connections.", source.connection_count},
       {"unconsumed_bytes", "Memory reserved for unsettled messages.", source.unconsumed_bytes},
       {"memory_budget_bytes", "The bound on unconsumed bytes.", source.memory_budget},
-      {"link_estimate_bytes_per_second", "The estimated ingress rate.", source.link_estimate},
+      {"link_estimate_bytes_per_second", "The estimated ingress capacity.", source.link_estimate},
       {"credit_granted_bytes_total", "Link credit granted.", source.credit.granted},
       {"credit_outstanding_bytes", "Link credit not yet returned.", source.credit.outstanding},
       {"credit_late_bytes_total", "Arrivals after their credit had returned.", source.credit.late}};

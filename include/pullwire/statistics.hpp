@@ -88,7 +88,7 @@ struct ReceiverStatistics {
   /// The maximum of `unconsumed_bytes` since the previous snapshot.
   std::uint64_t peak_unconsumed_bytes = 0;
   std::uint64_t memory_budget = 0;
-  /// The estimate of the link's available rate; at most `link_rate`.
+  /// The estimated rate that both the link and the I/O threads carry; at most `link_rate`.
   std::uint64_t link_estimate = 0;
   CreditStatistics credit;
   /// Empty unless requested.

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/buffer_pool.hpp"
 #include "pullwire/types.hpp"
 
 namespace pullwire {
@@ -46,6 +47,17 @@ TEST(BufferArenaTest, BufferOutlivesTheLastOtherOwnerOfItsArena) {
   const auto bytes = std::make_shared<BufferArena>(0)->allocate_bytes(10);
   bytes[9] = std::byte{7};
   EXPECT_EQ(bytes[9], std::byte{7});
+}
+
+TEST(BufferPoolTest, SmallBuffersUseTheArenaOnlyWhileMemoryIsShort) {
+  const auto arena = std::make_shared<BufferArena>(64_MiB);
+  BufferPool pool(arena);
+  pool.recycle_buffer(pool.allocate_buffer(5_KiB));
+  EXPECT_EQ(arena->get_mapped_size(), 0U);
+  Buffer buffer = pool.allocate_buffer(5_KiB, true);
+  EXPECT_EQ(arena->get_mapped_size() - arena->get_free_size(), 5_KiB);
+  pool.recycle_buffer(std::move(buffer));
+  EXPECT_EQ(arena->get_free_size(), arena->get_mapped_size());
 }
 
 }  // namespace
