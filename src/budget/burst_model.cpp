@@ -8,7 +8,7 @@ namespace pullwire {
 namespace {
 
 /// The part of the link that ordinary traffic is assumed to take, in equal parts per sender. A
-/// higher load is safe too, because busy senders tend to be near and so stop early.
+/// lower value shortens the tail and risks drops in a burst; see journal/early-rate.md.
 constexpr double kOrdinaryLoad = 0.7;
 
 /// Returns the largest value up to `high`, within 2%, that `is_allowed` accepts, or 0.

@@ -25,7 +25,6 @@ struct DelayProfile {
   Duration distant_round_trip_time{};
   /// The early rate of a distant sender, in bytes per second, unless its paths carry less.
   double distant_early_rate = 0;
-
   /// The part of that rate which even the nearest sender gets.
   double min_early_weight = 0;
 

@@ -11,7 +11,6 @@ namespace {
 /// The part of the buffer that a burst may fill with standing credit. Early rates take the rest.
 constexpr double kStandingFraction = 0.5;
 constexpr double kDistantQuantile = 0.9;
-
 /// Shares are computed for at least this many senders, so that newcomers find some credit free.
 constexpr std::size_t kMinShareCount = 8;
 /// A burst is evident once this part of the senders, and at least this many, were heard.
@@ -73,13 +72,12 @@ double StandingPool::update_profile(std::vector<Member>& members, double link_ra
   profile_.distant_round_trip_time = get_round_trip_time(kDistantQuantile * name_count);
 
   // Among few senders, each one's messages are in the tail.
-  profile_.min_early_weight =
-      1 / std::max(1.0, name_count / kMinShareCount) / std::max(1.0, name_count / kMinShareCount);
+  const double share_fraction = kMinShareCount / std::max<double>(kMinShareCount, name_count);
+  profile_.min_early_weight = share_fraction * share_fraction;
   const BurstModel model(round_trip_times, profile_, link_rate);
   const double standing_bytes = buffer_bytes_ * kStandingFraction;
   const double share = model.find_standing_share(standing_bytes / kMinShareCount, standing_bytes);
   profile_.distant_early_rate = model.find_early_rate(link_rate, share, buffer_bytes_);
-
   return share;
 }
 
