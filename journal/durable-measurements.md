@@ -71,3 +71,40 @@ valid, no violation. After a kill: 1,460, 1,492 and 2,229 ms, of which 1,200 are
 silence timeout and quiet time. After a 4 s pause: 4,254, 1,468 and 4,253 ms. In the slow two the
 standby served only once the primary woke, as happens when the pause catches it holding SQLite's
 write lock. PostgreSQL ends such a transaction after 500 ms; its takeover time was not measured.
+
+## Second round
+
+On an idle 32-core VM at commit 8eee269, after the lab's CPU plan was fixed, so most runs are valid.
+
+**`crashes.toml`**, seeds 1 to 10 on tmpfs: 486 to 784 ms after the 30 kills, 211 to 392 ms after the pauses,
+no violation; seed 1 was invalid (emulator 1.7 ms late). I changed nothing for this, and the earlier
+misses were the starved lab. In one real run the first hand-over came after 130 to 150 ms and the median
+gateway's after 400 to 490; in the simulator, where TLS is free, after 90 and 235 ms. The rest is the
+spread of 600 handshakes and their backlog. Hand-over to confirmation is 20 to 30 ms.
+
+**Takeover.** It was 700 ms of silence, 500 ms for a handshake with the dead primary (which doubled as the
+quiet time), and the handshake with the standby. Each step by itself, with `benchmarks/takeover.py` on the
+shared machine, in seconds until the last gateway had an outcome:
+
+| Change | PostgreSQL, 60 gateways, kill / pause | 600 gateways, kill / pause |
+| --- | --- | --- |
+| Go straight to the standby, which waits 300 ms for the lease | 1.39-1.80 / 1.65-2.43 | not run |
+| `takeover_timeout` 500 to 200 ms | 1.51-1.70 / 1.47-1.88 | 2.06-2.36 / not run |
+| 16 attach threads instead of 4 | not run | 1.55-1.79 / 1.84-2.16 |
+| at most 8 idle connections (dropped: the storm kept reconnecting) | not run | not run / 2.00-3.17 |
+| Silence 700 to 500 ms | 1.13-1.25 / 1.35-1.47 | 1.58-1.81 / 1.66-1.94 |
+
+The outboxes were on tmpfs in the last row and in the pauses of 1.84-2.16 s, and otherwise mostly on the
+database's disk, so the rows compare only roughly. The ledger had no duplicate when I counted it.
+
+Committing the epoch without a sync would be faster still, but a crash of the database could then give a
+name back to a receiver that has not noticed its loss. `extra/standby.toml` went from 1.46-2.23 s to
+1.04-1.13 s. None of its three pauses caught SQLite's write lock; one on the shared machine did, and took
+4.5 s. Only killing the holder would free that lock, and a library should not kill processes.
+
+**`peak-durable.toml`.** p99 is 12.1, 10.1 and 9.4 ms above `peak.toml` on tmpfs, 5 of them the scenario's
+own, and 583 to 906 ms on one disk. No sync is spare: acknowledgements already ride on the next commit,
+and at 67 messages/s per gateway a delayed outcome would rarely find a message to share with. Skipping the
+outcome's sync still leaves twice the disk's limit, and breaks P2. The earlier claim that this disk
+carries 10,000 messages/s holds only for the outboxes alone: the whole scenario had a p99 of 306 to 336 ms
+at that rate.

@@ -37,3 +37,8 @@ What remains: after more than 1,024 starts, a wiped or restored outbox that rest
 receipt hears `unknown` for what it recovered. That loses no truth, but the application must resubmit.
 A sender that has never been attached has no index to echo, so its stream always counts as new; a copy
 of it would have to start 1,024 times in that state to cause a second effect.
+
+Simulated worlds keep 32 streams half of the time. They showed two more effects, both of which need that
+many starts: a store copied from another receiver brings its horizon along (125284, 138202), and an attach
+that was delayed past its streams' eviction causes a needless `receipts_lost` or `outbox_behind` (224089,
+375680). The oracle allows these for a name with more starts than kept streams.

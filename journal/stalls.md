@@ -4,7 +4,7 @@
 
 Nine of 100,000 seeds went 32 to 60 s without an outcome. A seed replays only on its own commit, so I made
 `faults` print every stall of 20 s or more, and read those of 46,000 new seeds, and the longest of
-180,000 more. I expected the uplink
+340,000 more. I expected the uplink
 model, which had caused the earlier ones. It caused none.
 
 | Cause | Seeds | Stall before / after | Fix |
@@ -15,14 +15,21 @@ model, which had caused the earlier ones. It caused none.
 | A grant under a cap of 1,000 B/s put the next one 25 s ahead, and lifting the cap did not move it. | 36424 | 24 s / 2.3 s | The pacer rescales that time. |
 | A trimmed status was repeated at once and trimmed again. One sender 0.7 ms away kept a 6 Mbit/s ingress full with 8,000 polls a second. | 37924 | no end / 0.4 s | Hints for packets without data are ignored. |
 | A paused sender's progress was checked every eight round trips, and it had last reported 4 s. | 126836 | 30 s / at most 12.5 s | That interval is capped. |
+| After a lost packet, each poll brought the oldest outcomes, which counted as progress. Hundreds of rejections then came at one packet per 600 ms. | 334290 | 34 s / not replayed | The log is also sent again when nothing new was sent for a timeout. |
 | A second receiver behind `addresses` answered path probes with reset hints: 996 reconnects. | 9126 | 22 s / 2.8 s | A hint counts only from an address that has served the session, or once all paths are silent. |
 | An uplink queue of one packet always dropped the handshake to the second address. | 608 | no end / 15.5 s | The routes take turns to be first. |
 
 The last two need the new worlds with a hidden standby. My first fix for the hints had no exception for
 a silent session, and turned a failover behind `addresses` from under a second into 15 s.
 
+Three of my directed tests passed without their fix, which only the planted bugs showed: the dead sender
+did not hold the pool yet, conditional credit carried a short message past the cap, and the flooded path
+timed out before the storm began. The last became a unit test.
+
 ## Left alone
 
+- A path of 600 ms with 10% loss and a one-packet buffer took 41 s to its first outcome (313547). I
+  did not look into it.
 - After delays of seconds, a path's timeout can be 8 s, and three of them precede a failover (15802 and
-  35949, 26 s). Probing faster would lose the acks of a path that really is that slow.
+  35949, 26 s; 408380, 36 s). The first probes after a timeout have since become faster.
 - A sender without standbys waits 15 s for a paused receiver, by design (20890).

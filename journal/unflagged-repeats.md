@@ -68,3 +68,12 @@ only when the store changes, which removed the 500 ms wait before the first atta
 In the Spin model, the flags after a reconnect and after a recovery became redundant with the new rule,
 so I expected their mutants to survive. They still matter for an outbox in memory, and run with
 `-DWITHOUT_COPIES`.
+
+With the copy in the model, two faults give 33.8 and 39.9 million states (`consume()` and transactions;
+5 minutes each, compiled with `-O2`), and no error.
+
+## A lost report
+
+The audit found that a sender could miss `receipts_lost`: the receiver wrote the ranges back once its
+application had acknowledged, the sender lost the reply, and the standby saw no gap. The oracle had an
+exemption for exactly this. The write now waits for the sender's first status too.
