@@ -36,7 +36,7 @@ tried. Each isolation test was split by session count, which halves the slowest 
 
 The 208 tests of the programs that use sockets, threads or processes ran in a loop on 8-core machines,
 in release, ASan and TSan: once with 48 tests at a time, and once as four runs of 4 tests on 2 cores
-each. Reading the tests had found none of these.
+each.
 
 | Failure | Cause | Fix |
 | --- | --- | --- |

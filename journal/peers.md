@@ -113,7 +113,7 @@ it. Options:
 a confirmation after 1,082 ms (`tcp-bbr`) and 2,402 ms (`tcp-striped`). Both runs were invalid.
 
 The longer header broke the test server, whose buffer was a whole number of headers and now 16 bytes
-short of a record. I ran that test once before pushing; it failed in about half of the repeated runs.
+short of a record. I ran that test once before pushing; it failed in a quarter or more of the repeated runs.
 
 ## Bounding partial messages
 

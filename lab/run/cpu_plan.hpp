@@ -18,8 +18,8 @@ struct CpuPlan {
   std::vector<unsigned> gateways;
 };
 
-/// Returns the CPUs that this process may use. The one that serves disk interrupts is first, so that
-/// a plan gives it to the gateways.
+/// Returns the CPUs that this process may use. The one that serves disk interrupts is first, so
+/// that a plan gives it to the gateways.
 std::vector<unsigned> list_usable_cpus();
 
 /// Plans an emulated run of the dilated `scenario`. `shard_count` 0 derives it from the load.
