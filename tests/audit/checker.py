@@ -227,11 +227,17 @@ class Checker:
             return True
         if gateway.name not in self.copied_names:
             return False
-        if sum(other.name == gateway.name for other in self.gateways) > KEPT_STREAM_COUNT:
+        if self.may_be_evicted(tag):
             return True
         later_count = sum(other >= tag for other in message.submitter.rejected_tags)
         is_erased = tag in self.erased_tags
         return bool(message.verdicts) and (is_erased or later_count > KEPT_REJECTION_COUNT)
+
+    def may_be_evicted(self, tag: int) -> bool:
+        """Whether enough starts have followed the one that submitted `tag`."""
+        submitter = self.messages[tag].submitter
+        later_gateways = self.gateways[self.gateways.index(submitter) + 1 :]
+        return sum(other.name == submitter.name for other in later_gateways) >= KEPT_STREAM_COUNT
 
     def handle_closed(self, record: Record) -> None:
         gateway = self.processes[record.pid]
@@ -344,8 +350,9 @@ class Checker:
 
     def handle_receipts_lost(self, record: Record) -> None:
         process, tags = self.processes[record.pid], self.list_tags(record)
-        is_true = self.rollback_count and self.erased_tags.issuperset(tags)
-        self.require(is_true, "P5 false_receipts_lost", record)
+        is_erased = self.rollback_count and self.erased_tags.issuperset(tags)
+        is_evicted = tags and self.may_be_evicted(tags[-1])
+        self.require(is_erased or is_evicted, "P5 false_receipts_lost", record)
         self.lost_tags.update(tags)
         self.due_lost_reports -= {(process.role, tag) for tag in tags}
         if process.role == "gateway":
