@@ -59,7 +59,9 @@ only when the store changes, which removed the 500 ms wait before the first atta
   It was flagged and correct: `consume()` has no epoch check, so a fenced receiver confirmed the message
   to one copy after the standby had read the receipts for the other. The oracle now allows a *flagged*
   repeat when the receipt, written without a transaction, came after that attach. Four more seeds showed
-  that a drain or a restarted sender does the same without a copy.
+  that a drain or a restarted sender does the same without a copy, and 68413 that a later attach does
+  not clear a message that is already queued. Reading the store for every flagged message would close
+  this, at one query per message of a takeover's backlog.
 - A second sender of the name exposed an older bug (150896, 269544, 275278). Its attach read a receipt that
   the application had committed for the first, so the settlement looked like a duplicate and that
   outcome was never sent.

@@ -246,10 +246,12 @@ bool Oracle::record_hand_over(ReceiverProcess process, const Delivery& delivery)
 void Oracle::check_repeat(ReceiverProcess process, const Delivery& delivery) {
   const MessageHistory& message = messages_[delivery.tag];
   // `consume` has no epoch check, so a fenced receiver may store a receipt after its successor has
-  // read the store for an attach.
-  const bool is_late_receipt =
-      has_standby_ && !message.is_committed &&
-      message.receipt_time > attach_times_[{process, delivery.sender->name}] - kMaxAttachTime;
+  // read the store for the attach that brought the message.
+  const std::set<Duration>& attach_times = attach_times_[{process, delivery.sender->name}];
+  const auto first_attach = attach_times.lower_bound(message.accept_time);
+  const bool is_late_receipt = has_standby_ && !message.is_committed &&
+                               first_attach != attach_times.end() &&
+                               message.receipt_time > *first_attach - kMaxAttachTime;
   if (!delivery.is_redelivered) {
     report_violation("P3", delivery.tag, "a repeat is not flagged");
   } else if (message.holders.contains(process)) {
@@ -318,7 +320,7 @@ void Oracle::record_verdict(Tag tag, Verdict verdict, bool is_committed) {
 void Oracle::record_receiver_event(ReceiverProcess process, const Event& event) {
   const std::size_t aggregator = process.host % aggregators_.size();
   if (event.kind == EventKind::connected) {
-    attach_times_[{process, event.peer_name}] = environment_.get_elapsed();
+    attach_times_[{process, event.peer_name}].insert(environment_.get_elapsed());
   }
   if (event.kind != EventKind::receipts_lost) {
     return;

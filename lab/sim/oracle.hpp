@@ -166,8 +166,8 @@ class Oracle {
   std::vector<Aggregator> aggregators_;
   /// The names with an outbox that was rolled back, wiped or cloned.
   std::set<std::uint32_t> rolled_back_names_;
-  /// The latest `connected` event of each process and sender name.
-  std::map<std::pair<ReceiverProcess, std::string>, Duration> attach_times_;
+  /// The `connected` events of each process and sender name.
+  std::map<std::pair<ReceiverProcess, std::string>, std::set<Duration>> attach_times_;
   /// By name index.
   std::map<std::uint32_t, std::uint32_t> start_counts_;
   /// Released messages that have not come again.
