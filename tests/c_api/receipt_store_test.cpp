@@ -51,6 +51,7 @@ struct ReceiptTable {
   std::vector<pullwire_receipt> rows;
   std::atomic<bool> is_failing = false;
   std::atomic<int> destroy_count = 0;
+  std::atomic<int> takeover_query_count = 0;
 };
 
 class CustomStore : public CApi {
@@ -59,7 +60,7 @@ class CustomStore : public CApi {
     CApi::SetUp();
     pullwire_receipt_store_free(store);
     const pullwire_receipt_store_callbacks callbacks{
-        .struct_size = sizeof callbacks,
+        .struct_size = struct_size,
         .context = &table,
         .id = {{1}},
         .durable = true,
@@ -70,7 +71,13 @@ class CustomStore : public CApi {
         .load_sender = ReceiptTable::load_sender,
         .commit_receipts = ReceiptTable::commit_receipts,
         .destroy_context =
-            [](void* context) { ++static_cast<ReceiptTable*>(context)->destroy_count; }};
+            [](void* context) { ++static_cast<ReceiptTable*>(context)->destroy_count; },
+        .count_takeovers =
+            [](void* context, const pullwire_id*, std::uint64_t* count) {
+              ++static_cast<ReceiptTable*>(context)->takeover_query_count;
+              *count = 0;
+              return PULLWIRE_OK;
+            }};
     ASSERT_OK(pullwire_receipt_store_open_custom(&callbacks, &store));
   }
 
@@ -79,8 +86,32 @@ class CustomStore : public CApi {
     EXPECT_EQ(table.destroy_count, 1);
   }
 
+  void deliver_message() {
+    open_receiver();
+    open_sender();
+    send_text("x", 1);
+    ASSERT_OK(pullwire_message_consume(receive_message()));
+    EXPECT_EQ(take_outcomes(), (Outcomes{{1, "delivered 0 "}}));
+  }
+
+  std::size_t struct_size = sizeof(pullwire_receipt_store_callbacks);
   ReceiptTable table;
 };
+
+class FirstVersionStore : public CustomStore {
+ protected:
+  FirstVersionStore() { struct_size = offsetof(pullwire_receipt_store_callbacks, count_takeovers); }
+};
+
+TEST_F(CustomStore, IsAskedForTakeoversBeforeAHandOver) {
+  deliver_message();
+  EXPECT_GT(table.takeover_query_count, 0);
+}
+
+TEST_F(FirstVersionStore, IsNotReadBeyondItsStructSize) {
+  deliver_message();
+  EXPECT_EQ(table.takeover_query_count, 0);
+}
 
 TEST_F(CustomStore, FailedCommitConfirmsNothingAndIsRetried) {
   open_receiver();

@@ -175,6 +175,19 @@ class OptionTest(EndpointCase):
         self.assertEqual([c.outcome for c in self.take_completions(sender)], ["delivered"])
         self.assertIn(3, [receipt.tag for receipt in store.receipts])
 
+    def test_store_is_asked_for_takeovers_before_a_hand_over(self) -> None:
+        receiver_ids: list[bytes] = []
+
+        class CountingStore(DictionaryStore):
+            def count_takeovers(self, receiver_id: bytes) -> int:
+                receiver_ids.append(receiver_id)
+                return 0
+
+        receiver, sender = self.open_receiver(receipts=CountingStore()), self.open_sender()
+        sender.connect("agg", [self.address]).send(b"x")
+        self.receive_message(receiver).consume()
+        self.assertEqual(len(receiver_ids[0]), 16)
+
     def test_receipt_committed_before_a_restart_prevents_a_repeat(self) -> None:
         store = DictionaryStore()
         receiver, sender = self.open_receiver(receipts=store), self.open_sender()
