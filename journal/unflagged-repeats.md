@@ -79,3 +79,9 @@ With the copy in the model, two faults give 33.8 and 39.9 million states (`consu
 The audit found that a sender could miss `receipts_lost`: the receiver wrote the ranges back once its
 application had acknowledged, the sender lost the reply, and the standby saw no gap. The oracle had an
 exemption for exactly this. The write now waits for the sender's first status too.
+
+## Stalls of the application's thread
+
+A lease that ended between the queue and the return of `receive` flagged the batch, so a throttled
+process would have seen flags without any second receiver. `receive` now asks the store once more and
+flags only if an owner has changed.

@@ -52,7 +52,8 @@ struct Delivery {
   bool was_handed_over = false;
   /// Position in the order of first hand-overs.
   std::uint64_t ticket = 0;
-  /// The end of the OwnerLease under which it left the delivery queue.
+  /// The round and the end of the OwnerLease under which it left the delivery queue.
+  std::uint64_t lease_round = 0;
   Instant owner_lease_expiry;
 
   Settlement settlement = Settlement::unsettled;

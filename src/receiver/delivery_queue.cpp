@@ -31,6 +31,7 @@ bool needs_lookup(const Delivery& delivery, std::uint64_t lease_round) {
 
 void DeliveryQueue::hand_over(Instant now, std::unique_ptr<Delivery> delivery,
                               DeliveryList& handed) const {
+  delivery->lease_round = lease_.get_round();
   delivery->owner_lease_expiry = lease_.get_expiry();
   delivery->is_redelivered |=
       std::exchange(delivery->was_handed_over, true) || may_have_moved(now, *delivery);
@@ -126,6 +127,18 @@ Status DeliveryQueue::look_up_delivery(Instant now, std::unique_ptr<Delivery> de
     hand_over(now, std::move(delivery), handed);
   }
   return {};
+}
+
+void DeliveryQueue::renew_leases(Instant now, DeliveryList& handed) {
+  const std::scoped_lock lock(pop_mutex_);
+  if (!lease_.renew_if_due(now)) {
+    return;
+  }
+  for (const auto& delivery : handed) {
+    if (delivery->lease_round == lease_.get_round()) {
+      delivery->owner_lease_expiry = lease_.get_expiry();
+    }
+  }
 }
 
 void DeliveryQueue::flag_expired_leases(Instant now, DeliveryList& handed) {

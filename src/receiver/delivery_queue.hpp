@@ -28,6 +28,9 @@ class DeliveryQueue {
   /// failed; the message then stays first in the queue.
   Status pop_deliveries(Instant now, std::size_t max_count, DeliveryList& handed,
                         DeliveryList& settled);
+  /// Extends the lease of those of `handed` whose sender no receiver has taken in the meantime, so
+  /// that a stall alone flags nothing. May block.
+  void renew_leases(Instant now, DeliveryList& handed);
   /// Flags those of `handed` that another receiver may have taken while `pop_deliveries` was
   /// blocked.
   static void flag_expired_leases(Instant now, DeliveryList& handed);

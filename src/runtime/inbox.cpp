@@ -79,8 +79,20 @@ DeliveryList Inbox::wait_for_deliveries(Instant deadline, std::size_t max_count,
     condition_.notify_one();
   }
   lock.unlock();
-  DeliveryQueue::flag_expired_leases(read_clock(), handed);
+  check_leases(handed);
   return handed;
+}
+
+void Inbox::check_leases(DeliveryList& handed) {
+  Instant now = read_clock();
+  if (!handed.empty() && now > handed.front()->owner_lease_expiry) {
+    const std::shared_lock lifetime_lock(queue_lifetime_mutex_);
+    if (!is_closed_) {
+      queue_.renew_leases(now, handed);
+    }
+    now = read_clock();
+  }
+  DeliveryQueue::flag_expired_leases(now, handed);
 }
 
 std::vector<Event> Inbox::take_events() {

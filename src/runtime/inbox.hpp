@@ -48,6 +48,8 @@ class Inbox {
 
  private:
   void pop_deliveries(std::size_t max_count, DeliveryList& handed);
+  /// Flags what another receiver may have taken since it left the queue.
+  void check_leases(DeliveryList& handed);
   void handle_store_result(const Status& status);
   void discard_deliveries();
   /// Both require `mutex_`.

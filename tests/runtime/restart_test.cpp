@@ -2,6 +2,7 @@
 #include "tests/runtime/endpoints.hpp"
 #include "tests/runtime/udp_relay.hpp"
 #include "tests/support/temporary_directory.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
@@ -22,6 +23,9 @@ class FaultyStore final : public ReceiptStore {
       load_hook_();
     }
     return receipts;
+  }
+  Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& id) override {
+    return is_failing_ ? make_error() : inner_->count_takeovers(id);
   }
   Status commit_receipts(std::span<const Receipt> receipts,
                          std::span<const ReceiptCompaction> compactions) override {
@@ -183,6 +187,14 @@ TEST(StoreFaultTest, RepeatWaitsForAReadableStore) {
   wait_for_event(pair.receiver, EventKind::storage_failed);
   store->set_failing(false);
   EXPECT_TRUE(receive_message(pair.receiver).redelivered());
+}
+
+TEST(StoreFaultTest, ReadThatOutlastsTheLeaseFlagsNothing) {
+  const auto store = std::make_shared<FaultyStore>();
+  EndpointPair pair({.receipts = store});
+  store->set_load_hook([] { std::this_thread::sleep_for(2 * kOwnerLease); });
+  send_message(pair.connection, 0);
+  consume_messages(pair.receiver, 0, 1);
 }
 
 TEST(ApplicationStoreTest, CommittedReceiptSettlesAMessage) {
