@@ -59,9 +59,13 @@ None was kept.
 
 ## Far from the floor for other reasons
 
-- `few-fast.toml`, `satellite.toml` and the median of `lan.toml`: the round trip for a grant
-  ([first-grant.md](first-grant.md)).
+- `few-fast.toml` and `satellite.toml`: the round trip for a grant ([first-grant.md](first-grant.md)). On
+  real sockets `few-fast` had a p50 of 100 ms and a p99 of 247 against `tcp-bbr`'s 53 and 190. Early rates
+  that include the sender's recent rate brought it to 55 and 161.
+- `lan.toml` is lost to TCP by 1 ms at the median and 2 ms at p99. In simulation an outcome takes 0.7 ms to
+  return on a path of 0.25 ms, which fits the receiver's 0.5 ms tick. I did not try a shorter tick.
 - `slow-lines.toml` takes two turns, as its 80 MiB burst does not fit the 64 MiB budget. The slow senders
   also fill the budget before they are known to be slow, which held up the fast gateways once, for about 1 s.
+  In one seed of three, revocations of partly received messages also raised the wire bytes from 1.12 to 1.22.
 - The floor knows neither the ingress nor the application. The p99 of `contended-ingress.toml` is its bursts,
   and that of `shared-trimming.toml` its stalled aggregator.

@@ -109,7 +109,9 @@ transmission, and one packet waiting behind another makes 24 ms.
 ## Known limits
 
 - Beside BBR on lines under about 20 Mbit/s with a buffer of one round trip or less, pullwire gets 8 to 25%.
-  That is two to three times CUBIC's share. Its own packets then see 20 to 30% of loss.
+  That is from the models and from one series of invalid kernel runs of an earlier version, where it was
+  mostly two to three times CUBIC's share. In the models its own packets then see 20 to 30% of loss. The final
+  kernel runs at 8 Mbit/s gave 24 to 49%; I did not find out why they are better.
 - A buffer under about 2 ms shows no measurable queue, so the old behaviour remains: full rate, 1 to 2% of loss.
 - Ten senders in a deep buffer fill it, as TCP would, and the slowest gets a tenth to a half of its share.
 - When the round trip keeps changing, a bulk sender uses 93 to 98% of the link, against 96 to 99% before.
