@@ -49,12 +49,14 @@ std::uint32_t MtuSearch::choose_probe_size() const {
   return failed_size_ > mtu_ + kSearchGranularity ? (mtu_ + failed_size_) / 2 : 0;
 }
 
-void MtuSearch::handle_packet_acked(Instant now, std::uint32_t size) {
+void MtuSearch::handle_packet_acked(Instant now, std::uint32_t size, bool is_probe) {
   if (size >= largest_lost_size_) {
     loss_episode_count_ = 0;
   }
-  if (size > mtu_ && size == probe_size_) {
+  // After a pause of the receiver, the ack may be for a size that the search has given up.
+  if (is_probe && size > mtu_) {
     mtu_ = size;
+    failed_size_ = failed_size_ > size ? failed_size_ : max_mtu_ + 1;
     attempt_count_ = 0;
     probe_time_ = now;
   }

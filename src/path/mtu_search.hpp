@@ -17,7 +17,7 @@ class MtuSearch {
   /// Returns the size of the probe to send now, or 0 if the search has ended.
   std::uint32_t start_probe(Instant now, Duration timeout);
 
-  void handle_packet_acked(Instant now, std::uint32_t size);
+  void handle_packet_acked(Instant now, std::uint32_t size, bool is_probe);
   /// Takes packets other than probes. `now` tells apart episodes of loss.
   void handle_packet_lost(Instant now, std::uint32_t size);
 

@@ -121,7 +121,7 @@ void SenderPath::handle_trimmed(Instant now, std::uint32_t truncated_number) {
 }
 
 void SenderPath::handle_packet_acked(const SentPacket& packet) {
-  mtu_search_.handle_packet_acked(event_time_, packet.wire_size);
+  mtu_search_.handle_packet_acked(event_time_, packet.wire_size, packet.is_mtu_probe);
   rate_sampler_.count_acked_packet();
   if (packet.is_mtu_probe) {
     return;
