@@ -44,3 +44,5 @@ each.
 | `audit.test_faults` under TSan: two programs aborted without output | Both had just been sent SIGUSR1. TSan's `signal` omits `SA_RESTART`, and the only silent abort is a failed write to the journal pipe. Inferred, not reproduced. | `sigaction`. |
 | Three `RestartTest` cases: a first hand-over was flagged | The sender dates the receiver's start from the attach reply. A late reply makes a message seem older than the receiver, and such a message is flagged, as documented. | The fixture waits for the connection. |
 | `python.test_process` under UBSan | A daemon thread's wait ended during interpreter finalization, and Python unwound it through pybind11. That also released Python objects without the GIL. | The binding blocks such a thread. The test now forces the case. |
+| `RelayTest.MtuBlackHoleIsDetected` under TSan: the MTU never reached 1,500 | The search ignored the ack of any probe but its latest, so a pause of a few probe timeouts left a smaller MTU for 120 s. Found by reading, and reproduced in a unit test. | The library accepts a late ack. |
+| `RelayTest.EitherPathCarriesEverything` under TSan: first hand-overs were flagged | A sender with two addresses that is not heard for 400 ms is flagged, as documented. | That test and one standby test no longer assert an unflagged hand-over; they still assert each tag once and in order. |

@@ -156,11 +156,14 @@ inline void expect_delivered(Sender& sender, std::size_t count) {
 }
 
 /// Expects the unflagged messages with the tags `[first_tag, end_tag)` in order, and consumes them.
-inline void consume_messages(Receiver& receiver, std::uint64_t first_tag, std::uint64_t end_tag) {
+/// `may_be_flagged` is for a sender with several addresses or a standby: any 400 ms in which the
+/// receiver does not hear it flag a first hand-over.
+inline void consume_messages(Receiver& receiver, std::uint64_t first_tag, std::uint64_t end_tag,
+                             bool may_be_flagged = false) {
   for (std::uint64_t tag = first_tag; tag < end_tag; ++tag) {
     Message message = receive_message(receiver);
     EXPECT_EQ(message.tag(), tag);
-    EXPECT_FALSE(message.redelivered()) << "tag " << tag;
+    EXPECT_TRUE(may_be_flagged || !message.redelivered()) << "tag " << tag;
     EXPECT_TRUE(has_expected_payload(message)) << "tag " << tag;
     message.consume();
   }

@@ -11,14 +11,15 @@
 namespace pullwire {
 namespace {
 
-// Sends, consumes and confirms `count` messages, starting at `first_tag`.
+// Sends, consumes and confirms 10 messages, starting at `first_tag`.
 void transfer_messages(Sender& sender, Connection& connection, Receiver& receiver,
-                       std::uint64_t first_tag, std::uint64_t count = 10) {
-  for (std::uint64_t tag = first_tag; tag < first_tag + count; ++tag) {
+                       std::uint64_t first_tag, bool may_be_flagged = false) {
+  constexpr std::uint64_t kCount = 10;
+  for (std::uint64_t tag = first_tag; tag < first_tag + kCount; ++tag) {
     send_message(connection, tag, 50_KiB);
   }
-  consume_messages(receiver, first_tag, first_tag + count);
-  expect_delivered(sender, count);
+  consume_messages(receiver, first_tag, first_tag + kCount, may_be_flagged);
+  expect_delivered(sender, kCount);
 }
 
 struct AddressCase {
@@ -96,8 +97,8 @@ TEST(UplinkTest, UplinksAreReplacedWithoutAReconnect) {
 
 class RelayTest : public testing::Test {
  protected:
-  void transfer_batch() {
-    transfer_messages(sender_, *connection_, receiver_, next_tag_);
+  void transfer_batch(bool may_be_flagged = false) {
+    transfer_messages(sender_, *connection_, receiver_, next_tag_, may_be_flagged);
     next_tag_ += 10;
   }
   ConnectionStatistics get_statistics() const { return sender_.get_statistics().connections.at(0); }
@@ -120,13 +121,13 @@ TEST_F(RelayTest, LossIsRepaired) {
 TEST_F(RelayTest, EitherPathCarriesEverything) {
   first_.set_cut(true);
   connection_ = connect_sender(sender_, {first_.get_address(), second_.get_address()});
-  transfer_batch();
+  transfer_batch(true);
   first_.set_cut(false);
   second_.set_cut(true);
-  transfer_batch();
+  transfer_batch(true);
   second_.set_cut(false);
   first_.get_faults().is_downstream_cut = true;
-  transfer_batch();
+  transfer_batch(true);
   EXPECT_EQ(get_statistics().reconnects, 0);
 }
 

@@ -232,7 +232,7 @@ class StandbyTest : public testing::Test {
 
 TEST_F(StandbyTest, StandbyTakesOverFromASilentPrimary) {
   send_message(connection_, 0);
-  consume_messages(primary_, 0, 1);
+  consume_messages(primary_, 0, 1, true);
   expect_delivered(sender_, 1);
   relay_.set_cut(true);
   send_message(connection_, 1);
