@@ -32,12 +32,13 @@ constexpr Duration kLossDetectionTime = 200ms;
 
 /// The reply interval rises by this much per second, and leaves zero after 100 ms of overload.
 constexpr double kReplyIntervalIncrease = 0.25;
-/// It falls by this much and by its own value per second. A faster fall restores the overload.
+/// Above zero it falls by this much plus its value per second. A faster fall restores the overload.
 constexpr double kMinReplyIntervalDecrease = 0.04;
 constexpr Duration kMinReplyInterval = -25ms;
 constexpr Duration kMaxReplyInterval = 500ms;
-/// Threads that spend more than this part of their time sending get a short interval at once.
+/// Threads that spend more than this part of their time sending get a short interval.
 constexpr double kMaxSendFraction = 0.3;
+constexpr double kSendFractionGain = 0.15;
 constexpr Duration kSendBoundReplyInterval = 20ms;
 /// At the longest useful reply interval, the threads read this many packets per reply.
 constexpr double kPacketsPerReply = 32;
@@ -132,8 +133,11 @@ void DrainEstimator::update_reply_interval(Duration elapsed, std::size_t session
       (capacity_ < link_rate_ && get_work_bytes(total) > kSaturatedFraction * capacity_ * seconds);
   const double useful_seconds = kPacketsPerReply * static_cast<double>(session_count) * seconds /
                                 static_cast<double>(total.read_packet_count + 1);
-  const bool is_send_bound = to_seconds(total.send_time) >
-                             kMaxSendFraction * seconds * static_cast<double>(shards_.size());
+  // The send time includes preemptions, so one interval must not decide.
+  const double send_fraction =
+      std::min(1.0, to_seconds(total.send_time) / seconds / static_cast<double>(shards_.size()));
+  send_fraction_ += (send_fraction - send_fraction_) * kSendFractionGain;
+  const bool is_send_bound = send_fraction_ > kMaxSendFraction;
   Duration target = kMinReplyInterval;
   if (is_overloaded || is_send_bound) {
     const Duration limit = is_overloaded ? kMaxReplyInterval : kSendBoundReplyInterval;
@@ -142,7 +146,9 @@ void DrainEstimator::update_reply_interval(Duration elapsed, std::size_t session
   if (is_send_bound) {
     reply_interval_ = get_reply_interval();
   }
-  const double decrease = kMinReplyIntervalDecrease + to_seconds(get_reply_interval());
+  const double decrease = reply_interval_ > 0s
+                              ? kMinReplyIntervalDecrease + to_seconds(reply_interval_)
+                              : kReplyIntervalIncrease;
   reply_interval_ = std::clamp(target, reply_interval_ - from_seconds(decrease * seconds),
                                reply_interval_ + from_seconds(kReplyIntervalIncrease * seconds));
 }

@@ -45,6 +45,8 @@ class DrainEstimator {
   double backlog_factor_ = 1;
   /// Negative while an overload has been too short to count.
   Duration reply_interval_;
+  /// The part of the threads' time that goes to sending, smoothed.
+  double send_fraction_ = 0;
   Instant interval_start_;
   Instant backlog_time_;
   std::vector<ShardState> shards_;
