@@ -36,5 +36,8 @@ Reporting an outcome before its sync needs two: a sender restart and a lost stor
   the sender moves, while the code then counted it from a packet's *arrival*, so a packet delayed in
   the network renewed it. The code now derives it from the sender's clock.
 
+The lease has since moved to the store, and a copy of the outbox was added; `unflagged-repeats.md` has
+the larger searches.
+
 The model found no violation in the protocol. It is a separate text, and nothing checks that it
 still matches the code; change both together.

@@ -48,7 +48,7 @@ It sees what applications see, and which faults were injected. Wrong first versi
 | A repeat needs the flag | Passes a receiver that flags everything and remembers nothing | A repeat also needs a cause: a release, or another process and no known receipt |
 | A sender that ignored its window recovers by itself | The receiver drops what it did not ask for and still acks the packet | That fault ends with a restart |
 
-It exempts two cases, both limits of the product (docs/simulator.md).
+It once exempted two limits of the product; `unflagged-repeats.md` and `evicted-streams.md` closed them.
 
 Most worlds use a random subset of the fault kinds (10%, 30% or all). With all kinds in every world,
 restarts keep resetting the state that a rarer bug needs.

@@ -33,3 +33,10 @@ timed out before the storm began. The last became a unit test.
 - After delays of seconds, a path's timeout can be 8 s, and three of them precede a failover (15802 and
   35949, 26 s; 408380, 36 s). The first probes after a timeout have since become faster.
 - A sender without standbys waits 15 s for a paused receiver, by design (20890).
+
+## Result
+
+Seeds 1 to 100,000 at commit a95cfef: no failure, and five stalls of 20 s or more, the longest 30.4 s. That
+one (15849) is on a path of 600 ms with 10% loss and a one-packet buffer; I did not read the other four.
+These seeds include 40,000 that the fixes were made on, and three wider runs found 11, 1 and 1 failures
+in 180,000, about 160,000 and 100,000 seeds, so another range may well find more.
