@@ -46,3 +46,4 @@ each.
 | `python.test_process` under UBSan | A daemon thread's wait ended during interpreter finalization, and Python unwound it through pybind11. That also released Python objects without the GIL. | The binding blocks such a thread. The test now forces the case. |
 | `RelayTest.MtuBlackHoleIsDetected` under TSan: the MTU never reached 1,500 | The search ignored the ack of any probe but its latest, so a pause of a few probe timeouts left a smaller MTU for 120 s. Found by reading, and reproduced in a unit test. | The library accepts a late ack. |
 | `RelayTest.EitherPathCarriesEverything` under TSan: first hand-overs were flagged | A sender with two addresses that is not heard for 400 ms is flagged, as documented. | That test and one standby test no longer assert an unflagged hand-over; they still assert each tag once and in order. |
+| `OptionsTest.PortIsExclusiveUntilClose`, once: the port could not be bound again | Probably a concurrent test had been given that ephemeral port; not confirmed. | It and `RestartTest` use a fixed port on a loopback address derived from the process id. |

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <cstring>
 #include <random>
@@ -10,6 +11,7 @@
 #include "base/check.hpp"
 #include "crypto/certificate_authority.hpp"
 #include "pullwire/pullwire.hpp"
+#include "runtime/socket_address.hpp"
 #include "runtime/system.hpp"
 
 namespace pullwire {
@@ -50,6 +52,12 @@ inline const CertificateAuthority& get_authority() {
 
 inline Credentials issue_credentials(const std::string& name) {
   return unwrap_result(get_authority().issue_credentials(name));
+}
+
+/// Returns a loopback address that only this process uses, for a receiver that is opened again.
+/// Once it is closed, the kernel may give an ephemeral port to a socket of a concurrent test.
+inline std::string get_private_address() {
+  return to_string(Address::from_ipv4((127U << 24U) + (1U << 23U) + getpid(), 7500));
 }
 
 /// Fills each required option that `options` leaves empty.

@@ -68,8 +68,8 @@ TEST(OptionsTest, InvalidConnectOptionsAreNamed) {
 }
 
 TEST(OptionsTest, PortIsExclusiveUntilClose) {
-  Receiver receiver = open_receiver({.io_threads = 2});
-  const ReceiverOptions options{.listen = receiver.get_addresses(), .io_threads = 2};
+  const ReceiverOptions options{.listen = {get_private_address()}, .io_threads = 2};
+  Receiver receiver = open_receiver(options);
   EXPECT_THAT(try_open_receiver(options), IsError(ErrorCode::network, "already in use"));
   EXPECT_THAT(receiver.close(0s), IsOk());
   EXPECT_THAT(try_open_receiver(options), IsOk());

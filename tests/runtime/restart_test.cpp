@@ -55,7 +55,6 @@ class RestartTest : public testing::Test {
     receiver_ = open_receiver({.listen = addresses_,
                                .receipts = unwrap_result(ReceiptStore::in_directory(
                                    directory_.get_path() / store_name))});
-    addresses_ = receiver_->get_addresses();
   }
 
   void start_sender(const char* outbox_name = "outbox") {
@@ -73,7 +72,7 @@ class RestartTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  std::vector<std::string> addresses_;
+  std::vector<std::string> addresses_ = {get_private_address()};
   std::optional<Receiver> receiver_;
   std::optional<Sender> sender_;
   std::optional<Connection> connection_;
