@@ -105,3 +105,7 @@ The longer tick buys 6% for 1 to 3 ms of p99, which is the headline, so it stays
 this machine is about half the sum of the rows above. [af-xdp.md](af-xdp.md) has the attempt to
 replace the socket. Not tried: AES-GCM with 256-bit VAES, which Zen 3 has and ipsec-mb 1.3 does not
 use. It might save 4 µs, and would be our own cipher code.
+
+**At the end of the round** (`ab74865`, idle Zen 3; `docs/sizing.md` has every run): 51.8 and 49.0 µs
+against TCP's 55.2 and 54.8, so 0.92 where the target is 0.6. Without any protocol work the profile of
+that machine would still come to about 0.65.

@@ -67,3 +67,5 @@ A count by cause and effect showed that over a fifth of them sent nothing and re
 too: 0.40 timers that release early or conditional credit, 0.2 grants, 0.06 pacing timers, and 0.35
 acks and grants after which nothing happens. The first two are what the lower p99 is made of. TCP does
 the same work in softirq, which is not process time.
+
+On the idle Zen 3 at `ab74865` a gateway takes 186 and 172 µs against TCP's 140 and 140: 1.28 times.
