@@ -143,3 +143,84 @@ and 2 KiB messages narrow it down, without settling it:
   sender. The soak's 330 restarts explain 1.3 MB.
 - Gateways stayed at 2.5 MB with small messages. The mean in the soak probably follows the largest
   payload that each process has had from `malloc`.
+
+## Second pass: 10,000 gateways at the full rate
+
+[overload.md](overload.md) has the largest change. All runs here are `--direct`, where a control packet
+costs 17 to 28 µs, most of it for waking the gateway. A count of the packets by kind showed, per
+message, 2.2 requests or polls, 2.2 pings and 4.3 replies in the first seconds of load.
+
+| Change | Why | Its own effect |
+| --- | --- | --- |
+| Timeouts and polls wait at least 20 ms; an unused path is probed every 5 s, not 2.5; the reply path changes only for 1 ms of gain | On a path of 0.1 ms every scheduling delay was a timeout | Not measured apart. With all three, 20,000 messages/s need 0.8 requests, 0.1 pings and 2.1 replies per message. Simulated p99: peak 63.9 before and after, cuts 83.5 and 83.9. |
+| Credit follows the I/O threads | | Quiet: 27,100 to 27,300 messages/s, drops 158,000 to 37,000. I had expected the full rate. |
+| No pause of a thread's output | The pause also stopped the pacer | Quiet: 27,300 to 40,000 messages/s, 103 to 68 µs. |
+| No loss reserve on a congested link | 15% of the credit expired unused | Simulated at a fifth of the size and 90% load: 166 to 179 MB/s. Peak is unchanged. |
+| Sessions are checked half as often above 1,024 per shard; one that waits for memory is not reported again | 3% and 5% of the profile | Not measured alone. |
+
+| Valid runs at 40,000 messages/s | µs per message | 600 gateways, same machine | p99, ms |
+| --- | --- | --- | --- |
+| Contended host | 67.6 | | 2,469 |
+| Contended host | 70.4 | 53.3 | 1,075 |
+| Quiet, `c0996ab` | 68.4 | 50.2 | 47 |
+
+**Connecting.** `many-reconnects.toml` starts all at once under 10,000 messages/s, and later kills the
+aggregator for 1 s. On the shared machine, seconds until 99% had a confirmation:
+
+| Step | Cold | After the restart | Socket drops |
+| --- | --- | --- | --- |
+| Before, two runs | 24.2 and 22.9: some had not connected by the kill | 12.7 and 11.5 | 1.1 million |
+| A sender that finds the server full asks again on one route after 0.4 to 0.8 s; a source displaces only one 8 times its size; a tenth of the reset hints | 8.8 | 13.2 | 1.4 million |
+| A session with a reset hint is probed once a second | 8.3 | 10.4 | 0.9 million |
+| The same on a host with heavy steal time | 8.6 | Not within 17 s | 1.0 million |
+| The same, quiet; all of them | 4.8 | 5.6 | 1,125 |
+
+Every one of these runs is invalid by the load generator's lateness, 34 ms on the quiet machine.
+**Open:** without spare CPU a restart still overflows the sockets, which loses handshake packets too.
+I did not find which packets fill them.
+
+## Second pass: 8 aggregators on one host
+
+I had predicted that 8 and 24 CPUs would pass. They did not: with more CPUs the gateways batch less, and
+a message costs them 73 µs instead of 51.
+
+| CPUs for aggregators, gateways | Offered/s | Confirmed/s | Load generator, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 9, 23 | 320,000 | 318,000 twice | 5.2 and 5.5: invalid | 1,248 and 261 |
+| 8, 24 | 320,000 | 321,000 | 5.8: invalid | 217 |
+| 8, 24, heavy steal time | 320,000 | 159,000 | 638: invalid | 3,707 |
+| 8, 24, 4 KiB | 320,000 | 307,000 | 19: invalid | 2,533 |
+| 8, 24 | 288,000 | 288,000 | 1.7 | 61 |
+
+## Second pass: what grew in the soak
+
+heaptrack on a simulated 30 minutes, and on a real aggregator through 1,440 gateway restarts, found
+nothing unreachable and three things that grow to a bound.
+
+| Cause | Size | Change |
+| --- | --- | --- |
+| An in-memory store kept up to 128 unmerged receipts per stream, also for a restarted sender's old stream | 1.8 MB for 60 gateways | Merged every 16. |
+| The prefaulted size followed the count of handshakes, not of sessions | Steps of 32 MiB, up to an eighth of a second of `link_rate` | It follows the sessions. |
+| A receiver remembers 1,024 old streams per sender | 2 KB of heap per restart, and about 9 KB of RSS | None: it is what detects an old outbox. I take the difference for fragmentation, but did not show it. |
+
+The first soak's 330 restarts at an estimated 13 KB of receipts and 9 KB each would explain 7 of its 11.5 MiB. A
+gateway grows as its rings of sent packets and its heap reach their largest sizes.
+
+Runs of 30 minutes, each on its own 8-core machine, none with a violation. The first build is `b2eb959`,
+with only the first change; `4998031` has both. RSS is aggregator 0's anonymous memory at minutes 5 and 30.
+
+| Build | Gateways | Links | Messages/s | Valid | RSS, MiB | p99 without faults per 5 minutes, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| First | 60 | loopback | 40,000 | yes | 102.9 to 136.3 | 5.0, 4.9, 6.2, 7.3, 7.2, 9.7 |
+| First, seed 2 | 60 | loopback | 40,000 | yes | 102.8 to 103.2 | 3.5 to 7.5 |
+| First | 60 | loopback | 30,000 | yes | 102.8 to 103.6 | 4.0 to 5.6 |
+| First | 60 | emulated | 8,000 | yes | 103.7 to 107.7 | 59.1 to 61.6 |
+| First | 60 | emulated | 5,000 | yes | 103.4 to 103.6 | 56.4 to 58.3 |
+| First | 600 | loopback | 6,000 | yes | 146.1 to 148.6 | 3.2 to 4.2 |
+| First | 600 | emulated | 1,500 | no: load generator 5.2 ms | 145.9 to 148.6 | 58.4 to 60.9 |
+| First | 600 | emulated | 800 | yes | 143.7 to 146.6 | 57.5 to 60.5 |
+| `4998031` | 600 | loopback | 6,000 | no: load generator 11.5 ms | 113.9 to 116.6 | 2.9 to 8.4 |
+| `4998031` | 60 | emulated | 8,000 | no: emulator 2.5 ms | 107.0 to 108.6 | 54.5 to 62.1 |
+
+The rising p99 of the first row did not repeat with seed 2, and I do not know its cause. 600 gateways
+at peak on emulated links need 32 cores, which I did not have for 30 minutes.

@@ -56,3 +56,28 @@ causes: the allowance of 20 MiB of untouched memory stayed on top of the limit f
 reservation, which has no buffer yet, was counted both as reserved and as free space. Three bursts behind a
 512 KiB buffer, one run each on a busy machine: 22,382 socket drops before, 7,733 without the allowance, and
 1,865 with both fixed.
+
+## One limit, and small buffers in the arena
+
+The two limits are now one bound on reserved bytes. Its three quarters apply whenever the application
+has settled something in the last 250 ms, which also covers partial messages: an overloaded receiver holds
+195 MiB of 256. The cost, simulated: the cold `incast` burst takes 861 ms instead of 805, and the second is unchanged.
+
+| Step | RSS, MiB | Notes |
+| --- | --- | --- |
+| One limit; prefault only three quarters | 260 to 272 | Worse. Each I/O thread's heap grew from 10 to 26 MiB in the catch-up. |
+| Buffers over 2 KiB come from the arena while memory is closed | 233 | Each heap has 6 MiB; the arena 150 instead of 120. |
+| Prefault the whole budget again, as the arena reaches it anyway | 224, 226, 230 | Seeds 1 to 3, 32 vCPUs, valid. 36 MiB are the lab's ledger. |
+
+Those three runs took at least 27,600 messages/s. **Their longest gaps, 1,090, 1,208 and 1,228 ms, miss the
+1 s** that seeds 1 and 2 met before, on another machine. A run on a contended host was invalid, with 220 MiB,
+26,900 and 1,762 ms. Without a CPU cost the simulator has 580 ms, starting when the application speeds up.
+At that moment real runs drop 10,000 packets at the sockets, and so does the simulator with
+`--packet-cost 3500`. I suspect those drops, but have not shown that they cause the gap.
+
+| Tried against the drops, simulated with that cost | Drops |
+| --- | --- |
+| Without the limit by the I/O threads | 74,000 |
+| With it | 36,000 |
+| No conditional credit while senders wait for memory; removed | 32,000 |
+| The reply interval jumps to twice a long socket wait; removed | 29,000 |
