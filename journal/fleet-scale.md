@@ -219,8 +219,10 @@ with only the first change; `4998031` has both. RSS is aggregator 0's anonymous 
 | First | 600 | loopback | 6,000 | yes | 146.1 to 148.6 | 3.2 to 4.2 |
 | First | 600 | emulated | 1,500 | no: load generator 5.2 ms | 145.9 to 148.6 | 58.4 to 60.9 |
 | First | 600 | emulated | 800 | yes | 143.7 to 146.6 | 57.5 to 60.5 |
+| `4998031` | 60 | loopback | 40,000 | yes | 72.9 to 138.1; 137.0 at minute 10 | 7.7, 6.3, 4.9, 9.1, 10.2, 4.3 |
+| `4998031`, seed 3 | 60 | loopback | 40,000 | yes | 104.4 to 138.1; 137.2 at minute 10 | 6.8, 6.0, 5.3, 11.7, 11.3, 12.6 |
 | `4998031` | 600 | loopback | 6,000 | no: load generator 11.5 ms | 113.9 to 116.6 | 2.9 to 8.4 |
 | `4998031` | 60 | emulated | 8,000 | no: emulator 2.5 ms | 107.0 to 108.6 | 54.5 to 62.1 |
 
-The rising p99 of the first row did not repeat with seed 2, and I do not know its cause. 600 gateways
+The p99 doubled in two of the four runs at 40,000 messages/s, and I do not know why. 600 gateways
 at peak on emulated links need 32 cores, which I did not have for 30 minutes.
