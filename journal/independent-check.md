@@ -182,3 +182,31 @@ By a model that wrote neither the audit nor the library's protocol.
 Still not checked, as listed above: P6, power loss, SQLite, `settled_tags`, and two clauses of P4 and P8.
 A clone with a shared store is still exempt from `repeat_after_outcome`, which is right: P3 asks only
 that such a repeat be flagged and take effect once, and both are checked.
+
+### What the stricter audit found
+
+- **Seed 517 (P5; fixed).** After a restore, a gateway attached at the primary, whose application
+  acknowledged `receipts_lost` at once. The gateway moved to the standby without the primary's reply, and
+  the standby saw no gap, so the sending application was never told.
+- **An outbox 1,100 starts old** (directory receipts, two seeds). Its recovered messages ended as `unknown`
+  and none came again, as promised. But the receiver also reported the evicted range in `receipts_lost`.
+  That is now in `guarantees.md`, and the checker allows it only after 1,024 later starts. Both recorded
+  journals then pass. That exemption has had no second reader. The run with receipts in the transaction was
+  stopped after 844 starts, so one effect after an eviction is shown only in the simulator.
+
+| Commit | Build | Seeds | Messages | Result |
+| --- | --- | --- | --- | --- |
+| ab74865 | release | 600 to 647 | 1,607,217 | All passed |
+| dd7b771 | release | 1200 to 1263 | 2,153,210 | 63 passed |
+| dd7b771 | ASan and UBSan | 32 seeds from 1280 and 1520, 8 episodes | 1,022,468 | 31 passed |
+| dd7b771 | TSan | 16 seeds from 1120 and 1360, 6 episodes | 274,225 | All passed |
+
+Neither failure was fixed or exempted.
+
+- **Seed 1207, `release_order`.** Two copies of an outbox were fencing each other at two receivers. One
+  receiver released an unordered message, lost the session, and in the next session handed over a later
+  ordered message 113 ms before it. Both took effect once. P4 says both that a released message comes
+  before any later one and that an unordered message delays no other; here the two conflict.
+- **Seed 1283, `no_progress`, under ASan.** A gateway had every outcome and had returned from `close`, but
+  its process did not end. The harness sent it SIGCONT 28 ms later, which may have cancelled the stop that
+  LeakSanitizer waits for at exit. No stack was taken, so a hang in the sender's destructor is not ruled out.
