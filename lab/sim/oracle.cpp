@@ -65,6 +65,16 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
   const std::map<Tag, Obligation> previous = std::exchange(state.obligations, {});
   state.is_closing = false;
   ++start_counts_[state.description.name_index];
+  for (Sender& other : senders_) {
+    for (Connection& connection : other.connections) {
+      if (&other == &state) {
+        connection.unattached_start_count = 0;
+      } else if (other.description.name_index == state.description.name_index &&
+                 !connection.has_connected) {
+        ++connection.unattached_start_count;
+      }
+    }
+  }
   for (const Tag tag : pending_tags) {
     const MessageHistory& message = messages_.at(tag);
     Connection& connection = state.connections[message.aggregator];
@@ -190,7 +200,9 @@ void Oracle::record_stored_range(Sender& sender, std::uint32_t aggregator,
 void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
                                  const Event& event) {
   Sender& state = senders_[sender];
-  if (event.kind == EventKind::stored) {
+  if (event.kind == EventKind::connected) {
+    state.connections[aggregator].has_connected = true;
+  } else if (event.kind == EventKind::stored) {
     for (const StreamRange& range : event.ranges) {
       record_stored_range(state, aggregator, range);
     }
@@ -254,7 +266,15 @@ void Oracle::check_repeat(ReceiverProcess process, const Delivery& delivery) {
                                message.receipt_time > *first_attach - kMaxAttachTime;
   if (!delivery.is_redelivered) {
     report_violation("P3", delivery.tag, "a repeat is not flagged");
-  } else if (message.holders.contains(process)) {
+    return;
+  }
+  // A stream that a clone delivered may have been evicted before the original's first attach.
+  const Sender& original = senders_[message.sender];
+  if (original.obligations.contains(delivery.tag) &&
+      original.connections[message.aggregator].unattached_start_count > kept_stream_count_) {
+    return;
+  }
+  if (message.holders.contains(process)) {
     report_violation("P3", delivery.tag, "handed over twice by one process without a release");
   } else if (message.receipt_time && !is_late_receipt) {
     report_violation("P3", delivery.tag, "handed over again although the store has its receipt");

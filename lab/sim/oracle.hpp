@@ -123,6 +123,9 @@ class Oracle {
     bool expects_receipts_lost = false;
     bool receiver_expects_receipts_lost = false;
     bool expects_outbox_behind = false;
+    bool has_connected = false;
+    /// The starts of the name since that of the current process, until `has_connected`.
+    std::uint32_t unattached_start_count = 0;
   };
 
   struct Sender {

@@ -109,7 +109,9 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
                     .min_stream_index = comparison.min_stream_index};
   if (!sender.has_unsettled_handover) {
     reply.epoch = receipts.epoch;
-    reply.exclusive_time = now - sender.ownership_time;
+    if (!may_have_evicted_copy(sender, *request)) {
+      reply.exclusive_time = now - sender.ownership_time;
+    }
   }
   report_comparison(sender, *request, comparison, reply);
   auto session = std::make_unique<ReceiverSession>(

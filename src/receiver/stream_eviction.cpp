@@ -99,6 +99,11 @@ void merge_horizon(EvictionHorizon& horizon, const Receipt& receipt) {
   }
 }
 
+bool may_have_evicted_copy(const SenderRecord& sender, const AttachRequest& request) {
+  return !request.min_stream_index &&
+         request.streams.back().sequences.begin < sender.horizon.end_sequence;
+}
+
 void forget_evicted_messages(SenderRecord& sender, const AttachRequest& request,
                              ReceiptWriter& writer) {
   const EvictionHorizon& horizon = sender.horizon;

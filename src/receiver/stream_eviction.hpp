@@ -16,6 +16,10 @@ void evict_old_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWrit
 /// Takes a stored receipt that has a reserved stream id.
 void merge_horizon(EvictionHorizon& horizon, const Receipt& receipt);
 
+/// Returns whether the last stream of `request` counts as new only because its sender has never
+/// been attached. A copy of the outbox may have delivered that stream before it was evicted.
+bool may_have_evicted_copy(const SenderRecord& sender, const AttachRequest& request);
+
 /// Gives the verdict `forgotten` to each stored message of `request` whose receipt may have been
 /// evicted, so that it is not handed over. `sender` must have the request's streams.
 void forget_evicted_messages(SenderRecord& sender, const AttachRequest& request,

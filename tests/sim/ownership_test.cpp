@@ -264,6 +264,49 @@ TEST_F(EvictionTest, StreamEvictedUnderARunningSenderRepeatsNothing) {
   EXPECT_EQ(get_messages().front().handed_count, 1U);
 }
 
+TEST_F(EvictionTest, StreamEvictedBeforeItsFirstAttachCausesAFlag) {
+  // In `ReceiptMode::transaction`, the oracle would report the repeat's second commit.
+  config_.receipt_mode = ReceiptMode::directory;
+  start_world();
+  world_->run_for(1s);
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->restore_outbox(kOriginal, {});
+  world_->start_sender(kOriginal);
+  send_messages(kOriginal, 1, 100);
+  start_clone();
+  world_->run_for(1s);
+  ASSERT_EQ(get_messages().front().handed_count, 1U);
+  restart_and_deliver(kClone, 2 * kKeptCount);
+  world_->kill_sender(kClone);
+  isolate_pairs({});
+  world_->finish_work(20s);
+  EXPECT_EQ(get_messages().front().handed_count, 2U);
+  EXPECT_EQ(get_messages().front().flagged_count, 2U);
+}
+
+TEST_F(EvictionTest, StreamEvictedBeforeItsPredecessorRepeatsNothing) {
+  start_world();
+  send_messages(kOriginal, 1, 100);
+  world_->run_for(1s);
+  const DiskSnapshot first_backup = take_outbox_snapshot();
+  restart_and_deliver(kOriginal, 1);
+  const DiskSnapshot second_backup = deliver_after_backup();
+  // Each restore keeps the first stream in use, so the second stream is evicted instead.
+  for (std::size_t start = 0; start < 2 * kKeptCount; ++start) {
+    restore_and_deliver(first_backup);
+  }
+  restore_and_deliver(second_backup);
+  expect_all_delivered_once(5s);
+}
+
+TEST_F(EvictionTest, HealthyRestartsReportAndFlagNothing) {
+  start_world();
+  restart_and_deliver(kOriginal, 3 * kKeptCount);
+  EXPECT_EQ(get_receiver().get_event_count(EventKind::receipts_lost), 0U);
+  EXPECT_EQ(get_receiver().get_event_count(EventKind::outbox_behind), 0U);
+  EXPECT_EQ(std::ranges::count(get_messages(), 1U, &MessageHistory::flagged_count), 0);
+}
+
 TEST_F(EvictionTest, NewOutboxBelowTheHorizonDeliversAcrossAReceiverCrash) {
   start_world();
   restart_and_deliver(kOriginal, 2 * kKeptCount);
