@@ -33,12 +33,43 @@ verdict there. Two details came from trying to break that rule:
   1,024 times. The horizon therefore also has the highest evicted stream index, and the sender echoes a
   lower bound on its own index from its first attach.
 
-What remains: after more than 1,024 starts, a wiped or restored outbox that restarts before its first
-receipt hears `unknown` for what it recovered. That loses no truth, but the application must resubmit.
+What remains: after more than 1,024 starts, an outbox below the horizon that restarts before its stream's
+first receipt hears `unknown` for what it recovered. That loses no truth, but the application must resubmit.
 A sender that has never been attached has no index to echo, so its stream always counts as new; a copy
 of it would have to start 1,024 times in that state to cause a second effect.
 
 Simulated worlds keep 32 streams half of the time. They showed two more effects, both of which need that
 many starts: a store copied from another receiver brings its horizon along (125284, 138202), and an attach
 that was delayed past its streams' eviction causes a needless `receipts_lost` or `outbox_behind` (224089,
-375680). The oracle allows these for a name with more starts than kept streams.
+375680). The oracle allows these for a name with more starts than kept streams, under the conditions below.
+
+## Independent review
+
+A review of the code and the oracle reproduced three effects that the random schedules had not reported.
+Each now has a test in `EvictionTest`, and a row in `docs/guarantees.md`.
+
+| Finding | Result |
+| --- | --- |
+| A clone delivers a message of an original that has never been attached, and restarts until that stream is evicted. The original's repeat was not flagged. | Fixed: the reply's exclusive time is 0 if such a sender's stream starts below the horizon. The second effect remains possible. |
+| A wiped outbox stays below the horizon until its sequences pass it. Any start without a receipt, not only the first, makes its stored messages `unknown`. | Documented. The proposed fix was to trust a stream that is listed after one with a real verdict. But restoring an older backup keeps that predecessor in use while the stream is evicted, and the newer backup then repeats a message: `StreamEvictedBeforeItsPredecessorRepeatsNothing` fails with that fix. |
+| A running sender is cut off while its stream is evicted. Messages that it submits during the outage end as `unknown`. | Documented. The attach does not say when a message was stored, so the receiver cannot tell it from one that a clone has delivered. |
+
+The oracle exempted every name with more starts than kept streams from two checks. It is now narrower:
+
+- `unknown` after a rollback needs a later start of the name, and a settled message with at least that
+  sequence. A copied store excuses it only at the aggregator that has the copy.
+- A needless `receipts_lost` or `outbox_behind` needs a rollback, a disconnect, or a process that stopped
+  before it connected. This still applies to the whole name for the rest of the run.
+
+It has one new exemption, for the flagged repeat of the first finding. Three others remain wider than
+needed:
+
+| Function | Exemption | What it also allows |
+| --- | --- | --- |
+| `check_repeat` | A fenced receiver's late `consume()` | A flagged repeat of any message in a world with a standby, if its receipt came after the process's first attach since the message's acceptance. It does not check that another receiver wrote the receipt. |
+| `check_order` | A gap in the order | A skipped predecessor that may have been evicted, even if it does not end as `unknown`. |
+| `record_verdict` | No loss report after a clone's redelivery | One redelivered message cancels the expected report for all lost receipts of the name. |
+
+The planted bug `delayed_packet_renews_the_lease` had been removed, and no test caught it: with one store,
+the store's lease hides it. It is restored, and
+`OwnershipTest.DelayedPacketIsFlaggedAfterAMoveToAnotherStore` catches it with two stores.

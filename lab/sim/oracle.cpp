@@ -53,10 +53,27 @@ bool Oracle::has_many_streams(std::uint32_t name_index) const {
   return start_counts_.at(name_index) > kept_stream_count_;
 }
 
-bool Oracle::may_be_evicted(std::uint32_t name_index) const {
+bool Oracle::may_be_evicted(const MessageHistory& message) const {
+  const std::uint32_t name_index = get_name_index(message);
+  if (!has_many_streams(name_index)) {
+    return false;
+  }
+  if (aggregators_[message.aggregator].has_foreign_receipts) {
+    return true;
+  }
+  // Only a later start can evict the stream or recover it. The horizon ends at a settled sequence.
+  return rolled_back_names_.contains(name_index) &&
+         start_counts_.at(name_index) > message.start_number &&
+         std::ranges::any_of(messages_, [&](const MessageHistory& other) {
+           return other.verdict && other.aggregator == message.aggregator &&
+                  get_name_index(other) == name_index && other.id.sequence >= message.id.sequence;
+         });
+}
+
+bool Oracle::may_list_evicted_streams(std::uint32_t name_index) const {
+  // An attach that got no reply may arrive after the eviction of the streams that it lists.
   return has_many_streams(name_index) &&
-         (rolled_back_names_.contains(name_index) ||
-          std::ranges::any_of(aggregators_, &Aggregator::has_foreign_receipts));
+         (rolled_back_names_.contains(name_index) || interrupted_names_.contains(name_index));
 }
 
 void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& pending_tags,
@@ -64,7 +81,7 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
   Sender& state = senders_[sender];
   const std::map<Tag, Obligation> previous = std::exchange(state.obligations, {});
   state.is_closing = false;
-  ++start_counts_[state.description.name_index];
+  state.start_number = ++start_counts_[state.description.name_index];
   for (Sender& other : senders_) {
     for (Connection& connection : other.connections) {
       if (&other == &state) {
@@ -106,6 +123,7 @@ void Oracle::record_acceptance(MessageHistory message) {
   Sender& sender = senders_[message.sender];
   Connection& connection = sender.connections[message.aggregator];
   message.accept_time = environment_.get_elapsed();
+  message.start_number = sender.start_number;
   if (message.is_ordered) {
     message.predecessor = std::exchange(connection.last_ordered_tag, tag);
   }
@@ -173,7 +191,7 @@ void Oracle::check_outcome(std::uint32_t sender, const Completion::Data& complet
       break;
     case Outcome::unknown:
       // A receiver forgets a verdict once a sender has it, so one end must have lost state.
-      if (!is_ended_by_close && !may_be_evicted(state.description.name_index) &&
+      if (!is_ended_by_close && !may_be_evicted(message) &&
           (!message.verdict ||
            (!rolled_back_names_.contains(state.description.name_index) &&
             !(aggregators_[message.aggregator].has_lost_receipts && state.was_restarted)))) {
@@ -202,6 +220,8 @@ void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
   Sender& state = senders_[sender];
   if (event.kind == EventKind::connected) {
     state.connections[aggregator].has_connected = true;
+  } else if (event.kind == EventKind::disconnected) {
+    interrupted_names_.insert(state.description.name_index);
   } else if (event.kind == EventKind::stored) {
     for (const StreamRange& range : event.ranges) {
       record_stored_range(state, aggregator, range);
@@ -216,7 +236,7 @@ void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
     state.connections[aggregator].expects_outbox_behind = false;
     if (state.description.is_durable && !aggregators_[aggregator].has_foreign_receipts &&
         !rolled_back_names_.contains(state.description.name_index) &&
-        !has_many_streams(state.description.name_index)) {
+        !may_list_evicted_streams(state.description.name_index)) {
       environment_.report_violation("P5: outbox_behind, but the outbox was never rolled back");
     }
   }
@@ -288,7 +308,7 @@ void Oracle::check_order(ReceiverProcess process, const Delivery& delivery) {
     return;
   }
   if (message.predecessor && messages_[*message.predecessor].handed_count == 0 &&
-      !may_be_evicted(get_name_index(message))) {
+      !may_be_evicted(messages_[*message.predecessor])) {
     report_violation("P4", tag, fmt::format("handed over before tag {}", *message.predecessor));
   }
   // A restored outbox may bring back a message that is older than those of a later start.
@@ -345,9 +365,8 @@ void Oracle::record_receiver_event(ReceiverProcess process, const Event& event) 
   if (event.kind != EventKind::receipts_lost) {
     return;
   }
-  // A delayed attach may list streams that have been evicted since.
   if (!aggregators_[aggregator].has_lost_receipts &&
-      !has_many_streams(parse_sender_index(event.peer_name))) {
+      !may_list_evicted_streams(parse_sender_index(event.peer_name))) {
     environment_.report_violation("P5: receipts_lost, but the store was never rolled back");
   }
   for (Sender& sender : senders_) {
@@ -360,6 +379,9 @@ void Oracle::record_receiver_event(ReceiverProcess process, const Event& event) 
 void Oracle::record_sender_stop(std::uint32_t sender) {
   senders_[sender].was_restarted = true;
   for (Connection& connection : senders_[sender].connections) {
+    if (!connection.has_connected) {
+      interrupted_names_.insert(senders_[sender].description.name_index);
+    }
     connection = {.last_first_handed_tag = connection.last_first_handed_tag};
   }
 }

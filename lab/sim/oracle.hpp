@@ -34,6 +34,8 @@ struct MessageHistory {
   Duration accept_time{};
   /// The ordered message that the accepting process had before this one.
   std::optional<Tag> predecessor;
+  /// The starts of the name when the accepting process started, including that one.
+  std::uint32_t start_number = 0;
 
   std::uint32_t handed_count = 0;
   std::uint32_t flagged_count = 0;
@@ -134,6 +136,7 @@ class Oracle {
     std::vector<Connection> connections;
     bool is_closing = false;
     bool was_restarted = false;
+    std::uint32_t start_number = 0;
   };
 
   struct Aggregator {
@@ -156,8 +159,10 @@ class Oracle {
   std::uint32_t get_name_index(const MessageHistory& message) const;
   void record_receipt(MessageHistory& message);
   bool has_many_streams(std::uint32_t name_index) const;
-  /// Whether a recovered message of the name may have the sequence number of an evicted one.
-  bool may_be_evicted(std::uint32_t name_index) const;
+  /// Whether the receiver may take `message` for one of an evicted stream.
+  bool may_be_evicted(const MessageHistory& message) const;
+  /// Whether the receiver may have seen an attach that lists evicted streams of the name.
+  bool may_list_evicted_streams(std::uint32_t name_index) const;
 
   Environment& environment_;
   bool has_durable_receipts_;
@@ -169,6 +174,8 @@ class Oracle {
   std::vector<Aggregator> aggregators_;
   /// The names with an outbox that was rolled back, wiped or cloned.
   std::set<std::uint32_t> rolled_back_names_;
+  /// The names with a process that was disconnected, or that stopped before it connected.
+  std::set<std::uint32_t> interrupted_names_;
   /// The `connected` events of each process and sender name.
   std::map<std::pair<ReceiverProcess, std::string>, std::set<Duration>> attach_times_;
   /// By name index.

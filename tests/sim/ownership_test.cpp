@@ -156,6 +156,26 @@ TEST_F(OwnershipTest, PausedReceiverBehindTheAddressesRepeatsNothing) {
   expect_all_delivered_once(1s);
 }
 
+TEST_F(OwnershipTest, DelayedPacketIsFlaggedAfterAMoveToAnotherStore) {
+  // Each receiver has its own store, so only the sender's lease can cause the late flag.
+  config_.receipt_mode = ReceiptMode::memory;
+  config_.scenario.durable = false;
+  config_.scenario.aggregators.standby = true;
+  config_.deployment.hides_standbys = true;
+  start_world();
+  const std::uint32_t owner =
+      get_receiver(kPrimary).get_event_count(EventKind::connected) != 0 ? kPrimary : kStandby;
+  ObservedReceiver& successor = get_receiver(owner == kPrimary ? kStandby : kPrimary);
+  successor.access_behavior().is_settling = false;
+  world_->get_environment().get_fabric().set_filter(
+      [owner](const Flow& flow) { return flow.receiver == owner ? 5s : 0s; });
+  send_messages(kOriginal, 1, 100);
+  world_->run_for(10s);
+  EXPECT_EQ(get_messages().at(0).handed_count, 2U);
+  EXPECT_EQ(get_messages().at(0).flagged_count, 2U);
+  successor.access_behavior().is_settling = true;
+}
+
 TEST_F(OwnershipTest, OtherReceiverBehindTheAddressesEndsNoSession) {
   config_.scenario.aggregators.standby = true;
   config_.deployment.hides_standbys = true;
@@ -297,6 +317,36 @@ TEST_F(EvictionTest, StreamEvictedBeforeItsPredecessorRepeatsNothing) {
   }
   restore_and_deliver(second_backup);
   expect_all_delivered_once(5s);
+}
+
+TEST_F(EvictionTest, OfflineStartBelowTheHorizonEndsAsUnknown) {
+  start_world();
+  send_messages(kOriginal, 500, 100);
+  world_->run_for(2s);
+  restore_and_deliver({});
+  restart_and_deliver(kOriginal, 2 * kKeptCount);
+  isolate_pairs({{kOriginal, kPrimary}});
+  restart_and_deliver(kOriginal, 1);
+  world_->kill_sender(kOriginal);
+  isolate_pairs({});
+  world_->start_sender(kOriginal);
+  world_->finish_work(20s);
+  EXPECT_EQ(get_messages().back().outcome, Outcome::unknown);
+  EXPECT_EQ(get_messages().back().handed_count, 0U);
+}
+
+TEST_F(EvictionTest, MessageSubmittedAfterItsStreamsEvictionEndsAsUnknown) {
+  start_world();
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->clone_outbox({});
+  restart_and_deliver(kClone, 3 * kKeptCount);
+  world_->kill_sender(kClone);
+  send_messages(kOriginal, 1, 100);
+  world_->run_for(10s);
+  isolate_pairs({});
+  world_->finish_work(20s);
+  EXPECT_EQ(get_messages().back().outcome, Outcome::unknown);
+  EXPECT_EQ(get_messages().back().handed_count, 0U);
 }
 
 TEST_F(EvictionTest, HealthyRestartsReportAndFlagNothing) {
