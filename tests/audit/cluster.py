@@ -30,6 +30,7 @@ class Node:
     process: subprocess.Popen[bytes] | None = None
     first_tag: int = 0
     port: int = 0
+    is_paused: bool = False
 
     def get_pid(self) -> int:
         assert self.process
@@ -195,15 +196,18 @@ class Cluster:
             self._write_input(self._relay, index, link.aggregator.port, *conditions)
 
     def send_signal(self, node: Node, number: int) -> None:
-        if node.process:
+        # A needless SIGCONT can cancel the stop that LeakSanitizer waits for at exit.
+        if node.process and (number != signal.SIGCONT or node.is_paused):
             node.process.send_signal(number)
+            if number in (signal.SIGSTOP, signal.SIGCONT):
+                node.is_paused = number == signal.SIGSTOP
 
     def stop_node(self, node: Node, number: int = signal.SIGKILL) -> None:
         """Sends the signal `number`, and waits for the process to end."""
         if not node.process:
             return
         node.process.send_signal(number)
-        node.process.send_signal(signal.SIGCONT)
+        self.send_signal(node, signal.SIGCONT)
         try:
             node.process.communicate(timeout=PROGRESS_TIMEOUT)
         except subprocess.TimeoutExpired:
