@@ -10,6 +10,9 @@ constexpr Duration kMinTick = 250us;
 /// The part of the link that reservations for bursts which never come can take.
 constexpr double kMaxFalseAlarmFraction = 0.1;
 constexpr Duration kMemoryTick = 1ms;
+/// Memory stays closed for this long after a request had to wait. If it opened whenever the queue
+/// emptied for a moment, backlogged senders would take large turns ahead of all the others.
+constexpr Duration kMemoryCalmTime = 50ms;
 constexpr Duration kRebalanceInterval = 100ms;
 /// The part of the link left free when a quarter of the accounts, and at least this many, are new.
 constexpr double kStartupHeadroom = 0.4;
@@ -139,7 +142,7 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
   ShardState& shard = shards_[shard_index];
   grants.clear();
   std::swap(grants, shard.grants);
-  return {.is_memory_open = memory_requests_.empty() && memory_.has_spare_memory(),
+  return {.is_memory_open = now_ >= memory_open_time_ && memory_.has_spare_memory(),
           .is_memory_exhausted =
               !memory_requests_.empty() && memory_.is_exhausted_for(memory_requests_.front().bytes),
           .offers_conditional_credit = now_ >= calm_time_,
@@ -201,6 +204,7 @@ void Budget::admit_messages() {
     // The budget may have been lowered since the request.
     request.bytes = std::min(request.bytes, memory_.get_budget());
     if (!memory_.try_reserve_scheduled(request.bytes)) {
+      memory_open_time_ = now_ + kMemoryCalmTime;
       return;
     }
     post_grant(request.index, request.bytes);

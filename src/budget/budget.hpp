@@ -117,6 +117,7 @@ class Budget {
   std::vector<AccountIndex> changed_indexes_;
   Instant now_;
   Instant rebalance_time_;
+  Instant memory_open_time_;
   /// The recently opened accounts; it decays within a few round trips.
   double new_account_count_ = 0;
   /// Conditional credit is withdrawn until this time.
