@@ -89,6 +89,7 @@ Division divide_credit(Duration spread) {
   }
   std::vector<AccountIndex> changed;
   pool.rebalance(1e9, 1ms, changed);
+  EXPECT_EQ(accounts.front().standing_credit, accounts.back().standing_credit);
   return {accounts.back().standing_credit, pool.get_profile()};
 }
 
