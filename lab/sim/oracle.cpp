@@ -55,19 +55,8 @@ bool Oracle::has_many_streams(std::uint32_t name_index) const {
 
 bool Oracle::may_be_evicted(const MessageHistory& message) const {
   const std::uint32_t name_index = get_name_index(message);
-  if (!has_many_streams(name_index)) {
-    return false;
-  }
-  if (aggregators_[message.aggregator].has_foreign_receipts) {
-    return true;
-  }
-  // Only a later start can evict the stream or recover it. The horizon ends at a settled sequence.
-  return rolled_back_names_.contains(name_index) &&
-         start_counts_.at(name_index) > message.start_number &&
-         std::ranges::any_of(messages_, [&](const MessageHistory& other) {
-           return other.verdict && other.aggregator == message.aggregator &&
-                  get_name_index(other) == name_index && other.id.sequence >= message.id.sequence;
-         });
+  return has_many_streams(name_index) && (rolled_back_names_.contains(name_index) ||
+                                          aggregators_[message.aggregator].has_foreign_receipts);
 }
 
 bool Oracle::may_list_evicted_streams(std::uint32_t name_index) const {
@@ -81,7 +70,7 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
   Sender& state = senders_[sender];
   const std::map<Tag, Obligation> previous = std::exchange(state.obligations, {});
   state.is_closing = false;
-  state.start_number = ++start_counts_[state.description.name_index];
+  ++start_counts_[state.description.name_index];
   for (Sender& other : senders_) {
     for (Connection& connection : other.connections) {
       if (&other == &state) {
@@ -123,7 +112,6 @@ void Oracle::record_acceptance(MessageHistory message) {
   Sender& sender = senders_[message.sender];
   Connection& connection = sender.connections[message.aggregator];
   message.accept_time = environment_.get_elapsed();
-  message.start_number = sender.start_number;
   if (message.is_ordered) {
     message.predecessor = std::exchange(connection.last_ordered_tag, tag);
   }

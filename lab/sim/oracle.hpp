@@ -34,8 +34,6 @@ struct MessageHistory {
   Duration accept_time{};
   /// The ordered message that the accepting process had before this one.
   std::optional<Tag> predecessor;
-  /// The starts of the name when the accepting process started, including that one.
-  std::uint32_t start_number = 0;
 
   std::uint32_t handed_count = 0;
   std::uint32_t flagged_count = 0;
@@ -136,7 +134,6 @@ class Oracle {
     std::vector<Connection> connections;
     bool is_closing = false;
     bool was_restarted = false;
-    std::uint32_t start_number = 0;
   };
 
   struct Aggregator {
