@@ -107,3 +107,10 @@ The simulator never showed this gap. Its second `incast` burst went from 770 and
 | `slow-consumer` | 1 | 329 | 9317.1 | 10859 | 10893.6 | 0.0751 |  |
 | `slow-consumer` | 2 | 334.4 | 9536.2 | 10655.7 | 10684.9 | 0.1358 |  |
 | `slow-consumer` | 3 | 335.3 | 9175.6 | 10222.6 | 10240.5 | 0.0036 |  |
+
+## Repeated at `40394b9`
+
+All nine runs were valid, with no violation. `peak` p99 was 60.9, 62.1 and 64.1 ms against 64.3, 65.8 and 64.1 for
+`tcp-striped`. The second burst of `incast` took 775, 786 and 1,082 ms; seeds 1 and 2 dropped nothing, and **seed 3
+dropped 1.13%**, all in that burst. I did not trace it. Conditional credit treats silence as permission, so a receiver
+that stalls for a few milliseconds just as a burst begins gets the whole of it; that would look like this.
