@@ -59,8 +59,10 @@ The oracle exempted every name with more starts than kept streams from two check
 - A copied store excuses `unknown` only at the aggregator that has the copy. A rollback still excuses it
   for the whole name. Requiring also a later start of the name, and a settled message with at least that
   sequence, failed 4 of 173,000 seeds (70022, 91207, 131923, 143433). In 131923 and 143433, a running sender
-  with a restored outbox heard `unknown` for new messages right after a reconnect. The probable cause, not
-  confirmed, is that its echoed stream index is only a lower bound, which can be below the horizon's index.
+  with a restored outbox heard `unknown` for new messages right after a reconnect. In 131923 the echoed index
+  came from the remaining receipts alone, and so was below the horizon's from the start; that is fixed. In 143433
+  the horizon passed the echoed index before the stream had a receipt. The other two are recovered streams
+  without a receipt. Those three are the documented cases.
 - A needless `receipts_lost` or `outbox_behind` needs a rollback, a disconnect, or a process that stopped
   before it connected. This still applies to the whole name for the rest of the run.
 

@@ -104,7 +104,9 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
       comparison.lost_ranges.push_back({stream.id, range});
     }
   }
-  comparison.min_stream_index = std::min(comparison.min_stream_index, min_index - 1);
+  // The streams that remain may all be older than the evicted ones.
+  comparison.min_stream_index =
+      std::min(std::max(comparison.min_stream_index, sender.horizon.end_index), min_index - 1);
   return comparison;
 }
 
