@@ -210,3 +210,11 @@ Neither failure was fixed or exempted.
 - **Seed 1283, `no_progress`, under ASan.** A gateway had every outcome and had returned from `close`, but
   its process did not end. The harness sent it SIGCONT 28 ms later, which may have cancelled the stop that
   LeakSanitizer waits for at exit. No stack was taken, so a hang in the sender's destructor is not ruled out.
+
+At `0e31537`, seeds 3001 to 3016 (751,246 messages) had one failure, which is **not fixed**.
+
+- **Seed 3015, `unreported_outbox`.** A gateway started from a restored outbox at a receiver whose store had also
+  been restored. The receiving application got `receipts_lost` and `outbox_behind`; the gateway's got no
+  `outbox_behind`. The receiver's events show two attaches of that gateway in a row. The probable cause, not
+  confirmed, is that the gateway used only the second reply, and that the first attach had changed what
+  `is_outbox_behind` compares. No other promise failed in that run.
