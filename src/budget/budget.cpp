@@ -65,7 +65,7 @@ void Budget::set_link_rate(std::uint64_t link_rate) {
 
 Result<Budget::OpenedAccount> Budget::open_account(SessionId session_id) {
   const std::scoped_lock lock(mutex_);
-  const std::size_t open_count = accounts_.size() - free_indexes_.size();
+  const std::size_t open_count = count_open_accounts();
   if (open_count >= config_.max_connections) {
     return Error{ErrorCode::limit_exceeded,
                  fmt::format("the receiver has reached max_connections, which is {}", open_count)};
@@ -93,7 +93,7 @@ void Budget::close_account(AccountIndex index) {
 
 std::size_t Budget::count_accounts() const {
   const std::scoped_lock lock(mutex_);
-  return accounts_.size() - free_indexes_.size();
+  return count_open_accounts();
 }
 
 BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport& report,
@@ -103,8 +103,7 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
   const double startup_factor = update_startup_factor(std::max(now_, now) - now_);
   now_ = std::max(now_, now);
   pacer_->observe_queue(now_, report.observation);
-  drain_estimator_.add_observation(now_, shard_index, report.observation,
-                                   accounts_.size() - free_indexes_.size());
+  drain_estimator_.add_observation(now_, shard_index, report.observation, count_open_accounts());
   if (drain_estimator_.explains_losses(now_)) {
     report.observation.lost_bytes = 0;
   }
@@ -236,7 +235,7 @@ Instant Budget::get_shard_deadline(Instant now, ShardState& shard) {
 
 void Budget::add_statistics(ReceiverStatistics& statistics) {
   const std::scoped_lock lock(mutex_);
-  statistics.connection_count = accounts_.size() - free_indexes_.size();
+  statistics.connection_count = count_open_accounts();
   statistics.unconsumed_bytes = memory_.get_reserved();
   statistics.peak_unconsumed_bytes = std::max(statistics.unconsumed_bytes, memory_.take_peak());
   statistics.memory_budget = memory_.get_budget();

@@ -90,6 +90,8 @@ class Budget {
     std::size_t memory_request_count = 0;
   };
 
+  /// Requires `mutex_`.
+  std::size_t count_open_accounts() const { return accounts_.size() - free_indexes_.size(); }
   double get_buffer_bytes() const;
   /// Returns the bytes per second that both the link and the I/O threads carry.
   double get_available_rate() const;
