@@ -77,6 +77,9 @@ void export_rows(const ReceiptInspection& store, const Output& output) {
   static constexpr std::array kVerdictNames = {"consumed", "rejected", "forgotten"};
   for (const auto& [name, receipts] : store.senders) {
     for (const Receipt& receipt : receipts) {
+      if (receipt.sequences.begin == receipt.sequences.end) {
+        continue;
+      }
       print_row({name, receipt.stream_id, receipt.sequences,
                  kVerdictNames.at(static_cast<std::size_t>(receipt.verdict)), receipt.tag,
                  receipt.rejection_code, receipt.rejection_reason},
@@ -126,6 +129,10 @@ void print_summary(const ReceiptInspection& store, const Output& output) {
     std::map<StreamId, std::uint64_t> stream_ends;
     std::uint64_t settled_count = 0;
     for (const Receipt& receipt : receipts) {
+      // These also cover the sequences of earlier streams, and describe evictions.
+      if (receipt.verdict == Verdict::forgotten) {
+        continue;
+      }
       std::uint64_t& end = stream_ends[receipt.stream_id];
       const std::uint64_t begin = std::max(end, receipt.sequences.begin);
       end = std::max(begin, receipt.sequences.end);
