@@ -19,7 +19,8 @@ enum class Verdict : std::uint8_t {
 };
 
 /// One verdict for consecutive messages. A store keeps every field and interprets none.
-/// The key is (`sender_name`, `stream_id`, `sequences.begin`, `sequences.end`); ranges may overlap.
+/// The key is (`sender_name`, `stream_id`, `sequences.begin`, `sequences.end`). Ranges may overlap,
+/// and may be empty.
 struct Receipt {
   std::string sender_name;
   StreamId stream_id;

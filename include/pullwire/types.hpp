@@ -45,7 +45,7 @@ inline constexpr std::size_t kMaxReasonSize = 256;
 /// The rejection code of a message above the receiver's `max_message_size`.
 inline constexpr std::uint32_t kRejectedTooLarge = UINT32_MAX;
 
-/// A random 128-bit identifier.
+/// A 128-bit identifier. It is random, except that the last 8 bytes of a StreamId are not.
 struct UniqueId {
   std::array<std::uint8_t, 16> bytes{};
   auto operator<=>(const UniqueId&) const = default;

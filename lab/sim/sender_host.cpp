@@ -9,6 +9,7 @@ namespace {
 constexpr std::uint32_t kPortCount = 3;
 /// A core that still asks for an immediate call after this many waits for the next tick.
 constexpr int kMaxFlushCount = 64;
+constexpr WallTime kWallClockOrigin{std::chrono::years(50)};
 
 }  // namespace
 
@@ -59,7 +60,8 @@ Status SenderHost::add_uplinks_and_connections() {
       return index.error();
     }
   }
-  for (const ConnectionConfig& connection : config_.connections) {
+  for (ConnectionConfig connection : config_.connections) {
+    connection.start_time = kWallClockOrigin + environment_.get_elapsed() + wall_clock_error_;
     if (const auto index = instance_->core.add_connection(read_clock(), connection); !index) {
       return index.error();
     }

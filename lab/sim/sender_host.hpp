@@ -41,6 +41,8 @@ class SenderHost final : public Host {
   /// Calls SenderCore::close as soon as no outbox batch is out.
   void begin_close();
   void set_greed(const Greed& greed) { greed_ = greed; }
+  /// Applies from the next start.
+  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
   /// Whether the core is closed and its last outbox records are stored.
   bool is_closed() const;
 
@@ -77,6 +79,7 @@ class SenderHost final : public Host {
   SenderApplication& application_;
   TlsClientHandshakeFactory tls_handshakes_;
   Greed greed_;
+  Duration wall_clock_error_{};
   GreedyHandshakeFactory handshakes_;
   Thread thread_;
   Socket socket_;

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 inline constexpr Instant kNever = Instant::max();
+/// A reading of the system clock, which may be wrong or step.
+using WallTime = std::chrono::system_clock::time_point;
 
 constexpr double to_seconds(Duration duration) {
   return static_cast<double>(duration.count()) * 1e-9;

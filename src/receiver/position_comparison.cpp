@@ -1,24 +1,64 @@
 #include "receiver/position_comparison.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "receiver/stream_eviction.hpp"
+#include "wire/stream_id.hpp"
 
 namespace pullwire {
 namespace {
 
-/// Raises an existing stream's index to `min_index`: two receivers that share a store may have
-/// numbered the stream differently.
-StreamRecord& find_or_create_stream(SenderRecord& sender, const StreamId& id,
-                                    std::uint64_t min_index) {
-  StreamRecord& stream =
-      sender.streams.try_emplace(id, StreamRecord{.sender = &sender, .id = id}).first->second;
-  stream.index = std::max(stream.index, min_index);
-  return stream;
+StreamRecord& find_or_create_stream(SenderRecord& sender, const StreamId& id) {
+  return sender.streams.try_emplace(id, StreamRecord{.sender = &sender, .id = id}).first->second;
 }
 
-/// Returns whether the receiver has seen messages that the request's outbox never stored.
+/// Returns the sequences that `stored` has of each stream.
+std::map<StreamId, IntervalSet> load_receipts(SenderRecord& sender, const SenderReceipts& stored) {
+  for (auto& [id, stream] : sender.streams) {
+    stream.loaded_count = 0;
+  }
+  std::map<StreamId, IntervalSet> sequences;
+  for (const Receipt& receipt : stored.receipts) {
+    if (is_reserved(receipt.stream_id)) {
+      merge_horizon(sender.horizon, receipt);
+    } else {
+      find_or_create_stream(sender, receipt.stream_id).load_receipt(receipt);
+      sequences[receipt.stream_id].insert(receipt.sequences);
+    }
+  }
+  return sequences;
+}
+
+bool has_messages(const StreamRecord& stream) {
+  return !stream.decided.empty() || !stream.handed.empty();
+}
+
+/// Gives an index to each stream of an attach that has no messages yet. It is that of a later
+/// stream with messages if there is one, so that no index is ever raised, and otherwise a new one.
+void number_streams(const SenderRecord& sender, std::span<const SessionStream> streams) {
+  std::optional<std::uint64_t> later_index;
+  std::size_t new_count = 0;
+  for (const SessionStream& stream : std::views::reverse(streams)) {
+    if (has_messages(*stream.record)) {
+      later_index = stream.record->index;
+    } else {
+      stream.record->index = later_index.value_or(0);
+      new_count += later_index ? 0 : 1;
+    }
+  }
+  std::uint64_t newest_index = 0;
+  for (const auto& [id, stream] : sender.streams) {
+    newest_index = std::max(newest_index, stream.get_use_index());
+  }
+  for (const SessionStream& stream : streams.last(new_count)) {
+    stream.record->index = ++newest_index;
+  }
+}
+
+/// Returns whether the receiver has seen messages that the request's outbox never stored. The
+/// result must not depend on what an attach adds to `sender`, because its reply may be lost.
 bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) {
   std::set<StreamId> listed_ids;
   std::uint64_t first_unknown_index = 0;
@@ -33,7 +73,7 @@ bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) 
         stream.handed.find_first({listed.sequences.end, kMaxCounter})) {
       return true;
     }
-    if (!stream.decided.empty() || !stream.handed.empty()) {
+    if (stream.has_handover_below(kMaxCounter)) {
       first_unknown_index = std::max(first_unknown_index, stream.index + 1);
     }
   }
@@ -48,55 +88,47 @@ bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) 
   });
 }
 
-std::vector<SettledTags> list_settled_tags(SenderRecord& sender) {
-  std::vector<SettledTags> tags;
-  for (const StreamRecord* stream : sort_by_age(sender)) {
-    if (!stream->decided.empty() || !stream->handed.empty()) {
-      tags.push_back(stream->receipts.get_tags(stream->id));
+std::vector<SettledTags> list_settled_tags(const SenderRecord& sender) {
+  std::vector<const StreamRecord*> streams;
+  for (const auto& [id, stream] : sender.streams) {
+    if (has_messages(stream)) {
+      streams.push_back(&stream);
     }
   }
-  tags.erase(tags.begin(), tags.end() - static_cast<std::ptrdiff_t>(
-                                            std::min(tags.size(), kMaxSettledTagStreams)));
+  std::ranges::stable_sort(streams, {}, [](const StreamRecord* stream) {
+    return std::pair(stream->index, stream->decided.find_absent(0));
+  });
+  std::vector<SettledTags> tags;
+  for (const StreamRecord* stream :
+       std::span(streams).last(std::min(streams.size(), kMaxSettledTagStreams))) {
+    tags.push_back(stream->receipts.get_tags(stream->id));
+  }
   return tags;
 }
 
 }  // namespace
 
 PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& request,
-                                     const SenderReceipts& stored) {
+                                     const SenderReceipts& stored, bool is_new_owner) {
+  std::map<StreamId, IntervalSet> stored_sequences = load_receipts(sender, stored);
+  if (is_new_owner) {
+    drop_streams_evicted_elsewhere(sender);
+  }
   PositionComparison comparison;
-  std::map<StreamId, IntervalSet> stored_sequences;
-  for (auto& [id, stream] : sender.streams) {
-    stream.loaded_count = 0;
-  }
-  for (const Receipt& receipt : stored.receipts) {
-    if (is_reserved(receipt.stream_id)) {
-      merge_horizon(sender.horizon, receipt);
-      continue;
-    }
-    StreamRecord& stream = find_or_create_stream(sender, receipt.stream_id, receipt.stream_index);
-    stream.receipts.add_receipt(receipt);
-    stream.decided.insert(receipt.sequences);
-    ++stream.loaded_count;
-    stored_sequences[receipt.stream_id].insert(receipt.sequences);
-    comparison.min_stream_index = std::max(comparison.min_stream_index, receipt.stream_index + 1);
-  }
   if (request.is_first_attach && is_outbox_behind(sender, request)) {
     comparison.settled_tags = list_settled_tags(sender);
   }
-  const std::uint64_t new_index = std::max(
-      sender.horizon.end_index, sender.streams.empty() ? 0 : sort_by_age(sender).back()->index + 1);
-  std::uint64_t min_index = 0;
   for (const StreamRange& listed : request.streams) {
-    StreamRecord& stream = find_or_create_stream(
-        sender, listed.stream_id,
-        std::max(min_index, sender.streams.contains(listed.stream_id) ? 0 : new_index));
-    min_index = stream.index + 1;
+    StreamRecord& stream = find_or_create_stream(sender, listed.stream_id);
     stream.first_sequence = listed.sequences.begin;
     stream.is_archived = false;
     comparison.streams.push_back({&stream, listed.sequences});
+  }
+  number_streams(sender, comparison.streams);
+  for (const auto& [record, sequences] : comparison.streams) {
+    StreamRecord& stream = *record;
     const IntervalSet lost =
-        request.confirmed.intersect(listed.sequences).subtract(stored_sequences[stream.id]);
+        request.confirmed.intersect(sequences).subtract(stored_sequences[stream.id]);
     for (const Interval& range : lost) {
       stream.decided.insert(range);
       stream.unrestored.insert(range);
@@ -104,9 +136,6 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
       comparison.lost_ranges.push_back({stream.id, range});
     }
   }
-  // The streams that remain may all be older than the evicted ones.
-  comparison.min_stream_index =
-      std::min(std::max(comparison.min_stream_index, sender.horizon.end_index), min_index - 1);
   return comparison;
 }
 

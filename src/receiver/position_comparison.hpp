@@ -13,14 +13,13 @@ struct PositionComparison {
   std::vector<StreamRange> lost_ranges;
   /// Not empty if the store has receipts for messages that the outbox does not know.
   std::vector<SettledTags> settled_tags;
-  /// See AttachReply.
-  std::uint64_t min_stream_index = 0;
 };
 
 /// Merges `stored` into `sender`, creates the request's streams and marks the lost ranges in them
-/// as decided, unrestored and unreported.
+/// as decided, unrestored and unreported. `is_new_owner` tells whether another receiver may have
+/// written to the store since the previous call.
 PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& request,
-                                     const SenderReceipts& stored);
+                                     const SenderReceipts& stored, bool is_new_owner);
 
 /// Queues receipts that mark the unrestored ranges as settled with a forgotten verdict. They hide
 /// the loss from the next receiver of a durable store, so there they wait until the sender knows.

@@ -45,10 +45,8 @@ void ReceiptWriter::add_stored_receipt(StreamRecord& stream, const Receipt& rece
   listener_(stream, receipt);
   if (++stream.uncompacted_count >= receipts_per_compaction_) {
     stream.uncompacted_count = 0;
-    const std::uint64_t below =
-        std::min(stream.completed_sequence, stream.receipts.get_settled().find_absent(0));
-    add_compaction({receipt.sender_name, stream.id, below,
-                    stream.receipts.summarize(stream.make_receipt(), below)});
+    add_compaction(stream.make_compaction(
+        std::min(stream.completed_sequence, stream.receipts.get_settled().find_absent(0))));
   }
 }
 

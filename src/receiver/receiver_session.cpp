@@ -6,6 +6,7 @@
 #include "base/prefetch.hpp"
 #include "path/packet_builder.hpp"
 #include "receiver/position_comparison.hpp"
+#include "receiver/stream_eviction.hpp"
 
 namespace pullwire {
 namespace {
@@ -83,7 +84,7 @@ ReceiverSession::~ReceiverSession() {
 }
 
 bool ReceiverSession::is_alive(Instant now) const {
-  return status_.number != 0 && now < receive_time_ + 2 * kKeepAliveInterval + 1s;
+  return has_status() && now < receive_time_ + 2 * kKeepAliveInterval + 1s;
 }
 
 std::uint64_t ReceiverSession::get_end_sequence() const {
@@ -230,7 +231,9 @@ void ReceiverSession::observe_delay(Instant now, ReceiverPath& path, Duration on
 }
 
 Status ReceiverSession::handle_status(Instant now, const StatusFrame& status) {
-  if (status_.number == 0) {
+  const bool is_first_status = !has_status();
+  status_ = status;
+  if (is_first_status) {
     // The sender has the attach reply, and with it the news of lost receipts.
     for (const SessionStream& stream : reassembly_.get_streams()) {
       stream.record->unreported.clear();
@@ -238,8 +241,8 @@ Status ReceiverSession::handle_status(Instant now, const StatusFrame& status) {
     if (!sender_.is_held) {
       restore_lost_ranges(sender_, context_.receipt_writer, true);
     }
+    renew_streams(sender_, context_.kept_stream_count, context_.receipt_writer);
   }
-  status_ = status;
   admitted_backlog_ = 0;
   completed_sequence_ =
       std::clamp(status.completed_sequence, completed_sequence_, reported_.find_absent(0));

@@ -33,6 +33,8 @@ class ReceiverSession {
   const UniqueId& get_instance_id() const { return instance_id_; }
   std::uint64_t get_attach_number() const { return attach_number_; }
   Instant get_receive_time() const { return receive_time_; }
+  /// Returns whether the sender has shown that it has the attach reply.
+  bool has_status() const { return status_.number != 0; }
   /// Returns whether the sender has used the session, and has not fallen silent since.
   bool is_alive(Instant now) const;
   /// Returns whether the sender may send without waiting for admission, for the attach reply.

@@ -30,15 +30,16 @@ ReceiverShard::ReceiverShard(Instant now, std::uint32_t index, Budget& budget,
     : index_(index),
       store_id_(store.get_id()),
       is_store_durable_(store.is_durable()),
-      kept_stream_count_(kept_stream_count),
       start_time_(now),
-      context_(std::make_unique<ShardContext>(ShardContext{
-          budget, budget.get_memory(), random, BufferPool(std::move(arena)),
-          ReceiptWriter(store.is_durable(), [this](StreamRecord& stream, const Receipt& receipt) {
-            if (stream.owner != nullptr) {
-              stream.owner->handle_receipt(now_, stream, receipt);
-            }
-          })})) {}
+      context_(std::make_unique<ShardContext>(
+          ShardContext{budget, budget.get_memory(), random, BufferPool(std::move(arena)),
+                       ReceiptWriter(store.is_durable(),
+                                     [this](StreamRecord& stream, const Receipt& receipt) {
+                                       if (stream.owner != nullptr) {
+                                         stream.owner->handle_receipt(now_, stream, receipt);
+                                       }
+                                     }),
+                       kept_stream_count})) {}
 
 ReceiverShard::~ReceiverShard() = default;
 

@@ -82,8 +82,8 @@ class ReceiverShard {
   Result<AttachReply> open_session(Instant now, IncomingHandshake handshake,
                                    const SenderReceipts& receipts);
   SenderRecord& find_or_create_sender(const std::string& sender_name);
-  /// Takes the epoch that the store returned for an attach.
-  void update_ownership(Instant now, SenderRecord& sender, const SenderReceipts& receipts);
+  /// Follows a change of the epoch that the store returned for an attach.
+  void take_ownership(Instant now, SenderRecord& sender, const SenderReceipts& receipts);
   /// Lets the senders proceed whose kTakeoverDelay has passed. Returns when the next one may.
   Instant finish_takeovers(Instant now);
   void fence_sessions(Instant now, SenderRecord& sender);
@@ -108,7 +108,6 @@ class ReceiverShard {
   std::uint32_t index_;
   UniqueId store_id_;
   bool is_store_durable_;
-  std::size_t kept_stream_count_;
   Instant start_time_;
   std::unique_ptr<ShardContext> context_;
   /// The time of the call in progress.

@@ -89,7 +89,10 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
     return account.error();
   }
 
-  update_ownership(now, sender, receipts);
+  const bool is_new_owner = sender.identity->epoch.exchange(receipts.epoch) != receipts.epoch;
+  if (is_new_owner) {
+    take_ownership(now, sender, receipts);
+  }
   sender.identity->lease_expiry =
       request->has_alternatives ? std::min(now, sender.identity->lease_expiry.load()) : kNever;
   if (request->is_first_attach) {
@@ -100,18 +103,14 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
   } else {
     ++sender.reconnect_count;
   }
-  const PositionComparison comparison = compare_positions(sender, *request, receipts);
+  const PositionComparison comparison = compare_positions(sender, *request, receipts, is_new_owner);
   forget_evicted_messages(sender, *request, context_->receipt_writer);
   AttachReply reply{.session_id = id,
                     .store_id = store_id_,
                     .max_message_size = context_->budget.get_max_message_size(),
-                    .first_window = account->first_window,
-                    .min_stream_index = comparison.min_stream_index};
+                    .first_window = account->first_window};
   if (!sender.has_unsettled_handover) {
-    reply.epoch = receipts.epoch;
-    if (!may_have_evicted_copy(sender, *request)) {
-      reply.exclusive_time = now - sender.ownership_time;
-    }
+    reply.exclusive_time = now - sender.ownership_time;
   }
   report_comparison(sender, *request, comparison, reply);
   auto session = std::make_unique<ReceiverSession>(
@@ -119,7 +118,8 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
       SessionSetup{id, *account, std::move(handshake.peer), comparison.streams}, *request);
   reply.is_open = session->tell_first_window(now);
   sessions_.emplace(id.number, std::move(session));
-  evict_old_streams(sender, kept_stream_count_, context_->receipt_writer);
+  renew_streams(sender, context_->kept_stream_count, context_->receipt_writer);
+  evict_old_streams(sender, context_->kept_stream_count, context_->receipt_writer);
   return reply;
 }
 
@@ -130,11 +130,8 @@ void ReceiverShard::fence_sessions(Instant now, SenderRecord& sender) {
   }
 }
 
-void ReceiverShard::update_ownership(Instant now, SenderRecord& sender,
-                                     const SenderReceipts& receipts) {
-  if (sender.identity->epoch.exchange(receipts.epoch) == receipts.epoch) {
-    return;
-  }
+void ReceiverShard::take_ownership(Instant now, SenderRecord& sender,
+                                   const SenderReceipts& receipts) {
   // Their senders do not know that another receiver may have had their messages since.
   fence_sessions(now, sender);
   sender.is_taking_over = receipts.epoch > 1 && !receipts.is_first_owner;
@@ -212,7 +209,7 @@ Status ReceiverShard::limit_sessions(Instant now, SenderRecord& sender) {
     end_session(now, quietest, error);
   }
   if (sender.streams.size() >= kMaxStreamsPerSender) {
-    evict_old_streams(sender, kept_stream_count_, context_->receipt_writer);
+    evict_old_streams(sender, context_->kept_stream_count, context_->receipt_writer);
   }
   if (sender.streams.size() >= kMaxStreamsPerSender) {
     return Error{ErrorCode::limit_exceeded,

@@ -17,7 +17,13 @@ struct SenderRecord;
 struct StreamRecord {
   SenderRecord* sender = nullptr;
   StreamId id;
+  /// Orders the streams of the name by their first attach.
   std::uint64_t index = 0;
+  /// The name's newest index when the stream was last renewed. The store has it as a receipt with
+  /// an empty range.
+  std::optional<std::uint64_t> renewal_index;
+  /// Whether it may have been evicted with verdicts beyond the range that its sender has listed.
+  bool may_lack_receipts = false;
   /// What the store has.
   StreamReceipts receipts;
   /// The sequences that have a verdict, stored or not.
@@ -53,16 +59,23 @@ struct StreamRecord {
   std::size_t count_entries() const {
     return std::max(receipts.count_entries(), decided.size()) + unstored_count;
   }
+  std::uint64_t get_use_index() const { return std::max(index, renewal_index.value_or(0)); }
+  /// Returns whether a message below `end_sequence` is with the application or has its verdict.
+  bool has_handover_below(std::uint64_t end_sequence) const;
+  /// Takes a receipt that an attach has read from the store.
+  void load_receipt(const Receipt& receipt);
   /// Returns a receipt with only the names set.
   Receipt make_receipt(SequenceRange sequences = {}, Verdict verdict = Verdict::consumed) const;
+  /// See StreamReceipts::summarize.
+  ReceiptCompaction make_compaction(std::uint64_t below);
 };
 
 /// What is left of the streams that were evicted.
 struct EvictionHorizon {
   /// None of them had a verdict at or above this sequence.
   std::uint64_t end_sequence = 0;
-  /// Their indexes were below this.
-  std::uint64_t end_index = 0;
+  /// None of their ids had a later start time.
+  std::uint64_t start_tick = 0;
 };
 
 struct SenderRecord {
@@ -98,9 +111,5 @@ struct SenderRecord {
   std::uint64_t consumed_bytes = 0;
   std::uint64_t reconnect_count = 0;
 };
-
-inline Receipt StreamRecord::make_receipt(SequenceRange sequences, Verdict verdict) const {
-  return {sender->identity->name, id, index, sequences, verdict};
-}
 
 }  // namespace pullwire

@@ -15,6 +15,7 @@ struct ShardContext {
   RandomSource& random;
   BufferPool buffer_pool;
   ReceiptWriter receipt_writer;
+  std::size_t kept_stream_count;
 
   /// As of the latest exchange.
   BudgetState budget_state;

@@ -2,13 +2,21 @@
 
 #include <algorithm>
 
+#include "receiver/receiver_session.hpp"
+#include "wire/stream_id.hpp"
+
 namespace pullwire {
 namespace {
 
 /// Each has one receipt, from 0 to its field of the horizon. A compaction replaces only lower ones,
 /// so a fenced receiver that still writes cannot lower the horizon.
 constexpr StreamId kEndSequenceId = make_reserved_stream_id(0);
-constexpr StreamId kEndIndexId = make_reserved_stream_id(1);
+constexpr StreamId kStartTickId = make_reserved_stream_id(2);
+
+/// A stream in use is renewed once it is this many indexes behind the newest.
+constexpr std::size_t get_renewal_interval(std::size_t kept_count) {
+  return kept_count / 16;
+}
 
 void raise_horizon_field(const SenderRecord& sender, const StreamId& id, std::uint64_t value,
                          ReceiptWriter& writer) {
@@ -25,14 +33,12 @@ void delete_streams(SenderRecord& sender, std::span<StreamRecord* const> streams
   for (const StreamRecord* stream : streams) {
     if (!stream->decided.empty()) {
       horizon.end_sequence = std::max(horizon.end_sequence, stream->decided.back().end);
-      horizon.end_index = std::max(horizon.end_index, stream->index + 1);
+      horizon.start_tick = std::max(horizon.start_tick, get_start_tick(stream->id));
     }
   }
   // A store applies compactions in order, so the horizon is never behind a deletion.
-  if (horizon.end_index != 0) {
-    raise_horizon_field(sender, kEndSequenceId, horizon.end_sequence, writer);
-    raise_horizon_field(sender, kEndIndexId, horizon.end_index, writer);
-  }
+  raise_horizon_field(sender, kStartTickId, horizon.start_tick, writer);
+  raise_horizon_field(sender, kEndSequenceId, horizon.end_sequence, writer);
   for (const StreamRecord* stream : streams) {
     writer.add_compaction({sender.identity->name, stream->id, kMaxCounter, {}});
     sender.streams.erase(StreamId(stream->id));
@@ -43,50 +49,78 @@ void archive_stream(StreamRecord& stream, ReceiptWriter& writer) {
   if (std::exchange(stream.is_archived, true)) {
     return;
   }
-  const std::uint64_t below = stream.receipts.get_settled().find_absent(0);
-  std::vector<Receipt> summary = stream.receipts.summarize(stream.make_receipt(), below);
-  if (!summary.empty() && summary.size() < stream.loaded_count) {
-    writer.add_compaction({stream.sender->identity->name, stream.id, below, std::move(summary)});
+  ReceiptCompaction compaction =
+      stream.make_compaction(stream.receipts.get_settled().find_absent(0));
+  if (!compaction.summary.empty() && compaction.summary.size() < stream.loaded_count) {
+    writer.add_compaction(std::move(compaction));
   }
 }
 
 /// A stream that comes back after its eviction gets only forgotten verdicts below the horizon.
-bool is_remembered(const StreamRecord& stream, Interval sequences) {
-  return stream.handed.find_first(sequences) ||
-         std::ranges::any_of(stream.receipts.list_outcomes(sequences), [](const OutcomeRun& run) {
-           return run.verdict != Verdict::forgotten;
-         });
+bool may_have_been_evicted(const StreamRecord& stream) {
+  const EvictionHorizon& horizon = stream.sender->horizon;
+  return stream.first_sequence < horizon.end_sequence &&
+         get_start_tick(stream.id) <= horizon.start_tick && !stream.renewal_index &&
+         !stream.has_handover_below(horizon.end_sequence);
 }
 
 }  // namespace
 
-std::vector<StreamRecord*> sort_by_age(SenderRecord& sender) {
-  std::vector<StreamRecord*> streams;
-  for (auto& [id, stream] : sender.streams) {
-    streams.push_back(&stream);
+void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& writer) {
+  std::uint64_t newest_index = 0;
+  std::uint64_t end_tick = sender.horizon.end_sequence == 0 ? 0 : sender.horizon.start_tick + 1;
+  for (const auto& [id, stream] : sender.streams) {
+    newest_index = std::max(newest_index, stream.get_use_index());
+    end_tick = std::max(end_tick, stream.decided.empty() ? 0 : get_start_tick(id));
   }
-  std::ranges::stable_sort(streams, {}, &StreamRecord::index);
-  return streams;
+  for (auto& [id, stream] : sender.streams) {
+    // A renewal also states that none of the stream's receipts was evicted.
+    if (stream.owner == nullptr || !stream.owner->has_status() || stream.may_lack_receipts ||
+        !stream.unrestored.empty()) {
+      continue;
+    }
+    // Evicting a stream that started later would move the horizon over one that has no receipt.
+    const bool needs_record = !stream.renewal_index && get_start_tick(id) < end_tick &&
+                              !stream.has_handover_below(kMaxCounter);
+    if (needs_record || stream.get_use_index() + get_renewal_interval(kept_count) <= newest_index) {
+      stream.renewal_index = newest_index;
+      writer.add_compaction(stream.make_compaction(0));
+    }
+  }
 }
 
 void evict_old_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& writer) {
-  std::vector<StreamRecord*> streams = sort_by_age(sender);
-  std::erase_if(streams, [](const StreamRecord* stream) { return stream->is_in_use(); });
   // A stream without receipts has nothing to remember but who competed for it.
-  std::erase_if(streams, [&](const StreamRecord* stream) {
-    return stream->decided.empty() && stream->superseded_instances.empty() &&
-           sender.streams.erase(StreamId(stream->id)) != 0;
+  std::erase_if(sender.streams, [](const auto& entry) {
+    const StreamRecord& stream = entry.second;
+    return !stream.is_in_use() && stream.decided.empty() && !stream.renewal_index &&
+           stream.superseded_instances.empty();
   });
+  std::vector<StreamRecord*> streams;
   std::size_t entry_count = 0;
-  for (const StreamRecord* stream : streams) {
-    entry_count += stream->count_entries();
+  for (auto& [id, stream] : sender.streams) {
+    if (!stream.is_in_use()) {
+      streams.push_back(&stream);
+      entry_count += stream.count_entries();
+    }
   }
+  std::ranges::stable_sort(streams, {}, [](const StreamRecord* stream) {
+    return std::pair(stream->get_use_index(), stream->index);
+  });
+  // One margin allows for renewals that were not yet due. In the other stay the old streams with
+  // the latest start times, so that a clock that was once far ahead does not move the horizon
+  // there.
+  const std::size_t margin = get_renewal_interval(kept_count);
+  std::ranges::stable_sort(
+      std::span(streams).first(streams.size() - std::min(streams.size(), kept_count + margin)), {},
+      [](const StreamRecord* stream) { return get_start_tick(stream->id); });
   std::size_t deleted_count = 0;
-  while (deleted_count + kept_count < streams.size() || entry_count > kMaxIdleEntryCount) {
+  while (deleted_count + kept_count + 2 * margin < streams.size() ||
+         entry_count > kMaxIdleEntryCount) {
     entry_count -= streams[deleted_count++]->count_entries();
   }
   delete_streams(sender, std::span(streams).first(deleted_count), writer);
-  for (std::size_t index = deleted_count; index + kept_count / 16 < streams.size(); ++index) {
+  for (std::size_t index = deleted_count; index + margin < streams.size(); ++index) {
     archive_stream(*streams[index], writer);
   }
 }
@@ -94,33 +128,33 @@ void evict_old_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWrit
 void merge_horizon(EvictionHorizon& horizon, const Receipt& receipt) {
   if (receipt.stream_id == kEndSequenceId) {
     horizon.end_sequence = std::max(horizon.end_sequence, receipt.sequences.end);
-  } else if (receipt.stream_id == kEndIndexId) {
-    horizon.end_index = std::max(horizon.end_index, receipt.sequences.end);
+  } else if (receipt.stream_id == kStartTickId) {
+    horizon.start_tick = std::max(horizon.start_tick, receipt.sequences.end);
   }
 }
 
-bool may_have_evicted_copy(const SenderRecord& sender, const AttachRequest& request) {
-  return !request.min_stream_index &&
-         request.streams.back().sequences.begin < sender.horizon.end_sequence;
+void drop_streams_evicted_elsewhere(SenderRecord& sender) {
+  std::erase_if(sender.streams, [&](const auto& entry) {
+    const StreamRecord& stream = entry.second;
+    return !stream.is_in_use() && stream.loaded_count == 0 && sender.horizon.end_sequence != 0 &&
+           get_start_tick(stream.id) <= sender.horizon.start_tick;
+  });
 }
 
 void forget_evicted_messages(SenderRecord& sender, const AttachRequest& request,
                              ReceiptWriter& writer) {
-  const EvictionHorizon& horizon = sender.horizon;
   for (const StreamRange& listed : request.streams) {
     StreamRecord& stream = sender.streams.at(listed.stream_id);
-    // The sender's current stream is new unless the horizon has passed it since it was attached.
-    const bool is_new = &listed == &request.streams.back() &&
-                        request.min_stream_index.value_or(kMaxCounter) >= horizon.end_index;
-    const Interval suspect{
-        listed.sequences.begin,
-        std::min({listed.sequences.end, request.stored_sequence, horizon.end_sequence})};
-    if (is_new || suspect.begin >= suspect.end ||
-        is_remembered(stream, {0, horizon.end_sequence})) {
+    const bool is_suspect = may_have_been_evicted(stream);
+    // Of an earlier stream, another backup may hold more messages than this outbox.
+    stream.may_lack_receipts = is_suspect && &listed != &request.streams.back();
+    const std::uint64_t end =
+        std::min({listed.sequences.end, request.exposed_sequence, sender.horizon.end_sequence});
+    if (!is_suspect || end <= listed.sequences.begin) {
       continue;
     }
     IntervalSet sequences;
-    sequences.insert(suspect);
+    sequences.insert({listed.sequences.begin, end});
     for (const Interval& range : sequences.subtract(stream.decided)) {
       writer.add_receipt(stream, stream.make_receipt(range, Verdict::forgotten));
     }

@@ -6,21 +6,23 @@
 
 namespace pullwire {
 
-/// Returns the streams of `sender`, oldest first.
-std::vector<StreamRecord*> sort_by_age(SenderRecord& sender);
+/// Records in the store that the streams of answering senders are still in use, where they would
+/// otherwise be evicted early, or be taken for evicted ones.
+void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& writer);
 
-/// Of the streams that are not in use, deletes all but the latest `kept_count`, and merges the
-/// receipts of all but the latest sixteenth of those. Raises the horizon over what it deletes.
+/// Of the streams that are not in use, keeps at least the `kept_count` that were used last, and
+/// merges the receipts of all but the last sixteenth of those. Raises the horizon over what it
+/// deletes.
 void evict_old_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& writer);
 
 /// Takes a stored receipt that has a reserved stream id.
 void merge_horizon(EvictionHorizon& horizon, const Receipt& receipt);
 
-/// Returns whether the last stream of `request` counts as new only because its sender has never
-/// been attached. A copy of the outbox may have delivered that stream before it was evicted.
-bool may_have_evicted_copy(const SenderRecord& sender, const AttachRequest& request);
+/// Drops the streams that the latest read of the store lacked, and that another receiver may
+/// therefore have added to and evicted.
+void drop_streams_evicted_elsewhere(SenderRecord& sender);
 
-/// Gives the verdict `forgotten` to each stored message of `request` whose receipt may have been
+/// Gives the verdict `forgotten` to each exposed message of `request` whose receipt may have been
 /// evicted, so that it is not handed over. `sender` must have the request's streams.
 void forget_evicted_messages(SenderRecord& sender, const AttachRequest& request,
                              ReceiptWriter& writer);

@@ -33,7 +33,8 @@ Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) {
     return make_closed_error();
   }
   const Instant now = read_clock();
-  auto index = core_.add_connection(now, std::move(parsed->config));
+  parsed->config.start_time = std::chrono::system_clock::now();
+  auto index = core_.add_connection(now, parsed->config);
   if (index) {
     connections_.push_back({.name = options.name});
     resolver_.add_connection(parsed->endpoints);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "wire/stream_id.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -28,12 +30,11 @@ Outcome to_outcome(Verdict verdict) {
 }  // namespace
 
 MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t connection_index,
-                             std::string name, std::uint64_t send_buffer,
-                             RecoveredConnection recovered)
+                             const ConnectionConfig& config, RecoveredConnection recovered)
     : context_(context),
       connection_index_(connection_index),
-      name_(std::move(name)),
-      send_buffer_(std::max(send_buffer, kMinCharge)),
+      name_(config.receivers[0].name),
+      send_buffer_(std::max(config.send_buffer, kMinCharge)),
       queue_(recovered.pending_messages.empty() ? recovered.next_sequence
                                                 : recovered.pending_messages.front().sequence),
       streams_(std::move(recovered.streams)),
@@ -41,7 +42,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       recovered_state_{.last_stored_tag = recovered.last_stored_tag},
       reported_stored_sequence_(recovered.next_sequence) {
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
-  streams_.push_back({context.random.draw_value<StreamId>(), recovered.next_sequence});
+  streams_.push_back({draw_stream_id(context.random, config.start_time), recovered.next_sequence});
   auto pending = recovered.pending_messages.begin();
   while (queue_.get_next_sequence() < recovered.next_sequence) {
     OutgoingMessage message{.state = OutgoingMessage::State::completed};
@@ -204,13 +205,16 @@ void MessageLedger::fill_positions(AttachRequest& request) const {
     const std::uint64_t end = index + 1 < count ? streams_[index + 1].first_sequence : kMaxCounter;
     request.streams.push_back({streams_[index].stream_id, {streams_[index].first_sequence, end}});
   }
-  request.stored_sequence = queue_.get_stored_sequence();
-  request.min_stream_index = min_stream_index_;
+  request.exposed_sequence = queue_.get_first_sequence();
   request.confirmed.insert({0, queue_.get_first_sequence()});
   for (std::uint64_t sequence = queue_.get_first_sequence();
        sequence < queue_.get_stored_sequence(); ++sequence) {
-    if (queue_.get_message(sequence).state != OutgoingMessage::State::pending) {
+    const OutgoingMessage& message = queue_.get_message(sequence);
+    if (message.state != OutgoingMessage::State::pending) {
       request.confirmed.insert_value(sequence);
+    }
+    if (context_.is_durable || message.may_repeat || message.was_transmitted) {
+      request.exposed_sequence = sequence + 1;
     }
   }
 }
@@ -226,17 +230,10 @@ void MessageLedger::flag_copyable_messages(Instant time) {
   }
 }
 
-void MessageLedger::apply_attach_reply(Instant now, const AttachReply& reply, bool was_drained) {
+void MessageLedger::apply_attach_reply(Instant now, const AttachReply& reply) {
   const bool is_same_store = store_id_ == reply.store_id;
-  // No other process has had the name between a drained receiver and its direct successor.
-  const bool is_successor = was_drained && is_same_store && reply.epoch == epoch_ + 1 &&
-                            epoch_ != 0 && reply.lost_ranges.empty();
-  if (context_.is_durable && !is_successor) {
+  if (context_.is_durable) {
     flag_copyable_messages(now - reply.exclusive_time);
-  }
-  epoch_ = reply.epoch;
-  if (!is_same_store || !min_stream_index_) {
-    min_stream_index_ = reply.min_stream_index;
   }
   receiver_size_limit_ = reply.max_message_size;
   store_id_ = reply.store_id;

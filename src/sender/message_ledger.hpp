@@ -12,7 +12,7 @@ namespace pullwire {
 class MessageLedger {
  public:
   MessageLedger(Instant now, SenderContext& context, std::uint32_t connection_index,
-                std::string name, std::uint64_t send_buffer, RecoveredConnection recovered);
+                const ConnectionConfig& config, RecoveredConnection recovered);
 
   SendQueue& get_queue() { return queue_; }
   const SendQueue& get_queue() const { return queue_; }
@@ -29,8 +29,7 @@ class MessageLedger {
 
   /// Sets the streams and confirmed sequences of `request`.
   void fill_positions(AttachRequest& request) const;
-  /// `was_drained` tells whether the previous session ended in a drain.
-  void apply_attach_reply(Instant now, const AttachReply& reply, bool was_drained);
+  void apply_attach_reply(Instant now, const AttachReply& reply);
   /// Gives an outcome to each message that a durable outbox does not keep.
   void close();
 
@@ -54,9 +53,6 @@ class MessageLedger {
   /// Oldest first; the last takes new messages.
   std::vector<StreamStart> streams_;
   std::optional<UniqueId> store_id_;
-  /// From the latest attach reply, and from the first one of that store.
-  std::uint64_t epoch_ = 0;
-  std::optional<std::uint64_t> min_stream_index_;
   RecoveredState recovered_state_;
   IntervalSet unacknowledged_;
   std::uint64_t buffered_bytes_ = 0;

@@ -20,10 +20,10 @@ constexpr Duration kContestedSessionTime = 15s;
 }  // namespace
 
 SenderConnection::SenderConnection(Instant now, SenderContext& context, std::uint32_t index,
-                                   ConnectionConfig config, RecoveredConnection recovered)
+                                   const ConnectionConfig& config, RecoveredConnection recovered)
     : context_(context),
-      receivers_(std::move(config.receivers)),
-      ledger_(now, context, index, get_name(), config.send_buffer, std::move(recovered)),
+      receivers_(config.receivers),
+      ledger_(now, context, index, config, std::move(recovered)),
       connect_time_(now),
       // An earlier run of this sender may have been talking to a receiver until a moment ago.
       failover_time_(now + kFailoverQuietTime) {}
@@ -90,7 +90,6 @@ void SenderConnection::end_session(Instant now, const Error& error, bool was_dra
   last_round_trip_time_ = session_->get_round_trip_time();
   session_.reset();
   ledger_.get_queue().end_session(was_drained);
-  was_last_session_drained_ = was_drained;
   failover_time_ = now + kFailoverQuietTime;
   // Two senders of one name at two receivers fence each other. Without a backoff, neither would
   // outlast its kTakeoverDelay.
@@ -277,7 +276,7 @@ void SenderConnection::finish_handshake(Instant now, Result<CompletedHandshake> 
   session_ = std::make_unique<SenderSession>(now, context_, ledger_.get_queue(), std::move(*result),
                                              *reply);
   session_->set_routes(now, list_routes());
-  ledger_.apply_attach_reply(now, *reply, was_last_session_drained_);
+  ledger_.apply_attach_reply(now, *reply);
   context_.events.push_back({EventKind::connected, get_name()});
 }
 

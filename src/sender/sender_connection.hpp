@@ -9,7 +9,7 @@ namespace pullwire {
 class SenderConnection {
  public:
   SenderConnection(Instant now, SenderContext& context, std::uint32_t index,
-                   ConnectionConfig config, RecoveredConnection recovered);
+                   const ConnectionConfig& config, RecoveredConnection recovered);
 
   const std::string& get_name() const { return receivers_[0].name; }
   MessageLedger& get_ledger() { return ledger_; }
@@ -63,7 +63,6 @@ class SenderConnection {
   std::uint32_t failure_count_ = 0;
   /// Counts the short sessions in a row that another receiver has fenced.
   std::uint32_t fenced_count_ = 0;
-  bool was_last_session_drained_ = false;
   bool have_addresses_changed_ = false;
 };
 

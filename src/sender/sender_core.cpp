@@ -42,7 +42,7 @@ void SenderCore::remove_uplink(Instant now, std::uint32_t uplink_index) {
   }
 }
 
-Result<std::uint32_t> SenderCore::add_connection(Instant now, ConnectionConfig config) {
+Result<std::uint32_t> SenderCore::add_connection(Instant now, const ConnectionConfig& config) {
   PW_CHECK(!config.receivers.empty());
   const std::string& name = config.receivers[0].name;
   if (context_->is_closed) {
@@ -62,8 +62,8 @@ Result<std::uint32_t> SenderCore::add_connection(Instant now, ConnectionConfig c
     recovered = std::exchange(found->second, {});
   }
   const auto index = static_cast<std::uint32_t>(connections_.size());
-  connections_.push_back(std::make_unique<SenderConnection>(
-      now, *context_, index, std::move(config), std::move(recovered)));
+  connections_.push_back(
+      std::make_unique<SenderConnection>(now, *context_, index, config, std::move(recovered)));
   return index;
 }
 

@@ -36,6 +36,8 @@ struct ConnectionConfig {
   /// The primary, whose name is the connection's, then the standbys.
   std::vector<ResolvedReceiver> receivers;
   std::uint64_t send_buffer = 16_MiB;
+  /// Becomes part of the id of the connection's new stream.
+  WallTime start_time;
 };
 
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect
@@ -51,7 +53,7 @@ class SenderCore {
   void remove_uplink(Instant now, std::uint32_t uplink_index);
 
   /// Returns the connection's index.
-  Result<std::uint32_t> add_connection(Instant now, ConnectionConfig config);
+  Result<std::uint32_t> add_connection(Instant now, const ConnectionConfig& config);
   void set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
                      std::vector<Address> addresses);
   /// Ends each session for which `verify` fails; its connection starts a new handshake.

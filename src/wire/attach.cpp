@@ -3,6 +3,7 @@
 #include <set>
 
 #include "wire/frames.hpp"
+#include "wire/stream_id.hpp"
 
 namespace pullwire {
 namespace {
@@ -80,8 +81,7 @@ std::vector<std::byte> encode_attach_request(const AttachRequest& request) {
   if (request.required_store_id) {
     writer.write_fixed(*request.required_store_id);
   }
-  writer.write_varint(request.stored_sequence);
-  write_optional_varint(writer, request.min_stream_index);
+  writer.write_varint(request.exposed_sequence);
   write_stream_ranges(writer, request.streams);
   writer.write_varint(request.confirmed.size());
   std::uint64_t base = 0;
@@ -104,8 +104,7 @@ Result<AttachRequest> decode_attach_request(std::span<const std::byte> bytes) {
   if (read_flag(reader)) {
     request.required_store_id = reader.read_fixed<UniqueId>();
   }
-  request.stored_sequence = reader.read_varint(kMaxCounter);
-  request.min_stream_index = read_optional_varint(reader);
+  request.exposed_sequence = reader.read_varint(kMaxCounter);
   request.streams = read_stream_ranges(reader, kMaxAttachStreams);
   std::uint64_t base = 0;
   for (std::uint64_t count = reader.read_varint(kMaxPendingMessages / 2 + 1); count != 0; --count) {
@@ -137,9 +136,7 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
     writer.write_varint(reply->max_message_size);
     writer.write_varint(reply->first_window);
     writer.write_fixed(reply->is_open);
-    writer.write_varint(reply->epoch);
     writer.write_varint(to_microseconds(reply->exclusive_time));
-    writer.write_varint(reply->min_stream_index);
     write_stream_ranges(writer, reply->lost_ranges);
     writer.write_varint(reply->settled_tags.size());
     for (const SettledTags& tags : reply->settled_tags) {
@@ -170,9 +167,7 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
   reply.max_message_size = reader.read_varint(kMessageSizeLimit);
   reply.first_window = reader.read_varint(kMaxCounter);
   reply.is_open = read_flag(reader);
-  reply.epoch = reader.read_varint();
   reply.exclusive_time = std::chrono::microseconds(reader.read_varint(kMaxTimestampMicroseconds));
-  reply.min_stream_index = reader.read_varint();
   reply.lost_ranges = read_stream_ranges(reader, kMaxLostRanges);
   reply.settled_tags.resize(reader.read_varint(kMaxSettledTagStreams));
   for (SettledTags& tags : reply.settled_tags) {

@@ -15,17 +15,6 @@ inline constexpr std::size_t kMaxLostRanges = 1024;
 inline constexpr std::size_t kMaxSettledTagStreams = 8;
 inline constexpr std::size_t kMaxLaterTags = 1024;
 
-/// Stream ids that no sender may use: receipts under them describe the evicted streams.
-constexpr StreamId make_reserved_stream_id(std::uint8_t number) {
-  StreamId id;
-  id.bytes.fill(0xff);
-  id.bytes.back() = number;
-  return id;
-}
-constexpr bool is_reserved(const StreamId& id) {
-  return id == make_reserved_stream_id(id.bytes.back());
-}
-
 struct AttachRequest {
   /// Drawn by each start of a sender.
   UniqueId instance_id;
@@ -43,10 +32,9 @@ struct AttachRequest {
   std::vector<StreamRange> streams;
   /// The sequences whose outcomes the sender has.
   IntervalSet confirmed;
-  /// One past the last stored message.
-  std::uint64_t stored_sequence = 0;
-  /// The `min_stream_index` of the first reply from the current store, if there was one.
-  std::optional<std::uint64_t> min_stream_index;
+  /// One past the last message that a receiver may have had, from this sender or from a copy of its
+  /// outbox.
+  std::uint64_t exposed_sequence = 0;
 };
 
 struct AttachReply {
@@ -55,13 +43,11 @@ struct AttachReply {
   std::uint64_t max_message_size = 0;
   std::uint64_t first_window = 0;
   bool is_open = false;
-  /// The sender name's epoch in the store; 0 if this receiver has dropped a message that its
-  /// application had seen.
-  std::uint64_t epoch = 0;
-  /// No other receiver has had a message that was stored within this time before the reply.
+
+  /// No other receiver has had a message that was stored within this time before the reply. It is 0
+  /// if this receiver has dropped a message that its application had seen.
   Duration exclusive_time{};
-  /// No receiver of this store numbers the request's last stream lower.
-  std::uint64_t min_stream_index = 0;
+
   /// Confirmed ranges that the receipt store no longer has.
   std::vector<StreamRange> lost_ranges;
   /// Not empty if the receipts are ahead of the sender's outbox.

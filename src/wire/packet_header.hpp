@@ -9,7 +9,7 @@
 
 namespace pullwire {
 
-inline constexpr std::uint32_t kProtocolVersion = 2;
+inline constexpr std::uint32_t kProtocolVersion = 3;
 
 /// Byte 0 holds the kind. The low 4 bits of a protected packet belong to its PacketProtector,
 /// and the low 7 bits of a handshake packet to the handshake.

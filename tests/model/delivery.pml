@@ -72,7 +72,6 @@ bool may_change_receiver;  /* Only a timeout, a crash or a restart makes the sen
 bool is_attached;
 byte transmitted;
 byte may_repeat;
-byte drained_epoch;        /* Not 0 from a drain until the next attach. */
 mtype unsynced_outcomes[MESSAGE_COUNT] = absent;
 
 Receiver receivers[2];

@@ -24,7 +24,7 @@ inline clear_attach(r) {
   clear_receipts(receivers[r].attach_receipts)
 }
 
-/* ReceiverShard::update_ownership. */
+/* ReceiverShard::take_ownership. */
 inline update_ownership(r, new_epoch) {
   if
   :: new_epoch != receivers[r].epoch && new_epoch > 1 ->
@@ -286,7 +286,6 @@ inline drain_receiver(r) {
       SETTLED(receivers[r].unstored) == 0 && IS_DRAINED(r, 0) && IS_DRAINED(r, 1) &&
       !receivers[r].has_dropped_handover;
   faults_left--;
-  drained_epoch = receivers[r].epoch;
   restart_receiver(r);
   end_sender_session(true)
 }
@@ -297,7 +296,6 @@ inline wipe_store() {
   crash_receiver(1);
   clear_receipts(store);
   store_epoch = 0;
-  drained_epoch = 0;
   message_in_doubt = MESSAGE_COUNT;
   ever_applied = 0;
   was_store_wiped = true

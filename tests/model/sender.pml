@@ -32,15 +32,10 @@ inline request_attach(r) {
 #if defined(WITHOUT_COPIES) || defined(MUTANT_NO_FLAG_FOR_COPIES)
 #define COPYABLE_MESSAGES(r) 0
 #else
-#ifdef MUTANT_DRAIN_TRUSTS_ANY_EPOCH
-#define IS_SUCCESSOR(r) (drained_epoch != 0)
-#else
-#define IS_SUCCESSOR(r) (drained_epoch != 0 && receivers[r].epoch == drained_epoch + 1)
-#endif
 /* MessageLedger::apply_attach_reply. */
 #define COPYABLE_MESSAGES(r) \
   (receivers[r].has_dropped_handover -> PENDING_MESSAGES : \
-   (IS_SUCCESSOR(r) -> 0 : receivers[r].earlier_messages & PENDING_MESSAGES))
+   receivers[r].earlier_messages & PENDING_MESSAGES)
 #endif
 
 /* SenderConnection::finish_handshake. The reply to an abandoned handshake is ignored. */
@@ -50,8 +45,7 @@ inline finish_attach(r) {
   if
   :: target == r && !is_attached ->
      is_attached = true;
-     may_repeat = may_repeat | COPYABLE_MESSAGES(r);
-     drained_epoch = 0
+     may_repeat = may_repeat | COPYABLE_MESSAGES(r)
   :: else
   fi
 }
@@ -133,7 +127,6 @@ inline sync_outcome(m) {
 inline restart_sender() {
   time_out_session();
   may_repeat = 0;
-  drained_epoch = 0;
 #ifndef MUTANT_REUSED_STREAM_ID
   stream_index++;
 #endif

@@ -165,7 +165,8 @@ inline void expect_delivered(Sender& sender, std::size_t count) {
 
 /// Expects the unflagged messages with the tags `[first_tag, end_tag)` in order, and consumes them.
 /// `may_be_flagged` is for a sender with several addresses or a standby: any 400 ms in which the
-/// receiver does not hear it flag a first hand-over.
+/// receiver does not hear it flag a first hand-over. So does a receiver's restart, if the outbox is
+/// durable.
 inline void consume_messages(Receiver& receiver, std::uint64_t first_tag, std::uint64_t end_tag,
                              bool may_be_flagged = false) {
   for (std::uint64_t tag = first_tag; tag < end_tag; ++tag) {

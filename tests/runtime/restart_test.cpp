@@ -63,6 +63,19 @@ class RestartTest : public testing::Test {
     connection_ = connect_sender(*sender_, addresses_);
   }
 
+  /// Expects each of 30 messages once and in order, from three receivers in turn.
+  void consume_across_drains(bool may_be_flagged) {
+    for (std::uint64_t tag = 0; tag < 30; ++tag) {
+      send_message(*connection_, tag, 20_KiB);
+    }
+    for (std::uint64_t tag = 0; tag < 30; tag += 10) {
+      consume_messages(*receiver_, tag, tag + 10, may_be_flagged && tag != 0);
+      ASSERT_THAT(receiver_->close(kTestTimeout), IsOk());
+      start_receiver();
+    }
+    expect_delivered(*sender_, 30);
+  }
+
   void SetUp() override {
     start_receiver();
     start_sender();
@@ -116,15 +129,13 @@ TEST_F(RestartTest, SenderRecoversMessagesAndUnacknowledgedOutcomes) {
 }
 
 TEST_F(RestartTest, DrainedReceiverRestartsWithoutARepeat) {
-  for (std::uint64_t tag = 0; tag < 30; ++tag) {
-    send_message(*connection_, tag, 20_KiB);
-  }
-  for (std::uint64_t tag = 0; tag < 30; tag += 10) {
-    consume_messages(*receiver_, tag, tag + 10);
-    ASSERT_THAT(receiver_->close(kTestTimeout), IsOk());
-    start_receiver();
-  }
-  expect_delivered(*sender_, 30);
+  consume_across_drains(true);
+}
+
+TEST_F(RestartTest, DrainedReceiverFlagsNothingOfAnOutboxInMemory) {
+  sender_ = open_sender({.outbox = Outbox::in_memory()});
+  connection_ = connect_sender(*sender_, addresses_);
+  consume_across_drains(false);
 }
 
 TEST_F(RestartTest, HeldMessageIsFlaggedAfterARestart) {

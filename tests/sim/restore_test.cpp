@@ -72,6 +72,26 @@ TEST_F(RestoreTest, SenderThatMissedTheReplyStillHearsOfLostReceipts) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
 }
 
+TEST_F(RestoreTest, SenderThatMissedTheReplyStillHearsThatItsOutboxIsBehind) {
+  start_world();
+  deliver_messages(1);
+  // The store's backup has the first outbox's receipt, and lacks that of the second outbox.
+  const DiskSnapshot backup = world_->take_snapshot(get_receiver().get_host().get_disk());
+  world_->restore_outbox(0, {});
+  restart_sender_and_deliver(1);
+  world_->kill_sender(0);
+  world_->restore_receipts(0, backup);
+  world_->start_receiver(0);
+  const std::size_t sender_count = get_sender().get_event_count(EventKind::outbox_behind);
+  const std::size_t receiver_count = get_receiver().get_event_count(EventKind::outbox_behind);
+  world_->start_sender(0);
+  while (get_receiver().get_event_count(EventKind::outbox_behind) == receiver_count) {
+    world_->run_for(10us);
+  }
+  restart_sender_and_deliver(1);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), sender_count + 1);
+}
+
 TEST_F(RestoreTest, OldStoreDoesNotMakeTheOutboxLookOld) {
   start_world();
   deliver_messages(1);

@@ -61,6 +61,17 @@ TYPED_TEST(Conformance, CountsTakeoversAndKeepsEpochsIfDurable) {
   EXPECT_EQ(this->attach_sender("gw", 3), TypeParam::kIsDurable ? 4 : 1);
 }
 
+TYPED_TEST(Conformance, KeepsAndReplacesAReceiptWithAnEmptyRange) {
+  const std::vector receipts{make_receipt("gw", 0, 1)};
+  Receipt renewal = make_receipt("gw", 0, 0);
+  renewal.verdict = Verdict::forgotten;
+  for (renewal.stream_index = 1; renewal.stream_index < 3; ++renewal.stream_index) {
+    const std::vector<ReceiptCompaction> compactions{{"gw", make_id(1), 0, {renewal}}};
+    require_success(this->store_->commit_receipts(receipts, compactions));
+    EXPECT_THAT(this->load_receipts("gw"), UnorderedElementsAre(receipts[0], renewal));
+  }
+}
+
 TYPED_TEST(Conformance, CompactionReplacesOnlyReceiptsThatEndAtOrBelowItsBound) {
   Receipt other_stream = make_receipt("gw", 0, 1);
   other_stream.stream_id = make_id(2);

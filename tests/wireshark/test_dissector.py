@@ -152,7 +152,7 @@ class DissectorTest(CommandCase):
 
         packets = self.dissect_packets(datagrams, "-opullwire.key_log:keys")
         self.assertEqual(find_values(packets, "malformed") + find_values(packets, "encrypted"), [])
-        self.assertEqual(set(find_values(packets, "handshake.version")), {"2"})
+        self.assertEqual(set(find_values(packets, "handshake.version")), {"3"})
         self.assertRegex(find_values(packets, "handshake.fragment")[0], "16:03:01")
         self.assertEqual(set(find_values(packets, "from")), {"sender", "receiver"})
         self.assertEqual(set(find_values(packets, "outcomes.rejection_code")), {"3"})

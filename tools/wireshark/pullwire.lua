@@ -5,7 +5,7 @@ local crypto = dofile(directory .. "pullwire_crypto.lua")
 local frames = dofile(directory .. "pullwire_frames.lua")
 
 local DEFAULT_PORT = 7400
-local PROTOCOL_VERSION = 2
+local PROTOCOL_VERSION = 3
 local HEADER_SIZE, TAG_SIZE, HANDSHAKE_HEADER_SIZE = 11, 16, 45
 local KEY_PHASE_COUNT = 16
 -- After this many packets without a matching secret, a session is not searched for again.
