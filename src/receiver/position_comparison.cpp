@@ -73,7 +73,7 @@ bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) 
         stream.handed.find_first({listed.sequences.end, kMaxCounter})) {
       return true;
     }
-    if (stream.has_handover_below(kMaxCounter)) {
+    if (stream.receipts.find_first_verdict() || !stream.handed.empty()) {
       first_unknown_index = std::max(first_unknown_index, stream.index + 1);
     }
   }

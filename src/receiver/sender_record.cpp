@@ -2,13 +2,6 @@
 
 namespace pullwire {
 
-bool StreamRecord::has_handover_below(std::uint64_t end_sequence) const {
-  return handed.find_first({0, end_sequence}) ||
-         std::ranges::any_of(receipts.list_outcomes({0, end_sequence}), [](const OutcomeRun& run) {
-           return run.verdict != Verdict::forgotten;
-         });
-}
-
 void StreamRecord::load_receipt(const Receipt& receipt) {
   ++loaded_count;
   if (receipt.sequences.end == 0) {

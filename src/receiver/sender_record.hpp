@@ -60,8 +60,6 @@ struct StreamRecord {
     return std::max(receipts.count_entries(), decided.size()) + unstored_count;
   }
   std::uint64_t get_use_index() const { return std::max(index, renewal_index.value_or(0)); }
-  /// Returns whether a message below `end_sequence` is with the application or has its verdict.
-  bool has_handover_below(std::uint64_t end_sequence) const;
   /// Takes a receipt that an attach has read from the store.
   void load_receipt(const Receipt& receipt);
   /// Returns a receipt with only the names set.

@@ -56,12 +56,16 @@ void archive_stream(StreamRecord& stream, ReceiptWriter& writer) {
   }
 }
 
-/// A stream that comes back after its eviction gets only forgotten verdicts below the horizon.
-bool may_have_been_evicted(const StreamRecord& stream) {
-  const EvictionHorizon& horizon = stream.sender->horizon;
-  return stream.first_sequence < horizon.end_sequence &&
-         get_start_tick(stream.id) <= horizon.start_tick && !stream.renewal_index &&
-         !stream.has_handover_below(horizon.end_sequence);
+/// Returns the undecided sequences below `end` of which the store cannot show that they never had a
+/// receipt. A renewal shows that for all, and a verdict for all later ones: after an eviction, only
+/// messages beyond the evicted receipts are handed over.
+IntervalSet find_unproven_sequences(const StreamRecord& stream, std::uint64_t end) {
+  IntervalSet sequences;
+  if (!stream.renewal_index) {
+    sequences.insert(
+        {stream.first_sequence, std::min(end, stream.receipts.find_first_verdict().value_or(end))});
+  }
+  return sequences.subtract(stream.decided);
 }
 
 }  // namespace
@@ -79,9 +83,9 @@ void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& 
         !stream.unrestored.empty()) {
       continue;
     }
-    // Evicting a stream that started later would move the horizon over one that has no receipt.
-    const bool needs_record = !stream.renewal_index && get_start_tick(id) < end_tick &&
-                              !stream.has_handover_below(kMaxCounter);
+    // Evicting a stream that started later would move the horizon over this one.
+    const bool needs_record =
+        get_start_tick(id) < end_tick && !find_unproven_sequences(stream, kMaxCounter).empty();
     if (needs_record || stream.get_use_index() + get_renewal_interval(kept_count) <= newest_index) {
       stream.renewal_index = newest_index;
       writer.add_compaction(stream.make_compaction(0));
@@ -145,17 +149,13 @@ void forget_evicted_messages(SenderRecord& sender, const AttachRequest& request,
                              ReceiptWriter& writer) {
   for (const StreamRange& listed : request.streams) {
     StreamRecord& stream = sender.streams.at(listed.stream_id);
-    const bool is_suspect = may_have_been_evicted(stream);
+    const IntervalSet suspect = find_unproven_sequences(
+        stream,
+        get_start_tick(stream.id) <= sender.horizon.start_tick ? sender.horizon.end_sequence : 0);
     // Of an earlier stream, another backup may hold more messages than this outbox.
-    stream.may_lack_receipts = is_suspect && &listed != &request.streams.back();
-    const std::uint64_t end =
-        std::min({listed.sequences.end, request.exposed_sequence, sender.horizon.end_sequence});
-    if (!is_suspect || end <= listed.sequences.begin) {
-      continue;
-    }
-    IntervalSet sequences;
-    sequences.insert({listed.sequences.begin, end});
-    for (const Interval& range : sequences.subtract(stream.decided)) {
+    stream.may_lack_receipts = !suspect.empty() && &listed != &request.streams.back();
+    const std::uint64_t end = std::min(listed.sequences.end, request.exposed_sequence);
+    for (const Interval& range : suspect.intersect({0, end}).subtract(stream.handed)) {
       writer.add_receipt(stream, stream.make_receipt(range, Verdict::forgotten));
     }
   }

@@ -54,6 +54,14 @@ std::vector<OutcomeRun> StreamReceipts::list_outcomes(SequenceRange range) const
   return runs;
 }
 
+std::optional<std::uint64_t> StreamReceipts::find_first_verdict() const {
+  const IntervalSet known = settled_.subtract(forgotten_);
+  if (rejections_.empty()) {
+    return known.empty() ? std::nullopt : std::optional(known.front().begin);
+  }
+  return std::min(rejections_.begin()->first, known.empty() ? kMaxCounter : known.front().begin);
+}
+
 SettledTags StreamReceipts::get_tags(const StreamId& stream_id) const {
   SettledTags result{.stream_id = stream_id};
   const std::uint64_t prefix_end = settled_.find_absent(0);

@@ -20,6 +20,8 @@ class StreamReceipts {
   std::size_t count_entries() const { return std::max(tags_.size(), rejections_.size()); }
   /// Returns the verdicts of the settled sequences in `range`, ascending.
   std::vector<OutcomeRun> list_outcomes(SequenceRange range) const;
+  /// Returns the lowest sequence that is consumed or rejected.
+  std::optional<std::uint64_t> find_first_verdict() const;
   /// `stream_id` is copied into the result.
   SettledTags get_tags(const StreamId& stream_id) const;
 
