@@ -45,8 +45,12 @@ void ReceiptWriter::add_stored_receipt(StreamRecord& stream, const Receipt& rece
   listener_(stream, receipt);
   if (++stream.uncompacted_count >= receipts_per_compaction_) {
     stream.uncompacted_count = 0;
-    add_compaction(stream.make_compaction(
-        std::min(stream.completed_sequence, stream.receipts.get_settled().find_absent(0))));
+    // The application may still claim a handed message from a snapshot that lacks its receipt.
+    // Only the receipt's own key refuses that claim, so it must not be merged yet.
+    const std::uint64_t below =
+        std::min({stream.completed_sequence, stream.receipts.get_settled().find_absent(0),
+                  stream.handed.empty() ? UINT64_MAX : stream.handed.front().begin});
+    add_compaction(stream.make_compaction(below));
   }
 }
 
