@@ -235,9 +235,12 @@ class PostgresConnection final : public sql::Connection {
 };
 
 Result<std::unique_ptr<sql::Connection>> open_connection(const StoreOptions& options) {
-  // The connection string overrides the keywords before "dbname".
-  const std::array<const char*, 4> keywords{"connect_timeout", "application_name", "dbname"};
-  const std::array<const char*, 4> values{"5", "pullwire", options.connection_string.c_str()};
+  // The connection string overrides the keywords before "dbname". A read-only replica would answer
+  // with outdated epochs and receipts.
+  const std::array<const char*, 5> keywords{"connect_timeout", "application_name",
+                                            "target_session_attrs", "dbname"};
+  const std::array<const char*, 5> values{"5", "pullwire", "read-write",
+                                          options.connection_string.c_str()};
   ConnectionHandle handle(PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
   if (PQstatus(handle.get()) != CONNECTION_OK) {
     return make_postgres_error(PQerrorMessage(handle.get()));

@@ -40,6 +40,8 @@ constexpr const char* kCreateReceiptTable = R"(
 constexpr const char* kInsertStore =
     "INSERT INTO pullwire_store VALUES (1, $1, $2) ON CONFLICT DO NOTHING";
 constexpr const char* kSelectStore = "SELECT schema_version, store_id FROM pullwire_store";
+constexpr const char* kProbeTables =
+    "SELECT 1 FROM pullwire_senders, pullwire_receipts WHERE 1 = 0";
 constexpr const char* kInsertSender =
     "INSERT INTO pullwire_senders VALUES ($1, 1, $2) ON CONFLICT DO NOTHING";
 constexpr const char* kChangeOwner = R"(
@@ -185,6 +187,21 @@ Result<UniqueId> read_store_id(Connection& connection, std::vector<Statement> st
     }
   }
   return Error{ErrorCode::corrupt_storage, "pullwire_store has no valid store_id"};
+}
+
+/// Creates whatever is missing, and returns the store's identifier.
+Result<UniqueId> create_tables(const Dialect& dialect, Connection& connection) {
+  UniqueId new_id;
+  if (::getentropy(new_id.bytes.data(), new_id.bytes.size()) != 0) {
+    return Error{ErrorCode::storage, "cannot draw a store_id: getentropy failed"};
+  }
+  return read_store_id(connection, {{dialect.begin_write},
+                                    {dialect.lock_schema},
+                                    {kCreateStoreTable},
+                                    {kCreateSenderTable},
+                                    {kCreateReceiptTable},
+                                    {kInsertStore, {kSchemaVersion, encode_id(new_id)}},
+                                    {"COMMIT"}});
 }
 
 /// Returns the first sequence that has a verdict in the summary, but none in `ranges`.
@@ -377,21 +394,14 @@ class SqlReceiptStore final : public ReceiptStore {
 
 Result<std::shared_ptr<ReceiptStore>> open_receipt_store(const Dialect& dialect,
                                                          ConnectionFactory open_connection) {
-  UniqueId new_id;
-  if (::getentropy(new_id.bytes.data(), new_id.bytes.size()) != 0) {
-    return Error{ErrorCode::storage, "cannot draw a store_id: getentropy failed"};
-  }
+  // Opening an existing store needs neither the write lock nor the privilege to create tables.
   auto connection = open_connection();
-  if (!connection) {
-    return connection.error();
+  Result<UniqueId> id =
+      connection ? read_store_id(**connection, {{kProbeTables}}) : connection.error();
+  if (connection && !id) {
+    connection = open_connection();  // A connection is not used again after an error.
+    id = connection ? create_tables(dialect, **connection) : connection.error();
   }
-  const auto id = read_store_id(**connection, {{dialect.begin_write},
-                                               {dialect.lock_schema},
-                                               {kCreateStoreTable},
-                                               {kCreateSenderTable},
-                                               {kCreateReceiptTable},
-                                               {kInsertStore, {kSchemaVersion, encode_id(new_id)}},
-                                               {"COMMIT"}});
   if (!id) {
     return id.error();
   }

@@ -1,6 +1,7 @@
 // Receipts in the application's transaction, and fencing.
 #include <future>
 
+#include "tests/runtime/endpoints.hpp"
 #include "tests/store/store_backends.hpp"
 
 namespace pullwire {
@@ -108,7 +109,55 @@ TEST_F(SqliteStore, ReportsAWriteLockHeldPastTheTimeoutAndThenResumes) {
   EXPECT_TRUE(commit_receipt(*store_, make_receipt("gw", 0, 1)));
 }
 
+TEST_F(SqliteStore, OpensWhileAnotherConnectionHoldsTheWriteLock) {
+  ASSERT_TRUE(backend_.begin_transaction());
+  EXPECT_THAT(sqlite::open_receipt_store(backend_.get_path(), Duration::zero()), IsOk());
+}
+
 using PostgresStore = StoreTest<PostgresBackend>;
+
+TEST_F(PostgresStore, NeedsOnlyRowPrivilegesOnExistingTablesButAWritableServer) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE ROLE aggregator LOGIN;
+    GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO aggregator)"));
+  const std::string connection_string =
+      backend_.server.get_connection_string() + " user=aggregator";
+  store_ = require_value(postgres::open_receipt_store({connection_string}));
+  EXPECT_EQ(attach_sender("gw", 1), 1U);
+  EXPECT_THAT(commit_receipt(*store_, make_receipt("gw", 0, 1)), IsOk());
+  EXPECT_THAT(postgres::open_receipt_store(
+                  {connection_string + " options=--default_transaction_read_only=on"}),
+              fails_with(ErrorCode::storage, "read-only"));
+}
+
+// A COMMIT whose connection broke takes effect after the message has come again. The snapshot of
+// the second transaction lacks that receipt, so only the receipt's key can refuse the claim.
+TEST_F(PostgresStore, CommitInDoubtIsNotRepeatedUnderSnapshotIsolation) {
+  const TemporaryDirectory directory;
+  const SenderOptions options{.outbox = Outbox::in_directory(directory.get_path())};
+  Receiver receiver = open_receiver({.receipts = store_});
+  std::optional<Sender> sender = open_sender(options);
+  Connection connection = connect_sender(*sender, receiver.get_addresses());
+  constexpr std::uint64_t kMessageCount = 200;
+  for (std::uint64_t tag = 0; tag < kMessageCount; ++tag) {
+    ASSERT_THAT(connection.try_send(make_payload(tag, 1)), IsOk());
+  }
+  send_message(connection, kMessageCount);
+  const Message held = receive_message(receiver);
+  ASSERT_TRUE(backend_.execute_sql("BEGIN ISOLATION LEVEL REPEATABLE READ; DO 'BEGIN END'"));
+  require_success(commit_receipt(*store_, held.make_receipt()));
+
+  // The next attach finds the receipt, and the later messages cause a compaction.
+  sender.reset();
+  sender = open_sender(options);
+  connect_sender(*sender, receiver.get_addresses());
+  for (std::uint64_t count = 0; count < kMessageCount; ++count) {
+    expect_delivered(*sender, 1);
+    receive_message(receiver).consume();
+  }
+  const auto results = backend_.claim_receipts({{held.make_receipt(), held.epoch()}});
+  EXPECT_THAT(results, fails_with(ErrorCode::storage, "could not serialize access"));
+}
 
 TEST_F(PostgresStore, TakeoverEndsTheTransactionOfAPausedOwner) {
   const ReceiptClaim claim{make_receipt("gw", 0, 1), attach_sender("gw", 1)};

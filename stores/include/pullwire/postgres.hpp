@@ -13,7 +13,7 @@ struct pg_conn;
 namespace pullwire::postgres {
 
 struct StoreOptions {
-  /// A libpq connection string or URI.
+  /// A libpq connection string or URI. Of several hosts, the first writable one is used.
   std::string connection_string;
   /// A statement with no reply after this long fails, and its connection is replaced.
   Duration statement_timeout = std::chrono::seconds(10);
@@ -22,8 +22,8 @@ struct StoreOptions {
   Duration takeover_timeout = std::chrono::milliseconds(200);
 };
 
-/// Connects and creates the `pullwire_*` tables. The store has its own connections, and replaces
-/// broken ones. Any number of receivers may share the database.
+/// Connects, and creates the `pullwire_*` tables unless they exist. The store has its own
+/// connections, and replaces broken ones. Any number of receivers may share the database.
 PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(StoreOptions options);
 
 /// Checks the epoch and writes the receipt of each of `claims` in one round trip, and returns one
