@@ -1,4 +1,5 @@
 // Stores each message in a PostgreSQL ledger, exactly once. DATABASE is a connection string.
+#include <endian.h>
 #include <libpq-fe.h>
 
 #include <pullwire/postgres.hpp>
@@ -8,6 +9,14 @@
 namespace {
 
 using QueryResult = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+/// The signature of COPY's binary format, then zeros for its flags and its extension size.
+constexpr std::array<char, 19> kCopyHeader{"PGCOPY\n\377\r\n"};
+
+template <std::integral T>
+std::span<const std::byte> view_bytes(const T& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
 
 class PostgresLedger final : public Ledger {
  public:
@@ -23,9 +32,11 @@ class PostgresLedger final : public Ledger {
       return execute_sql("BEGIN");
     }
     // Without these timeouts, a server that loses power blocks a query for many minutes.
-    const std::array<const char*, 6> keywords{"connect_timeout", "tcp_user_timeout",
-                                              "keepalives_idle", "keepalives_interval", "dbname"};
-    const std::array<const char*, 6> values{"5", "5000", "2", "1", connection_string_.c_str()};
+    const std::array<const char*, 7> keywords{"connect_timeout",      "tcp_user_timeout",
+                                              "keepalives_idle",      "keepalives_interval",
+                                              "target_session_attrs", "dbname"};
+    const std::array<const char*, 7> values{"5", "5000",       "2",
+                                            "1", "read-write", connection_string_.c_str()};
     connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 1));
     return PQstatus(connection_.get()) != CONNECTION_OK ? get_error() : execute_sql(R"(
       SET client_min_messages = warning;
@@ -40,32 +51,26 @@ class PostgresLedger final : public Ledger {
     return pullwire::postgres::claim_receipts(connection_.get(), claims);
   }
 
-  /// One statement for all rows; `receive_batch` returns far fewer than the limit of 21,845.
+  /// With COPY, unlike one large INSERT, the server stores rows while later ones are in transit.
   pullwire::Status insert_rows(std::span<const pullwire::Message* const> messages) override {
-    if (messages.empty()) {
-      return {};
+    const pullwire::Status status =
+        execute_sql("COPY ledger (sender_name, batch_number, payload) FROM STDIN (FORMAT binary)",
+                    PGRES_COPY_IN);
+    if (!status) {
+      return status;
     }
-    std::string text = "INSERT INTO ledger VALUES";
-    std::vector<std::string> tags;
-    tags.reserve(messages.size());
-    std::vector<const char*> values;
-    std::vector<int> sizes;
-    std::vector<int> is_binary;
+    bool is_sent = send_bytes(std::as_bytes(std::span(kCopyHeader)));
     for (const pullwire::Message* message : messages) {
-      const std::size_t count = values.size();
-      text += (count == 0 ? " ($" : ", ($") + std::to_string(count + 1) + ", $" +
-              std::to_string(count + 2) + ", $" + std::to_string(count + 3) + ")";
-      tags.push_back(std::to_string(static_cast<std::int64_t>(message->tag())));
-      const std::span<const std::byte> payload = message->payload();
-      const char* bytes = payload.empty() ? "" : reinterpret_cast<const char*>(payload.data());
-      values.insert(values.end(), {message->sender_name().c_str(), tags.back().c_str(), bytes});
-      sizes.insert(sizes.end(), {0, 0, static_cast<int>(payload.size())});
-      is_binary.insert(is_binary.end(), {0, 0, 1});
+      const std::uint16_t field_count = htobe16(3);
+      const std::uint64_t batch_number = htobe64(message->tag());
+      is_sent = is_sent && send_bytes(view_bytes(field_count)) &&
+                send_field(std::as_bytes(std::span(message->sender_name()))) &&
+                send_field(view_bytes(batch_number)) && send_field(message->payload());
     }
-    return check_result(
-        {PQexecParams(connection_.get(), text.c_str(), static_cast<int>(values.size()), nullptr,
-                      values.data(), sizes.data(), is_binary.data(), 0),
-         PQclear});
+    if (!is_sent || PQputCopyEnd(connection_.get(), nullptr) != 1) {
+      return get_error();
+    }
+    return check_result({PQgetResult(connection_.get()), PQclear}, PGRES_COMMAND_OK);
   }
 
   /// Call it only if every statement succeeded: after a failure, COMMIT rolls back and succeeds.
@@ -73,12 +78,22 @@ class PostgresLedger final : public Ledger {
   void close_connection() override { connection_.reset(); }
 
  private:
-  pullwire::Status execute_sql(const char* text) {
-    return check_result({PQexec(connection_.get(), text), PQclear});
+  bool send_bytes(std::span<const std::byte> bytes) {
+    return PQputCopyData(connection_.get(), reinterpret_cast<const char*>(bytes.data()),
+                         static_cast<int>(bytes.size())) == 1;
   }
 
-  pullwire::Status check_result(const QueryResult& result) const {
-    return PQresultStatus(result.get()) == PGRES_COMMAND_OK ? pullwire::Status() : get_error();
+  bool send_field(std::span<const std::byte> bytes) {
+    const std::uint32_t size = htobe32(static_cast<std::uint32_t>(bytes.size()));
+    return send_bytes(view_bytes(size)) && send_bytes(bytes);
+  }
+
+  pullwire::Status execute_sql(const char* text, ExecStatusType expected = PGRES_COMMAND_OK) {
+    return check_result({PQexec(connection_.get(), text), PQclear}, expected);
+  }
+
+  pullwire::Status check_result(const QueryResult& result, ExecStatusType expected) const {
+    return PQresultStatus(result.get()) == expected ? pullwire::Status() : get_error();
   }
 
   pullwire::Status get_error() const {

@@ -36,8 +36,8 @@ class SqliteLedger final : public Ledger {
 
   pullwire::Status insert_rows(std::span<const pullwire::Message* const> messages) override {
     sqlite3_stmt* insertion = nullptr;
-    if (sqlite3_prepare_v2(database_.get(), "INSERT INTO ledger VALUES (?, ?, ?)", -1, &insertion,
-                           nullptr) != SQLITE_OK) {
+    const char* text = "INSERT INTO ledger (sender_name, batch_number, payload) VALUES (?, ?, ?)";
+    if (sqlite3_prepare_v2(database_.get(), text, -1, &insertion, nullptr) != SQLITE_OK) {
       return get_error();
     }
     const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> owner(insertion,
