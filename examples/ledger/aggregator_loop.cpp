@@ -4,6 +4,8 @@
 #include <iostream>
 #include <thread>
 
+#include "print_log.hpp"
+
 using namespace std::chrono_literals;
 
 namespace {
@@ -58,12 +60,9 @@ void receive_until_signal(pullwire::Receiver& receiver, Ledger& ledger) {
       ledger.close_connection();
       std::this_thread::sleep_for(100ms);
     }
-    for (const pullwire::Event& event : receiver.poll_events()) {
-      // After receipts_lost the sender waits. Reconcile the ledger with `event.ranges`, then call
-      // Receiver::acknowledge_lost_receipts.
-      std::cerr << event.peer_name + ": " + std::string(to_string(event.kind)) +
-                       (event.error ? ": " + event.error->message : "") + '\n';
-    }
+    // The log has these events too. After receipts_lost the sender waits: reconcile the ledger
+    // with the event's `ranges`, then call Receiver::acknowledge_lost_receipts.
+    receiver.poll_events();
   }
 }
 
@@ -84,8 +83,10 @@ int run_aggregator(std::span<char*> arguments, LedgerFactory make_ledger) {
   if (!receipts) {
     return report_failure(receipts.error());
   }
-  auto receiver = pullwire::Receiver::open(
-      {.credentials = *credentials, .listen = {arguments[4]}, .receipts = *receipts});
+  auto receiver = pullwire::Receiver::open({.credentials = *credentials,
+                                            .listen = {arguments[4]},
+                                            .receipts = *receipts,
+                                            .log = print_log});
   if (!receiver) {
     return report_failure(receiver.error());
   }

@@ -1,8 +1,11 @@
 // Sends batches 1 to BATCH_COUNT through a durable outbox, and prints "BATCH_NUMBER OUTCOME" for
 // each. After a crash, run it again with the same arguments: it continues where it stopped.
+// With an old or empty outbox, it continues after the last batch that the receiver has settled.
 #include <charconv>
 #include <iostream>
 #include <pullwire/pullwire.hpp>
+
+#include "print_log.hpp"
 
 using namespace std::chrono_literals;
 
@@ -23,29 +26,73 @@ std::string make_batch(std::uint64_t batch_number) {
   return batch;
 }
 
-/// Prints and acknowledges outcomes for up to `timeout`.
-void record_outcomes(pullwire::Sender& sender, pullwire::Duration timeout) {
+struct Progress {
+  std::uint64_t last_batch_number = 0;
+  /// Until then, an outbox that is old or empty may understate `last_batch_number`.
+  bool has_connected = false;
+};
+
+/// Prints and acknowledges outcomes for up to `timeout`, and applies events to `progress`.
+pullwire::Status poll_sender(pullwire::Sender& sender, pullwire::Duration timeout,
+                             Progress& progress) {
   for (pullwire::Completion& completion : sender.poll_completions(timeout)) {
     // Record first: an outcome that is not acknowledged comes again after a restart.
     std::cout << completion.tag() << ' ' << to_string(completion.outcome()) << '\n' << std::flush;
+    if (!std::cout) {
+      return pullwire::Error{pullwire::ErrorCode::storage, "cannot write to standard output"};
+    }
     completion.acknowledge();
   }
   for (const pullwire::Event& event : sender.poll_events()) {
-    if (event.kind != pullwire::EventKind::stored && event.kind != pullwire::EventKind::writable) {
-      std::cerr << event.peer_name + ": " + std::string(to_string(event.kind)) +
-                       (event.error ? ": " + event.error->message : "") + '\n';
+    progress.has_connected |= event.kind == pullwire::EventKind::connected;
+    // From outbox_behind, which precedes connected. Sent again, these would be new messages.
+    for (const pullwire::SettledTags& tags : event.settled_tags) {
+      progress.last_batch_number =
+          std::max(progress.last_batch_number, tags.through_tag.value_or(0));
     }
   }
+  return {};
 }
 
-pullwire::Status send_batches(std::span<char*> arguments) {
+pullwire::Status send_batches(pullwire::Sender& sender, pullwire::Connection& connection,
+                              std::uint64_t batch_count, pullwire::Duration interval) {
+  Progress progress{connection.get_recovered_state().last_stored_tag.value_or(0)};
+  pullwire::Status status;
+  while (status && !progress.has_connected) {
+    status = poll_sender(sender, 1s, progress);
+  }
+  for (auto due_time = Clock::now(); status && progress.last_batch_number < batch_count;) {
+    pullwire::Duration timeout = due_time - Clock::now();
+    if (timeout <= 0s) {
+      const std::uint64_t batch_number = progress.last_batch_number + 1;
+      const std::string batch = make_batch(batch_number);
+      const auto id = connection.try_send(std::as_bytes(std::span(batch)), {.tag = batch_number});
+      if (id) {
+        progress.last_batch_number = batch_number;
+        due_time += interval;
+      } else if (id.error().code != pullwire::ErrorCode::would_block) {
+        return id.error();
+      }
+      timeout = id ? 0s : 1s;
+    }
+    status = poll_sender(sender, timeout, progress);
+  }
+  for (bool is_flushed = false; status && !is_flushed;) {
+    is_flushed = static_cast<bool>(connection.flush(0s));
+    status = poll_sender(sender, is_flushed ? 0s : 1s, progress);
+  }
+  return status ? sender.close(5s) : status;
+}
+
+pullwire::Status run_gateway(std::span<char*> arguments) {
   const auto credentials =
       pullwire::Credentials::load_files({arguments[1], arguments[2], arguments[3]});
   if (!credentials) {
     return credentials.error();
   }
-  auto sender = pullwire::Sender::open(
-      {.credentials = *credentials, .outbox = pullwire::Outbox::in_directory(arguments[4])});
+  auto sender = pullwire::Sender::open({.credentials = *credentials,
+                                        .outbox = pullwire::Outbox::in_directory(arguments[4]),
+                                        .log = print_log});
   if (!sender) {
     return sender.error();
   }
@@ -57,31 +104,8 @@ pullwire::Status send_batches(std::span<char*> arguments) {
   if (!connection) {
     return connection.error();
   }
-
-  const std::uint64_t batch_count = parse_count(arguments[5]);
-  const pullwire::Duration interval = pullwire::Duration(1s) / parse_count(arguments[6]);
-  std::uint64_t batch_number = connection->get_recovered_state().last_stored_tag.value_or(0) + 1;
-  for (Clock::time_point due_time = Clock::now(); batch_number <= batch_count;) {
-    record_outcomes(*sender, std::max<pullwire::Duration>(due_time - Clock::now(), 0s));
-    if (Clock::now() < due_time) {
-      continue;
-    }
-    const std::string batch = make_batch(batch_number);
-    const auto id = connection->try_send(std::as_bytes(std::span(batch)), {.tag = batch_number});
-    if (id) {
-      ++batch_number;
-      due_time += interval;
-    } else if (id.error().code == pullwire::ErrorCode::would_block) {
-      record_outcomes(*sender, 1s);
-    } else {
-      return id.error();
-    }
-  }
-  while (!connection->flush(0s)) {
-    record_outcomes(*sender, 1s);
-  }
-  record_outcomes(*sender, 0s);
-  return sender->close(5s);
+  return send_batches(*sender, *connection, parse_count(arguments[5]),
+                      pullwire::Duration(1s) / parse_count(arguments[6]));
 }
 
 }  // namespace
@@ -93,7 +117,7 @@ int main(int argc, char** argv) {
                  " NAME HOST:PORT [STANDBY_NAME HOST:PORT]...\n";
     return EXIT_FAILURE;
   }
-  const pullwire::Status status = send_batches(std::span(argv, argc));
+  const pullwire::Status status = run_gateway(std::span(argv, argc));
   if (!status) {
     std::cerr << status.error().message << '\n';
   }
