@@ -54,6 +54,18 @@ class LedgerCluster {
     processes_[index].emplace(arguments, directory_.get_path() / (name + ".out"));
   }
 
+  /// Returns the exit status of check_ledger.py.
+  int check_ledger(const std::string& store) const {
+    std::vector<std::string> arguments{PULLWIRE_SOURCE_DIR "/examples/ledger/check_ledger.py",
+                                       store, database_, std::to_string(kBatchCount)};
+    for (std::size_t index = kAggregatorCount; index < processes_.size(); ++index) {
+      arguments.push_back(get_name(index) + ".out");
+    }
+    const int status = ChildProcess(arguments, directory_.get_path() / "check").wait_for_exit();
+    std::cout << directory_.read_file("check");
+    return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+  }
+
   /// Returns the distinct lines that all runs of the process have printed.
   std::set<std::string> read_lines(std::size_t index) const {
     std::ifstream file(directory_.get_path() / (get_name(index) + ".out"));
@@ -101,21 +113,11 @@ void run_faults(LedgerCluster& cluster) {
   }
 }
 
-template <typename Backend>
-void expect_each_batch_once(const Backend& backend) {
-  const std::string expected = std::to_string(kGatewayCount * kBatchCount);
-  EXPECT_EQ(backend.query_value("SELECT count(*) FROM ledger"), expected);
-  EXPECT_EQ(backend.query_value(R"(
-              SELECT count(*) FROM (SELECT DISTINCT sender_name, batch_number FROM ledger
-                                    WHERE length(payload) = 2048 * (1 + batch_number % 16)) AS batches)"),
-            expected);
-}
-
 TEST(LedgerExample, SqliteHasEachBatchOnce) {
   const SqliteBackend backend;
   LedgerCluster cluster(SQLITE_AGGREGATOR_PROGRAM, backend.get_path());
   run_faults(cluster);
-  expect_each_batch_once(backend);
+  EXPECT_EQ(cluster.check_ledger("sqlite"), 0);
 }
 
 TEST(LedgerExample, PostgresHasEachBatchOnceAfterAServerCrashToo) {
@@ -126,7 +128,9 @@ TEST(LedgerExample, PostgresHasEachBatchOnceAfterAServerCrashToo) {
   backend.server.start_server();
   PQreset(backend.connection.get());
   run_faults(cluster);
-  expect_each_batch_once(backend);
+  EXPECT_EQ(cluster.check_ledger("postgres"), 0);
+  ASSERT_TRUE(backend.execute_sql("INSERT INTO ledger SELECT * FROM ledger LIMIT 1"));
+  EXPECT_EQ(cluster.check_ledger("postgres"), 1);
 }
 
 }  // namespace
