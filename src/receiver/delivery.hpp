@@ -19,7 +19,11 @@ struct SenderIdentity {
   std::uint32_t shard_index = 0;
   /// The epoch that this receiver last obtained from the receipt store.
   std::atomic<std::uint64_t> epoch = 0;
-  /// Rises when a message is discarded; deliveries of earlier generations are discarded too.
+  /// Discarded messages that the shard still counts as handed over. A session that starts meanwhile
+  /// skips them, so every other message is discarded too.
+  std::atomic<std::uint32_t> unseen_discard_count = 0;
+  /// Rises when the shard sees a discarded message; deliveries of earlier generations are
+  /// discarded.
   std::atomic<std::uint32_t> generation = 0;
   /// Until when the sender cannot have moved to a receiver with another store.
   std::atomic<Instant> lease_expiry = kNever;

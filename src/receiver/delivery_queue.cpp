@@ -19,12 +19,25 @@ bool may_have_moved(Instant now, const Delivery& delivery) {
          delivery.epoch != delivery.sender->epoch;
 }
 
+/// Once one message is dropped, no later one of that sender may be handed over before it.
+bool follows_discard(const Delivery& delivery) {
+  // The shard raises the generation before it lowers the count, so this order of reads misses none.
+  return delivery.sender->unseen_discard_count != 0 ||
+         delivery.generation != delivery.sender->generation;
+}
+
+void discard_delivery(std::unique_ptr<Delivery> delivery, DeliveryList& settled) {
+  ++delivery->sender->unseen_discard_count;
+  delivery->settlement = Settlement::discarded;
+  settled.push_back(std::move(delivery));
+}
+
 /// A released message may have a receipt that the application committed. So may one whose sender
 /// another receiver has had, or may have now.
 bool needs_lookup(const Delivery& delivery, std::uint64_t lease_round) {
   const SenderIdentity& sender = *delivery.sender;
-  return delivery.was_handed_over || delivery.generation != sender.generation ||
-         delivery.epoch != sender.epoch || sender.verified_round != lease_round;
+  return delivery.was_handed_over || follows_discard(delivery) || delivery.epoch != sender.epoch ||
+         sender.verified_round != lease_round;
 }
 
 }  // namespace
@@ -116,11 +129,8 @@ Status DeliveryQueue::look_up_delivery(Instant now, std::unique_ptr<Delivery> de
     delivery->settle(Settlement::committed, runs[0].verdict, runs[0].rejection_code,
                      runs[0].rejection_reason);
     settled.push_back(std::move(delivery));
-  } else if (stored->epoch != delivery->epoch || delivery->generation != sender.generation) {
-    // Once one message is dropped, no later one of that sender may be handed over.
-    ++sender.generation;
-    delivery->settlement = Settlement::discarded;
-    settled.push_back(std::move(delivery));
+  } else if (stored->epoch != delivery->epoch || follows_discard(*delivery)) {
+    discard_delivery(std::move(delivery), settled);
     discard_matching(&sender, settled);
   } else {
     sender.verified_round = lease_.get_round();
@@ -157,8 +167,7 @@ void DeliveryQueue::discard_matching(const SenderIdentity* sender, DeliveryList&
   for (auto& delivery : queue_) {
     if (sender == nullptr || delivery->sender.get() == sender) {
       memory_.count_fetched(get_charge(*delivery));
-      delivery->settlement = Settlement::discarded;
-      settled.push_back(std::move(delivery));
+      discard_delivery(std::move(delivery), settled);
     }
   }
   std::erase(queue_, nullptr);

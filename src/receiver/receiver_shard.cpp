@@ -156,9 +156,10 @@ void ReceiverShard::settle_delivery(Instant now, Delivery& delivery) {
 
   if (delivery.settlement == Settlement::discarded) {
     sender.has_unsettled_handover |= delivery.was_handed_over;
+    ++sender.identity->generation;
+    --sender.identity->unseen_discard_count;
     if (!context_->is_draining) {
       // Its sessions count the message as handed over; new ones will take it again.
-      ++sender.identity->generation;
       fence_sessions(now, sender);
     }
   } else if (!stream.decided.contains(sequence)) {
