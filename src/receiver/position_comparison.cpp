@@ -61,7 +61,9 @@ void number_streams(const SenderRecord& sender, std::span<const SessionStream> s
 /// result must not depend on what an attach adds to `sender`, because its reply may be lost.
 bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) {
   std::set<StreamId> listed_ids;
-  std::uint64_t first_unknown_index = 0;
+  // The index and the first sequence of the newest listed stream that the receiver knows. A stream
+  // may share its index with later ones, whose sequences are higher.
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> newest;
   for (const StreamRange& listed : request.streams) {
     listed_ids.insert(listed.stream_id);
     const auto found = sender.streams.find(listed.stream_id);
@@ -74,16 +76,18 @@ bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) 
       return true;
     }
     if (stream.receipts.find_first_verdict() || !stream.handed.empty()) {
-      first_unknown_index = std::max(first_unknown_index, stream.index + 1);
+      newest = std::max(newest, std::optional(std::pair(stream.index, listed.sequences.begin)));
     }
   }
   // A store that knows none of the listed streams may itself be old, and then holds their
   // predecessors, whose sequences are lower.
-  const Interval newer{first_unknown_index == 0 ? request.streams.front().sequences.begin : 0,
-                       kMaxCounter};
+  const std::uint64_t min_index = newest ? newest->first : 0;
+  const std::uint64_t min_sequence =
+      newest ? newest->second : request.streams.front().sequences.begin;
   return std::ranges::any_of(sender.streams, [&](const auto& entry) {
     const StreamRecord& stream = entry.second;
-    return !listed_ids.contains(stream.id) && stream.index >= first_unknown_index &&
+    const Interval newer{newest && stream.index > min_index ? 0 : min_sequence, kMaxCounter};
+    return !listed_ids.contains(stream.id) && stream.index >= min_index &&
            (stream.decided.find_first(newer) || stream.handed.find_first(newer));
   });
 }

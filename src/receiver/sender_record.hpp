@@ -19,7 +19,7 @@ struct StreamRecord {
   StreamId id;
   /// Orders the streams of the name by their first attach.
   std::uint64_t index = 0;
-  /// The name's newest index when the stream was last renewed. The store has it as a receipt with
+  /// The index that the stream took when it was last renewed. The store has it as a receipt with
   /// an empty range.
   std::optional<std::uint64_t> renewal_index;
   /// Whether it may have been evicted with verdicts beyond the range that its sender has listed.

@@ -77,6 +77,8 @@ void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& 
     newest_index = std::max(newest_index, stream.get_use_index());
     end_tick = std::max(end_tick, stream.decided.empty() ? 0 : get_start_tick(id));
   }
+  // Each renewal takes its own index, so that a distance in indexes bounds a number of streams.
+  std::uint64_t renewal_index = newest_index;
   for (auto& [id, stream] : sender.streams) {
     // A renewal also states that none of the stream's receipts was evicted.
     if (stream.owner == nullptr || !stream.owner->has_status() || stream.may_lack_receipts ||
@@ -87,7 +89,7 @@ void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& 
     const bool needs_record =
         get_start_tick(id) < end_tick && !find_unproven_sequences(stream, kMaxCounter).empty();
     if (needs_record || stream.get_use_index() + get_renewal_interval(kept_count) <= newest_index) {
-      stream.renewal_index = newest_index;
+      stream.renewal_index = ++renewal_index;
       writer.add_compaction(stream.make_compaction(0));
     }
   }

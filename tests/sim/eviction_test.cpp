@@ -84,9 +84,10 @@ TEST_F(EvictionTest, StoreKeepsFewReceiptsOfOldStreams) {
     world_->run_for(1s);
     restart_and_deliver(kOriginal, 1);
   }
-  // The streams that the outbox still lists, and a few more, keep one receipt per message.
+  // A stream has three receipts: its lower sequences, its verdicts and its renewal. Those that the
+  // outbox still lists, and two more, keep one per message.
   EXPECT_LT(world_->get_store(0)->load_sender(make_sender_name(0))->receipts.size(),
-            2 * (kKeptCount + kKeptCount / 8) + (kFinishedStreamCount + 4) * 22);
+            3 * (kKeptCount + kKeptCount / 8) + (kFinishedStreamCount + 3) * 21);
 }
 
 TEST_F(EvictionTest, StreamEvictedUnderARunningSenderRepeatsNothing) {
@@ -243,6 +244,22 @@ TEST_F(EvictionTest, StreamThatWasBrieflyAttachedBeforeTheHorizonReachedItDelive
   restart_and_deliver(kClone, kKeptCount - 1);
   isolate_pairs({});
   expect_all_delivered_once(20s);
+}
+
+TEST_F(EvictionTest, StreamsThatWereAttachedLastAreEvictedLast) {
+  start_world();
+  restart_and_deliver(kOriginal, kFinishedStreamCount + 1);
+  world_->clone_outbox({});
+  restart_and_deliver(kClone, kFinishedStreamCount + 1);
+  world_->clone_outbox({});
+  // The original attaches again, and brings no new stream.
+  drain_and_restart_primary();
+  world_->run_for(2s);
+  world_->close_sender(kOriginal);
+  restart_and_deliver(kClone, kKeptCount - 1);
+  world_->kill_sender(kClone);
+  restart_and_deliver(kOriginal, 1);
+  EXPECT_EQ(get_receiver().get_event_count(EventKind::receipts_lost), 0U);
 }
 
 TEST_F(EvictionTest, MessageSubmittedAfterItsStreamsEvictionEndsAsUnknown) {

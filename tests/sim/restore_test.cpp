@@ -92,6 +92,26 @@ TEST_F(RestoreTest, SenderThatMissedTheReplyStillHearsThatItsOutboxIsBehind) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), sender_count + 1);
 }
 
+TEST_F(RestoreTest, OldOutboxIsReportedIfItsStreamWasSettledAfterTheNextOne) {
+  start_world();
+  get_receiver().access_behavior().hold_time = {1h, 1h};
+  send_messages(0, 1, 2_KiB);
+  world_->run_for(1s);
+  const DiskSnapshot backup = world_->take_snapshot(get_sender().get_host().get_disk());
+  get_receiver().access_behavior().hold_time = {};
+  world_->kill_sender(0);
+  world_->start_sender(0);
+  send_messages(0, 1, 2_KiB);
+  world_->run_for(1s);
+  // The next receiver process finds a receipt of only the second stream.
+  world_->kill_receiver(0);
+  world_->start_receiver(0);
+  world_->finish_work(5s);
+  world_->restore_outbox(0, backup);
+  restart_sender_and_deliver(1);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+}
+
 TEST_F(RestoreTest, OldStoreDoesNotMakeTheOutboxLookOld) {
   start_world();
   deliver_messages(1);
