@@ -33,6 +33,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           {"announce_falsely", &FaultInjector::announce_falsely},
           {"ignore_windows", &FaultInjector::ignore_windows},
           {"restart_repeatedly", &FaultInjector::restart_repeatedly},
+          {"set_wall_clock", &FaultInjector::set_wall_clock},
           {"remove_uplink", &FaultInjector::remove_uplink},
           {"change_addresses", &FaultInjector::change_addresses},
           {"end_sessions", &FaultInjector::end_sessions},
@@ -46,6 +47,10 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           {"restore_receipts", &FaultInjector::restore_receipts},
           {"clone_receipts", &FaultInjector::clone_receipts},
           {"restore_both_ends", &FaultInjector::restore_both_ends},
+          {"restore_repeatedly", &FaultInjector::restore_repeatedly},
+          {"restore_drained_store", &FaultInjector::restore_drained_store},
+          {"restart_second_sender", &FaultInjector::restart_second_sender},
+          {"lose_attach_reply", &FaultInjector::lose_attach_reply},
           {"stall_application", &FaultInjector::stall_application},
           {"pause_admission", &FaultInjector::pause_admission},
           {"restrict_sender", &FaultInjector::restrict_sender},
@@ -80,11 +85,14 @@ void FaultInjector::schedule_snapshots() {
     world_.get_environment().schedule_at(
         random_.draw_duration({}, world_.get_config().scenario.duration), [this] {
           draw_targets();
-          sender_snapshots_[sender_].push_back(world_.take_snapshot(get_sender_host().get_disk()));
-          receiver_snapshots_[receiver_].push_back(
-              world_.take_snapshot(get_receiver_host().get_disk()));
+          take_snapshots();
         });
   }
+}
+
+void FaultInjector::take_snapshots() {
+  sender_snapshots_[sender_].push_back(world_.take_snapshot(get_sender_host().get_disk()));
+  receiver_snapshots_[receiver_].push_back(world_.take_snapshot(get_receiver_host().get_disk()));
 }
 
 void FaultInjector::draw_targets() {
@@ -94,18 +102,22 @@ void FaultInjector::draw_targets() {
 }
 
 void FaultInjector::schedule_undo(Callback undo) {
+  schedule_undo(draw_fault_length(random_, world_.get_config().scenario), std::move(undo));
+}
+
+void FaultInjector::schedule_undo(Duration delay, Callback undo) {
   const std::uint32_t id = next_undo_id_++;
   undos_[id] = std::move(undo);
-  world_.get_environment().get_loop().schedule_after(
-      draw_fault_length(random_, world_.get_config().scenario), [this, id] {
-        if (const auto entry = undos_.extract(id)) {
-          entry.mapped()();
-        }
-      });
+  world_.get_environment().get_loop().schedule_after(delay, [this, id] {
+    if (const auto entry = undos_.extract(id)) {
+      entry.mapped()();
+    }
+  });
 }
 
 void FaultInjector::heal_world() {
   world_.get_environment().trace("healing");
+  is_healed_ = true;
   while (!undos_.empty()) {
     undos_.extract(undos_.begin()).mapped()();
   }
@@ -116,7 +128,7 @@ void FaultInjector::leave_lasting_faults() {
   const WorldConfig& config = world_.get_config();
   // Two clones that both run take the streams from each other, so the operator stops one.
   if (config.has_clone_host) {
-    const auto clone = static_cast<std::uint32_t>(world_.get_senders().size() - 1);
+    const std::uint32_t clone = get_clone_index();
     const bool is_clone_alive = world_.get_senders()[clone].get_host().get_process().is_alive();
     world_.kill_sender(is_clone_alive && random_.draw_chance(0.5) ? 0 : clone);
   }
@@ -225,7 +237,7 @@ bool FaultInjector::clone_outbox() {
   world_.clone_outbox(random_.draw_chance(0.2)
                           ? DiskSnapshot()
                           : world_.take_snapshot(world_.get_senders()[0].get_host().get_disk()));
-  schedule_sender_start(static_cast<std::uint32_t>(world_.get_senders().size() - 1));
+  schedule_sender_start(get_clone_index());
   return true;
 }
 
@@ -259,18 +271,20 @@ bool FaultInjector::ignore_windows() {
   return true;
 }
 
-bool FaultInjector::restart_repeatedly() {
-  Environment& environment = world_.get_environment();
-  const Duration interval = random_.draw_log_duration(5ms, 500ms);
-  const Duration end =
-      std::min(world_.get_config().scenario.duration,
-               environment.get_elapsed() + interval * random_.draw_choice({3, 12, 80}));
-  for (Duration time = environment.get_elapsed(); time < end; time += interval) {
-    environment.schedule_at(time, [this, index = sender_, aggregator = get_aggregator()] {
-      world_.kill_sender(index);
-      world_.start_sender(index);
-      world_.get_senders()[index].send_message({.size = 100, .aggregator = aggregator});
-    });
+bool FaultInjector::set_wall_clock() {
+  constexpr Duration kYear = std::chrono::years(1);
+  const Duration step = random_.draw_log_duration(10ms, 1h);
+  // The correct time is 50 years after 1970.
+  const auto error =
+      random_.draw_choice({step, -step, -50 * kYear, -60 * kYear, kYear, 200 * kYear});
+  const bool is_clone =
+      sender_ == 0 && world_.get_config().has_clone_host && random_.draw_chance(0.5);
+  SenderHost& host = world_.get_senders()[is_clone ? get_clone_index() : sender_].get_host();
+  world_.get_environment().trace("the wall clock of S{} is off by {:.3f} s",
+                                 host.get_config().gateway, to_seconds(error));
+  host.set_wall_clock_error(error);
+  if (random_.draw_chance(0.7)) {
+    schedule_undo([&host] { host.set_wall_clock_error({}); });
   }
   return true;
 }
@@ -345,19 +359,20 @@ bool FaultInjector::pause_receiver() {
   return true;
 }
 
-void FaultInjector::disturb_flows(std::optional<DurationRange> extra_delay) {
+void FaultInjector::disturb_flows(std::optional<DurationRange> extra_delay, Duration length) {
   const auto entry = extra_delays_.emplace(std::pair(sender_, receiver_), extra_delay);
-  schedule_undo([this, entry] { extra_delays_.erase(entry); });
+  schedule_undo(length, [this, entry] { extra_delays_.erase(entry); });
 }
 
 bool FaultInjector::isolate_receiver() {
-  disturb_flows(std::nullopt);
+  isolate_sender(draw_fault_length(random_, world_.get_config().scenario));
   return true;
 }
 
 bool FaultInjector::delay_packets() {
   const Duration delay = random_.draw_log_duration(50ms, 20s);
-  disturb_flows(DurationRange{random_.draw_choice({Duration(), delay}), delay});
+  const DurationRange range{random_.draw_choice({Duration(), delay}), delay};
+  disturb_flows(range, draw_fault_length(random_, world_.get_config().scenario));
   return true;
 }
 
@@ -397,10 +412,6 @@ bool FaultInjector::clone_receipts() {
   world_.clone_receipts(1 - receiver_, receiver_);
   schedule_receiver_start();
   return true;
-}
-
-bool FaultInjector::restore_both_ends() {
-  return restore_outbox() && restore_receipts();
 }
 
 bool FaultInjector::stall_application() {

@@ -30,17 +30,28 @@ class FaultInjector {
 
   /// Runs `undo` after a random time, or when the world heals.
   void schedule_undo(Callback undo);
+  void schedule_undo(Duration delay, Callback undo);
+  /// Runs `step` on the current targets after `delay`, unless the world has healed.
+  void schedule_step(Duration delay, Callback step);
   void schedule_snapshots();
+  void take_snapshots();
   void draw_targets();
   SenderHost& get_sender_host() { return world_.get_senders()[sender_].get_host(); }
   ReceiverHost& get_receiver_host() { return world_.get_receivers()[receiver_].get_host(); }
   std::uint32_t get_aggregator() const {
     return receiver_ % world_.get_config().scenario.aggregators.count;
   }
+  std::uint32_t get_clone_index() const {
+    return static_cast<std::uint32_t>(world_.get_senders().size() - 1);
+  }
+  void send_small_message();
+  void restart_sender();
+  void schedule_restarts(Duration interval, std::uint32_t count);
   void schedule_sender_start(std::uint32_t index);
   void schedule_receiver_start();
   void pause_process(Process& process);
-  void disturb_flows(std::optional<DurationRange> extra_delay);
+  void disturb_flows(std::optional<DurationRange> extra_delay, Duration length);
+  void isolate_sender(Duration length) { disturb_flows(std::nullopt, length); }
   void fail_disk(lab::FakeDisk& disk);
   /// Lets a few more disk operations succeed, and then calls `kill` and cuts the power.
   void cut_power(lab::FakeDisk& disk, Callback kill);
@@ -60,6 +71,7 @@ class FaultInjector {
   bool announce_falsely();
   bool ignore_windows();
   bool restart_repeatedly();
+  bool set_wall_clock();
   bool remove_uplink();
   bool change_addresses();
   bool end_sessions();
@@ -73,6 +85,12 @@ class FaultInjector {
   bool restore_receipts();
   bool clone_receipts();
   bool restore_both_ends();
+  bool restore_repeatedly();
+  /// A clone delivers a message after a drain, and the store then returns to its drained state.
+  bool restore_drained_store();
+  /// A second sender of gateway 0's name restarts many times while gateway 0 keeps running.
+  bool restart_second_sender();
+  bool lose_attach_reply();
   bool stall_application();
   bool pause_admission();
   bool restrict_sender();
@@ -84,6 +102,7 @@ class FaultInjector {
   /// The targets of the fault that is being injected.
   std::uint32_t sender_ = 0;
   std::uint32_t receiver_ = 0;
+  bool is_healed_ = false;
   std::map<std::uint32_t, Callback> undos_;
   std::uint32_t next_undo_id_ = 0;
   std::vector<std::vector<DiskSnapshot>> sender_snapshots_;

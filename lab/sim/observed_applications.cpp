@@ -132,6 +132,16 @@ void ObservedSender::handle_event(const Event& event) {
   }
 }
 
+void ObservedSender::observe_attach_request(const std::string& receiver_name,
+                                            std::span<const std::byte> request) {
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (std::ranges::count(host_.get_config().connections[index].receivers, receiver_name,
+                           &ResolvedReceiver::name) != 0) {
+      oracle_.get_rollbacks().record_attach_request(get_index(), index, request);
+    }
+  }
+}
+
 ObservedReceiver::ObservedReceiver(Environment& environment, ReceiverHostConfig config,
                                    Oracle& oracle, const PayloadSource& payloads,
                                    ApplicationStore* store)
@@ -200,13 +210,14 @@ void ObservedReceiver::settle_message(std::unique_ptr<Delivery> delivery) {
   const std::uint32_t code = is_rejected ? get_rejection_code(tag) : 0;
   const std::string reason = is_rejected ? get_rejection_reason(tag) : "";
   if (store_ != nullptr) {
-    const Status status =
-        store_->commit_transaction(delivery->make_receipt(verdict, code, reason), delivery->epoch);
+    const Receipt receipt = delivery->make_receipt(verdict, code, reason);
+    const Status status = store_->commit_transaction(receipt, delivery->epoch);
     if (!status) {
       fenced_count_ += status.error().code == ErrorCode::fenced ? 1 : 0;
       release_message(std::move(delivery));
       return;
     }
+    oracle_.get_rollbacks().record_receipt(get_process_id(), receipt, true);
   }
   environment_.trace("R{} takes tag {} rejected={}", get_process_id().host, tag, is_rejected);
   oracle_.record_verdict(tag, verdict, store_ != nullptr);
@@ -228,11 +239,26 @@ void ObservedReceiver::release_message(std::unique_ptr<Delivery> delivery) {
 void ObservedReceiver::handle_event(const Event& event) {
   environment_.trace("R{} {}", get_process_id().host, describe_event(event));
   ++event_counts_[event.kind];
-  oracle_.record_receiver_event(get_process_id(), event);
+  oracle_.get_rollbacks().record_receiver_event(get_process_id(), event);
   if (event.kind == EventKind::receipts_lost) {
     host_.get_process().post(behavior_.lost_receipts_delay, [this, name = event.peer_name] {
       host_.access_shard(name).acknowledge_lost_receipts(host_.read_clock(), name);
     });
+  }
+}
+
+void ObservedReceiver::observe_attach(const std::string& sender_name,
+                                      std::span<const std::byte> request,
+                                      const SenderReceipts& stored, Duration read_time) {
+  oracle_.get_rollbacks().record_attach(get_process_id(), request, stored, read_time);
+  if (const auto callback = attach_callbacks_.extract(sender_name)) {
+    callback.mapped()();
+  }
+}
+
+void ObservedReceiver::observe_commit(std::span<const Receipt> receipts) {
+  for (const Receipt& receipt : receipts) {
+    oracle_.get_rollbacks().record_receipt(get_process_id(), receipt, false);
   }
 }
 

@@ -40,6 +40,8 @@ class ObservedSender final : public SenderApplication {
   void handle_start() override;
   void handle_completion(const Completion::Data& completion) override;
   void handle_event(const Event& event) override;
+  void observe_attach_request(const std::string& receiver_name,
+                              std::span<const std::byte> request) override;
 
  private:
   struct Connection {
@@ -90,10 +92,18 @@ class ObservedReceiver final : public ReceiverApplication {
   std::uint32_t get_fenced_count() const { return fenced_count_; }
   /// A change takes effect at once. `reject_fraction` must be set before the first message.
   ConsumerBehavior& access_behavior();
+  /// Calls `callback` once, when the receiver next accepts an attach of `sender_name` and before
+  /// the reply leaves. It must not stop the process.
+  void call_at_next_attach(const std::string& sender_name, Callback callback) {
+    attach_callbacks_[sender_name] = std::move(callback);
+  }
 
   Duration process_messages() override;
   void handle_event(const Event& event) override;
   void handle_stop(StopCause cause) override;
+  void observe_attach(const std::string& sender_name, std::span<const std::byte> request,
+                      const SenderReceipts& stored, Duration read_time) override;
+  void observe_commit(std::span<const Receipt> receipts) override;
 
  private:
   ReceiverProcess get_process_id() const;
@@ -113,6 +123,7 @@ class ObservedReceiver final : public ReceiverApplication {
   std::uint64_t held_bytes_ = 0;
   Duration next_batch_time_ = Duration::min();
   std::uint32_t fenced_count_ = 0;
+  std::map<std::string, Callback> attach_callbacks_;
   EventCounts event_counts_;
 };
 

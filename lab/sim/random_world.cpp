@@ -144,7 +144,8 @@ WorldConfig draw_world_config(std::uint64_t seed) {
                          {std::nullopt, std::nullopt, 0, 16_MiB}),
                      .max_message_size = random.draw_choice({4_KiB, 32_KiB, 32_KiB, 256_KiB}),
                      .uses_ipv6 = random.draw_chance(0.3),
-                     .kept_stream_count = random.draw_choice<std::size_t>({32, kKeptStreamCount}),
+                     .kept_stream_count =
+                         random.draw_choice<std::size_t>({16, 32, kKeptStreamCount}),
                      .hides_standbys = random.draw_chance(0.2)},
       .host_model = {.sender_tick = random.draw_choice<Duration>({10us, 50us, 1ms}),
                      .receiver_tick = random.draw_choice<Duration>({20us, 250us, 2ms}),

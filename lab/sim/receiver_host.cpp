@@ -6,6 +6,7 @@
 
 #include "store/directory_receipts.hpp"
 #include "store/memory_receipts.hpp"
+#include "wire/attach.hpp"
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire::sim {
@@ -270,12 +271,17 @@ void ReceiverHost::attach_sender(IncomingHandshake handshake) {
   process_.post(draw_store_delay(), [this, incoming] {
     const Result<SenderReceipts> receipts =
         instance_->core.attach_to_store(read_clock(), *incoming);
-    process_.post(draw_store_delay(), [this, incoming, receipts] {
+    const Duration read_time = environment_.get_elapsed();
+    process_.post(draw_store_delay(), [this, incoming, receipts, read_time] {
       const std::uint64_t handshake_id = incoming->handshake_id;
-      ReceiverShard& shard = access_shard(incoming->peer.name);
-      instance_->handshake_server.send_reply(
-          read_clock(), handshake_id,
-          shard.attach_sender(read_clock(), std::move(*incoming), receipts));
+      const std::string name = incoming->peer.name;
+      const std::vector<std::byte> request = incoming->request;
+      std::vector<std::byte> reply =
+          access_shard(name).attach_sender(read_clock(), std::move(*incoming), receipts);
+      if (decode_attach_reply(reply)) {
+        application_.observe_attach(name, request, *receipts, read_time);
+      }
+      instance_->handshake_server.send_reply(read_clock(), handshake_id, std::move(reply));
       handshake_thread_.thread.wake();
     });
   });
@@ -322,6 +328,9 @@ void ReceiverHost::start_receipt_commit(std::uint32_t index) {
   }
   process_.post(draw_store_delay(), [this, index, batch] {
     const Status status = instance_->store->commit_receipts(batch->receipts, batch->compactions);
+    if (status) {
+      application_.observe_commit(batch->receipts);
+    }
     process_.post(draw_store_delay(), [this, index, status] {
       instance_->core.get_shard(index).handle_receipt_result(read_clock(), status);
       shard_threads_[index].thread.wake();

@@ -39,6 +39,12 @@ class ReceiverApplication {
   virtual void handle_event(const Event& event) = 0;
   /// The process has ended, and with it every Delivery that the application holds.
   virtual void handle_stop(StopCause cause) = 0;
+  /// The receiver has accepted `request`, for which it read `stored` at `read_time` since t=0.
+  virtual void observe_attach(const std::string& /*sender_name*/,
+                              std::span<const std::byte> /*request*/,
+                              const SenderReceipts& /*stored*/, Duration /*read_time*/) {}
+  /// The store has committed `receipts` for the receiver.
+  virtual void observe_commit(std::span<const Receipt> /*receipts*/) {}
 };
 
 class ReceiverHost final : public Host {

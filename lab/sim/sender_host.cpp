@@ -39,7 +39,8 @@ Status SenderHost::start_process() {
     core_config.recovered_outbox = std::move(opened->recovered);
     outbox = std::move(opened->store);
   }
-  instance_ = std::make_unique<Instance>(std::move(core_config), random_, handshakes_);
+  instance_ = std::make_unique<Instance>(std::move(core_config), random_,
+                                         static_cast<ClientHandshakeFactory&>(*this));
   instance_->outbox = std::move(outbox);
   if (Status status = add_uplinks_and_connections(); !status) {
     kill_process();
@@ -54,6 +55,14 @@ Status SenderHost::start_process() {
   return {};
 }
 
+std::unique_ptr<ClientHandshake> SenderHost::start_handshake(Instant now,
+                                                             const std::string& receiver_name,
+                                                             std::vector<Route> routes,
+                                                             std::vector<std::byte> request) {
+  application_.observe_attach_request(receiver_name, request);
+  return handshakes_.start_handshake(now, receiver_name, std::move(routes), std::move(request));
+}
+
 Status SenderHost::add_uplinks_and_connections() {
   for (const UplinkConfig& uplink : config_.uplinks) {
     if (const auto index = instance_->core.add_uplink(read_clock(), uplink); !index) {
@@ -61,7 +70,7 @@ Status SenderHost::add_uplinks_and_connections() {
     }
   }
   for (ConnectionConfig connection : config_.connections) {
-    connection.start_time = kWallClockOrigin + environment_.get_elapsed() + wall_clock_error_;
+    connection.start_time = read_wall_clock();
     if (const auto index = instance_->core.add_connection(read_clock(), connection); !index) {
       return index.error();
     }
@@ -79,6 +88,10 @@ void SenderHost::kill_process() {
 void SenderHost::begin_close() {
   instance_->is_closing = true;
   thread_.wake();
+}
+
+WallTime SenderHost::read_wall_clock() const {
+  return kWallClockOrigin + environment_.get_elapsed() + wall_clock_error_;
 }
 
 bool SenderHost::is_closed() const {

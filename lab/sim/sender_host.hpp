@@ -27,9 +27,12 @@ class SenderApplication {
   virtual void handle_start() = 0;
   virtual void handle_completion(const Completion::Data& completion) = 0;
   virtual void handle_event(const Event& event) = 0;
+  /// The sender begins a handshake that carries `request`. Must not call the host.
+  virtual void observe_attach_request(const std::string& /*receiver_name*/,
+                                      std::span<const std::byte> /*request*/) {}
 };
 
-class SenderHost final : public Host {
+class SenderHost final : public Host, private ClientHandshakeFactory {
  public:
   /// Hosts are created in the order of `config.gateway`.
   SenderHost(Environment& environment, SenderHostConfig config, SenderApplication& application);
@@ -43,6 +46,7 @@ class SenderHost final : public Host {
   void set_greed(const Greed& greed) { greed_ = greed; }
   /// Applies from the next start.
   void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
+  WallTime read_wall_clock() const;
   /// Whether the core is closed and its last outbox records are stored.
   bool is_closed() const;
 
@@ -68,6 +72,9 @@ class SenderHost final : public Host {
     bool is_closed = false;
   };
 
+  std::unique_ptr<ClientHandshake> start_handshake(Instant now, const std::string& receiver_name,
+                                                   std::vector<Route> routes,
+                                                   std::vector<std::byte> request) override;
   Status add_uplinks_and_connections();
   std::uint32_t get_port_index() const;
   Instant run_iteration();

@@ -118,13 +118,17 @@ bool World::handle_start_result(const std::string& name, const Status& status) {
 void World::start_sender(std::uint32_t index) {
   SenderHost& host = senders_[index].get_host();
   enabled_senders_.insert(index);
-  if (!host.get_process().is_alive() &&
-      handle_start_result(host.get_config().name, host.start_process())) {
+  if (host.get_process().is_alive()) {
+    return;
+  }
+  if (handle_start_result(host.get_config().name, host.start_process())) {
     environment_.get_loop().schedule_after(kStartRetryDelay, [this, index] {
       if (enabled_senders_.contains(index)) {
         start_sender(index);
       }
     });
+  } else {
+    oracle_.get_rollbacks().record_process_start(index, host.read_wall_clock());
   }
 }
 
@@ -180,34 +184,39 @@ void World::kill_receiver(std::uint32_t index) {
   }
 }
 
-DiskSnapshot World::take_snapshot(const lab::FakeDisk& disk) const {
-  return {disk.take_snapshot(), environment_.get_elapsed()};
+DiskSnapshot World::take_snapshot(const lab::FakeDisk& disk) {
+  DiskSnapshot snapshot{disk.take_snapshot()};
+  for (std::uint32_t index = 0; index < senders_.size(); ++index) {
+    if (&senders_[index].get_host().get_disk() == &disk) {
+      snapshot.outbox = oracle_.get_rollbacks().get_outbox(index);
+    }
+  }
+  for (std::uint32_t index = 0; index < stores_.size(); ++index) {
+    if (&receivers_[index].get_host().get_disk() == &disk) {
+      snapshot.store = oracle_.get_rollbacks().get_store(index);
+    }
+  }
+  return snapshot;
 }
 
 void World::restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot) {
   kill_sender(sender);
   senders_[sender].get_host().get_disk().restore_snapshot(snapshot.image);
-  oracle_.record_outbox_rollback(sender, snapshot.time);
+  oracle_.record_outbox_rollback(sender, snapshot.outbox);
 }
 
 void World::restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot) {
   kill_receiver(receiver);
   receivers_[receiver].get_host().get_disk().restore_snapshot(snapshot.image);
-  oracle_.record_receipt_rollback(receiver, snapshot.time);
+  oracle_.get_rollbacks().replace_store(receiver, snapshot.store);
 }
 
 void World::clone_outbox(const DiskSnapshot& snapshot) {
-  const auto index = static_cast<std::uint32_t>(senders_.size() - 1);
-  kill_sender(index);
-  senders_[index].get_host().get_disk().restore_snapshot(snapshot.image);
-  oracle_.record_outbox_clone(index);
+  restore_outbox(static_cast<std::uint32_t>(senders_.size() - 1), snapshot);
 }
 
 void World::clone_receipts(std::uint32_t source, std::uint32_t target) {
-  kill_receiver(target);
-  receivers_[target].get_host().get_disk().restore_snapshot(
-      receivers_[source].get_host().get_disk().take_snapshot());
-  oracle_.record_receipt_clone(source, target);
+  restore_receipts(target, take_snapshot(receivers_[source].get_host().get_disk()));
 }
 
 }  // namespace pullwire::sim

@@ -29,10 +29,12 @@ struct WorldConfig {
   TraceLevel trace_level = TraceLevel::none;
 };
 
+/// The default is an empty disk.
 struct DiskSnapshot {
   lab::DiskImage image;
-  /// Since t=0. The default snapshot is an empty disk.
-  Duration time = Duration::min();
+  /// The oracle's model of a sender's disk or of a receiver's.
+  OutboxModel outbox;
+  StoreModel store;
 };
 
 /// Every process starts at t=0. A process that cannot open its store tries again.
@@ -66,7 +68,7 @@ class World {
   void start_receiver(std::uint32_t index);
   void kill_receiver(std::uint32_t index);
 
-  DiskSnapshot take_snapshot(const lab::FakeDisk& disk) const;
+  DiskSnapshot take_snapshot(const lab::FakeDisk& disk);
   /// Each kills the process first.
   void restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot);
   void restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot);

@@ -1,0 +1,80 @@
+// What the oracle knows of the contents of an outbox and of a receipt store. Both are values: a
+// snapshot of a disk copies its model, and a restore puts it back.
+#pragma once
+
+#include <memory>
+
+#include "lab/sim/message_history.hpp"
+
+namespace pullwire::sim {
+
+struct OutboxModel {
+  /// When a process of this outbox first reported each outcome.
+  std::map<Tag, Duration> outcome_times;
+};
+
+struct StoredReceipt {
+  Duration write_time{};
+  /// Empty for the application's transaction, and for a receipt that only a read has shown.
+  std::optional<ReceiverProcess> writer;
+  /// False for Verdict::forgotten.
+  bool has_verdict = false;
+};
+
+/// How a sender process created a stream.
+struct StreamOrigin {
+  Duration start_time{};
+  WallTime wall_time;
+};
+
+using StreamOrigins = std::map<StreamId, StreamOrigin>;
+
+/// An attach whose reply reached the sender.
+struct Session {
+  Duration start_time{};
+  std::vector<StreamRange> streams;
+};
+
+struct StreamUse {
+  Duration first_attach_time{};
+  Duration last_attach_time{};
+  /// The latest attach before which the store did not have it, or may have evicted it.
+  Duration entry_time{};
+  /// The sessions that had it while the store had no verdict of it.
+  std::vector<std::shared_ptr<const Session>> early_sessions;
+  bool has_verdict = false;
+  /// Whether `NameModel::may_have_evicted` is true, and whether it ever was.
+  bool is_evictable = false;
+  bool was_evictable = false;
+};
+
+/// The streams of one sender name that were attached to a store.
+struct NameModel {
+  std::map<StreamId, StreamUse> streams;
+
+  void record_attach(std::span<const StreamRange> listed_streams, Duration time,
+                     std::size_t kept_count);
+  void record_session(std::span<const StreamRange> listed_streams, Duration time);
+  /// Whether an attach with `listed_streams` can show that its outbox lacks the message `id`.
+  bool can_detect_absence(std::span<const StreamRange> listed_streams, const MessageId& id) const;
+  /// Returns the streams outside `listed_streams` that entered the store after one of those.
+  std::vector<StreamId> list_later_streams(std::span<const StreamRange> listed_streams) const;
+  /// Whether more than `kept_count` other streams were attached since `stream_id` was created or
+  /// last attached.
+  bool may_have_evicted(const StreamId& stream_id, const StreamOrigins& origins,
+                        std::size_t kept_count) const;
+  /// Whether an evicted stream was created no later than `stream_id`, and yet at a wall time that
+  /// was no earlier.
+  bool has_evicted_later_clock(const StreamId& stream_id, const StreamOrigins& origins) const;
+};
+
+struct StoreModel {
+  /// Eviction removes none, so that a wrong eviction excuses nothing.
+  std::map<Tag, StoredReceipt> receipts;
+  /// By name index.
+  std::map<std::uint32_t, NameModel> names;
+  /// The aggregators whose receivers have attached senders to it.
+  std::set<std::uint32_t> aggregators;
+};
+
+}  // namespace pullwire::sim

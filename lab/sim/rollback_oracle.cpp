@@ -1,0 +1,395 @@
+#include "lab/sim/rollback_oracle.hpp"
+
+#include <algorithm>
+
+#include "lab/sim/host_configs.hpp"
+#include "wire/attach.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+std::string make_request_key(std::uint32_t aggregator, std::span<const std::byte> bytes) {
+  return fmt::format("{}:{}", aggregator,
+                     std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
+}
+
+}  // namespace
+
+RollbackOracle::RollbackOracle(Environment& environment, const MessageLog& log,
+                               const std::vector<SenderDescription>& senders,
+                               std::uint32_t aggregator_count, std::size_t kept_stream_count)
+    : environment_(environment),
+      log_(log),
+      kept_stream_count_(kept_stream_count),
+      stores_(aggregator_count),
+      replacement_times_(aggregator_count) {
+  for (const SenderDescription& description : senders) {
+    Sender& sender = senders_.emplace_back(Sender{.description = description});
+    sender.connections.resize(aggregator_count);
+    sender.requests.resize(aggregator_count);
+    sender.rollback_times.resize(aggregator_count);
+  }
+}
+
+std::uint32_t RollbackOracle::get_name_index(Tag tag) const {
+  return senders_[log_.messages[tag].sender].description.name_index;
+}
+
+std::uint32_t RollbackOracle::get_aggregator(ReceiverProcess process) const {
+  return static_cast<std::uint32_t>(process.host % stores_.size());
+}
+
+bool RollbackOracle::is_in_outbox(std::uint32_t sender, Tag tag) const {
+  const Sender& state = senders_[sender];
+  const MessageHistory& message = log_.messages[tag];
+  return state.outbox.outcome_times.contains(tag) || state.recovered_tags.contains(tag) ||
+         (message.sender == sender &&
+          message.accept_time >= state.connections[0]->origin.start_time);
+}
+
+bool RollbackOracle::has_foreign_receipts(std::uint32_t aggregator) const {
+  return stores_[aggregator].aggregators.size() > stores_[aggregator].aggregators.count(aggregator);
+}
+
+const StoredReceipt* RollbackOracle::find_receipt(Tag tag) const {
+  const auto& receipts = stores_[log_.messages[tag].aggregator].receipts;
+  const auto found = receipts.find(tag);
+  return found == receipts.end() ? nullptr : &found->second;
+}
+
+Duration RollbackOracle::get_first_read_time(ReceiverProcess process, std::uint32_t name_index,
+                                             std::uint64_t epoch) const {
+  return first_read_times_.at({process, name_index}).at(epoch);
+}
+
+bool RollbackOracle::expects_attach(std::uint32_t sender) const {
+  return std::ranges::any_of(senders_[sender].rollback_times,
+                             [](const auto& time) { return time.has_value(); });
+}
+
+void RollbackOracle::record_process_start(std::uint32_t sender, WallTime wall_time) {
+  Sender& state = senders_[sender];
+  if (!state.description.is_durable) {
+    state.outbox = {};
+  }
+  state.recovered_tags.clear();
+  for (std::uint32_t aggregator = 0; aggregator < stores_.size(); ++aggregator) {
+    state.connections[aggregator] =
+        std::make_shared<Connection>(Connection{.sender = sender,
+                                                .name_index = state.description.name_index,
+                                                .aggregator = aggregator,
+                                                .is_durable = state.description.is_durable,
+                                                .origin = {environment_.get_elapsed(), wall_time}});
+  }
+  for (const auto& [tag, time] : state.outbox.outcome_times) {
+    ++state.connections[log_.messages[tag].aggregator]->known_count;
+  }
+}
+
+void RollbackOracle::record_recovery(std::uint32_t sender, const std::vector<Tag>& tags) {
+  Sender& state = senders_[sender];
+  for (const Tag tag : tags) {
+    const std::uint32_t aggregator = log_.messages[tag].aggregator;
+    state.recovered_tags.insert(tag);
+    state.connections[aggregator]->known_count += state.outbox.outcome_times.contains(tag) ? 0 : 1;
+    if (!std::exchange(states_[tag].was_stored, true)) {
+      ++stored_counts_[{state.description.name_index, aggregator}];
+    }
+  }
+}
+
+void RollbackOracle::record_acceptance(Tag tag) {
+  const MessageHistory& message = log_.messages[tag];
+  const Connection& connection = *senders_[message.sender].connections[message.aggregator];
+  states_.emplace_back();
+  origins_.try_emplace(message.id.stream_id, connection.origin);
+  if (!connection.is_durable) {
+    record_storage(tag);
+  }
+}
+
+void RollbackOracle::record_storage(Tag tag) {
+  const MessageHistory& message = log_.messages[tag];
+  ++senders_[message.sender].connections[message.aggregator]->known_count;
+  if (!std::exchange(states_[tag].was_stored, true)) {
+    ++stored_counts_[{get_name_index(tag), message.aggregator}];
+  }
+}
+
+void RollbackOracle::record_outcome(std::uint32_t sender, Tag tag) {
+  senders_[sender].outbox.outcome_times.try_emplace(tag, environment_.get_elapsed());
+}
+
+void RollbackOracle::record_attach_request(std::uint32_t sender, std::uint32_t aggregator,
+                                           std::span<const std::byte> bytes) {
+  Sender& state = senders_[sender];
+  Request& request = requests_[make_request_key(aggregator, bytes)];
+  request = {.connection = state.connections[aggregator],
+             .send_time = environment_.get_elapsed(),
+             .streams = decode_attach_request(bytes)->streams};
+  origins_.try_emplace(request.streams.back().stream_id, request.connection->origin);
+  state.requests[aggregator] = &request;
+}
+
+void RollbackOracle::record_attach(ReceiverProcess process, std::span<const std::byte> bytes,
+                                   const SenderReceipts& stored, Duration read_time) {
+  const std::uint32_t aggregator = get_aggregator(process);
+  Request& request = requests_.at(make_request_key(aggregator, bytes));
+  Connection& connection = *request.connection;
+  connection.may_seem_behind |= !connection.has_connected && may_seem_behind(request);
+  Attach& attach = request.attaches.emplace_back(Attach{.read_time = read_time});
+  const bool is_first_attach =
+      !connection.has_connected &&
+      senders_[connection.sender].connections[aggregator] == request.connection;
+  // A commit that failed, or that a crash interrupted, may have taken effect.
+  for (const Receipt& receipt : stored.receipts) {
+    for (const Tag tag : log_.list_tags({receipt.stream_id, receipt.sequences})) {
+      add_receipt(aggregator, tag, {read_time, {}, receipt.verdict != Verdict::forgotten});
+      if (is_first_attach && !attach.missing_tag && !is_in_outbox(connection.sender, tag) &&
+          get_name_model(connection).can_detect_absence(request.streams, log_.messages[tag].id)) {
+        attach.missing_tag = tag;
+      }
+    }
+  }
+  if (environment_.is_tracing()) {
+    std::string streams;
+    for (const StreamRange& listed : request.streams) {
+      streams += fmt::format(" {}@{}", to_string(listed.stream_id), listed.sequences.begin);
+    }
+    environment_.trace("R{} accepts the attach of {:.6f}:{}", process.host,
+                       to_seconds(request.send_time), streams);
+  }
+  const ProcessAndName key(process, connection.name_index);
+  unannounced_attaches_[key].emplace_back(&request, read_time);
+  Duration& first_read_time =
+      first_read_times_[key].try_emplace(stored.epoch, read_time).first->second;
+  first_read_time = std::min(first_read_time, read_time);
+  stores_[aggregator].aggregators.insert(aggregator);
+  record_listed_streams(request);
+}
+
+NameModel& RollbackOracle::get_name_model(const Connection& connection) {
+  return stores_[connection.aggregator].names[connection.name_index];
+}
+
+bool RollbackOracle::may_seem_behind(const Request& request) {
+  // A stale outbox brings back streams that the store had lost or evicted, as if they were new.
+  const Connection& connection = *request.connection;
+  for (const StreamId& id : get_name_model(connection).list_later_streams(request.streams)) {
+    if (std::ranges::any_of(log_.list_tags({id, {0, kMaxCounter}}), [&](Tag tag) {
+          return may_be_evicted(tag) || was_receipt_lost(tag);
+        })) {
+      return true;
+    }
+  }
+  return has_foreign_receipts(connection.aggregator);
+}
+
+void RollbackOracle::record_listed_streams(const Request& request) {
+  const Connection& connection = *request.connection;
+  NameModel& name = get_name_model(connection);
+  const bool has_other_sequences =
+      was_rolled_back(connection.name_index) || has_foreign_receipts(connection.aggregator);
+  for (const StreamRange& listed : request.streams) {
+    if (name.may_have_evicted(listed.stream_id, origins_, kept_stream_count_) ||
+        (has_other_sequences && name.has_evicted_later_clock(listed.stream_id, origins_))) {
+      for (const Tag tag : log_.list_tags(listed)) {
+        states_[tag].may_be_evicted |= log_.messages[tag].accept_time <= request.send_time;
+      }
+    }
+  }
+  name.record_attach(request.streams, environment_.get_elapsed(), kept_stream_count_);
+}
+
+void RollbackOracle::record_connection(std::uint32_t sender, const Request& request) {
+  Connection& connection = *request.connection;
+  const Duration read_time = std::ranges::min(request.attaches, {}, &Attach::read_time).read_time;
+  require_receipts_lost(request, read_time);
+  if (!std::exchange(connection.has_connected, true)) {
+    require_outbox_behind(request);
+  }
+  std::optional<Duration>& rollback_time = senders_[sender].rollback_times[connection.aggregator];
+  if (read_time >= rollback_time) {
+    rollback_time.reset();
+  }
+  if (std::ranges::max(request.attaches, {}, &Attach::read_time).read_time >=
+      replacement_times_[connection.aggregator]) {
+    get_name_model(connection).record_session(request.streams, environment_.get_elapsed());
+  }
+}
+
+void RollbackOracle::add_receipt(std::uint32_t aggregator, Tag tag, const StoredReceipt& receipt) {
+  StoredReceipt& stored = stores_[aggregator].receipts.try_emplace(tag, receipt).first->second;
+  if (receipt.has_verdict && !stored.has_verdict) {
+    stored = receipt;
+  }
+  stores_[aggregator]
+      .names[get_name_index(tag)]
+      .streams.at(log_.messages[tag].id.stream_id)
+      .has_verdict |= receipt.has_verdict;
+  MessageState& state = states_[tag];
+  state.was_receipt_written = true;
+  // A copy of the outbox has redelivered the message, so the store has lost nothing of it.
+  if (receipt.has_verdict && log_.messages[tag].aggregator == aggregator &&
+      state.loss_time <= receipt.write_time) {
+    state.sender_expects_loss = state.receiver_expects_loss = false;
+  }
+}
+
+void RollbackOracle::record_receipt(ReceiverProcess process, const Receipt& receipt,
+                                    bool is_in_transaction) {
+  const StoredReceipt stored{environment_.get_elapsed(),
+                             is_in_transaction ? std::nullopt : std::optional(process),
+                             receipt.verdict != Verdict::forgotten};
+  for (const Tag tag : log_.list_tags({receipt.stream_id, receipt.sequences})) {
+    environment_.trace("R{} stores the receipt of tag {} has_verdict={}", process.host, tag,
+                       stored.has_verdict);
+    add_receipt(get_aggregator(process), tag, stored);
+  }
+}
+
+void RollbackOracle::replace_outbox(std::uint32_t sender, OutboxModel outbox) {
+  Sender& state = senders_[sender];
+  state.outbox = std::move(outbox);
+  std::ranges::fill(state.rollback_times, environment_.get_elapsed());
+  rolled_back_names_.insert(state.description.name_index);
+}
+
+void RollbackOracle::replace_store(std::uint32_t aggregator, StoreModel store) {
+  const StoreModel previous = std::exchange(stores_[aggregator], std::move(store));
+  const Duration now = environment_.get_elapsed();
+  replacement_times_[aggregator] = now;
+  for (Tag tag = 0; tag < states_.size(); ++tag) {
+    MessageState& state = states_[tag];
+    if (log_.messages[tag].aggregator != aggregator) {
+      continue;
+    }
+    if (find_receipt(tag) != nullptr) {
+      state.sender_expects_loss = state.receiver_expects_loss = false;
+    } else if (previous.receipts.contains(tag)) {
+      state.loss_time = now;
+      state.sender_expects_loss = state.receiver_expects_loss = true;
+      for (Sender& sender : senders_) {
+        if (sender.outbox.outcome_times.contains(tag)) {
+          sender.rollback_times[aggregator] = now;
+        }
+      }
+    }
+  }
+}
+
+void RollbackOracle::check_outbox_behind(const Connection& connection, const Event& event) {
+  if (stored_counts_[{connection.name_index, connection.aggregator}] <= connection.known_count &&
+      !connection.may_seem_behind) {
+    environment_.report_violation("P5: outbox_behind, but the outbox lacks no message");
+  }
+  for (const SettledTags& settled : event.settled_tags) {
+    std::vector<Tag> tags = settled.later_tags;
+    if (settled.through_tag) {
+      tags.push_back(*settled.through_tag);
+    }
+    for (const Tag tag : tags) {
+      if (log_.messages.at(tag).id.stream_id != settled.stream_id || !log_.messages[tag].verdict) {
+        environment_.report_violation(
+            fmt::format("P5: outbox_behind lists a tag that was not settled (tag {})", tag));
+      }
+    }
+  }
+}
+
+void RollbackOracle::check_lost_range(const StreamRange& range, Duration read_time) {
+  for (const Tag tag : log_.list_tags(range)) {
+    const StoredReceipt* receipt = find_receipt(tag);
+    if (!may_be_evicted(tag) &&
+        (!was_receipt_lost(tag) || (receipt != nullptr && receipt->write_time < read_time))) {
+      environment_.report_violation(
+          fmt::format("P5: receipts_lost for a receipt that was not lost (tag {})", tag));
+    }
+  }
+}
+
+void RollbackOracle::record_receiver_event(ReceiverProcess process, const Event& event) {
+  if (event.kind != EventKind::connected && event.kind != EventKind::outbox_behind &&
+      event.kind != EventKind::receipts_lost) {
+    return;
+  }
+  // The reports of an attach precede its `connected`.
+  auto& attaches = unannounced_attaches_[{process, parse_sender_index(event.peer_name)}];
+  if (attaches.empty()) {
+    environment_.report_violation(fmt::format("P5: {} without an attach", to_string(event.kind)));
+    return;
+  }
+  const auto [request, read_time] = attaches.front();
+  if (event.kind == EventKind::connected) {
+    ++request->announced_count;
+    attaches.pop_front();
+  } else if (event.kind == EventKind::outbox_behind) {
+    request->connection->receiver_heard_outbox_behind = true;
+    check_outbox_behind(*request->connection, event);
+  }
+  for (const StreamRange& range : event.ranges) {
+    check_lost_range(range, read_time);
+    for (const Tag tag : log_.list_tags(range)) {
+      states_[tag].receiver_expects_loss = false;
+    }
+  }
+}
+
+void RollbackOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
+                                         const Event& event) {
+  Sender& state = senders_[sender];
+  Connection& connection = *state.connections[aggregator];
+  if (event.kind == EventKind::connected) {
+    record_connection(sender, *state.requests[aggregator]);
+  } else if (event.kind == EventKind::outbox_behind) {
+    connection.sender_heard_outbox_behind = true;
+    check_outbox_behind(connection, event);
+  } else if (event.kind == EventKind::receipts_lost) {
+    for (const StreamRange& range : event.ranges) {
+      // The reply repeats what earlier attaches found, whose receipts may be back by now.
+      check_lost_range(range, Duration::min());
+      for (const Tag tag : log_.list_tags(range)) {
+        states_[tag].sender_expects_loss = false;
+      }
+    }
+  }
+}
+
+void RollbackOracle::require_outbox_behind(const Request& request) {
+  const Connection& connection = *request.connection;
+  const auto has_missing_tag = [](const Attach& attach) { return attach.missing_tag.has_value(); };
+  if (!connection.sender_heard_outbox_behind &&
+      std::ranges::all_of(request.attaches, has_missing_tag)) {
+    environment_.report_violation(
+        fmt::format("P5: S{} was not told that its outbox is behind (tag {})", connection.sender,
+                    *request.attaches[0].missing_tag));
+  }
+  if (connection.is_durable && connection.sender_heard_outbox_behind &&
+      !connection.receiver_heard_outbox_behind &&
+      request.announced_count == request.attaches.size()) {
+    environment_.report_violation("P5: the receiver was not told that an outbox is behind");
+  }
+}
+
+void RollbackOracle::require_receipts_lost(const Request& request, Duration read_time) {
+  const bool was_announced = request.announced_count == request.attaches.size();
+  for (const auto& [tag, outcome_time] :
+       senders_[request.connection->sender].outbox.outcome_times) {
+    const MessageHistory& message = log_.messages[tag];
+    const MessageState& state = states_[tag];
+    if (message.aggregator != request.connection->aggregator || outcome_time > request.send_time ||
+        state.loss_time > read_time ||
+        !(state.sender_expects_loss || (state.receiver_expects_loss && was_announced))) {
+      continue;
+    }
+    // An outbox drops a finished stream after some starts.
+    if (outcome_time >= request.connection->origin.start_time ||
+        std::ranges::count(request.streams, message.id.stream_id, &StreamRange::stream_id) != 0) {
+      environment_.report_violation(
+          fmt::format("P5: the {} was not told of a lost receipt (tag {})",
+                      state.sender_expects_loss ? "sender" : "receiver", tag));
+    }
+  }
+}
+
+}  // namespace pullwire::sim
