@@ -53,7 +53,7 @@ class PostgresLedger final : public Ledger {
 
   /// With COPY, unlike one large INSERT, the server stores rows while later ones are in transit.
   pullwire::Status insert_rows(std::span<const pullwire::Message* const> messages) override {
-    const pullwire::Status status =
+    pullwire::Status status =
         execute_sql("COPY ledger (sender_name, batch_number, payload) FROM STDIN (FORMAT binary)",
                     PGRES_COPY_IN);
     if (!status) {
