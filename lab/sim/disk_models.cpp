@@ -18,8 +18,10 @@ void NameModel::record_attach(std::span<const StreamRange> listed_streams, Durat
                               std::size_t kept_count) {
   for (const StreamRange& listed : listed_streams) {
     StreamUse& use =
-        streams.try_emplace(listed.stream_id, StreamUse{time, time, time}).first->second;
-    use.last_attach_time = time;
+        streams
+            .try_emplace(listed.stream_id, StreamUse{.first_attach_time = time, .entry_time = time})
+            .first->second;
+    use.min_detach_time = use.max_detach_time = time;
     if (std::exchange(use.is_evictable, false)) {
       use.entry_time = time;
       use.has_verdict = false;
@@ -30,13 +32,22 @@ void NameModel::record_attach(std::span<const StreamRange> listed_streams, Durat
   }
   std::vector<Duration> times;
   for (const auto& [id, use] : streams) {
-    times.push_back(use.last_attach_time);
+    times.push_back(use.max_detach_time);
   }
   const auto newest_evictable = times.begin() + static_cast<std::ptrdiff_t>(kept_count + 1);
   std::ranges::nth_element(times, newest_evictable, std::greater());
   for (auto& [id, use] : streams) {
-    use.is_evictable = use.last_attach_time <= *newest_evictable;
+    use.is_evictable = use.min_detach_time <= *newest_evictable;
     use.was_evictable |= use.is_evictable;
+  }
+}
+
+void NameModel::record_use(std::span<const StreamRange> listed_streams, Duration min_detach_time,
+                           Duration max_detach_time) {
+  for (const StreamRange& listed : listed_streams) {
+    StreamUse& use = streams.at(listed.stream_id);
+    use.min_detach_time = std::max(use.min_detach_time, min_detach_time);
+    use.max_detach_time = std::max(use.max_detach_time, max_detach_time);
   }
 }
 
@@ -48,6 +59,13 @@ void NameModel::record_session(std::span<const StreamRange> listed_streams, Dura
       use.early_sessions.push_back(session);
     }
   }
+}
+
+Duration NameModel::get_first_session_time(const StreamId& stream_id) const {
+  const auto use = streams.find(stream_id);
+  return use == streams.end() || use->second.early_sessions.empty()
+             ? Duration::max()
+             : use->second.early_sessions.front()->start_time;
 }
 
 bool NameModel::can_detect_absence(std::span<const StreamRange> listed_streams,
@@ -107,9 +125,9 @@ bool NameModel::may_have_evicted(const StreamId& stream_id, const StreamOrigins&
                                  std::size_t kept_count) const {
   const auto own = streams.find(stream_id);
   const Duration since =
-      own == streams.end() ? origins.at(stream_id).start_time : own->second.last_attach_time;
+      own == streams.end() ? origins.at(stream_id).start_time : own->second.min_detach_time;
   const auto is_later = [&](const auto& other) {
-    return other.first != stream_id && other.second.last_attach_time >= since;
+    return other.first != stream_id && other.second.max_detach_time >= since;
   };
   return static_cast<std::size_t>(std::ranges::count_if(streams, is_later)) > kept_count;
 }

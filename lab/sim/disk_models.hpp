@@ -37,7 +37,9 @@ struct Session {
 
 struct StreamUse {
   Duration first_attach_time{};
-  Duration last_attach_time{};
+  /// It was attached until at least the first of these times, and at most the second.
+  Duration min_detach_time{};
+  Duration max_detach_time{};
   /// The latest attach before which the store did not have it, or may have evicted it.
   Duration entry_time{};
   /// The sessions that had it while the store had no verdict of it.
@@ -54,7 +56,10 @@ struct NameModel {
 
   void record_attach(std::span<const StreamRange> listed_streams, Duration time,
                      std::size_t kept_count);
+  void record_use(std::span<const StreamRange> listed_streams, Duration min_detach_time,
+                  Duration max_detach_time);
   void record_session(std::span<const StreamRange> listed_streams, Duration time);
+  Duration get_first_session_time(const StreamId& stream_id) const;
   /// Whether an attach with `listed_streams` can show that its outbox lacks the message `id`.
   bool can_detect_absence(std::span<const StreamRange> listed_streams, const MessageId& id) const;
   /// Returns the streams outside `listed_streams` that entered the store after one of those.

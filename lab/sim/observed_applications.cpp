@@ -247,11 +247,13 @@ void ObservedReceiver::handle_event(const Event& event) {
   }
 }
 
-void ObservedReceiver::observe_attach(const std::string& sender_name,
-                                      std::span<const std::byte> request,
-                                      const SenderReceipts& stored, Duration read_time) {
-  oracle_.get_rollbacks().record_attach(get_process_id(), request, stored, read_time);
-  if (const auto callback = attach_callbacks_.extract(sender_name)) {
+void ObservedReceiver::observe_packet(SessionId session_id) {
+  oracle_.get_rollbacks().record_packet(get_process_id(), session_id);
+}
+
+void ObservedReceiver::observe_attach(const ObservedAttach& attach) {
+  oracle_.get_rollbacks().record_attach(get_process_id(), attach);
+  if (const auto callback = attach_callbacks_.extract(attach.sender_name)) {
     callback.mapped()();
   }
 }

@@ -101,8 +101,8 @@ class ObservedReceiver final : public ReceiverApplication {
   Duration process_messages() override;
   void handle_event(const Event& event) override;
   void handle_stop(StopCause cause) override;
-  void observe_attach(const std::string& sender_name, std::span<const std::byte> request,
-                      const SenderReceipts& stored, Duration read_time) override;
+  void observe_attach(const ObservedAttach& attach) override;
+  void observe_packet(SessionId session_id) override;
   void observe_commit(std::span<const Receipt> receipts) override;
 
  private:

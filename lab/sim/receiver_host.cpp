@@ -274,12 +274,15 @@ void ReceiverHost::attach_sender(IncomingHandshake handshake) {
     const Duration read_time = environment_.get_elapsed();
     process_.post(draw_store_delay(), [this, incoming, receipts, read_time] {
       const std::uint64_t handshake_id = incoming->handshake_id;
-      const std::string name = incoming->peer.name;
-      const std::vector<std::byte> request = incoming->request;
+      ObservedAttach attach{
+          .sender_name = incoming->peer.name, .request = incoming->request, .read_time = read_time};
       std::vector<std::byte> reply =
-          access_shard(name).attach_sender(read_clock(), std::move(*incoming), receipts);
-      if (decode_attach_reply(reply)) {
-        application_.observe_attach(name, request, *receipts, read_time);
+          access_shard(attach.sender_name)
+              .attach_sender(read_clock(), std::move(*incoming), receipts);
+      if (const Result<AttachReply> accepted = decode_attach_reply(reply)) {
+        attach.stored = *receipts;
+        attach.session_id = accepted->session_id;
+        application_.observe_attach(attach);
       }
       instance_->handshake_server.send_reply(read_clock(), handshake_id, std::move(reply));
       handshake_thread_.thread.wake();
@@ -297,6 +300,7 @@ Instant ReceiverHost::run_shard_iteration(std::uint32_t index) {
     shard.handle_datagram(now, make_datagram(packet), queue);
     if (count_valid_packets(now, shard) != previous_count) {
       instance_->audit.record_arrival(packet);
+      application_.observe_packet(read_packet_header(packet.bytes).session_id);
     }
   };
   const Duration packet_cost = environment_.get_host_model().packet_cost;

@@ -30,6 +30,16 @@ enum class StopCause : std::uint8_t {
   drain,
 };
 
+/// An attach that the receiver has accepted.
+struct ObservedAttach {
+  std::string sender_name;
+  std::vector<std::byte> request;
+  /// What the receiver read from the store for it, and when since t=0.
+  SenderReceipts stored;
+  Duration read_time{};
+  SessionId session_id;
+};
+
 class ReceiverApplication {
  public:
   virtual ~ReceiverApplication() = default;
@@ -39,10 +49,9 @@ class ReceiverApplication {
   virtual void handle_event(const Event& event) = 0;
   /// The process has ended, and with it every Delivery that the application holds.
   virtual void handle_stop(StopCause cause) = 0;
-  /// The receiver has accepted `request`, for which it read `stored` at `read_time` since t=0.
-  virtual void observe_attach(const std::string& /*sender_name*/,
-                              std::span<const std::byte> /*request*/,
-                              const SenderReceipts& /*stored*/, Duration /*read_time*/) {}
+  virtual void observe_attach(const ObservedAttach& /*attach*/) {}
+  /// The receiver has accepted a packet of the session.
+  virtual void observe_packet(SessionId /*session_id*/) {}
   /// The store has committed `receipts` for the receiver.
   virtual void observe_commit(std::span<const Receipt> /*receipts*/) {}
 };

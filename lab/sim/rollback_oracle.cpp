@@ -4,9 +4,13 @@
 
 #include "lab/sim/host_configs.hpp"
 #include "wire/attach.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire::sim {
 namespace {
+
+/// Above the receiver's timeout, which it checks only now and then.
+constexpr Duration kMaxSessionSilence = kReceiverIdleTimeout + 1s;
 
 std::string make_request_key(std::uint32_t aggregator, std::span<const std::byte> bytes) {
   return fmt::format("{}:{}", aggregator,
@@ -131,10 +135,10 @@ void RollbackOracle::record_attach_request(std::uint32_t sender, std::uint32_t a
   state.requests[aggregator] = &request;
 }
 
-void RollbackOracle::record_attach(ReceiverProcess process, std::span<const std::byte> bytes,
-                                   const SenderReceipts& stored, Duration read_time) {
+void RollbackOracle::record_attach(ReceiverProcess process, const ObservedAttach& observed) {
+  const Duration read_time = observed.read_time;
   const std::uint32_t aggregator = get_aggregator(process);
-  Request& request = requests_.at(make_request_key(aggregator, bytes));
+  Request& request = requests_.at(make_request_key(aggregator, observed.request));
   Connection& connection = *request.connection;
   connection.may_seem_behind |= !connection.has_connected && may_seem_behind(request);
   Attach& attach = request.attaches.emplace_back(Attach{.read_time = read_time});
@@ -142,7 +146,7 @@ void RollbackOracle::record_attach(ReceiverProcess process, std::span<const std:
       !connection.has_connected &&
       senders_[connection.sender].connections[aggregator] == request.connection;
   // A commit that failed, or that a crash interrupted, may have taken effect.
-  for (const Receipt& receipt : stored.receipts) {
+  for (const Receipt& receipt : observed.stored.receipts) {
     for (const Tag tag : log_.list_tags({receipt.stream_id, receipt.sequences})) {
       add_receipt(aggregator, tag, {read_time, {}, receipt.verdict != Verdict::forgotten});
       if (is_first_attach && !attach.missing_tag && !is_in_outbox(connection.sender, tag) &&
@@ -162,10 +166,40 @@ void RollbackOracle::record_attach(ReceiverProcess process, std::span<const std:
   const ProcessAndName key(process, connection.name_index);
   unannounced_attaches_[key].emplace_back(&request, read_time);
   Duration& first_read_time =
-      first_read_times_[key].try_emplace(stored.epoch, read_time).first->second;
+      first_read_times_[key].try_emplace(observed.stored.epoch, read_time).first->second;
   first_read_time = std::min(first_read_time, read_time);
   stores_[aggregator].aggregators.insert(aggregator);
+  update_sessions(process, request, observed.session_id);
   record_listed_streams(request);
+}
+
+void RollbackOracle::record_packet(ReceiverProcess process, SessionId session_id) {
+  if (const auto found = sessions_.find({process, session_id}); found != sessions_.end()) {
+    found->second.packet_time = environment_.get_elapsed();
+  }
+}
+
+void RollbackOracle::update_sessions(ReceiverProcess process, const Request& request,
+                                     SessionId session_id) {
+  const Connection& connection = *request.connection;
+  const Duration now = environment_.get_elapsed();
+  std::erase_if(sessions_, [&](const auto& entry) {
+    const OpenSession& session = entry.second;
+    const Connection& other = *session.request->connection;
+    if (other.name_index != connection.name_index || other.aggregator != connection.aggregator) {
+      return false;
+    }
+    const bool is_open =
+        entry.first.first == process && now < session.packet_time + kMaxSessionSilence &&
+        std::ranges::find_first_of(session.request->streams, request.streams, {},
+                                   &StreamRange::stream_id,
+                                   &StreamRange::stream_id) == session.request->streams.end();
+    get_name_model(connection)
+        .record_use(session.request->streams, session.packet_time,
+                    is_open ? now : session.packet_time);
+    return !is_open;
+  });
+  sessions_[{process, session_id}] = {&request, now};
 }
 
 NameModel& RollbackOracle::get_name_model(const Connection& connection) {
@@ -188,13 +222,18 @@ bool RollbackOracle::may_seem_behind(const Request& request) {
 void RollbackOracle::record_listed_streams(const Request& request) {
   const Connection& connection = *request.connection;
   NameModel& name = get_name_model(connection);
-  const bool has_other_sequences =
-      was_rolled_back(connection.name_index) || has_foreign_receipts(connection.aggregator);
-  for (const StreamRange& listed : request.streams) {
-    if (name.may_have_evicted(listed.stream_id, origins_, kept_stream_count_) ||
-        (has_other_sequences && name.has_evicted_later_clock(listed.stream_id, origins_))) {
-      for (const Tag tag : log_.list_tags(listed)) {
-        states_[tag].may_be_evicted |= log_.messages[tag].accept_time <= request.send_time;
+  // The only outbox of a name is never affected, unless it or the store was replaced.
+  if (was_rolled_back(connection.name_index) || has_foreign_receipts(connection.aggregator)) {
+    for (const StreamRange& listed : request.streams) {
+      Duration end_time = Duration::min();
+      if (name.may_have_evicted(listed.stream_id, origins_, kept_stream_count_)) {
+        end_time = request.send_time;
+      } else if (connection.is_durable &&
+                 name.has_evicted_later_clock(listed.stream_id, origins_)) {
+        end_time = std::min(request.send_time, name.get_first_session_time(listed.stream_id));
+      }
+      for (const Tag tag : log_.list_tags({listed.stream_id, {0, kMaxCounter}})) {
+        states_[tag].may_be_evicted |= log_.messages[tag].accept_time <= end_time;
       }
     }
   }
@@ -259,6 +298,9 @@ void RollbackOracle::replace_store(std::uint32_t aggregator, StoreModel store) {
   const StoreModel previous = std::exchange(stores_[aggregator], std::move(store));
   const Duration now = environment_.get_elapsed();
   replacement_times_[aggregator] = now;
+  std::erase_if(sessions_, [&](const auto& entry) {
+    return entry.second.request->connection->aggregator == aggregator;
+  });
   for (Tag tag = 0; tag < states_.size(); ++tag) {
     MessageState& state = states_[tag];
     if (log_.messages[tag].aggregator != aggregator) {

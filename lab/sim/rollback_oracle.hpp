@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "lab/sim/disk_models.hpp"
-#include "lab/sim/environment.hpp"
+#include "lab/sim/receiver_host.hpp"
 
 namespace pullwire::sim {
 
@@ -27,9 +27,8 @@ class RollbackOracle {
   void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event);
 
   // Observations at receivers.
-  /// `process` has accepted the request `bytes`, for which it read `stored` at `read_time`.
-  void record_attach(ReceiverProcess process, std::span<const std::byte> bytes,
-                     const SenderReceipts& stored, Duration read_time);
+  void record_attach(ReceiverProcess process, const ObservedAttach& observed);
+  void record_packet(ReceiverProcess process, SessionId session_id);
   void record_receipt(ReceiverProcess process, const Receipt& receipt, bool is_in_transaction);
   void record_receiver_event(ReceiverProcess process, const Event& event);
 
@@ -100,6 +99,12 @@ class RollbackOracle {
     std::size_t announced_count = 0;
   };
 
+  /// A session that its receiver may still have.
+  struct OpenSession {
+    const Request* request = nullptr;
+    Duration packet_time{};
+  };
+
   struct Sender {
     SenderDescription description;
     OutboxModel outbox;
@@ -119,6 +124,7 @@ class RollbackOracle {
   bool has_foreign_receipts(std::uint32_t aggregator) const;
   void add_receipt(std::uint32_t aggregator, Tag tag, const StoredReceipt& receipt);
   NameModel& get_name_model(const Connection& connection);
+  void update_sessions(ReceiverProcess process, const Request& request, SessionId session_id);
   void record_listed_streams(const Request& request);
   void record_connection(std::uint32_t sender, const Request& request);
   /// Whether the store may hold streams that look newer than an outbox that lacks no message.
@@ -145,6 +151,7 @@ class RollbackOracle {
   std::map<std::string, Request> requests_;
   /// The attaches whose `connected` events are still to come, with their read times.
   std::map<ProcessAndName, std::deque<std::pair<Request*, Duration>>> unannounced_attaches_;
+  std::map<std::pair<ReceiverProcess, SessionId>, OpenSession> sessions_;
   /// By epoch.
   std::map<ProcessAndName, std::map<std::uint64_t, Duration>> first_read_times_;
 };
