@@ -37,6 +37,7 @@ void write_files(FuzzInput& input, lab::FakeDisk& disk) {
       header.version = static_cast<std::uint16_t>(input.take_number(header.version));
       const ByteSpan body = input.take_bytes(input.take_byte());
       PW_CHECK(write_frame(file, header, {&body, 1}));
+      PW_CHECK(file.truncate_to(header.get_next_offset()));
     } else if (selector < 240) {
       const std::uint64_t offset = input.take_byte() % 8 * kLogBlockSize + input.take_byte();
       const ByteSpan damage = input.take_bytes(input.take_byte());

@@ -4,6 +4,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/check.hpp"
+
 namespace pullwire::lab {
 namespace {
 
@@ -35,10 +37,7 @@ class FakeDisk::FakeFile final : public File {
     if (Status status = disk_.check_handle(process_index_); !status) {
       return status;
     }
-    std::uint64_t size = 0;
-    for (const ByteSpan piece : pieces) {
-      size += piece.size();
-    }
+    std::uint64_t size = count_bytes(pieces);
     Status status = disk_.begin_change(process_index_);
     if (!status || disk_.draw_chance(disk_.faults_.short_write_probability)) {
       size = disk_.generator_() % (size + 1);
@@ -64,16 +63,22 @@ class FakeDisk::FakeFile final : public File {
     return status;
   }
 
-  Status sync_data() override {
-    if (Status status = disk_.begin_change(process_index_); !status) {
+  Status write_durably(std::uint64_t offset, std::span<const ByteSpan> pieces) override {
+    const std::uint64_t end = offset + count_bytes(pieces);
+    PW_CHECK(offset % kFileBlockSize == 0 && end % kFileBlockSize == 0);
+    Status status = write_bytes(offset, pieces);
+    if (status) {
+      status = disk_.begin_change(process_index_);
+    }
+    if (!status) {
       return status;
     }
     ++disk_.sync_count_;
     if (disk_.draw_chance(disk_.faults_.sync_failure_probability)) {
-      disk_.write_back(*inode_, draw_survival_probability());
+      disk_.write_back(*inode_, draw_survival_probability(), offset, end);
       return make_disk_error("sync failed");
     }
-    disk_.write_back(*inode_, 1);
+    disk_.write_back(*inode_, 1, offset, end);
     return {};
   }
 
@@ -188,7 +193,8 @@ void FakeDisk::lose_power() {
   entry_history_ = {entry_history_[generator_() % entry_history_.size()]};
   for (const auto& [path, inode] : entry_history_.back()) {
     constexpr std::array kSurvivalProbabilities{0.0, 0.5, 0.9, 1.0};
-    write_back(*inode, kSurvivalProbabilities[generator_() % kSurvivalProbabilities.size()]);
+    write_back(*inode, kSurvivalProbabilities[generator_() % kSurvivalProbabilities.size()], 0,
+               UINT64_MAX);
     inode->cached_bytes = inode->durable_bytes;
   }
 }
@@ -238,19 +244,22 @@ Status FakeDisk::begin_change(std::uint64_t process_index) {
   return check_handle(process_index);
 }
 
-void FakeDisk::write_back(Inode& inode, double probability) {
+void FakeDisk::write_back(Inode& inode, double probability, std::uint64_t begin,
+                          std::uint64_t end) {
   if (draw_chance(probability)) {
     inode.durable_bytes.resize(inode.cached_bytes.size());
   }
   const std::size_t size = std::min(inode.cached_bytes.size(), inode.durable_bytes.size());
-  for (const std::size_t sector : inode.dirty_sectors) {
+  const auto first = inode.dirty_sectors.lower_bound(begin / kSectorSize);
+  const auto last = inode.dirty_sectors.lower_bound(end / kSectorSize);
+  for (const std::size_t sector : std::ranges::subrange(first, last)) {
     const std::size_t offset = sector * kSectorSize;
     if (offset < size && draw_chance(probability)) {
       std::memcpy(&inode.durable_bytes[offset], &inode.cached_bytes[offset],
                   std::min(kSectorSize, size - offset));
     }
   }
-  inode.dirty_sectors.clear();
+  inode.dirty_sectors.erase(first, last);
 }
 
 }  // namespace pullwire::lab

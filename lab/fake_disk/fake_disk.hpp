@@ -79,8 +79,9 @@ class FakeDisk final : public FileSystem {
   Status check_handle(std::uint64_t process_index) const;
   /// Like `check_handle`, and counts toward `operations_until_crash`.
   Status begin_change(std::uint64_t process_index);
-  /// Makes each dirty sector durable with `probability`, and marks all as clean.
-  void write_back(Inode& inode, double probability);
+  /// Makes each dirty sector from offset `begin` to `end` durable with `probability`, and marks
+  /// them all as clean.
+  void write_back(Inode& inode, double probability, std::uint64_t begin, std::uint64_t end);
 
   std::mt19937_64 generator_;
   DiskFaults faults_;

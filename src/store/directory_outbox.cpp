@@ -6,7 +6,7 @@
 namespace pullwire {
 namespace {
 
-constexpr LogFormat kOutboxFormat{.name = "outbox", .magic = {'P', 'W', 'O', 'B'}, .version = 1};
+constexpr LogFormat kOutboxFormat{.name = "outbox", .magic = {'P', 'W', 'O', 'B'}, .version = 2};
 
 class DirectoryOutbox final : public OutboxStore {
  public:

@@ -10,7 +10,7 @@
 namespace pullwire {
 namespace {
 
-constexpr LogFormat kReceiptFormat{.name = "receipts", .magic = {'P', 'W', 'R', 'C'}, .version = 1};
+constexpr LogFormat kReceiptFormat{.name = "receipts", .magic = {'P', 'W', 'R', 'C'}, .version = 2};
 
 /// Calls that arrive during a sync share the next one, which one of them performs for all.
 /// The table holds only what is durable.

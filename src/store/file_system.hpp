@@ -13,7 +13,18 @@ namespace pullwire {
 
 using ByteSpan = std::span<const std::byte>;
 
-/// Changes survive a power loss only after `sync_data`.
+/// The unit of `File::write_durably`.
+inline constexpr std::uint64_t kFileBlockSize = 4096;
+
+inline std::uint64_t count_bytes(std::span<const ByteSpan> pieces) {
+  std::uint64_t size = 0;
+  for (const ByteSpan piece : pieces) {
+    size += piece.size();
+  }
+  return size;
+}
+
+/// Only what `write_durably` wrote is certain to survive a power loss.
 class File {
  public:
   virtual ~File() = default;
@@ -22,10 +33,11 @@ class File {
   virtual Status read_bytes(std::uint64_t offset, std::span<std::byte> output) = 0;
   /// Writes the concatenation of `pieces`. A failure may leave any prefix written.
   virtual Status write_bytes(std::uint64_t offset, std::span<const ByteSpan> pieces) = 0;
+  /// Like `write_bytes`, and syncs that range of the file. The offset and the total size must be
+  /// multiples of kFileBlockSize. After a failure, the bytes may stay readable and yet never reach
+  /// the disk: they must be written again.
+  virtual Status write_durably(std::uint64_t offset, std::span<const ByteSpan> pieces) = 0;
   virtual Status truncate_to(std::uint64_t size) = 0;
-  /// After a failure, the unsynced writes may stay readable and yet never reach the disk, even if
-  /// a later call succeeds: they must be written again.
-  virtual Status sync_data() = 0;
 };
 
 /// New and renamed entries survive a power loss only after `sync_entries`.

@@ -9,8 +9,7 @@ namespace {
 constexpr std::uint64_t kCheckpointRatio = 4;
 
 Status write_durable_frame(File& file, FrameHeader& header, std::span<const ByteSpan> body) {
-  const Status status = write_frame(file, header, body);
-  return status ? file.sync_data() : status;
+  return file.write_durably(header.offset, encode_frame(header, body));
 }
 
 /// The log exists from the moment at which file 0 appears under its name, complete.
@@ -66,10 +65,11 @@ Result<Log> Log::open(FileSystem& file_system, RandomSource& random,
   if (!recovered) {
     return recovered.error();
   }
-  Log log(std::move(*files), options, *recovered);
+  Log log(std::move(*files), format, options, *recovered);
   if (Status status = log.make_recovery_durable(*recovered); !status) {
     return status.error();
   }
+  log.preallocate_files();
   return log;
 }
 
@@ -81,12 +81,14 @@ Status Log::make_recovery_durable(const RecoveredLog& recovered) {
     const std::array body{ByteSpan(recovered.last_body)};
     status = write_durable_frame(get_active_file(), last_header_, body);
   }
-  // The disk may hold a newer checkpoint that a later, incomplete attempt hides in the cache.
+  // The disk may hold a newer checkpoint or commit that a later, incomplete attempt hides in the
+  // cache.
   if (status) {
-    status = write_retirement();
+    FrameHeader retirement = make_header(FrameKind::retirement, 0);
+    status = write_durable_frame(get_spare_file(), retirement, {});
   }
   if (status) {
-    status = get_spare_file().sync_data();
+    status = erase_next_header();
   }
   if (status) {
     write_seal();
@@ -94,18 +96,41 @@ Status Log::make_recovery_durable(const RecoveredLog& recovered) {
   return status;
 }
 
+Status Log::erase_next_header() {
+  const std::uint64_t offset = last_header_.get_next_offset();
+  const std::uint64_t end = offset + kLogBlockSize;
+  const Result<std::uint64_t> size = get_active_file().get_size();
+  if (!size) {
+    return size.error();
+  }
+  return end <= *size ? write_zero_blocks(get_active_file(), offset, end) : Status();
+}
+
+/// A commit that extends its file must also sync the file system's metadata. This only saves time,
+/// so it may fail.
+void Log::preallocate_files() {
+  // The quarter is for the commit that crosses `min_checkpoint_offset`.
+  const std::uint64_t end = options_.min_checkpoint_offset / kLogBlockSize * 5 / 4 * kLogBlockSize;
+  for (const std::unique_ptr<File>& file : log_.files) {
+    if (const auto size = file->get_size(); size && *size % kLogBlockSize == 0 && *size < end) {
+      std::ignore = write_zero_blocks(*file, *size, end);
+    }
+  }
+}
+
 Status Log::commit_changes(const FrameBody& changes, std::uint64_t state_size,
                            const std::function<void(FrameBody&)>& write_state) {
   // A checkpoint that failed may be on the disk all the same, and would supersede anything appended
   // to the active file. Nothing is: a failure changes neither side of this condition.
-  if (get_end_offset() >= std::max(options_.min_checkpoint_offset, kCheckpointRatio * state_size)) {
+  const std::uint64_t offset = last_header_.get_next_offset();
+  if (offset >= std::max(options_.min_checkpoint_offset, kCheckpointRatio * state_size)) {
     FrameBody state;
     write_state(state);
     return write_checkpoint(state, changes);
   }
   std::vector<ByteSpan> body;
   changes.append_pieces(body);
-  FrameHeader header = make_header(FrameKind::commit, get_end_offset());
+  FrameHeader header = make_header(FrameKind::commit, offset);
   Status status = write_durable_frame(get_active_file(), header, body);
   if (status) {
     last_header_ = header;
@@ -119,29 +144,31 @@ Status Log::write_checkpoint(const FrameBody& state, const FrameBody& changes) {
   state.append_pieces(body);
   changes.append_pieces(body);
   FrameHeader header = make_header(FrameKind::checkpoint, 0);
+  header.version = version_;
   ++header.generation;
   if (Status status = write_durable_frame(get_spare_file(), header, body); !status) {
     return status;
   }
   last_header_ = header;
+  checkpoint_size_ = header.get_frame_size();
   active_index_ = 1 - active_index_;
   write_seal();
   // The commit is durable whether or not these succeed: the higher generation wins.
-  std::ignore = write_retirement();
+  FrameHeader retirement = make_header(FrameKind::retirement, 0);
+  std::ignore = write_frame(get_spare_file(), retirement, {});
   if (const auto size = get_spare_file().get_size(); size && *size > options_.retained_file_size) {
     std::ignore = get_spare_file().truncate_to(options_.retained_file_size);
   }
   return {};
 }
 
-Status Log::write_retirement() {
-  FrameHeader header = make_header(FrameKind::retirement, 0);
-  return write_frame(get_spare_file(), header, {});
-}
-
+// At a fixed offset the seal stays in the page cache, outside the range of every later commit.
 void Log::write_seal() {
-  FrameHeader header = make_header(FrameKind::seal, get_end_offset());
-  std::ignore = write_frame(get_active_file(), header, {});
+  const std::uint64_t end_offset = last_header_.get_end_offset();
+  FrameHeader header = make_header(
+      FrameKind::seal, last_header_.version >= kFixedSealVersion ? checkpoint_size_ : end_offset);
+  const std::array body{ByteSpan(std::as_bytes(std::span(&end_offset, 1)))};
+  std::ignore = write_frame(get_active_file(), header, body);
 }
 
 FrameHeader Log::make_header(FrameKind kind, std::uint64_t offset) const {
@@ -149,10 +176,6 @@ FrameHeader Log::make_header(FrameKind kind, std::uint64_t offset) const {
   header.kind = kind;
   header.offset = offset;
   return header;
-}
-
-std::uint64_t Log::get_end_offset() const {
-  return last_header_.offset + last_header_.get_frame_size();
 }
 
 }  // namespace pullwire

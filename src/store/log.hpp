@@ -25,25 +25,31 @@ class Log {
                         const std::function<void(FrameBody&)>& write_state);
 
  private:
-  Log(LogFiles log, const LogOptions& options, const RecoveredLog& recovered)
+  Log(LogFiles log, const LogFormat& format, const LogOptions& options,
+      const RecoveredLog& recovered)
       : log_(std::move(log)),
+        version_(format.version),
         options_(options),
         active_index_(recovered.active_index),
+        checkpoint_size_(recovered.checkpoint_size),
         last_header_(recovered.last_header) {}
 
   Status make_recovery_durable(const RecoveredLog& recovered);
   Status write_checkpoint(const FrameBody& state, const FrameBody& changes);
-  Status write_retirement();
+  Status erase_next_header();
+  void preallocate_files();
   /// A seal only improves the detection of damage, so it is not synced and may fail.
   void write_seal();
   FrameHeader make_header(FrameKind kind, std::uint64_t offset) const;
-  std::uint64_t get_end_offset() const;
   File& get_active_file() const { return *log_.files[active_index_]; }
   File& get_spare_file() const { return *log_.files[1 - active_index_]; }
 
   LogFiles log_;
+  /// Of new checkpoints. Commits keep the version of theirs.
+  std::uint16_t version_;
   LogOptions options_;
   std::size_t active_index_;
+  std::uint64_t checkpoint_size_;
   /// Of the last durable frame.
   FrameHeader last_header_;
 };

@@ -24,6 +24,11 @@ std::uint64_t FrameHeader::get_frame_size() const {
   return (sizeof(FrameHeader) + body_size + kLogBlockSize - 1) / kLogBlockSize * kLogBlockSize;
 }
 
+std::uint64_t FrameHeader::get_next_offset() const {
+  const bool precedes_seal = kind == FrameKind::checkpoint && version >= kFixedSealVersion;
+  return get_end_offset() + (precedes_seal ? kLogBlockSize : 0);
+}
+
 void FrameBody::write_varint(std::uint64_t value) {
   const std::size_t offset = bytes_.size();
   bytes_.resize(offset + get_varint_size(value));
@@ -61,7 +66,7 @@ std::optional<std::uint64_t> read_optional(ByteReader& reader) {
   return reader.read_varint(1) == 1 ? std::optional(reader.read_varint()) : std::nullopt;
 }
 
-Status write_frame(File& file, FrameHeader& header, std::span<const ByteSpan> body) {
+std::vector<ByteSpan> encode_frame(FrameHeader& header, std::span<const ByteSpan> body) {
   header.body_size = 0;
   header.body_checksum = 0;
   std::vector<ByteSpan> pieces;
@@ -74,7 +79,15 @@ Status write_frame(File& file, FrameHeader& header, std::span<const ByteSpan> bo
   }
   header.header_checksum = compute_header_checksum(header);
   pieces.emplace_back(kPadding.data(), header.get_frame_size() - sizeof(header) - header.body_size);
-  return file.write_bytes(header.offset, pieces);
+  return pieces;
+}
+
+Status write_frame(File& file, FrameHeader& header, std::span<const ByteSpan> body) {
+  return file.write_bytes(header.offset, encode_frame(header, body));
+}
+
+Status write_zero_blocks(File& file, std::uint64_t begin, std::uint64_t end) {
+  return file.write_durably(begin, std::vector((end - begin) / kLogBlockSize, ByteSpan(kPadding)));
 }
 
 std::optional<FrameHeader> parse_frame_header(ByteSpan bytes, std::uint64_t offset) {

@@ -13,13 +13,17 @@
 namespace pullwire {
 
 /// Frames start at multiples of this, so that no write touches a sector of an earlier frame.
-inline constexpr std::uint64_t kLogBlockSize = 4096;
+inline constexpr std::uint64_t kLogBlockSize = kFileBlockSize;
+
+/// From this format version on, the block after a checkpoint is reserved for the seal.
+inline constexpr std::uint16_t kFixedSealVersion = 2;
 
 /// Tells the logs of different stores apart.
 struct LogFormat {
   /// The files are `<name>.0.log` and `<name>.1.log`.
   std::string_view name;
   std::array<char, 4> magic;
+  /// Of new checkpoints. Every version from 1 up to it can be read.
   std::uint16_t version;
 
   std::string get_file_name(std::size_t index) const;
@@ -31,7 +35,7 @@ enum class FrameKind : std::uint16_t {
   checkpoint = 1,
   /// Changes to the state.
   commit = 2,
-  /// States that all earlier frames are durable. The next commit overwrites it.
+  /// States that the frames before an offset are durable: the one in its body, or else its own.
   seal = 3,
   /// At offset 0: states that the other file's checkpoint of `generation` is durable.
   retirement = 4,
@@ -53,6 +57,9 @@ struct FrameHeader {
 
   /// Returns the size with header and padding.
   std::uint64_t get_frame_size() const;
+  std::uint64_t get_end_offset() const { return offset + get_frame_size(); }
+  /// Returns the offset of the commit that follows this checkpoint or commit.
+  std::uint64_t get_next_offset() const;
 };
 static_assert(sizeof(FrameHeader) == 56);
 
@@ -87,8 +94,15 @@ class FrameBody {
 /// Reads what `FrameBody::write_optional` wrote.
 std::optional<std::uint64_t> read_optional(ByteReader& reader);
 
-/// Sets the body size and the checksums of `header`, and writes the frame at `header.offset`.
+/// Sets the body size and the checksums of `header`, and returns the frame's bytes, which refer to
+/// `header` and `body`.
+std::vector<ByteSpan> encode_frame(FrameHeader& header, std::span<const ByteSpan> body);
+
+/// Writes the frame at `header.offset`, without a sync.
 Status write_frame(File& file, FrameHeader& header, std::span<const ByteSpan> body);
+
+/// Durably writes zeros between two multiples of kLogBlockSize.
+Status write_zero_blocks(File& file, std::uint64_t begin, std::uint64_t end);
 
 /// Returns the header that `bytes` begin with, if it is intact and was written at `offset`.
 std::optional<FrameHeader> parse_frame_header(ByteSpan bytes, std::uint64_t offset);

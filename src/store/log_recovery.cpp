@@ -12,6 +12,16 @@ namespace {
 /// A generation and an offset in its file.
 using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
+/// Returns the offset before which everything was durable when the frame was written. `block`
+/// begins with `header`.
+std::uint64_t get_proven_offset(const FrameHeader& header, ByteSpan block) {
+  ByteReader reader(block.subspan(sizeof(header)));
+  const ByteSpan body = reader.read_bytes(sizeof(std::uint64_t));
+  const bool has_offset = header.kind == FrameKind::seal && header.body_size == body.size() &&
+                          reader.is_valid() && extend_crc32c(0, body) == header.body_checksum;
+  return has_offset ? ByteReader(body).read_fixed<std::uint64_t>() : header.offset;
+}
+
 /// Keeps the first I/O error, after which every frame reads as absent.
 class LogReader {
  public:
@@ -40,7 +50,7 @@ class LogReader {
       return status;
     }
     const FrameHeader& last = result_.last_header;
-    const std::uint64_t end_offset = last.offset + last.get_frame_size();
+    const std::uint64_t end_offset = last.get_next_offset();
     const LogPosition durable = std::max(proven[0], proven[1]);
     if (durable.first > last.generation) {
       return describe_damage(
@@ -53,6 +63,7 @@ class LogReader {
           fmt::format("is damaged at offset {}, and holds confirmed data up to offset {}",
                       end_offset, durable.second));
     }
+    result_.is_sealed = durable >= LogPosition(last.generation, last.get_end_offset());
     return {};
   }
 
@@ -74,20 +85,19 @@ class LogReader {
       if (header->magic != format_.magic || header->log_id != log_id.value_or(header->log_id)) {
         return describe_damage(index, "belongs to another store");
       }
-      if (header->version != format_.version) {
-        return describe_damage(index, fmt::format("has format version {}; this build reads {}",
+      if (header->version == 0 || header->version > format_.version) {
+        return describe_damage(index, fmt::format("has format version {}; this build reads 1 to {}",
                                                   header->version, format_.version));
       }
       log_id = header->log_id;
     }
-    result_.description = {.format_version = format_.version,
-                           .log_id = log_id.value_or(UniqueId()),
+    result_.description = {.log_id = log_id.value_or(UniqueId()),
                            .disk_bytes = file_sizes_[0] + file_sizes_[1]};
     return {};
   }
 
   /// Every frame but a checkpoint is written only after all before it is durable. Returns the
-  /// position of the latest such frame in one file.
+  /// latest position that such a frame in one file proves.
   LogPosition find_proven_position(std::size_t index) {
     constexpr std::uint64_t kChunkSize = 64 * kLogBlockSize;
     LogPosition latest;
@@ -95,10 +105,11 @@ class LogReader {
     for (std::uint64_t start = 0; read_range(index, start, kChunkSize, chunk);
          start += kChunkSize) {
       for (std::uint64_t offset = 0; offset < chunk.size(); offset += kLogBlockSize) {
-        const auto header = parse_frame_header(ByteSpan(chunk).subspan(offset), start + offset);
+        const ByteSpan block = ByteSpan(chunk).subspan(offset);
+        const auto header = parse_frame_header(block, start + offset);
         if (header && header->log_id == result_.description.log_id &&
             header->kind != FrameKind::checkpoint) {
-          latest = std::max(latest, {header->generation, header->offset});
+          latest = std::max(latest, {header->generation, get_proven_offset(*header, block)});
         }
       }
     }
@@ -116,6 +127,8 @@ class LogReader {
         result_.active_index = index;
         result_.description.generation = header->generation;
         if (read_frame(*header)) {
+          result_.description.format_version = header->version;
+          result_.checkpoint_size = header->get_frame_size();
           return true;
         }
         result_.description.has_torn_tail = true;
@@ -134,12 +147,11 @@ class LogReader {
                                fmt::format("has a malformed record at offset {}", last.offset));
       }
       ++result_.description.frame_count;
-      const auto next = read_header(result_.active_index, last.offset + last.get_frame_size());
+      const auto next = read_header(result_.active_index, last.get_next_offset());
       if (!next || next->log_id != last.log_id || next->generation != last.generation) {
         return {};
       }
       if (next->kind != FrameKind::commit || !read_frame(*next)) {
-        result_.is_sealed = true;
         result_.description.has_torn_tail |= next->kind == FrameKind::commit;
         return {};
       }

@@ -22,6 +22,8 @@ struct LogFiles {
 struct RecoveredLog {
   LogDescription description;
   std::size_t active_index = 0;
+  /// Where the active file's checkpoint ends.
+  std::uint64_t checkpoint_size = 0;
   FrameHeader last_header;
   std::vector<std::byte> last_body;
   /// Whether the last frame is known to be durable.

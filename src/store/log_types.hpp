@@ -8,7 +8,8 @@
 namespace pullwire {
 
 struct LogOptions {
-  /// No checkpoint is written before the active file holds this many bytes.
+  /// No checkpoint is written before the active file holds this many bytes. Opening extends
+  /// both files to a quarter more.
   std::uint64_t min_checkpoint_offset = 1_MiB;
   /// A retired file is truncated to this size. Overwriting its blocks is faster than growing it.
   std::uint64_t retained_file_size = 16_MiB;
@@ -16,6 +17,7 @@ struct LogOptions {
 
 /// What recovery found.
 struct LogDescription {
+  /// Of the active file.
   std::uint32_t format_version = 0;
   /// Drawn when the log was created.
   UniqueId log_id;

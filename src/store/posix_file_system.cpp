@@ -16,6 +16,9 @@
 namespace pullwire {
 namespace {
 
+/// A larger durable write goes through the page cache, and needs no aligned copy.
+constexpr std::uint64_t kMaxCopySize = 1U << 20U;
+
 Error describe_errno(std::string_view operation, const std::filesystem::path& path) {
   const std::string cause = std::generic_category().message(errno);
   return {ErrorCode::storage, fmt::format("cannot {} {}: {}", operation, path.string(), cause)};
@@ -28,7 +31,11 @@ class Handle {
       : descriptor_(descriptor), path_(std::move(path)) {}
   Handle(const Handle&) = delete;
   Handle& operator=(const Handle&) = delete;
-  ~Handle() { ::close(descriptor_); }
+  ~Handle() {
+    if (descriptor_ >= 0) {
+      ::close(descriptor_);
+    }
+  }
 
   int get_descriptor() const { return descriptor_; }
   const std::filesystem::path& get_path() const { return path_; }
@@ -42,9 +49,24 @@ class Handle {
   std::filesystem::path path_;
 };
 
+/// Whether O_DIRECT bypasses the page cache for this file, and accepts kFileBlockSize as alignment.
+/// tmpfs and btrfs accept the flag without reporting this, as does every kernel before Linux 6.1.
+bool supports_direct_io([[maybe_unused]] int descriptor) {
+#ifdef STATX_DIOALIGN
+  struct statx attributes {};
+  return ::statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &attributes) == 0 &&
+         (attributes.stx_mask & STATX_DIOALIGN) != 0 && attributes.stx_dio_offset_align != 0 &&
+         std::max(attributes.stx_dio_offset_align, attributes.stx_dio_mem_align) <= kFileBlockSize;
+#else
+  return false;
+#endif
+}
+
 class PosixFile final : public File, Handle {
  public:
-  using Handle::Handle;
+  /// `durable_descriptor` is the same file opened with O_DSYNC, or -1 if it is only read.
+  PosixFile(int descriptor, int durable_descriptor, const std::filesystem::path& path)
+      : Handle(descriptor, path), durable_handle_(durable_descriptor, path) {}
 
   Result<std::uint64_t> get_size() override {
     struct stat attributes {};
@@ -69,6 +91,35 @@ class PosixFile final : public File, Handle {
   }
 
   Status write_bytes(std::uint64_t offset, std::span<const ByteSpan> pieces) override {
+    return write_pieces(get_descriptor(), offset, pieces);
+  }
+
+  // O_DSYNC syncs only the written range, unlike fdatasync, and O_DIRECT avoids the kernel's
+  // write-back throttling. journal/durable-measurements.md has the gains.
+  Status write_durably(std::uint64_t offset, std::span<const ByteSpan> pieces) override {
+    const std::uint64_t size = count_bytes(pieces);
+    if (size > kMaxCopySize) {
+      const Status status = write_bytes(offset, pieces);
+      return status ? check_call(::fdatasync(get_descriptor()), "sync") : status;
+    }
+    std::size_t capacity = size + kFileBlockSize;
+    const auto storage = std::make_unique_for_overwrite<std::byte[]>(capacity);
+    void* start = storage.get();
+    auto* cursor = static_cast<std::byte*>(std::align(kFileBlockSize, size, start, capacity));
+    const std::array aligned_copy{ByteSpan(cursor, size)};
+    for (const ByteSpan piece : pieces) {
+      cursor = std::ranges::copy(piece, cursor).out;
+    }
+    return write_pieces(durable_handle_.get_descriptor(), offset, aligned_copy);
+  }
+
+  Status truncate_to(std::uint64_t size) override {
+    return check_call(::ftruncate(get_descriptor(), static_cast<off_t>(size)), "truncate");
+  }
+
+ private:
+  Status write_pieces(int descriptor, std::uint64_t offset,
+                      std::span<const ByteSpan> pieces) const {
     std::vector<iovec> vectors;
     vectors.reserve(pieces.size());
     for (const ByteSpan piece : pieces) {
@@ -77,7 +128,7 @@ class PosixFile final : public File, Handle {
     for (std::span<iovec> remaining = vectors; !remaining.empty();) {
       const int vector_count = static_cast<int>(std::min<std::size_t>(remaining.size(), IOV_MAX));
       const ssize_t count = TEMP_FAILURE_RETRY(
-          ::pwritev(get_descriptor(), remaining.data(), vector_count, static_cast<off_t>(offset)));
+          ::pwritev(descriptor, remaining.data(), vector_count, static_cast<off_t>(offset)));
       if (count < 0) {
         return describe_errno("write", get_path());
       }
@@ -87,13 +138,6 @@ class PosixFile final : public File, Handle {
     return {};
   }
 
-  Status truncate_to(std::uint64_t size) override {
-    return check_call(::ftruncate(get_descriptor(), static_cast<off_t>(size)), "truncate");
-  }
-
-  Status sync_data() override { return check_call(::fdatasync(get_descriptor()), "sync"); }
-
- private:
   static std::span<iovec> skip_bytes(std::span<iovec> vectors, std::size_t count) {
     for (; !vectors.empty() && vectors.front().iov_len <= count; vectors = vectors.subspan(1)) {
       count -= vectors.front().iov_len;
@@ -104,6 +148,8 @@ class PosixFile final : public File, Handle {
     }
     return vectors;
   }
+
+  Handle durable_handle_;
 };
 
 class PosixDirectory final : public Directory, Handle {
@@ -131,13 +177,23 @@ class PosixDirectory final : public Directory, Handle {
   Result<std::unique_ptr<File>> open_entry(const std::string& name, int flags) {
     const std::filesystem::path path = get_path() / name;
     const int descriptor = ::openat(get_descriptor(), name.c_str(), flags | O_CLOEXEC, 0600);
-    if (descriptor >= 0) {
-      return std::unique_ptr<File>(std::make_unique<PosixFile>(descriptor, path));
+    if (descriptor < 0) {
+      if (errno == ENOENT && (flags & O_CREAT) == 0) {
+        return std::unique_ptr<File>();
+      }
+      return describe_errno("open", path);
     }
-    if (errno == ENOENT && (flags & O_CREAT) == 0) {
-      return std::unique_ptr<File>();
+    int durable_descriptor = -1;
+    if (access_ == DirectoryAccess::exclusive) {
+      const int direct_flag = supports_direct_io(descriptor) ? O_DIRECT : 0;
+      durable_descriptor =
+          ::openat(get_descriptor(), name.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC | direct_flag);
+      if (durable_descriptor < 0) {
+        const Handle discarded(descriptor, path);
+        return describe_errno("open", path);
+      }
     }
-    return describe_errno("open", path);
+    return std::unique_ptr<File>(std::make_unique<PosixFile>(descriptor, durable_descriptor, path));
   }
 
   DirectoryAccess access_;

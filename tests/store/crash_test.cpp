@@ -1,4 +1,6 @@
 // Random commits, disk faults, kills and power losses, compared with a model of the outbox.
+#include <fstream>
+#include <functional>
 #include <set>
 
 #include "lab/fake_disk/fake_disk.hpp"
@@ -79,16 +81,28 @@ void add_random_record(lab::SeededRandom& random, RecoveredOutbox& model,
   }
 }
 
-void run_outbox_crashes(std::uint64_t seed) {
+lab::DiskImage read_version1_outbox() {
+  lab::DiskImage image;
+  for (const auto& entry : std::filesystem::directory_iterator(get_fixture_path("outbox-v1"))) {
+    std::vector<std::byte>& bytes = image["/outbox" / entry.path().filename()];
+    bytes.resize(entry.file_size());
+    std::ifstream(entry.path()).read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));
+  }
+  return image;
+}
+
+void run_outbox_crashes(const lab::DiskImage& initial_image, std::uint64_t seed) {
   CrashSchedule schedule(seed);
+  schedule.disk.restore_snapshot(initial_image);
   const auto open_outbox = [&] {
     return open_directory_outbox(schedule.disk, schedule.id_source, "/outbox", kSmallLog);
   };
   OpenedOutbox outbox = schedule.reopen_store(open_outbox);
-  RecoveredOutbox model;
+  RecoveredOutbox model = outbox.recovered;
+  ASSERT_EQ(model.empty(), initial_image.empty());
   std::vector<OutboxRecord> records;
   // The last confirmed state, and the states that failed commits would have produced.
-  std::set<std::string> allowed{""};
+  std::set<std::string> allowed{describe_outbox(model)};
   for (int step = 0; step < 60; ++step) {
     for (std::uint64_t count = schedule.random.draw_below(3) + 1; count > 0; --count) {
       add_random_record(schedule.random, model, records);
@@ -142,7 +156,7 @@ void run_receipt_crashes(std::uint64_t seed) {
 }
 
 /// Runs other seeds in each repetition of `--gtest_shuffle --gtest_repeat`.
-void run_seeds(void (*run_crashes)(std::uint64_t)) {
+void run_seeds(const std::function<void(std::uint64_t)>& run_crashes) {
   constexpr std::uint64_t kSeedCount = 300;
   const std::uint64_t first_seed =
       GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() * kSeedCount : 0;
@@ -153,7 +167,11 @@ void run_seeds(void (*run_crashes)(std::uint64_t)) {
 }
 
 TEST(Crashes, OutboxKeepsWhatItConfirmedOrRecovered) {
-  run_seeds(run_outbox_crashes);
+  run_seeds(std::bind_front(run_outbox_crashes, lab::DiskImage()));
+}
+
+TEST(Crashes, Version1OutboxKeepsEverythingThroughItsMigration) {
+  run_seeds(std::bind_front(run_outbox_crashes, read_version1_outbox()));
 }
 
 TEST(Crashes, ReceiptStoreKeepsWhatItConfirmedOrRecovered) {

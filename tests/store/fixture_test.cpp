@@ -8,11 +8,7 @@
 namespace pullwire {
 namespace {
 
-std::filesystem::path get_fixture_path(const char* name) {
-  return std::filesystem::path(PULLWIRE_SOURCE_DIR) / "tests/store/fixtures" / name;
-}
-
-void expect_version1_receipts(ReceiptStore& store) {
+void expect_fixture_receipts(ReceiptStore& store) {
   const Receipt rejection{"gw", make_id(1), 1, {4, 5}, Verdict::rejected, std::nullopt, 7, "bad"};
   EXPECT_EQ(store.get_id(), make_id(0x1122334455667788));
   EXPECT_THAT(require_value(store.load_sender("gw")).receipts,
@@ -20,13 +16,30 @@ void expect_version1_receipts(ReceiptStore& store) {
   EXPECT_TRUE(commit_receipt(store, make_receipt("gw", 5, 6)));
 }
 
-TEST(Fixture, OutboxVersion1) {
-  const TemporaryDirectory directory;
-  std::filesystem::copy(get_fixture_path("outbox-v1"), directory.get_path());
-  SystemRandom random;
-  const OpenedOutbox outbox =
-      require_value(open_directory_outbox(get_posix_file_system(), random, directory.get_path()));
-  EXPECT_EQ(describe_outbox(outbox.recovered),
+/// The parameter is the format version.
+class LogFixture : public ::testing::TestWithParam<std::uint32_t> {
+ protected:
+  void copy_fixture(std::string_view name) {
+    std::filesystem::copy(get_fixture_path(fmt::format("{}-v{}", name, GetParam())), path_);
+  }
+  Result<OpenedOutbox> open_outbox(const LogOptions& options = {}) {
+    return open_directory_outbox(get_posix_file_system(), random_, path_, options);
+  }
+  LogDescription describe_log() const {
+    return require_value(inspect_outbox(get_posix_file_system(), path_)).log;
+  }
+
+  const TemporaryDirectory directory_;
+  const std::filesystem::path path_ = directory_.get_path();
+  SystemRandom random_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Versions, LogFixture, ::testing::Values(1, 2));
+
+TEST_P(LogFixture, OutboxOpens) {
+  copy_fixture("outbox");
+  EXPECT_EQ(describe_log().format_version, GetParam());
+  EXPECT_EQ(describe_outbox(require_value(open_outbox()).recovered),
             "agg: next 4, tag 103, store 9\n"
             "stream 1 from 0\n"
             "stream 2 from 3\n"
@@ -35,17 +48,42 @@ TEST(Fixture, OutboxVersion1) {
             "outcome 1: tag 101, rejected, code 7, 'bad'\n");
 }
 
-TEST(Fixture, ReceiptDirectoryVersion1) {
-  const DirectoryBackend backend;
-  std::filesystem::copy(get_fixture_path("receipts-v1"), backend.directory.get_path());
-  expect_version1_receipts(*require_value(backend.open_store()));
+TEST_P(LogFixture, OutboxMovesToTheCurrentVersionAtItsNextCheckpoint) {
+  copy_fixture("outbox");
+  constexpr LogOptions kOptions{.min_checkpoint_offset = 32_KiB};
+  const std::uint64_t first_generation = describe_log().generation;
+  RecoveredOutbox expected = require_value(open_outbox(kOptions)).recovered;
+  RecoveredConnection& connection = expected["agg"];
+  while (describe_log().generation < first_generation + 2) {
+    const StoredMessage message = make_message(connection.next_sequence++, 10);
+    const OutboxRecord record{"agg", message};
+    require_success(require_value(open_outbox(kOptions)).store->commit_records({&record, 1}));
+    connection.pending_messages.push_back(message);
+    connection.last_stored_tag = message.tag;
+    ASSERT_EQ(describe_outbox(require_value(open_outbox(kOptions)).recovered),
+              describe_outbox(expected));
+    const LogDescription log = describe_log();
+    ASSERT_EQ(log.format_version, log.generation == first_generation ? GetParam() : 2);
+  }
+}
+
+TEST_P(LogFixture, OutboxReportsDamageToItsLastCommit) {
+  copy_fixture("outbox");
+  // The commit follows a checkpoint of one block, and in version 2 the seal.
+  std::fstream(path_ / "outbox.1.log").seekp(std::streamoff{GetParam()} * 4096).put('x');
+  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "outbox.1.log is damaged"));
+}
+
+TEST_P(LogFixture, ReceiptDirectoryOpens) {
+  copy_fixture("receipts");
+  expect_fixture_receipts(*require_value(ReceiptStore::in_directory(path_)));
 }
 
 TEST(Fixture, SqliteSchemaVersion1) {
   const SqliteBackend backend;
   std::filesystem::copy(get_fixture_path("sqlite-v1.db"), backend.get_path(),
                         std::filesystem::copy_options::overwrite_existing);
-  expect_version1_receipts(*require_value(backend.open_store()));
+  expect_fixture_receipts(*require_value(backend.open_store()));
 }
 
 TEST(Fixture, PostgresSchemaVersion1) {
@@ -53,7 +91,7 @@ TEST(Fixture, PostgresSchemaVersion1) {
   std::ostringstream script;
   script << std::ifstream(get_fixture_path("postgres-v1.sql")).rdbuf();
   ASSERT_TRUE(backend.execute_sql(script.str().c_str()));
-  expect_version1_receipts(*require_value(backend.open_store()));
+  expect_fixture_receipts(*require_value(backend.open_store()));
 }
 
 }  // namespace

@@ -94,8 +94,15 @@ TEST_F(OutboxTest, ReclaimsSpaceAfterABacklog) {
 }
 
 TEST_F(OutboxTest, DropsATornTailAndContinues) {
-  store_messages(3);
-  edit_image([](lab::DiskImage& image) { image[kFirstFile].resize(5 * kLogBlockSize + 1000); });
+  store_messages(2);
+  const std::vector<std::byte> confirmed = disk_.take_snapshot()[kFirstFile];
+  require_success(
+      require_value(open_outbox()).store->commit_records(Records{{"agg", make_message(2, 5000)}}));
+  // Only the first 1000 bytes of the third commit were written, and so no seal for it.
+  edit_image([&](lab::DiskImage& image) {
+    std::ranges::copy(std::span(confirmed).first(6 * kLogBlockSize), image[kFirstFile].begin());
+    image[kFirstFile].resize(6 * kLogBlockSize + 1000);
+  });
   EXPECT_TRUE(require_value(inspect_outbox(disk_, "/outbox")).log.has_torn_tail);
   EXPECT_EQ(recover_connection().next_sequence, 2U);
   require_success(
@@ -132,10 +139,45 @@ TEST_F(OutboxTest, NoFlippedByteChangesTheContentsSilently) {
 TEST_F(OutboxTest, NamesTheOffsetOfAZeroedBlock) {
   store_messages(3);
   edit_image([](lab::DiskImage& image) {
-    std::fill_n(&image[kFirstFile][3 * kLogBlockSize], kLogBlockSize, std::byte{0});
+    std::fill_n(&image[kFirstFile][4 * kLogBlockSize], kLogBlockSize, std::byte{0});
   });
   EXPECT_THAT(open_outbox(),
-              fails_with(ErrorCode::corrupt_storage, "outbox.0.log is damaged at offset 12288"));
+              fails_with(ErrorCode::corrupt_storage, "outbox.0.log is damaged at offset 16384"));
+}
+
+TEST_F(OutboxTest, ReportsAFileThatEndsBeforeItsLastConfirmedCommit) {
+  store_messages(3);
+  edit_image([](lab::DiskImage& image) { image[kFirstFile].resize(6 * kLogBlockSize); });
+  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "data up to offset 32768"));
+}
+
+TEST_F(OutboxTest, ACommitThatRecoveryDroppedDoesNotReturnAfterAPowerLoss) {
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    disk_.restore_snapshot({});
+    const OpenedOutbox outbox = require_value(open_outbox());
+    // The first write may reach the disk; the second one hides it in the cache.
+    Records records{{"agg", make_message(0, 100)}};
+    disk_.set_faults({.sync_failure_probability = 1});
+    ASSERT_FALSE(outbox.store->commit_records(records));
+    records.push_back({"agg", make_message(1, 9000)});
+    disk_.set_faults({.short_write_probability = 1});
+    ASSERT_FALSE(outbox.store->commit_records(records));
+    disk_.set_faults({});
+    disk_.kill_process();
+    const std::uint64_t recovered_count = recover_connection().next_sequence;
+    disk_.lose_power();
+    ASSERT_EQ(recover_connection().next_sequence, recovered_count) << "attempt " << attempt;
+  }
+}
+
+TEST_F(OutboxTest, SmallCommitsNeedOneSyncAndNoNewSpace) {
+  const OpenedOutbox outbox = require_value(open_outbox());
+  const std::uint64_t initial_sync_count = disk_.get_sync_count();
+  disk_.set_faults({.capacity = disk_.get_used_bytes()});
+  for (std::uint64_t sequence = 0; sequence < 50; ++sequence) {
+    require_success(outbox.store->commit_records(make_finished_message(sequence, 5000)));
+  }
+  EXPECT_EQ(disk_.get_sync_count() - initial_sync_count, 50U);
 }
 
 TEST_F(OutboxTest, DoesNotFallBackToTheOlderFile) {
@@ -178,7 +220,7 @@ TEST_F(OutboxTest, OpensOnAFullDiskAndResumesWhenSpaceReturns) {
   store_messages(2);
   disk_.set_faults({.capacity = disk_.get_used_bytes()});
   const OpenedOutbox outbox = require_value(open_outbox());
-  const Records records{{"agg", make_message(2, 20'000)}};
+  const Records records{{"agg", make_message(2, 40'000)}};
   EXPECT_THAT(outbox.store->commit_records(records), fails_with(ErrorCode::storage, "no space"));
   disk_.set_faults({});
   require_success(outbox.store->commit_records(records));
@@ -202,6 +244,26 @@ TEST(PosixOutbox, IsLockedWhileOpenAndCreatesParentDirectories) {
   EXPECT_THAT(open_outbox(), fails_with(ErrorCode::storage_locked, path.string()));
   first.store.reset();
   EXPECT_EQ(require_value(open_outbox()).recovered["agg"].pending_messages.size(), 2000U);
+}
+
+// The temporary directory normally supports direct I/O, and /dev/shm does not.
+TEST(PosixOutbox, KeepsCommitsOfEverySizeOnADiskAndOnTmpfs) {
+  for (const auto& parent : {std::filesystem::temp_directory_path(), {"/dev/shm"}}) {
+    const TemporaryDirectory root(parent);
+    SystemRandom random;
+    const auto open_outbox = [&] {
+      return require_value(open_directory_outbox(get_posix_file_system(), random, root.get_path()));
+    };
+    RecoveredOutbox expected;
+    RecoveredConnection& connection = expected["agg"];
+    for (const std::size_t size : {1_KiB, 3_MiB, 4_KiB, 1_MiB - 100, 1_MiB, 1_KiB}) {
+      const StoredMessage message = make_message(connection.next_sequence++, size);
+      require_success(open_outbox().store->commit_records(Records{{"agg", message}}));
+      connection.pending_messages.push_back(message);
+      connection.last_stored_tag = message.tag;
+    }
+    EXPECT_EQ(describe_outbox(open_outbox().recovered), describe_outbox(expected)) << parent;
+  }
 }
 
 TEST(PosixOutbox, ErrorsNameThePath) {

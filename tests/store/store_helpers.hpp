@@ -34,6 +34,10 @@ MATCHER_P2(fails_with, code, text, "") {
   return arg.error().code == code && arg.error().message.find(text) != std::string::npos;
 }
 
+inline std::filesystem::path get_fixture_path(const std::string& name) {
+  return std::filesystem::path(PULLWIRE_SOURCE_DIR) / "tests/store/fixtures" / name;
+}
+
 inline UniqueId make_id(std::uint64_t value) {
   UniqueId id;
   std::memcpy(id.bytes.data(), &value, sizeof(value));

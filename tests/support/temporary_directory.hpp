@@ -14,8 +14,9 @@ namespace pullwire {
 /// A new empty directory, removed with its content on destruction.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() {
-    std::string name = std::filesystem::temp_directory_path() / "pullwire-test-XXXXXX";
+  TemporaryDirectory() : TemporaryDirectory(std::filesystem::temp_directory_path()) {}
+  explicit TemporaryDirectory(const std::filesystem::path& parent) {
+    std::string name = parent / "pullwire-test-XXXXXX";
     PW_CHECK(mkdtemp(name.data()) != nullptr);
     path_ = name;
   }
