@@ -33,14 +33,16 @@ Status sleep_interruptibly(Instant deadline = kNever) {
                                                          : Status();
 }
 
-/// Returns the machine's softirq time since boot.
-Duration read_softirq_time() {
-  constexpr int kSoftirqColumn = 7;
+/// The values are column numbers in /proc/stat.
+enum class CpuState : std::uint8_t { softirq = 7, steal = 8 };
+
+/// Returns the time that the machine's CPUs have spent in `state` since boot.
+Duration read_machine_time(CpuState state) {
   std::ifstream file("/proc/stat");
   std::string label;
   file >> label;
   double ticks = 0;
-  for (int column = 1; column <= kSoftirqColumn; ++column) {
+  for (int column = 1; column <= static_cast<int>(state); ++column) {
     file >> ticks;
   }
   return from_seconds(ticks / static_cast<double>(::sysconf(_SC_CLK_TCK)));
@@ -146,10 +148,14 @@ void Orchestrator::run_load() {
     network_->set_origin(origin);
   }
   control_.set_start_time(origin);
-  const Duration softirq_before = read_softirq_time();
+  const Duration softirq_before = read_machine_time(CpuState::softirq);
+  const Duration steal_before = read_machine_time(CpuState::steal);
   const Status status = start_competing_flows(origin);
   record_failure(status ? watch_load(origin) : status);
-  metadata_.softirq_ns = static_cast<std::uint64_t>((read_softirq_time() - softirq_before).count());
+  metadata_.softirq_ns =
+      static_cast<std::uint64_t>((read_machine_time(CpuState::softirq) - softirq_before).count());
+  metadata_.counters["steal_seconds"] =
+      to_seconds(read_machine_time(CpuState::steal) - steal_before);
 
   for (CompetingFlow& flow : competing_flows_) {
     flow.report_goodput(scenario_, metadata_);
