@@ -1,13 +1,12 @@
 // Consumes, rejects, releases and holds messages at random, and journals every call and result.
-// Arguments: SEED CREDENTIALS MEMORY_BUDGET memory|directory|postgres|transaction LOCATION.
-// SIGTERM closes the receiver; SIGUSR1 stalls the application for a second.
-#include <libpq-fe.h>
+// Arguments: SEED CREDENTIALS MEMORY_BUDGET MODE LOCATION. MODE is memory, directory, postgres,
+// sqlite, postgres_transaction or sqlite_transaction. SIGTERM closes the receiver; SIGUSR1 stalls
+// the application for a second, and SIGUSR2 until the next SIGUSR2.
 #include <poll.h>
 
-#include <pullwire/postgres.hpp>
 #include <thread>
 
-#include "node.hpp"
+#include "ledger.hpp"
 
 namespace audit {
 namespace {
@@ -18,10 +17,10 @@ std::string make_reason(std::uint32_t code) {
 
 class Aggregator {
  public:
-  /// With an empty `connection_string`, messages are settled outside any transaction.
-  Aggregator(Receiver receiver, std::string connection_string, std::uint64_t seed)
+  Aggregator(Receiver receiver, std::string mode, std::string location, std::uint64_t seed)
       : receiver_(std::move(receiver)),
-        connection_string_(std::move(connection_string)),
+        mode_(std::move(mode)),
+        location_(std::move(location)),
         random_(seed) {
     write_record("opened", receiver_.get_addresses().at(0));
   }
@@ -33,8 +32,8 @@ class Aggregator {
       // check.
       if (::poll(&request, 1, held_.empty() ? 50 : 3) == 1) {
         receive_messages();
-        handle_events();
       }
+      wait_while_suspended();
       if (has_user_signal.exchange(false)) {
         std::this_thread::sleep_for(1s);
       }
@@ -46,15 +45,23 @@ class Aggregator {
       settle_messages(random_() % (held_.size() + 1));
     }
     write_record("closing");
-    const std::jthread settler(
-        [this] { settle_messages(held_.size() - random_() % 2 * held_.size() / 2); });
-    static_cast<void>(receiver_.close(200ms));
+    const std::size_t unsettled_count = random_() % 2 * held_.size() / 2;
+    const Duration timeout = unsettled_count == 0 && random_() % 4 != 0 ? 5s : 200ms;
+    std::jthread settler([&] { settle_messages(held_.size() - unsettled_count); });
+    const Status status = receiver_.close(timeout);
+    settler.join();
+    if (status) {
+      write_record("drained");
+    }
   }
 
  private:
   void receive_messages() {
     const std::int64_t call_time = read_clock();
-    for (Message& message : receiver_.receive_batch(0s, 1 + random_() % 100)) {
+    std::vector<Message> messages = receiver_.receive_batch(0s, 1 + random_() % 100);
+    // An event that preceded a hand-over also precedes it in the journal.
+    handle_events();
+    for (Message& message : messages) {
       write_record("handed", message.tag(), format_id(message.id()), message.sender_name(),
                    message.redelivered(),
                    std::ranges::equal(message.payload(), make_payload(message.tag())), call_time);
@@ -85,7 +92,7 @@ class Aggregator {
       }
       const auto code = static_cast<std::uint32_t>(choice < 12 ? 1 + random_() % 1000 : 0);
       write_record("settle", message.tag(), code);
-      if (!connection_string_.empty()) {
+      if (mode_.ends_with("transaction")) {
         claims.push_back({code == 0 ? message.make_receipt()
                                     : message.make_rejection_receipt(code, make_reason(code)),
                           message.epoch()});
@@ -121,13 +128,13 @@ class Aggregator {
 
   /// Adds a ledger row for each granted claim. Returns nothing if the result is unknown.
   std::vector<ClaimResult> commit_claims(std::span<const ReceiptClaim> claims) {
-    if (!connection_) {
-      connection_.reset(PQconnectdb(connection_string_.c_str()));
-      PQsetNoticeProcessor(
-          connection_.get(), [](void* /*context*/, const char* /*notice*/) {}, nullptr);
+    if (!connection_ && mode_.starts_with("sqlite")) {
+      connection_ = std::make_unique<SqliteConnection>(location_);
+    } else if (!connection_) {
+      connection_ = std::make_unique<PostgresConnection>(location_);
     }
-    if (execute_sql("BEGIN")) {
-      if (const auto results = postgres::claim_receipts(connection_.get(), claims)) {
+    if (connection_->begin_transaction()) {
+      if (const auto results = connection_->claim_receipts(claims)) {
         std::ostringstream statements;
         for (std::size_t index = 0; index < claims.size(); ++index) {
           if ((*results)[index] == ClaimResult::granted) {
@@ -136,7 +143,7 @@ class Aggregator {
           }
         }
         // Some transactions are rolled back.
-        if (random_() % 50 != 0 && execute_sql(statements.str() + "COMMIT")) {
+        if (random_() % 50 != 0 && connection_->execute_sql(statements.str() + "COMMIT")) {
           return *results;
         }
       }
@@ -145,24 +152,22 @@ class Aggregator {
     return {};
   }
 
-  bool execute_sql(const std::string& text) {
-    const std::unique_ptr<PGresult, decltype(&PQclear)> result(
-        PQexec(connection_.get(), text.c_str()), PQclear);
-    return PQresultStatus(result.get()) == PGRES_COMMAND_OK;
-  }
-
   Receiver receiver_;
-  std::string connection_string_;
-  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
+  std::string mode_;
+  std::string location_;
+  std::unique_ptr<LedgerConnection> connection_;
   std::mt19937_64 random_;
   std::vector<Message> held_;
 };
 
-std::shared_ptr<ReceiptStore> open_store(const std::string& kind, const std::string& location) {
-  if (kind == "memory") {
+std::shared_ptr<ReceiptStore> open_store(const std::string& mode, const std::string& location) {
+  if (mode == "memory") {
     return ReceiptStore::in_memory();
   }
-  return require_value(kind == "directory"
+  if (mode.starts_with("sqlite")) {
+    return require_value(sqlite::open_receipt_store(location));
+  }
+  return require_value(mode == "directory"
                            ? ReceiptStore::in_directory(location)
                            : postgres::open_receipt_store({.connection_string = location}));
 }
@@ -182,7 +187,6 @@ int main(int argc, char** argv) {
                                                     .receipts = open_store(arguments[3], location),
                                                     .max_message_size = kMaxMessageSize,
                                                     .io_threads = 2}));
-  Aggregator(std::move(receiver), arguments[3] == "transaction" ? location : "",
-             std::stoull(arguments[0]))
+  Aggregator(std::move(receiver), arguments[3], location, std::stoull(arguments[0]))
       .run_until_closed();
 }

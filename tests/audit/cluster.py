@@ -3,8 +3,10 @@
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
 import time
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -12,12 +14,15 @@ from typing import NamedTuple
 from command_case import BIN_DIRECTORY, COMMAND, wait_until
 from journal import PROGRESS_TIMEOUT, Journal, ProgressError
 
-MODES = ("memory", "directory", "postgres", "transaction")
+MODES = ("memory", "directory", "postgres", "postgres_transaction", "sqlite", "sqlite_transaction")
 PATH_COUNT = 2
 SEND_BUFFER = 2 << 20
 MEMORY_BUDGET = 3 << 20
 # PostgreSQL refuses to run as root.
 NOBODY_ID = 65534
+SQLITE_FILE = "receipts/receipts.db"
+CREATE_LEDGER = "CREATE TABLE IF NOT EXISTS ledger (tag BIGINT, code BIGINT)"
+SELECT_LEDGER = "SELECT tag, code FROM ledger"
 
 
 @dataclass(eq=False)
@@ -42,6 +47,7 @@ class Conditions(NamedTuple):
     down_loss_percent: int = 0
     max_delay_ms: int = 0
     damage_percent: int = 0
+    reply_loss_percent: int = 0
 
 
 class Link(NamedTuple):
@@ -85,8 +91,7 @@ class Database:
             "--client_min_messages=error",
         )
         self._server = self._start_program("postgres", *options)
-        statement = "CREATE TABLE IF NOT EXISTS ledger (tag BIGINT, code BIGINT)"
-        wait_until(lambda: self.execute_sql(statement).returncode == 0)
+        wait_until(lambda: self.execute_sql(CREATE_LEDGER).returncode == 0)
 
     def crash_server(self) -> None:
         if self._server:
@@ -102,9 +107,11 @@ class Cluster:
     def __init__(self, directory: Path, mode: str, seed: int) -> None:
         self.directory, self.mode, self.seed = directory, mode, seed
         self.journal = Journal(directory / "journal")
-        self.database = Database(directory) if mode in ("postgres", "transaction") else None
+        self.database = Database(directory) if mode.startswith("postgres") else None
+        self.uses_sqlite = mode.startswith("sqlite")
+        self.bin_directory = BIN_DIRECTORY
         receipts = "memory" if mode == "memory" else "receipts"
-        names = ["agg", "standby"] if self.database else ["agg"]
+        names = ["agg", "standby"] if self.database or self.uses_sqlite else ["agg"]
         self.aggregators = [Node("aggregator", name, receipts) for name in names]
         self.gateways = [
             Node("gateway", "gw0", "outbox0"),
@@ -151,7 +158,7 @@ class Cluster:
                 "-c",
                 'read line; exec "$@"',
                 "-",
-                BIN_DIRECTORY / program,
+                self.bin_directory / program,
                 *map(str, arguments),
             ],
             bufsize=0,
@@ -171,7 +178,28 @@ class Cluster:
         assert node.process and node.process.stdin
         node.process.stdin.write((" ".join(map(str, fields)) + "\n").encode())
 
-    def start_node(self, node: Node) -> None:
+    def _execute_sqlite(self, statement: str) -> list[tuple[int, ...]]:
+        with closing(sqlite3.connect(self.directory / SQLITE_FILE)) as connection:
+            return connection.execute(statement).fetchall()
+
+    def read_ledger(self) -> list[str]:
+        if self.uses_sqlite:
+            return [f"{tag} {code}" for tag, code in self._execute_sqlite(SELECT_LEDGER)]
+        return self.database.execute_sql(SELECT_LEDGER).stdout.splitlines() if self.database else []
+
+    def _prepare_store(self) -> str:
+        """Returns the LOCATION argument of an aggregator."""
+        if not self.uses_sqlite:
+            return self.database.connection_string if self.database else "receipts"
+        # Opening the store needs the write lock, which a paused aggregator may hold.
+        for aggregator in self.aggregators:
+            self.send_signal(aggregator, signal.SIGCONT)
+        if not (self.directory / SQLITE_FILE).exists():
+            self._execute_sqlite(CREATE_LEDGER)
+        return SQLITE_FILE
+
+    def start_node(self, node: Node, restart_count: int = 0) -> None:
+        """A gateway first starts `restart_count` times, and stores one message each time."""
         if node.process:
             return
         self._start_count += 1
@@ -179,13 +207,12 @@ class Cluster:
         credentials = ("untrusted/pki/" if node is self.impostor else "pki/") + node.name
         arguments: list[object] = [node.first_tag, credentials]
         if node.role == "aggregator":
-            location = self.database.connection_string if self.database else node.disk
-            arguments += [MEMORY_BUDGET, self.mode, location]
+            arguments += [MEMORY_BUDGET, self.mode, self._prepare_store()]
             address = self._start_process(node, "audit_aggregator", *arguments)[0]
             node.port = int(address.partition(":")[2])
             self.update_relay()
             return
-        arguments += [node.disk, SEND_BUFFER]
+        arguments += [node.disk, SEND_BUFFER, restart_count]
         for aggregator in self.aggregators:
             links = [Link(node, aggregator, index) for index in range(PATH_COUNT)]
             arguments += [aggregator.name, *(f"127.0.0.1:{self._ports[link]}" for link in links)]

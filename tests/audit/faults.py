@@ -27,20 +27,20 @@ IMPAIRMENTS = (
 
 
 class FaultSchedule:
-    def __init__(self, cluster: Cluster, max_wait: float, backup_age: int = 1100) -> None:
-        """`max_wait` is the longest time between two faults, in seconds. `backup_age` is the number
-        of starts after which `restore_old_outbox` restores its snapshot."""
-        self.cluster, self.max_wait, self.backup_age = cluster, max_wait, backup_age
+    def __init__(self, cluster: Cluster, max_wait: float) -> None:
+        """`max_wait` is the longest time between two faults, in seconds."""
+        self.cluster, self.max_wait = cluster, max_wait
         self.random = random.Random(cluster.seed)
         self.nodes = [*cluster.aggregators, *cluster.gateways]
         self.durable_nodes = [node for node in self.nodes if node.disk != "memory"]
         self.transient_faults: list[Step] = [self.kill_node, self.drain_node, self.pause_node] * 2
         self.transient_faults += [self.impair_links] * 4
         self.transient_faults += [self.stall_application, self.fill_disk, self.crash_database]
-        self.final_steps: list[Step] = [self.isolate_gateway, self.cut_one_path, self.clone_outbox]
-        self.final_steps += [self.restore_disk, self.restore_disk, self.wipe_disk]
-        self.final_steps += [self.clone_disconnected_outbox, self.roll_back_running_database]
-        self.final_steps += [self.clone_outbox_to_standby]
+        # The final steps that keep every disk, and those that replace or copy one.
+        self.network_steps: list[Step] = [self.isolate_gateway, self.cut_one_path]
+        self.disk_steps: list[Step] = [self.restore_disk, self.restore_disk, self.wipe_disk]
+        self.disk_steps += [self.clone_outbox, self.clone_disconnected_outbox]
+        self.disk_steps += [self.roll_back_running_database, self.clone_outbox_to_standby]
 
     def run_step(self, step: Step) -> None:
         self.cluster.journal.write_record(0, "fault", step.__name__)
@@ -121,10 +121,13 @@ class FaultSchedule:
             cluster.copy_disk(node.disk, destination)
             cluster.database.start_server()
             return
-        cluster.send_signal(node, signal.SIGSTOP)
-        os.waitid(os.P_PID, node.get_pid(), os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        writers = [each for each in self.nodes if each.disk == node.disk and each.process]
+        for writer in writers:
+            cluster.send_signal(writer, signal.SIGSTOP)
+            os.waitid(os.P_PID, writer.get_pid(), os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         cluster.copy_disk(node.disk, destination)
-        cluster.send_signal(node, signal.SIGCONT)
+        for writer in writers:
+            cluster.send_signal(writer, signal.SIGCONT)
 
     def replace_disk(self, disk: str, source: str | None) -> None:
         database = self.cluster.database if disk == "receipts" else None
@@ -207,7 +210,7 @@ class FaultSchedule:
         cluster.start_node(gateway)
         self.sleep_randomly()
         self.take_snapshot(gateway, cluster.clone.disk)
-        if cluster.database:
+        if len(cluster.aggregators) > 1:
             self.set_conditions(IMPAIRMENTS[0], cluster.clone, cluster.aggregators[0])
         index = len(cluster.journal.records)
         cluster.start_node(cluster.clone)
@@ -219,18 +222,6 @@ class FaultSchedule:
         self.sleep_randomly()
         self.remove_faults()
         self.end_copies()
-
-    def restore_old_outbox(self) -> None:
-        """Restores an outbox from `backup_age` starts ago, each of which settled a message.
-        It takes minutes, so no seed draws it."""
-        cluster, gateway = self.cluster, self.cluster.gateways[0]
-        cluster.wait_for_progress([gateway])
-        self.take_snapshot(gateway, "old.snapshot")
-        for _ in range(self.backup_age):
-            cluster.stop_node(gateway)
-            cluster.start_node(gateway)
-            cluster.wait_for_progress([gateway])
-        self.replace_disk(gateway.disk, "old.snapshot")
 
     def run_episode(self, final_step: Step | None) -> None:
         for _ in range(self.random.randint(1, 5)):
@@ -245,7 +236,7 @@ class FaultSchedule:
 
     def draw_final_steps(self, count: int) -> list[Step | None]:
         """An even seed keeps its disks, so that no exemption for an old or cloned disk applies."""
-        steps = self.final_steps if self.cluster.seed % 2 else self.final_steps[:2]
+        steps = self.network_steps + (self.disk_steps if self.cluster.seed % 2 else [])
         return self.random.choices([*steps, None, None], k=count)
 
     def run_episodes(self, final_steps: list[Step | None]) -> None:
@@ -259,9 +250,8 @@ class FaultSchedule:
                 cluster.stop_node(gateway, signal.SIGUSR1)
             for aggregator in cluster.aggregators:
                 cluster.stop_node(aggregator, signal.SIGTERM)
-            if cluster.database:
-                for row in cluster.database.execute_sql("TABLE ledger").stdout.splitlines():
-                    cluster.journal.write_record(0, "ledger", row)
+            for row in cluster.read_ledger():
+                cluster.journal.write_record(0, "ledger", row)
             cluster.journal.write_record(0, "finished")
         except ProgressError as error:
             cluster.journal.write_record(0, "stalled", error)

@@ -1,6 +1,8 @@
 // Sends messages and journals every call and result.
-// Arguments: FIRST_TAG CREDENTIALS OUTBOX|memory SEND_BUFFER, then NAME ADDRESS ADDRESS for the
-// primary and each standby. SIGTERM closes the sender; SIGUSR1 first waits for every outcome.
+// Arguments: FIRST_TAG CREDENTIALS OUTBOX|memory SEND_BUFFER RESTART_COUNT, then NAME ADDRESS
+// ADDRESS for the primary and each standby. The sender first starts RESTART_COUNT times for one
+// message. SIGTERM closes it; SIGUSR1 first waits for every outcome. SIGUSR2 stalls the application
+// until the next SIGUSR2.
 #include "node.hpp"
 
 namespace audit {
@@ -16,35 +18,57 @@ class Gateway {
     for (const std::uint64_t tag : connection_.get_recovered_state().pending_tags) {
       write_record("recovered", tag);
     }
-    write_record("opened");
+  }
+
+  /// Returns the next unused tag.
+  std::uint64_t store_one_message(bool waits_for_outcomes) {
+    while (!submit_message(/*is_blocking=*/true)) {
+      wait_for_outcomes();
+    }
+    if (waits_for_outcomes) {
+      wait_for_outcomes();
+    }
+    close_sender(0ms);
+    return next_tag_;
   }
 
   void run_until_closed() {
     while (!has_close_request && !(has_user_signal && sender_.flush(0s))) {
       const std::uint64_t count = random_() % 200 == 0 ? 300 : random_() % 4;
       for (std::uint64_t index = 0; index < count && !is_blocked_ && !has_user_signal; ++index) {
-        submit_message();
+        submit_message(/*is_blocking=*/random_() % 50 == 0);
       }
+      wait_while_suspended();
       ::usleep(2000);
       poll_sender();
       if (random_() % 4 == 0) {
         acknowledge_completions(completions_.size() / 2 + 1);
       }
     }
+    close_sender(random_() % 2 == 0 ? 0ms : 50ms);
+  }
+
+ private:
+  void close_sender(Duration timeout) {
     write_record("closing");
-    static_cast<void>(sender_.close(random_() % 2 == 0 ? 0ms : 50ms));
+    static_cast<void>(sender_.close(timeout));
     poll_sender();
     acknowledge_completions(completions_.size());
     write_record("closed");
   }
 
- private:
-  void submit_message() {
+  void wait_for_outcomes() {
+    static_cast<void>(sender_.flush(kNoTimeout));
+    poll_sender();
+    acknowledge_completions(completions_.size());
+  }
+
+  /// Returns whether the message was accepted.
+  bool submit_message(bool is_blocking) {
     const std::uint64_t tag = next_tag_++;
     const std::vector<std::byte> payload = make_payload(tag);
     const SendOptions options{.tag = tag, .ordered = random_() % 5 != 0};
     write_record("submit", tag, payload.size(), options.ordered);
-    const bool is_blocking = random_() % 50 == 0;
     const Result<MessageId> id = is_blocking ? connection_.send(payload, options, 1ms)
                                              : connection_.try_send(payload, options);
     if (id) {
@@ -54,18 +78,21 @@ class Gateway {
       // Only a `writable` event ends this, so a missing one fails the progress check.
       is_blocked_ = id.error().code == ErrorCode::would_block;
     }
+    return static_cast<bool>(id);
   }
 
   void poll_sender() {
-    for (Completion& completion : sender_.poll_completions(0s)) {
+    std::vector<Completion> completions = sender_.poll_completions(0s);
+    // An event that preceded an outcome also precedes it in the journal.
+    for (const Event& event : sender_.poll_events()) {
+      write_event(event);
+      is_blocked_ &= event.kind != EventKind::writable;
+    }
+    for (Completion& completion : completions) {
       write_record("outcome", completion.tag(), format_id(completion.id()),
                    to_string(completion.outcome()), completion.rejection_code(),
                    completion.rejection_reason());
       completions_.push_back(std::move(completion));
-    }
-    for (const Event& event : sender_.poll_events()) {
-      write_event(event);
-      is_blocked_ &= event.kind != EventKind::writable;
     }
   }
 
@@ -93,17 +120,28 @@ int main(int argc, char** argv) {
   using namespace audit;
   configure_signals();
   const std::vector<std::string> arguments(argv + 1, argv + argc);
-  ConnectOptions options{.name = arguments.at(4),
-                         .addresses = {arguments.at(5), arguments.at(6)},
+  ConnectOptions options{.name = arguments.at(5),
+                         .addresses = {arguments.at(6), arguments.at(7)},
                          .send_buffer = std::stoull(arguments.at(3))};
-  for (std::size_t index = 7; index < arguments.size(); index += 3) {
+  for (std::size_t index = 8; index < arguments.size(); index += 3) {
     options.standbys.push_back(
         {arguments.at(index), {arguments.at(index + 1), arguments.at(index + 2)}});
   }
-  Sender sender = require_value(
-      Sender::open({.credentials = load_credentials(arguments[1]),
-                    .outbox = arguments[2] == "memory" ? Outbox::in_memory()
-                                                       : Outbox::in_directory(arguments[2]),
-                    .max_message_size = kMaxMessageSize}));
-  Gateway(std::move(sender), options, std::stoull(arguments[0])).run_until_closed();
+  const SenderOptions sender_options{
+      .credentials = load_credentials(arguments[1]),
+      .outbox = arguments[2] == "memory" ? Outbox::in_memory() : Outbox::in_directory(arguments[2]),
+      .max_message_size = kMaxMessageSize};
+  std::uint64_t next_tag = std::stoull(arguments[0]);
+  for (std::uint64_t count = std::stoull(arguments[4]); count != 0; --count) {
+    // A name's attaches are rate-limited, so only every tenth start waits for one.
+    next_tag = Gateway(require_value(Sender::open(sender_options)), options, next_tag)
+                   .store_one_message(/*waits_for_outcomes=*/count % 10 == 1);
+    write_record("restarted");
+  }
+  {
+    Gateway gateway(require_value(Sender::open(sender_options)), options, next_tag);
+    write_record("opened");
+    gateway.run_until_closed();
+  }
+  write_record("destroyed");
 }

@@ -24,6 +24,8 @@ inline constexpr std::uint64_t kMaxMessageSize = 1_MiB;
 /// Set by SIGTERM and by SIGUSR1.
 inline std::atomic<bool> has_close_request = false;
 inline std::atomic<bool> has_user_signal = false;
+/// Inverted by SIGUSR2.
+inline std::atomic<bool> is_suspended = false;
 
 inline void configure_signals() {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -32,11 +34,16 @@ inline void configure_signals() {
   // fail.
   struct sigaction action {};
   action.sa_handler = [](int number) {
-    (number == SIGTERM ? has_close_request : has_user_signal) = true;
+    if (number == SIGUSR2) {
+      is_suspended = !is_suspended;
+    } else {
+      (number == SIGTERM ? has_close_request : has_user_signal) = true;
+    }
   };
   action.sa_flags = SA_RESTART;
-  ::sigaction(SIGTERM, &action, nullptr);
-  ::sigaction(SIGUSR1, &action, nullptr);
+  for (const int number : {SIGTERM, SIGUSR1, SIGUSR2}) {
+    ::sigaction(number, &action, nullptr);
+  }
 }
 
 inline std::int64_t read_clock() {
@@ -53,6 +60,17 @@ void write_record(const Fields&... fields) {
   const std::string text = line.str() + "\n";
   if (::write(STDOUT_FILENO, text.data(), text.size()) < 0) {
     std::abort();
+  }
+}
+
+/// Makes no call into the library between two SIGUSR2 signals.
+inline void wait_while_suspended() {
+  if (is_suspended) {
+    write_record("suspended");
+    while (is_suspended) {
+      ::usleep(2000);
+    }
+    write_record("resumed");
   }
 }
 
@@ -82,6 +100,19 @@ inline void write_event(const Event& event) {
   }
   if (event.ranges.empty()) {
     write_record(to_string(event.kind), peer_name, event.error ? event.error->message : "");
+  }
+  for (const SettledTags& tags : event.settled_tags) {
+    const std::string stream_id = to_string(tags.stream_id);
+    if (tags.through_tag) {
+      write_record("through_tag", stream_id, *tags.through_tag);
+    }
+    for (const std::uint64_t tag : tags.later_tags) {
+      write_record("later_tag", stream_id, tag);
+    }
+    write_record("settled_stream", stream_id);
+  }
+  if (event.kind == EventKind::outbox_behind) {
+    write_record("settled_tags_end", peer_name);
   }
 }
 

@@ -1,6 +1,7 @@
 // Forwards UDP on loopback, and drops, delays, duplicates and corrupts datagrams.
 // Arguments: SEED LINK_COUNT. Each line of standard input configures one link:
-// LINK_INDEX TARGET_PORT UP_LOSS DOWN_LOSS MAX_DELAY_MS DAMAGE, with probabilities in percent.
+// LINK_INDEX TARGET_PORT UP_LOSS DOWN_LOSS MAX_DELAY_MS DAMAGE REPLY_LOSS, with probabilities in
+// percent.
 #include <arpa/inet.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -21,6 +22,8 @@ struct Link {
   unsigned max_delay_ms = 0;
   /// The probability of a duplicate, and that of a corrupted byte.
   unsigned damage = 0;
+  /// The probability of losing a datagram of an attach reply.
+  unsigned reply_loss = 0;
   /// The socket towards the aggregator, for each gateway port.
   std::map<std::uint16_t, int> upstreams;
 };
@@ -39,6 +42,13 @@ struct Datagram {
 
 sockaddr_in make_address(std::uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+}
+
+/// Whether `bytes` is a `server_data` packet whose `next_index` acknowledges more than the
+/// ClientHello; see docs/handshake.md.
+bool is_attach_reply(std::string_view bytes) {
+  constexpr std::size_t kNextIndexOffset = 37;
+  return bytes.size() > kNextIndexOffset && bytes[0] == '\x83' && bytes[kNextIndexOffset] > 1;
 }
 
 class Relay {
@@ -91,7 +101,7 @@ class Relay {
     for (std::size_t index = 0; input >> index;) {
       Link& link = links_.at(index);
       input >> link.target_port >> link.up_loss >> link.down_loss >> link.max_delay_ms >>
-          link.damage;
+          link.damage >> link.reply_loss;
     }
     return size > 0;
   }
@@ -115,6 +125,9 @@ class Relay {
         link.upstreams[port] = open_socket({&link, port});
       }
       datagram.descriptor = link.upstreams[port];
+    }
+    if (is_attach_reply(datagram.bytes) && random_() % 100 < link.reply_loss) {
+      return true;
     }
     if (random_() % 100 >= (source.gateway_port == 0 ? link.up_loss : link.down_loss)) {
       queue_datagram(link, std::move(datagram));

@@ -8,6 +8,7 @@ A seed fixes the faults and the workload, but not the timing. A failed run keeps
 
 import argparse
 import functools
+import itertools
 import shutil
 import sys
 import tempfile
@@ -17,17 +18,21 @@ from pathlib import Path
 
 from checker import check_journal, count_records
 from cluster import MODES, Cluster
-from faults import FaultSchedule
+from directed_steps import DirectedSchedule
 
 
 def run_seed(seed: int, options: argparse.Namespace) -> Counter[str]:
-    mode = MODES[seed // 2 % len(MODES)]
+    mode = options.mode or MODES[seed // 2 % len(MODES)]
     directory = Path(tempfile.mkdtemp(prefix=f"audit-{seed}-"))
     cluster = Cluster(directory, mode, seed)
-    schedule = FaultSchedule(cluster, options.max_wait, options.backup_age)
+    cluster.bin_directory = options.previous_bin_directory or cluster.bin_directory
+    schedule = DirectedSchedule(cluster, options.max_wait, options.backup_age)
     final_steps = schedule.draw_final_steps(options.episodes)
     if options.final_step:
-        final_steps = [getattr(schedule, options.final_step)] * options.episodes
+        names = itertools.islice(itertools.cycle(options.final_step), options.episodes)
+        final_steps = [getattr(schedule, name) for name in names]
+    if options.previous_bin_directory:
+        final_steps.insert(0, schedule.upgrade_programs)
     schedule.run_episodes(final_steps)
     violations = check_journal(cluster.journal.records)
     counts = count_records(cluster.journal.records)
@@ -47,8 +52,16 @@ def main() -> int:
     parser.add_argument("--seed-count", type=int, default=8)
     parser.add_argument("--episodes", type=int, default=10)
     parser.add_argument("--max-wait", type=float, default=2.0, help="seconds between faults")
-    parser.add_argument("--final-step", help="a method of FaultSchedule that ends every episode")
-    parser.add_argument("--backup-age", type=int, default=1100, help="for restore_old_outbox")
+    parser.add_argument(
+        "--final-step", nargs="+", help="methods of DirectedSchedule that end the episodes in turn"
+    )
+    parser.add_argument("--mode", choices=MODES, help="the receipt store; by default from the seed")
+    parser.add_argument(
+        "--previous-bin-directory",
+        type=lambda text: Path(text).resolve(),
+        help="the audit's programs with an earlier library; an added first episode upgrades them",
+    )
+    parser.add_argument("--backup-age", type=int, default=1300, help="starts that evict a stream")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     run = functools.partial(run_seed, options=options)

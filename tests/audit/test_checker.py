@@ -1,5 +1,6 @@
 """Shows that each rule of the checker can fail, by editing a journal that keeps every promise."""
 
+import itertools
 import re
 import unittest
 from pathlib import Path
@@ -9,7 +10,7 @@ from journal import parse_record
 
 # Each line is "PID KIND FIELDS"; its time is 10 times its index. "NOW" is just before that time.
 JOURNAL = """\
-0 settings transaction 3000 2000
+0 settings postgres_transaction 3000 2000
 1 started aggregator agg receipts
 2 started gateway gw outbox
 0 copied receipts receipts.snapshot
@@ -65,6 +66,105 @@ JOURNAL = """\
 
 END = "0 episode_end"
 FINISHED = "0 finished"
+SETTLED_TAGS = """\
+0 copied empty outbox
+6 started gateway gw outbox
+3 outbox_behind gw
+6 outbox_behind agg
+6 through_tag s 2
+6 later_tag s 3
+6 settled_stream s
+6 settled_tags_end agg
+"""
+# A backup with pending messages is restored after its stream may have been evicted.
+STARTS = "6 started gateway gw outbox\n" + "6 restarted\n" * 1023
+EVICTION = f"""\
+2 submit 9 10 1
+2 accepted 9 s:9 1
+0 copied outbox old.snapshot
+2 ended
+{STARTS}6 ended
+0 copied old.snapshot outbox
+7 started gateway gw outbox
+7 receipts_lost agg s 0 3
+7 outcome 9 s:9 unknown 0
+7 acknowledge 9
+"""
+# A sender is cut off while another of its name starts 1,024 times.
+SECOND_SENDER = f"""\
+8 started gateway gw clone
+8 submit 9 10 1
+8 accepted 9 v:0 0
+{STARTS}8 outcome 9 v:0 unknown 0
+"""
+# Unordered message 11 overtakes ordered 10, and ordered 13 overtakes unordered 12.
+OVERTAKES = """\
+0 expect_overtakes
+8 started gateway other outbox1
+8 submit 10 10 1
+8 submit 11 10 0
+8 submit 12 10 0
+8 submit 13 10 1
+3 handed 11 v:1 other 0 1 NOW
+3 handed 10 v:0 other 0 1 NOW
+3 handed 13 v:3 other 0 1 NOW
+3 handed 12 v:2 other 0 1 NOW
+0 episode_end
+"""
+# A standby repeats a message that the drained primary had settled, after an earlier failover.
+DRAIN = """\
+8 started gateway other outbox1
+9 started aggregator standby receipts
+8 submit 10 10 1
+8 accepted 10 v:0 0
+3 handed 10 v:0 other 0 1 NOW
+3 settle 10 0
+3 drained
+9 handed 10 v:0 other 1 1 NOW
+8 disconnected agg no path answered
+"""
+# An unordered message overtakes a released one that a fenced receiver has dropped.
+FENCED_RELEASE = """\
+8 started gateway other outbox1
+8 submit 10 10 1
+8 submit 11 10 0
+3 handed 10 v:0 other 0 1 NOW
+3 release 10
+3 connected other
+3 handed 11 v:1 other 0 1 NOW
+"""
+# Each keeps every promise when it is inserted before the ledger rows. Its edits have the form of
+# `EDITS`.
+EDITS_BY_EXTENSION = {
+    SETTLED_TAGS: (
+        ("P5 false_settled_tag", "later_tag s 3", "later_tag s 5"),
+        ("P5 false_settled_tag", "later_tag s 3", "later_tag s 6"),
+        ("P5 false_settled_tag", "through_tag s 2\n6 later_tag s 3", "through_tag s 5"),
+        ("P5 missing_settled_tag", "6 later_tag s 3\n", ""),
+        ("P5 missing_settled_tag", "6 through_tag s 2\n", ""),
+        ("P5 missing_settled_tag", "6 through_tag s 2\n6 later_tag s 3\n6 settled_stream s\n", ""),
+    ),
+    EVICTION: (
+        ("P2 early_outcome", "6 restarted\n" * 2, ""),
+        ("P5 false_receipts_lost", "6 restarted\n" * 2, ""),
+        ("P5 false_receipts_lost", "0 copied old.snapshot outbox\n", ""),
+        ("P5 false_receipts_lost", "agg s 0 3", "agg s 0 4"),
+        ("P3 repeat_after_outcome", "7 acknowledge 9", "3 handed 1 s:0 gw 1 1 NOW"),
+    ),
+    SECOND_SENDER: (("P2 early_outcome", "8 outcome", "8 attached\n8 outcome"),),
+    OVERTAKES: (
+        ("P4 unordered_delay", "submit 11 10 0", "submit 11 10 1"),
+        ("P4 unordered_delay", "submit 12 10 0", "submit 12 10 1"),
+    ),
+    DRAIN: (
+        ("P3 repeat_after_drain", "no path answered", "the receiver closed"),
+        ("P3 repeat_after_drain", "3 drained", "3 drained\n9 started aggregator agg receipts"),
+    ),
+    FENCED_RELEASE: (
+        ("P4 release_order", "3 connected other\n", ""),
+        ("P4 release_order", "submit 11 10 0", "submit 11 10 1"),
+    ),
+}
 # The expected rule, the text to replace, and its replacement.
 EDITS = (
     ("unfinished", FINISHED, "0 fault"),
@@ -119,6 +219,7 @@ EDITS = (
     ("P7 memory_budget", "3000 2000", "3000 1999"),
     ("P7 wrong_refusal", "would_block", "closed"),
     ("P8 no_progress", END, "0 stalled"),
+    ("P8 false_disconnect", END, "0 expect_connection 1\n2 disconnected agg"),
     ("P9 plaintext", END, "9 plaintext"),
     ("P9 wrong_sender", "u:0 volatile", "u:0 gw"),
     ("P9 wrong_sender", "4 started gateway", "4 started impostor"),
@@ -133,6 +234,10 @@ def list_broken_rules(journal: str) -> set[str]:
     return {rule for rule, _ in check_journal(map(parse_record, lines))}
 
 
+def extend_journal(extension: str) -> str:
+    return JOURNAL.replace("0 ledger 1", f"{extension}0 ledger 1")
+
+
 class CheckerTest(unittest.TestCase):
     def test_accepts_the_unedited_journal(self) -> None:
         self.assertEqual(list_broken_rules(JOURNAL), set())
@@ -142,7 +247,18 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(rule=rule, new_text=new_text):
                 self.assertIn(rule, list_broken_rules(JOURNAL.replace(old_text, new_text)))
 
+    def test_accepts_each_extension_and_reports_its_edits(self) -> None:
+        for extension, edits in EDITS_BY_EXTENSION.items():
+            with self.subTest(extension=extension[:80]):
+                self.assertEqual(list_broken_rules(extend_journal(extension)), set())
+            for rule, old_text, new_text in edits:
+                with self.subTest(rule=rule, old_text=old_text, new_text=new_text):
+                    edited = extension.replace(old_text, new_text, 1)
+                    self.assertIn(rule, list_broken_rules(extend_journal(edited)))
+
     def test_every_rule_has_an_edit(self) -> None:
-        source = Path(__file__).with_name("checker.py").read_text()
+        modules = ("checker.py", "disk_rules.py", "order_rules.py")
+        source = "".join(Path(__file__).with_name(name).read_text() for name in modules)
+        edits = itertools.chain(EDITS, *EDITS_BY_EXTENSION.values())
         rules = set(re.findall(r'"(P\d \w+)"', source))
-        self.assertEqual(rules | {"unfinished", "crash"}, {edit[0] for edit in EDITS})
+        self.assertEqual(rules | {"unfinished", "crash"}, {edit[0] for edit in edits})

@@ -6,14 +6,14 @@ from pathlib import Path
 
 from checker import check_journal, count_records
 from cluster import Cluster
-from faults import FaultSchedule
+from directed_steps import DirectedSchedule
 
 
 class FaultTest(unittest.TestCase):
     def check_steps(self, mode: str, step_names: list[str], *expected_records: str) -> None:
         """Runs an episode for each of `step_names`, which must lead to `expected_records`."""
         cluster = Cluster(Path(self.enterContext(tempfile.TemporaryDirectory())), mode, seed=1)
-        schedule = FaultSchedule(cluster, max_wait=0.2)
+        schedule = DirectedSchedule(cluster, max_wait=0.2)
         schedule.run_episodes([getattr(schedule, name) for name in step_names])
         self.assertEqual(check_journal(cluster.journal.records), [])
         counts = count_records(cluster.journal.records)
@@ -29,4 +29,9 @@ class FaultTest(unittest.TestCase):
         self.check_steps("directory", ["isolate_gateway", "restore_disk", "clone_outbox"], "copied")
 
     def test_database_rolled_back_under_running_receivers(self) -> None:
-        self.check_steps("transaction", ["roll_back_running_database"], "receipts_lost", "ledger")
+        self.check_steps(
+            "postgres_transaction", ["roll_back_running_database"], "receipts_lost", "ledger"
+        )
+
+    def test_receipts_in_a_sqlite_transaction(self) -> None:
+        self.check_steps("sqlite_transaction", ["lose_packets"], "ledger")

@@ -1,0 +1,131 @@
+"""The rules of P5 for old, empty and cloned disks."""
+
+import copy
+
+from history import Disk, History, Process
+from journal import Record
+
+# A reply has at most this many `later_tags` per stream.
+MAX_LATER_TAG_COUNT = 1024
+
+
+class DiskRules(History):
+    def __init__(self) -> None:
+        super().__init__()
+        self.rollback_count = 0
+        # Tags whose receipts a rollback may have erased, those reported as lost, and names whose
+        # outbox was replaced or is not their only one.
+        self.erased_tags: set[int] = set()
+        self.lost_tags: set[int] = set()
+        self.copied_names: set[str] = set()
+        # Reports that are due by the end of the episode: (role, tag) and (role, sender name).
+        self.due_lost_reports: set[tuple[str, int]] = set()
+        self.due_behind_reports: set[tuple[str, str]] = set()
+
+    def handle_copied(self, record: Record) -> None:
+        source, destination = record.fields
+        old, new = self.disks[destination], copy.deepcopy(self.disks[source])
+        confirmed_tags = {tag for tag, each in self.messages.items() if each.confirmation_time}
+        if destination == "receipts":
+            self.roll_back_receipts(new, confirmed_tags)
+            return
+        if source == "receipts":
+            new.confirmed_tags = confirmed_tags - self.erased_tags
+        elif destination != "clone" and not destination.endswith(".snapshot"):
+            name = next(each.name for each in self.gateways if each.disk_name == destination)
+            self.copied_names.add(name)
+            if old.confirmed_tags - new.known_tags - self.erased_tags:
+                self.due_behind_reports |= {("gateway", name), ("aggregator", name)}
+        self.disks[destination] = new
+
+    def roll_back_receipts(self, snapshot: Disk, confirmed_tags: set[int]) -> None:
+        store = self.disks["receipts"]
+        self.rollback_count += 1
+        # A verdict that was journaled before the snapshot may have been stored after it.
+        self.erased_tags |= store.settled_tags - snapshot.confirmed_tags
+        running = [process for process in self.processes.values() if not process.has_ended]
+        for gateway in (process for process in running if process.role == "gateway"):
+            for tag in gateway.disk.confirmed_tags - snapshot.settled_tags:
+                self.due_lost_reports |= {("gateway", tag), ("aggregator", tag)}
+        # A receiver that keeps running may store an unconfirmed verdict after the rollback.
+        is_live = any(process.role == "aggregator" for process in running)
+        unstored_tags = store.settled_tags - confirmed_tags if is_live else set()
+        store.settled_tags = snapshot.settled_tags | unstored_tags
+
+    def handle_receipts_lost(self, record: Record) -> None:
+        process, tags = self.processes[record.pid], self.list_tags(record)
+        is_erased = self.rollback_count and self.erased_tags.issuperset(tags)
+        # An outbox lists a stream that old only if it is a backup or a copy.
+        name = process.name if process.role == "gateway" else record.fields[0]
+        is_evicted = tags and name in self.copied_names and self.may_be_evicted(tags[-1])
+        is_evicted = is_evicted and all(self.messages[tag].has_final_outcome() for tag in tags)
+        self.require(is_erased or is_evicted, "P5 false_receipts_lost", record)
+        self.lost_tags.update(tags)
+        self.due_lost_reports -= {(process.role, tag) for tag in tags}
+        if process.role == "gateway":
+            process.disk.confirmed_tags.difference_update(tags)
+        else:
+            # The acknowledgement of the report stores `forgotten` receipts for them.
+            process.disk.settled_tags.update(tags)
+
+    def handle_outbox_behind(self, record: Record) -> None:
+        process = self.processes[record.pid]
+        name = process.name if process.role == "gateway" else record.fields[0]
+        is_in_memory = process.role == "gateway" and process.disk_name == "memory"
+        self.require(is_in_memory or name in self.copied_names, "P5 false_outbox_behind", record)
+        self.due_behind_reports.discard((process.role, name))
+
+    def handle_through_tag(self, record: Record) -> None:
+        self.processes[record.pid].through_tags[record.fields[0]] = int(record.fields[1])
+
+    def handle_later_tag(self, record: Record) -> None:
+        self.processes[record.pid].later_tags[record.fields[0]].append(int(record.fields[1]))
+
+    def handle_settled_stream(self, record: Record) -> None:
+        """An application resubmits what `settled_tags` does not cover. A covered message that is
+        unsettled would be lost, and an uncovered one that is confirmed would take effect twice."""
+        process, stream_id = self.processes[record.pid], record.fields[0]
+        through_tag = process.through_tags.setdefault(stream_id, -1)
+        later_tags = process.later_tags.pop(stream_id, [])
+        submitter = self.submitters_by_stream.get(stream_id)
+        reported_tags = [through_tag] * (through_tag >= 0) + later_tags
+        is_true = reported_tags == sorted(set(reported_tags)) and all(
+            tag in self.messages and self.messages[tag].submitter is submitter
+            for tag in reported_tags
+        )
+        self.require(is_true, "P5 false_settled_tag", record)
+        later_tag_set = set(later_tags)
+        for tag in submitter.queue if submitter else []:
+            message = self.messages[tag]
+            if message.submitter is not submitter:
+                continue
+            if tag <= through_tag or tag in later_tag_set:
+                is_settled = message.verdicts or self.may_be_evicted(tag)
+                self.require(is_settled, "P5 false_settled_tag", (tag, record))
+            elif len(later_tags) < MAX_LATER_TAG_COUNT or tag < later_tags[-1]:
+                is_missing = self.is_confirmed_before(process, tag)
+                self.require(not is_missing, "P5 missing_settled_tag", (tag, record))
+
+    def handle_settled_tags_end(self, record: Record) -> None:
+        """The list must reach the last start of the name that has a confirmed message."""
+        process = self.processes[record.pid]
+        submitters = [self.submitters_by_stream.get(each) for each in process.through_tags]
+        process.through_tags.clear()
+        for gateway in reversed(self.gateways):
+            if gateway in submitters:
+                break
+            if gateway.name == process.name:
+                tags = (tag for tag in gateway.queue if self.messages[tag].submitter is gateway)
+                is_missing = any(self.is_confirmed_before(process, tag) for tag in tags)
+                self.require(not is_missing, "P5 missing_settled_tag", record)
+
+    def is_confirmed_before(self, process: Process, tag: int) -> bool:
+        """Whether the store had the receipt of `tag` at every attach that `process` has seen."""
+        confirmation_time = self.messages[tag].confirmation_time or process.start_time
+        return confirmation_time < process.start_time and tag not in self.erased_tags
+
+    def check_due_reports(self) -> None:
+        lost_reports = sorted(self.due_lost_reports)
+        self.require(not lost_reports, "P5 unreported_receipt_loss", lost_reports[:5])
+        self.require(not self.due_behind_reports, "P5 unreported_outbox", self.due_behind_reports)
+        self.due_lost_reports, self.due_behind_reports = set(), set()
