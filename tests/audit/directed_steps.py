@@ -121,13 +121,19 @@ class DirectedSchedule(FaultSchedule):
         self.remove_faults()
         cluster.wait_for_progress(cluster.gateways)
         self.replace_disk(gateway.disk, "both.snapshot")
+        self.lose_first_reply()
+
+    def lose_first_reply(self) -> None:
+        """Starts the gateway. Its attach is repeated after a timeout or a restart of either end."""
+        cluster, gateway = self.cluster, self.gateway
         self.set_conditions(Conditions(reply_loss_percent=100), gateway)
         index = len(cluster.journal.records)
         cluster.start_node(gateway)
         cluster.journal.wait_for_record(
             index, lambda record: record[2:] == ("connected", [gateway.name]), "the first attach"
         )
-        variant = self.random.randrange(3)
+        # Receipts in memory would end with their aggregator, and leave nothing to report.
+        variant = self.random.randrange(2 if cluster.mode == "memory" else 3)
         if variant == 0:
             self.wait_for_kind(gateway, lambda: None, "connect_failed")
         elif variant == 1:
@@ -187,6 +193,12 @@ class DirectedSchedule(FaultSchedule):
         self.start_without_network()
         self.start_without_network()
 
+    def restore_old_outbox_and_lose_reply(self) -> None:
+        """The backup has more streams than `settled_tags` lists."""
+        self.restart_node(self.gateway, 20)
+        self.restore_old_outbox()
+        self.lose_first_reply()
+
     def wipe_old_outbox_offline(self) -> None:
         self.evict_streams()
         self.replace_disk(self.gateway.disk, None)
@@ -229,7 +241,8 @@ class DirectedSchedule(FaultSchedule):
     def run_eviction_step(self) -> None:
         steps = [self.restore_old_outbox, self.restore_old_outbox_offline]
         steps += [self.wipe_old_outbox_offline, self.run_beside_restarting_sender]
-        self.run_step(self.random.choice([*steps, self.evict_unattached_original]))
+        steps += [self.restore_old_outbox_and_lose_reply, self.evict_unattached_original]
+        self.run_step(self.random.choice(steps))
 
     def upgrade_programs(self) -> None:
         """Lets the previous programs evict streams and store messages, replaces them all, and then
