@@ -47,12 +47,22 @@ class Checker(DiskRules, OrderRules):
                     self.copied_names.add(name)
             self.gateways.append(process)
             self.start_counts[name] += 1
-            process.renewal_index = self.start_counts[name]
+            process.attach_index = self.start_counts[name]
 
     def handle_restarted(self, record: Record) -> None:
         gateway = self.processes[record.pid]
         gateway.has_ended = True
         self.handle_started(record._replace(fields=[gateway.role, gateway.name, gateway.disk_name]))
+
+    def handle_connected(self, record: Record) -> None:
+        process = self.processes[record.pid]
+        if process.role == "aggregator":
+            self.record_attach(process, record.fields[0])
+            return
+        process.attach_index = self.start_counts[process.name]
+        # These may end as `unknown`, with no verdict that precedes the outcome.
+        for tag in filter(self.may_be_evicted, process.pending_tags):
+            self.release_charge(self.messages[tag])
 
     def handle_attached(self, record: Record) -> None:
         """The schedule has kept this gateway's links and its aggregator working until now."""
@@ -97,7 +107,10 @@ class Checker(DiskRules, OrderRules):
     def handle_submit(self, record: Record) -> None:
         tag, size, is_ordered = map(int, record.fields)
         gateway = self.processes[record.pid]
-        self.messages[tag] = Message(gateway, size, bool(is_ordered))
+        self.messages[tag] = Message(gateway, size, bool(is_ordered), gateway.attach_index)
+        if not gateway.has_submitted:
+            gateway.has_submitted = True
+            gateway.disk.first_tags.append(tag)
         gateway.disk.known_tags.add(tag)
 
     def handle_refused(self, record: Record) -> None:
@@ -126,15 +139,21 @@ class Checker(DiskRules, OrderRules):
         self.mark_stored(gateway, tag)
 
     def handle_accepted(self, record: Record) -> None:
-        tag, _ = self.identify_message(record)
+        tag, message = self.identify_message(record)
         self.add_pending_tag(record)
         gateway = self.processes[record.pid]
         if record.fields[2] == "1" and gateway.disk_name != "memory":
             self.mark_stored(gateway, tag)
         # With an outcome on its way to the application, a message no longer counts in full.
-        if not self.messages[tag].verdicts:
-            gateway.held_bytes += max(self.messages[tag].size, MIN_CHARGE)
+        if not message.verdicts:
+            message.is_charged = True
+            gateway.held_bytes += max(message.size, MIN_CHARGE)
         self.require(gateway.held_bytes <= self.send_buffer, "P7 send_buffer", record)
+
+    def release_charge(self, message: Message) -> None:
+        if message.is_charged:
+            message.is_charged = False
+            message.submitter.held_bytes -= max(message.size, MIN_CHARGE)
 
     def mark_stored(self, gateway: Process, tag: int) -> None:
         self.messages[tag].is_stored = True
@@ -263,8 +282,7 @@ class Checker(DiskRules, OrderRules):
     def handle_settle(self, record: Record) -> None:
         aggregator, tag = self.end_hold(record)
         message = self.messages[tag]
-        if not message.verdicts and tag in message.submitter.pending_tags:
-            message.submitter.held_bytes -= max(message.size, MIN_CHARGE)
+        self.release_charge(message)
         message.verdicts.add(int(record.fields[1]))
         if record.fields[1] != "0":
             message.submitter.rejected_tags.add(tag)

@@ -7,6 +7,8 @@ from journal import Record
 
 # A reply has at most this many `later_tags` per stream.
 MAX_LATER_TAG_COUNT = 1024
+# `receipts_lost` covers the current start of an outbox and this many earlier ones.
+FINISHED_STREAM_COUNT = 8
 
 
 class DiskRules(History):
@@ -45,8 +47,10 @@ class DiskRules(History):
         self.erased_tags |= store.settled_tags - snapshot.confirmed_tags
         running = [process for process in self.processes.values() if not process.has_ended]
         for gateway in (process for process in running if process.role == "gateway"):
+            first_tag = min(gateway.disk.first_tags[-FINISHED_STREAM_COUNT - 1 :], default=0)
             for tag in gateway.disk.confirmed_tags - snapshot.settled_tags:
-                self.due_lost_reports |= {("gateway", tag), ("aggregator", tag)}
+                if tag >= first_tag:
+                    self.due_lost_reports |= {("gateway", tag), ("aggregator", tag)}
         # A receiver that keeps running may store an unconfirmed verdict after the rollback.
         is_live = any(process.role == "aggregator" for process in running)
         unstored_tags = store.settled_tags - confirmed_tags if is_live else set()

@@ -14,6 +14,8 @@ class Message:
     submitter: "Process"
     size: int
     is_ordered: bool
+    # The count of its name's starts at its submitter's last `connected` before it, or start.
+    attach_index: int
     identity: str | None = None
     # The codes that an application settled it with; 0 is `consume`.
     verdicts: set[int] = field(default_factory=set)
@@ -24,6 +26,8 @@ class Message:
     has_unflagged_handover: bool = False
     is_stored: bool = False
     is_refused: bool = False
+    # Whether its payload is known to count against `send_buffer`.
+    is_charged: bool = False
     # Whether it ended as `unknown` because its receipt may have been evicted.
     is_evicted: bool = False
     # Whether it was pending when a session ended otherwise than by the receiver's `close`.
@@ -45,6 +49,8 @@ class Disk:
     known_tags: set[int] = field(default_factory=set)
     stored_tags: set[int] = field(default_factory=set)
     confirmed_tags: set[int] = field(default_factory=set)
+    # Outbox: the first tag of each start.
+    first_tags: list[int] = field(default_factory=list)
     # Receipt store: the tags that it may have a receipt for. A snapshot has `confirmed_tags` too.
     settled_tags: set[int] = field(default_factory=set)
 
@@ -56,10 +62,13 @@ class Process:
     disk_name: str
     disk: Disk
     start_time: int
-    # Gateway: the count of its name's starts when its stream was created or last known attached.
+    # Gateway: the count of its name's starts at its last `connected` or start, and when the schedule
+    # last knew it to be attached.
+    attach_index: int = 0
     renewal_index: int = 0
     is_closing: bool = False
     has_ended: bool = False
+    has_submitted: bool = False
     # Gateway: whether another one with its name has run at the same time.
     has_competitor: bool = False
     # Gateway: its tags in send order, those without an outcome, and those with one.
@@ -111,5 +120,6 @@ class History:
 
     def may_be_evicted(self, tag: int) -> bool:
         """Whether enough starts have followed the creation or last known attach of its stream."""
-        submitter = self.messages[tag].submitter
-        return self.start_counts[submitter.name] - submitter.renewal_index >= KEPT_STREAM_COUNT
+        message = self.messages[tag]
+        use_index = max(message.attach_index, message.submitter.renewal_index)
+        return self.start_counts[message.submitter.name] - use_index >= KEPT_STREAM_COUNT

@@ -31,12 +31,9 @@ class OrderRules(History):
         self.require(not self.due_overtakes, "P4 unordered_delay", self.due_overtakes)
         self.due_overtakes = set()
 
-    def handle_connected(self, record: Record) -> None:
-        process = self.processes[record.pid]
-        process.reattached_tags |= {
-            tag
-            for tag in process.released_tags
-            if self.messages[tag].submitter.name == record.fields[0]
+    def record_attach(self, aggregator: Process, name: str) -> None:
+        aggregator.reattached_tags |= {
+            tag for tag in aggregator.released_tags if self.messages[tag].submitter.name == name
         }
 
     def check_release_order(self, aggregator: Process, tag: int) -> None:

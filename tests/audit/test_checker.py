@@ -97,6 +97,12 @@ SECOND_SENDER = f"""\
 8 accepted 9 v:0 0
 {STARTS}8 outcome 9 v:0 unknown 0
 """
+# The store loses receipts from 9 starts ago, which the outbox no longer lists.
+OLD_LOSS = (
+    "6 started gateway gw outbox\n"
+    + "".join(f"6 restarted\n6 submit {tag} 10 1\n" for tag in range(10, 19))
+    + "0 copied empty receipts\n0 episode_end\n"
+)
 # Unordered message 11 overtakes ordered 10, and ordered 13 overtakes unordered 12.
 OVERTAKES = """\
 0 expect_overtakes
@@ -151,7 +157,15 @@ EDITS_BY_EXTENSION = {
         ("P5 false_receipts_lost", "agg s 0 3", "agg s 0 4"),
         ("P3 repeat_after_outcome", "7 acknowledge 9", "3 handed 1 s:0 gw 1 1 NOW"),
     ),
-    SECOND_SENDER: (("P2 early_outcome", "8 outcome", "8 attached\n8 outcome"),),
+    SECOND_SENDER: (
+        ("P2 early_outcome", "8 outcome", "8 attached\n8 outcome"),
+        (
+            "P2 early_outcome",
+            "8 outcome 9 v:0",
+            "8 connected agg\n8 submit 10 10 1\n8 outcome 10 v:1",
+        ),
+    ),
+    OLD_LOSS: (("P5 unreported_receipt_loss", "6 submit 10 10 1\n", ""),),
     OVERTAKES: (
         ("P4 unordered_delay", "submit 11 10 0", "submit 11 10 1"),
         ("P4 unordered_delay", "submit 12 10 0", "submit 12 10 1"),
