@@ -170,9 +170,15 @@ class Cluster:
         pid = node.get_pid()
         self.journal.write_record(pid, "started", node.role, node.name, node.disk)
         self._write_input(node, "")
-        return self.journal.wait_for_record(
-            index, lambda record: record[1:3] == (pid, "opened"), f"the start of {node.name}"
-        ).fields
+        while True:
+            record = self.journal.wait_for_record(
+                index,
+                lambda record: record.pid == pid and record.kind in ("opened", "restarted"),
+                f"the start of {node.name}",
+            )
+            if record.kind == "opened":
+                return record.fields
+            index = self.journal.records.index(record, index) + 1
 
     def _write_input(self, node: Node, *fields: object) -> None:
         assert node.process and node.process.stdin

@@ -62,8 +62,8 @@ class Process:
     disk_name: str
     disk: Disk
     start_time: int
-    # Gateway: the count of its name's starts at its last `connected` or start, and when the schedule
-    # last knew it to be attached.
+    # Gateway: the count of its name's starts at its last `connected` or start, and when the
+    # schedule last knew it to be attached.
     attach_index: int = 0
     renewal_index: int = 0
     is_closing: bool = False
