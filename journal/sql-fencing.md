@@ -45,6 +45,42 @@ to back leaves only short gaps. The store polls every 50 µs. The same loop cove
 **Durability is enforced, not assumed.** The test server runs with `synchronous_commit = off` and a
 10 s WAL writer delay, and is crashed right after a commit.
 
+## A claim from an old snapshot
+
+The claim has two guards: `NOT EXISTS` for a receipt that its snapshot shows, and the primary key for
+one that it does not. I had reasoned only about `READ COMMITTED`, where a snapshot is as old as its
+statement. Under `REPEATABLE READ` or `SERIALIZABLE` it is as old as the transaction, and this
+sequence passed both guards:
+
+1. The application holds a message again after a `COMMIT` in doubt, and begins a transaction.
+2. The first commit lands. The sender attaches again, and the receiver finds the receipt.
+3. Other threads settle 128 more messages, and a compaction replaces the receipt's key by a range.
+4. The claim sees neither the receipt nor the range, has no conflict, and is granted.
+
+`CommitInDoubtIsNotRepeatedUnderSnapshotIsolation` reproduced it with a real receiver.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse those isolation levels | They are the ones that accounting code chooses. |
+| Let a compaction update the sender's row, so that `FOR SHARE` fails | Compactions would wait for the application, and abort its transactions every 128 messages. |
+| Compact only below the first message that is queued or with the application | Chosen. Only such a message can be claimed under the current epoch. It is one more term in a minimum, and holds for any store. |
+
+The claim now fails with a serialization error, and the message is settled from the store.
+
+## Opening
+
+`CREATE TABLE IF NOT EXISTS` checks the `CREATE` privilege before it looks for the table, so a role with
+only row privileges could not open an existing store. In SQLite it took the write lock, so a standby
+could not start beside a paused primary. The store now reads first, and creates only after a failure,
+on a new connection. That would have let it open on a read-only replica, whose epochs are stale, hence
+`target_session_attrs=read-write`.
+
+## A SQLite primary paused inside its transaction
+
+The standby reported `connect_failed`, "database is locked", 5.5 s after the pause, and the gateway got
+the same text. After a further 1 or 25 s the primary was continued or killed; outcomes resumed 0.08 to
+0.36 s later in those four runs, with each batch once. `tests/ledger` keeps the case.
+
 ## Checked against the manuals
 
 PostgreSQL 15 and SQLite 3.40 confirm: `ON CONFLICT DO UPDATE` locks rows that its condition
