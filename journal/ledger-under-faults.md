@@ -68,8 +68,8 @@ senders, and the table's total row count showed that there was no other sender.
 | 4 | ebb9fb1 | 3,000/s | overload | 12 (4) | 10 (4) | 7 | 2 | 822 | 480,000 | 0 |
 | control | c9b2733 | 1,200/s | `fsync = off`, with a checkpoint and `sync` 4 s before the power loss | 1 (1) | 0 | 0 | 0 | | 6,724 | 84 or 85 `delivered` missing for each of 60 gateways |
 
-These are all the fault runs of the series. None stalled, and only the control reported
-`receipts_lost` (60 times at each end) or `outbox_behind` (never). A sync on these disks takes under a
+These are all the fault runs of the series. None stalled. In runs 1 to 4, no gateway reported
+`receipts_lost` or `outbox_behind`; in the control, the aggregators reported `receipts_lost` 60 times. A sync on these disks takes under a
 millisecond, so few power losses fall inside one; run 3 slows the disks for that reason.
 
 Random faults rarely break a connection during `COMMIT`. On one machine, a relay cut 40% of the
