@@ -16,23 +16,23 @@ StreamRecord& find_or_create_stream(SenderRecord& sender, const StreamId& id) {
 
 /// Returns the sequences that `stored` has of each stream.
 std::map<StreamId, IntervalSet> load_receipts(SenderRecord& sender, const SenderReceipts& stored) {
+  for (const Receipt& receipt : stored.receipts) {
+    merge_horizon(sender.horizon, receipt);
+  }
   for (auto& [id, stream] : sender.streams) {
     stream.loaded_count = 0;
+    if (stream.has_messages()) {
+      stream.check_index(stream.index);
+    }
   }
   std::map<StreamId, IntervalSet> sequences;
   for (const Receipt& receipt : stored.receipts) {
-    if (is_reserved(receipt.stream_id)) {
-      merge_horizon(sender.horizon, receipt);
-    } else {
+    if (!is_reserved(receipt.stream_id)) {
       find_or_create_stream(sender, receipt.stream_id).load_receipt(receipt);
       sequences[receipt.stream_id].insert(receipt.sequences);
     }
   }
   return sequences;
-}
-
-bool has_messages(const StreamRecord& stream) {
-  return !stream.decided.empty() || !stream.handed.empty();
 }
 
 /// Gives an index to each stream of an attach that has no messages yet. It is that of a later
@@ -41,7 +41,7 @@ void number_streams(const SenderRecord& sender, std::span<const SessionStream> s
   std::optional<std::uint64_t> later_index;
   std::size_t new_count = 0;
   for (const SessionStream& stream : std::views::reverse(streams)) {
-    if (has_messages(*stream.record)) {
+    if (stream.record->has_messages()) {
       later_index = stream.record->index;
     } else {
       stream.record->index = later_index.value_or(0);
@@ -75,7 +75,7 @@ bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) 
         stream.handed.find_first({listed.sequences.end, kMaxCounter})) {
       return true;
     }
-    if (stream.receipts.find_first_verdict() || !stream.handed.empty()) {
+    if (stream.has_handover()) {
       newest = std::max(newest, std::optional(std::pair(stream.index, listed.sequences.begin)));
     }
   }
@@ -95,12 +95,13 @@ bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) 
 std::vector<SettledTags> list_settled_tags(const SenderRecord& sender) {
   std::vector<const StreamRecord*> streams;
   for (const auto& [id, stream] : sender.streams) {
-    if (has_messages(stream)) {
+    if (stream.has_messages()) {
       streams.push_back(&stream);
     }
   }
+  // A stream that an attach has only written back has no tags, and must not displace one that has.
   std::ranges::stable_sort(streams, {}, [](const StreamRecord* stream) {
-    return std::pair(stream->index, stream->decided.find_absent(0));
+    return std::tuple(stream->has_handover(), stream->index, stream->decided.find_absent(0));
   });
   std::vector<SettledTags> tags;
   for (const StreamRecord* stream :
@@ -110,14 +111,30 @@ std::vector<SettledTags> list_settled_tags(const SenderRecord& sender) {
   return tags;
 }
 
+/// An outbox lists only its latest streams. A loss that reaches the start of the `first` may reach
+/// back to the store's last receipt before it; that range gets an id of zeros.
+void add_unlisted_range(const StreamRange& first, const std::map<StreamId, IntervalSet>& stored,
+                        std::vector<StreamRange>& ranges) {
+  const std::uint64_t end = first.sequences.begin;
+  if (ranges.empty() || ranges.front().sequences.begin != end) {
+    return;
+  }
+  std::uint64_t begin = 0;
+  for (const auto& [id, sequences] : stored) {
+    if (id != first.stream_id && !sequences.empty() && sequences.back().end <= end) {
+      begin = std::max(begin, sequences.back().end);
+    }
+  }
+  if (begin < end) {
+    ranges.insert(ranges.begin(), {StreamId(), {begin, end}});
+  }
+}
+
 }  // namespace
 
 PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& request,
-                                     const SenderReceipts& stored, bool is_new_owner) {
+                                     const SenderReceipts& stored) {
   std::map<StreamId, IntervalSet> stored_sequences = load_receipts(sender, stored);
-  if (is_new_owner) {
-    drop_streams_evicted_elsewhere(sender);
-  }
   PositionComparison comparison;
   if (request.is_first_attach && is_outbox_behind(sender, request)) {
     comparison.settled_tags = list_settled_tags(sender);
@@ -139,7 +156,12 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
       stream.unreported.insert(range);
       comparison.lost_ranges.push_back({stream.id, range});
     }
+    for (const Interval& range : stream.unreported) {
+      comparison.unreported_ranges.push_back({stream.id, range});
+    }
   }
+  add_unlisted_range(request.streams.front(), stored_sequences, comparison.lost_ranges);
+  add_unlisted_range(request.streams.front(), stored_sequences, comparison.unreported_ranges);
   return comparison;
 }
 

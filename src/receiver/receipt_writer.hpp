@@ -23,6 +23,12 @@ class ReceiptWriter {
     next_.contents.compactions.push_back(std::move(compaction));
   }
 
+  /// Counts the compactions of `sender_name` that wait behind the batch that is out.
+  std::size_t count_compactions(const std::string& sender_name) const {
+    return static_cast<std::size_t>(std::ranges::count(next_.contents.compactions, sender_name,
+                                                       &ReceiptCompaction::sender_name));
+  }
+
   const ReceiptBatch* take_batch(Instant now);
   /// Returns the memory charges of the batch that was out.
   std::uint64_t finish_batch();

@@ -12,8 +12,16 @@ namespace {
 constexpr std::size_t kMaxSessionsPerSender = 64;
 constexpr std::size_t kMaxStreamsPerSender = 4 * kMaxAttachStreams;
 constexpr std::size_t kMaxSupersededInstances = 8;
+constexpr std::size_t kMaxQueuedCompactionsPerSender = 4 * kMaxAttachStreams;
 
-Status limit_entries(const SenderRecord& sender, const AttachRequest& request) {
+Status limit_entries(const SenderRecord& sender, const AttachRequest& request,
+                     const ReceiptWriter& writer) {
+  // Renewals and evictions count against no memory budget, so a failing store must stop them here.
+  if (writer.count_compactions(sender.identity->name) > kMaxQueuedCompactionsPerSender) {
+    return Error{ErrorCode::limit_exceeded,
+                 fmt::format("more than {} changes for this sender name wait for the receipt store",
+                             kMaxQueuedCompactionsPerSender)};
+  }
   // Only streams that are in use can keep a name above its limit: the others are evicted.
   std::size_t entry_count = 0;
   for (const auto& [id, stream] : sender.streams) {
@@ -71,7 +79,7 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
   }
   SenderRecord& sender = find_or_create_sender(handshake.peer.name);
   sender.active_time = now;
-  if (Status status = limit_entries(sender, *request); !status) {
+  if (Status status = limit_entries(sender, *request, context_->receipt_writer); !status) {
     return status.error();
   }
   if (Status status = supersede_sessions(now, sender, *request); !status) {
@@ -89,8 +97,7 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
     return account.error();
   }
 
-  const bool is_new_owner = sender.identity->epoch.exchange(receipts.epoch) != receipts.epoch;
-  if (is_new_owner) {
+  if (sender.identity->epoch.exchange(receipts.epoch) != receipts.epoch) {
     take_ownership(now, sender, receipts);
   }
   sender.identity->lease_expiry =
@@ -103,7 +110,7 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
   } else {
     ++sender.reconnect_count;
   }
-  const PositionComparison comparison = compare_positions(sender, *request, receipts, is_new_owner);
+  const PositionComparison comparison = compare_positions(sender, *request, receipts);
   forget_evicted_messages(sender, *request, context_->receipt_writer);
   AttachReply reply{.session_id = id,
                     .store_id = store_id_,
@@ -118,8 +125,8 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
       SessionSetup{id, *account, std::move(handshake.peer), comparison.streams}, *request);
   reply.is_open = session->tell_first_window(now);
   sessions_.emplace(id.number, std::move(session));
-  renew_streams(sender, context_->kept_stream_count, context_->receipt_writer);
   evict_old_streams(sender, context_->kept_stream_count, context_->receipt_writer);
+  renew_streams(sender, context_->kept_stream_count, context_->receipt_writer);
   return reply;
 }
 
@@ -230,13 +237,8 @@ void ReceiverShard::report_comparison(SenderRecord& sender, const AttachRequest&
       restore_lost_ranges(sender, context_->receipt_writer, is_store_durable_);
     }
   }
-  for (const SessionStream& stream : comparison.streams) {
-    for (const Interval& range : stream.record->unreported) {
-      if (reply.lost_ranges.size() < kMaxLostRanges) {
-        reply.lost_ranges.push_back({stream.record->id, range});
-      }
-    }
-  }
+  reply.lost_ranges = comparison.unreported_ranges;
+  reply.lost_ranges.resize(std::min(reply.lost_ranges.size(), kMaxLostRanges));
   reply.settled_tags = comparison.settled_tags;
   if (!reply.settled_tags.empty() && request.has_durable_outbox) {
     context_->events.push_back(

@@ -2,12 +2,20 @@
 
 namespace pullwire {
 
+void StreamRecord::check_index(std::uint64_t known_index) {
+  if (!renewal && known_index < sender->horizon.end_index) {
+    renewal = {known_index, kMaxCounter};
+  }
+}
+
 void StreamRecord::load_receipt(const Receipt& receipt) {
   ++loaded_count;
   if (receipt.sequences.end == 0) {
-    renewal_index = std::max(renewal_index.value_or(0), receipt.stream_index);
+    renewal = std::max(renewal.value_or(Renewal()),
+                       {receipt.stream_index, receipt.tag.value_or(kMaxCounter)});
     return;
   }
+  check_index(receipt.stream_index);
   // Two receivers that share a store may have numbered the stream differently.
   index = std::max(index, receipt.stream_index);
   receipts.add_receipt(receipt);
@@ -21,8 +29,9 @@ Receipt StreamRecord::make_receipt(SequenceRange sequences, Verdict verdict) con
 ReceiptCompaction StreamRecord::make_compaction(std::uint64_t below) {
   const std::string& name = sender->identity->name;
   ReceiptCompaction compaction{name, id, below, receipts.summarize(make_receipt(), below)};
-  if (renewal_index) {
-    compaction.summary.push_back({name, id, *renewal_index, {0, 0}, Verdict::forgotten});
+  if (renewal) {
+    compaction.summary.push_back(
+        {name, id, renewal->index, {0, 0}, Verdict::forgotten, renewal->trusted_sequence});
   }
   return compaction;
 }

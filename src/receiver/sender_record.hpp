@@ -14,16 +14,23 @@ namespace pullwire {
 class ReceiverSession;
 struct SenderRecord;
 
+/// Says that a stream was still attached when its name had reached `index`. The store has it as a
+/// receipt with an empty range. It is void once the eviction horizon has passed `index`.
+struct Renewal {
+  std::uint64_t index = 0;
+  /// See StreamRecord.
+  std::uint64_t trusted_sequence = 0;
+  auto operator<=>(const Renewal&) const = default;
+};
+
 struct StreamRecord {
   SenderRecord* sender = nullptr;
   StreamId id;
   /// Orders the streams of the name by their first attach.
   std::uint64_t index = 0;
-  /// The index that the stream took when it was last renewed. The store has it as a receipt with
-  /// an empty range.
-  std::optional<std::uint64_t> renewal_index;
-  /// Whether it may have been evicted with verdicts beyond the range that its sender has listed.
-  bool may_lack_receipts = false;
+  std::optional<Renewal> renewal;
+  /// No receipt at or above this sequence has been evicted. Set by each attach.
+  std::uint64_t trusted_sequence = 0;
   /// What the store has.
   StreamReceipts receipts;
   /// The sequences that have a verdict, stored or not.
@@ -59,7 +66,12 @@ struct StreamRecord {
   std::size_t count_entries() const {
     return std::max(receipts.count_entries(), decided.size()) + unstored_count;
   }
-  std::uint64_t get_use_index() const { return std::max(index, renewal_index.value_or(0)); }
+  std::uint64_t get_use_index() const { return std::max(index, renewal ? renewal->index : 0); }
+  bool has_messages() const { return !decided.empty() || !handed.empty(); }
+  bool has_handover() const { return !handed.empty() || receipts.find_first_verdict(); }
+  /// Records that part of what is known of the stream dates from `known_index`. If the horizon has
+  /// passed that, the stream may have been evicted since, and only a later renewal counts.
+  void check_index(std::uint64_t known_index);
   /// Takes a receipt that an attach has read from the store.
   void load_receipt(const Receipt& receipt);
   /// Returns a receipt with only the names set.
@@ -72,6 +84,8 @@ struct StreamRecord {
 struct EvictionHorizon {
   /// None of them had a verdict at or above this sequence.
   std::uint64_t end_sequence = 0;
+  /// Their indexes and renewals were below this.
+  std::uint64_t end_index = 0;
   /// None of their ids had a later start time.
   std::uint64_t start_tick = 0;
 };

@@ -11,6 +11,7 @@ namespace {
 /// Each has one receipt, from 0 to its field of the horizon. A compaction replaces only lower ones,
 /// so a fenced receiver that still writes cannot lower the horizon.
 constexpr StreamId kEndSequenceId = make_reserved_stream_id(0);
+constexpr StreamId kEndIndexId = make_reserved_stream_id(1);
 constexpr StreamId kStartTickId = make_reserved_stream_id(2);
 
 /// A stream in use is renewed once it is this many indexes behind the newest.
@@ -33,14 +34,18 @@ void delete_streams(SenderRecord& sender, std::span<StreamRecord* const> streams
   for (const StreamRecord* stream : streams) {
     if (!stream->decided.empty()) {
       horizon.end_sequence = std::max(horizon.end_sequence, stream->decided.back().end);
+      horizon.end_index = std::max(horizon.end_index, stream->get_use_index() + 1);
       horizon.start_tick = std::max(horizon.start_tick, get_start_tick(stream->id));
     }
   }
   // A store applies compactions in order, so the horizon is never behind a deletion.
   raise_horizon_field(sender, kStartTickId, horizon.start_tick, writer);
+  raise_horizon_field(sender, kEndIndexId, horizon.end_index, writer);
   raise_horizon_field(sender, kEndSequenceId, horizon.end_sequence, writer);
   for (const StreamRecord* stream : streams) {
-    writer.add_compaction({sender.identity->name, stream->id, kMaxCounter, {}});
+    // The stream may come back, and get later receipts, before the store applies this.
+    const std::uint64_t end = stream->decided.empty() ? 0 : stream->decided.back().end;
+    writer.add_compaction({sender.identity->name, stream->id, end, {}});
     sender.streams.erase(StreamId(stream->id));
   }
 }
@@ -56,16 +61,16 @@ void archive_stream(StreamRecord& stream, ReceiptWriter& writer) {
   }
 }
 
-/// Returns the undecided sequences below `end` of which the store cannot show that they never had a
-/// receipt. A renewal shows that for all, and a verdict for all later ones: after an eviction, only
-/// messages beyond the evicted receipts are handed over.
-IntervalSet find_unproven_sequences(const StreamRecord& stream, std::uint64_t end) {
-  IntervalSet sequences;
-  if (!stream.renewal_index) {
-    sequences.insert(
-        {stream.first_sequence, std::min(end, stream.receipts.find_first_verdict().value_or(end))});
+/// Returns the sequence from which the store itself shows that no receipt of `stream` was evicted.
+/// A verdict shows that for all later messages: after an eviction, only messages beyond the evicted
+/// receipts are handed over.
+std::uint64_t find_proven_sequence(const StreamRecord& stream) {
+  if (!stream.renewal) {
+    return stream.receipts.find_first_verdict().value_or(kMaxCounter);
   }
-  return sequences.subtract(stream.decided);
+  return stream.renewal->index < stream.sender->horizon.end_index
+             ? kMaxCounter
+             : stream.renewal->trusted_sequence;
 }
 
 }  // namespace
@@ -80,16 +85,14 @@ void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& 
   // Each renewal takes its own index, so that a distance in indexes bounds a number of streams.
   std::uint64_t renewal_index = newest_index;
   for (auto& [id, stream] : sender.streams) {
-    // A renewal also states that none of the stream's receipts was evicted.
-    if (stream.owner == nullptr || !stream.owner->has_status() || stream.may_lack_receipts ||
-        !stream.unrestored.empty()) {
+    if (stream.owner == nullptr || !stream.owner->has_status()) {
       continue;
     }
     // Evicting a stream that started later would move the horizon over this one.
     const bool needs_record =
-        get_start_tick(id) < end_tick && !find_unproven_sequences(stream, kMaxCounter).empty();
+        get_start_tick(id) < end_tick && find_proven_sequence(stream) > stream.trusted_sequence;
     if (needs_record || stream.get_use_index() + get_renewal_interval(kept_count) <= newest_index) {
-      stream.renewal_index = ++renewal_index;
+      stream.renewal = {++renewal_index, stream.trusted_sequence};
       writer.add_compaction(stream.make_compaction(0));
     }
   }
@@ -99,7 +102,7 @@ void evict_old_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWrit
   // A stream without receipts has nothing to remember but who competed for it.
   std::erase_if(sender.streams, [](const auto& entry) {
     const StreamRecord& stream = entry.second;
-    return !stream.is_in_use() && stream.decided.empty() && !stream.renewal_index &&
+    return !stream.is_in_use() && stream.decided.empty() && !stream.renewal &&
            stream.superseded_instances.empty();
   });
   std::vector<StreamRecord*> streams;
@@ -134,30 +137,29 @@ void evict_old_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWrit
 void merge_horizon(EvictionHorizon& horizon, const Receipt& receipt) {
   if (receipt.stream_id == kEndSequenceId) {
     horizon.end_sequence = std::max(horizon.end_sequence, receipt.sequences.end);
+  } else if (receipt.stream_id == kEndIndexId) {
+    horizon.end_index = std::max(horizon.end_index, receipt.sequences.end);
   } else if (receipt.stream_id == kStartTickId) {
     horizon.start_tick = std::max(horizon.start_tick, receipt.sequences.end);
   }
 }
 
-void drop_streams_evicted_elsewhere(SenderRecord& sender) {
-  std::erase_if(sender.streams, [&](const auto& entry) {
-    const StreamRecord& stream = entry.second;
-    return !stream.is_in_use() && stream.loaded_count == 0 && sender.horizon.end_sequence != 0 &&
-           get_start_tick(stream.id) <= sender.horizon.start_tick;
-  });
-}
-
 void forget_evicted_messages(SenderRecord& sender, const AttachRequest& request,
                              ReceiptWriter& writer) {
+  const EvictionHorizon& horizon = sender.horizon;
   for (const StreamRange& listed : request.streams) {
     StreamRecord& stream = sender.streams.at(listed.stream_id);
-    const IntervalSet suspect = find_unproven_sequences(
-        stream,
-        get_start_tick(stream.id) <= sender.horizon.start_tick ? sender.horizon.end_sequence : 0);
+    const std::uint64_t suspect_end =
+        get_start_tick(stream.id) <= horizon.start_tick
+            ? std::min(horizon.end_sequence, find_proven_sequence(stream))
+            : 0;
+    const std::uint64_t exposed_end = std::min(suspect_end, request.exposed_sequence);
     // Of an earlier stream, another backup may hold more messages than this outbox.
-    stream.may_lack_receipts = !suspect.empty() && &listed != &request.streams.back();
-    const std::uint64_t end = std::min(listed.sequences.end, request.exposed_sequence);
-    for (const Interval& range : suspect.intersect({0, end}).subtract(stream.handed)) {
+    stream.trusted_sequence = std::max(
+        listed.sequences.begin, &listed == &request.streams.back() ? exposed_end : suspect_end);
+    IntervalSet suspect;
+    suspect.insert({listed.sequences.begin, std::min(listed.sequences.end, exposed_end)});
+    for (const Interval& range : suspect.subtract(stream.decided).subtract(stream.handed)) {
       writer.add_receipt(stream, stream.make_receipt(range, Verdict::forgotten));
     }
   }

@@ -18,12 +18,9 @@ void evict_old_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWrit
 /// Takes a stored receipt that has a reserved stream id.
 void merge_horizon(EvictionHorizon& horizon, const Receipt& receipt);
 
-/// Drops the streams that the latest read of the store lacked, and that another receiver may
-/// therefore have added to and evicted.
-void drop_streams_evicted_elsewhere(SenderRecord& sender);
-
 /// Gives the verdict `forgotten` to each exposed message of `request` whose receipt may have been
-/// evicted, so that it is not handed over. `sender` must have the request's streams.
+/// evicted, so that it is not handed over, and sets each stream's `trusted_sequence`. `sender` must
+/// have the request's streams.
 void forget_evicted_messages(SenderRecord& sender, const AttachRequest& request,
                              ReceiptWriter& writer);
 

@@ -2,7 +2,8 @@
  * src/receiver/stream_eviction.cpp, for one stream with any start time: the sender that fills it,
  * two copies of its outbox, and a receiver that may evict it whenever it is not attached. Other
  * streams raise the horizon at any time. Receipts are written in the application's transaction, in
- * any order of messages. No message may take effect twice.
+ * any order of messages. A deletion, and a former owner's receipt or renewal, may reach the store at
+ * any later time. No message may take effect twice.
  *
  * -DMESSAGE_COUNT=3: the most that the model takes.
  * -DMUTANT_<name>: removes one safeguard, and must make the assertion fail.
@@ -13,6 +14,7 @@
 #define ORIGINAL 0
 #define NO_OUTBOX 3
 #define BIT(position) (1 << (position))
+#define ALL (BIT(MESSAGE_COUNT) - 1)
 /* The messages up to the last of a set, and those before its first. */
 #define THROUGH_LAST(set) (set | (set >> 1) | (set >> 2))
 #define BEFORE_FIRST(set) ((set == 0 -> BIT(MESSAGE_COUNT) : set & -set) - 1)
@@ -22,25 +24,28 @@ typedef Outbox { byte messages; byte pending };
 Outbox outboxes[3];
 byte applied;
 
-/* The store. */
+/* The store. A receipt or a renewal is outdated once the horizon has passed its index. */
+mtype = { absent, valid, outdated };
 byte consumed;
 byte forgotten;
-bool is_renewed;
+bool has_outdated_receipt;
+mtype renewal = absent;
+byte renewal_untrusted;
 byte below_horizon;
 bool is_start_time_below_horizon;
+/* What evictions have deleted, or will delete. */
+byte evicted;
 
 /* The receiver's memory. */
 byte attached_outbox = NO_OUTBOX;
-byte unrestored;
 byte unstored;
-bool is_renewal_unstored;
-bool may_lack_receipts;
+byte untrusted;  /* Below StreamRecord::trusted_sequence. */
 
 #define STORED (consumed | forgotten)
-#define DECIDED (STORED | unstored | unrestored)
+#define DECIDED (STORED | unstored)
 
 inline submit_message() {
-  outboxes[ORIGINAL].messages < BIT(MESSAGE_COUNT) - 1;
+  outboxes[ORIGINAL].messages < ALL;
   outboxes[ORIGINAL].pending = outboxes[ORIGINAL].pending | (outboxes[ORIGINAL].messages + 1);
   outboxes[ORIGINAL].messages = 2 * outboxes[ORIGINAL].messages + 1
 }
@@ -52,26 +57,36 @@ inline copy_outbox(target, source) {
   outboxes[target].pending = outboxes[source].pending
 }
 
-#ifdef MUTANT_ANY_VERDICT_PROVES_A_STREAM
-#define UNPROVEN ((consumed & below_horizon) == 0 -> below_horizon : 0)
+#if defined(MUTANT_ANY_VERDICT_PROVES_A_STREAM)
+#define UNPROVEN_BY_VERDICTS (has_outdated_receipt || consumed == 0 -> ALL : 0)
+#elif defined(MUTANT_OUTDATED_VERDICT_COUNTS)
+#define UNPROVEN_BY_VERDICTS BEFORE_FIRST(consumed)
 #else
-#define UNPROVEN (BEFORE_FIRST(consumed) & below_horizon)
+#define UNPROVEN_BY_VERDICTS (has_outdated_receipt -> ALL : BEFORE_FIRST(consumed))
 #endif
-#define SUSPECT \
-  (is_start_time_below_horizon && !is_renewed && !is_renewal_unstored -> UNPROVEN & ~DECIDED : 0)
+#ifdef MUTANT_OUTDATED_RENEWAL_COUNTS
+#define UNPROVEN_BY_RENEWAL renewal_untrusted
+#else
+#define UNPROVEN_BY_RENEWAL (renewal == valid -> renewal_untrusted : ALL)
+#endif
+#define UNPROVEN (renewal == absent -> UNPROVEN_BY_VERDICTS : UNPROVEN_BY_RENEWAL)
 
-/* compare_positions and forget_evicted_messages. */
+/* forget_evicted_messages. */
 inline attach_sender(outbox) {
   attached_outbox = outbox;
-  unrestored = unrestored | (outboxes[outbox].messages & ~outboxes[outbox].pending & ~STORED);
-#ifndef MUTANT_PARTIAL_STREAM_IS_RENEWED
-  may_lack_receipts = SUSPECT != 0 && outbox != ORIGINAL;
+  untrusted = (is_start_time_below_horizon -> UNPROVEN & below_horizon : 0);
+  unstored = unstored | (untrusted & outboxes[outbox].messages & ~DECIDED);
+#ifndef MUTANT_COPY_KNOWS_ALL_MESSAGES
+  untrusted = (outbox == ORIGINAL -> untrusted & outboxes[outbox].messages : untrusted)
+#else
+  untrusted = untrusted & outboxes[outbox].messages
 #endif
-  unstored = unstored | (SUSPECT & outboxes[outbox].messages)
 }
 
+/* A session remembers that the untrusted messages were decided, even if the store deletes them. */
 inline commit_message(m) {
-  attached_outbox != NO_OUTBOX && (outboxes[attached_outbox].pending & ~DECIDED & BIT(m)) != 0;
+  attached_outbox != NO_OUTBOX &&
+      (outboxes[attached_outbox].pending & ~DECIDED & ~untrusted & BIT(m)) != 0;
   assert((applied & BIT(m)) == 0);
   applied = applied | BIT(m);
   consumed = consumed | BIT(m)
@@ -82,50 +97,58 @@ inline receive_outcome(m) {
   outboxes[attached_outbox].pending = outboxes[attached_outbox].pending & ~BIT(m)
 }
 
-inline restore_lost_ranges() {
-  unstored = unstored | unrestored;
-  unrestored = 0
-}
-
-#ifdef MUTANT_RENEWAL_BEFORE_RESTORE
-#define IS_RESTORED true
-#else
-#define IS_RESTORED (unrestored == 0)
-#endif
-
 inline renew_stream() {
-  attached_outbox != NO_OUTBOX && !may_lack_receipts && IS_RESTORED;
-  is_renewal_unstored = true
+  attached_outbox != NO_OUTBOX;
+  renewal = valid;
+  renewal_untrusted = untrusted
 }
 
 inline commit_receipts() {
   forgotten = forgotten | unstored;
-  is_renewed = is_renewed || is_renewal_unstored;
-  unstored = 0;
-  is_renewal_unstored = false
+  unstored = 0
 }
 
 inline evict_stream() {
-  attached_outbox == NO_OUTBOX && unstored == 0 && unrestored == 0;
-  below_horizon = below_horizon | THROUGH_LAST(STORED);
+  attached_outbox == NO_OUTBOX && unstored == 0 && STORED != 0;
+  evicted = evicted | THROUGH_LAST(STORED);
+  below_horizon = below_horizon | evicted;
 #ifndef MUTANT_HORIZON_WITHOUT_TIME
-  is_start_time_below_horizon = is_start_time_below_horizon || STORED != 0;
+  is_start_time_below_horizon = true;
 #endif
-  consumed = 0;
-  forgotten = 0;
-  is_renewed = false;
-  is_renewal_unstored = false
+  has_outdated_receipt = true;
+  renewal = (renewal == absent -> absent : outdated)
+}
+
+inline delete_receipts() {
+  evicted != 0;
+  consumed = consumed & ~evicted;
+  forgotten = forgotten & ~evicted;
+  has_outdated_receipt = false;
+  renewal = absent;
+  renewal_untrusted = 0
+}
+
+inline write_late_receipt(m) {
+  (applied & evicted & BIT(m)) != 0;
+  consumed = consumed | BIT(m);
+  has_outdated_receipt = true
+}
+
+inline write_late_renewal() {
+  evicted != 0;
+  renewal = outdated;
+  renewal_untrusted = 0
 }
 
 inline crash_receiver() {
   attached_outbox = NO_OUTBOX;
-  unrestored = 0;
   unstored = 0;
-  is_renewal_unstored = false
+  untrusted = 0
 }
 
 #define MESSAGE_STEPS(m) \
   :: d_step { commit_message(m) } \
+  :: d_step { write_late_receipt(m) } \
   :: d_step { receive_outcome(m) }
 
 active proctype system() {
@@ -142,11 +165,12 @@ active proctype system() {
   :: d_step { attach_sender(ORIGINAL) }
   :: d_step { attach_sender(1) }
   :: d_step { attach_sender(2) }
-  :: attached_outbox = NO_OUTBOX
-  :: d_step { restore_lost_ranges() }
+  :: d_step { attached_outbox = NO_OUTBOX; untrusted = 0 }
   :: d_step { renew_stream() }
   :: d_step { commit_receipts() }
   :: d_step { evict_stream() }
+  :: d_step { delete_receipts() }
+  :: d_step { write_late_renewal() }
   :: d_step { crash_receiver() }
   :: below_horizon = (2 * below_horizon + 1) % BIT(MESSAGE_COUNT)
   :: is_start_time_below_horizon = true

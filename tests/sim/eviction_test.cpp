@@ -1,38 +1,11 @@
 // What a receiver does once it has evicted streams of a sender name.
-#include "tests/sim/clone_fixture.hpp"
+#include "tests/sim/eviction_fixture.hpp"
 
 namespace pullwire::sim {
 namespace {
 
-class EvictionTest : public CloneTest {
+class EvictionTest : public EvictionFixture {
  protected:
-  static constexpr std::size_t kKeptCount = 32;
-  static constexpr Duration kLargeClockError = std::chrono::years(30);
-
-  EvictionTest() { config_.deployment.kept_stream_count = kKeptCount; }
-
-  void restart_and_deliver(std::uint32_t sender, std::size_t start_count) {
-    for (std::size_t start = 0; start < start_count; ++start) {
-      world_->kill_sender(sender);
-      world_->start_sender(sender);
-      send_messages(sender, 1, 100);
-      world_->run_for(1s);
-    }
-  }
-
-  /// Returns a backup in which a message is pending that has since been delivered.
-  DiskSnapshot deliver_after_backup() {
-    send_messages(kOriginal, 1, 100);
-    DiskSnapshot backup = take_outbox_snapshot();
-    world_->run_for(1s);
-    return backup;
-  }
-
-  void restore_and_deliver(const DiskSnapshot& backup) {
-    world_->restore_outbox(kOriginal, backup);
-    restart_and_deliver(kOriginal, 1);
-  }
-
   /// Leaves the horizon's sequence far above those of a new outbox.
   void evict_long_stream() {
     send_messages(kOriginal, 500, 100);

@@ -1,0 +1,137 @@
+// Receipts of an evicted stream that outlive its eviction: in a read, in a former owner's memory,
+// or in a late write.
+#include "tests/sim/eviction_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+class StaleReceiptTest : public EvictionFixture {
+ protected:
+  void restore_and_start(const DiskSnapshot& backup) {
+    world_->restore_outbox(kOriginal, backup);
+    world_->start_sender(kOriginal);
+    world_->run_for(3s);
+  }
+
+  void set_receipt_disk_failing(bool is_failing) {
+    get_receiver().get_host().get_disk().set_faults(
+        {.sync_failure_probability = is_failing ? 1.0 : 0.0});
+  }
+
+  /// After this, the second further start of the second outbox evicts the stream of message 0.
+  void restart_second_outbox_until_eviction_is_due() {
+    world_->kill_sender(kOriginal);
+    world_->run_for(2 * kReceiverIdleTimeout);
+    world_->clone_outbox({});
+    restart_and_deliver(kClone, kKeptCount + kKeptCount / 8 + kFinishedStreamCount - 1);
+  }
+
+  /// Leaves the primary holding a message, and lets the standby evict its stream. Returns a backup
+  /// in which a later message of that stream is pending.
+  DiskSnapshot evict_at_the_standby() {
+    get_receiver(kPrimary).access_behavior().is_settling = false;
+    send_messages(kOriginal, 1, 100);
+    world_->run_for(1s);
+    isolate_pairs({{kOriginal, kPrimary}});
+    world_->run_for(3s);
+    DiskSnapshot backup = deliver_after_backup();
+    restart_and_deliver(kOriginal, 2 * kKeptCount, 2s);
+    return backup;
+  }
+};
+
+TEST_F(StaleReceiptTest, ReadThatRacesWithAnEvictionRepeatsNothing) {
+  config_.host_model.disk_delay = {5ms, 5ms};
+  start_world();
+  const DiskSnapshot backup = deliver_after_backup();
+  restart_second_outbox_until_eviction_is_due();
+  restart_and_deliver(kClone, 1);
+  restart_and_deliver(kClone, 1, 2ms);
+  restore_and_start(backup);
+  world_->kill_sender(kOriginal);
+  drain_and_restart_primary();
+  restore_and_start(backup);
+  EXPECT_EQ(get_messages()[0].handed_count, 1U);
+}
+
+TEST_F(StaleReceiptTest, AttachDuringAQueuedDeletionRepeatsNothing) {
+  config_.receipt_mode = ReceiptMode::directory;
+  start_world();
+  const DiskSnapshot backup = deliver_after_backup();
+  restart_second_outbox_until_eviction_is_due();
+  restart_and_deliver(kClone, 1);
+  world_->kill_sender(kClone);
+  set_receipt_disk_failing(true);
+  world_->start_sender(kClone);
+  world_->run_for(1s);
+  restore_and_start(backup);
+  set_receipt_disk_failing(false);
+  world_->run_for(5s);
+  world_->kill_sender(kOriginal);
+  drain_and_restart_primary();
+  restore_and_start(backup);
+  EXPECT_EQ(get_messages()[0].handed_count, 1U);
+}
+
+TEST_F(StaleReceiptTest, FormerOwnerThatHoldsItsSecondMessageRepeatsNothing) {
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  deliver_after_backup();
+  const DiskSnapshot backup = evict_at_the_standby();
+  isolate_pairs({});
+  restore_and_start(backup);
+  get_receiver(kPrimary).access_behavior().is_settling = true;
+  world_->finish_work(20s);
+  EXPECT_EQ(get_messages()[2].handed_count, 1U);
+}
+
+TEST_F(StaleReceiptTest, LateConsumeOfAFormerOwnerRepeatsNothing) {
+  config_.scenario.aggregators.standby = true;
+  config_.receipt_mode = ReceiptMode::database;
+  start_world();
+  const DiskSnapshot backup = evict_at_the_standby();
+  get_receiver(kPrimary).access_behavior().is_settling = true;
+  world_->run_for(1s);
+  restore_and_start(backup);
+  EXPECT_EQ(get_messages()[1].handed_count, 1U);
+}
+
+TEST_F(StaleReceiptTest, FormerOwnerWithOutdatedReceiptsRepeatsNothing) {
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  // Only a rejection outranks the forgotten verdict that the standby stores.
+  get_receiver(kPrimary).access_behavior().reject_fraction = 1;
+  get_receiver(kStandby).access_behavior().reject_fraction = 1;
+  deliver_after_backup();
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->run_for(10s);
+  const DiskSnapshot first_backup = deliver_after_backup();
+  const DiskSnapshot second_backup = deliver_after_backup();
+  restart_and_deliver(kOriginal, 2 * kKeptCount, 2s);
+  restore_and_start(first_backup);
+  isolate_pairs({});
+  restore_and_start(second_backup);
+  EXPECT_EQ(get_messages()[2].handed_count, 1U);
+}
+
+TEST_F(StaleReceiptTest, FailingStoreStopsAttachesThatQueueChanges) {
+  config_.receipt_mode = ReceiptMode::directory;
+  start_world();
+  restart_and_deliver(kOriginal, 2 * kKeptCount);
+  set_receipt_disk_failing(true);
+  // With this clock each start is renewed in the store, and evicts a stream.
+  get_sender().get_host().set_wall_clock_error(-kLargeClockError);
+  for (int start = 0; start < 2000 && get_sender().get_event_count(EventKind::connect_failed) == 0;
+       ++start) {
+    world_->kill_sender(kOriginal);
+    world_->start_sender(kOriginal);
+    world_->run_for(200ms);
+  }
+  EXPECT_GT(get_sender().get_event_count(EventKind::connect_failed), 0U);
+  set_receipt_disk_failing(false);
+  send_messages(kOriginal, 1, 100);
+  expect_all_delivered_once(20s);
+}
+
+}  // namespace
+}  // namespace pullwire::sim
