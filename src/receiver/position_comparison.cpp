@@ -141,7 +141,7 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
   }
   for (const StreamRange& listed : request.streams) {
     StreamRecord& stream = find_or_create_stream(sender, listed.stream_id);
-    stream.first_sequence = listed.sequences.begin;
+    stream.sequences = listed.sequences;
     stream.is_archived = false;
     comparison.streams.push_back({&stream, listed.sequences});
   }

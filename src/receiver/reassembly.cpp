@@ -125,10 +125,10 @@ void Reassembly::deliver_message(SlotMap::iterator slot) {
   sender_.incomplete_bytes -= charge;
 
   StreamRecord& stream = find_stream(sequence);
-  if (stream.first_sequence != 0 && !stream.decided.contains(0)) {
+  if (stream.sequences.begin != 0 && !stream.decided.contains(0)) {
     // With this, the settled prefix of every stream starts at 0.
     context_.receipt_writer.add_receipt(
-        stream, stream.make_receipt({0, stream.first_sequence}, Verdict::forgotten));
+        stream, stream.make_receipt({0, stream.sequences.begin}, Verdict::forgotten));
   }
   stream.handed.insert_value(sequence);
   delivery->sender = sender_.identity;

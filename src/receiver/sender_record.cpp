@@ -22,8 +22,8 @@ void StreamRecord::load_receipt(const Receipt& receipt) {
   decided.insert(receipt.sequences);
 }
 
-Receipt StreamRecord::make_receipt(SequenceRange sequences, Verdict verdict) const {
-  return {sender->identity->name, id, index, sequences, verdict};
+Receipt StreamRecord::make_receipt(SequenceRange range, Verdict verdict) const {
+  return {sender->identity->name, id, index, range, verdict};
 }
 
 ReceiptCompaction StreamRecord::make_compaction(std::uint64_t below) {

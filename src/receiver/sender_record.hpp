@@ -45,8 +45,8 @@ struct StreamRecord {
   /// The session that may send its messages, and the instances that lost it to a copy.
   ReceiverSession* owner = nullptr;
   std::vector<UniqueId> superseded_instances;
-  /// Sequences below this belong to earlier streams.
-  std::uint64_t first_sequence = 0;
+  /// As the latest attach has listed them. Lower ones belong to earlier streams.
+  SequenceRange sequences;
   /// The sender has durable outcomes below this.
   std::uint64_t completed_sequence = 0;
 
@@ -75,7 +75,7 @@ struct StreamRecord {
   /// Takes a receipt that an attach has read from the store.
   void load_receipt(const Receipt& receipt);
   /// Returns a receipt with only the names set.
-  Receipt make_receipt(SequenceRange sequences = {}, Verdict verdict = Verdict::consumed) const;
+  Receipt make_receipt(SequenceRange range = {}, Verdict verdict = Verdict::consumed) const;
   /// See StreamReceipts::summarize.
   ReceiptCompaction make_compaction(std::uint64_t below);
 };

@@ -88,9 +88,10 @@ void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& 
     if (stream.owner == nullptr || !stream.owner->has_status()) {
       continue;
     }
-    // Evicting a stream that started later would move the horizon over this one.
+    // Evicting a stream that started later would move the horizon over its undecided messages.
     const bool needs_record =
-        get_start_tick(id) < end_tick && find_proven_sequence(stream) > stream.trusted_sequence;
+        get_start_tick(id) < end_tick && find_proven_sequence(stream) > stream.trusted_sequence &&
+        stream.decided.find_absent(stream.trusted_sequence) < stream.sequences.end;
     if (needs_record || stream.get_use_index() + get_renewal_interval(kept_count) <= newest_index) {
       stream.renewal = {++renewal_index, stream.trusted_sequence};
       writer.add_compaction(stream.make_compaction(0));
