@@ -14,7 +14,7 @@ constexpr StreamId kEndSequenceId = make_reserved_stream_id(0);
 constexpr StreamId kEndIndexId = make_reserved_stream_id(1);
 constexpr StreamId kStartTickId = make_reserved_stream_id(2);
 
-/// A stream in use is renewed once it is this many indexes behind the newest.
+/// A stream in use is renewed once it is this many indexes behind one that is not.
 constexpr std::size_t get_renewal_interval(std::size_t kept_count) {
   return kept_count / 16;
 }
@@ -77,13 +77,14 @@ std::uint64_t find_proven_sequence(const StreamRecord& stream) {
 
 void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& writer) {
   std::uint64_t newest_index = 0;
+  std::uint64_t newest_idle_index = 0;
   std::uint64_t end_tick = sender.horizon.end_sequence == 0 ? 0 : sender.horizon.start_tick + 1;
   for (const auto& [id, stream] : sender.streams) {
     newest_index = std::max(newest_index, stream.get_use_index());
+    newest_idle_index =
+        std::max(newest_idle_index, stream.is_in_use() ? 0 : stream.get_use_index());
     end_tick = std::max(end_tick, stream.decided.empty() ? 0 : get_start_tick(id));
   }
-  // Each renewal takes its own index, so that a distance in indexes bounds a number of streams.
-  std::uint64_t renewal_index = newest_index;
   for (auto& [id, stream] : sender.streams) {
     if (stream.owner == nullptr || !stream.owner->has_status()) {
       continue;
@@ -92,8 +93,10 @@ void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& 
     const bool needs_record =
         get_start_tick(id) < end_tick && find_proven_sequence(stream) > stream.trusted_sequence &&
         stream.decided.find_absent(stream.trusted_sequence) < stream.sequences.end;
-    if (needs_record || stream.get_use_index() + get_renewal_interval(kept_count) <= newest_index) {
-      stream.renewal = {++renewal_index, stream.trusted_sequence};
+    if (needs_record ||
+        stream.get_use_index() + get_renewal_interval(kept_count) <= newest_idle_index) {
+      // Each renewal takes its own index, so that a distance in indexes bounds a number of streams.
+      stream.renewal = {++newest_index, stream.trusted_sequence};
       writer.add_compaction(stream.make_compaction(0));
     }
   }
