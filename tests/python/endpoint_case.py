@@ -19,10 +19,9 @@ class EndpointCase(CommandCase):
 
     def open_receiver(self, **options: Any) -> pullwire.Receiver:
         options.setdefault("receipts", pullwire.IN_MEMORY)
-        listen = [self.address or "127.0.0.1:0"]
+        listen = [self.address]
         receiver = pullwire.Receiver(self.load_credentials("agg"), listen=listen, **options)
         self.addCleanup(self.close_endpoint, receiver)
-        [self.address] = receiver.get_addresses()
         return receiver
 
     def open_sender(self, name: str = "gw1", **options: Any) -> pullwire.Sender:

@@ -7,6 +7,7 @@ import tempfile
 import time
 import unittest
 from collections.abc import Callable, Sequence
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -19,6 +20,8 @@ BIN_DIRECTORY = Path(os.environ["PULLWIRE_BIN_DIRECTORY"])
 COMMAND = BIN_DIRECTORY / "pullwire"
 # Bounds a wait that only a bug would exhaust.
 TIMEOUT = 60.0
+# Only this process uses it. A concurrent test could take an ephemeral port during a restart.
+PRIVATE_ADDRESS = f"{IPv4Address('127.128.0.0') + os.getpid()}:7500"
 
 
 def wait_until(condition: Callable[[], T | None]) -> T:
@@ -86,7 +89,7 @@ class CommandCase(unittest.TestCase):
 
     def setUp(self) -> None:
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.address = ""
+        self.address = PRIVATE_ADDRESS
         self.run_command("cert", "ca")
         self.run_command("cert", "issue", "gw1", "gw2", "agg")
 
@@ -126,10 +129,9 @@ class CommandCase(unittest.TestCase):
         return process
 
     def start_receiver(self, *arguments: Argument, prefix: Sequence[str] = ()) -> Process:
-        """Listens on `self.address`, or on a free port that becomes `self.address`."""
-        options = ["--json", "--credentials=pki/agg", f"--listen={self.address or '127.0.0.1:0'}"]
+        options = ["--json", "--credentials=pki/agg", f"--listen={self.address}"]
         process = self.start_program(*prefix, COMMAND, "receive", *options, *arguments)
-        self.address = process.wait_for_record("listening")["addresses"][0]
+        process.wait_for_record("listening")
         return process
 
     def list_sender_options(self, name: str = "gw1") -> list[str]:

@@ -125,7 +125,8 @@ class DissectorTest(CommandCase):
     def record_transfer(self, content: bytes) -> list[Datagram]:
         """Relays a real transfer, which the receiver rejects, and returns its datagrams."""
         self.start_receiver("--", "sh", "-c", "exit 3")
-        receiver_address = ("127.0.0.1", int(self.address.split(":")[1]))
+        host, port = self.address.split(":")
+        receiver_address = (host, int(port))
         relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
         relay.bind(("127.0.0.1", 0))
         relay.settimeout(0.05)
