@@ -6,7 +6,7 @@ import signal
 import sqlite3
 import subprocess
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -225,8 +225,10 @@ class Cluster:
         self._start_process(node, "audit_gateway", *arguments)
 
     def update_relay(self) -> None:
-        for index, (link, conditions) in enumerate(self.links.items()):
-            self._write_input(self._relay, index, link.aggregator.port, *conditions)
+        # `close` journals the exit status of a relay that has crashed.
+        with suppress(BrokenPipeError):
+            for index, (link, conditions) in enumerate(self.links.items()):
+                self._write_input(self._relay, index, link.aggregator.port, *conditions)
 
     def send_signal(self, node: Node, number: int) -> None:
         # A needless SIGCONT can cancel the stop that LeakSanitizer waits for at exit.

@@ -13,6 +13,8 @@
 namespace audit {
 namespace {
 
+constexpr std::size_t kMaxUpstreamCount = 32;
+
 struct Link {
   int descriptor = -1;
   /// 0 while the aggregator is down.
@@ -24,8 +26,8 @@ struct Link {
   unsigned damage = 0;
   /// The probability of losing a datagram of an attach reply.
   unsigned reply_loss = 0;
-  /// The socket towards the aggregator, for each gateway port.
-  std::map<std::uint16_t, int> upstreams;
+  /// The indexes of the sockets towards the aggregator, one per gateway port, oldest first.
+  std::vector<std::size_t> upstreams;
 };
 
 struct Endpoint {
@@ -94,6 +96,22 @@ class Relay {
     return descriptor;
   }
 
+  /// Like a NAT, reuses the oldest socket: thousands of starts would exhaust the host's ports.
+  int find_or_open_upstream(Link& link, std::uint16_t gateway_port) {
+    for (const std::size_t index : link.upstreams) {
+      if (endpoints_[index].gateway_port == gateway_port) {
+        return requests_[index].fd;
+      }
+    }
+    if (link.upstreams.size() < kMaxUpstreamCount) {
+      link.upstreams.push_back(requests_.size());
+      return open_socket({&link, gateway_port});
+    }
+    std::ranges::rotate(link.upstreams, link.upstreams.begin() + 1);
+    endpoints_[link.upstreams.back()].gateway_port = gateway_port;
+    return requests_[link.upstreams.back()].fd;
+  }
+
   /// Each command is one atomic write, and the buffer is as large as a pipe.
   bool read_commands() {
     const ssize_t size = ::read(STDIN_FILENO, buffer_.data(), buffer_.size());
@@ -120,11 +138,7 @@ class Relay {
       write_record("plaintext");
     }
     if (source.gateway_port == 0) {
-      const std::uint16_t port = ntohs(address.sin_port);
-      if (!link.upstreams.contains(port)) {
-        link.upstreams[port] = open_socket({&link, port});
-      }
-      datagram.descriptor = link.upstreams[port];
+      datagram.descriptor = find_or_open_upstream(link, ntohs(address.sin_port));
     }
     if (is_attach_reply(datagram.bytes) && random_() % 100 < link.reply_loss) {
       return true;
