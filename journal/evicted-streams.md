@@ -78,3 +78,80 @@ needed:
 The planted bug `delayed_packet_renews_the_lease` had been removed, and no test caught it: with one store,
 the store's lease hides it. It is restored, and
 `OwnershipTest.DelayedPacketIsFlaggedAfterAMoveToAnotherStore` catches it with two stores.
+
+## Second design: a horizon in time
+
+The three documented cases above all break "a new message is never taken for a duplicate", and one breaks
+exactly-once. The sequence horizon protects only an outbox whose sequences never fall, so after 1,024 starts
+(three years of daily restarts) a replaced disk turned healthy messages into `unknown`.
+
+No bounded receiver can tell every unseen stream from every evicted one. The aim was therefore a limit that
+can be stated in a sentence, and that a healthy deployment does not reach.
+
+| Option | Verdict |
+| --- | --- |
+| Keep every stream in a durable store | A directory store holds its state in memory, and each attach reads all rows of the name. It needs a cap anyway, and so the same rule at the cap. |
+| A horizon for each outbox, from an identity in the stream id | Solves two outboxes under one name, but not a restore or a clone, which share the identity. The table of identities needs its own horizon. |
+| A logical clock in the outbox | A wiped outbox starts at 0 again, like its sequences. |
+| The sender's monotonic age of its stream | Exact only while one receiver has owned the name for all that time. |
+| **The wall-clock start time in the stream id, together with the sequence horizon** | Chosen. |
+
+I had rejected the last one for three reasons, and none held. Old random ids do not saturate the horizon if
+new ids carry a 24-bit marker, and unmarked ones count as time 0. The core needs no clock, only one value in
+the connection's configuration. And a wrong clock is safe, because the time is part of the identity: an evicted
+id is at or below the horizon by construction. A message is suspect only below *both* horizons, so an intact
+outbox needs no clock at all. The echoed stream index left the wire, and with it the exception for a sender that
+had never been attached, which was the one way to a second effect.
+
+One start with a clock in 2099 would have moved the horizon there for good. Evicting in the order of start times
+fixes that, but evicts a start from 1970 at once. The order is therefore by use, and only among the oldest
+streams do the 64 latest start times stay.
+
+**A hole that the manual understated.** Streams were evicted in the order of their *first* attach. A daemon beside
+a command that runs every minute under the same name was the oldest stream after a day, and was evicted in the
+first second for which it was detached, for example across a restart of the receiver. Attached streams are now
+*renewed* in the store, with a receipt whose range is empty. A name with one outbox and a sane clock never gets one.
+
+## What counts as proof that a stream lost nothing
+
+This took three attempts, each broken by a different method.
+
+| Rule | Broken by | History |
+| --- | --- | --- |
+| Any real verdict below the horizon | A new Spin model, at depth 11; also a review | An evicted stream returns. The application commits a new message before the library has stored the `forgotten` verdicts of the old ones, and the receiver crashes. The verdict now vouches only for later messages. |
+| That, or a renewal, which partly known streams do not get | A review, with six directed tests | Evidence can outlive the eviction: in a read that raced with the deletion, in a former owner's memory, or in its late `consume()`. |
+| **The same, but evidence is void once the horizon has passed its stream index, and a renewal says from which sequence it vouches** | Not so far | |
+
+The review proposed one fix for each history: refuse the attach, rebuild the memory at a takeover, and keep an
+index. The index alone covers all three, as every receipt already carries one. The trusted sequence then replaced
+two special cases ("do not renew a partial stream", "do not renew before lost ranges are written back"), and a
+takeover no longer drops anything from memory. A deletion now removes only what its horizon covers, since the
+stream may be back before the store applies it.
+
+Random schedules found none of these: 6,000 seeds passed with the first rule. They need a stream to return in the
+moment of its eviction. The model has one stream and lets the horizon rise freely, which is both smaller and more
+general than my first one with three streams.
+
+What remains is that `commit_receipts` has no epoch check. A paused receiver's deletion can land after its stream
+has come back at a standby that never saw the horizon rise. Fencing every write would change the store interface.
+
+## Mistakes on the way
+
+- Giving a recovered stream its successor's index hid `outbox_behind` from a backup that listed only the first.
+  Renewals that all took the newest index tied, and were evicted early. The stricter oracle found both in minutes.
+- Renewing by distance from the newest index renewed 960 of the 1,024 streams of one attach at once. The bound in
+  `SenderLimitsTest` caught it (4,227 rows against 4,096). The distance is now to the newest *idle* stream.
+- Renewals count against no memory budget. With a failing store, a sender that lists 1,024 empty streams in each
+  attach had 627,340 changes queued after 300 s. Its attaches are now refused above 4,096. With a healthy store it
+  still causes about 2,000 a second, which is less than tiny messages would; I left that.
+- `receipts_lost` named 9 of 20 lost messages, because an outbox lists only 8 finished streams. The review and the
+  audit found it independently. One range with an id of zeros now reaches back to the store's last receipt.
+
+## A report that depended on its own attach
+
+The audit's seed 3015 missed `outbox_behind`. The first attach marked the listed streams' lost ranges as decided,
+under new indexes, so the second attach saw an outbox that was newer than everything. It needs no packet loss: a
+sender drops its first reply when the store id has changed within its quiet time. Remembering the report would not
+survive a restart of either end, so the comparison now ignores whatever an attach can add: only a real verdict
+shows that the outbox has continued here, and no index is ever raised. The oracle had dropped its expectation after
+any loss of receipts; without that exemption, 27 of 6,000 seeds fail on the old code.

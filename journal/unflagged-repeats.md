@@ -85,3 +85,28 @@ exemption for exactly this. The write now waits for the sender's first status to
 A lease that ended between the queue and the return of `receive` flagged the batch, so a throttled
 process would have seen flags without any second receiver. `receive` now asks the store once more and
 flags only if an owner has changed.
+
+## The drain exemption is gone
+
+"What cannot be closed" was a choice between flags after a planned restart and one unflagged repeat, and I had
+chosen wrongly. A needless flag costs a lookup; a missing one can pay twice. A planned restart still hands nothing
+over twice, and an outbox in memory, which has no copies, is still not flagged.
+
+| Alternative | Why not |
+| --- | --- |
+| Trust a drain for 30 s only | Makes the history unlikely, and leaves the exception in the manual. |
+| A copy waits some seconds before it sends recovered messages | Sound, but every restart of a gateway pays those seconds. |
+| A receiver holds recovered messages for some seconds after a drain | Needs a record in the store, which an older backup lacks. |
+
+The reply's epoch and one Spin mutant went with it. With the fault added to the random schedules, 4 of 6,000 seeds
+repeat unflagged on the old code.
+
+## A message that overtook a discarded one
+
+The audit found this by reading, and reproduced it on the public API. The delivery queue raised the sender's
+generation when it discarded a message, but the shard heard of the discard only when the whole `receive` call
+ended. If that call then waited for the store, a new session took the new generation, skipped the discarded message
+as "handed over", and its next message came first. The simulator cannot produce it, as its store calls are atomic.
+Returning discards sooner only narrows the window, and raising the generation only in the shard fails when two
+threads return theirs out of order. The queue now counts discards that the shard has not seen, and discards
+everything of that sender while the count is not 0.
