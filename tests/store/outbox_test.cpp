@@ -151,15 +151,18 @@ TEST_F(OutboxTest, ReportsAFileThatEndsBeforeItsLastConfirmedCommit) {
   EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "data up to offset 32768"));
 }
 
-TEST_F(OutboxTest, ACommitThatRecoveryDroppedDoesNotReturnAfterAPowerLoss) {
-  for (int attempt = 0; attempt < 100; ++attempt) {
+TEST_F(OutboxTest, AFrameThatRecoveryDroppedDoesNotReturnAfterAPowerLoss) {
+  for (int attempt = 0; attempt < 200; ++attempt) {
     disk_.restore_snapshot({});
     const OpenedOutbox outbox = require_value(open_outbox());
+    // In odd attempts, the next frame is a checkpoint.
+    require_success(
+        outbox.store->commit_records(make_finished_message(0, attempt % 2 == 0 ? 1_KiB : 40_KiB)));
     // The first write may reach the disk; the second one hides it in the cache.
-    Records records{{"agg", make_message(0, 100)}};
+    Records records{{"agg", make_message(1, 100)}};
     disk_.set_faults({.sync_failure_probability = 1});
     ASSERT_FALSE(outbox.store->commit_records(records));
-    records.push_back({"agg", make_message(1, 9000)});
+    records.push_back({"agg", make_message(2, 9000)});
     disk_.set_faults({.short_write_probability = 1});
     ASSERT_FALSE(outbox.store->commit_records(records));
     disk_.set_faults({});
