@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "lab/sim/host_configs.hpp"
 #include "wire/attach.hpp"
 #include "wire/protocol_limits.hpp"
 
@@ -145,8 +144,12 @@ void RollbackOracle::record_attach(ReceiverProcess process, const ObservedAttach
   const bool is_first_attach =
       !connection.has_connected &&
       senders_[connection.sender].connections[aggregator] == request.connection;
+  std::set<StreamId> tagged_streams;
   // A commit that failed, or that a crash interrupted, may have taken effect.
   for (const Receipt& receipt : observed.stored.receipts) {
+    if (receipt.tag && receipt.verdict != Verdict::forgotten) {
+      tagged_streams.insert(receipt.stream_id);
+    }
     for (const Tag tag : log_.list_tags({receipt.stream_id, receipt.sequences})) {
       add_receipt(aggregator, tag, {read_time, {}, receipt.verdict != Verdict::forgotten});
       if (is_first_attach && !attach.missing_tag && !is_in_outbox(connection.sender, tag) &&
@@ -155,6 +158,7 @@ void RollbackOracle::record_attach(ReceiverProcess process, const ObservedAttach
       }
     }
   }
+  attach.tagged_stream_count = tagged_streams.size();
   if (environment_.is_tracing()) {
     std::string streams;
     for (const StreamRange& listed : request.streams) {
@@ -316,120 +320,6 @@ void RollbackOracle::replace_store(std::uint32_t aggregator, StoreModel store) {
           sender.rollback_times[aggregator] = now;
         }
       }
-    }
-  }
-}
-
-void RollbackOracle::check_outbox_behind(const Connection& connection, const Event& event) {
-  if (stored_counts_[{connection.name_index, connection.aggregator}] <= connection.known_count &&
-      !connection.may_seem_behind) {
-    environment_.report_violation("P5: outbox_behind, but the outbox lacks no message");
-  }
-  for (const SettledTags& settled : event.settled_tags) {
-    std::vector<Tag> tags = settled.later_tags;
-    if (settled.through_tag) {
-      tags.push_back(*settled.through_tag);
-    }
-    for (const Tag tag : tags) {
-      if (log_.messages.at(tag).id.stream_id != settled.stream_id || !log_.messages[tag].verdict) {
-        environment_.report_violation(
-            fmt::format("P5: outbox_behind lists a tag that was not settled (tag {})", tag));
-      }
-    }
-  }
-}
-
-void RollbackOracle::check_lost_range(const StreamRange& range, Duration read_time) {
-  for (const Tag tag : log_.list_tags(range)) {
-    const StoredReceipt* receipt = find_receipt(tag);
-    if (!may_be_evicted(tag) &&
-        (!was_receipt_lost(tag) || (receipt != nullptr && receipt->write_time < read_time))) {
-      environment_.report_violation(
-          fmt::format("P5: receipts_lost for a receipt that was not lost (tag {})", tag));
-    }
-  }
-}
-
-void RollbackOracle::record_receiver_event(ReceiverProcess process, const Event& event) {
-  if (event.kind != EventKind::connected && event.kind != EventKind::outbox_behind &&
-      event.kind != EventKind::receipts_lost) {
-    return;
-  }
-  // The reports of an attach precede its `connected`.
-  auto& attaches = unannounced_attaches_[{process, parse_sender_index(event.peer_name)}];
-  if (attaches.empty()) {
-    environment_.report_violation(fmt::format("P5: {} without an attach", to_string(event.kind)));
-    return;
-  }
-  const auto [request, read_time] = attaches.front();
-  if (event.kind == EventKind::connected) {
-    ++request->announced_count;
-    attaches.pop_front();
-  } else if (event.kind == EventKind::outbox_behind) {
-    request->connection->receiver_heard_outbox_behind = true;
-    check_outbox_behind(*request->connection, event);
-  }
-  for (const StreamRange& range : event.ranges) {
-    check_lost_range(range, read_time);
-    for (const Tag tag : log_.list_tags(range)) {
-      states_[tag].receiver_expects_loss = false;
-    }
-  }
-}
-
-void RollbackOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
-                                         const Event& event) {
-  Sender& state = senders_[sender];
-  Connection& connection = *state.connections[aggregator];
-  if (event.kind == EventKind::connected) {
-    record_connection(sender, *state.requests[aggregator]);
-  } else if (event.kind == EventKind::outbox_behind) {
-    connection.sender_heard_outbox_behind = true;
-    check_outbox_behind(connection, event);
-  } else if (event.kind == EventKind::receipts_lost) {
-    for (const StreamRange& range : event.ranges) {
-      // The reply repeats what earlier attaches found, whose receipts may be back by now.
-      check_lost_range(range, Duration::min());
-      for (const Tag tag : log_.list_tags(range)) {
-        states_[tag].sender_expects_loss = false;
-      }
-    }
-  }
-}
-
-void RollbackOracle::require_outbox_behind(const Request& request) {
-  const Connection& connection = *request.connection;
-  const auto has_missing_tag = [](const Attach& attach) { return attach.missing_tag.has_value(); };
-  if (!connection.sender_heard_outbox_behind &&
-      std::ranges::all_of(request.attaches, has_missing_tag)) {
-    environment_.report_violation(
-        fmt::format("P5: S{} was not told that its outbox is behind (tag {})", connection.sender,
-                    *request.attaches[0].missing_tag));
-  }
-  if (connection.is_durable && connection.sender_heard_outbox_behind &&
-      !connection.receiver_heard_outbox_behind &&
-      request.announced_count == request.attaches.size()) {
-    environment_.report_violation("P5: the receiver was not told that an outbox is behind");
-  }
-}
-
-void RollbackOracle::require_receipts_lost(const Request& request, Duration read_time) {
-  const bool was_announced = request.announced_count == request.attaches.size();
-  for (const auto& [tag, outcome_time] :
-       senders_[request.connection->sender].outbox.outcome_times) {
-    const MessageHistory& message = log_.messages[tag];
-    const MessageState& state = states_[tag];
-    if (message.aggregator != request.connection->aggregator || outcome_time > request.send_time ||
-        state.loss_time > read_time ||
-        !(state.sender_expects_loss || (state.receiver_expects_loss && was_announced))) {
-      continue;
-    }
-    // An outbox drops a finished stream after some starts.
-    if (outcome_time >= request.connection->origin.start_time ||
-        std::ranges::count(request.streams, message.id.stream_id, &StreamRange::stream_id) != 0) {
-      environment_.report_violation(
-          fmt::format("P5: the {} was not told of a lost receipt (tag {})",
-                      state.sender_expects_loss ? "sender" : "receiver", tag));
     }
   }
 }

@@ -88,6 +88,7 @@ class RollbackOracle {
     Duration read_time{};
     /// A message with a receipt that the outbox lacks, if that must be reported.
     std::optional<Tag> missing_tag;
+    std::size_t tagged_stream_count = 0;
   };
 
   struct Request {
@@ -129,7 +130,9 @@ class RollbackOracle {
   void record_connection(std::uint32_t sender, const Request& request);
   /// Whether the store may hold streams that look newer than an outbox that lacks no message.
   bool may_seem_behind(const Request& request);
-  void check_outbox_behind(const Connection& connection, const Event& event);
+  void check_outbox_behind(const Connection& connection);
+  void check_settled_tags(const Request& request, const Event& event);
+  void check_stream_tags(const StoreModel& store, const SettledTags& settled, Duration read_time);
   void check_lost_range(const StreamRange& range, Duration read_time);
   void require_outbox_behind(const Request& request);
   void require_receipts_lost(const Request& request, Duration read_time);
