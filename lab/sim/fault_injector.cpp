@@ -48,6 +48,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           {"clone_receipts", &FaultInjector::clone_receipts},
           {"restore_both_ends", &FaultInjector::restore_both_ends},
           {"restore_repeatedly", &FaultInjector::restore_repeatedly},
+          {"restore_evicted_backups", &FaultInjector::restore_evicted_backups},
           {"restore_drained_store", &FaultInjector::restore_drained_store},
           {"restart_second_sender", &FaultInjector::restart_second_sender},
           {"lose_attach_reply", &FaultInjector::lose_attach_reply},
@@ -64,6 +65,10 @@ void FaultInjector::schedule_faults() {
   std::erase_if(kinds, [&](const FaultKind&) { return !random_.draw_chance(share); });
   if (world_.get_config().has_clone_host) {
     kinds.push_back({"clone_outbox", &FaultInjector::clone_outbox});
+    kinds.push_back(random_.draw_choice<FaultKind>(
+        {{"restart_second_sender", &FaultInjector::restart_second_sender},
+         {"restore_evicted_backups", &FaultInjector::restore_evicted_backups},
+         {"restore_drained_store", &FaultInjector::restore_drained_store}}));
   }
   schedule_snapshots();
   for (std::uint32_t count = random_.draw_choice({2U, 6U, 15U, 40U}); count > 0 && !kinds.empty();

@@ -86,6 +86,7 @@ class FaultInjector {
   bool clone_receipts();
   bool restore_both_ends();
   bool restore_repeatedly();
+  bool restore_evicted_backups();
   /// A clone delivers a message after a drain, and the store then returns to its drained state.
   bool restore_drained_store();
   /// A second sender of gateway 0's name restarts many times while gateway 0 keeps running.

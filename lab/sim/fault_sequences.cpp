@@ -111,6 +111,44 @@ bool FaultInjector::restore_repeatedly() {
   return true;
 }
 
+bool FaultInjector::restore_evicted_backups() {
+  const WorldConfig& config = world_.get_config();
+  const auto kept_count = static_cast<std::uint32_t>(config.deployment.kept_stream_count);
+  if (!config.scenario.durable || kept_count == kKeptStreamCount) {
+    return false;
+  }
+  const Duration interval = random_.draw_log_duration(20ms, 300ms);
+  const std::uint32_t restart_count = kept_count + random_.draw_between(4, 30);
+  const auto backups = std::make_shared<std::vector<DiskSnapshot>>(1);
+  // The backups are of one stream, and each has a pending message that the previous one lacks.
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    schedule_step(interval * index, [this, backups] {
+      send_small_message();
+      schedule_step(world_.get_config().host_model.disk_delay.high, [this, backups] {
+        backups->push_back(world_.take_snapshot(get_sender_host().get_disk()));
+      });
+    });
+  }
+  schedule_step(interval * 3, [=, this] {
+    schedule_restarts(interval, restart_count);
+    if (sender_ == 0 && world_.get_config().has_clone_host && random_.draw_chance(0.5)) {
+      sender_ = get_clone_index();
+    }
+    for (std::uint32_t index = 0; index < 4; ++index) {
+      schedule_step(interval * (restart_count + 2 * index), [this, backups, interval] {
+        world_.restore_outbox(sender_, draw_snapshot(*backups));
+        if (random_.draw_chance(0.3)) {
+          isolate_sender(interval * 3 / 2);
+        } else if (random_.draw_chance(0.3)) {
+          lose_attach_reply();
+        }
+        schedule_restarts(interval, 2);
+      });
+    }
+  });
+  return true;
+}
+
 bool FaultInjector::restore_drained_store() {
   const WorldConfig& config = world_.get_config();
   if (!config.has_clone_host || config.receipt_mode != ReceiptMode::directory ||

@@ -95,6 +95,8 @@ void count_observations(World& world, std::map<std::string, std::uint64_t>& coun
   }
   for (const MessageHistory& message : world.get_messages()) {
     ++counts[fmt::format("outcome.{}", message.outcome ? to_string(*message.outcome) : "none")];
+    counts["unknown_without_hand_over"] +=
+        message.outcome == Outcome::unknown && message.handed_count == 0 ? 1 : 0;
     counts["repeated_hand_overs"] += std::max(message.handed_count, 1U) - 1;
   }
   for (ObservedSender& sender : world.get_senders()) {
