@@ -53,6 +53,7 @@ struct StreamUse {
 /// The streams of one sender name that were attached to a store.
 struct NameModel {
   std::map<StreamId, StreamUse> streams;
+  Duration attach_time = Duration::min();
 
   void record_attach(std::span<const StreamRange> listed_streams, Duration time,
                      std::size_t kept_count);

@@ -134,44 +134,67 @@ void RollbackOracle::record_attach_request(std::uint32_t sender, std::uint32_t a
   state.requests[aggregator] = &request;
 }
 
-void RollbackOracle::record_attach(ReceiverProcess process, const ObservedAttach& observed) {
-  const Duration read_time = observed.read_time;
-  const std::uint32_t aggregator = get_aggregator(process);
-  Request& request = requests_.at(make_request_key(aggregator, observed.request));
-  Connection& connection = *request.connection;
-  connection.may_seem_behind |= !connection.has_connected && may_seem_behind(request);
-  Attach& attach = request.attaches.emplace_back(Attach{.read_time = read_time});
-  const bool is_first_attach =
-      !connection.has_connected &&
-      senders_[connection.sender].connections[aggregator] == request.connection;
-  std::set<StreamId> tagged_streams;
+void RollbackOracle::merge_receipts(const Connection& connection, const ObservedAttach& observed) {
+  const Duration previous_attach_time =
+      std::exchange(get_name_model(connection).attach_time, environment_.get_elapsed());
   // A commit that failed, or that a crash interrupted, may have taken effect.
+  for (const Receipt& receipt : observed.stored.receipts) {
+    for (const Tag tag : log_.list_tags({receipt.stream_id, receipt.sequences})) {
+      add_receipt(connection.aggregator, tag,
+                  {observed.read_time, {}, receipt.verdict != Verdict::forgotten});
+      // No attach can have written it back yet, so the restored disk had it.
+      if (states_[tag].loss_time > previous_attach_time &&
+          log_.messages[tag].aggregator == connection.aggregator) {
+        states_[tag].sender_expects_loss = states_[tag].receiver_expects_loss = false;
+      }
+    }
+  }
+}
+
+RollbackOracle::Attach RollbackOracle::compare_with_outbox(const Request& request,
+                                                           const ObservedAttach& observed) {
+  const Connection& connection = *request.connection;
+  Attach attach{.read_time = observed.read_time};
+  if (connection.has_connected ||
+      senders_[connection.sender].connections[connection.aggregator] != request.connection) {
+    return attach;
+  }
+  std::set<StreamId> tagged_streams;
   for (const Receipt& receipt : observed.stored.receipts) {
     if (receipt.tag && receipt.verdict != Verdict::forgotten) {
       tagged_streams.insert(receipt.stream_id);
     }
     for (const Tag tag : log_.list_tags({receipt.stream_id, receipt.sequences})) {
-      add_receipt(aggregator, tag, {read_time, {}, receipt.verdict != Verdict::forgotten});
-      if (is_first_attach && !attach.missing_tag && !is_in_outbox(connection.sender, tag) &&
+      if (!attach.missing_tag && !is_in_outbox(connection.sender, tag) &&
           get_name_model(connection).can_detect_absence(request.streams, log_.messages[tag].id)) {
         attach.missing_tag = tag;
       }
     }
   }
   attach.tagged_stream_count = tagged_streams.size();
+  return attach;
+}
+
+void RollbackOracle::record_attach(ReceiverProcess process, const ObservedAttach& observed) {
+  const std::uint32_t aggregator = get_aggregator(process);
+  Request& request = requests_.at(make_request_key(aggregator, observed.request));
   if (environment_.is_tracing()) {
     std::string streams;
     for (const StreamRange& listed : request.streams) {
-      streams += fmt::format(" {}@{}", to_string(listed.stream_id), listed.sequences.begin);
+      streams += fmt::format(" {:.6}@{}", to_string(listed.stream_id), listed.sequences.begin);
     }
     environment_.trace("R{} accepts the attach of {:.6f}:{}", process.host,
                        to_seconds(request.send_time), streams);
   }
+  Connection& connection = *request.connection;
+  connection.may_seem_behind |= !connection.has_connected && may_seem_behind(request);
+  merge_receipts(connection, observed);
+  request.attaches.push_back(compare_with_outbox(request, observed));
   const ProcessAndName key(process, connection.name_index);
-  unannounced_attaches_[key].emplace_back(&request, read_time);
+  unannounced_attaches_[key].emplace_back(&request, observed.read_time);
   Duration& first_read_time =
-      first_read_times_[key].try_emplace(observed.stored.epoch, read_time).first->second;
-  first_read_time = std::min(first_read_time, read_time);
+      first_read_times_[key].try_emplace(observed.stored.epoch, observed.read_time).first->second;
+  first_read_time = std::min(first_read_time, observed.read_time);
   stores_[aggregator].aggregators.insert(aggregator);
   update_sessions(process, request, observed.session_id);
   record_listed_streams(request);

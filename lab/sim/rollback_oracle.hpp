@@ -125,6 +125,8 @@ class RollbackOracle {
   bool has_foreign_receipts(std::uint32_t aggregator) const;
   void add_receipt(std::uint32_t aggregator, Tag tag, const StoredReceipt& receipt);
   NameModel& get_name_model(const Connection& connection);
+  void merge_receipts(const Connection& connection, const ObservedAttach& observed);
+  Attach compare_with_outbox(const Request& request, const ObservedAttach& observed);
   void update_sessions(ReceiverProcess process, const Request& request, SessionId session_id);
   void record_listed_streams(const Request& request);
   void record_connection(std::uint32_t sender, const Request& request);
