@@ -328,7 +328,8 @@ void Oracle::record_outbox_rollback(std::uint32_t sender, const OutboxModel& out
 
 void Oracle::record_receiver_stop(ReceiverProcess process, StopCause cause) {
   for (Tag tag = 0; cause == StopCause::drain && tag < log_.messages.size(); ++tag) {
-    if (log_.messages[tag].holders.contains(process) && rollbacks_.find_receipt(tag) == nullptr) {
+    if (log_.messages[tag].holders.contains(process) && rollbacks_.find_receipt(tag) == nullptr &&
+        !rollbacks_.was_receipt_lost(tag)) {
       report_violation("P3", tag, "a drain ended before the store had the receipt");
     }
   }

@@ -295,9 +295,9 @@ void RollbackOracle::add_receipt(std::uint32_t aggregator, Tag tag, const Stored
       .has_verdict |= receipt.has_verdict;
   MessageState& state = states_[tag];
   state.was_receipt_written = true;
-  // A copy of the outbox has redelivered the message, so the store has lost nothing of it.
-  if (receipt.has_verdict && log_.messages[tag].aggregator == aggregator &&
-      state.loss_time <= receipt.write_time) {
+  // A copy of the outbox has sent the message again, so the store has lost nothing of it.
+  if ((receipt.has_verdict || state.may_be_evicted) &&
+      log_.messages[tag].aggregator == aggregator && state.loss_time <= receipt.write_time) {
     state.sender_expects_loss = state.receiver_expects_loss = false;
   }
 }
