@@ -99,9 +99,10 @@ std::vector<SettledTags> list_settled_tags(const SenderRecord& sender) {
       streams.push_back(&stream);
     }
   }
-  // A stream that an attach has only written back has no tags, and must not displace one that has.
+  // A stream without a verdict has no tags, and must not displace one that has.
   std::ranges::stable_sort(streams, {}, [](const StreamRecord* stream) {
-    return std::tuple(stream->has_handover(), stream->index, stream->decided.find_absent(0));
+    return std::tuple(stream->receipts.find_first_verdict().has_value(), stream->index,
+                      stream->decided.find_absent(0));
   });
   std::vector<SettledTags> tags;
   for (const StreamRecord* stream :
