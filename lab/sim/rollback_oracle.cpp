@@ -249,14 +249,16 @@ bool RollbackOracle::may_seem_behind(const Request& request) {
 void RollbackOracle::record_listed_streams(const Request& request) {
   const Connection& connection = *request.connection;
   NameModel& name = get_name_model(connection);
-  // The only outbox of a name is never affected, unless it or the store was replaced.
-  if (was_rolled_back(connection.name_index) || has_foreign_receipts(connection.aggregator)) {
+  // The only outbox of a name is never affected, unless it or the store was replaced. One in memory
+  // has no copies, so it must have had a session.
+  if (connection.is_durable
+          ? was_rolled_back(connection.name_index) || has_foreign_receipts(connection.aggregator)
+          : connection.has_connected) {
     for (const StreamRange& listed : request.streams) {
       Duration end_time = Duration::min();
       if (name.may_have_evicted(listed.stream_id, origins_, kept_stream_count_)) {
         end_time = request.send_time;
-      } else if (connection.is_durable &&
-                 name.has_evicted_later_clock(listed.stream_id, origins_)) {
+      } else if (name.has_evicted_later_clock(listed.stream_id, origins_)) {
         end_time = std::min(request.send_time, name.get_first_session_time(listed.stream_id));
       }
       for (const Tag tag : log_.list_tags({listed.stream_id, {0, kMaxCounter}})) {
