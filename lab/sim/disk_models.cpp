@@ -14,14 +14,17 @@ bool is_listed(std::span<const StreamRange> listed_streams, const StreamId& id) 
 
 }  // namespace
 
-void NameModel::record_attach(std::span<const StreamRange> listed_streams, Duration time,
-                              std::size_t kept_count) {
+void NameModel::record_attach(std::span<const StreamRange> listed_streams,
+                              const StreamOrigins& origins, Duration time, std::size_t kept_count) {
   for (const StreamRange& listed : listed_streams) {
     StreamUse& use =
         streams
-            .try_emplace(listed.stream_id, StreamUse{.first_attach_time = time, .entry_time = time})
+            .try_emplace(listed.stream_id,
+                         StreamUse{.first_attach_time = time,
+                                   .min_detach_time = origins.at(listed.stream_id).start_time,
+                                   .entry_time = time})
             .first->second;
-    use.min_detach_time = use.max_detach_time = time;
+    use.max_detach_time = time;
     if (std::exchange(use.is_evictable, false)) {
       use.entry_time = time;
       use.has_verdict = false;

@@ -37,7 +37,8 @@ struct Session {
 
 struct StreamUse {
   Duration first_attach_time{};
-  /// It was attached until at least the first of these times, and at most the second.
+  /// It was attached until at least the first of these times, and at most the second. An attach
+  /// that no packet follows counts only for the second; the first begins at the stream's creation.
   Duration min_detach_time{};
   Duration max_detach_time{};
   /// The latest attach before which the store did not have it, or may have evicted it.
@@ -55,8 +56,8 @@ struct NameModel {
   std::map<StreamId, StreamUse> streams;
   Duration attach_time = Duration::min();
 
-  void record_attach(std::span<const StreamRange> listed_streams, Duration time,
-                     std::size_t kept_count);
+  void record_attach(std::span<const StreamRange> listed_streams, const StreamOrigins& origins,
+                     Duration time, std::size_t kept_count);
   void record_use(std::span<const StreamRange> listed_streams, Duration min_detach_time,
                   Duration max_detach_time);
   void record_session(std::span<const StreamRange> listed_streams, Duration time);

@@ -216,14 +216,13 @@ void RollbackOracle::update_sessions(ReceiverProcess process, const Request& req
     if (other.name_index != connection.name_index || other.aggregator != connection.aggregator) {
       return false;
     }
-    const bool is_open =
-        entry.first.first == process && now < session.packet_time + kMaxSessionSilence &&
-        std::ranges::find_first_of(session.request->streams, request.streams, {},
-                                   &StreamRange::stream_id,
-                                   &StreamRange::stream_id) == session.request->streams.end();
+    const Duration active_time = std::max(session.attach_time, session.packet_time);
+    const bool is_open = entry.first.first == process && now < active_time + kMaxSessionSilence &&
+                         std::ranges::find_first_of(
+                             session.request->streams, request.streams, {}, &StreamRange::stream_id,
+                             &StreamRange::stream_id) == session.request->streams.end();
     get_name_model(connection)
-        .record_use(session.request->streams, session.packet_time,
-                    is_open ? now : session.packet_time);
+        .record_use(session.request->streams, session.packet_time, is_open ? now : active_time);
     return !is_open;
   });
   sessions_[{process, session_id}] = {&request, now};
@@ -266,7 +265,7 @@ void RollbackOracle::record_listed_streams(const Request& request) {
       }
     }
   }
-  name.record_attach(request.streams, environment_.get_elapsed(), kept_stream_count_);
+  name.record_attach(request.streams, origins_, environment_.get_elapsed(), kept_stream_count_);
 }
 
 void RollbackOracle::record_connection(std::uint32_t sender, const Request& request) {

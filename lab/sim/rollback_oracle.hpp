@@ -103,7 +103,8 @@ class RollbackOracle {
   /// A session that its receiver may still have.
   struct OpenSession {
     const Request* request = nullptr;
-    Duration packet_time{};
+    Duration attach_time{};
+    Duration packet_time = Duration::min();
   };
 
   struct Sender {
