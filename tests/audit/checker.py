@@ -108,9 +108,6 @@ class Checker(DiskRules, OrderRules):
         tag, size, is_ordered = map(int, record.fields)
         gateway = self.processes[record.pid]
         self.messages[tag] = Message(gateway, size, bool(is_ordered), gateway.attach_index)
-        if not gateway.has_submitted:
-            gateway.has_submitted = True
-            gateway.disk.first_tags.append(tag)
         gateway.disk.known_tags.add(tag)
 
     def handle_refused(self, record: Record) -> None:

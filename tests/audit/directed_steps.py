@@ -24,7 +24,7 @@ class DirectedSchedule(FaultSchedule):
         self.checker, self.checked_count = Checker(), 0
         self.network_steps += [self.lose_packets, self.drain_aggregators]
         self.disk_steps += [self.restore_both_disks, self.restore_store_after_drain]
-        self.disk_steps += [self.run_eviction_step] * 2
+        self.disk_steps += [self.restore_store_after_restarts, *[self.run_eviction_step] * 2]
 
     def update_checker(self) -> Checker:
         for record in self.cluster.journal.records[self.checked_count :]:
@@ -106,6 +106,15 @@ class DirectedSchedule(FaultSchedule):
             self.cluster.stop_node(self.cluster.aggregators[0])
         else:
             self.replace_disk("receipts", "receipts.snapshot")
+
+    def restore_store_after_restarts(self) -> None:
+        """The loss reaches back beyond the streams that the outbox lists."""
+        self.cluster.wait_for_progress(self.cluster.gateways)
+        self.take_store_snapshot()
+        self.cluster.wait_for_progress([self.gateway], 50)
+        self.restart_node(self.gateway, 20)
+        self.cluster.wait_for_progress([self.gateway])
+        self.restore_store()
 
     def restore_both_disks(self) -> None:
         """Gives the store and the outbox each what the other lacks, and loses the first reply."""

@@ -7,8 +7,8 @@ from journal import Record
 
 # A reply has at most this many `later_tags` per stream.
 MAX_LATER_TAG_COUNT = 1024
-# `receipts_lost` covers the current start of an outbox and this many earlier ones.
-FINISHED_STREAM_COUNT = 8
+# In `receipts_lost`, it stands for the streams that an outbox no longer lists.
+UNLISTED_STREAM_ID = "0" * 32
 
 
 class DiskRules(History):
@@ -47,24 +47,45 @@ class DiskRules(History):
         self.erased_tags |= store.settled_tags - snapshot.confirmed_tags
         running = [process for process in self.processes.values() if not process.has_ended]
         for gateway in (process for process in running if process.role == "gateway"):
-            first_tag = min(gateway.disk.first_tags[-FINISHED_STREAM_COUNT - 1 :], default=0)
             for tag in gateway.disk.confirmed_tags - snapshot.settled_tags:
-                if tag >= first_tag:
-                    self.due_lost_reports |= {("gateway", tag), ("aggregator", tag)}
+                self.due_lost_reports |= {("gateway", tag), ("aggregator", tag)}
         # A receiver that keeps running may store an unconfirmed verdict after the rollback.
         is_live = any(process.role == "aggregator" for process in running)
         unstored_tags = store.settled_tags - confirmed_tags if is_live else set()
         store.settled_tags = snapshot.settled_tags | unstored_tags
 
+    def list_unlisted_tags(self, process: Process, name: str, sequences: range) -> list[int]:
+        """An aggregator's record does not tell which outbox of `name` it is about."""
+        gateways = [process] if process.role == "gateway" else self.gateways
+        disks = {id(each.disk): each.disk for each in gateways if each.name == name}
+        return [
+            tag
+            for disk in disks.values()
+            for tag in disk.known_tags
+            if (identity := self.messages[tag].identity)
+            and int(identity.partition(":")[2]) in sequences
+        ]
+
+    def is_evicted_range(self, name: str, tags: list[int]) -> bool:
+        """An outbox lists an evicted stream only if it is a backup or one of several."""
+        if not tags or name not in self.copied_names:
+            return False
+        has_outcomes = all(self.messages[tag].has_final_outcome() for tag in tags)
+        return has_outcomes and self.may_be_evicted(tags[0])
+
     def handle_receipts_lost(self, record: Record) -> None:
-        process, tags = self.processes[record.pid], self.list_tags(record)
-        is_erased = self.rollback_count and self.erased_tags.issuperset(tags)
-        # An outbox lists a stream that old only if it is a backup or a copy.
+        process = self.processes[record.pid]
         name = process.name if process.role == "gateway" else record.fields[0]
-        is_evicted = tags and name in self.copied_names and self.may_be_evicted(tags[-1])
-        is_evicted = is_evicted and all(self.messages[tag].has_final_outcome() for tag in tags)
-        self.require(is_erased or is_evicted, "P5 false_receipts_lost", record)
-        self.lost_tags.update(tags)
+        if record.fields[1] == UNLISTED_STREAM_ID:
+            # It is an upper bound, and always comes with an exact range.
+            tags = self.list_unlisted_tags(process, name, range(*map(int, record.fields[2:])))
+            is_true = self.rollback_count > 0 or name in self.copied_names
+        else:
+            tags = self.list_tags(record)
+            is_erased = self.rollback_count > 0 and self.erased_tags.issuperset(tags)
+            is_true = is_erased or self.is_evicted_range(name, tags)
+            self.lost_tags.update(tags)
+        self.require(is_true, "P5 false_receipts_lost", record)
         self.due_lost_reports -= {(process.role, tag) for tag in tags}
         if process.role == "gateway":
             process.disk.confirmed_tags.difference_update(tags)

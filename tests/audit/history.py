@@ -49,8 +49,6 @@ class Disk:
     known_tags: set[int] = field(default_factory=set)
     stored_tags: set[int] = field(default_factory=set)
     confirmed_tags: set[int] = field(default_factory=set)
-    # Outbox: the first tag of each start.
-    first_tags: list[int] = field(default_factory=list)
     # Receipt store: the tags that it may have a receipt for. A snapshot has `confirmed_tags` too.
     settled_tags: set[int] = field(default_factory=set)
 
@@ -68,7 +66,6 @@ class Process:
     renewal_index: int = 0
     is_closing: bool = False
     has_ended: bool = False
-    has_submitted: bool = False
     # Gateway: whether another one with its name has run at the same time.
     has_competitor: bool = False
     # Gateway: its tags in send order, those without an outcome, and those with one.

@@ -6,6 +6,7 @@ import unittest
 from pathlib import Path
 
 from checker import check_journal
+from disk_rules import UNLISTED_STREAM_ID
 from journal import parse_record
 
 # Each line is "PID KIND FIELDS"; its time is 10 times its index. "NOW" is just before that time.
@@ -97,12 +98,14 @@ SECOND_SENDER = f"""\
 8 accepted 9 v:0 0
 {STARTS}8 outcome 9 v:0 unknown 0
 """
-# The store loses receipts from 9 starts ago, which the outbox no longer lists.
-OLD_LOSS = (
-    "6 started gateway gw outbox\n"
-    + "".join(f"6 restarted\n6 submit {tag} 10 1\n" for tag in range(10, 19))
-    + "0 copied empty receipts\n0 episode_end\n"
-)
+# The store loses receipts of a stream that the outbox no longer lists.
+OLD_LOSS = f"""\
+6 started gateway gw outbox
+0 copied empty receipts
+3 receipts_lost gw {UNLISTED_STREAM_ID} 0 3
+6 receipts_lost agg {UNLISTED_STREAM_ID} 0 3
+0 episode_end
+"""
 # Unordered message 11 overtakes ordered 10, and ordered 13 overtakes unordered 12.
 OVERTAKES = """\
 0 expect_overtakes
@@ -165,7 +168,11 @@ EDITS_BY_EXTENSION = {
             "8 connected agg\n8 submit 10 10 1\n8 outcome 10 v:1",
         ),
     ),
-    OLD_LOSS: (("P5 unreported_receipt_loss", "6 submit 10 10 1\n", ""),),
+    OLD_LOSS: (
+        ("P5 unreported_receipt_loss", " 0 3\n6", " 1 3\n6"),
+        ("P5 unreported_receipt_loss", " 0 3\n0", " 0 2\n0"),
+        ("P5 false_receipts_lost", "0 copied empty receipts\n", ""),
+    ),
     OVERTAKES: (
         ("P4 unordered_delay", "submit 11 10 0", "submit 11 10 1"),
         ("P4 unordered_delay", "submit 12 10 0", "submit 12 10 1"),
