@@ -16,14 +16,12 @@ bool is_listed(std::span<const StreamRange> listed_streams, const StreamId& id) 
 
 void NameModel::record_attach(std::span<const StreamRange> listed_streams,
                               const StreamOrigins& origins, Duration time, std::size_t kept_count) {
+  attach_time = time;
   for (const StreamRange& listed : listed_streams) {
-    StreamUse& use =
-        streams
-            .try_emplace(listed.stream_id,
-                         StreamUse{.first_attach_time = time,
-                                   .min_detach_time = origins.at(listed.stream_id).start_time,
-                                   .entry_time = time})
-            .first->second;
+    const StreamUse new_use{.first_attach_time = time,
+                            .min_detach_time = origins.at(listed.stream_id).start_time,
+                            .entry_time = time};
+    StreamUse& use = streams.try_emplace(listed.stream_id, new_use).first->second;
     use.max_detach_time = time;
     if (std::exchange(use.is_evictable, false)) {
       use.entry_time = time;
@@ -45,12 +43,17 @@ void NameModel::record_attach(std::span<const StreamRange> listed_streams,
   }
 }
 
-void NameModel::record_use(std::span<const StreamRange> listed_streams, Duration min_detach_time,
+void NameModel::record_use(std::span<const StreamRange> listed_streams, Duration packet_time,
                            Duration max_detach_time) {
   for (const StreamRange& listed : listed_streams) {
     StreamUse& use = streams.at(listed.stream_id);
-    use.min_detach_time = std::max(use.min_detach_time, min_detach_time);
     use.max_detach_time = std::max(use.max_detach_time, max_detach_time);
+    // A receiver orders the streams of a name only when one of them is attached.
+    if (packet_time >= attach_time) {
+      use.min_detach_time = attach_time;
+      use.has_had_packet = true;
+      use.is_suspect &= &listed != &listed_streams.back();
+    }
   }
 }
 
@@ -62,13 +65,6 @@ void NameModel::record_session(std::span<const StreamRange> listed_streams, Dura
       use.early_sessions.push_back(session);
     }
   }
-}
-
-Duration NameModel::get_first_session_time(const StreamId& stream_id) const {
-  const auto use = streams.find(stream_id);
-  return use == streams.end() || use->second.early_sessions.empty()
-             ? Duration::max()
-             : use->second.early_sessions.front()->start_time;
 }
 
 bool NameModel::can_detect_absence(std::span<const StreamRange> listed_streams,
@@ -90,7 +86,7 @@ bool NameModel::can_detect_absence(std::span<const StreamRange> listed_streams,
       if (std::ranges::any_of(use->second.early_sessions, has_passed_stream)) {
         return false;
       }
-      has_listed_verdict |= use->second.has_verdict;
+      has_listed_verdict |= use->second.has_verdict && !use->second.is_evictable;
     }
   }
   // Otherwise lower sequences look like those of finished streams that the outbox no longer lists.
@@ -114,25 +110,22 @@ std::vector<StreamId> NameModel::list_later_streams(
   return ids;
 }
 
-bool NameModel::has_evicted_later_clock(const StreamId& stream_id,
-                                        const StreamOrigins& origins) const {
+bool NameModel::is_suspect(const StreamId& stream_id, const StreamOrigins& origins,
+                           std::size_t kept_count) const {
   const StreamOrigin& origin = origins.at(stream_id);
-  return std::ranges::any_of(streams, [&](const auto& entry) {
-    const StreamOrigin& other = origins.at(entry.first);
-    return entry.second.was_evictable && other.start_time <= origin.start_time &&
-           std::max(other.wall_time, WallTime()) + kStartTimeResolution > origin.wall_time;
-  });
-}
-
-bool NameModel::may_have_evicted(const StreamId& stream_id, const StreamOrigins& origins,
-                                 std::size_t kept_count) const {
-  const auto own = streams.find(stream_id);
-  const Duration since =
-      own == streams.end() ? origins.at(stream_id).start_time : own->second.min_detach_time;
-  const auto is_later = [&](const auto& other) {
-    return other.first != stream_id && other.second.max_detach_time >= since;
-  };
-  return static_cast<std::size_t>(std::ranges::count_if(streams, is_later)) > kept_count;
+  const auto found = streams.find(stream_id);
+  const StreamUse own =
+      found == streams.end() ? StreamUse{.min_detach_time = origin.start_time} : found->second;
+  std::size_t later_count = 0;
+  bool is_clock_behind = false;
+  for (const auto& [id, use] : streams) {
+    const StreamOrigin& other = origins.at(id);
+    later_count += id != stream_id && use.max_detach_time >= own.min_detach_time ? 1 : 0;
+    is_clock_behind |=
+        use.was_evictable && other.start_time <= origin.start_time &&
+        std::max(other.wall_time, WallTime()) + kStartTimeResolution > origin.wall_time;
+  }
+  return own.is_suspect || later_count > kept_count || (is_clock_behind && !own.has_had_packet);
 }
 
 }  // namespace pullwire::sim

@@ -46,9 +46,14 @@ struct StreamUse {
   /// The sessions that had it while the store had no verdict of it.
   std::vector<std::shared_ptr<const Session>> early_sessions;
   bool has_verdict = false;
-  /// Whether `NameModel::may_have_evicted` is true, and whether it ever was.
+  /// Whether enough other streams were attached to evict it, and whether that was ever so.
   bool is_evictable = false;
   bool was_evictable = false;
+  bool has_had_packet = false;
+  /// Set by an attach for which `NameModel::is_suspect` holds, and cleared by a session of the
+  /// process that created it. A copy of the outbox does not know what the original has accepted
+  /// since.
+  bool is_suspect = false;
 };
 
 /// The streams of one sender name that were attached to a store.
@@ -58,21 +63,19 @@ struct NameModel {
 
   void record_attach(std::span<const StreamRange> listed_streams, const StreamOrigins& origins,
                      Duration time, std::size_t kept_count);
-  void record_use(std::span<const StreamRange> listed_streams, Duration min_detach_time,
+  void record_use(std::span<const StreamRange> listed_streams, Duration packet_time,
                   Duration max_detach_time);
   void record_session(std::span<const StreamRange> listed_streams, Duration time);
-  Duration get_first_session_time(const StreamId& stream_id) const;
+
   /// Whether an attach with `listed_streams` can show that its outbox lacks the message `id`.
   bool can_detect_absence(std::span<const StreamRange> listed_streams, const MessageId& id) const;
   /// Returns the streams outside `listed_streams` that entered the store after one of those.
   std::vector<StreamId> list_later_streams(std::span<const StreamRange> listed_streams) const;
-  /// Whether more than `kept_count` other streams were attached since `stream_id` was created or
-  /// last attached.
-  bool may_have_evicted(const StreamId& stream_id, const StreamOrigins& origins,
-                        std::size_t kept_count) const;
-  /// Whether an evicted stream was created no later than `stream_id`, and yet at a wall time that
-  /// was no earlier.
-  bool has_evicted_later_clock(const StreamId& stream_id, const StreamOrigins& origins) const;
+  /// Whether the store may take `stream_id` for an evicted stream: more than `kept_count` others
+  /// were attached since it was created or last attached, or it was never attached and its wall
+  /// time is no later than that of an older, evicted one.
+  bool is_suspect(const StreamId& stream_id, const StreamOrigins& origins,
+                  std::size_t kept_count) const;
 };
 
 struct StoreModel {

@@ -50,6 +50,10 @@ bool RollbackOracle::is_in_outbox(std::uint32_t sender, Tag tag) const {
           message.accept_time >= state.connections[0]->origin.start_time);
 }
 
+bool RollbackOracle::is_current(const Connection& connection) const {
+  return senders_[connection.sender].connections[connection.aggregator].get() == &connection;
+}
+
 bool RollbackOracle::has_foreign_receipts(std::uint32_t aggregator) const {
   return stores_[aggregator].aggregators.size() > stores_[aggregator].aggregators.count(aggregator);
 }
@@ -135,8 +139,7 @@ void RollbackOracle::record_attach_request(std::uint32_t sender, std::uint32_t a
 }
 
 void RollbackOracle::merge_receipts(const Connection& connection, const ObservedAttach& observed) {
-  const Duration previous_attach_time =
-      std::exchange(get_name_model(connection).attach_time, environment_.get_elapsed());
+  const Duration previous_attach_time = get_name_model(connection).attach_time;
   // A commit that failed, or that a crash interrupted, may have taken effect.
   for (const Receipt& receipt : observed.stored.receipts) {
     for (const Tag tag : log_.list_tags({receipt.stream_id, receipt.sequences})) {
@@ -155,8 +158,7 @@ RollbackOracle::Attach RollbackOracle::compare_with_outbox(const Request& reques
                                                            const ObservedAttach& observed) {
   const Connection& connection = *request.connection;
   Attach attach{.read_time = observed.read_time};
-  if (connection.has_connected ||
-      senders_[connection.sender].connections[connection.aggregator] != request.connection) {
+  if (connection.has_connected || !is_current(connection)) {
     return attach;
   }
   std::set<StreamId> tagged_streams;
@@ -248,24 +250,27 @@ bool RollbackOracle::may_seem_behind(const Request& request) {
 void RollbackOracle::record_listed_streams(const Request& request) {
   const Connection& connection = *request.connection;
   NameModel& name = get_name_model(connection);
-  // The only outbox of a name is never affected, unless it or the store was replaced. One in memory
-  // has no copies, so it must have had a session.
-  if (connection.is_durable
-          ? was_rolled_back(connection.name_index) || has_foreign_receipts(connection.aggregator)
-          : connection.has_connected) {
-    for (const StreamRange& listed : request.streams) {
-      Duration end_time = Duration::min();
-      if (name.may_have_evicted(listed.stream_id, origins_, kept_stream_count_)) {
-        end_time = request.send_time;
-      } else if (name.has_evicted_later_clock(listed.stream_id, origins_)) {
-        end_time = std::min(request.send_time, name.get_first_session_time(listed.stream_id));
-      }
-      for (const Tag tag : log_.list_tags({listed.stream_id, {0, kMaxCounter}})) {
-        states_[tag].may_be_evicted |= log_.messages[tag].accept_time <= end_time;
-      }
+  // The only outbox of a name is never affected, unless it or the store was replaced, or the
+  // request has outlived its process. One in memory has no copies, so it must have had a session.
+  const bool is_affected = connection.is_durable
+                               ? was_rolled_back(connection.name_index) ||
+                                     has_foreign_receipts(connection.aggregator) ||
+                                     !is_current(connection)
+                               : connection.has_connected;
+  std::vector<StreamId> suspect_ids;
+  for (const StreamRange& listed : request.streams) {
+    if (is_affected && name.streams.size() > kept_stream_count_ &&
+        name.is_suspect(listed.stream_id, origins_, kept_stream_count_)) {
+      suspect_ids.push_back(listed.stream_id);
     }
   }
   name.record_attach(request.streams, origins_, environment_.get_elapsed(), kept_stream_count_);
+  for (const StreamId& id : suspect_ids) {
+    name.streams.at(id).is_suspect = true;
+    for (const Tag tag : log_.list_tags({id, {0, kMaxCounter}})) {
+      states_[tag].may_be_evicted |= log_.messages[tag].accept_time <= request.send_time;
+    }
+  }
 }
 
 void RollbackOracle::record_connection(std::uint32_t sender, const Request& request) {

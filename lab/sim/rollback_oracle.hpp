@@ -123,6 +123,8 @@ class RollbackOracle {
   std::uint32_t get_name_index(Tag tag) const;
   std::uint32_t get_aggregator(ReceiverProcess process) const;
   bool is_in_outbox(std::uint32_t sender, Tag tag) const;
+  /// Whether `connection` is of its host's latest process.
+  bool is_current(const Connection& connection) const;
   bool has_foreign_receipts(std::uint32_t aggregator) const;
   void add_receipt(std::uint32_t aggregator, Tag tag, const StoredReceipt& receipt);
   NameModel& get_name_model(const Connection& connection);
