@@ -54,6 +54,8 @@ struct Account {
   /// Conditional credit that is being spent and has no reservation yet.
   std::uint64_t unreserved_credit = 0;
   std::uint32_t refusal_count = 0;
+  /// The order of its queued memory request among all others; 0 if it has none.
+  std::uint64_t memory_request_number = 0;
 
   std::uint64_t get_ungranted_demand() const {
     return demand.target - std::min(demand.target, credit_limit);

@@ -84,8 +84,7 @@ Result<Budget::OpenedAccount> Budget::open_account(SessionId session_id) {
 
 void Budget::close_account(AccountIndex index) {
   const std::scoped_lock lock(mutex_);
-  shards_[accounts_[index].session_id.shard_index].memory_request_count -= std::erase_if(
-      memory_requests_, [&](const MemoryRequest& request) { return request.index == index; });
+  cancel_memory_request(index);
   standing_pool_.close_account(accounts_[index]);
   accounts_[index] = {};
   free_indexes_.push_back(index);
@@ -132,24 +131,22 @@ BudgetState Budget::exchange(Instant now, std::uint32_t shard_index, ShardReport
     post_grant(index);
   }
   changed_indexes_.clear();
-  admit_messages();
 
   const Duration detection_time = standing_pool_.get_profile().detection_time;
   if (pacer_->get_backlog_time() > kMaxCalmBacklogFactor * detection_time) {
     withdraw_conditional_credit();
   }
   ShardState& shard = shards_[shard_index];
+  BudgetState state{.offers_conditional_credit = now_ >= calm_time_,
+                    .is_draining_burst =
+                        now_ >= burst_arrival_time_ && now_ < burst_arrival_time_ + kBurstDrainTime,
+                    .delay_profile = standing_pool_.get_profile(),
+                    .reply_interval = drain_estimator_.get_reply_interval()};
+  admit_messages(state);
+  state.deadline = get_shard_deadline(now, shard);
   grants.clear();
   std::swap(grants, shard.grants);
-  return {.is_memory_open = now_ >= memory_open_time_ && memory_.has_spare_memory(),
-          .is_memory_exhausted =
-              !memory_requests_.empty() && memory_.is_exhausted_for(memory_requests_.front().bytes),
-          .offers_conditional_credit = now_ >= calm_time_,
-          .is_draining_burst =
-              now_ >= burst_arrival_time_ && now_ < burst_arrival_time_ + kBurstDrainTime,
-          .delay_profile = standing_pool_.get_profile(),
-          .reply_interval = drain_estimator_.get_reply_interval(),
-          .deadline = get_shard_deadline(now, shard)};
+  return state;
 }
 
 void Budget::apply_update(Instant now, const AccountUpdate& update) {
@@ -178,9 +175,8 @@ void Budget::apply_update(Instant now, const AccountUpdate& update) {
   if (account.schedule_time != kNever) {
     shard.unsatisfied_indexes.push_back(update.index);
   }
-  if (update.requested_memory != 0) {
-    memory_requests_.push_back({update.index, update.requested_memory});
-    ++shard.memory_request_count;
+  if (update.memory_request.bytes != 0) {
+    queue_memory_request(update.index, update.memory_request);
   }
 }
 
@@ -197,22 +193,68 @@ double Budget::update_startup_factor(Duration elapsed) {
   return 1 - kStartupHeadroom * std::min(1.0, new_account_count_ / full_count);
 }
 
-void Budget::admit_messages() {
-  while (!memory_requests_.empty()) {
-    MemoryRequest& request = memory_requests_.front();
+void Budget::queue_memory_request(AccountIndex index, const MemoryRequest& request) {
+  const std::uint64_t replaced_number = cancel_memory_request(index);
+  const std::uint64_t number = replaced_number != 0 ? replaced_number : ++last_request_number_;
+  RequestQueue& queue = memory_requests_[request.transfer_class];
+  queue.insert(std::ranges::upper_bound(queue, number, {}, &QueuedRequest::number),
+               {index, request, number});
+  accounts_[index].memory_request_number = number;
+  ++shards_[accounts_[index].session_id.shard_index].memory_request_count;
+}
+
+std::uint64_t Budget::cancel_memory_request(AccountIndex index) {
+  const std::uint64_t number = std::exchange(accounts_[index].memory_request_number, 0);
+  if (number != 0) {
+    --shards_[accounts_[index].session_id.shard_index].memory_request_count;
+    for (RequestQueue& queue : memory_requests_) {
+      std::erase_if(queue, [&](const QueuedRequest& entry) { return entry.number == number; });
+    }
+  }
+  return number;
+}
+
+Budget::RequestQueue* Budget::choose_request_queue(BudgetState& state) {
+  RequestQueue* oldest = nullptr;
+  state.is_pool_full = {};
+  for (RequestQueue& queue : memory_requests_) {
+    if (queue.empty()) {
+      continue;
+    }
+    if (const MemoryRequest& request = queue.front().request; !memory_.has_pool_room(request)) {
+      state.is_pool_full[request.transfer_class] = true;
+    } else if (oldest == nullptr || queue.front().number < oldest->front().number) {
+      oldest = &queue;
+    }
+  }
+  return oldest;
+}
+
+void Budget::admit_messages(BudgetState& state) {
+  RequestQueue* queue = nullptr;
+  while ((queue = choose_request_queue(state)) != nullptr) {
+    const AccountIndex index = queue->front().index;
+    MemoryRequest& request = queue->front().request;
     // The budget may have been lowered since the request.
     request.bytes = std::min(request.bytes, memory_.get_budget());
     if (!memory_.try_reserve_scheduled(request.bytes)) {
-      memory_open_time_ = now_ + kMemoryCalmTime;
-      return;
+      state.is_memory_exhausted = memory_.is_exhausted_for(request.bytes);
+      break;
     }
-    post_grant(request.index, request.bytes);
-    --shards_[accounts_[request.index].session_id.shard_index].memory_request_count;
-    memory_requests_.pop_front();
+    memory_.get_pools().add_bytes(request.transfer_class, request.bytes);
+    post_grant(index, request);
+    accounts_[index].memory_request_number = 0;
+    --shards_[accounts_[index].session_id.shard_index].memory_request_count;
+    queue->pop_front();
   }
+  // The pools of long transfers stay full for seconds, and concern only their own senders.
+  if (queue != nullptr || state.is_pool_full[TransferClass::fast]) {
+    memory_open_time_ = now_ + kMemoryCalmTime;
+  }
+  state.is_memory_open = now_ >= memory_open_time_ && memory_.has_spare_memory();
 }
 
-void Budget::post_grant(AccountIndex index, std::uint64_t memory) {
+void Budget::post_grant(AccountIndex index, const MemoryRequest& memory) {
   const Account& account = accounts_[index];
   shards_[account.session_id.shard_index].grants.push_back(
       {account.session_id.number, account.credit_limit, account.standing_credit,

@@ -19,8 +19,8 @@ namespace pullwire {
 struct AccountUpdate {
   AccountIndex index = 0;
   Demand demand;
-  /// Memory for the session's next whole messages; at most one request may be unanswered.
-  std::uint64_t requested_memory = 0;
+  /// Unless it is empty, it replaces the session's request that is still queued.
+  MemoryRequest memory_request;
 };
 
 /// What a shard brings to an exchange.
@@ -35,7 +35,7 @@ struct Grant {
   std::uint64_t standing_credit = 0;
   bool is_congested = false;
   /// Reserved in the MemoryLedger; the shard now owns it.
-  std::uint64_t memory = 0;
+  MemoryRequest memory;
 };
 
 /// What holds for all sessions after an exchange.
@@ -43,6 +43,8 @@ struct BudgetState {
   bool is_memory_open = true;
   /// Whether a request waits because the memory budget is full.
   bool is_memory_exhausted = false;
+  /// Whether a request waits because the pool of its class is full.
+  TransferClassArray<bool> is_pool_full{};
   bool offers_conditional_credit = false;
   /// Whether a burst began a short time ago, and its unscheduled part has arrived.
   bool is_draining_burst = false;
@@ -51,6 +53,11 @@ struct BudgetState {
   Duration reply_interval{};
   /// When the shard should exchange again.
   Instant deadline = kNever;
+
+  /// Returns whether a request waits for memory that others hold, not for the application.
+  bool has_memory_waiter() const {
+    return is_memory_exhausted || std::ranges::count(is_pool_full, true) != 0;
+  }
 };
 
 /// Thread-safe. A shard reaches it once per batch of packets, never per packet.
@@ -79,10 +86,12 @@ class Budget {
   void add_statistics(ReceiverStatistics& statistics);
 
  private:
-  struct MemoryRequest {
+  struct QueuedRequest {
     AccountIndex index;
-    std::uint64_t bytes;
+    MemoryRequest request;
+    std::uint64_t number;
   };
+  using RequestQueue = std::deque<QueuedRequest>;
   struct ShardState {
     std::vector<Grant> grants;
     /// The shard keeps exchanging while it has such accounts, so none of its grants waits long.
@@ -99,8 +108,15 @@ class Budget {
   void withdraw_conditional_credit();
   /// Returns the part of the link to schedule while many senders are new.
   double update_startup_factor(Duration elapsed);
-  void admit_messages();
-  void post_grant(AccountIndex index, std::uint64_t memory = 0);
+  void queue_memory_request(AccountIndex index, const MemoryRequest& request);
+  /// Returns the number of the account's queued request, or 0.
+  std::uint64_t cancel_memory_request(AccountIndex index);
+  /// Returns the queue with the oldest request whose pool has room, or nullptr. Sets
+  /// `state.is_pool_full`.
+  RequestQueue* choose_request_queue(BudgetState& state);
+  /// Sets the memory fields of `state`.
+  void admit_messages(BudgetState& state);
+  void post_grant(AccountIndex index, const MemoryRequest& memory = {});
   Instant get_shard_deadline(Instant now, ShardState& shard);
 
   mutable std::mutex mutex_;
@@ -115,7 +131,8 @@ class Budget {
   DrainEstimator drain_estimator_;
   BurstDetector burst_detector_;
   /// Served in order; a session asks again after each grant, which makes it a round robin.
-  std::deque<MemoryRequest> memory_requests_;
+  TransferClassArray<RequestQueue> memory_requests_;
+  std::uint64_t last_request_number_ = 0;
   std::vector<AccountIndex> changed_indexes_;
   Instant now_;
   Instant rebalance_time_;

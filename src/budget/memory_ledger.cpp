@@ -18,8 +18,16 @@ std::uint64_t MemoryLedger::get_complete_bytes() const {
   return bytes - std::min<std::uint64_t>(bytes, unfetched_bytes_);
 }
 
+std::uint64_t MemoryLedger::get_working_size() const {
+  // A full budget would fragment the buffer arena, except where long transfers keep their buffers.
+  const std::uint64_t budget = budget_;
+  const std::uint64_t slack = (budget - std::min(budget, pools_.get_long_transfer_bytes())) / 4;
+  return std::clamp(pools_.get_total_bytes() + get_small_transfer_reserve(budget), budget - slack,
+                    budget);
+}
+
 bool MemoryLedger::has_spare_memory() const {
-  return !is_paused_ && !is_lagging_ &&
+  return !is_paused_ && !is_lagging_ && has_pool_room({max_charge_, TransferClass::fast}) &&
          reserved_ + max_charge_ < std::min(get_working_size(), resident_limit_.load());
 }
 

@@ -6,7 +6,7 @@
 #include <cstdint>
 
 #include "base/time.hpp"
-#include "budget/slow_pool.hpp"
+#include "budget/transfer_pools.hpp"
 
 namespace pullwire {
 
@@ -27,9 +27,8 @@ class MemoryLedger {
   void set_budget(std::uint64_t budget) { budget_ = budget; }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   std::uint64_t get_budget() const { return budget_; }
-  /// Returns what an application that keeps settling messages may have. A full budget would
-  /// fragment the buffer arena.
-  std::uint64_t get_working_size() const { return budget_ - budget_ / 4; }
+  /// Returns what an application that keeps settling messages may have.
+  std::uint64_t get_working_size() const;
   /// Holds reservations below the budget, to the memory that is ready for use.
   void set_resident_limit(std::uint64_t limit) { resident_limit_ = limit; }
   std::uint64_t get_resident_limit() const { return resident_limit_; }
@@ -60,12 +59,18 @@ class MemoryLedger {
     has_settled_.store(true, std::memory_order_relaxed);
   }
 
-  /// Senders that need seconds for a message share half of the budget.
-  bool try_reserve_slow(Instant now, Instant wait_start, std::uint64_t bytes) {
-    return slow_pool_.try_reserve(now, wait_start, bytes, budget_ / 2);
+  TransferPools& get_pools() { return pools_; }
+  bool has_pool_room(const MemoryRequest& request) const {
+    return pools_.has_room(request.transfer_class, request.bytes, budget_);
   }
-  bool has_slow_waiter(Instant now) { return slow_pool_.has_waiter(now); }
-  void release_slow(std::uint64_t bytes) { slow_pool_.release(bytes); }
+  bool has_room_to_move(TransferClass source, TransferClass pool, std::uint64_t bytes) const {
+    return pools_.has_room(pool, bytes, budget_, source);
+  }
+  /// Returns what is left of a grant: `unused_bytes` of its reservation, and its pool's share.
+  void release_grant(const MemoryRequest& grant, std::uint64_t unused_bytes) {
+    pools_.remove_bytes(grant.transfer_class, grant.bytes);
+    release_incomplete(unused_bytes);
+  }
 
   /// These follow the delivery queue.
   void count_queued(std::uint64_t bytes, bool is_repeat);
@@ -83,7 +88,7 @@ class MemoryLedger {
   std::atomic<bool> is_paused_ = false;
   std::atomic<std::uint64_t> reserved_ = 0;
   std::atomic<std::uint64_t> peak_ = 0;
-  SlowPool slow_pool_;
+  TransferPools pools_;
   /// Nothing is admitted while `reserved_` is at or above this.
   std::atomic<std::uint64_t> admission_limit_ = UINT64_MAX;
   /// Whether the delivery queue has stayed long.

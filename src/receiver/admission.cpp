@@ -9,8 +9,6 @@ constexpr std::uint64_t kTurnBytes = 64_KiB;
 constexpr double kMinRate = 128_mbit / 1000.0;
 /// Each revocation of a sender that made some progress halves its kMinRate, this often at most.
 constexpr std::uint32_t kMaxStallCount = 3;
-/// A sender that needs longer than this for what it has reserved belongs to the slow pool.
-constexpr Duration kSlowTransferTime = 2s;
 
 }  // namespace
 
@@ -40,6 +38,34 @@ bool Admission::fits_sender_limits(std::uint64_t charge) const {
          sender_.incomplete_bytes + charge <= context_.memory.get_incomplete_limit();
 }
 
+bool Admission::is_silent(Instant now, Instant receive_time) const {
+  return now > receive_time + 3 * (kMaxPollInterval + 2 * context_.budget_state.reply_interval) +
+                   round_trip_time_;
+}
+
+double Admission::estimate_rate() const {
+  auto rate = static_cast<double>(reported_rate_ != 0 ? reported_rate_ : kMaxCounter);
+  if (sender_.policy.rate_cap != 0) {
+    rate = std::min(rate, static_cast<double>(sender_.policy.rate_cap));
+  }
+  return std::min(rate, slow_rate_.value_or(rate));
+}
+
+std::uint64_t Admission::get_lead_bytes() const {
+  const double bytes = estimate_rate() * to_seconds(kMaxFastTransferTime + 2 * round_trip_time_);
+  return static_cast<std::uint64_t>(std::min<double>(bytes, kMaxCounter));
+}
+
+TransferClass Admission::classify_message(std::uint64_t size) const {
+  return classify_transfer(size, estimate_rate());
+}
+
+bool Admission::needs_request() const {
+  // A request is replaced when its sender turns out to be faster than its queue.
+  return !waiting_sizes_.empty() &&
+         (!requested_class_ || classify_message(waiting_sizes_.front()) < *requested_class_);
+}
+
 void Admission::fill_window(Instant now, WindowFrame& window) {
   window.is_open = should_open();
   window.admitted_sequence = reassembly_.get_admitted_sequence();
@@ -56,6 +82,9 @@ bool Admission::is_window_outdated() const {
 
 void Admission::handle_status(const StatusFrame& status) {
   round_trip_time_ = status.round_trip_time;
+  reported_rate_ = status.rate;
+  spent_credit_ = status.spent;
+  backlog_ = status.backlog;
   echoed_epoch_ = std::clamp(status.window_epoch, echoed_epoch_, epoch_);
 }
 
@@ -103,9 +132,12 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
   }
   const std::uint64_t charge = get_memory_charge(frame.message_size);
   const bool may_believe_open = was_told_open_ || now < closed_time_ + 2 * round_trip_time_ + 100ms;
+  const TransferClass transfer_class = classify_message(frame.message_size);
   if (may_believe_open && !is_suspended() && fits_sender_limits(charge) &&
+      !context_.budget_state.is_pool_full[transfer_class] &&
+      context_.memory.has_pool_room({charge, transfer_class}) &&
       context_.memory.try_reserve_unscheduled(charge)) {
-    reassembly_.admit_message(frame.sequence, frame.message_size);
+    reassembly_.admit_message(frame.sequence, frame.message_size, transfer_class);
     return true;
   }
   revoke_from(reassembly_.get_admitted_sequence());
@@ -120,80 +152,77 @@ void Admission::revoke_from(std::uint64_t sequence) {
   ++epoch_;
   waiting_sizes_.clear();
   ++context_.statistics.revocations;
-  if (reassembly_.get_incomplete_bytes() == 0) {
-    release_slow_charge();
-  }
 }
 
-std::uint64_t Admission::take_request(Instant now, Instant receive_time) {
-  if (slow_charge_ != 0 && !has_request_ && reassembly_.get_incomplete_bytes() == 0) {
-    // Short transfers end between two checks of progress, which would never clear the flag.
-    is_slow_ = now > slow_charge_time_ + kSlowTransferTime;
-    release_slow_charge();
-  }
-  if (!needs_request() || is_suspended() ||
-      now > receive_time + 3 * (kMaxPollInterval + 2 * context_.budget_state.reply_interval) +
-                round_trip_time_) {
-    return 0;
-  }
+MemoryRequest Admission::take_request(Instant now, Instant receive_time) {
   drop_admitted_entries();
+  if (!needs_request() || is_suspended() || is_silent(now, receive_time)) {
+    return {};
+  }
+  const std::uint64_t lead_bytes = get_lead_bytes();
+  const std::uint64_t missing_bytes = reassembly_.get_missing_bytes();
+  if (missing_bytes > lead_bytes && !reassembly_.has_unordered_reservations()) {
+    return {};
+  }
   const std::uint64_t turn_bytes = context_.budget_state.is_memory_open
                                        ? context_.memory.get_budget() / 16
                                        : kTurnBytes * sender_.policy.weight;
-  std::uint64_t bytes = 0;
+  MemoryRequest request{.transfer_class = classify_message(waiting_sizes_.front())};
   for (std::size_t index = 0; index < waiting_sizes_.size(); ++index) {
-    const std::uint64_t total = bytes + get_memory_charge(waiting_sizes_[index]);
-    if ((index != 0 && total > turn_bytes) || !fits_sender_limits(total)) {
+    const std::uint64_t total = request.bytes + get_memory_charge(waiting_sizes_[index]);
+    if ((index != 0 && (total > turn_bytes || missing_bytes + request.bytes > lead_bytes ||
+                        classify_message(waiting_sizes_[index]) > request.transfer_class)) ||
+        !fits_sender_limits(total)) {
       break;
     }
-    bytes = total;
+    request.bytes = total;
   }
-  if (bytes != 0 && is_slow_ && !context_.budget_state.is_memory_open &&
-      !try_charge_slow_pool(now, bytes)) {
-    return 0;
+  if (request.bytes != 0) {
+    requested_class_ = request.transfer_class;
   }
-  has_request_ = bytes != 0;
-  return bytes;
+  return request;
 }
 
-std::uint64_t Admission::apply_grant(std::uint64_t bytes) {
-  has_request_ = false;
+std::uint64_t Admission::apply_grant(Instant now, Instant receive_time,
+                                     const MemoryRequest& grant) {
+  requested_class_.reset();
+  const bool can_admit = !is_suspended() && !is_silent(now, receive_time);
+  std::uint64_t unused_bytes = grant.bytes;
   std::uint64_t admitted_bytes = 0;
-  for (drop_admitted_entries(); !waiting_sizes_.empty() && !is_suspended();
-       drop_admitted_entries()) {
-    const std::uint64_t charge = get_memory_charge(waiting_sizes_.front());
-    if (charge > bytes || !fits_sender_limits(charge)) {
+  for (drop_admitted_entries(); can_admit && !waiting_sizes_.empty(); drop_admitted_entries()) {
+    const std::uint32_t size = waiting_sizes_.front();
+    const std::uint64_t charge = get_memory_charge(size);
+    const TransferClass transfer_class = classify_message(size);
+    // The sender's rate may have fallen since the request.
+    const bool has_pool_room =
+        transfer_class <= grant.transfer_class ||
+        (!context_.budget_state.is_pool_full[transfer_class] &&
+         context_.memory.has_room_to_move(grant.transfer_class, transfer_class, charge));
+    if (charge > unused_bytes || !has_pool_room || !fits_sender_limits(charge)) {
       break;
     }
-    bytes -= charge;
-    admitted_bytes += waiting_sizes_.front() + 32;
-    reassembly_.admit_message(waiting_sequence_, waiting_sizes_.front());
+    unused_bytes -= charge;
+    admitted_bytes += size + 32;
+    reassembly_.admit_message(waiting_sequence_, size, transfer_class);
   }
-  context_.memory.release_incomplete(bytes);
+  context_.memory.release_grant(grant, unused_bytes);
   return admitted_bytes;
 }
 
-bool Admission::try_charge_slow_pool(Instant now, std::uint64_t bytes) {
-  if (slow_charge_ != 0) {
-    return false;
+void Admission::check_progress(Instant now, Instant receive_time, std::uint64_t credit_limit) {
+  measure_progress(now, credit_limit);
+  double rate = estimate_rate();
+  if (is_silent(now, receive_time)) {
+    // What was measured across the start of a pause does not hold after its end.
+    slow_rate_.reset();
+    rate = 0;
   }
-  slow_wait_start_ = std::min(slow_wait_start_, now);
-  if (!context_.memory.try_reserve_slow(now, slow_wait_start_, bytes)) {
-    return false;
-  }
-  slow_charge_ = bytes;
-  slow_charge_time_ = now;
-  slow_wait_start_ = kNever;
-  return true;
-}
-
-void Admission::release_slow_charge() {
-  if (slow_charge_ != 0) {
-    context_.memory.release_slow(std::exchange(slow_charge_, 0));
+  if (const auto sequence = reassembly_.reclassify_messages(rate, get_lead_bytes())) {
+    revoke_from(*sequence);
   }
 }
 
-void Admission::check_progress(Instant now, std::uint64_t credit_limit) {
+void Admission::measure_progress(Instant now, std::uint64_t credit_limit) {
   const std::uint64_t incomplete_bytes = reassembly_.get_incomplete_bytes();
   const Duration elapsed = now - progress_time_;
   if (incomplete_bytes != 0 &&
@@ -208,29 +237,32 @@ void Admission::check_progress(Instant now, std::uint64_t credit_limit) {
   progress_bytes_ = reassembly_.get_received_bytes();
   progress_credit_limit_ = credit_limit;
   progress_admitted_sequence_ = reassembly_.get_admitted_sequence();
+  const bool was_idle = !std::exchange(had_incomplete_bytes_, incomplete_bytes != 0);
   if (incomplete_bytes == 0) {
+    if (was_idle && progress != 0) {
+      // The transfer was too short to be measured.
+      slow_rate_.reset();
+    }
     return;
   }
   const double rate = progress / to_seconds(elapsed);
-  is_slow_ = static_cast<double>(incomplete_bytes) > rate * to_seconds(kSlowTransferTime);
+  const bool is_slow = classify_transfer(incomplete_bytes, rate) == TransferClass::slow;
   // A sender that uses the little credit it gets is held back by this receiver, not by itself.
+  const bool wastes_credit = progress < new_credit / 4;
+  const auto held_credit = credit_limit - std::min(credit_limit, spent_credit_);
+  const bool lacks_credit =
+      !wastes_credit && backlog_ > held_credit && static_cast<double>(held_credit) < progress;
+  slow_rate_ = is_slow && !lacks_credit && progress != 0 ? std::optional(std::max(rate, kMinRate))
+                                                         : std::nullopt;
   const bool is_stalled = rate < kMinRate / (1U << stall_count_) &&
-                          (new_credit == 0 ? progress == 0 || is_slow_ : progress < new_credit / 4);
+                          (new_credit == 0 ? progress == 0 || is_slow : wastes_credit);
   if (rate >= kMinRate) {
     stall_count_ = 0;
   }
-  if (!is_slow_) {
-    release_slow_charge();
-  } else {
-    try_charge_slow_pool(now, incomplete_bytes);
-  }
-  // The budget sees no request from a session that waits for its name's limits or the slow pool.
-  const bool is_exhausted = context_.budget_state.is_memory_exhausted;
-  if ((is_stalled && (is_exhausted || sender_.sessions.size() > 1 ||
-                      (slow_charge_ != 0 && context_.memory.has_slow_waiter(now)))) ||
-      (is_exhausted && is_slow_ && slow_charge_ == 0)) {
+  // The budget sees no request from a session that waits for its name's limits.
+  if (is_stalled && (context_.budget_state.has_memory_waiter() || sender_.sessions.size() > 1)) {
     // Otherwise a sender just below kMinRate would start the same message again for ever.
-    stall_count_ = std::min(kMaxStallCount, stall_count_ + (is_stalled && progress != 0 ? 1 : 0));
+    stall_count_ = std::min(kMaxStallCount, stall_count_ + (progress != 0 ? 1 : 0));
     revoke_from(0);
   } else if (!has_admitted && !waiting_sizes_.empty() && reassembly_.has_unordered_reservations()) {
     // Later messages may hold the quota, or the lowered budget, that the next one needs.

@@ -10,10 +10,12 @@ namespace pullwire {
 /// arrives. Otherwise the sender lists its messages' sizes and waits for the budget's round robin.
 /// A frame that finds no room is trimmed: the receiver revokes the window, which voids the packet
 /// acks from there on, and pulls the message later.
+///
+/// Each message also needs room in the pool of its TransferClass, which follows from its size and
+/// its sender's rate. A sender that turns out slower moves to a slower pool, or is revoked.
 class Admission {
  public:
   Admission(Instant now, ShardContext& context, SenderRecord& sender, Reassembly& reassembly);
-  ~Admission() { release_slow_charge(); }
   Admission(const Admission&) = delete;
   Admission& operator=(const Admission&) = delete;
 
@@ -22,7 +24,7 @@ class Admission {
   /// Returns whether the sender was told something that no longer holds and should hear so now.
   bool is_window_outdated() const;
   /// Returns whether messages wait for memory that has not been requested from the budget.
-  bool needs_request() const { return !waiting_sizes_.empty() && !has_request_; }
+  bool needs_request() const;
 
   void handle_status(const StatusFrame& status);
   /// Ignores entries at or above `end_sequence`.
@@ -30,14 +32,15 @@ class Admission {
   /// For a frame whose message has no memory. Returns whether the frame can now be added.
   bool admit_on_arrival(Instant now, const DataFrame& frame);
 
-  /// Returns the bytes to request from the budget, or 0.
-  std::uint64_t take_request(Instant now, Instant receive_time);
-  /// Admits waiting messages against `bytes` that the budget reserved; returns their total size.
-  std::uint64_t apply_grant(std::uint64_t bytes);
+  /// Returns what to request from the budget, which may be empty. `receive_time`, here and below,
+  /// is that of the session's latest packet.
+  MemoryRequest take_request(Instant now, Instant receive_time);
+  /// Admits waiting messages against what the budget reserved; returns their total size.
+  std::uint64_t apply_grant(Instant now, Instant receive_time, const MemoryRequest& grant);
 
-  /// Revokes reservations that make too little progress while others wait for memory.
+  /// Reclassifies or revokes reservations that make too little progress.
   /// `credit_limit` is the session's cumulative link credit.
-  void check_progress(Instant now, std::uint64_t credit_limit);
+  void check_progress(Instant now, Instant receive_time, std::uint64_t credit_limit);
   void revoke_from(std::uint64_t sequence);
 
  private:
@@ -46,14 +49,23 @@ class Admission {
   /// Returns whether the sender's quota and its bound on incomplete messages leave room.
   bool fits_sender_limits(std::uint64_t charge) const;
   void drop_admitted_entries();
-  /// Fails while the session holds a charge already.
-  bool try_charge_slow_pool(Instant now, std::uint64_t bytes);
-  void release_slow_charge();
+  bool is_silent(Instant now, Instant receive_time) const;
+  /// Returns the bytes per second at which the sender is expected to transmit.
+  double estimate_rate() const;
+  /// Returns how much must be admitted ahead to keep the sender busy.
+  std::uint64_t get_lead_bytes() const;
+  TransferClass classify_message(std::uint64_t size) const;
+  /// Measures the sender's rate, and revokes its reservations if that is below the minimum.
+  void measure_progress(Instant now, std::uint64_t credit_limit);
 
   ShardContext& context_;
   SenderRecord& sender_;
   Reassembly& reassembly_;
+  /// From the newest status. The rate is in bytes per second, and 0 until the first.
   Duration round_trip_time_{};
+  std::uint64_t reported_rate_ = 0;
+  std::uint64_t spent_credit_ = 0;
+  std::uint64_t backlog_ = 0;
 
   std::uint64_t epoch_ = 0;
   std::uint64_t echoed_epoch_ = 0;
@@ -66,7 +78,8 @@ class Admission {
   /// The sizes of the messages from `waiting_sequence_` on.
   RingBuffer<std::uint32_t> waiting_sizes_;
   std::uint64_t waiting_sequence_ = 0;
-  bool has_request_ = false;
+  /// The class of the request that the budget has not answered.
+  std::optional<TransferClass> requested_class_;
 
   /// The state at the start of the current measurement of progress.
   Instant progress_time_;
@@ -74,11 +87,9 @@ class Admission {
   std::uint64_t progress_credit_limit_ = 0;
   std::uint64_t progress_admitted_sequence_ = 0;
   std::uint32_t stall_count_ = 0;
-  bool is_slow_ = false;
-  std::uint64_t slow_charge_ = 0;
-  Instant slow_charge_time_;
-  /// The first refusal by the slow pool since the last charge.
-  Instant slow_wait_start_ = kNever;
+  bool had_incomplete_bytes_ = false;
+  /// Bytes per second. Set while the sender is measured to be slow, whatever it reports.
+  std::optional<double> slow_rate_;
 };
 
 }  // namespace pullwire

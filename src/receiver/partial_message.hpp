@@ -17,6 +17,7 @@ class PartialMessage {
   /// Returns false if `frame` contradicts earlier ones or the message has too many gaps.
   [[nodiscard]] bool add_frame(const DataFrame& frame);
   std::uint64_t get_received_bytes() const { return received_bytes_; }
+  std::uint64_t get_missing_bytes() const { return payload_.size() - received_bytes_; }
   bool is_complete() const { return has_frame_ && received_bytes_ == payload_.size(); }
 
  private:

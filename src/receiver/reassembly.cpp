@@ -44,7 +44,8 @@ void Reassembly::advance_admitted_sequence() {
   }
 }
 
-void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size) {
+void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size,
+                               TransferClass transfer_class) {
   DeliveryList& spares = context_.spare_deliveries;
   if (spares.empty()) {
     spares.push_back(std::make_unique<Delivery>());
@@ -54,12 +55,49 @@ void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size) {
   delivery->payload =
       context_.buffer_pool.allocate_buffer(size, !context_.budget_state.is_memory_open);
   PartialMessage contents(delivery->payload.get_bytes());
-  recent_slot_ = slots_.emplace(sequence, Slot{std::move(delivery), std::move(contents)}).first;
+  recent_slot_ =
+      slots_.emplace(sequence, Slot{std::move(delivery), std::move(contents), transfer_class})
+          .first;
   const std::uint64_t charge = get_memory_charge(size);
   incomplete_bytes_ += charge;
+  missing_bytes_ += size;
   sender_.incomplete_bytes += charge;
   sender_.reserved_bytes += charge;
+  context_.memory.get_pools().add_bytes(transfer_class, charge);
   advance_admitted_sequence();
+}
+
+std::uint64_t Reassembly::remove_incomplete(const Slot& slot) {
+  const std::uint64_t charge = get_memory_charge(slot.delivery->payload.get_bytes().size());
+  incomplete_bytes_ -= charge;
+  missing_bytes_ -= slot.contents.get_missing_bytes();
+  sender_.incomplete_bytes -= charge;
+  context_.memory.get_pools().remove_bytes(slot.transfer_class, charge);
+  return charge;
+}
+
+std::optional<std::uint64_t> Reassembly::reclassify_messages(double rate,
+                                                             std::uint64_t lead_bytes) {
+  TransferPools& pools = context_.memory.get_pools();
+  const BudgetState& state = context_.budget_state;
+  std::uint64_t earlier_bytes = 0;
+  for (auto& [sequence, slot] : slots_) {
+    const std::uint64_t missing_bytes = slot.contents.get_missing_bytes();
+    const TransferClass new_class = classify_transfer(
+        missing_bytes + earlier_bytes - std::min(earlier_bytes, lead_bytes), rate);
+    earlier_bytes += missing_bytes;
+    if (new_class <= std::max(slot.transfer_class, TransferClass::fast)) {
+      continue;
+    }
+    const std::uint64_t charge = get_memory_charge(slot.delivery->payload.get_bytes().size());
+    if (context_.memory.has_room_to_move(slot.transfer_class, new_class, charge)) {
+      pools.add_bytes(new_class, charge);
+      pools.remove_bytes(std::exchange(slot.transfer_class, new_class), charge);
+    } else if (state.is_memory_exhausted || state.is_pool_full[slot.transfer_class]) {
+      return sequence;
+    }
+  }
+  return std::nullopt;
 }
 
 void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size) {
@@ -91,7 +129,9 @@ bool Reassembly::add_frame(const DataFrame& frame) {
   if (frame.offset == 0) {
     slot.delivery->tag = frame.tag;
   }
-  received_bytes_ += slot.contents.get_received_bytes() - previous_bytes + (is_complete ? 1 : 0);
+  const std::uint64_t new_bytes = slot.contents.get_received_bytes() - previous_bytes;
+  missing_bytes_ -= new_bytes;
+  received_bytes_ += new_bytes + (is_complete ? 1 : 0);
 
   const Interval unordered = frame.is_ordered
                                  ? Interval{frame.sequence - frame.unordered_run, frame.sequence}
@@ -115,14 +155,12 @@ void Reassembly::deliver_in_order() {
 
 void Reassembly::deliver_message(SlotMap::iterator slot) {
   const std::uint64_t sequence = slot->first;
+  remove_incomplete(slot->second);
   std::unique_ptr<Delivery> delivery = std::move(slot->second.delivery);
   slots_.erase(slot);
   recent_slot_ = slots_.end();
   done_.insert_value(sequence);
   passable_.insert_value(sequence);
-  const std::uint64_t charge = get_memory_charge(delivery->payload.get_bytes().size());
-  incomplete_bytes_ -= charge;
-  sender_.incomplete_bytes -= charge;
 
   StreamRecord& stream = find_stream(sequence);
   if (stream.sequences.begin != 0 && !stream.decided.contains(0)) {
@@ -143,13 +181,10 @@ void Reassembly::deliver_message(SlotMap::iterator slot) {
 
 void Reassembly::discard_from(std::uint64_t sequence) {
   for (auto slot = slots_.lower_bound(sequence); slot != slots_.end(); slot = slots_.erase(slot)) {
-    Buffer& payload = slot->second.delivery->payload;
-    const std::uint64_t charge = get_memory_charge(payload.get_bytes().size());
-    incomplete_bytes_ -= charge;
-    sender_.incomplete_bytes -= charge;
+    const std::uint64_t charge = remove_incomplete(slot->second);
     sender_.reserved_bytes -= charge;
     context_.memory.release_incomplete(charge);
-    context_.buffer_pool.recycle_buffer(std::move(payload));
+    context_.buffer_pool.recycle_buffer(std::move(slot->second.delivery->payload));
   }
   recent_slot_ = slots_.end();
   admitted_sequence_ = std::min(admitted_sequence_, done_.find_absent(sequence));

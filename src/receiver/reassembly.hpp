@@ -27,6 +27,8 @@ class Reassembly {
   /// Every message below this is done or has its memory.
   std::uint64_t get_admitted_sequence() const { return admitted_sequence_; }
   std::uint64_t get_incomplete_bytes() const { return incomplete_bytes_; }
+  /// Returns the payload bytes of the incomplete messages that have not arrived.
+  std::uint64_t get_missing_bytes() const { return missing_bytes_; }
   /// Returns the size of the oldest incomplete message, or 0.
   std::uint64_t get_oldest_size() const {
     return slots_.empty() ? 0 : slots_.begin()->second.delivery->payload.get_bytes().size();
@@ -38,7 +40,11 @@ class Reassembly {
   bool needs_admission(std::uint64_t sequence);
 
   /// Takes over the message's memory reservation. Requires `needs_admission(sequence)`.
-  void admit_message(std::uint64_t sequence, std::uint32_t size);
+  void admit_message(std::uint64_t sequence, std::uint32_t size, TransferClass transfer_class);
+  /// Moves each message that will take longer than its class allows, at `rate` bytes per second,
+  /// to its new class. `lead_bytes` of earlier messages do not count as a delay. Returns the first
+  /// message whose new pool has no room while a request waits for the memory that it holds.
+  std::optional<std::uint64_t> reclassify_messages(double rate, std::uint64_t lead_bytes);
   /// Rejects a message above the size limit. Requires `needs_admission(sequence)`.
   void reject_oversized(std::uint64_t sequence, std::uint32_t size);
   /// Requires `!needs_admission(frame.sequence)`. Returns false if the frame contradicts
@@ -51,12 +57,15 @@ class Reassembly {
   struct Slot {
     std::unique_ptr<Delivery> delivery;
     PartialMessage contents;
+    TransferClass transfer_class;
   };
   using SlotMap = std::map<std::uint64_t, Slot>;
 
   SlotMap::iterator find_slot(std::uint64_t sequence);
   StreamRecord& find_stream(std::uint64_t sequence) const;
   void deliver_message(SlotMap::iterator slot);
+  /// Takes the message of `slot` out of the incomplete bytes, and returns its memory charge.
+  std::uint64_t remove_incomplete(const Slot& slot);
   /// Delivers the complete ordered messages that nothing holds back any more.
   void deliver_in_order();
   void advance_admitted_sequence();
@@ -73,6 +82,7 @@ class Reassembly {
   IntervalSet passable_;
   std::uint64_t admitted_sequence_;
   std::uint64_t incomplete_bytes_ = 0;
+  std::uint64_t missing_bytes_ = 0;
   std::uint64_t received_bytes_ = 0;
 };
 

@@ -95,7 +95,7 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
                                  static_cast<double>(sender_.sessions.size()),
                      .offer = {window_.conditional_credit, window_.conditional_delay,
                                window_.early_rate}},
-          .requested_memory = admission_.take_request(now, receive_time_)};
+          .memory_request = admission_.take_request(now, receive_time_)};
 }
 
 void ReceiverSession::apply_grant(Instant now, const Grant& grant) {
@@ -108,15 +108,16 @@ void ReceiverSession::apply_grant(Instant now, const Grant& grant) {
   update_credit_allowance(now);
   window_.standing_credit = grant.standing_credit;
   window_.is_congested = grant.is_congested;
-  if (grant.memory != 0) {
-    const std::uint64_t bytes = admission_.apply_grant(grant.memory);
+  if (grant.memory.bytes != 0) {
+    const std::uint64_t bytes = admission_.apply_grant(now, receive_time_, grant.memory);
     admitted_backlog_ += bytes + bytes / 16 + kBaseDatagramSize;
     mark_changed();
   }
   if (was_blocked && adds_credit) {
     schedule_urgent_control(now);
   } else {
-    schedule_control(grant.memory != 0 ? now : now + get_max_ack_delay(status_.round_trip_time));
+    schedule_control(grant.memory.bytes != 0 ? now
+                                             : now + get_max_ack_delay(status_.round_trip_time));
   }
 }
 
@@ -135,7 +136,7 @@ Status ReceiverSession::run_checks(Instant now) {
   if (peer_.protector->is_exhausted()) {
     return Error{ErrorCode::limit_exceeded, "the session keys reached their usage limit"};
   }
-  admission_.check_progress(now, ledger_.get_limit());
+  admission_.check_progress(now, receive_time_, ledger_.get_limit());
   handle_memory_release();
   const bool lacks_conditional_credit =
       window_.conditional_credit == 0 && get_conditional_offer().credit != 0;

@@ -203,7 +203,7 @@ void ReceiverShard::exchange_with_budget(Instant now) {
     if (ReceiverSession* session = find_session(grant.session_number)) {
       session->apply_grant(now, grant);
     } else {
-      context_->memory.release_incomplete(grant.memory);
+      context_->memory.release_grant(grant.memory, grant.memory.bytes);
     }
   }
   if (was_offering && !context_->budget_state.offers_conditional_credit) {

@@ -44,13 +44,13 @@ TEST_F(MemoryTest, ApplicationStalledForTenTimesEveryTimeoutKeepsItsSenders) {
 
 TEST_F(MemoryTest, SilentSendersLoseTheirReservations) {
   add_gateways(5, {make_path(20ms, 100)});
-  config_.scenario.aggregators.memory_budget_bytes = 8_MiB;
+  config_.scenario.aggregators.memory_budget_bytes = 4_MiB;
   start_world();
   for (std::size_t sender = 1; sender < 5; ++sender) {
     send_messages(sender, 1, 4_MiB);
   }
   world_->run_for(150ms);
-  ASSERT_EQ(get_statistics().unconsumed_bytes, 8_MiB);
+  ASSERT_EQ(get_statistics().unconsumed_bytes, 4_MiB);
   for (std::size_t sender = 1; sender < 5; ++sender) {
     get_sender(sender).get_host().get_process().pause();
   }

@@ -91,11 +91,13 @@ class WorldTest : public testing::Test {
     });
   }
 
-  /// Returns the longest simulated time from acceptance to outcome.
-  Duration get_max_latency() const {
+  /// Returns the longest simulated time from acceptance to outcome, of all senders by default.
+  Duration get_max_latency(std::optional<std::uint32_t> sender = std::nullopt) const {
     Duration latency{};
     for (const MessageHistory& message : get_messages()) {
-      latency = std::max(latency, message.outcome_time.value_or(1h) - message.accept_time);
+      if (sender.value_or(message.sender) == message.sender) {
+        latency = std::max(latency, message.outcome_time.value_or(1h) - message.accept_time);
+      }
     }
     return latency;
   }
