@@ -16,8 +16,12 @@ StreamRecord& find_or_create_stream(SenderRecord& sender, const StreamId& id) {
 
 /// Returns the sequences that `stored` has of each stream.
 std::map<StreamId, IntervalSet> load_receipts(SenderRecord& sender, const SenderReceipts& stored) {
+  std::map<StreamId, IntervalSet> verdicts;
   for (const Receipt& receipt : stored.receipts) {
     merge_horizon(sender.horizon, receipt);
+    if (receipt.verdict != Verdict::forgotten) {
+      verdicts[receipt.stream_id].insert(receipt.sequences);
+    }
   }
   for (auto& [id, stream] : sender.streams) {
     stream.loaded_count = 0;
@@ -28,7 +32,8 @@ std::map<StreamId, IntervalSet> load_receipts(SenderRecord& sender, const Sender
   std::map<StreamId, IntervalSet> sequences;
   for (const Receipt& receipt : stored.receipts) {
     if (!is_reserved(receipt.stream_id)) {
-      find_or_create_stream(sender, receipt.stream_id).load_receipt(receipt);
+      find_or_create_stream(sender, receipt.stream_id)
+          .load_receipt(receipt, verdicts[receipt.stream_id]);
       sequences[receipt.stream_id].insert(receipt.sequences);
     }
   }

@@ -1,5 +1,7 @@
 #include "receiver/sender_record.hpp"
 
+#include <charconv>
+
 namespace pullwire {
 
 void StreamRecord::check_index(std::uint64_t known_index) {
@@ -8,11 +10,16 @@ void StreamRecord::check_index(std::uint64_t known_index) {
   }
 }
 
-void StreamRecord::load_receipt(const Receipt& receipt) {
+void StreamRecord::load_receipt(const Receipt& receipt, const IntervalSet& stored_verdicts) {
   ++loaded_count;
   if (receipt.sequences.end == 0) {
+    // A fenced receiver may write a renewal after its successor has evicted the stream.
+    const std::string& text = receipt.rejection_reason;
+    std::uint64_t witness = kMaxCounter;
+    std::from_chars(text.data(), text.data() + text.size(), witness);
+    const bool is_valid = receipt.tag && (text.empty() || stored_verdicts.contains(witness));
     renewal = std::max(renewal.value_or(Renewal()),
-                       {receipt.stream_index, receipt.tag.value_or(kMaxCounter)});
+                       {receipt.stream_index, is_valid ? *receipt.tag : kMaxCounter});
     return;
   }
   check_index(receipt.stream_index);
@@ -30,8 +37,15 @@ ReceiptCompaction StreamRecord::make_compaction(std::uint64_t below) {
   const std::string& name = sender->identity->name;
   ReceiptCompaction compaction{name, id, below, receipts.summarize(make_receipt(), below)};
   if (renewal) {
-    compaction.summary.push_back(
-        {name, id, renewal->index, {0, 0}, Verdict::forgotten, renewal->trusted_sequence});
+    const std::optional<std::uint64_t> witness = receipts.find_last_verdict();
+    compaction.summary.push_back({name,
+                                  id,
+                                  renewal->index,
+                                  {0, 0},
+                                  Verdict::forgotten,
+                                  renewal->trusted_sequence,
+                                  0,
+                                  witness ? std::to_string(*witness) : ""});
   }
   return compaction;
 }

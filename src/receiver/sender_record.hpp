@@ -15,7 +15,8 @@ class ReceiverSession;
 struct SenderRecord;
 
 /// Says that a stream was still attached when its name had reached `index`. The store has it as a
-/// receipt with an empty range. It is void once the eviction horizon has passed `index`.
+/// receipt with an empty range. It is void once the eviction horizon has passed `index`, or if the
+/// store lacks the last verdict that it had then.
 struct Renewal {
   std::uint64_t index = 0;
   /// See StreamRecord.
@@ -72,8 +73,9 @@ struct StreamRecord {
   /// Records that part of what is known of the stream dates from `known_index`. If the horizon has
   /// passed that, the stream may have been evicted since, and only a later renewal counts.
   void check_index(std::uint64_t known_index);
-  /// Takes a receipt that an attach has read from the store.
-  void load_receipt(const Receipt& receipt);
+  /// Takes a receipt that an attach has read from the store. `stored_verdicts` are the stream's
+  /// consumed and rejected sequences in that read.
+  void load_receipt(const Receipt& receipt, const IntervalSet& stored_verdicts);
   /// Returns a receipt with only the names set.
   Receipt make_receipt(SequenceRange range = {}, Verdict verdict = Verdict::consumed) const;
   /// See StreamReceipts::summarize.

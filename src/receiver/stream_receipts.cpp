@@ -62,6 +62,12 @@ std::optional<std::uint64_t> StreamReceipts::find_first_verdict() const {
   return std::min(rejections_.begin()->first, known.empty() ? kMaxCounter : known.front().begin);
 }
 
+std::optional<std::uint64_t> StreamReceipts::find_last_verdict() const {
+  const IntervalSet known = settled_.subtract(forgotten_);
+  return std::max(known.empty() ? std::nullopt : std::optional(known.back().end - 1),
+                  rejections_.empty() ? std::nullopt : std::optional(rejections_.rbegin()->first));
+}
+
 SettledTags StreamReceipts::get_tags(const StreamId& stream_id) const {
   SettledTags result{.stream_id = stream_id};
   const std::uint64_t prefix_end = settled_.find_absent(0);

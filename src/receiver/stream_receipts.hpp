@@ -22,6 +22,7 @@ class StreamReceipts {
   std::vector<OutcomeRun> list_outcomes(SequenceRange range) const;
   /// Returns the lowest sequence that is consumed or rejected.
   std::optional<std::uint64_t> find_first_verdict() const;
+  std::optional<std::uint64_t> find_last_verdict() const;
   /// `stream_id` is copied into the result.
   SettledTags get_tags(const StreamId& stream_id) const;
 

@@ -12,7 +12,7 @@ TEST(StreamEvictionTest, VerdictProvesOnlyLaterMessagesOfItsStream) {
                       .horizon = {.end_sequence = 10}};
   StreamRecord& stream = sender.streams[StreamId()];
   stream.sender = &sender;
-  stream.load_receipt(stream.make_receipt({2, 3}));
+  stream.load_receipt(stream.make_receipt({2, 3}), {});
   ReceiptWriter writer(true, {});
   forget_evicted_messages(sender, {.streams = {{{}, {0, kMaxCounter}}}, .exposed_sequence = 5},
                           writer);

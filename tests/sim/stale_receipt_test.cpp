@@ -114,6 +114,29 @@ TEST_F(StaleReceiptTest, FormerOwnerWithOutdatedReceiptsRepeatsNothing) {
   EXPECT_EQ(get_messages()[2].handed_count, 1U);
 }
 
+TEST_F(StaleReceiptTest, RenewalThatFollowsADeletionRepeatsNothing) {
+  config_.scenario.aggregators.standby = true;
+  config_.host_model.disk_delay = {5ms, 5ms};
+  start_world();
+  const DiskSnapshot backup = deliver_after_backup();
+  restart_second_outbox_until_eviction_is_due();
+  // The standby renews the stream at the session's first packet, and is paused before the commit.
+  isolate_pairs({{kOriginal, kPrimary}, {kClone, kStandby}});
+  world_->start_sender(kOriginal);
+  ReceiverHost& standby = get_receiver(kStandby).get_host();
+  while (standby.collect_statistics().packets_received == 0) {
+    world_->run_for(1ms);
+  }
+  standby.get_process().pause();
+  world_->kill_sender(kOriginal);
+  restart_and_deliver(kClone, 2, 2s);
+  standby.get_process().resume();
+  world_->run_for(1s);
+  isolate_pairs({});
+  restore_and_start(backup);
+  EXPECT_EQ(get_messages()[0].handed_count, 1U);
+}
+
 TEST_F(StaleReceiptTest, FailingStoreStopsAttachesThatQueueChanges) {
   config_.receipt_mode = ReceiptMode::directory;
   start_world();
