@@ -16,6 +16,7 @@ from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
+TEST_PROGRAMS = ("core_tests", "sim_tests")
 
 
 @dataclass(frozen=True)
@@ -41,7 +42,7 @@ def load_patches(names: list[str]) -> dict[str, Patch]:
 def find_first_failure(copy: Path, seed_count: int, job_count: int) -> str | None:
     """Build `copy`; return the lowest failing seed's line, or the first failing directed test."""
     build = ["cmake", "--build", "--preset=release", f"-j{job_count}"]
-    build += ["--target", "pullwire-lab", "sim_tests"]
+    build += ["--target", "pullwire-lab", *TEST_PROGRAMS]
     subprocess.run(build, cwd=copy, check=True, stdout=subprocess.DEVNULL)
     command = [str(copy / "build/release/bin/pullwire-lab"), "faults", "--max-failures=1"]
     command += [f"--count={seed_count}", f"--jobs={job_count}"]
@@ -50,12 +51,15 @@ def find_first_failure(copy: Path, seed_count: int, job_count: int) -> str | Non
     first = min(failures, key=lambda failure: int(failure[1]), default=None)
     if first:
         return first[0]
-    tests = [str(copy / "build/release/bin/sim_tests"), "--gtest_filter=-*Seed*"]
-    result = subprocess.run(tests, capture_output=True, text=True)
-    if result.returncode == 0:
-        return None
-    test_names = re.findall(r"^\[ (?:RUN     | FAILED ) \] ([\w/]+\.[\w/]+)", result.stdout, re.M)
-    return f"test {test_names[-1]}"
+    for program in TEST_PROGRAMS:
+        tests = [str(copy / "build/release/bin" / program), "--gtest_filter=-*Seed*"]
+        result = subprocess.run(tests, capture_output=True, text=True)
+        if result.returncode != 0:
+            names = re.findall(
+                r"^\[ (?:RUN     | FAILED ) \] ([\w/]+\.[\w/]+)", result.stdout, re.M
+            )
+            return f"test {names[-1]}"
+    return None
 
 
 def main() -> int:

@@ -114,6 +114,23 @@ TEST_F(StaleReceiptTest, FormerOwnerWithOutdatedReceiptsRepeatsNothing) {
   EXPECT_EQ(get_messages()[2].handed_count, 1U);
 }
 
+TEST_F(StaleReceiptTest, FormerOwnerWithAnOutdatedRenewalRepeatsNothing) {
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  // The primary renews the original's stream when the second outbox's streams overtake it.
+  world_->clone_outbox({});
+  restart_and_deliver(kClone, 2 * kFinishedStreamCount);
+  world_->kill_sender(kClone);
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->run_for(10s);
+  const Tag tag = get_messages().size();
+  const DiskSnapshot backup = deliver_after_backup();
+  restart_and_deliver(kOriginal, 2 * kKeptCount, 2s);
+  isolate_pairs({});
+  restore_and_start(backup);
+  EXPECT_EQ(get_messages()[tag].handed_count, 1U);
+}
+
 TEST_F(StaleReceiptTest, RenewalThatFollowsADeletionRepeatsNothing) {
   config_.scenario.aggregators.standby = true;
   config_.host_model.disk_delay = {5ms, 5ms};
