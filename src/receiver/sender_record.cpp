@@ -37,15 +37,17 @@ ReceiptCompaction StreamRecord::make_compaction(std::uint64_t below) {
   const std::string& name = sender->identity->name;
   ReceiptCompaction compaction{name, id, below, receipts.summarize(make_receipt(), below)};
   if (renewal) {
+    // A former owner may remember evicted verdicts, which lie below the trusted sequence.
     const std::optional<std::uint64_t> witness = receipts.find_last_verdict();
-    compaction.summary.push_back({name,
-                                  id,
-                                  renewal->index,
-                                  {0, 0},
-                                  Verdict::forgotten,
-                                  renewal->trusted_sequence,
-                                  0,
-                                  witness ? std::to_string(*witness) : ""});
+    compaction.summary.push_back(
+        {name,
+         id,
+         renewal->index,
+         {0, 0},
+         Verdict::forgotten,
+         renewal->trusted_sequence,
+         0,
+         witness >= renewal->trusted_sequence ? std::to_string(*witness) : ""});
   }
   return compaction;
 }
