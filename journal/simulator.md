@@ -39,7 +39,8 @@ write-off counted twice) keep the equation true and are caught by this compariso
 
 ## The oracle
 
-It sees what applications see, and which faults were injected. Wrong first versions:
+It sees what applications see, and which faults were injected; `simulator-oracle.md` describes how it
+later came to model the disks. Wrong first versions:
 
 | First version | Why it was wrong | Now |
 | --- | --- | --- |

@@ -131,6 +131,21 @@ TEST_F(StaleReceiptTest, FormerOwnerWithAnOutdatedRenewalRepeatsNothing) {
   EXPECT_EQ(get_messages()[tag].handed_count, 1U);
 }
 
+TEST_F(StaleReceiptTest, FormerOwnerRenewsAStreamThatWasEvictedElsewhere) {
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  deliver_after_backup();
+  isolate_pairs({{kOriginal, kPrimary}, {kOriginal, kStandby}, {kClone, kPrimary}});
+  world_->clone_outbox({});
+  restart_and_deliver(kClone, 2 * kKeptCount, 2s);
+  world_->kill_sender(kClone);
+  isolate_pairs({{kOriginal, kStandby}});
+  world_->run_for(20s);
+  send_messages(kOriginal, 1, 100);
+  drain_and_restart_primary();
+  expect_all_delivered_once(20s);
+}
+
 TEST_F(StaleReceiptTest, RenewalThatFollowsADeletionRepeatsNothing) {
   config_.scenario.aggregators.standby = true;
   config_.host_model.disk_delay = {5ms, 5ms};
