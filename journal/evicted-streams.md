@@ -114,13 +114,13 @@ first second for which it was detached, for example across a restart of the rece
 
 ## What counts as proof that a stream lost nothing
 
-This took three attempts, each broken by a different method.
+This took four attempts, each broken by a different method.
 
 | Rule | Broken by | History |
 | --- | --- | --- |
 | Any real verdict below the horizon | A new Spin model, at depth 11; also a review | An evicted stream returns. The application commits a new message before the library has stored the `forgotten` verdicts of the old ones, and the receiver crashes. The verdict now vouches only for later messages. |
 | That, or a renewal, which partly known streams do not get | A review, with six directed tests | Evidence can outlive the eviction: in a read that raced with the deletion, in a former owner's memory, or in its late `consume()`. |
-| **The same, but evidence is void once the horizon has passed its stream index, and a renewal says from which sequence it vouches** | Not so far | |
+| **The same, but evidence is void once the horizon has passed its stream index, and a renewal says from which sequence it vouches** | The simulator, once in 25,000 seeds | A receiver that has just been fenced renews a stream with a fresh index while its successor evicts it. A renewal now also names the stream's last verdict, and is void without it. |
 
 The review proposed one fix for each history: refuse the attach, rebuild the memory at a takeover, and keep an
 index. The index alone covers all three, as every receipt already carries one. The trusted sequence then replaced
@@ -128,7 +128,7 @@ two special cases ("do not renew a partial stream", "do not renew before lost ra
 takeover no longer drops anything from memory. A deletion now removes only what its horizon covers, since the
 stream may be back before the store applies it.
 
-Random schedules found none of these: 6,000 seeds passed with the first rule. They need a stream to return in the
+Random schedules found neither of the first two: 6,000 seeds passed with the first rule. They need a stream to return in the
 moment of its eviction. The model has one stream and lets the horizon rise freely, which is both smaller and more
 general than my first one with three streams.
 
@@ -145,7 +145,8 @@ has come back at a standby that never saw the horizon rise. Fencing every write 
   attach had 627,340 changes queued after 300 s. Its attaches are now refused above 4,096. With a healthy store it
   still causes about 2,000 a second, which is less than tiny messages would; I left that.
 - `receipts_lost` named 9 of 20 lost messages, because an outbox lists only 8 finished streams. The review and the
-  audit found it independently. One range with an id of zeros now reaches back to the store's last receipt.
+  audit found it independently. One range with an id of zeros now covers the earlier streams. It first began at
+  the store's last receipt, but a backup taken under load has holes below that (7 of 10 audit runs), so it begins at 0.
 
 ## A report that depended on its own attach
 

@@ -103,7 +103,7 @@ enum class EventKind : std::uint8_t {
 
 PULLWIRE_API std::string_view to_string(EventKind kind);
 
-/// In `receipts_lost`, a `stream_id` of zeros stands for streams that the outbox no longer lists.
+/// In `receipts_lost`, a `stream_id` of zeros means that any earlier message may be lost too.
 struct StreamRange {
   StreamId stream_id;
   SequenceRange sequences;

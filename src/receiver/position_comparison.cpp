@@ -117,22 +117,12 @@ std::vector<SettledTags> list_settled_tags(const SenderRecord& sender) {
   return tags;
 }
 
-/// An outbox lists only its latest streams. A loss that reaches the start of the `first` may reach
-/// back to the store's last receipt before it; that range gets an id of zeros.
-void add_unlisted_range(const StreamRange& first, const std::map<StreamId, IntervalSet>& stored,
-                        std::vector<StreamRange>& ranges) {
-  const std::uint64_t end = first.sequences.begin;
-  if (ranges.empty() || ranges.front().sequences.begin != end) {
-    return;
-  }
-  std::uint64_t begin = 0;
-  for (const auto& [id, sequences] : stored) {
-    if (id != first.stream_id && !sequences.empty() && sequences.back().end <= end) {
-      begin = std::max(begin, sequences.back().end);
-    }
-  }
-  if (begin < end) {
-    ranges.insert(ranges.begin(), {StreamId(), {begin, end}});
+/// An outbox lists only its latest streams. If a loss reaches the `first`, any earlier message may
+/// be lost too: messages are settled in any order, and a sequence may belong to another outbox.
+void add_unlisted_range(const StreamRange& first, std::vector<StreamRange>& ranges) {
+  if (!ranges.empty() && ranges.front().stream_id == first.stream_id &&
+      first.sequences.begin != 0) {
+    ranges.insert(ranges.begin(), {StreamId(), {0, first.sequences.begin}});
   }
 }
 
@@ -166,8 +156,8 @@ PositionComparison compare_positions(SenderRecord& sender, const AttachRequest& 
       comparison.unreported_ranges.push_back({stream.id, range});
     }
   }
-  add_unlisted_range(request.streams.front(), stored_sequences, comparison.lost_ranges);
-  add_unlisted_range(request.streams.front(), stored_sequences, comparison.unreported_ranges);
+  add_unlisted_range(request.streams.front(), comparison.lost_ranges);
+  add_unlisted_range(request.streams.front(), comparison.unreported_ranges);
   return comparison;
 }
 
