@@ -114,19 +114,24 @@ first second for which it was detached, for example across a restart of the rece
 
 ## What counts as proof that a stream lost nothing
 
-This took four attempts, each broken by a different method.
+This took five attempts, each broken by a different method.
 
 | Rule | Broken by | History |
 | --- | --- | --- |
 | Any real verdict below the horizon | A new Spin model, at depth 11; also a review | An evicted stream returns. The application commits a new message before the library has stored the `forgotten` verdicts of the old ones, and the receiver crashes. The verdict now vouches only for later messages. |
 | That, or a renewal, which partly known streams do not get | A review, with six directed tests | Evidence can outlive the eviction: in a read that raced with the deletion, in a former owner's memory, or in its late `consume()`. |
-| **The same, but evidence is void once the horizon has passed its stream index, and a renewal says from which sequence it vouches** | The simulator, once in 25,000 seeds | A receiver that has just been fenced renews a stream with a fresh index while its successor evicts it. A renewal now also names the stream's last verdict, and is void without it. |
+| The same, but evidence is void once the horizon has passed its stream index, and a renewal says from which sequence it vouches | The simulator, once in 25,000 seeds | A receiver that has just been fenced renews a stream with a fresh index while its successor evicts it. A renewal now also names the stream's last verdict, and is void without it. |
+| That, with the witness | A second review | Starts without messages take indexes only in one receiver's memory, so its late `consume()` can carry an index above the other's horizon. |
+| **Only a renewal, with its index, trusted sequence and witness** | Not so far | Verdicts still count for ids without a start time, whose releases wrote no renewals. |
 
 The review proposed one fix for each history: refuse the attach, rebuild the memory at a takeover, and keep an
 index. The index alone covers all three, as every receipt already carries one. The trusted sequence then replaced
 two special cases ("do not renew a partial stream", "do not renew before lost ranges are written back"), and a
 takeover no longer drops anything from memory. A deletion now removes only what its horizon covers, since the
 stream may be back before the store applies it.
+
+The last step removed code. A stream with a sane clock needs no proof while it is among the kept ones, and
+any other gets a renewal at its first status, so verdicts had never been needed as proof.
 
 Random schedules found neither of the first two: 6,000 seeds passed with the first rule. They need a stream to return in the
 moment of its eviction. The model has one stream and lets the horizon rise freely, which is both smaller and more

@@ -18,20 +18,18 @@ StreamRecord& find_or_create_stream(SenderRecord& sender, const StreamId& id) {
 std::map<StreamId, IntervalSet> load_receipts(SenderRecord& sender, const SenderReceipts& stored) {
   std::map<StreamId, IntervalSet> verdicts;
   for (const Receipt& receipt : stored.receipts) {
-    merge_horizon(sender.horizon, receipt);
     if (receipt.verdict != Verdict::forgotten) {
       verdicts[receipt.stream_id].insert(receipt.sequences);
     }
   }
   for (auto& [id, stream] : sender.streams) {
     stream.loaded_count = 0;
-    if (stream.has_messages()) {
-      stream.check_index(stream.index);
-    }
   }
   std::map<StreamId, IntervalSet> sequences;
   for (const Receipt& receipt : stored.receipts) {
-    if (!is_reserved(receipt.stream_id)) {
+    if (is_reserved(receipt.stream_id)) {
+      merge_horizon(sender.horizon, receipt);
+    } else {
       find_or_create_stream(sender, receipt.stream_id)
           .load_receipt(receipt, verdicts[receipt.stream_id]);
       sequences[receipt.stream_id].insert(receipt.sequences);

@@ -4,12 +4,6 @@
 
 namespace pullwire {
 
-void StreamRecord::check_index(std::uint64_t known_index) {
-  if (!renewal && known_index < sender->horizon.end_index) {
-    renewal = {known_index, kMaxCounter};
-  }
-}
-
 void StreamRecord::load_receipt(const Receipt& receipt, const IntervalSet& stored_verdicts) {
   ++loaded_count;
   if (receipt.sequences.end == 0) {
@@ -22,7 +16,6 @@ void StreamRecord::load_receipt(const Receipt& receipt, const IntervalSet& store
                        {receipt.stream_index, is_valid ? *receipt.tag : kMaxCounter});
     return;
   }
-  check_index(receipt.stream_index);
   // Two receivers that share a store may have numbered the stream differently.
   index = std::max(index, receipt.stream_index);
   receipts.add_receipt(receipt);

@@ -70,9 +70,6 @@ struct StreamRecord {
   std::uint64_t get_use_index() const { return std::max(index, renewal ? renewal->index : 0); }
   bool has_messages() const { return !decided.empty() || !handed.empty(); }
   bool has_handover() const { return !handed.empty() || receipts.find_first_verdict(); }
-  /// Records that part of what is known of the stream dates from `known_index`. If the horizon has
-  /// passed that, the stream may have been evicted since, and only a later renewal counts.
-  void check_index(std::uint64_t known_index);
   /// Takes a receipt that an attach has read from the store. `stored_verdicts` are the stream's
   /// consumed and rejected sequences in that read.
   void load_receipt(const Receipt& receipt, const IntervalSet& stored_verdicts);

@@ -62,11 +62,13 @@ void archive_stream(StreamRecord& stream, ReceiptWriter& writer) {
 }
 
 /// Returns the sequence from which the store itself shows that no receipt of `stream` was evicted.
-/// A verdict shows that for all later messages: after an eviction, only messages beyond the evicted
-/// receipts are handed over.
+/// A verdict does not show that, because a fenced receiver may have written it after the eviction.
 std::uint64_t find_proven_sequence(const StreamRecord& stream) {
   if (!stream.renewal) {
-    return stream.receipts.find_first_verdict().value_or(kMaxCounter);
+    // Earlier releases stored ids without a start time, and no renewals.
+    return get_start_tick(stream.id) == 0
+               ? stream.receipts.find_first_verdict().value_or(kMaxCounter)
+               : kMaxCounter;
   }
   return stream.renewal->index < stream.sender->horizon.end_index
              ? kMaxCounter
@@ -83,7 +85,9 @@ void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& 
     newest_index = std::max(newest_index, stream.get_use_index());
     newest_idle_index =
         std::max(newest_idle_index, stream.is_in_use() ? 0 : stream.get_use_index());
-    end_tick = std::max(end_tick, stream.decided.empty() ? 0 : get_start_tick(id));
+    if (!stream.decided.empty()) {
+      end_tick = std::max(end_tick, get_start_tick(id) + (stream.is_in_use() ? 0 : 1));
+    }
   }
   for (auto& [id, stream] : sender.streams) {
     if (stream.owner == nullptr || !stream.owner->has_status()) {
@@ -93,8 +97,8 @@ void renew_streams(SenderRecord& sender, std::size_t kept_count, ReceiptWriter& 
     const bool needs_record =
         get_start_tick(id) < end_tick && find_proven_sequence(stream) > stream.trusted_sequence &&
         stream.decided.find_absent(stream.trusted_sequence) < stream.sequences.end;
-    if (needs_record ||
-        stream.get_use_index() + get_renewal_interval(kept_count) <= newest_idle_index) {
+    const std::uint64_t recorded_index = stream.renewal ? stream.renewal->index : stream.index;
+    if (needs_record || recorded_index + get_renewal_interval(kept_count) <= newest_idle_index) {
       // Each renewal takes its own index, so that a distance in indexes bounds a number of streams.
       stream.renewal = {++newest_index, stream.trusted_sequence};
       writer.add_compaction(stream.make_compaction(0));

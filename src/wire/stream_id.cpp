@@ -16,7 +16,7 @@ constexpr std::size_t kRandomSize = 8;
 
 StreamId draw_stream_id(RandomSource& random, WallTime start_time) {
   const std::int64_t tick =
-      std::clamp<std::int64_t>(start_time.time_since_epoch() / 10ms, 0, kMaxTick);
+      std::clamp<std::int64_t>(start_time.time_since_epoch() / 10ms, 1, kMaxTick);
   std::uint64_t suffix = (kMarker << kTickBitCount) | static_cast<std::uint64_t>(tick);
   auto id = random.draw_value<StreamId>();
   for (std::size_t index = id.bytes.size(); index-- > kRandomSize; suffix >>= 8) {

@@ -5,9 +5,10 @@
 namespace pullwire {
 namespace {
 
-// The application's transaction can commit a later message before the library has stored the
-// forgotten verdicts of an evicted stream, and a crash can follow.
-TEST(StreamEvictionTest, VerdictProvesOnlyLaterMessagesOfItsStream) {
+// Earlier releases wrote no renewals. The application's transaction can commit a later message
+// before the library has stored the forgotten verdicts of an evicted stream, and a crash can
+// follow.
+TEST(StreamEvictionTest, VerdictProvesOnlyLaterMessagesOfAStreamWithoutAStartTime) {
   SenderRecord sender{.identity = std::make_shared<SenderIdentity>(),
                       .horizon = {.end_sequence = 10}};
   StreamRecord& stream = sender.streams[StreamId()];

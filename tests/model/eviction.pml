@@ -24,11 +24,10 @@ typedef Outbox { byte messages; byte pending };
 Outbox outboxes[3];
 byte applied;
 
-/* The store. A receipt or a renewal is outdated once the horizon has passed its index. */
+/* The store. A renewal is outdated once the horizon has passed its index. */
 mtype = { absent, valid, outdated };
 byte consumed;
 byte forgotten;
-bool has_outdated_receipt;
 mtype renewal = absent;
 byte renewal_untrusted;
 byte below_horizon;
@@ -57,12 +56,10 @@ inline copy_outbox(target, source) {
   outboxes[target].pending = outboxes[source].pending
 }
 
-#if defined(MUTANT_ANY_VERDICT_PROVES_A_STREAM)
-#define UNPROVEN_BY_VERDICTS (has_outdated_receipt || consumed == 0 -> ALL : 0)
-#elif defined(MUTANT_OUTDATED_VERDICT_COUNTS)
+#ifdef MUTANT_VERDICT_PROVES_LATER_MESSAGES
 #define UNPROVEN_BY_VERDICTS BEFORE_FIRST(consumed)
 #else
-#define UNPROVEN_BY_VERDICTS (has_outdated_receipt -> ALL : BEFORE_FIRST(consumed))
+#define UNPROVEN_BY_VERDICTS ALL
 #endif
 #ifdef MUTANT_OUTDATED_RENEWAL_COUNTS
 #define UNPROVEN_BY_RENEWAL renewal_untrusted
@@ -115,7 +112,6 @@ inline evict_stream() {
 #ifndef MUTANT_HORIZON_WITHOUT_TIME
   is_start_time_below_horizon = true;
 #endif
-  has_outdated_receipt = true;
   renewal = (renewal == absent -> absent : outdated)
 }
 
@@ -123,15 +119,13 @@ inline delete_receipts() {
   evicted != 0;
   consumed = consumed & ~evicted;
   forgotten = forgotten & ~evicted;
-  has_outdated_receipt = false;
   renewal = absent;
   renewal_untrusted = 0
 }
 
 inline write_late_receipt(m) {
   (applied & evicted & BIT(m)) != 0;
-  consumed = consumed | BIT(m);
-  has_outdated_receipt = true
+  consumed = consumed | BIT(m)
 }
 
 inline write_late_renewal() {

@@ -268,5 +268,27 @@ TEST_F(EvictionTest, NewOutboxBelowTheHorizonDeliversAcrossAReceiverCrash) {
   expect_all_delivered_once(5s);
 }
 
+TEST_F(EvictionTest, RenumberedStreamWithAnOldRenewalDelivers) {
+  config_.receipt_mode = ReceiptMode::directory;
+  start_world();
+  world_->clone_outbox({});
+  // Renews the original's stream, which has no messages.
+  restart_and_deliver(kClone, 4);
+  isolate_pairs({{kOriginal, kPrimary}});
+  drain_and_restart_primary();
+  restart_and_deliver(kClone, kKeptCount - 2);
+  isolate_pairs({});
+  world_->run_for(15s);  // The original attaches, and gets a new index.
+  isolate_pairs({{kOriginal, kPrimary}});
+  send_messages(kOriginal, 1, 100);
+  world_->run_for(10ms);
+  const std::size_t index = get_messages().size() - 1;
+  drain_and_restart_primary();
+  restart_and_deliver(kClone, kKeptCount / 2);
+  isolate_pairs({});
+  world_->finish_work(30s);
+  EXPECT_EQ(get_messages()[index].outcome, Outcome::delivered);
+}
+
 }  // namespace
 }  // namespace pullwire::sim

@@ -188,5 +188,22 @@ TEST_F(StaleReceiptTest, FailingStoreStopsAttachesThatQueueChanges) {
   expect_all_delivered_once(20s);
 }
 
+TEST_F(StaleReceiptTest, LateConsumeWithAHigherIndexRepeatsNothing) {
+  config_.scenario.aggregators.standby = true;
+  config_.receipt_mode = ReceiptMode::database;
+  start_world();
+  // Starts without messages take indexes at the primary, and leave nothing in the store.
+  for (int start = 0; start < 30; ++start) {
+    world_->kill_sender(kOriginal);
+    world_->start_sender(kOriginal);
+    world_->run_for(300ms);
+  }
+  const DiskSnapshot backup = evict_at_the_standby();
+  get_receiver(kPrimary).access_behavior().is_settling = true;
+  world_->run_for(1s);
+  restore_and_start(backup);
+  EXPECT_EQ(get_messages()[1].handed_count, 1U);
+}
+
 }  // namespace
 }  // namespace pullwire::sim

@@ -19,9 +19,9 @@ TEST(StreamIdTest, IdsOfOneInstantDiffer) {
   EXPECT_NE(draw_stream_id(random, {}), draw_stream_id(random, {}));
 }
 
-TEST(StreamIdTest, TimeBefore1970IsZero) {
+TEST(StreamIdTest, TimeBefore1970IsTheFirstTick) {
   SeededSource random(3, {});
-  EXPECT_EQ(to_string(draw_stream_id(random, WallTime(-1h))).substr(16), "7077740000000000");
+  EXPECT_EQ(to_string(draw_stream_id(random, WallTime(-1h))).substr(16), "7077740000000001");
 }
 
 TEST(StreamIdTest, EntirelyRandomIdHasNoStartTime) {
