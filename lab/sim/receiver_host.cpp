@@ -276,7 +276,7 @@ void ReceiverHost::attach_sender(IncomingHandshake handshake) {
       const std::uint64_t handshake_id = incoming->handshake_id;
       ObservedAttach attach{
           .sender_name = incoming->peer.name, .request = incoming->request, .read_time = read_time};
-      std::vector<std::byte> reply =
+      const std::vector<std::byte> reply =
           access_shard(attach.sender_name)
               .attach_sender(read_clock(), std::move(*incoming), receipts);
       if (const Result<AttachReply> accepted = decode_attach_reply(reply)) {
@@ -284,7 +284,7 @@ void ReceiverHost::attach_sender(IncomingHandshake handshake) {
         attach.session_id = accepted->session_id;
         application_.observe_attach(attach);
       }
-      instance_->handshake_server.send_reply(read_clock(), handshake_id, std::move(reply));
+      instance_->handshake_server.send_reply(read_clock(), handshake_id, reply);
       handshake_thread_.thread.wake();
     });
   });

@@ -130,10 +130,15 @@ void RollbackOracle::record_outcome(std::uint32_t sender, Tag tag) {
 void RollbackOracle::record_attach_request(std::uint32_t sender, std::uint32_t aggregator,
                                            std::span<const std::byte> bytes) {
   Sender& state = senders_[sender];
+  const Result<AttachRequest> decoded = decode_attach_request(bytes);
+  if (!decoded) {
+    environment_.report_violation("an invalid attach request: " + decoded.error().message);
+    return;
+  }
   Request& request = requests_[make_request_key(aggregator, bytes)];
   request = {.connection = state.connections[aggregator],
              .send_time = environment_.get_elapsed(),
-             .streams = decode_attach_request(bytes)->streams};
+             .streams = decoded->streams};
   origins_.try_emplace(request.streams.back().stream_id, request.connection->origin);
   state.requests[aggregator] = &request;
 }

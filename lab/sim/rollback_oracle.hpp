@@ -139,6 +139,9 @@ class RollbackOracle {
   void check_settled_tags(const Request& request, const Event& event);
   void check_stream_tags(const StoreModel& store, const SettledTags& settled, Duration read_time);
   void check_lost_range(const StreamRange& range, Duration read_time);
+  /// A loss that reaches the first listed stream must include the earlier ones, under an id of
+  /// zeros.
+  void check_unlisted_range(const Request& request, const Event& event);
   void require_outbox_behind(const Request& request);
   void require_receipts_lost(const Request& request, Duration read_time);
 

@@ -62,6 +62,25 @@ void RollbackOracle::check_lost_range(const StreamRange& range, Duration read_ti
   }
 }
 
+void RollbackOracle::check_unlisted_range(const Request& request, const Event& event) {
+  const StreamRange& first = request.streams.front();
+  const bool reaches_first =
+      std::ranges::count(event.ranges, first.stream_id, &StreamRange::stream_id) != 0;
+  const auto unlisted = std::ranges::find(event.ranges, StreamId(), &StreamRange::stream_id);
+  const SequenceRange covered =
+      unlisted == event.ranges.end() ? SequenceRange() : unlisted->sequences;
+  for (const auto& [tag, time] : senders_[request.connection->sender].outbox.outcome_times) {
+    const MessageHistory& message = log_.messages[tag];
+    const std::uint64_t sequence = message.id.sequence;
+    if (reaches_first && message.aggregator == request.connection->aggregator &&
+        states_[tag].sender_expects_loss && sequence < first.sequences.begin &&
+        (sequence < covered.begin || sequence >= covered.end)) {
+      environment_.report_violation(
+          fmt::format("P5: receipts_lost omits a message of an unlisted stream (tag {})", tag));
+    }
+  }
+}
+
 void RollbackOracle::record_receiver_event(ReceiverProcess process, const Event& event) {
   if (event.kind != EventKind::connected && event.kind != EventKind::outbox_behind &&
       event.kind != EventKind::receipts_lost) {
@@ -100,6 +119,7 @@ void RollbackOracle::record_sender_event(std::uint32_t sender, std::uint32_t agg
     check_outbox_behind(connection);
     check_settled_tags(*state.requests[aggregator], event);
   } else if (event.kind == EventKind::receipts_lost) {
+    check_unlisted_range(*state.requests[aggregator], event);
     for (const StreamRange& range : event.ranges) {
       // The reply repeats what earlier attaches found, whose receipts may be back by now.
       check_lost_range(range, Duration::min());
