@@ -66,23 +66,26 @@ class FakeDisk::FakeFile final : public File {
   Status write_durably(std::uint64_t offset, std::span<const ByteSpan> pieces) override {
     const std::uint64_t end = offset + count_bytes(pieces);
     PW_CHECK(offset % kFileBlockSize == 0 && end % kFileBlockSize == 0);
-    Status status = write_bytes(offset, pieces);
-    if (status) {
-      status = disk_.begin_change(process_index_);
-    }
-    if (!status) {
+    const Status status = write_bytes(offset, pieces);
+    return status ? sync_range(offset, end) : status;
+  }
+
+  Status sync_data() override { return sync_range(0, UINT64_MAX); }
+
+ private:
+  Status sync_range(std::uint64_t begin, std::uint64_t end) {
+    if (Status status = disk_.begin_change(process_index_); !status) {
       return status;
     }
     ++disk_.sync_count_;
     if (disk_.draw_chance(disk_.faults_.sync_failure_probability)) {
-      disk_.write_back(*inode_, draw_survival_probability(), offset, end);
+      disk_.write_back(*inode_, draw_survival_probability(), begin, end);
       return make_disk_error("sync failed");
     }
-    disk_.write_back(*inode_, 1, offset, end);
+    disk_.write_back(*inode_, 1, begin, end);
     return {};
   }
 
- private:
   double draw_survival_probability() { return static_cast<double>(disk_.generator_() % 3) / 2; }
 
   void store_prefix(std::uint64_t offset, std::span<const ByteSpan> pieces, std::uint64_t size) {

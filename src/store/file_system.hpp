@@ -24,7 +24,7 @@ inline std::uint64_t count_bytes(std::span<const ByteSpan> pieces) {
   return size;
 }
 
-/// Only what `write_durably` wrote is certain to survive a power loss.
+/// Changes survive a power loss only after `write_durably` or `sync_data`.
 class File {
  public:
   virtual ~File() = default;
@@ -38,6 +38,8 @@ class File {
   /// the disk: they must be written again.
   virtual Status write_durably(std::uint64_t offset, std::span<const ByteSpan> pieces) = 0;
   virtual Status truncate_to(std::uint64_t size) = 0;
+  /// Syncs the whole file, whoever wrote it. A failure has the effect that `write_durably` states.
+  virtual Status sync_data() = 0;
 };
 
 /// New and renamed entries survive a power loss only after `sync_entries`.

@@ -77,6 +77,10 @@ Result<Log> Log::open(FileSystem& file_system, RandomSource& random,
 /// those pages are no longer dirty, and a sync alone would not write them.
 Status Log::make_recovery_durable(const RecoveredLog& recovered) {
   Status status = log_.directory->sync_entries();
+  // Files that were restored from a backup may be unsynced, and a commit syncs only its own range.
+  if (status) {
+    status = get_active_file().sync_data();
+  }
   if (status && !recovered.is_sealed) {
     const std::array body{ByteSpan(recovered.last_body)};
     status = write_durable_frame(get_active_file(), last_header_, body);
@@ -85,7 +89,10 @@ Status Log::make_recovery_durable(const RecoveredLog& recovered) {
   // cache.
   if (status) {
     FrameHeader retirement = make_header(FrameKind::retirement, 0);
-    status = write_durable_frame(get_spare_file(), retirement, {});
+    status = write_frame(get_spare_file(), retirement, {});
+  }
+  if (status) {
+    status = get_spare_file().sync_data();
   }
   if (status) {
     status = erase_next_header();

@@ -13,13 +13,17 @@ namespace {
 using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
 /// Returns the offset before which everything was durable when the frame was written. `block`
-/// begins with `header`.
-std::uint64_t get_proven_offset(const FrameHeader& header, ByteSpan block) {
+/// begins with `header`. A seal that points past `file_size` proves nothing more than its own
+/// offset: a reader that took the size first, as tar(1) does, sees one in a healthy log that is
+/// growing.
+std::uint64_t get_proven_offset(const FrameHeader& header, ByteSpan block,
+                                std::uint64_t file_size) {
   ByteReader reader(block.subspan(sizeof(header)));
   const ByteSpan body = reader.read_bytes(sizeof(std::uint64_t));
   const bool has_offset = header.kind == FrameKind::seal && header.body_size == body.size() &&
                           reader.is_valid() && extend_crc32c(0, body) == header.body_checksum;
-  return has_offset ? ByteReader(body).read_fixed<std::uint64_t>() : header.offset;
+  const auto offset = ByteReader(body).read_fixed<std::uint64_t>();
+  return has_offset && offset <= file_size ? offset : header.offset;
 }
 
 /// Keeps the first I/O error, after which every frame reads as absent.
@@ -109,7 +113,8 @@ class LogReader {
         const auto header = parse_frame_header(block, start + offset);
         if (header && header->log_id == result_.description.log_id &&
             header->kind != FrameKind::checkpoint) {
-          latest = std::max(latest, {header->generation, get_proven_offset(*header, block)});
+          latest = std::max(
+              latest, {header->generation, get_proven_offset(*header, block, file_sizes_[index])});
         }
       }
     }

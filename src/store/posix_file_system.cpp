@@ -100,7 +100,7 @@ class PosixFile final : public File, Handle {
     const std::uint64_t size = count_bytes(pieces);
     if (size > kMaxCopySize) {
       const Status status = write_bytes(offset, pieces);
-      return status ? check_call(::fdatasync(get_descriptor()), "sync") : status;
+      return status ? sync_data() : status;
     }
     std::size_t capacity = size + kFileBlockSize;
     const auto storage = std::make_unique_for_overwrite<std::byte[]>(capacity);
@@ -116,6 +116,8 @@ class PosixFile final : public File, Handle {
   Status truncate_to(std::uint64_t size) override {
     return check_call(::ftruncate(get_descriptor(), static_cast<off_t>(size)), "truncate");
   }
+
+  Status sync_data() override { return check_call(::fdatasync(get_descriptor()), "sync"); }
 
  private:
   Status write_pieces(int descriptor, std::uint64_t offset,

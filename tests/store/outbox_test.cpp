@@ -145,10 +145,32 @@ TEST_F(OutboxTest, NamesTheOffsetOfAZeroedBlock) {
               fails_with(ErrorCode::corrupt_storage, "outbox.0.log is damaged at offset 16384"));
 }
 
-TEST_F(OutboxTest, ReportsAFileThatEndsBeforeItsLastConfirmedCommit) {
-  store_messages(3);
+// tar(1) takes a file's size before it reads the seal.
+TEST_F(OutboxTest, OpensACopyThatEndsBeforeTheOffsetInItsSealUnlessItIsDamaged) {
+  store_messages(4);
   edit_image([](lab::DiskImage& image) { image[kFirstFile].resize(6 * kLogBlockSize); });
-  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "data up to offset 32768"));
+  EXPECT_EQ(require_value(inspect_outbox(disk_, "/outbox")).connections["agg"].next_sequence, 2U);
+  edit_image([](lab::DiskImage& image) { image[kFirstFile][3 * kLogBlockSize] ^= std::byte{1}; });
+  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "damaged at offset 8192"));
+}
+
+TEST_F(OutboxTest, KeepsCommitsToABackupThatWasRestoredWithoutASync) {
+  store_messages(2);
+  const lab::DiskImage backup = disk_.take_snapshot();
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    disk_.restore_snapshot({});
+    const auto directory =
+        require_value(disk_.open_directory("/outbox", DirectoryAccess::read_only));
+    for (const auto& [path, bytes] : backup) {
+      const std::array pieces{ByteSpan(bytes)};
+      require_success(
+          require_value(directory->create_file(path.filename()))->write_bytes(0, pieces));
+    }
+    require_success(
+        require_value(open_outbox()).store->commit_records(Records{{"agg", make_message(2, 10)}}));
+    disk_.lose_power();
+    ASSERT_EQ(recover_connection().pending_messages.size(), 3U) << "attempt " << attempt;
+  }
 }
 
 TEST_F(OutboxTest, AFrameThatRecoveryDroppedDoesNotReturnAfterAPowerLoss) {
