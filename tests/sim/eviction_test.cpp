@@ -50,6 +50,19 @@ TEST_F(EvictionTest, BackupsOfAnEvictedStreamRepeatNothing) {
   expect_all_delivered_once(5s);
 }
 
+TEST_F(EvictionTest, RenewalForOneBackupDoesNotVouchForALaterOne) {
+  start_world();
+  const DiskSnapshot first_backup = deliver_after_backup();
+  const DiskSnapshot second_backup = deliver_after_backup();
+  restart_and_deliver(kOriginal, 2 * kKeptCount);
+  restore_and_deliver(first_backup);
+  // The streams of a second outbox overtake the one that has come back, which is then renewed.
+  world_->clone_outbox({});
+  restart_and_deliver(kClone, 2 * kFinishedStreamCount);
+  restore_and_deliver(second_backup);
+  expect_all_delivered_once(5s);
+}
+
 TEST_F(EvictionTest, StoreKeepsFewReceiptsOfOldStreams) {
   start_world();
   for (std::size_t start = 0; start < 2 * kKeptCount; ++start) {
@@ -223,11 +236,16 @@ TEST_F(EvictionTest, StreamsThatWereAttachedLastAreEvictedLast) {
   start_world();
   restart_and_deliver(kOriginal, kFinishedStreamCount + 1);
   world_->clone_outbox({});
-  restart_and_deliver(kClone, kFinishedStreamCount + 1);
+  restart_and_deliver(kClone, 2 * kFinishedStreamCount);
+  // A new receiver process renews the second outbox's streams, which the original's have overtaken.
+  isolate_pairs({{kOriginal, kPrimary}});
+  drain_and_restart_primary();
+  world_->run_for(2s);
+  isolate_pairs({});
   world_->clone_outbox({});
   // The original attaches again, and brings no new stream.
   drain_and_restart_primary();
-  world_->run_for(2s);
+  world_->run_for(10s);
   world_->close_sender(kOriginal);
   restart_and_deliver(kClone, kKeptCount - 1);
   world_->kill_sender(kClone);

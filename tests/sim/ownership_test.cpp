@@ -99,6 +99,8 @@ TEST_F(OwnershipTest, PrimaryDropsWhatACloneGaveToTheStandby) {
 }
 
 TEST_F(OwnershipTest, StandbyWaitsForTheLeaseOfABusyPrimary) {
+  // A transaction's epoch check would stop the primary before its lease ends.
+  config_.receipt_mode = ReceiptMode::database;
   config_.scenario.aggregators.standby = true;
   start_world();
   // The primary takes its queue slowly, and the standby takes all of it at once.
@@ -106,8 +108,13 @@ TEST_F(OwnershipTest, StandbyWaitsForTheLeaseOfABusyPrimary) {
   isolate_pairs({{kClone, kPrimary}});
   send_messages(kOriginal, 200, 100);
   start_clone();
+  // Without packets from the original, the primary would flag every message.
+  for (int count = 0; count < 20; ++count) {
+    send_messages(kOriginal, 1, 100);
+    world_->run_for(50ms);
+  }
   world_->finish_work(20s);
-  EXPECT_EQ(count_delivered(), 200U);
+  EXPECT_EQ(count_delivered(), 220U);
 }
 
 TEST_F(OwnershipTest, PausedReceiverBehindTheAddressesRepeatsNothing) {
