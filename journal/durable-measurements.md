@@ -108,3 +108,100 @@ and at 67 messages/s per gateway a delayed outcome would rarely find a message t
 outcome's sync still leaves twice the disk's limit, and breaks P2. The earlier claim that this disk
 carries 10,000 messages/s holds only for the outboxes alone: the whole scenario had a p99 of 306 to 336 ms
 at that rate.
+
+## Third round: where the time goes
+
+On a 32-core EPYC VM of its own: one virtio queue without FUA, `mq-deadline`, and ext4 **without a
+journal**. So the journal commits that I suspected do not exist here; growth costs an inode and a bitmap
+write instead. Nothing below was measured on a journalled file system or on a disk with FUA.
+
+### The disk
+
+Threads that each write 20 KiB to their own file, commits/s, one run of 0.5 to 1 s each:
+
+| Writers | 1 | 16 | 64 | 600 |
+| --- | --- | --- | --- | --- |
+| Buffered, `fdatasync`, seal, growing file | 3,058 | 10,448 | 17,885 | 12,040 |
+| The same, overwriting (format 1 after its first MiB) | 4,733 | 16,643 | 29,691 | 16,517 |
+| `O_DIRECT`, `fdatasync` | 5,553 | 18,918 | 38,565 | 22,558 |
+| `O_DIRECT`, `O_DSYNC` | 6,198 | 22,437 | 33,200 | 22,245 |
+| `O_DIRECT`, no sync | 11,402 | 40,965 | 57,325 | 36,688 |
+| `fdatasync` of a clean file | 16,856 | 59,496 | 83,171 | 36,015 (4 KiB series) |
+
+With 4 KiB and 600 writers: `fallocate` instead of written zeros gave 15,206 (growing 12,611, overwriting
+16,369), and `O_DIRECT` with a buffered seal in the next block 12,990 against 23,714 without it. Padding to
+512 bytes instead of 4,096 gave 18,304 against 16,282 to 17,688 on a busy VM, which is within its noise.
+
+**Throughput falls as writers are added.** With 600 blocked writers a commit costs 450 to 1,000 µs of CPU,
+with 64 only 60 to 150. `perf` shows the write-back throttle (`wbt_wait`, buffered writes only) and the flush
+queue's lock. That explains the gap of the second round. At 10,000 messages/s the demand, 19,400 commits/s,
+lay between the disk's rate with few writers (30,000) and with all of them (16,500). Once a backlog forms, it
+stays. The cold start of 600 growing files forms one. The outbox benchmark is not immune: in one of four runs
+of the old code at that rate it gave 117 ms instead of 6 to 8. The lab's records are in `/dev/shm`, and played no part.
+
+At realistic rates a commit is three requests in turn (692,072 for 234,000 commits): the data, the inode and
+the flush. Without a journal, ext4 writes the inode whenever its mtime has changed, even for `O_DSYNC`, and a
+program cannot turn that off.
+
+### Each change by itself
+
+p99 in ms of `peak-durable.toml` on the disk, 8 s, seed 1, one run per cell unless it lists several:
+
+| Prototype | 10,000/s | 40,000/s |
+| --- | --- | --- |
+| Format 1 | 378 | 788 |
+| Extend files in steps of 256 KiB | 76 | not run |
+| Preallocate 1.25 MiB | 240 | not run |
+| Both | not run | 522 |
+| `O_DIRECT`, no seal | 118 | 352 |
+| `O_DIRECT` and steps | 107 (invalid) | not run |
+| `O_DIRECT` and preallocation | 69 | 275 (with steps) |
+
+The buffered rows at 10,000/s mostly show which side of the collapse a run fell on. I kept preallocation and
+not the steps, which need a size check in every commit and a second try on a full disk.
+
+| Format 2 | 12,000/s | 40,000/s |
+| --- | --- | --- |
+| As released | 75 | 274 |
+| Without preallocation | 84 | 334, against 305 and 313 in its series |
+| Without `O_DIRECT` | 238 | 481 |
+| Direct writes up to 8 MiB instead of 1 | 70 | 265 |
+| Receipts on tmpfs, to attribute their share | 69 | 206 |
+
+The 8 MiB limit was dropped. For one outbox, which is how a gateway runs, it raised p99 at 670 messages/s from
+1.5-2.4 ms to 4.7-5.0 ms, probably through page faults in the aligned copy. One outbox gains nothing from this
+round: at 670/s p99 was 1.4-1.8 ms and is 1.5-2.4; at 20,000/s p50 was 1.1-1.6 ms and is 1.4-1.5. At 50,000/s
+(0.9 GB/s) one outbox falls behind with either format. Twelve VMs with one format 1 outbox each, at 67
+messages/s, had a p99 of 2.2 to 6.0 ms.
+
+Not built: overlapping one outbox's commits, which adds requests to a disk that is short of them, and ends the
+rule that a later header proves an earlier frame.
+
+### Old against new
+
+Alternating, seeds 1 to 3, commits 21cef85 and 6d410a7, p99 in ms:
+
+| | Format 1 | Format 2 |
+| --- | --- | --- |
+| 40,000/s, 20 s | 1,114 (invalid), 727, 648 | 320, 337, 373 |
+| 10,000/s, 10 s | 351, 281, 290 | 68, 72, 72 |
+| 7,000/s, 10 s | 72, 68, 71 | not run |
+
+`docs/storage.md` has the runs at 40,000/s and 11,000/s of commit 87a8676, and the other rates of 6d410a7.
+
+### The roofline
+
+At 40,000 messages/s the outboxes make about 19,000 commits a second and write 0.9 GB/s. By `fio`, the commits
+take 19,000 / 30,000 = 0.63 of the disk and the bytes 0.9 / 2.3 = 0.39, so the disk is full. 600 writers at 19,000
+commits/s take about 30 ms each, and a message waits for one and a half commits three times. To stay within
+20 ms the disk would need nearly all 76,000 syncs a second; with 600 writers it does 49,700 writes *without* a
+sync. No change to the library closes that.
+
+### Why the tmpfs runs were invalid
+
+The hypervisor. Two runs of the old code were invalid (emulator 3.2 and 3.7 ms late) in calls with 71 and 114 s
+of CPU wait. All 12 later tmpfs runs, of either format, were valid, with 0 to 19 s of steal time. I had suspected
+first-touch page faults in tmpfs; preallocating changed nothing (79 and 72 ms against 71 and 70). The durable
+scenario is more exposed than `peak.toml`: a gateway takes 370 µs per message instead of 200, mostly for waking
+the outbox thread and the application twice each, which fills 15 of the gateways' cores. I left that alone. The
+lab now records `counters.steal_seconds`; its limits are unchanged.

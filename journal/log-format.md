@@ -86,4 +86,44 @@ VM (ext4, one virtio queue) while other builds ran:
 I expected bandwidth to be the limit. It is requests: about 25,000 a second even without a flush.
 For one writer, which is how a gateway runs, the seal costs nothing measurable and `O_DIRECT` saves
 30 µs. With 600 writers `O_DIRECT` gains a fifth to a third on small commits, loses on large ones,
-and would need an aligned copy of every payload and a real request for each seal. It stays out.
+and would need an aligned copy of every payload and a real request for each seal. It stayed out of format 1.
+
+## Format 2: the seal gets its own block
+
+That verdict missed the write-back throttle: with 600 outboxes on a disk, direct writes take p99 from 238 to
+75 ms at 12,000 messages/s (`durable-measurements.md`). The seal was in the way. A direct write must first flush
+the dirty page that it overwrites, which made it slower than buffered writes (12,990 against 16,369 commits/s).
+
+| Where to put the seal | Verdict |
+| --- | --- |
+| Nowhere, or only when the log is idle | After a kill, damage to the last commit would look like a torn tail. |
+| In the spare file's retirement frame | No new version, but a copy of a store in use would pair a later seal with an earlier log, and be refused. |
+| An extended attribute | Restoring with `cp` over the existing file keeps the newer attribute. |
+| **The block after the checkpoint** | Chosen. A sequential copy reads it before the commits, and offset 0 still tells an older build the version. |
+
+`O_DSYNC` syncs only the range of its write, so the seal stays dirty in the cache and costs no request. A version 1
+log goes on as version 1 until its next checkpoint, so opening needs no space and has no migration step that could
+be interrupted.
+
+The old seal had also overwritten a torn frame's header, though without a sync. A commit whose sync failed could be
+complete on the disk, torn in the cache, dropped by recovery, and back after a power loss. Opening now erases that
+block durably.
+
+A review of the first version (0b1df55) on real ext4 found two mistakes of mine, both fixed in 87a8676:
+
+1. **Confirmed commits were lost** if a backup was restored with `cp`, opened, written, and power failed within the
+   write-back delay. Format 1's `fdatasync` had synced the restored bytes by accident; a range sync does not. The
+   fake disk's restore was always durable, so no test saw it. Opening now syncs both files.
+2. I counted it as a gain that the seal reveals a file that was cut short. But `tar` and `pullwire inspect` take the
+   size first, so a healthy, growing log looked cut: 18 to 20 of 20 copies were refused. A seal that points past the
+   end of the file is now ignored, and 0 of 20 are.
+
+| Removed | Caught by |
+| --- | --- |
+| Erasing the dropped header | `AFrameThatRecoveryDroppedDoesNotReturnAfterAPowerLoss` |
+| The sync of the retirement at open | the same test; the crash test's 300 seeds no longer reach it |
+| The seal | the flipped-byte test |
+| The sync; rewriting the last frame at open | all three crash tests |
+| Version 1's seal position; the new version in a checkpoint | `OutboxMovesToTheCurrentVersionAtItsNextCheckpoint` |
+| The sync of the active file at open | `KeepsCommitsToABackupThatWasRestoredWithoutASync` |
+| Ignoring a seal past the end | `OpensACopyThatEndsBeforeTheOffsetInItsSealUnlessItIsDamaged` |
