@@ -93,14 +93,22 @@ Most failing seeds were the oracle's.
 | 17078 | Once a stream is back in the store, it is safe | If a clone brought it back, the original's later messages are still suspect. |
 | 3088, 5306 | A snapshot has only receipts whose commit succeeded | It also has those of a failed sync. |
 | 22731 | The only outbox of a name causes no report | A request that outlives its process can list streams that were evicted meanwhile. The receiver then reports `receipts_lost`. |
+| 44895 | A receipt with a tag gives its stream a tag | Not if a forgotten range overlaps it. |
 
-Seeds replay only on their own commit, so these numbers are of the commits on which they failed.
+Seeds replay only on their own commit, so these numbers are of the commits on which they failed. Those that found
+library bugs stay in `RegressionSeedTest`, except 4574, which takes 1.5 s and has a directed test.
 
 ## Planted bugs
 
-Two patches removed safeguards that no seed and no test needed. One was a gap: nothing gave a former owner an outdated
-*renewal*, and `FormerOwnerWithAnOutdatedRenewalRepeatsNothing` now does. The other let the horizon's start time fall in
-memory. That changes nothing, because every attach merges the stored maximum first, so I dropped the patch.
+Five patches survived 2,000 or more seeds and every directed test.
+
+| Patch | Cause | Now |
+| --- | --- | --- |
+| A renewal outlives its eviction | Nothing gave a former owner an outdated renewal. | A new test |
+| A renewal vouches for the whole stream | The stream that came back was never renewed between two backups. | A new test |
+| Renewals share an index | Its test stopped failing when renewals came to depend on idle streams only. | The test has more idle streams. |
+| A takeover ignores the lease | Its test could not fail. The original was silent, so every message was flagged, and the transaction's epoch check stopped the primary anyway. Only one seed, of the earlier schedules, had caught it. | The test has load, and uses `consume()`. |
+| The horizon's start time may fall in memory | It changes nothing: every attach merges the stored maximum first. | Dropped |
 
 ## Still not checked
 

@@ -16,6 +16,24 @@ std::string make_request_key(std::uint32_t aggregator, std::span<const std::byte
                      std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
 }
 
+/// A forgotten verdict hides a receipt that it overlaps.
+std::size_t count_tagged_streams(std::span<const Receipt> receipts) {
+  std::map<StreamId, IntervalSet> forgotten;
+  for (const Receipt& receipt : receipts) {
+    if (receipt.verdict == Verdict::forgotten) {
+      forgotten[receipt.stream_id].insert(receipt.sequences);
+    }
+  }
+  std::set<StreamId> ids;
+  for (const Receipt& receipt : receipts) {
+    if (receipt.tag && receipt.verdict != Verdict::forgotten &&
+        !forgotten[receipt.stream_id].contains(receipt.sequences.end - 1)) {
+      ids.insert(receipt.stream_id);
+    }
+  }
+  return ids.size();
+}
+
 }  // namespace
 
 RollbackOracle::RollbackOracle(Environment& environment, const MessageLog& log,
@@ -166,11 +184,8 @@ RollbackOracle::Attach RollbackOracle::compare_with_outbox(const Request& reques
   if (connection.has_connected || !is_current(connection)) {
     return attach;
   }
-  std::set<StreamId> tagged_streams;
+
   for (const Receipt& receipt : observed.stored.receipts) {
-    if (receipt.tag && receipt.verdict != Verdict::forgotten) {
-      tagged_streams.insert(receipt.stream_id);
-    }
     for (const Tag tag : log_.list_tags({receipt.stream_id, receipt.sequences})) {
       if (!attach.missing_tag && !is_in_outbox(connection.sender, tag) &&
           get_name_model(connection).can_detect_absence(request.streams, log_.messages[tag].id)) {
@@ -178,7 +193,7 @@ RollbackOracle::Attach RollbackOracle::compare_with_outbox(const Request& reques
       }
     }
   }
-  attach.tagged_stream_count = tagged_streams.size();
+  attach.tagged_stream_count = count_tagged_streams(observed.stored.receipts);
   return attach;
 }
 
