@@ -19,11 +19,9 @@ constexpr double kQueueFraction = 0.2;
 /// Fair shares sum to more than the link, so that the calendar always has a grant to place.
 constexpr double kOvercommitment = 1.4;
 constexpr double kCongestedGrantBytes = 32 * 1024;
-/// While an account is refused this often, the sum of the shares falls towards kMinCommitment,
-/// less the part of the link that senders without a backlog use.
+/// While an account is refused this often, the sum of the shares falls towards kMinCommitment.
 constexpr std::uint32_t kStarvedRefusalCount = 16;
 constexpr double kMinCommitment = 0.95;
-constexpr double kMaxUnsharedFraction = 0.75;
 constexpr double kReductionPerSecond = 1;
 /// A burst that is only presumed holds back grants for no longer than this.
 constexpr Duration kMaxBurstTime = 250ms;
@@ -202,9 +200,6 @@ Instant PullPacer::grant_credit(Instant now, Account& account) {
   }
   account.refusal_count = account.refusal_count * 3 / 4;
   account.credit_limit += bytes;
-  if (account.get_ungranted_demand() == 0) {
-    unshared_bytes_.add_value(now, size);
-  }
   account.arrival_end_time = start + duration;
   account.fair_time = std::max(account.fair_time, now - rates.grant_interval / 2) +
                       from_seconds(size / rates.fair_rate);
@@ -223,10 +218,7 @@ double PullPacer::update_overcommitment(Instant now) {
       std::min<Duration>(now - fair_rate_time_, 10ms) + 2 * calendar_.get_slot_duration();
   share_reduction_ +=
       kReductionPerSecond * to_seconds(elapsed) * (has_starved_account_ ? 1 : -0.25);
-  const double unshared_rate = unshared_bytes_.add_value(now, 0) / to_seconds(kUnsharedRateTime);
-  const double min_commitment =
-      kMinCommitment - std::min(kMaxUnsharedFraction, unshared_rate / capacity_);
-  share_reduction_ = std::clamp(share_reduction_, 0.0, kOvercommitment - min_commitment);
+  share_reduction_ = std::clamp(share_reduction_, 0.0, kOvercommitment - kMinCommitment);
   return std::min(kOvercommitment - share_reduction_, has_unequal_weights ? 1.0 : kOvercommitment);
 }
 

@@ -3,7 +3,6 @@
 
 #include <queue>
 
-#include "base/decaying_sum.hpp"
 #include "budget/account.hpp"
 #include "budget/arrival_calendar.hpp"
 #include "budget/link_estimator.hpp"
@@ -37,8 +36,6 @@ class PullPacer {
   Duration get_backlog_time() const { return backlog_time_; }
 
  private:
-  static constexpr Duration kUnsharedRateTime = 100ms;
-
   using ScheduleEntry = std::pair<Instant, AccountIndex>;
 
   /// In bytes per second.
@@ -76,8 +73,6 @@ class PullPacer {
   Instant fair_rate_time_;
   bool has_starved_account_ = false;
   double share_reduction_ = 0;
-  /// The grants that left their account without ungranted demand, and so outside the fair shares.
-  DecayingSum unshared_bytes_{kUnsharedRateTime};
   Duration backlog_time_{};
   /// The measurement of the queue in progress, and its start.
   Duration queue_delay_ = Duration::max();

@@ -2,7 +2,8 @@
 // See journal/hostile-senders.md.
 #pragma once
 
-#include "base/decaying_sum.hpp"
+#include <cmath>
+
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire {
@@ -24,5 +25,27 @@ inline constexpr std::uint64_t kReducedWindowSize = 256;
 /// The finished streams whose receipts are kept. Many times what an outbox remembers, so that
 /// eviction is not mistaken for loss.
 inline constexpr std::size_t kKeptStreamCount = 1024;
+
+/// A sum that decays exponentially toward 0.
+class DecayingSum {
+ public:
+  explicit DecayingSum(Duration time_constant) : time_constant_(time_constant) {}
+
+  /// Returns the new sum.
+  double add_value(Instant now, double value) {
+    // Decaying in steps keeps the exponential off the per-packet path.
+    if (const Duration elapsed = now - decay_time_; sum_ == 0 || elapsed > time_constant_ / 64) {
+      sum_ *= std::exp(-std::abs(to_seconds(elapsed)) / to_seconds(time_constant_));
+      decay_time_ = now;
+    }
+    return sum_ += value;
+  }
+  double get_sum() const { return sum_; }
+
+ private:
+  Duration time_constant_;
+  Instant decay_time_;
+  double sum_ = 0;
+};
 
 }  // namespace pullwire

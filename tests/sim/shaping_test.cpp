@@ -60,29 +60,6 @@ TEST_F(ShapingTest, NearSenderKeepsAShareOfAnOverloadedLink) {
   EXPECT_GT(count_delivered(0) - near_count, mean_count / 8);
 }
 
-TEST_F(ShapingTest, NearSenderKeepsAShareBesideSendersWithoutABacklog) {
-  constexpr std::size_t kBackloggedCount = 5;
-  constexpr std::size_t kLightCount = 40;
-  add_gateways(1, {make_path(4ms, 100)});
-  add_gateways(kBackloggedCount - 1 + kLightCount, {make_path(60ms, 100)});
-  config_.scenario.aggregators = {.link_bits_per_second = 100e6, .link_buffer_bytes = 256_KiB};
-  start_world();
-  for (std::size_t sender = 0; sender < kBackloggedCount; ++sender) {
-    send_messages(sender, 250, 64_KiB);
-  }
-  // The light senders use half of the link.
-  const auto run_light_senders = [&](Duration duration) {
-    for (std::size_t step = 0; step < static_cast<std::size_t>(duration / 2ms); ++step) {
-      send_messages(kBackloggedCount + step % kLightCount, 1, 12_KiB);
-      world_->run_for(2ms);
-    }
-  };
-  run_light_senders(2s);
-  const std::array initial_counts{count_delivered(0), count_delivered(1)};
-  run_light_senders(2s);
-  EXPECT_GT(count_delivered(0) - initial_counts[0], (count_delivered(1) - initial_counts[1]) / 3);
-}
-
 TEST_F(ShapingTest, RateCapHoldsBackOneSenderOnly) {
   add_gateways(2, {make_path(20ms, 100)});
   config_.deployment.standing_credit = 64_KiB;
