@@ -13,8 +13,8 @@ PULLWIRE_BIN_DIRECTORY=build/release/bin PYTHONPATH=tests/support \
 
 Three gateways (two with directory outboxes) send 0 B to 1 MiB over two paths, a fifth of it
 unordered. The aggregator holds messages, settles them in random order, rejects 8% and releases 4%.
-The seed selects the receipts: in memory, in a directory, or in PostgreSQL with a standby, by
-`consume()` or in the application's transaction. A fourth gateway has a certificate from another CA.
+The seed selects the receipts: in memory, in a directory, or in PostgreSQL or SQLite with a standby,
+by `consume()` or in the application's transaction. A fourth gateway has a certificate from another CA.
 
 An episode applies one to five faults at once: SIGKILL, SIGSTOP, a drain, a stalled application, a
 file size limit, a database crash, one-way or two-way cuts, 20% loss, delays up to 2 s, duplicates
@@ -27,21 +27,21 @@ A paused process journals late, so a hand-over counts as later only if its call 
 
 ## Promises and rules
 
-| Promise | Rules in `checker.py` |
+| Promise | Rules |
 | --- | --- |
 | P1: an outcome is the application's verdict, code and reason; payloads are intact; a transaction's outcome has its row | `false_outcome`, `wrong_payload`, `uncommitted_outcome` |
 | P2: one outcome; none from a timeout; stored messages stay pending at close; `not_delivered` and refusals are safe to resubmit | `second_outcome`, `changed_outcome`, `no_outcome`, `early_outcome`, `false_not_delivered` |
-| P3: stable, unique identities; repeats are flagged, and never follow a network fault or a stored receipt; one effect | `wrong_identity`, `unflagged_repeat`, `duplicate`, `repeat_after_outcome`, `second_effect` |
-| P4: send order, across restarts; released messages first | `send_order`, `restart_order`, `release_order` |
-| P5: stored messages and outcomes survive; both ends hear of an old or empty disk, and only then | `lost_message`, `unreported_receipt_loss`, `unreported_outbox`, `false_receipts_lost`, `false_outbox_behind` |
+| P3: stable, unique identities; repeats are flagged, and never follow a network fault or a stored receipt; one effect | `wrong_identity`, `unflagged_repeat`, `duplicate`, `repeat_after_outcome`, `repeat_after_drain`, `second_effect` |
+| P4: send order, across restarts; released messages first; unordered messages neither wait nor delay | `send_order`, `restart_order`, `release_order`, `unordered_delay` |
+| P5: stored messages and outcomes survive; both ends hear of an old or empty disk, and only then, with the right tags | `lost_message`, `unreported_receipt_loss`, `unreported_outbox`, `false_receipts_lost`, `false_outbox_behind`, `false_settled_tag`, `missing_settled_tag` |
 | P7: both bounds, as the applications see them; `writable` follows `would_block` | `send_buffer`, `memory_budget`, `wrong_refusal`, `no_progress` |
-| P8: progress after every episode, with one path cut, and beside a paused sender; `close` returns | `no_progress`, `crash` |
+| P8: progress after every episode, with one path cut, and beside a paused sender; `close` returns; a slow application stays connected | `no_progress`, `crash`, `false_disconnect` |
 | P9: the verified name; no foreign CA; no plaintext payload on the wire | `wrong_sender`, `plaintext` |
 
 Not checked here: P6, which the public API shows only through the library's own counters; power loss
-(a kill keeps the page cache); resident memory; the SQLite store; the contents of `settled_tags`;
-that an unordered message delays no other; that a slow application causes no disconnect; rotation
-and revocation; and rates above a few thousand messages a second per run.
+(a kill keeps the page cache); resident memory; a wrong clock; the list of reasons for flagging a first
+hand-over; `last_stored_tag`; weights, rate caps and quotas; `authorize`, rotation and revocation; and
+rates above a few thousand messages a second per run.
 
 ## Each check can fail
 
@@ -211,10 +211,122 @@ Neither failure was fixed or exempted.
   its process did not end. The harness sent it SIGCONT 28 ms later, which may have cancelled the stop that
   LeakSanitizer waits for at exit. No stack was taken, so a hang in the sender's destructor is not ruled out.
 
-At `0e31537`, seeds 3001 to 3016 (751,246 messages) had one failure, which is **not fixed**.
+At `0e31537`, seeds 3001 to 3016 (751,246 messages) had one failure, which the third reading traced.
 
 - **Seed 3015, `unreported_outbox`.** A gateway started from a restored outbox at a receiver whose store had also
   been restored. The receiving application got `receipts_lost` and `outbox_behind`; the gateway's got no
   `outbox_behind`. The receiver's events show two attaches of that gateway in a row. The probable cause, not
   confirmed, is that the gateway used only the second reply, and that the first attach had changed what
   `is_outbox_behind` compares. No other promise failed in that run.
+
+## Third reading
+
+By a model that wrote none of the library, none of its fixes and none of the earlier audit. Adding the two
+SQLite modes and the new steps changed what every seed draws, so the seeds above replay only at their commits.
+
+### Gaps that were closed
+
+Each new rule has edits in `test_checker.py`, and was also run against a bug planted in the library (seeds 4010
+to 4013).
+
+| Promise | How it is checked without a timing assertion | Planted bug | Failed runs of 4 |
+| --- | --- | --- | --- |
+| The SQLite store | Two more modes, with a standby on the same file, under every rule | None | |
+| `settled_tags` covers only settled messages | `false_settled_tag` | `through_tag` passes a gap | 1 |
+| It covers every message confirmed before that start, and reaches the newest such stream | `missing_settled_tag` | No `later_tags` | 4 |
+| Unordered messages neither wait nor delay | The journal cannot show when a message was complete. So `lose_packets` loses packets until each kind has overtaken the other. That shows that it happens, not that it always does. | Every message is ordered | 4 |
+| A slow application is not disconnected | `suspend_applications` makes no call at either end for 32 s, longer than both silence limits. No seed draws it, because a starved host causes real failovers. | The receiver closes after 25 s without a settlement | 4 |
+| A drain repeats nothing | After every `close` that succeeds, no message that the process settled may come again. A standby that was already running is excused only if the message had been through an earlier failover. | A draining receiver drops its receipts | 4 |
+| One effect after an eviction | `second_effect`, after the eviction steps below | The real bug of be3fbb3 | See below |
+
+The eviction step took minutes for two reasons: a process per start, and the attach limiter, which charges for
+every stored receipt. Now the gateway restarts its `Sender` in one process and stores one message each time, and
+only every tenth start waits for an attach. 1,300 starts take 15 to 30 s, so odd seeds draw these steps. The
+short runs in `test_faults.py` gained one SQLite run and no eviction.
+
+### Second reading of three earlier decisions
+
+**The `receipts_lost` exemption after 1,024 starts was sound, but too wide.** It also excused a name whose only
+outbox had never been restored, and ranges that had never been confirmed. It now needs a restored or second outbox,
+and an outcome for every message in the range. The starts are counted from the stream's last known attach, not
+from its creation.
+
+**Seed 1283 is explained by LeakSanitizer.** At exit it stops the process with `ptrace`, and a SIGCONT discards that
+stop. The gateway now journals `destroyed` after the sender's destructor.
+
+| Program | Signals after `closed` | Hangs |
+| --- | --- | --- |
+| An empty `main` under ASan, without pullwire | SIGCONT in a loop | 17 of 20; the tracer sleeps in `wait` |
+| The same | None; or the loop with `detect_leaks=0` | 0 of 200 each |
+| The gateway of be3fbb3 under ASan | SIGCONT in a loop | 16 of 30, **all after `destroyed`** |
+| The same | None; or the loop with `detect_leaks=0` | 0 of 500 each |
+| The release build | SIGCONT in a loop | 0 of 2,000 |
+
+Under ASan the gateway ends 15 to 65 ms after `closed` (5th percentile of one series, median of the other), which
+fits the 28 ms of that seed. The destructor did not hang in 3,030 closes. The original run left no stack, so this
+is strong evidence and not a proof. The harness's change hides nothing: a hang still fails a run.
+
+**P4's wording had been narrowed too far, and the library broke P4 in another way.**
+
+- While a receiver keeps a released message, it comes before every later one, ordered or not. The narrowed text no
+  longer promised that, and the checker let any later unordered message pass. Both now require it.
+- A fenced receiver drops its queue, and the message is transmitted again. If it or the later message is unordered,
+  P4's clauses contradict each other: one of them must wait, or overtake. The library lets the unordered clause win,
+  and `guarantees.md` says so. The checker still reports a released unordered message that an ordered one overtakes
+  (seed 1207); no run has shown that since.
+- Reading that path found a real violation, which the random runs had never reached. A dropped message stayed
+  marked as handed over until the `receive` call returned. If that call next waited for the store, the sender could
+  attach again, skip the message and have its successor handed over first. A store that delays one `load_sender`
+  by 600 ms reproduced it every time, for a first hand-over and after `release()`. Fixed in 9796d81.
+
+### Directed steps
+
+`--first-seed 4000 --seed-count 12 --episodes 1 --max-wait 0.3 --final-step STEP` covers each mode twice. On be3fbb3
+the age was 1,100 starts, except for the lost reply; later it was 1,300, because eviction now begins after 1,161.
+
+DIRECTED_TABLE
+
+Seed 3015 needed no packet loss. A sender discards a reply that comes from another store within its quiet time,
+and attaches again. The first attach had given the restored outbox's streams the newest indexes, so the second was
+no longer behind. An evicted backup alone caused the same.
+
+`--previous-bin-directory` adds an upgrade. The programs of be3fbb3 evict streams and leave messages pending, and the
+new ones take over their disks. They then get the evicted backup, evict the old streams themselves, and serve a
+wiped outbox.
+
+### What the new rules found in the fixes
+
+- **`outbox_behind` without a tag (21cef85; fixed).** The first attach of an evicted backup made its streams the
+  newest. If the reply was lost, the second report listed eight streams without tags, and an application would have
+  resubmitted everything. It failed 4 of 4 directed runs and 7 of 72 random ones.
+- **`receipts_lost` named only the last 8 finished streams (seed 5013; older than the fixes).** After a wipe, 1,510
+  confirmed messages were in no range. No earlier run had restarted a gateway nine times between a backup and its
+  restore. The checker took that limit for 20 minutes, and lost it again when the library added one range for all
+  earlier streams.
+- **That range began too late (641099d).** It began after the store's highest earlier receipt, but a backup taken
+  under load has gaps below that. Up to 45 lost messages per run were in no range, in 7 of 10 directed runs and 5 of 48
+  random ones. RANGE_FIX
+- Left alone, as it costs only time: each released message reads all receipts of its name. With 1,200 streams in
+  PostgreSQL, one `receive_batch` took up to 1 s on a busy host.
+
+The audit's own errors, whose corrections have had no second reader:
+
+| Error | Correction |
+| --- | --- |
+| A step restarted an aggregator with in-memory receipts, and still expected `outbox_behind` | It restarts that aggregator only with a durable store. |
+| `send_buffer` kept counting messages that had ended as `unknown` | They stop counting at the attach, if they may have been evicted. |
+| The 120 s limit on a lack of progress covered 1,300 starts together (seed 5143) | Each start counts as progress. |
+| The relay kept a socket per start, and crashed, probably for lack of ephemeral ports | It reuses the oldest of 32 per link. |
+
+### Review of changed fault tests
+
+| Commit | Change | As strict as the promise? |
+| --- | --- | --- |
+| 45e7d4a | After a drain, a durable outbox's messages may be flagged (`RestartTest`, `OwnershipStoreTest`) | Yes. P3 forbids an unflagged repeat, not a flagged first hand-over. Both tests still require exactly one hand-over, and a new one keeps the old assertion for an outbox in memory. |
+| 45e7d4a | The mutant `DRAIN_TRUSTS_ANY_EPOCH` is gone, and `DRAIN_IGNORES_HELD_MESSAGES` runs without copies | Yes. The first one's mechanism is gone, and the flag for copies would mask the second. |
+| 45e7d4a | `eviction_test.cpp` | Stricter: one test that expected a repeat and one that expected `unknown` now expect neither. One age rose from 37 to 64 starts, to stay beyond the new margin. |
+| 45e7d4a, 0ffb2ac | The bound on stored receipts rose from 328 to 339 | Yes. No number is promised, and the bound follows from the margin and the renewal. |
+
+### Results
+
+RESULTS_TABLE
