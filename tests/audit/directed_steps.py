@@ -132,6 +132,21 @@ class DirectedSchedule(FaultSchedule):
         self.replace_disk(gateway.disk, "both.snapshot")
         self.lose_first_reply()
 
+    def restore_outbox_after_wiping_both(self) -> None:
+        """The store has only the empty outbox's receipts, below every stream of the backup."""
+        cluster, gateway = self.cluster, self.gateway
+        cluster.wait_for_progress([gateway], 3000)
+        self.restart_node(gateway, 20)
+        self.take_snapshot(gateway, "both.snapshot")
+        self.replace_disk(gateway.disk, None)
+        if cluster.mode == "memory":
+            cluster.stop_node(cluster.aggregators[0])
+        else:
+            self.replace_disk("receipts", None)
+        self.remove_faults()
+        cluster.wait_for_progress(cluster.gateways)
+        self.replace_disk(gateway.disk, "both.snapshot")
+
     def lose_first_reply(self) -> None:
         """Starts the gateway. Its attach is repeated after a timeout or a restart of either end."""
         cluster, gateway = self.cluster, self.gateway
