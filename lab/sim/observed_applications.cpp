@@ -258,7 +258,14 @@ void ObservedReceiver::observe_attach(const ObservedAttach& attach) {
   }
 }
 
-void ObservedReceiver::observe_commit(std::span<const Receipt> receipts) {
+void ObservedReceiver::observe_commit_start(std::uint32_t shard_index) {
+  oracle_.get_rollbacks().set_commit_time(get_process_id(), shard_index, Duration::max());
+}
+
+void ObservedReceiver::observe_commit(std::uint32_t shard_index,
+                                      std::span<const Receipt> receipts) {
+  oracle_.get_rollbacks().set_commit_time(get_process_id(), shard_index,
+                                          environment_.get_elapsed());
   for (const Receipt& receipt : receipts) {
     oracle_.get_rollbacks().record_receipt(get_process_id(), receipt, false);
   }

@@ -330,10 +330,11 @@ void ReceiverHost::start_receipt_commit(std::uint32_t index) {
   if (batch == nullptr) {
     return;
   }
+  application_.observe_commit_start(index);
   process_.post(draw_store_delay(), [this, index, batch] {
     const Status status = instance_->store->commit_receipts(batch->receipts, batch->compactions);
     if (status) {
-      application_.observe_commit(batch->receipts);
+      application_.observe_commit(index, batch->receipts);
     }
     process_.post(draw_store_delay(), [this, index, status] {
       instance_->core.get_shard(index).handle_receipt_result(read_clock(), status);

@@ -52,8 +52,10 @@ class ReceiverApplication {
   virtual void observe_attach(const ObservedAttach& /*attach*/) {}
   /// The receiver has accepted a packet of the session.
   virtual void observe_packet(SessionId /*session_id*/) {}
-  /// The store has committed `receipts` for the receiver.
-  virtual void observe_commit(std::span<const Receipt> /*receipts*/) {}
+  virtual void observe_commit_start(std::uint32_t /*shard_index*/) {}
+  /// The store has committed the shard's `receipts`.
+  virtual void observe_commit(std::uint32_t /*shard_index*/,
+                              std::span<const Receipt> /*receipts*/) {}
 };
 
 class ReceiverHost final : public Host {

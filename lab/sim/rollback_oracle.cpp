@@ -218,7 +218,7 @@ void RollbackOracle::record_attach(ReceiverProcess process, const ObservedAttach
       first_read_times_[key].try_emplace(observed.stored.epoch, observed.read_time).first->second;
   first_read_time = std::min(first_read_time, observed.read_time);
   stores_[aggregator].aggregators.insert(aggregator);
-  update_sessions(process, request, observed.session_id);
+  update_sessions(process, request, observed);
   record_listed_streams(request);
 }
 
@@ -229,7 +229,7 @@ void RollbackOracle::record_packet(ReceiverProcess process, SessionId session_id
 }
 
 void RollbackOracle::update_sessions(ReceiverProcess process, const Request& request,
-                                     SessionId session_id) {
+                                     const ObservedAttach& observed) {
   const Connection& connection = *request.connection;
   const Duration now = environment_.get_elapsed();
   std::erase_if(sessions_, [&](const auto& entry) {
@@ -243,11 +243,16 @@ void RollbackOracle::update_sessions(ReceiverProcess process, const Request& req
                          std::ranges::find_first_of(
                              session.request->streams, request.streams, {}, &StreamRange::stream_id,
                              &StreamRange::stream_id) == session.request->streams.end();
+    // Another process knows of the session only what had reached the store when it read.
+    const auto& [owner, session_id] = entry.first;
+    const bool is_known =
+        owner == process || commit_times_[{owner, session_id.shard_index}] < observed.read_time;
     get_name_model(connection)
-        .record_use(session.request->streams, session.packet_time, is_open ? now : active_time);
+        .record_use(session.request->streams, is_known ? session.packet_time : Duration::min(),
+                    is_open ? now : active_time);
     return !is_open;
   });
-  sessions_[{process, session_id}] = {&request, now};
+  sessions_[{process, observed.session_id}] = {&request, now};
 }
 
 NameModel& RollbackOracle::get_name_model(const Connection& connection) {

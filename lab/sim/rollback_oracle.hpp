@@ -30,6 +30,10 @@ class RollbackOracle {
   void record_attach(ReceiverProcess process, const ObservedAttach& observed);
   void record_packet(ReceiverProcess process, SessionId session_id);
   void record_receipt(ReceiverProcess process, const Receipt& receipt, bool is_in_transaction);
+  /// Records when the shard's latest batch reached the store, or Duration::max() until it has.
+  void set_commit_time(ReceiverProcess process, std::uint32_t shard_index, Duration time) {
+    commit_times_[{process, shard_index}] = time;
+  }
   void record_receiver_event(ReceiverProcess process, const Event& event);
 
   // Faults.
@@ -130,7 +134,8 @@ class RollbackOracle {
   NameModel& get_name_model(const Connection& connection);
   void merge_receipts(const Connection& connection, const ObservedAttach& observed);
   Attach compare_with_outbox(const Request& request, const ObservedAttach& observed);
-  void update_sessions(ReceiverProcess process, const Request& request, SessionId session_id);
+  void update_sessions(ReceiverProcess process, const Request& request,
+                       const ObservedAttach& observed);
   void record_listed_streams(const Request& request);
   void record_connection(std::uint32_t sender, const Request& request);
   /// Whether the store may hold streams that look newer than an outbox that lacks no message.
@@ -163,6 +168,7 @@ class RollbackOracle {
   /// The attaches whose `connected` events are still to come, with their read times.
   std::map<ProcessAndName, std::deque<std::pair<Request*, Duration>>> unannounced_attaches_;
   std::map<std::pair<ReceiverProcess, SessionId>, OpenSession> sessions_;
+  std::map<std::pair<ReceiverProcess, std::uint32_t>, Duration> commit_times_;
   /// By epoch.
   std::map<ProcessAndName, std::map<std::uint64_t, Duration>> first_read_times_;
 };

@@ -24,6 +24,7 @@ std::map<StreamId, IntervalSet> load_receipts(SenderRecord& sender, const Sender
   }
   for (auto& [id, stream] : sender.streams) {
     stream.loaded_count = 0;
+    stream.has_loaded_verdict = false;
   }
   std::map<StreamId, IntervalSet> sequences;
   for (const Receipt& receipt : stored.receipts) {

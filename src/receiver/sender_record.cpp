@@ -6,6 +6,7 @@ namespace pullwire {
 
 void StreamRecord::load_receipt(const Receipt& receipt, const IntervalSet& stored_verdicts) {
   ++loaded_count;
+  has_loaded_verdict = !stored_verdicts.empty();
   if (receipt.sequences.end == 0) {
     // A fenced receiver may write a renewal after its successor has evicted the stream.
     const std::string& text = receipt.rejection_reason;

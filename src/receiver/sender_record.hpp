@@ -54,6 +54,8 @@ struct StreamRecord {
   std::size_t uncompacted_count = 0;
   /// The receipts that an attach found in the store.
   std::size_t loaded_count = 0;
+  /// Whether one of them has a verdict. `receipts` may also have those that were evicted elsewhere.
+  bool has_loaded_verdict = false;
   /// Whether its receipts were merged since a session last had it.
   bool is_archived = false;
   /// Receipts that are not yet stored.
@@ -69,7 +71,7 @@ struct StreamRecord {
   }
   std::uint64_t get_use_index() const { return std::max(index, renewal ? renewal->index : 0); }
   bool has_messages() const { return !decided.empty() || !handed.empty(); }
-  bool has_handover() const { return !handed.empty() || receipts.find_first_verdict(); }
+  bool has_handover() const { return !handed.empty() || has_loaded_verdict; }
   /// Takes a receipt that an attach has read from the store. `stored_verdicts` are the stream's
   /// consumed and rejected sequences in that read.
   void load_receipt(const Receipt& receipt, const IntervalSet& stored_verdicts);

@@ -33,7 +33,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                                          13490, 32189, 38350, 49519, 77839, 4984, 75811, 76080, 608,
                                          5677, 37924, 125284, 132819, 138202, 150896, 166997,
                                          171129, 192952, 224089, 264821, 269544, 275278, 375680,
-                                         68413, 5413, 17855, 19898, 26114, 44895),
+                                         68413, 5413, 17855, 19898, 26114, 44895, 56700),
                          testing::PrintToStringParamName());
 
 TEST(FaultSimulationTest, SeedDeterminesTheRun) {

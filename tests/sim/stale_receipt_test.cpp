@@ -146,6 +146,26 @@ TEST_F(StaleReceiptTest, FormerOwnerRenewsAStreamThatWasEvictedElsewhere) {
   expect_all_delivered_once(20s);
 }
 
+TEST_F(StaleReceiptTest, FormerOwnerReportsAnEvictedBackupAfterALostReply) {
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  deliver_after_backup();
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->run_for(10s);
+  const DiskSnapshot backup = deliver_after_backup();
+  restart_and_deliver(kOriginal, 2 * kKeptCount, 2s);
+  world_->restore_outbox(kOriginal, backup);
+  world_->start_sender(kOriginal);
+  while (get_receiver(kStandby).get_event_count(EventKind::outbox_behind) == 0) {
+    world_->run_for(1ms);
+  }
+  world_->kill_sender(kOriginal);
+  world_->run_for(1s);
+  isolate_pairs({});
+  restore_and_start(backup);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+}
+
 TEST_F(StaleReceiptTest, RenewalThatFollowsADeletionRepeatsNothing) {
   config_.scenario.aggregators.standby = true;
   config_.host_model.disk_delay = {5ms, 5ms};
