@@ -76,6 +76,7 @@ Each has a directed test that fails without its fix, or a planted patch that ran
 | 51, and 2% of all seeds | A stream whose messages the application only held took one of the 8 entries of `settled_tags` from a stream with tags. | Streams with a verdict sort last. |
 | 5413 | **A message took effect twice.** Two receivers attached one name 14 µs apart. The fenced one renewed a stream under a fresh index just after the other had deleted it, and the renewal then vouched for receipts that were gone. | A renewal names the stream's last verdict, and is void if the store lacks it. |
 | 4574 | My fix of 5413: a former owner named a verdict that it remembered from before the eviction. Its renewal was void at once, and a new message ended as `unknown`. | Only a verdict at or above the trusted sequence is named. |
+| 56700 | A former owner remembered the verdicts of an evicted stream. After a lost reply it combined them with the stream's new index, and a backup got no `outbox_behind`. | Only verdicts in the latest read count. |
 
 For 5413 I also considered writing the stream's receipts again with each renewal. That restores a deleted stream, but costs
 up to 65,536 rows, and the SQL stores refuse a summary that they cannot confirm. Naming the *first* verdict would fail: a stale
@@ -94,9 +95,10 @@ Most failing seeds were the oracle's.
 | 3088, 5306 | A snapshot has only receipts whose commit succeeded | It also has those of a failed sync. |
 | 22731 | The only outbox of a name causes no report | A request that outlives its process can list streams that were evicted meanwhile. The receiver then reports `receipts_lost`. |
 | 44895 | A receipt with a tag gives its stream a tag | Not if a forgotten range overlaps it. |
+| 65169, 78573 | A session renews its streams at once | Another receiver knows of it only if the renewal was committed before its read. |
 
 Seeds replay only on their own commit, so these numbers are of the commits on which they failed. Those that found
-library bugs stay in `RegressionSeedTest`, except 4574, which takes 1.5 s and has a directed test.
+library bugs are in the test suite, except 4574, which takes 1.5 s and has a directed test.
 
 ## Planted bugs
 
@@ -114,5 +116,3 @@ Five patches survived 2,000 or more seeds and every directed test.
 
 - The reasons for flagging a first hand-over; a receiver that flags too much passes the random seeds.
 - That few starts with a clock far ahead leave the horizon alone. Only a directed test covers it.
-- A renewal that a crash loses before its commit. The model counts it as stored, so such a seed would fail although
-  the manual allows its `unknown`. None has so far.

@@ -258,14 +258,12 @@ void ObservedReceiver::observe_attach(const ObservedAttach& attach) {
   }
 }
 
-void ObservedReceiver::observe_commit_start(std::uint32_t shard_index) {
-  oracle_.get_rollbacks().set_commit_time(get_process_id(), shard_index, Duration::max());
+void ObservedReceiver::observe_backlog(std::uint32_t shard_index, bool has_changes) {
+  oracle_.get_rollbacks().set_commit_time(
+      get_process_id(), shard_index, has_changes ? Duration::max() : environment_.get_elapsed());
 }
 
-void ObservedReceiver::observe_commit(std::uint32_t shard_index,
-                                      std::span<const Receipt> receipts) {
-  oracle_.get_rollbacks().set_commit_time(get_process_id(), shard_index,
-                                          environment_.get_elapsed());
+void ObservedReceiver::observe_commit(std::span<const Receipt> receipts) {
   for (const Receipt& receipt : receipts) {
     oracle_.get_rollbacks().record_receipt(get_process_id(), receipt, false);
   }

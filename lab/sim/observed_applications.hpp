@@ -103,8 +103,8 @@ class ObservedReceiver final : public ReceiverApplication {
   void handle_stop(StopCause cause) override;
   void observe_attach(const ObservedAttach& attach) override;
   void observe_packet(SessionId session_id) override;
-  void observe_commit_start(std::uint32_t shard_index) override;
-  void observe_commit(std::uint32_t shard_index, std::span<const Receipt> receipts) override;
+  void observe_backlog(std::uint32_t shard_index, bool has_changes) override;
+  void observe_commit(std::span<const Receipt> receipts) override;
 
  private:
   ReceiverProcess get_process_id() const;

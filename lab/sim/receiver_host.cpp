@@ -327,17 +327,20 @@ Instant ReceiverHost::run_shard_iteration(std::uint32_t index) {
 
 void ReceiverHost::start_receipt_commit(std::uint32_t index) {
   const ReceiptBatch* batch = instance_->core.get_shard(index).take_receipt_batch(read_clock());
+  if (std::exchange(shard_threads_[index].has_committed, false) || batch != nullptr) {
+    application_.observe_backlog(index, batch != nullptr);
+  }
   if (batch == nullptr) {
     return;
   }
-  application_.observe_commit_start(index);
   process_.post(draw_store_delay(), [this, index, batch] {
     const Status status = instance_->store->commit_receipts(batch->receipts, batch->compactions);
     if (status) {
-      application_.observe_commit(index, batch->receipts);
+      application_.observe_commit(batch->receipts);
     }
     process_.post(draw_store_delay(), [this, index, status] {
       instance_->core.get_shard(index).handle_receipt_result(read_clock(), status);
+      shard_threads_[index].has_committed = static_cast<bool>(status);
       shard_threads_[index].thread.wake();
     });
   });

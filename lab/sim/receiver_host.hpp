@@ -52,10 +52,10 @@ class ReceiverApplication {
   virtual void observe_attach(const ObservedAttach& /*attach*/) {}
   /// The receiver has accepted a packet of the session.
   virtual void observe_packet(SessionId /*session_id*/) {}
-  virtual void observe_commit_start(std::uint32_t /*shard_index*/) {}
-  /// The store has committed the shard's `receipts`.
-  virtual void observe_commit(std::uint32_t /*shard_index*/,
-                              std::span<const Receipt> /*receipts*/) {}
+  /// The store has committed `receipts` for the receiver.
+  virtual void observe_commit(std::span<const Receipt> /*receipts*/) {}
+  /// The shard has begun to write changes, or has none left.
+  virtual void observe_backlog(std::uint32_t /*shard_index*/, bool /*has_changes*/) {}
 };
 
 class ReceiverHost final : public Host {
@@ -105,6 +105,8 @@ class ReceiverHost final : public Host {
     Thread thread;
     Socket socket;
     DeliveryList settlements;
+    /// Set from a successful commit until the shard has been asked for its next batch.
+    bool has_committed = false;
   };
 
   /// What ends with the process.

@@ -30,7 +30,7 @@ class RollbackOracle {
   void record_attach(ReceiverProcess process, const ObservedAttach& observed);
   void record_packet(ReceiverProcess process, SessionId session_id);
   void record_receipt(ReceiverProcess process, const Receipt& receipt, bool is_in_transaction);
-  /// Records when the shard's latest batch reached the store, or Duration::max() until it has.
+  /// Records when the shard's changes were all in the store, or Duration::max() until they are.
   void set_commit_time(ReceiverProcess process, std::uint32_t shard_index, Duration time) {
     commit_times_[{process, shard_index}] = time;
   }
