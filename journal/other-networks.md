@@ -67,5 +67,6 @@ None was kept.
 - `slow-lines.toml` takes two turns, as its 80 MiB burst does not fit the 64 MiB budget. The slow senders
   also fill the budget before they are known to be slow, which held up the fast gateways once, for about 1 s.
   In one seed of three, revocations of partly received messages also raised the wire bytes from 1.12 to 1.22.
+  [slow-senders.md](slow-senders.md) has the fix for both.
 - The floor knows neither the ingress nor the application. The p99 of `contended-ingress.toml` is its bursts,
   and that of `shared-trimming.toml` its stalled aggregator.
