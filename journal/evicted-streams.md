@@ -161,3 +161,8 @@ sender drops its first reply when the store id has changed within its quiet time
 survive a restart of either end, so the comparison now ignores whatever an attach can add: only a real verdict
 shows that the outbox has continued here, and no index is ever raised. The oracle had dropped its expectation after
 any loss of receipts; without that exemption, 27 of 6,000 seeds fail on the old code.
+
+A store that knows none of the listed streams cannot order them by index. It used sequences, and so missed a backup
+that was restored after both disks had been wiped and used again (the audit's seed 6001). Start times now decide
+too. The price is a needless report when an old store meets a clock that went back, in which case `receipts_lost`
+has already stopped that sender.

@@ -67,8 +67,8 @@ void NameModel::record_session(std::span<const StreamRange> listed_streams, Dura
   }
 }
 
-bool NameModel::can_detect_absence(std::span<const StreamRange> listed_streams,
-                                   const MessageId& id) const {
+bool NameModel::can_detect_absence(std::span<const StreamRange> listed_streams, const MessageId& id,
+                                   const StreamOrigins& origins) const {
   if (is_listed(listed_streams, id.stream_id)) {
     return true;
   }
@@ -89,8 +89,13 @@ bool NameModel::can_detect_absence(std::span<const StreamRange> listed_streams,
       has_listed_verdict |= use->second.has_verdict && !use->second.is_evictable;
     }
   }
-  // Otherwise lower sequences look like those of finished streams that the outbox no longer lists.
-  return has_listed_verdict || id.sequence >= listed_streams.front().sequences.begin;
+  // Otherwise lower sequences and earlier start times look like those of finished streams that the
+  // outbox no longer lists.
+  const StreamRange& first = listed_streams.front();
+  return has_listed_verdict || id.sequence >= first.sequences.begin ||
+         origins.at(id.stream_id).wall_time >=
+             std::max(origins.at(first.stream_id).wall_time, WallTime(kStartTimeResolution)) +
+                 kStartTimeResolution;
 }
 
 std::vector<StreamId> NameModel::list_later_streams(

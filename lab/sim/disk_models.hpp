@@ -68,7 +68,8 @@ struct NameModel {
   void record_session(std::span<const StreamRange> listed_streams, Duration time);
 
   /// Whether an attach with `listed_streams` can show that its outbox lacks the message `id`.
-  bool can_detect_absence(std::span<const StreamRange> listed_streams, const MessageId& id) const;
+  bool can_detect_absence(std::span<const StreamRange> listed_streams, const MessageId& id,
+                          const StreamOrigins& origins) const;
   /// Returns the streams outside `listed_streams` that entered the store after one of those.
   std::vector<StreamId> list_later_streams(std::span<const StreamRange> listed_streams) const;
   /// Whether the store may take `stream_id` for an evicted stream: more than `kept_count` others

@@ -188,7 +188,8 @@ RollbackOracle::Attach RollbackOracle::compare_with_outbox(const Request& reques
   for (const Receipt& receipt : observed.stored.receipts) {
     for (const Tag tag : log_.list_tags({receipt.stream_id, receipt.sequences})) {
       if (!attach.missing_tag && !is_in_outbox(connection.sender, tag) &&
-          get_name_model(connection).can_detect_absence(request.streams, log_.messages[tag].id)) {
+          get_name_model(connection)
+              .can_detect_absence(request.streams, log_.messages[tag].id, origins_)) {
         attach.missing_tag = tag;
       }
     }
@@ -260,16 +261,23 @@ NameModel& RollbackOracle::get_name_model(const Connection& connection) {
 }
 
 bool RollbackOracle::may_seem_behind(const Request& request) {
+  const auto was_lost = [&](Tag tag) { return was_receipt_lost(tag) || may_be_evicted(tag); };
   // A stale outbox brings back streams that the store had lost or evicted, as if they were new.
   const Connection& connection = *request.connection;
   for (const StreamId& id : get_name_model(connection).list_later_streams(request.streams)) {
-    if (std::ranges::any_of(log_.list_tags({id, {0, kMaxCounter}}), [&](Tag tag) {
-          return may_be_evicted(tag) || was_receipt_lost(tag);
-        })) {
+    if (std::ranges::any_of(log_.list_tags({id, {0, kMaxCounter}}), was_lost)) {
       return true;
     }
   }
-  return has_foreign_receipts(connection.aggregator);
+  // After the clock went back, an old store's streams seem to have started after the listed ones.
+  const StreamOrigin& first = origins_.at(request.streams.front().stream_id);
+  const auto seems_later = [&](const auto& entry) {
+    const StreamOrigin& origin = origins_.at(entry.first);
+    return origin.start_time < first.start_time && origin.wall_time > first.wall_time;
+  };
+  return has_foreign_receipts(connection.aggregator) ||
+         (std::ranges::any_of(log_.list_tags(request.streams.front()), was_lost) &&
+          std::ranges::any_of(get_name_model(connection).streams, seems_later));
 }
 
 void RollbackOracle::record_listed_streams(const Request& request) {

@@ -84,13 +84,16 @@ bool is_outbox_behind(const SenderRecord& sender, const AttachRequest& request) 
     }
   }
   // A store that knows none of the listed streams may itself be old, and then holds their
-  // predecessors, whose sequences are lower.
+  // predecessors, whose sequences are lower and whose start times are earlier.
   const std::uint64_t min_index = newest ? newest->first : 0;
   const std::uint64_t min_sequence =
       newest ? newest->second : request.streams.front().sequences.begin;
   return std::ranges::any_of(sender.streams, [&](const auto& entry) {
     const StreamRecord& stream = entry.second;
-    const Interval newer{newest && stream.index > min_index ? 0 : min_sequence, kMaxCounter};
+    const bool is_later =
+        newest ? stream.index > min_index
+               : get_start_tick(stream.id) > get_start_tick(request.streams.front().stream_id);
+    const Interval newer{is_later ? 0 : min_sequence, kMaxCounter};
     return !listed_ids.contains(stream.id) && stream.index >= min_index &&
            (stream.decided.find_first(newer) || stream.handed.find_first(newer));
   });

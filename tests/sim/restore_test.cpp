@@ -112,6 +112,19 @@ TEST_F(RestoreTest, OldOutboxIsReportedIfItsStreamWasSettledAfterTheNextOne) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
 }
 
+TEST_F(RestoreTest, BackupIsBehindANewOutboxWithLowerSequences) {
+  start_world();
+  restart_sender_and_deliver(2 * kFinishedStreamCount);
+  const DiskSnapshot backup = world_->take_snapshot(get_sender().get_host().get_disk());
+  world_->restore_outbox(0, {});
+  world_->restore_receipts(0, {});
+  world_->start_receiver(0);
+  restart_sender_and_deliver(1);
+  world_->restore_outbox(0, backup);
+  restart_sender_and_deliver(1);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+}
+
 TEST_F(RestoreTest, OldStoreDoesNotMakeTheOutboxLookOld) {
   start_world();
   deliver_messages(1);
