@@ -51,8 +51,8 @@ now has no memory, and two exemptions:
 
 - The outbox had a session after the other stream appeared, for a stream that then had no verdict. That session had
   its own comparison, and the outbox has continued since.
-- The store has no verdict of any listed stream, and the receipt's sequence is below all of them. An outbox lists only
-  8 finished streams, so such a receipt looks like its own past.
+- The store has no verdict of any listed stream, and the receipt's sequence and start time are below all of
+  theirs. An outbox lists only 8 finished streams, so such a receipt looks like its own past.
 
 ## Schedules
 
@@ -100,6 +100,18 @@ Most failing seeds were the oracle's.
 Seeds replay only on their own commit, so these numbers are of the commits on which they failed. Those that found
 library bugs are in the test suite, except 4574, which takes 1.5 s and has a directed test.
 
+## Runs
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| bd588ae | 1 to 100,000 | 4: 56700 in the library; 44895, 65169 and 78573 in the oracle. All are fixed. |
+| 7ea8150 | 200,001 to 250,000 | 1: 229192, in the oracle |
+| 8db43f8 | 1 to 50,000 | 0 |
+
+In 229192 an old outbox brought back the lost ranges of two streams whose successors the store already had. The library
+ranks them with those successors, and rightly gives no `outbox_behind` to an outbox that has continued since. The model
+ranks them by their own first attach. With the earlier of the two times the seed passes.
+
 ## Planted bugs
 
 Five patches survived 2,000 or more seeds and every directed test.
@@ -111,6 +123,14 @@ Five patches survived 2,000 or more seeds and every directed test.
 | Renewals share an index | Its test stopped failing when renewals came to depend on idle streams only. | The test has more idle streams. |
 | A takeover ignores the lease | Its test could not fail. The original was silent, so every message was flagged, and the transaction's epoch check stopped the primary anyway. Only one seed, of the earlier schedules, had caught it. | The test has load, and uses `consume()`. |
 | The horizon's start time may fall in memory | It changes nothing: every attach merges the stored maximum first. | Dropped |
+
+## Second readings
+
+- efdc072 requires `outbox_behind` for a later start time too, and allows a needless one if the first listed stream has lost
+  receipts and an older stream has a later wall time. Both conditions are needed for that report, so it is no wider than
+  the library's rule, except that the older stream need not have a receipt.
+- b6ac292 halves the budget of `SilentSendersLoseTheirReservations`, so that one silent sender holds all of it instead of
+  two. Its checks are otherwise the same.
 
 ## Still not checked
 
