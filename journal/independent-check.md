@@ -284,15 +284,26 @@ is strong evidence and not a proof. The harness's change hides nothing: a hang s
 `--first-seed 4000 --seed-count 12 --episodes 1 --max-wait 0.3 --final-step STEP` covers each mode twice. On be3fbb3
 the age was 1,100 starts, except for the lost reply; later it was 1,300, because eviction now begins after 1,161.
 
-DIRECTED_TABLE
+| Step | Failed runs of 12 on be3fbb3 | Rule | After the fixes |
+| --- | --- | --- | --- |
+| `restore_both_disks`, with the first reply lost | 6 | `unreported_outbox` | 0 on efdc072 |
+| `restore_old_outbox_and_lose_reply` | 12 | `unreported_outbox` | 0 on efdc072 |
+| `restore_store_after_drain`, with a clone | 10, all with a durable store | `unflagged_repeat` | 0 on efdc072 |
+| `restore_old_outbox_offline` | 11 | `early_outcome` | 0 on a03c9c9 |
+| `wipe_old_outbox_offline` | 12 | `early_outcome` | 0 on a03c9c9 |
+| `run_beside_restarting_sender` | 10, all with a durable store | `early_outcome`, `false_receipts_lost` | 0 on a03c9c9 |
+| `evict_unattached_original` | 9 | `duplicate`, `repeat_after_outcome`, `second_effect` | 0 on a03c9c9 |
+| `restore_store_after_restarts` (2 episodes) | Not run; 7 on 641099d | `unreported_receipt_loss` | 0 on efdc072 |
+| `restore_outbox_after_wiping_both` | Not run; 6 of 6 on 7ea8150 | `unreported_outbox` | 0 on efdc072 |
+| `suspend_applications` | 0 | | Not repeated |
 
 Seed 3015 needed no packet loss. A sender discards a reply that comes from another store within its quiet time,
 and attaches again. The first attach had given the restored outbox's streams the newest indexes, so the second was
 no longer behind. An evicted backup alone caused the same.
 
 `--previous-bin-directory` adds an upgrade. The programs of be3fbb3 evict streams and leave messages pending, and the
-new ones take over their disks. They then get the evicted backup, evict the old streams themselves, and serve a
-wiped outbox.
+new ones take over their disks. They then get the evicted backup, evict more streams, and serve a
+wiped outbox. All 12 runs (seeds 4100 to 4111) passed, on 2ec91b8 and again on 3877bfd.
 
 ### What the new rules found in the fixes
 
@@ -301,11 +312,15 @@ wiped outbox.
   resubmitted everything. It failed 4 of 4 directed runs and 7 of 72 random ones.
 - **`receipts_lost` named only the last 8 finished streams (seed 5013; older than the fixes).** After a wipe, 1,510
   confirmed messages were in no range. No earlier run had restarted a gateway nine times between a backup and its
-  restore. The checker took that limit for 20 minutes, and lost it again when the library added one range for all
+  restore. The checker was limited to those streams for a while; that was undone when the library added one range for all
   earlier streams.
 - **That range began too late (641099d).** It began after the store's highest earlier receipt, but a backup taken
   under load has gaps below that. Up to 45 lost messages per run were in no range, in 7 of 10 directed runs and 5 of 48
-  random ones. RANGE_FIX
+  random ones. It now begins at 0 (6738688).
+- **A backup restored after both disks were wiped was not reported as behind (seed 6001).** A store that knew none of
+  an outbox's streams took all receipts with lower sequences for that outbox's past. The documents had stated it as a
+  limit. The start times in the ids now decide (efdc072). The audit proposed that change, so the audit's reading of it
+  is not independent; a clock that is behind can still hide the report.
 - Left alone, as it costs only time: each released message reads all receipts of its name. With 1,200 streams in
   PostgreSQL, one `receive_batch` took up to 1 s on a busy host.
 
@@ -329,4 +344,21 @@ The audit's own errors, whose corrections have had no second reader:
 
 ### Results
 
-RESULTS_TABLE
+Six episodes per release run and three or four per sanitizer run, with `--max-wait 1`. The disks were on tmpfs, except
+for seeds 6000 to 6047. An earlier upgrade series was abandoned when its relays crashed; by then one run had failed
+on the missing tags.
+
+| Library | Build | Seeds | Messages | Result |
+| --- | --- | --- | --- | --- |
+| 21cef85 | release | 5000 to 5023 | 725,904 | 2 failed: missing tags, and in 5013 the unlisted streams |
+| d3ec3d5 | release | 5100 to 5147 | 1,369,493 | 5 failed: missing tags, and in 5143 the audit's time limit |
+| 641099d | release | 5200 to 5247 | 1,596,201 | 5 failed: the late range |
+| 641099d | ASan; TSan | 5300 to 5311; 5400 to 5411 | 572,629 | 1 of each failed with `unreported_receipt_loss` beside such a range; no sanitizer report |
+| 87a8676 | release | 6000 to 6047 | 2,543,742 | 1 failed: seed 6001 |
+| 3877bfd | ASan; TSan | 6100 to 6111; 6200 to 6207 | 304,598 | All passed |
+| 7ea8150 | release | 7000 to 7035 | 1,009,678 | All passed |
+| efdc072 | release | 7100 to 7135 | 1,030,115 | All passed |
+| efdc072 | ASan; TSan | 7200 to 7205; 7300 to 7303 | 164,586 | All passed |
+
+The last library has had 46 fresh seeds, fewer than the hundred that a claim needs. Seed 6001's fault appeared once in
+more than 150 random runs, so others as rare may remain.
