@@ -289,10 +289,10 @@ the age was 1,100 starts, except for the lost reply; later it was 1,300, because
 | `restore_both_disks`, with the first reply lost | 6 | `unreported_outbox` | 0 on efdc072 |
 | `restore_old_outbox_and_lose_reply` | 12 | `unreported_outbox` | 0 on efdc072 |
 | `restore_store_after_drain`, with a clone | 10, all with a durable store | `unflagged_repeat` | 0 on efdc072 |
-| `restore_old_outbox_offline` | 11 | `early_outcome` | 0 on a03c9c9 |
-| `wipe_old_outbox_offline` | 12 | `early_outcome` | 0 on a03c9c9 |
-| `run_beside_restarting_sender` | 10, all with a durable store | `early_outcome`, `false_receipts_lost` | 0 on a03c9c9 |
-| `evict_unattached_original` | 9 | `duplicate`, `repeat_after_outcome`, `second_effect` | 0 on a03c9c9 |
+| `restore_old_outbox_offline` | 11 | `early_outcome` | 0 on efdc072 |
+| `wipe_old_outbox_offline` | 12 | `early_outcome` | 0 on efdc072 |
+| `run_beside_restarting_sender` | 10, all with a durable store | `early_outcome`, `false_receipts_lost` | 0 on efdc072 |
+| `evict_unattached_original` | 9 | `duplicate`, `repeat_after_outcome`, `second_effect` | 0 on efdc072 |
 | `restore_store_after_restarts` (2 episodes) | Not run; 7 on 641099d | `unreported_receipt_loss` | 0 on efdc072 |
 | `restore_outbox_after_wiping_both` | Not run; 6 of 6 on 7ea8150 | `unreported_outbox` | 0 on efdc072 |
 | `suspend_applications` | 0 | | Not repeated |
@@ -357,8 +357,8 @@ on the missing tags.
 | 87a8676 | release | 6000 to 6047 | 2,543,742 | 1 failed: seed 6001 |
 | 3877bfd | ASan; TSan | 6100 to 6111; 6200 to 6207 | 304,598 | All passed |
 | 7ea8150 | release | 7000 to 7035 | 1,009,678 | All passed |
-| efdc072 | release | 7100 to 7135 | 1,030,115 | All passed |
+| efdc072 | release | 7100 to 7135; 7400 to 7423 | 1,866,845 | All passed |
 | efdc072 | ASan; TSan | 7200 to 7205; 7300 to 7303 | 164,586 | All passed |
 
-The last library has had 46 fresh seeds, fewer than the hundred that a claim needs. Seed 6001's fault appeared once in
+The last library has had 70 fresh seeds, fewer than the hundred that a claim needs. Seed 6001's fault appeared once in
 more than 150 random runs, so others as rare may remain.
