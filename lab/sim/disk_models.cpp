@@ -1,6 +1,7 @@
 #include "lab/sim/disk_models.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace pullwire::sim {
 namespace {
@@ -17,11 +18,14 @@ bool is_listed(std::span<const StreamRange> listed_streams, const StreamId& id) 
 void NameModel::record_attach(std::span<const StreamRange> listed_streams,
                               const StreamOrigins& origins, Duration time, std::size_t kept_count) {
   attach_time = time;
-  for (const StreamRange& listed : listed_streams) {
-    const StreamUse new_use{.first_attach_time = time,
+  // A stream ranks no later than its successors.
+  Duration first_time = time;
+  for (const StreamRange& listed : std::views::reverse(listed_streams)) {
+    const StreamUse new_use{.first_attach_time = first_time,
                             .min_detach_time = origins.at(listed.stream_id).start_time,
                             .entry_time = time};
     StreamUse& use = streams.try_emplace(listed.stream_id, new_use).first->second;
+    first_time = std::min(first_time, use.first_attach_time);
     use.max_detach_time = time;
     if (std::exchange(use.is_evictable, false)) {
       use.entry_time = time;
