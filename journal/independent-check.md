@@ -362,3 +362,30 @@ on the missing tags.
 
 The last library has had 70 fresh seeds, fewer than the hundred that a claim needs. Seed 6001's fault appeared once in
 more than 150 random runs, so others as rare may remain.
+
+## Last check, on 05ca12e
+
+By a model that wrote none of the library and none of its tests. Each series ran once, on the release build and a disk.
+
+| Options of `run_audit.py` | Messages | Result |
+| --- | --- | --- |
+| `--first-seed 9000 --seed-count 60 --jobs 12` | 4,498,768 | All 60 passed |
+| `--first-seed 9100 --seed-count 12 --jobs 12 --episodes 1 --max-wait 0.3 --final-step wipe_old_outbox_offline --previous-bin-directory DIR`, with the programs of be3fbb3 | 1,369,886 | All 12 passed |
+
+The library is that of efdc072, which has now had 130 fresh seeds. The changes below had no second reading before.
+
+| Change | As strict as the promise? |
+| --- | --- |
+| No restart of an aggregator with in-memory receipts before `outbox_behind` | Yes. That restart erases the only evidence. |
+| `send_buffer` stops counting messages that may be evicted | Nearly. It also stops counting those that are then delivered, but only after 1,024 starts of their name. |
+| Each start counts as progress | Yes. No start may stall, and their number is fixed. Seed 9055 took 136 s for 1,300 starts, at a steady rate. |
+| The relay reuses sockets | Yes. A new process now gets an old one's packets, and a crash of the relay still fails the run. |
+| `StandbyWaitsForTheLeaseOfABusyPrimary` | Stricter. With `takeover_ignores_the_lease` it fails on an unflagged repeat. |
+| The torn tail, the zeroed block and the full disk | Yes. The same frames are damaged, one block later, and the assertions are otherwise the same. |
+| 87a8676 no longer expects an error for a file that is cut short | Weaker than 0b1df55, and equal to format 1. `storage.md` states the limit. |
+| The bound of `StoreKeepsFewReceiptsOfOldStreams` | Yes; no number is promised. The store has 293 receipts, against a bound of 339. The test fails without merging. It passes without deletion, which three other `EvictionTest` cases catch. |
+| The oracle's rank of a returning stream (seed 229192) | Yes. That outbox had been told, and had settled messages since; the missing receipt was older than its wipe. The change relaxes both checks of `outbox_behind`, and also applies if the successor has no messages, unlike the library's rule. |
+
+For the last row, four planted bugs of `outbox_behind` ran on seeds 1 to 2,000, and the same seeds failed with either
+oracle: 14 for `lost_reply_hides_outbox_behind`, 1 for `old_store_reports_outbox_behind`, and none for the two that only
+directed tests catch. Without a planted bug, none failed.
