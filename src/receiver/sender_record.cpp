@@ -1,18 +1,35 @@
 #include "receiver/sender_record.hpp"
 
-#include <charconv>
+#include <fmt/core.h>
+
+#include <iterator>
+#include <sstream>
 
 namespace pullwire {
+namespace {
+
+/// Returns the first and the last of `verdicts`. An eviction deletes a stream's lowest receipts,
+/// and a fenced receiver may write one of them again.
+std::string encode_witnesses(const IntervalSet& verdicts) {
+  return verdicts.empty() ? ""
+                          : fmt::format("{} {}", verdicts.front().begin, verdicts.back().end - 1);
+}
+
+bool contains_witnesses(const IntervalSet& verdicts, const std::string& text) {
+  std::istringstream input(text);
+  return std::all_of(std::istream_iterator<std::uint64_t>(input), {},
+                     [&](std::uint64_t witness) { return verdicts.contains(witness); });
+}
+
+}  // namespace
 
 void StreamRecord::load_receipt(const Receipt& receipt, const IntervalSet& stored_verdicts) {
   ++loaded_count;
   has_loaded_verdict = !stored_verdicts.empty();
   if (receipt.sequences.end == 0) {
-    // A fenced receiver may write a renewal after its successor has evicted the stream.
-    const std::string& text = receipt.rejection_reason;
-    std::uint64_t witness = kMaxCounter;
-    std::from_chars(text.data(), text.data() + text.size(), witness);
-    const bool is_valid = receipt.tag && (text.empty() || stored_verdicts.contains(witness));
+    // One receiver may write a renewal after another has evicted the stream.
+    const bool is_valid =
+        receipt.tag && contains_witnesses(stored_verdicts, receipt.rejection_reason);
     renewal = std::max(renewal.value_or(Renewal()),
                        {receipt.stream_index, is_valid ? *receipt.tag : kMaxCounter});
     return;
@@ -32,16 +49,16 @@ ReceiptCompaction StreamRecord::make_compaction(std::uint64_t below) {
   ReceiptCompaction compaction{name, id, below, receipts.summarize(make_receipt(), below)};
   if (renewal) {
     // A former owner may remember evicted verdicts, which lie below the trusted sequence.
-    const std::optional<std::uint64_t> witness = receipts.find_last_verdict();
-    compaction.summary.push_back(
-        {name,
-         id,
-         renewal->index,
-         {0, 0},
-         Verdict::forgotten,
-         renewal->trusted_sequence,
-         0,
-         witness >= renewal->trusted_sequence ? std::to_string(*witness) : ""});
+    const IntervalSet verdicts =
+        receipts.list_verdicts().intersect({renewal->trusted_sequence, kMaxCounter});
+    compaction.summary.push_back({name,
+                                  id,
+                                  renewal->index,
+                                  {0, 0},
+                                  Verdict::forgotten,
+                                  renewal->trusted_sequence,
+                                  0,
+                                  encode_witnesses(verdicts)});
   }
   return compaction;
 }

@@ -16,7 +16,7 @@ struct SenderRecord;
 
 /// Says that a stream was still attached when its name had reached `index`. The store has it as a
 /// receipt with an empty range. It is void once the eviction horizon has passed `index`, or if the
-/// store lacks the last verdict that it had then.
+/// store lacks the first or the last verdict that it had then.
 struct Renewal {
   std::uint64_t index = 0;
   /// See StreamRecord.

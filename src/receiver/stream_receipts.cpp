@@ -54,18 +54,20 @@ std::vector<OutcomeRun> StreamReceipts::list_outcomes(SequenceRange range) const
   return runs;
 }
 
+IntervalSet StreamReceipts::list_verdicts() const {
+  IntervalSet sequences = settled_.subtract(forgotten_);
+  for (const auto& [sequence, rejection] : rejections_) {
+    sequences.insert_value(sequence);
+  }
+  return sequences;
+}
+
 std::optional<std::uint64_t> StreamReceipts::find_first_verdict() const {
   const IntervalSet known = settled_.subtract(forgotten_);
   if (rejections_.empty()) {
     return known.empty() ? std::nullopt : std::optional(known.front().begin);
   }
   return std::min(rejections_.begin()->first, known.empty() ? kMaxCounter : known.front().begin);
-}
-
-std::optional<std::uint64_t> StreamReceipts::find_last_verdict() const {
-  const IntervalSet known = settled_.subtract(forgotten_);
-  return std::max(known.empty() ? std::nullopt : std::optional(known.back().end - 1),
-                  rejections_.empty() ? std::nullopt : std::optional(rejections_.rbegin()->first));
 }
 
 SettledTags StreamReceipts::get_tags(const StreamId& stream_id) const {

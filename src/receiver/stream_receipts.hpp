@@ -20,9 +20,9 @@ class StreamReceipts {
   std::size_t count_entries() const { return std::max(tags_.size(), rejections_.size()); }
   /// Returns the verdicts of the settled sequences in `range`, ascending.
   std::vector<OutcomeRun> list_outcomes(SequenceRange range) const;
-  /// Returns the lowest sequence that is consumed or rejected.
+  /// Returns the sequences that are consumed or rejected.
+  IntervalSet list_verdicts() const;
   std::optional<std::uint64_t> find_first_verdict() const;
-  std::optional<std::uint64_t> find_last_verdict() const;
   /// `stream_id` is copied into the result.
   SettledTags get_tags(const StreamId& stream_id) const;
 

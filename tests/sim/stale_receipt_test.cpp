@@ -189,6 +189,39 @@ TEST_F(StaleReceiptTest, RenewalThatFollowsADeletionRepeatsNothing) {
   EXPECT_EQ(get_messages()[0].handed_count, 1U);
 }
 
+TEST_F(StaleReceiptTest, DeletionThatFollowsAStreamsReturnRepeatsNothing) {
+  config_.scenario.aggregators.standby = true;
+  config_.host_model.disk_delay = {5ms, 5ms};
+  start_world();
+  const DiskSnapshot backup = deliver_after_backup();
+  // This message stays pending, and later gives the stream a verdict that the deletion spares.
+  isolate_pairs({{kOriginal, kPrimary}, {kOriginal, kStandby}});
+  send_messages(kOriginal, 1, 100);
+  world_->run_for(100ms);
+  restart_second_outbox_until_eviction_is_due();
+  restart_and_deliver(kClone, 1);
+  // The primary evicts the stream at the next attach, and is paused before the commit.
+  const std::uint32_t attach_count = get_receiver().get_event_count(EventKind::connected);
+  restart_and_deliver(kClone, 1, 0s);
+  while (get_receiver().get_event_count(EventKind::connected) == attach_count) {
+    world_->run_for(100us);
+  }
+  get_receiver().get_host().get_process().pause();
+  world_->kill_sender(kClone);
+  isolate_pairs({{kOriginal, kPrimary}, {kClone, kPrimary}});
+  world_->start_sender(kOriginal);
+  world_->run_for(3s);
+  get_receiver().get_host().get_process().resume();
+  world_->run_for(1s);
+  // These starts make the standby renew the stream once more.
+  restart_and_deliver(kClone, kKeptCount / 2, 2s);
+  world_->kill_sender(kOriginal);
+  world_->kill_receiver(kStandby);
+  world_->start_receiver(kStandby);
+  restore_and_start(backup);
+  EXPECT_EQ(get_messages()[0].handed_count, 1U);
+}
+
 TEST_F(StaleReceiptTest, FailingStoreStopsAttachesThatQueueChanges) {
   config_.receipt_mode = ReceiptMode::directory;
   start_world();
