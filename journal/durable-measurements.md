@@ -205,3 +205,15 @@ first-touch page faults in tmpfs; preallocating changed nothing (79 and 72 ms ag
 scenario is more exposed than `peak.toml`: a gateway takes 370 µs per message instead of 200, mostly for waking
 the outbox thread and the application twice each, which fills 15 of the gateways' cores. I left that alone. The
 lab now records `counters.steal_seconds`; its limits are unchanged.
+
+## Repeated on the last commits
+
+On the idle VM, after the changes to the attach protocol and to memory admission. `47f6817` differs from the other
+two only in the contents of a renewal (`evicted-streams.md`).
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `crashes.toml`, seeds 1 to 10, tmpfs | bf064d3 | 508 to 857 ms after the 30 kills, 216 to 319 ms after nine pauses and 703 after one. Seeds 9 and 10, with that pause among them, were invalid: the host withheld 99 and 134 s of CPU. |
+| `extra/standby.toml`, seeds 1 to 3 | bf064d3 | 1,026 to 1,122 ms. Seed 3 was invalid (emulator 6 ms late). |
+| `peak-durable.toml`, seeds 1 to 3, all valid | 05ca12e | p99 71.4, 71.3, 71.0 ms on tmpfs and 343, 329, 332 on the disk; `peak.toml` 60.5, 62.1, 61.5 |
+| `takeover.py postgres`, three trials each | 47f6817 | 1.04 to 1.20 s with 60 gateways and 1.35 to 1.39 s with 600. The earlier, slower figures were from a shared machine. |

@@ -114,7 +114,7 @@ first second for which it was detached, for example across a restart of the rece
 
 ## What counts as proof that a stream lost nothing
 
-This took five attempts, each broken by a different method.
+This took six attempts. Each review was by another model, which had written none of the code.
 
 | Rule | Broken by | History |
 | --- | --- | --- |
@@ -122,7 +122,8 @@ This took five attempts, each broken by a different method.
 | That, or a renewal, which partly known streams do not get | A review, with six directed tests | Evidence can outlive the eviction: in a read that raced with the deletion, in a former owner's memory, or in its late `consume()`. |
 | The same, but evidence is void once the horizon has passed its stream index, and a renewal says from which sequence it vouches | The simulator, once in 25,000 seeds | A receiver that has just been fenced renews a stream with a fresh index while its successor evicts it. A renewal now also names the stream's last verdict, and is void without it. |
 | That, with the witness | A second review | Starts without messages take indexes only in one receiver's memory, so its late `consume()` can carry an index above the other's horizon. |
-| **Only a renewal, with its index, trusted sequence and witness** | Not so far | Verdicts still count for ids without a start time, whose releases wrote no renewals. |
+| Only a renewal, with its index, trusted sequence and witness | A directed test of a limit that I had only documented | A paused receiver's deletion lands after the stream has continued at the standby. The standby's next renewal names a later verdict, which the deletion spared. |
+| **The same, with the first and the last verdict as witnesses** | Not so far | Verdicts still count for ids without a start time, whose releases wrote no renewals. |
 
 The review proposed one fix for each history: refuse the attach, rebuild the memory at a takeover, and keep an
 index. The index alone covers all three, as every receipt already carries one. The trusted sequence then replaced
@@ -130,15 +131,16 @@ two special cases ("do not renew a partial stream", "do not renew before lost ra
 takeover no longer drops anything from memory. A deletion now removes only what its horizon covers, since the
 stream may be back before the store applies it.
 
-The last step removed code. A stream with a sane clock needs no proof while it is among the kept ones, and
+The fifth step removed code. A stream with a sane clock needs no proof while it is among the kept ones, and
 any other gets a renewal at its first status, so verdicts had never been needed as proof.
 
 Random schedules found neither of the first two: 6,000 seeds passed with the first rule. They need a stream to return in the
 moment of its eviction. The model has one stream and lets the horizon rise freely, which is both smaller and more
 general than my first one with three streams.
 
-What remains is that `commit_receipts` has no epoch check. A paused receiver's deletion can land after its stream
-has come back at a standby that never saw the horizon rise. Fencing every write would change the store interface.
+All of this is needed because `commit_receipts` has no epoch check; fencing every write would be simpler, and would
+change the store interface. The model does not have the witnesses, or a renewal with a fresh index from a second
+receiver. Two directed tests and the random schedules are the only evidence for those.
 
 ## Mistakes on the way
 

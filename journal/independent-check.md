@@ -1,7 +1,7 @@
 # The independent check
 
 The simulator, the lab and their checkers were written together with the library, and share its
-assumptions. `tests/audit` was written from the documents by someone who wrote none of that code. It
+assumptions. `tests/audit` was written from the documents by a model that wrote none of that code. It
 uses only the public API, and has its own programs, UDP relay and checker.
 
 ```sh

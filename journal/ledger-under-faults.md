@@ -66,9 +66,11 @@ senders, and the table's total row count showed that there was no other sender.
 | 2 | c9b2733 | 1,800/s | a partition lasts until the next one or a heal, so faults overlap; 5 database restarts | 8 (3) | 15 (14) | 2 | 6 | 703 | 300,000 | 0 |
 | 3 | 6394100 | 1,200/s | 400 disk operations/s; 0.5% duplicated, 0.5% reordered | 16 (4) | 8 (5) | 6 | 4 | 732 | 240,000 | 0 |
 | 4 | ebb9fb1 | 3,000/s | overload | 12 (4) | 10 (4) | 7 | 2 | 822 | 480,000 | 0 |
+| 5 | efdc072 | 1,200/s | | 18 (3) | 11 (10) | 5 | 5 | 1,011 | 240,000 | 0 |
+| 6 | 47f6817 | 1,200/s | | 13 (3) | 11 (6) | 5 | 2 | not read | 180,000 | 0 |
 | control | c9b2733 | 1,200/s | `fsync = off`, with a checkpoint and `sync` 4 s before the power loss | 1 (1) | 0 | 0 | 0 | | 6,724 | 84 or 85 `delivered` missing for each of 60 gateways |
 
-These are all the fault runs of the series. None stalled. In runs 1 to 4, no gateway reported
+These are all the fault runs of the series. None stalled. In runs 1 to 6, no gateway reported
 `receipts_lost` or `outbox_behind`; in the control, the aggregators reported `receipts_lost` 60 times. A sync on these disks takes under a
 millisecond, so few power losses fall inside one; run 3 slows the disks for that reason.
 

@@ -109,7 +109,7 @@ The old seal had also overwritten a torn frame's header, though without a sync. 
 complete on the disk, torn in the cache, dropped by recovery, and back after a power loss. Opening now erases that
 block durably.
 
-A review of the first version (0b1df55) on real ext4 found two mistakes of mine, both fixed in 87a8676:
+Another model's review of the first version (0b1df55) on real ext4 found two mistakes of mine, both fixed in 87a8676:
 
 1. **Confirmed commits were lost** if a backup was restored with `cp`, opened, written, and power failed within the
    write-back delay. Format 1's `fdatasync` had synced the restored bytes by accident; a range sync does not. The

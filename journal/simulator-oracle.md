@@ -108,11 +108,13 @@ library bugs are in the test suite, except 4574, which takes 1.5 s and has a dir
 | 7ea8150 | 200,001 to 250,000 | 1: 229192, in the oracle |
 | 8db43f8 | 1 to 50,000 | 0 |
 | efdc072 | 300,001 to 325,000 | 0 |
+| 05ca12e | 1 to 100,000 | 0 |
+| 47f6817 | 1 to 100,000 | 0 |
 
 In 229192 an old outbox brought back the lost ranges of two streams whose successors the store already had. The library
 ranks them with those successors, and rightly gives no `outbox_behind` to an outbox that has continued since. The model
-ranks them by their own first attach. With the earlier of the two times the seed passes; that change came after
-these runs and is not in them.
+ranks them by their own first attach. With the earlier of the two times the seed passes; that change is in the last
+two runs.
 
 ## Planted bugs
 

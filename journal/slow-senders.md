@@ -81,6 +81,17 @@ What remains:
 The bold figures are no seed noise. Large messages have a third less memory, so an incast trims more senders, and a budget of
 four largest messages, which already limited the throughput, limits it more. The four failures were errors of the oracle.
 
+On real sockets, alternating `be3fbb3` and `05ca12e` on an idle machine:
+
+| Figure | Before | After |
+| --- | --- | --- |
+| `peak` p99, seeds 1-3 | 60.3, 62.3, 61.9 | 60.5, 62.1, 61.5 |
+| `slow-consumer` longest gap, seeds 1-3 | 737, 1,200, 714 | 896, 555, 713 |
+| `incast` second burst, valid runs of 13 | 775, 785, 787, 837, 856, 888, 898, 902 | 780, 781, 788, 790, 823, 866, 876 |
+| Its drops, % | 0.01, 0.02, 0.06, 0.07, 0.08, 0.31, 0.68, 0.72 | 0, 0, 0, 0, 0.04, 0.15, 1.51 |
+
+The 1.51% came in the first three runs and looked like a regression, hence the ten more. Both versions have such runs.
+
 ## What I tried on the way
 
 | Variant | Result |
