@@ -389,3 +389,7 @@ The library is that of efdc072, which has now had 130 fresh seeds. The changes b
 For the last row, four planted bugs of `outbox_behind` ran on seeds 1 to 2,000, and the same seeds failed with either
 oracle: 14 for `lost_reply_hides_outbox_behind`, 1 for `old_store_reports_outbox_behind`, and none for the two that only
 directed tests catch. Without a planted bug, none failed.
+
+The same reading pointed out that one documented limit, a late deletion, could apply a message twice. That was then
+reproduced and fixed (47f6817). On that commit, seeds 9200 to 9247 passed (4,006,472 messages). The author of the fix
+started that run, with the unchanged checker; the upgrade check was not repeated.

@@ -118,7 +118,7 @@ two runs.
 
 ## Planted bugs
 
-Five patches survived 2,000 or more seeds and every directed test.
+All 47 were caught again on 47f6817. At first, five patches survived 2,000 or more seeds and every directed test.
 
 | Patch | Cause | Now |
 | --- | --- | --- |
