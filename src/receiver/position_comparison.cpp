@@ -106,11 +106,12 @@ std::vector<SettledTags> list_settled_tags(const SenderRecord& sender) {
       streams.push_back(&stream);
     }
   }
-  // A stream without a verdict has no tags, and must not displace one that has.
   std::ranges::stable_sort(streams, {}, [](const StreamRecord* stream) {
-    return std::tuple(stream->receipts.find_first_verdict().has_value(), stream->index,
-                      stream->decided.find_absent(0));
+    return std::pair(stream->index, stream->decided.find_absent(0));
   });
+  // A stream without a verdict has no tags, and must not displace one that has.
+  std::ranges::stable_partition(
+      streams, [](const StreamRecord* stream) { return !stream->receipts.find_first_verdict(); });
   std::vector<SettledTags> tags;
   for (const StreamRecord* stream :
        std::span(streams).last(std::min(streams.size(), kMaxSettledTagStreams))) {

@@ -63,11 +63,8 @@ IntervalSet StreamReceipts::list_verdicts() const {
 }
 
 std::optional<std::uint64_t> StreamReceipts::find_first_verdict() const {
-  const IntervalSet known = settled_.subtract(forgotten_);
-  if (rejections_.empty()) {
-    return known.empty() ? std::nullopt : std::optional(known.front().begin);
-  }
-  return std::min(rejections_.begin()->first, known.empty() ? kMaxCounter : known.front().begin);
+  const IntervalSet verdicts = list_verdicts();
+  return verdicts.empty() ? std::nullopt : std::optional(verdicts.front().begin);
 }
 
 SettledTags StreamReceipts::get_tags(const StreamId& stream_id) const {
