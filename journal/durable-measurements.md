@@ -217,3 +217,15 @@ two only in the contents of a renewal (`evicted-streams.md`).
 | `extra/standby.toml`, seeds 1 to 3 | bf064d3 | 1,026 to 1,122 ms. Seed 3 was invalid (emulator 6 ms late). |
 | `peak-durable.toml`, seeds 1 to 3, all valid | 05ca12e | p99 71.4, 71.3, 71.0 ms on tmpfs and 343, 329, 332 on the disk; `peak.toml` 60.5, 62.1, 61.5 |
 | `takeover.py postgres`, three trials each | 47f6817 | 1.04 to 1.20 s with 60 gateways and 1.35 to 1.39 s with 600. The earlier, slower figures were from a shared machine. |
+
+On 805e555, a refactoring, the host was contended at first and withheld up to 285 s of CPU per run. No run had a violation.
+
+| Run | Result; \* is invalid |
+| --- | --- |
+| `crashes.toml`, seeds 1 to 10 | At most 723 ms in six runs, and 961\* in the first four |
+| `extra/standby.toml` | 1,136\*, 1,106 and 1,052\* ms |
+| `peak.toml`, p99 | 290\*, 63.8\*, 99.6; on a quiet host minutes later 60.4, 61.9, 62.0 |
+| `peak-durable.toml` on tmpfs | 18,402\*, 3,050\*, 85.6; on the quiet host 69.9, 71.4, 70.6 |
+| `peak-durable.toml` on the disk | 299, 1,114\*, 703\* |
+
+The durable peak takes 40% more CPU than the plain one, so a starved host hurts it far more.
