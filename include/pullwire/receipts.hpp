@@ -18,14 +18,40 @@ enum class Verdict : std::uint8_t {
   forgotten = 2,  ///< Settled, but the verdict is no longer known. Senders hear `unknown`.
 };
 
-/// One verdict for consecutive messages. A store keeps every field and interprets none.
-/// The key is (`sender_name`, `stream_id`, `sequences.begin`, `sequences.end`). Ranges may overlap,
-/// and may be empty.
+/// The unit that one receiver at a time owns in a store.
+struct ConnectionKey {
+  std::string sender_name;
+  /// Starts with '@' if the application gave the outbox no name.
+  std::string outbox_name;
+  std::string connection_name;
+  auto operator<=>(const ConnectionKey&) const = default;
+};
+
+/// One receiver's right to write the receipts of one connection.
+struct Ownership {
+  /// Rises with each change of the owner. The first is 1.
+  std::uint64_t epoch = 0;
+  /// Random, so that an epoch that a restored store issues again is a different ownership.
+  UniqueId owner_token;
+  /// The incarnation of the database, which a restart, a failover or a restore ends.
+  std::uint64_t incarnation = 0;
+  bool operator==(const Ownership&) const = default;
+};
+
+/// One verdict for consecutive messages of one stream, and the conditions for storing it.
 struct Receipt {
   std::string sender_name;
+  std::string outbox_name;
+  std::string connection_name;
+  /// The ownership under which the messages arrived.
+  Ownership ownership;
   StreamId stream_id;
-  /// Orders the streams of one sender name by age.
-  std::uint64_t stream_index = 0;
+  /// The stream's first sequence.
+  std::uint64_t first_sequence = 0;
+  /// The store must already have a verdict for each of the stream's sequences below this.
+  std::uint64_t min_watermark = 0;
+  /// The sender has durable outcomes below this sequence.
+  std::uint64_t completed_sequence = 0;
   SequenceRange sequences;
   Verdict verdict = Verdict::consumed;
   /// The tag of the last message in `sequences`.

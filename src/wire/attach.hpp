@@ -1,32 +1,62 @@
-// The request and reply that a handshake carries, in which the two ends compare positions.
+// The request and reply in which the two ends of a connection compare positions.
 #pragma once
 
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/interval_set.hpp"
-#include "wire/packet_header.hpp"
+#include "pullwire/types.hpp"
 
 namespace pullwire {
 
-/// Bounds on the lists in a reply; longer ones are cut.
-inline constexpr std::size_t kMaxLostRanges = 1024;
-inline constexpr std::size_t kMaxSettledTagStreams = 8;
+/// An attach reads this many of the latest streams besides those that it lists.
+inline constexpr std::size_t kLatestStreamCount = 8;
 inline constexpr std::size_t kMaxLaterTags = 1024;
+inline constexpr std::size_t kMaxOutboxNameSize = 255;
+/// The first character of the name of an outbox that the application has not named.
+inline constexpr char kUnnamedOutboxPrefix = '@';
+
+/// A `receipts_lost` or `outbox_behind` event that is kept until it is acknowledged.
+struct RollbackReport {
+  /// Random. A report that gains ranges or tags gets a new id.
+  UniqueId id;
+  std::vector<StreamRange> lost_ranges;
+  std::vector<SettledTags> settled_tags;
+};
+
+/// What the store has of one stream.
+struct StreamPosition {
+  /// Orders the streams of one sender name and connection name by their first receipts.
+  std::uint64_t index = 0;
+  /// Whether the outbox that wrote it had the name in the request, or is not known.
+  bool has_same_outbox_name = false;
+  /// One past the highest sequence that was consumed or rejected; 0 if there is none.
+  std::uint64_t settled_end = 0;
+  /// The highest tag of those messages.
+  std::optional<std::uint64_t> max_tag;
+  SettledTags tags;
+};
 
 struct AttachRequest {
+  std::string outbox_name;
+  std::string connection_name;
   /// Drawn by each start of a sender.
   UniqueId instance_id;
-  /// Counts this instance's handshakes for the connection.
+  /// Counts this instance's attaches of the connection.
   std::uint64_t attach_number = 0;
-  /// Whether no receiver has accepted this instance's connection yet.
+  /// Whether this instance has had no reply for the connection yet.
   bool is_first_attach = false;
   bool has_durable_outbox = false;
   /// Whether the connection's standbys or addresses may lead to another running receiver.
   bool has_alternatives = false;
+  /// A diagnostic attach is checked and answered, and takes no ownership.
+  bool is_diagnostic = false;
   /// When set, a receiver with another store must refuse.
   std::optional<UniqueId> required_store_id;
+  /// From the last reply that this instance, or an earlier one of its outbox, has applied.
+  std::optional<UniqueId> owner_token;
   /// Oldest first, with ascending disjoint sequences. The last is the one that takes new
   /// messages; its range ends at kMaxCounter.
   std::vector<StreamRange> streams;
@@ -35,27 +65,35 @@ struct AttachRequest {
   /// One past the last message that a receiver may have had, from this sender or from a copy of its
   /// outbox.
   std::uint64_t exposed_sequence = 0;
+  /// The `receipts_lost` report that the sending application acknowledged last.
+  std::optional<UniqueId> acknowledged_loss_id;
+  /// Repeated until a reply shows that the store has it.
+  std::optional<RollbackReport> outbox_behind;
 };
 
 struct AttachReply {
-  SessionId session_id;
   UniqueId store_id;
   std::uint64_t max_message_size = 0;
-  std::uint64_t first_window = 0;
+  /// Whether messages may be sent without waiting for admission.
   bool is_open = false;
-
-  /// No other receiver has had a message that was stored within this time before the reply. It is 0
-  /// if this receiver has dropped a message that its application had seen.
+  /// If it equals the request's, no other owner has had the connection since.
+  UniqueId owner_token;
+  /// Set if the owner of the request's token was the previous one and has drained: the only
+  /// sequences without a verdict that its application may have seen.
+  std::optional<IntervalSet> drained_sequences;
+  /// Not 0 only for a connection's first owner in the store: how long that receiver has run.
   Duration exclusive_time{};
-
-  /// Confirmed ranges that the receipt store no longer has.
-  std::vector<StreamRange> lost_ranges;
-  /// Not empty if the receipts are ahead of the sender's outbox.
-  std::vector<SettledTags> settled_tags;
+  /// In the reply to a first attach: the listed streams that the store has, and the latest others.
+  std::vector<StreamPosition> positions;
+  /// The highest tag of the messages that the application holds and the request does not list.
+  std::optional<std::uint64_t> unlisted_tag;
+  /// Repeated until a request acknowledges it.
+  std::optional<RollbackReport> receipts_lost;
 };
 
 std::vector<std::byte> encode_attach_request(const AttachRequest& request);
 Result<AttachRequest> decode_attach_request(std::span<const std::byte> bytes);
+
 /// An error is a refusal.
 std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply);
 Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes);
