@@ -1,174 +1,254 @@
 /*
- * The attach, receipt and outcome protocol of src/sender and src/receiver: one sender with a
- * durable outbox, two ordered messages, and a primary and a standby that share a receipt store.
- * Any FAULT_COUNT faults happen at any points. docs/storage.md lists what is left out.
+ * The ownership, receipt and outcome protocol for one connection: a sender with a durable outbox,
+ * MESSAGE_COUNT ordered messages, and two receivers that share a store. Any FAULT_COUNT faults of
+ * the kinds in FAULTS happen at any points. docs/storage.md lists what is left out.
  *
  * -DTRANSACTIONAL: the application writes receipts in its own transaction.
- * -DWITHOUT_COPIES: no copy of the outbox runs, and the sender flags nothing for one.
- * -DMUTANT_<name>: removes one safeguard, and must make an assertion fail.
+ * -DSYNCHRONOUS: a rollback loses only commits that were not acknowledged.
+ * -DWITHOUT_INCARNATION: a rollback does not end ownerships, so only the watermark reveals it.
+ * -DMUTANT=<name> of check_model.sh: removes one safeguard, and must make an assertion fail.
  */
+#ifndef MESSAGE_COUNT
 #define MESSAGE_COUNT 2
+#endif
+
+/* The kinds of faults. */
+#define RECONNECT 1     /* The sender's session times out, and it attaches to the same receiver. */
+#define MOVE 2          /* The same, to the other receiver. */
+#define RESTART 4       /* The sender is killed. */
+#define COPY 8          /* A copy of the outbox wins the connection, transmits and stops. */
+#define RESTORE 16      /* The outbox is backed up, and restored later. */
+#define CRASH 32        /* A receiver is killed. */
+#define DRAIN 64
+#define RELEASE 128
+#define SLOW_CHECK 256  /* A receive call times out before its ownership check. */
+#define EXPIRY 512      /* A receiver discards its state of the connection. */
+#define DOUBT 1024      /* A commit succeeds, and its client gets an error. */
+#define ROLLBACK 2048
+#ifndef FAULTS
+#define FAULTS 4095
+#endif
+#define CAN_INJECT(kind) (((FAULTS) & kind) != 0 && faults_left > 0)
+
+/* Whether the safeguard `name` is removed. check_model.sh defines each name as 0 or 1. */
+#define IS(name) (name)
+
 #define NO_RECEIVER 2
-#define FOR_MESSAGES for (loop_index : 0 .. MESSAGE_COUNT - 1)
 #define BIT(position) (1 << (position))
-#define HAS(set, position) ((set & BIT(position)) != 0)
+#define HAS(set, position) (((set) & BIT(position)) != 0)
+#define SETTLED(receipts) (receipts.consumed | receipts.rejected | receipts.forgotten)
+#define DECIDED(receipts) (receipts.consumed | receipts.rejected)
 
-mtype = { absent, pending, delivered, rejected, unknown,  /* A message in the outbox. */
-          queued, held,                                   /* A message at a receiver. */
-          idle, requested, store_read, replied };         /* An attach. */
+mtype = { idle, requested, issued, contesting, refuted, executed, replied };
 
-/* Sets of message identities. */
-typedef Receipts { byte consumed_ids; byte rejected_ids; byte forgotten_ids };
-#define SETTLED(receipts) (receipts.consumed_ids | receipts.rejected_ids | receipts.forgotten_ids)
+/* Every byte without a comment is a set of messages. */
+typedef Receipts { byte consumed; byte rejected; byte forgotten };
 
-typedef Outbox { mtype state[MESSAGE_COUNT] = absent; byte next_sequence };
+typedef Store {
+  byte token;          /* Stands for the epoch too. 0 until the first attach. */
+  byte incarnation;    /* The one in which the ownership began. */
+  byte instance;       /* Of the sender. */
+  byte attach_number;  /* Of that instance. */
+  bool has_contest_mark;
+  bool is_drained;
+  byte drain_token;    /* 0 if there is no drain record. */
+  byte drained;
+  Receipts receipts;
+  byte effects;
+  byte latest;         /* The message in the stream row with the highest index. */
+  byte lost_for_sender;
+  byte lost_for_receiver;
+  bool has_behind_report
+};
 
-typedef Delivery {
-  mtype state = absent;
-  byte epoch;
-  bool is_redelivered;
-  bool was_handed_over;
-  bool is_stale_generation
+typedef Outbox {
+  byte stored;
+  byte finished;
+  byte token;  /* Of the last reply. */
+  bool is_behind_for_application;
+  bool is_behind_for_store
+};
+
+typedef Attach {
+  mtype stage = idle;
+  /* AttachRequest. */
+  byte instance;
+  byte number;
+  byte presented_token;
+  byte listed;
+  byte confirmed;
+  byte acknowledged_loss;
+  bool has_behind_report;
+  bool is_copy;
+  /* AttachOperation. */
+  byte own_token;
+  bool keeps_ownership;
+  /* AttachResult and AttachReply. */
+  byte token;
+  byte incarnation;
+  bool was_kept;
+  bool has_drain_record;
+  byte suspect;        /* The drain record, or all that the exclusive time does not cover. */
+  byte evidence;       /* The positions and the unlisted tag. */
+  byte lost;
+  Receipts receipts
 };
 
 typedef Receiver {
-  mtype attach_state = idle;
-  byte attach_confirmed_ids;
-  byte attach_epoch;
-  Receipts attach_receipts;
-
-  bool has_session;
-  byte in_flight;           /* The messages transmitted in this session. */
+  byte token;             /* 0 without an ownership. */
+  byte incarnation;
+  byte session_instance;  /* 0 without a session. */
+  byte session_number;
+  byte earlier;           /* Submitted before this receiver first saw the store's incarnation. */
+  byte in_flight;
   byte in_flight_flagged;
-  bool has_lease;
-  bool is_taking_over;
-  bool has_dropped_handover;
-  byte earlier_messages;    /* Those stored before SenderRecord::ownership_time. */
-  byte epoch;
-  Receipts stored;
+  byte queued;
+  byte flagged;
+  byte held;
+  byte dequeued;          /* Handed over under this ownership, without a stored verdict. */
   Receipts unstored;
-  byte unrestored_ids;      /* Not empty until the application acknowledges receipts_lost. */
-  Delivery deliveries[MESSAGE_COUNT]
+  Receipts stored
 };
-#define DECIDED(r) (SETTLED(receivers[r].stored) | SETTLED(receivers[r].unstored) | \
-                    receivers[r].unrestored_ids)
-#define DELIVERY(r, m) receivers[r].deliveries[m]
-#define IS_DONE(r, m) (HAS(DECIDED(r), ids[m]) || DELIVERY(r, m).state != absent)
 
-/* Disks. */
+Store store;
+Store replica;
+bool has_replica;
+byte incarnation;
 Outbox outbox;
-Outbox outbox_backup;
+Outbox backup;
 bool has_backup;
-Receipts store;
-byte store_epoch;
-byte store_owner = NO_RECEIVER;
-byte message_in_doubt = MESSAGE_COUNT;  /* Its COMMIT failed at the client, and still runs. */
 
 /* The sender's memory. */
-byte stream_index;
-byte target = NO_RECEIVER;
-byte last_target;
-bool may_change_receiver;  /* Only a timeout, a crash or a restart makes the sender move. */
+byte instance = 1;
+byte attach_number;
+byte target;
+bool is_requesting;
 bool is_attached;
+bool has_had_reply;
+bool has_unsynced_report;
+byte sent;  /* In this session. */
 byte transmitted;
-byte may_repeat;
-mtype unsynced_outcomes[MESSAGE_COUNT] = absent;
+byte flagged;
+byte reported_loss;
+Receipts unsynced;
 
+Attach attaches[2];
 Receiver receivers[2];
-byte ids[MESSAGE_COUNT];
 byte submitted_count;
+bool has_two_streams;
+byte token_count;
 byte faults_left = FAULT_COUNT;
 
 /* History, which only assertions read. */
+byte injected_faults[2];  /* A set of kinds. */
+#define WAS_INJECTED(kinds) (((injected_faults[0] | injected_faults[1] << 8) & (kinds)) != 0)
 byte ever_handed;
-byte ever_consumed;
-byte ever_rejected;
-byte ever_applied;
-mtype reported[MESSAGE_COUNT] = absent;
-bool has_repeat_cause;
-bool was_store_wiped;
-bool was_outbox_restored;
-byte reported_lost_ids;
+Receipts ever_decided;
+Receipts reported;
+byte loss_at_sender;
+byte loss_at_receiver;
+bool is_behind_at_sender;
+bool is_behind_at_receiver;
+bool was_report_rolled_back;
+bool must_report_loss;
+bool was_drain_unplanned;
 
-hidden byte loop_index;
-
-inline clear_receipts(receipts) {
-  receipts.consumed_ids = 0; receipts.rejected_ids = 0; receipts.forgotten_ids = 0
+inline inject_fault(kind) {
+  faults_left--;
+  injected_faults[0] = injected_faults[0] | (kind & 255);
+  injected_faults[1] = injected_faults[1] | (kind >> 8)
 }
 
-inline merge_receipts(output, input) {
-  output.consumed_ids = output.consumed_ids | input.consumed_ids;
-  output.rejected_ids = output.rejected_ids | input.rejected_ids;
-  output.forgotten_ids = output.forgotten_ids | input.forgotten_ids
-}
+#define add_all(set, members) set = (set | (members))
+#define remove_all(set, members) set = (set & ~(members))
+#define clear_receipts(receipts) \
+  receipts.consumed = 0; receipts.rejected = 0; receipts.forgotten = 0
+/* Copies the verdicts of the messages in `selection`. */
+#define merge_receipts(output, input, selection) \
+  add_all(output.consumed, input.consumed & (selection)); \
+  add_all(output.rejected, input.rejected & (selection)); \
+  add_all(output.forgotten, input.forgotten & (selection))
 
-inline copy_outbox(output, input) {
-  FOR_MESSAGES { output.state[loop_index] = input.state[loop_index] };
-  output.next_sequence = input.next_sequence
-}
+#define ALL 3
+#define PENDING (outbox.stored & ~outbox.finished & ~SETTLED(unsynced))
+#define SUBMITTED (BIT(submitted_count) - 1)
+#define HAS_SESSION(r) \
+  (receivers[r].session_instance == instance && receivers[r].session_number == attach_number)
+#define IS_ROW_OWNER(r) (receivers[r].token == store.token && !store.is_drained)
+#define IS_OWNER(r) (receivers[r].token != 0 && IS_ROW_OWNER(r) && \
+                     (receivers[r].incarnation == incarnation || IS(INCARNATION_IS_IGNORED)))
+#define HAS_LIVE_OWNER (is_attached && HAS_SESSION(target) && IS_OWNER(target))
 
-inline add_member(set, position) { set = set | BIT(position) }
+#ifdef WITHOUT_INCARNATION
+#define HAS_INCARNATION false
+#else
+#define HAS_INCARNATION true
+#endif
+#define IS_ROLLBACK_HIDDEN (!HAS_INCARNATION && WAS_INJECTED(ROLLBACK))
 
-inline add_receipt(receipts, m, consumes) {
-  receipts.consumed_ids = receipts.consumed_ids | (consumes -> BIT(ids[m]) : 0);
-  receipts.rejected_ids = receipts.rejected_ids | (consumes -> 0 : BIT(ids[m]))
-}
-
-inline record_verdict(m, consumes) {
-  ever_consumed = ever_consumed | (consumes -> BIT(m) : 0);
-  ever_rejected = ever_rejected | (consumes -> 0 : BIT(m))
-}
-
-#define PENDING_MESSAGES \
-  ((outbox.state[0] == pending -> 1 : 0) | (outbox.state[1] == pending -> 2 : 0))
-
+#include "store.pml"
 #include "sender.pml"
 #include "receiver.pml"
 
-/* The steps that involve message m and receiver r. Each is atomic, and any order is possible.
- * A loop cannot end a d_step, hence the skips. */
+/* Each step is atomic, and any order is possible. */
+#define STEP(step) :: d_step { step; printf(#step); printf("\n") }
 #define MESSAGE_STEPS(r, m) \
-  :: d_step { transmit_message(r, m) } \
-  :: d_step { reassemble_message(r, m) } \
-  :: d_step { pop_delivery(r, m); skip } \
-  :: d_step { settle_message(r, m, true) } \
-  :: d_step { receive_outcome(r, m) } \
-  :: d_step { faults_left > 0 && DELIVERY(r, m).state == held; \
-              faults_left--; release_message(r, m) } \
-  :: d_step { lose_commit_reply(r, m) }
+  STEP(transmit_message(r, m)) \
+  STEP(reassemble_message(r, m)) \
+  STEP(hand_over_checked(r, m)) \
+  STEP(hand_over_unchecked(r, m)) \
+  STEP(settle_message(r, m)) \
+  STEP(lose_claim_reply(r, m)) \
+  STEP(release_message(r, m, false)) \
+  STEP(release_message(r, m, true)) \
+  STEP(receive_outcome(r, m))
 
 #define RECEIVER_STEPS(r) \
   MESSAGE_STEPS(r, 0) \
   MESSAGE_STEPS(r, 1) \
-  :: d_step { settle_message(r, 0, false) } \
-  :: d_step { request_attach(r); skip } \
-  :: d_step { attach_in_store(r) } \
-  :: d_step { open_session(r) } \
-  :: d_step { finish_attach(r) } \
-  :: d_step { finish_takeover(r) } \
-  :: d_step { attach_copy(r); skip } \
-  :: d_step { notice_missing_session(r) } \
-  :: d_step { commit_receipts(r) } \
-  :: d_step { acknowledge_lost_receipts(r) } \
-  :: d_step { faults_left > 0; faults_left--; crash_receiver(r) } \
-  :: d_step { drain_receiver(r) }
+  STEP(request_attach(r)) \
+  STEP(start_copy(r)) \
+  STEP(issue_attach(r)) \
+  STEP(execute_attach(r)) \
+  STEP(lose_attach_commit_reply(r)) \
+  STEP(refute_contest_mark(r)) \
+  STEP(finish_contest(r)) \
+  STEP(open_session(r)) \
+  STEP(apply_attach_reply(r)) \
+  STEP(notice_missing_session(r)) \
+  STEP(watch_ownership(r)) \
+  STEP(write_receipts(r)) \
+  STEP(lose_write_reply(r)) \
+  STEP(drain_receiver(r)) \
+  STEP(crash_receiver(r)) \
+  STEP(expire_connection(r))
 
 active proctype system() {
   do
   RECEIVER_STEPS(0)
   RECEIVER_STEPS(1)
-  :: d_step { submit_message() }
-  :: d_step { sync_outcome(0) }
-  :: d_step { sync_outcome(1) }
-  :: d_step { finish_commit_in_doubt(true) }
-  :: d_step { finish_commit_in_doubt(false) }
-  :: d_step { faults_left > 0 && target != NO_RECEIVER; faults_left--; time_out_session() }
-  :: d_step { faults_left > 0; faults_left--; restart_sender(); skip }
-  :: d_step { faults_left > 0 && !has_backup; faults_left--; back_up_outbox() }
-  :: d_step { has_backup; restore_outbox(); skip }
-  :: d_step { faults_left > 0; faults_left--; wipe_store() }
+  STEP(submit_message())
+  STEP(sync_outbox())
+  STEP(acknowledge_behind_at_sender())
+  STEP(attach_with_behind_report())
+  STEP(acknowledge_reports_at_receiver())
+  STEP(time_out_session(RECONNECT))
+  STEP(time_out_session(MOVE))
+  STEP(kill_sender())
+  STEP(back_up_outbox())
+  STEP(restore_outbox())
+  STEP(stop_replication())
+  STEP(promote_replica())
+  :: d_step { faults_left > 0; faults_left = 0 }
   :: timeout -> break
   od;
-  /* P8: when nothing more can happen, every stored message has its outcome. */
-  assert(outbox.state[0] != pending && outbox.state[1] != pending)
+
+  /* Nothing more can happen. P8: every stored message has its outcome. */
+  assert(outbox.finished == outbox.stored);
+  /* P5: both applications know of each confirmed effect that the store has lost. */
+  assert(!must_report_loss || WAS_INJECTED(RESTORE) ||
+         (DECIDED(reported) & ~store.effects & ~(loss_at_sender & loss_at_receiver)) == 0);
+  /* P5: both know if the outbox lacks a settled message. */
+  assert((store.effects & ~outbox.stored) == 0 || WAS_INJECTED(COPY | ROLLBACK) ||
+         was_report_rolled_back || (is_behind_at_sender && is_behind_at_receiver))
 }

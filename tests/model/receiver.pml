@@ -1,302 +1,302 @@
-/* The steps of a receiver, its application and the store. The first statement is the guard. */
+/* The steps of a receiver and its application. The first statement of a step is its guard. */
 
-/* ReceiptStore::attach_sender. A change of owner waits for an open transaction. */
-inline attach_in_store(r) {
-  receivers[r].attach_state == requested && (store_owner == r || message_in_doubt == MESSAGE_COUNT);
-  store_epoch = (store_owner == r -> store_epoch : store_epoch + 1);
-  store_owner = r;
-  receivers[r].attach_epoch = store_epoch;
-#ifndef MUTANT_NO_READ_AT_ATTACH
-  merge_receipts(receivers[r].attach_receipts, store);
+#ifdef TRANSACTIONAL
+#define IS_TRANSACTIONAL true
+#else
+#define IS_TRANSACTIONAL false
 #endif
-  receivers[r].attach_state = store_read
-}
 
 inline end_receiver_session(r) {
-  receivers[r].has_session = false;
+  receivers[r].session_instance = 0;
+  receivers[r].session_number = 0;
   receivers[r].in_flight = 0;
   receivers[r].in_flight_flagged = 0
 }
 
-inline clear_attach(r) {
-  receivers[r].attach_confirmed_ids = 0;
-  receivers[r].attach_epoch = 0;
-  clear_receipts(receivers[r].attach_receipts)
-}
-
-/* ReceiverShard::take_ownership. */
-inline update_ownership(r, new_epoch) {
+/* Messages that the application still holds are left out: their writes are fenced. */
+inline drop_ownership(r) {
+  end_receiver_session(r);
+  receivers[r].token = 0;
+  receivers[r].incarnation = 0;
   if
-  :: new_epoch != receivers[r].epoch && new_epoch > 1 ->
-     receivers[r].is_taking_over = true;
-     receivers[r].earlier_messages = PENDING_MESSAGES
+  :: !IS(NEW_EPOCH_KEEPS_QUEUE) -> receivers[r].queued = 0; receivers[r].flagged = 0
   :: else
   fi;
-  receivers[r].epoch = new_epoch
-}
-
-/* ReceiverShard::finish_takeovers. The delay is longer than the other receiver's lease. */
-inline finish_takeover(r) {
-  receivers[r].is_taking_over;
-#ifndef MUTANT_NO_LEASE
-  receivers[1 - r].has_lease = false;
-#endif
-  receivers[r].is_taking_over = false
-}
-
-#ifdef WITHOUT_COPIES
-#define CAN_COPY false
-#else
-#define CAN_COPY true
-#endif
-
-/* A copy of the outbox starts, takes the streams over, sends its messages flagged, and stops. */
-inline attach_copy(r) {
-  CAN_COPY && faults_left > 0 && PENDING_MESSAGES != 0 && receivers[r].attach_state == idle &&
-      (store_owner == r || message_in_doubt == MESSAGE_COUNT);
-  faults_left--;
-  has_repeat_cause = true;
-  store_epoch = (store_owner == r -> store_epoch : store_epoch + 1);
-  store_owner = r;
-  update_ownership(r, store_epoch);
-  merge_receipts(receivers[r].stored, store);
-  receivers[r].has_session = false;
-  receivers[r].in_flight = PENDING_MESSAGES;
-  receivers[r].in_flight_flagged = PENDING_MESSAGES
-}
-
-#define LOST_IDS(r) (receivers[r].attach_confirmed_ids & ~SETTLED(receivers[r].attach_receipts))
-
-/* ReceiverShard::open_session and compare_positions. */
-inline open_session(r) {
-  receivers[r].attach_state == store_read;
-  end_receiver_session(r);
-  receivers[r].has_session = true;
-  update_ownership(r, receivers[r].attach_epoch);
-  merge_receipts(receivers[r].stored, receivers[r].attach_receipts);
-#ifndef MUTANT_NO_POSITION_COMPARISON
-  receivers[r].unrestored_ids = receivers[r].unrestored_ids | LOST_IDS(r);
-#endif
-  /* P5: a loss is reported if there is one, and only then. */
-  reported_lost_ids = reported_lost_ids | receivers[r].unrestored_ids;
-  assert(reported_lost_ids == 0 || was_store_wiped);
-  assert((receivers[r].attach_confirmed_ids & ~SETTLED(store) & ~reported_lost_ids) == 0);
-  clear_attach(r);
-  receivers[r].attach_state = replied
-}
-
-/* restore_lost_ranges. */
-inline acknowledge_lost_receipts(r) {
-  receivers[r].unrestored_ids != 0;
-  receivers[r].unstored.forgotten_ids =
-      receivers[r].unstored.forgotten_ids | receivers[r].unrestored_ids;
-  receivers[r].unrestored_ids = 0
-}
-
-#ifdef MUTANT_NO_ORDER
-#define IS_NEXT(r, m) true
-#else
-#define IS_NEXT(r, m) (m == 0 || !HAS(receivers[r].in_flight, 0) || IS_DONE(r, 0))
-#endif
-
-/* Reassembly::deliver_message. The data may arrive long after the sender has left. */
-inline reassemble_message(r, m) {
-  HAS(receivers[r].in_flight, m) && !IS_DONE(r, m) && IS_NEXT(r, m) &&
-      receivers[r].unrestored_ids == 0 && !receivers[r].is_taking_over;
-  DELIVERY(r, m).state = queued;
-  DELIVERY(r, m).epoch = receivers[r].epoch;
-  DELIVERY(r, m).is_redelivered = HAS(receivers[r].in_flight_flagged, m);
-  receivers[r].in_flight = receivers[r].in_flight & ~BIT(m);
-  receivers[r].in_flight_flagged = receivers[r].in_flight_flagged & ~BIT(m)
-}
-
-inline clear_delivery(r, m) {
-  DELIVERY(r, m).state = absent;
-  DELIVERY(r, m).epoch = 0;
-  DELIVERY(r, m).is_redelivered = false;
-  DELIVERY(r, m).was_handed_over = false;
-  DELIVERY(r, m).is_stale_generation = false
-}
-
-inline hand_over(r, m) {
-  /* P3: a repeat is flagged, and network faults alone cause none. */
-  assert(!HAS(ever_handed, m) || (DELIVERY(r, m).is_redelivered && has_repeat_cause));
-  /* P4. */
-  assert(m == 0 || HAS(ever_handed, 0) || was_outbox_restored);
-  add_member(ever_handed, m);
-  DELIVERY(r, m).state = held;
-  DELIVERY(r, m).was_handed_over = true
-}
-
-/* ReceiverShard::settle_delivery, for a discarded delivery. */
-inline fence_receiver(r) {
-#ifndef MUTANT_SESSION_SURVIVES_FENCING
-  end_receiver_session(r);
-#else
-  receivers[r].in_flight = 0;
-#endif
-  FOR_MESSAGES {
-    if
-    :: DELIVERY(r, loop_index).state == held -> DELIVERY(r, loop_index).is_stale_generation = true
-    :: else ->
-       receivers[r].has_dropped_handover =
-           receivers[r].has_dropped_handover || DELIVERY(r, loop_index).was_handed_over;
-       clear_delivery(r, loop_index)
-    fi
-  }
-}
-
-#define NEEDS_LOOKUP(r, m) \
-  (DELIVERY(r, m).was_handed_over || DELIVERY(r, m).epoch != receivers[r].epoch || \
-   !receivers[r].has_lease)
-
-/* DeliveryQueue::pop_deliveries. */
-inline pop_delivery(r, m) {
-  DELIVERY(r, m).state == queued && (m == 0 || DELIVERY(r, 0).state != queued);
+  receivers[r].held = 0;
+  receivers[r].dequeued = 0;
+  clear_receipts(receivers[r].unstored);
   if
-  :: !NEEDS_LOOKUP(r, m) -> hand_over(r, m)
-  :: NEEDS_LOOKUP(r, m) && HAS(SETTLED(store), ids[m]) ->
-     receivers[r].stored.consumed_ids =
-         receivers[r].stored.consumed_ids | (store.consumed_ids & BIT(ids[m]));
-     receivers[r].stored.rejected_ids =
-         receivers[r].stored.rejected_ids | (store.rejected_ids & BIT(ids[m]));
-     receivers[r].stored.forgotten_ids =
-         receivers[r].stored.forgotten_ids | (store.forgotten_ids & BIT(ids[m]));
-     clear_delivery(r, m)
+  :: !IS(NEW_EPOCH_KEEPS_VERDICTS) -> clear_receipts(receivers[r].stored)
+  :: else
+  fi
+}
+
+/* A receiver has one attach at a time, so a session of another instance is never a live one,
+ * unless a copy has outlasted its timeout. */
+inline issue_attach(r) {
+  attaches[r].stage == requested;
+  attaches[r].stage = issued;
+  attaches[r].own_token = receivers[r].token;
+  attaches[r].keeps_ownership =
+      attaches[r].presented_token == receivers[r].token && !IS(RECONNECT_RAISES_EPOCH)
+}
+
+inline execute_attach(r) {
+  attaches[r].stage == issued;
+  if
+  :: IS_OUTDATED(attaches[r]) -> clear_attach(attaches[r])
+  :: !IS_OUTDATED(attaches[r]) && NEEDS_CONTEST(attaches[r]) ->
+     store.has_contest_mark = true;
+     attaches[r].stage = contesting
   :: else ->
+     commit_attach(r);
+     attaches[r].stage = executed;
      if
-     :: store_epoch != DELIVERY(r, m).epoch || DELIVERY(r, m).is_stale_generation ->
-        fence_receiver(r)
-     :: else ->
-        receivers[r].has_lease = true;
-        DELIVERY(r, m).is_redelivered =
-            DELIVERY(r, m).is_redelivered || DELIVERY(r, m).was_handed_over;
-        hand_over(r, m)
+     :: !IS(ATTACH_ONLY_READS) -> acknowledge_commit()
+     :: else
      fi
   fi
 }
 
-inline release_message(r, m) {
-  has_repeat_cause = true;
-  DELIVERY(r, m).state = queued
+/* The operation is then repeated. */
+inline lose_attach_commit_reply(r) {
+  CAN_INJECT(DOUBT) && attaches[r].stage == issued && !IS_OUTDATED(attaches[r]) &&
+      !NEEDS_CONTEST(attaches[r]);
+  begin_commit_in_doubt();
+  commit_attach(r)
 }
 
-inline apply_message(m) {
-  /* P3: with receipts in the transaction, the effect happens once. */
-  assert(!HAS(ever_applied, m));
-  add_member(ever_applied, m)
+inline refute_contest_mark(r) {
+  store.has_contest_mark && target == r && HAS_LIVE_OWNER && !IS(MARK_IS_NOT_REFUTED);
+  clear_contest_mark()
 }
 
-#ifdef MUTANT_CLAIM_CHECKS_ONLY_EPOCH
-#define IS_GRANTED(r, m) (DELIVERY(r, m).epoch == store_epoch)
-#else
-#define IS_GRANTED(r, m) (DELIVERY(r, m).epoch == store_epoch && !HAS(SETTLED(store), ids[m]))
-#endif
-
-#ifdef TRANSACTIONAL
-/* claim_receipts, COMMIT and Message::settle_committed. A claim waits for a commit in doubt. */
-inline settle_message(r, m, consumes) {
-  DELIVERY(r, m).state == held && message_in_doubt != m;
+/* The timeout is longer than a live owner needs to refute the mark. */
+inline finish_contest(r) {
+  attaches[r].stage == refuted || attaches[r].stage == contesting && !IS(CONTEST_HAS_NO_TIMEOUT) &&
+      (!HAS_LIVE_OWNER || IS(MARK_IS_NOT_REFUTED) || !store.has_contest_mark);
   if
-  :: IS_GRANTED(r, m) ->
-     apply_message(m);
-     record_verdict(m, consumes);
-     add_receipt(store, m, consumes);
-     add_receipt(receivers[r].stored, m, consumes);
-     clear_delivery(r, m)
-  :: else -> release_message(r, m)
+  :: attaches[r].stage == contesting && store.has_contest_mark && !IS_OUTDATED(attaches[r]) ->
+     commit_attach(r);
+     attaches[r].stage = executed;
+     acknowledge_commit()
+  :: else -> clear_attach(attaches[r])
   fi
 }
-#define CAN_LOSE_COMMIT_REPLY true
-#else
-/* Message::consume and Message::reject. */
-inline settle_message(r, m, consumes) {
-  DELIVERY(r, m).state == held;
-  record_verdict(m, consumes);
+
+inline open_session(r) {
+  attaches[r].stage == executed;
   if
-  :: !HAS(DECIDED(r), ids[m]) -> add_receipt(receivers[r].unstored, m, consumes)
+  :: attaches[r].was_kept && receivers[r].token != attaches[r].token &&
+         !IS(TOKEN_OUTLIVES_ITS_STATE) ->
+     attaches[r].stage = requested
+  :: else ->
+     if
+     :: attaches[r].was_kept -> end_receiver_session(r)
+     :: else -> drop_ownership(r)
+     fi;
+     receivers[r].token = attaches[r].token;
+     receivers[r].incarnation = attaches[r].incarnation;
+     receivers[r].session_instance = attaches[r].instance;
+     receivers[r].session_number = attaches[r].number;
+     if
+     :: IS(ATTACH_REPLACES_VERDICTS) -> clear_receipts(receivers[r].stored)
+     :: else
+     fi;
+     /* A write may have committed since the attach read the store. */
+     add_all(attaches[r].evidence, (IS(NO_UNLISTED_TAG) -> 0 : receivers[r].dequeued) |
+             DECIDED(receivers[r].stored) & ~SETTLED(attaches[r].receipts));
+     merge_receipts(receivers[r].stored, attaches[r].receipts, ALL);
+     clear_receipts(attaches[r].receipts);
+     remove_all(receivers[r].queued, SETTLED(receivers[r].stored) |
+                (IS(UNLISTED_STAY_QUEUED) -> 0 : ALL & ~attaches[r].listed));
+     receivers[r].flagged = receivers[r].flagged & receivers[r].queued;
+     attaches[r].stage = replied;
+     if
+     :: attaches[r].is_copy ->
+        receivers[r].in_flight = attaches[r].listed & ~attaches[r].confirmed;
+        receivers[r].in_flight_flagged = receivers[r].in_flight;
+        clear_attach(attaches[r])
+     :: else
+     fi
+  fi
+}
+
+#define PRESENT(r) (receivers[r].queued | receivers[r].held | DECIDED(receivers[r].unstored) | \
+                    SETTLED(receivers[r].stored))
+
+/* The data may arrive long after the sender has left. */
+inline reassemble_message(r, m) {
+  HAS(receivers[r].in_flight, m) && (m == 0 || !HAS(receivers[r].in_flight, 0) || IS(NO_ORDER));
+  if
+  :: !HAS(PRESENT(r), m) ->
+     add_all(receivers[r].queued, BIT(m));
+     add_all(receivers[r].flagged, receivers[r].in_flight_flagged & BIT(m))
   :: else
   fi;
-  clear_delivery(r, m)
-}
-#define CAN_LOSE_COMMIT_REPLY false
-#endif
-
-inline lose_commit_reply(r, m) {
-  CAN_LOSE_COMMIT_REPLY && faults_left > 0 && DELIVERY(r, m).state == held && IS_GRANTED(r, m) &&
-      message_in_doubt == MESSAGE_COUNT;
-  faults_left--;
-  message_in_doubt = m;
-  release_message(r, m)
+  remove_all(receivers[r].in_flight, BIT(m));
+  remove_all(receivers[r].in_flight_flagged, BIT(m))
 }
 
-inline finish_commit_in_doubt(commits) {
-  message_in_doubt != MESSAGE_COUNT;
+#define IS_NEXT(r, m) (HAS(receivers[r].queued, m) && receivers[r].token != 0 && \
+                       (m == 0 || !HAS(receivers[r].queued, 0)))
+#define IS_FLAGGED(r, m) \
+  HAS(receivers[r].flagged | (IS(RELEASED_IS_NOT_FLAGGED) -> 0 : receivers[r].dequeued), m)
+
+inline hand_over(r, m, is_flagged) {
+  /* P3: a repeat is flagged, and neither a reconnect nor a restart of the sender causes one. */
+  assert(!HAS(ever_handed, m) || is_flagged || IS_ROLLBACK_HIDDEN);
+  assert(!HAS(ever_handed, m) || WAS_INJECTED(~(RECONNECT | RESTART)));
+  /* A planned restart flags nothing. */
+  assert(!is_flagged || WAS_INJECTED(~DRAIN) || was_drain_unplanned);
+  /* P4. */
+  assert(m == 0 || HAS(ever_handed, 0) || WAS_INJECTED(RESTORE));
+  add_all(ever_handed, BIT(m));
+  remove_all(receivers[r].queued, BIT(m));
+  remove_all(receivers[r].flagged, BIT(m));
+  add_all(receivers[r].held, BIT(m));
+  add_all(receivers[r].dequeued, BIT(m))
+}
+
+/* The step is at the time of the check, which is after receive began and before it returns. */
+inline hand_over_checked(r, m) {
+  IS_NEXT(r, m) && (IS_OWNER(r) || IS(NO_OWNERSHIP_CHECK));
+  hand_over(r, m, IS_FLAGGED(r, m))
+}
+
+inline hand_over_unchecked(r, m) {
+  CAN_INJECT(SLOW_CHECK) && IS_NEXT(r, m);
+  inject_fault(SLOW_CHECK);
+  hand_over(r, m, (IS_FLAGGED(r, m) || !IS(UNCHECKED_IS_NOT_FLAGGED)))
+}
+
+/* A dropped payload is pulled again. */
+inline release_message(r, m, drops_payload) {
+  CAN_INJECT(RELEASE) && HAS(receivers[r].held, m);
+  inject_fault(RELEASE);
+  remove_all(receivers[r].held, BIT(m));
   if
-  :: commits ->
-     apply_message(message_in_doubt);
-     add_member(ever_consumed, message_in_doubt);
-     add_member(store.consumed_ids, ids[message_in_doubt])
-  :: else
-  fi;
-  message_in_doubt = MESSAGE_COUNT
+  :: drops_payload ->
+     remove_all(sent, (target == r -> BIT(m) : 0));
+     remove_all(receivers[r].dequeued, (IS(DROPPED_IS_FORGOTTEN) -> BIT(m) : 0))
+  :: else -> add_all(receivers[r].queued, BIT(m))
+  fi
 }
 
-/* ReceiptStore::commit_receipts and ReceiptWriter::finish_batch. */
-inline commit_receipts(r) {
-  SETTLED(receivers[r].unstored) != 0;
-  merge_receipts(store, receivers[r].unstored);
-  merge_receipts(receivers[r].stored, receivers[r].unstored);
-  clear_receipts(receivers[r].unstored)
+/* Receiver 1 rejects message 0, so that the two verdicts of a message can differ. */
+#define add_verdict(receipts, r, m) \
+  add_all(receipts.consumed, (r == 1 && m == 0 -> 0 : BIT(m))); \
+  add_all(receipts.rejected, (r == 1 && m == 0 -> BIT(m) : 0))
+
+inline finish_write(r, messages) {
+  merge_receipts(receivers[r].stored, store.receipts, messages);
+  remove_all(receivers[r].dequeued, messages)
 }
 
-/* The next incarnation has a new receiver_id. */
+inline commit_claim(r, m) {
+  add_verdict(new_verdicts, r, m);
+  commit_verdicts(r)
+}
+
+/* A claim that finds a verdict applies nothing, and leaves the lookup to write_receipts. */
+inline settle_message(r, m) {
+  HAS(receivers[r].held, m);
+  remove_all(receivers[r].held, BIT(m));
+  add_verdict(ever_decided, r, m);
+  if
+  :: IS_TRANSACTIONAL && CAN_WRITE(r) &&
+         (!HAS(SETTLED(store.receipts), m) || IS(LAST_VERDICT_STANDS)) ->
+     commit_claim(r, m);
+     acknowledge_commit();
+     finish_write(r, BIT(m))
+  :: IS_TRANSACTIONAL && !CAN_WRITE(r) -> drop_ownership(r)
+  :: else -> add_verdict(receivers[r].unstored, r, m)
+  fi
+}
+
+inline lose_claim_reply(r, m) {
+  IS_TRANSACTIONAL && CAN_INJECT(DOUBT) && HAS(receivers[r].held, m) && CAN_WRITE(r);
+  begin_commit_in_doubt();
+  add_verdict(ever_decided, r, m);
+  commit_claim(r, m);
+  remove_all(receivers[r].held, BIT(m));
+  add_all(receivers[r].queued, BIT(m))
+}
+
+inline write_receipts(r) {
+  DECIDED(receivers[r].unstored) != 0;
+  if
+  :: CAN_WRITE(r) ->
+     merge_receipts(new_verdicts, receivers[r].unstored, ALL);
+     commit_verdicts(r);
+     if
+     :: scratch != 0 || !IS(LOOKUP_ONLY_READS) -> acknowledge_commit()
+     :: else
+     fi;
+     finish_write(r, DECIDED(receivers[r].unstored));
+     clear_receipts(receivers[r].unstored)
+  :: else -> drop_ownership(r)
+  fi
+}
+
+inline lose_write_reply(r) {
+  CAN_INJECT(DOUBT) && DECIDED(receivers[r].unstored) != 0 && CAN_WRITE(r);
+  begin_commit_in_doubt();
+  merge_receipts(new_verdicts, receivers[r].unstored, ALL);
+  commit_verdicts(r)
+}
+
+/* check_ownerships. */
+inline watch_ownership(r) {
+  receivers[r].token != 0 && !IS_OWNER(r) &&
+      (receivers[r].queued != 0 || !IS(IDLE_OWNER_DOES_NOT_WATCH));
+  drop_ownership(r)
+}
+
 inline restart_receiver(r) {
-  may_change_receiver = true;
-  end_receiver_session(r);
-  clear_attach(r);
-  receivers[r].attach_state = idle;
-  receivers[r].has_lease = false;
-  receivers[r].is_taking_over = false;
-  receivers[r].has_dropped_handover = false;
-  receivers[r].earlier_messages = PENDING_MESSAGES;
-  receivers[r].epoch = 0;
-  receivers[r].unrestored_ids = 0;
+  drop_ownership(r);
+  receivers[r].queued = 0;
+  receivers[r].flagged = 0;
+  receivers[r].earlier = SUBMITTED;
   clear_receipts(receivers[r].stored);
-  clear_receipts(receivers[r].unstored);
-  FOR_MESSAGES { clear_delivery(r, loop_index) };
-  store_owner = (store_owner == r -> NO_RECEIVER : store_owner)
+  clear_attach(attaches[r])
 }
 
 inline crash_receiver(r) {
-  has_repeat_cause = true;
-  restart_receiver(r)
-}
-
-#ifdef MUTANT_DRAIN_IGNORES_HELD_MESSAGES
-#define IS_DRAINED(r, m) true
-#else
-#define IS_DRAINED(r, m) (!DELIVERY(r, m).was_handed_over && \
-                          !(IS_UNANSWERED(m) && HAS(DECIDED(r), ids[m])))
-#endif
-
-/* ReceiverShard::close, with nothing unsettled and every outcome received. No repeat follows. */
-inline drain_receiver(r) {
-  faults_left > 0 && is_attached && target == r && receivers[r].has_session &&
-      SETTLED(receivers[r].unstored) == 0 && IS_DRAINED(r, 0) && IS_DRAINED(r, 1) &&
-      !receivers[r].has_dropped_handover;
-  faults_left--;
+  CAN_INJECT(CRASH) && (receivers[r].token != 0 || attaches[r].stage != idle);
+  inject_fault(CRASH);
   restart_receiver(r);
-  end_sender_session(true)
+  if
+  :: IS(REPORT_IS_AN_EVENT) -> store.lost_for_receiver = 0; store.has_behind_report = false
+  :: else
+  fi
 }
 
-/* Both receivers restart on an empty database, which also lacks the applied effects. */
-inline wipe_store() {
-  crash_receiver(0);
-  crash_receiver(1);
-  clear_receipts(store);
-  store_epoch = 0;
-  message_in_doubt = MESSAGE_COUNT;
-  ever_applied = 0;
-  was_store_wiped = true
+inline expire_connection(r) {
+  CAN_INJECT(EXPIRY) && receivers[r].token != 0;
+  inject_fault(EXPIRY);
+  drop_ownership(r)
+}
+
+/* The sender then tries the other receiver. */
+inline drain_receiver(r) {
+  CAN_INJECT(DRAIN) && receivers[r].token != 0 && DECIDED(receivers[r].unstored) == 0;
+  inject_fault(DRAIN);
+  was_drain_unplanned = was_drain_unplanned || receivers[r].dequeued != 0 || !HAS_LIVE_OWNER;
+  if
+  :: (CAN_WRITE(r) || IS(UNFENCED_DRAIN)) && !IS(NO_DRAIN_RECORD) ->
+     store.is_drained = true;
+     store.drain_token = receivers[r].token;
+     store.drained = (IS(DRAIN_LISTS_ONLY_HELD) -> receivers[r].held : receivers[r].dequeued);
+     acknowledge_commit()
+  :: else
+  fi;
+  if
+  :: target == r -> end_sender_session(); target = 1 - r
+  :: else
+  fi;
+  if
+  :: !IS(HAND_OVER_AFTER_DRAIN) -> restart_receiver(r)
+  :: else
+  fi
 }

@@ -1,154 +1,202 @@
-/* The sender's steps. The first statement of each is its guard. */
+/* The steps of the sender and its application. The first statement of a step is its guard. */
 
-/* MessageLedger::submit_message, and the sync that precedes transmission. */
+/* A message is synced before it is transmitted, and has a new identity after any restore. */
 inline submit_message() {
   submitted_count < MESSAGE_COUNT;
-  ids[submitted_count] = stream_index * MESSAGE_COUNT + outbox.next_sequence;
-  outbox.state[submitted_count] = pending;
-  outbox.next_sequence++;
+  add_all(outbox.stored, BIT(submitted_count));
   submitted_count++
 }
 
-#define IS_UNANSWERED(m) (outbox.state[m] == pending && unsynced_outcomes[m] == absent)
+inline clear_attach(attach) {
+  attach.stage = idle;
+  attach.instance = 0; attach.number = 0; attach.presented_token = 0;
+  attach.listed = 0; attach.confirmed = 0; attach.acknowledged_loss = 0;
+  attach.has_behind_report = false; attach.is_copy = false;
+  attach.own_token = 0; attach.keeps_ownership = false;
+  attach.token = 0; attach.incarnation = 0; attach.was_kept = false;
+  attach.has_drain_record = false; attach.suspect = 0; attach.evidence = 0; attach.lost = 0;
+  clear_receipts(attach.receipts)
+}
 
-/* SenderConnection::start_handshake. */
+inline fill_attach_request(attach) {
+  attach.stage = requested;
+  attach.presented_token = outbox.token;
+  attach.listed = outbox.stored;
+  attach.confirmed = outbox.finished
+}
+
 inline request_attach(r) {
-  target == NO_RECEIVER && receivers[r].attach_state == idle &&
-      (r == last_target || may_change_receiver);
-  target = r;
-  last_target = r;
-  may_change_receiver = false;
-  has_repeat_cause = has_repeat_cause || r != 0;
-  receivers[r].attach_state = requested;
-  FOR_MESSAGES {
-    if
-    :: outbox.state[loop_index] != absent && !IS_UNANSWERED(loop_index) ->
-       add_member(receivers[r].attach_confirmed_ids, ids[loop_index])
-    :: else
-    fi
-  }
+  target == r && !is_requesting && !is_attached && attaches[r].stage == idle;
+  /* P8: attaches do not repeat without a cause. */
+  assert(attach_number < 4 * (FAULT_COUNT + 1));
+  attach_number++;
+  is_requesting = true;
+  fill_attach_request(attaches[r]);
+  attaches[r].instance = instance;
+  attaches[r].number = attach_number;
+  add_all(attaches[r].confirmed, SETTLED(unsynced));
+  attaches[r].acknowledged_loss = reported_loss;
+  attaches[r].has_behind_report = outbox.is_behind_for_store
 }
 
-#if defined(WITHOUT_COPIES) || defined(MUTANT_NO_FLAG_FOR_COPIES)
-#define COPYABLE_MESSAGES(r) 0
-#else
-/* MessageLedger::apply_attach_reply. */
-#define COPYABLE_MESSAGES(r) \
-  (receivers[r].has_dropped_handover -> PENDING_MESSAGES : \
-   receivers[r].earlier_messages & PENDING_MESSAGES)
-#endif
+inline start_copy(r) {
+  CAN_INJECT(COPY) && outbox.stored != outbox.finished && attaches[r].stage == idle;
+  inject_fault(COPY);
+  fill_attach_request(attaches[r]);
+  attaches[r].instance = 100 + faults_left;
+  attaches[r].is_copy = true
+}
 
-/* SenderConnection::finish_handshake. The reply to an abandoned handshake is ignored. */
-inline finish_attach(r) {
-  receivers[r].attach_state == replied;
-  receivers[r].attach_state = idle;
+inline end_sender_session() {
+  is_requesting = false;
+  is_attached = false;
+  sent = 0
+}
+
+inline time_out_session(cause) {
+  CAN_INJECT(cause);
+  inject_fault(cause);
+  end_sender_session();
+  target = (cause == MOVE -> 1 - target : target)
+}
+
+/* The reply to an abandoned attach is ignored. */
+inline apply_attach_reply(r) {
+  attaches[r].stage == replied;
   if
-  :: target == r && !is_attached ->
+  :: is_requesting && IS_CURRENT(attaches[r]) ->
+     is_requesting = false;
      is_attached = true;
-     may_repeat = may_repeat | COPYABLE_MESSAGES(r)
+     if
+     :: attaches[r].token == outbox.token || IS(NEW_TOKEN_FLAGS_NOTHING)
+     :: else ->
+        flagged = (IS(DRAIN_RECORD_CLEARS_FLAGS) && attaches[r].has_drain_record -> 0 : flagged);
+        add_all(flagged, attaches[r].suspect &
+                         (IS(FLAGS_FROM_REQUEST) -> attaches[r].listed : outbox.stored) &
+                         (IS(ONLY_TRANSMITTED_ARE_FLAGGED) -> transmitted : ALL));
+        add_all(flagged, (attaches[r].has_drain_record -> 0 : transmitted))
+     fi;
+     outbox.token = attaches[r].token;
+     outbox.is_behind_for_store = outbox.is_behind_for_store && !attaches[r].has_behind_report;
+     has_unsynced_report = has_unsynced_report ||
+                           (!has_had_reply && (attaches[r].evidence & ~outbox.stored) != 0);
+     /* P5: no false report. */
+     assert(!has_unsynced_report || WAS_INJECTED(RESTORE));
+     has_had_reply = true;
+     reported_loss = attaches[r].lost;
+     add_all(loss_at_sender, reported_loss)
   :: else
-  fi
+  fi;
+  clear_attach(attaches[r])
 }
 
-/* SendQueue::end_session. */
-inline end_sender_session(was_drained) {
-#ifndef MUTANT_NO_FLAG_AFTER_RECONNECT
-  may_repeat = (was_drained -> may_repeat : may_repeat | transmitted);
-#endif
-  transmitted = 0;
-  target = NO_RECEIVER;
-  is_attached = false
-}
-
-inline time_out_session() {
-  end_sender_session(false);
-  may_change_receiver = true
-}
-
-/* A reset hint or a close frame. */
+/* A refusal, a detach frame, a reset or a timeout. */
 inline notice_missing_session(r) {
-  target == r && receivers[r].attach_state == idle && !receivers[r].has_session;
-  end_sender_session(false)
+  target == r && (is_attached && !HAS_SESSION(r) || is_requesting && !IS_CURRENT(attaches[r]));
+  end_sender_session()
 }
 
 inline transmit_message(r, m) {
-  is_attached && target == r && IS_UNANSWERED(m) && !HAS(transmitted, m) &&
-      (m == 0 || !IS_UNANSWERED(0) || HAS(transmitted, 0));
-  add_member(transmitted, m);
-  if
-  :: receivers[r].has_session ->
-     add_member(receivers[r].in_flight, m);
-     receivers[r].in_flight_flagged = receivers[r].in_flight_flagged | (may_repeat & BIT(m))
-  :: else
-  fi
+  is_attached && target == r && HAS_SESSION(r) && HAS(PENDING & ~sent, m) &&
+      (m == 0 || !HAS(PENDING & ~sent, 0)) &&
+      (!has_unsynced_report || IS(TRANSMIT_BEFORE_REPORT_SYNC));
+  add_all(sent, BIT(m));
+  add_all(transmitted, BIT(m));
+  add_all(receivers[r].in_flight, BIT(m));
+  add_all(receivers[r].in_flight_flagged, flagged & BIT(m))
 }
 
-inline report_outcome(m, outcome) {
-  /* P1 and P2. */
-  assert(outcome != delivered || HAS(ever_consumed, m));
-  assert(outcome != rejected || HAS(ever_rejected, m));
-  assert(outcome != unknown || was_store_wiped);
-  assert(reported[m] == absent || reported[m] == outcome || was_outbox_restored);
-  reported[m] = outcome
-}
+#define KNOWN_VERDICTS(r) (SETTLED(receivers[r].stored) | \
+                           (IS(OUTCOME_BEFORE_COMMIT) -> DECIDED(receivers[r].unstored) : 0))
 
-#if defined(MUTANT_OUTCOME_ON_ARRIVAL)
-#define HAS_OUTCOME(r, m) IS_DONE(r, m)
-#elif defined(MUTANT_OUTCOME_BEFORE_RECEIPT_SYNC)
-#define HAS_OUTCOME(r, m) \
-  HAS((SETTLED(receivers[r].stored) | receivers[r].unstored.consumed_ids), ids[m])
-#else
-#define HAS_OUTCOME(r, m) HAS(SETTLED(receivers[r].stored), ids[m])
-#endif
-
-/* StreamReceipts::list_outcomes and MessageLedger::apply_outcomes. */
 inline receive_outcome(r, m) {
-  is_attached && target == r && receivers[r].has_session && IS_UNANSWERED(m) && HAS_OUTCOME(r, m);
-  unsynced_outcomes[m] = (HAS(receivers[r].stored.rejected_ids, ids[m]) -> rejected :
-                          (HAS(receivers[r].stored.forgotten_ids, ids[m]) -> unknown : delivered));
-#ifdef MUTANT_REPORT_BEFORE_OUTCOME_SYNC
-  report_outcome(m, unsynced_outcomes[m])
-#endif
+  HAS(PENDING & KNOWN_VERDICTS(r), m) &&
+      (is_attached && target == r && HAS_SESSION(r) ||
+       IS(EARLIER_ATTACH_GIVES_OUTCOMES) && receivers[r].session_instance == instance);
+  merge_receipts(unsynced, receivers[r].stored, BIT(m));
+  merge_receipts(unsynced, receivers[r].unstored, BIT(m) & ~SETTLED(receivers[r].stored));
+  /* P1: the store has had that verdict. */
+  assert(WAS_INJECTED(ROLLBACK) || ((unsynced.consumed & ~store.receipts.consumed) == 0 &&
+                                    (unsynced.rejected & ~store.receipts.rejected) == 0))
 }
 
-/* MessageLedger::handle_committed_record. */
-inline sync_outcome(m) {
-  unsynced_outcomes[m] != absent;
-  outbox.state[m] = unsynced_outcomes[m];
-  unsynced_outcomes[m] = absent;
-  transmitted = transmitted & ~BIT(m);
-  may_repeat = may_repeat & ~BIT(m);
-  receivers[0].earlier_messages = receivers[0].earlier_messages & ~BIT(m);
-  receivers[1].earlier_messages = receivers[1].earlier_messages & ~BIT(m);
-  report_outcome(m, outbox.state[m])
+/* The outbox commits, and the application gets what it then has. */
+inline sync_outbox() {
+  SETTLED(unsynced) != 0 || has_unsynced_report;
+  /* P1 and P2. */
+  assert((unsynced.consumed & ~ever_decided.consumed) == 0);
+  assert((unsynced.rejected & ~ever_decided.rejected) == 0);
+  assert(unsynced.forgotten == 0 || WAS_INJECTED(ROLLBACK));
+  merge_receipts(reported, unsynced, ALL);
+  assert((reported.consumed & reported.rejected) == 0 || WAS_INJECTED(ROLLBACK));
+  add_all(outbox.finished, SETTLED(unsynced));
+  remove_all(sent, outbox.finished);
+  remove_all(transmitted, outbox.finished);
+  remove_all(flagged, outbox.finished);
+  clear_receipts(unsynced);
+  outbox.is_behind_for_application = outbox.is_behind_for_application || has_unsynced_report;
+  outbox.is_behind_for_store = outbox.is_behind_for_store || has_unsynced_report;
+  has_unsynced_report = false
 }
 
-/* The constructor of MessageLedger. */
+inline acknowledge_behind_at_sender() {
+  outbox.is_behind_for_application;
+  is_behind_at_sender = true;
+  outbox.is_behind_for_application = false;
+  outbox.is_behind_for_store = outbox.is_behind_for_store && !IS(OUTBOX_DROPS_REPORT_EARLY)
+}
+
+inline attach_with_behind_report() {
+  is_attached && outbox.is_behind_for_store;
+  end_sender_session()
+}
+
 inline restart_sender() {
-  time_out_session();
-  may_repeat = 0;
-#ifndef MUTANT_REUSED_STREAM_ID
-  stream_index++;
-#endif
-  FOR_MESSAGES {
-    unsynced_outcomes[loop_index] = absent;
-#ifndef MUTANT_NO_FLAG_AFTER_RECOVERY
-    may_repeat = (outbox.state[loop_index] == pending -> may_repeat | BIT(loop_index) : may_repeat)
-#endif
-  }
+  end_sender_session();
+  instance++;
+  has_two_streams = has_two_streams || submitted_count == 1;
+  attach_number = 0;
+  has_had_reply = false;
+  has_unsynced_report = false;
+  transmitted = 0;
+  reported_loss = 0;
+  clear_receipts(unsynced);
+  flagged = (IS(RECOVERED_ARE_NOT_FLAGGED) -> 0 : PENDING);
+  outbox.token = (IS(RESTART_PRESENTS_NO_TOKEN) -> 0 : outbox.token)
 }
+
+inline kill_sender() {
+  CAN_INJECT(RESTART);
+  inject_fault(RESTART);
+  restart_sender()
+}
+
+inline copy_outbox(output, input) {
+  output.stored = input.stored;
+  output.finished = input.finished;
+  output.token = input.token;
+  output.is_behind_for_application = input.is_behind_for_application;
+  output.is_behind_for_store = input.is_behind_for_store
+}
+
+Outbox empty_outbox;
 
 /* A backup from before the first message stands for an empty disk. */
 inline back_up_outbox() {
-  copy_outbox(outbox_backup, outbox);
+  CAN_INJECT(RESTORE) && !has_backup;
+  faults_left--;
+  copy_outbox(backup, outbox);
   has_backup = true
 }
 
 inline restore_outbox() {
-  copy_outbox(outbox, outbox_backup);
-  FOR_MESSAGES { outbox_backup.state[loop_index] = absent };
-  outbox_backup.next_sequence = 0;
+  has_backup;
+  faults_left++;
+  inject_fault(RESTORE);
+  was_report_rolled_back =
+      was_report_rolled_back || outbox.is_behind_for_application || outbox.is_behind_for_store;
+  copy_outbox(outbox, backup);
+  copy_outbox(backup, empty_outbox);
   has_backup = false;
-  was_outbox_restored = true;
   restart_sender()
 }
