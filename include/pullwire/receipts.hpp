@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -62,32 +63,87 @@ struct Receipt {
   bool operator==(const Receipt&) const = default;
 };
 
-struct SenderReceipts {
-  std::uint64_t epoch = 0;
-  /// In any order.
-  std::vector<Receipt> receipts;
-  /// Set by a store that only one process can open, if no other receiver has owned the name since
-  /// it was opened. Spares the 300 ms for which an owner with an epoch above 1 waits at first.
-  bool is_first_owner = false;
-};
-
-/// Replaces the receipts of one stream whose `sequences.end <= below` with `summary`.
-struct ReceiptCompaction {
+/// A receipt as releases with wire version 3 stored it.
+struct LegacyReceipt {
   std::string sender_name;
   StreamId stream_id;
-  std::uint64_t below = 0;
-  std::vector<Receipt> summary;
+  std::uint64_t stream_index = 0;
+  SequenceRange sequences;
+  Verdict verdict = Verdict::consumed;
+  std::optional<std::uint64_t> tag;
+  std::uint32_t rejection_code = 0;
+  std::string rejection_reason;
 };
 
-/// Storage for receipts. Implement it to keep them in the application's own database.
-/// Methods are called from several threads and may block, except for `commit_receipts` of a store
-/// that is not durable, which the I/O threads call.
-/// A failed call is retried, so each must be idempotent.
+/// No key of a StoredRow has more bytes.
+inline constexpr std::size_t kMaxRowKeySize = 1024;
+
+/// A row of a receipt store. The key and the value are opaque bytes, and the value has a checksum.
+struct StoredRow {
+  std::string key;
+  /// Counts the row's writes, from 1. A row that does not exist reads as version 0.
+  std::uint64_t version = 0;
+  std::string value;
+  bool operator==(const StoredRow&) const = default;
+};
+
+/// The first `max_count` rows with `begin <= key < end`. Keys compare as unsigned bytes.
+struct RowRange {
+  std::string begin;
+  std::string end;
+  std::size_t max_count = 0;
+};
+
+/// One transaction on a table of rows. One thread uses it, and only destroys it after an error.
+/// Destroying it without `commit` rolls it back. Reads see only committed rows and its own writes.
+class PULLWIRE_API ReceiptTransaction {
+ public:
+  virtual ~ReceiptTransaction() = default;
+
+  /// Keeps other transactions from locking or changing the existing rows of `keys`, which are
+  /// sorted, until this one ends. Later reads must see all that was committed before, or fail.
+  /// A store that runs one writing transaction at a time has nothing to do.
+  virtual Status lock_rows(std::span<const std::string> keys) = 0;
+  /// Returns one row for each of `keys`, in order. Their `key` fields may be left empty.
+  virtual Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) = 0;
+  /// Returns the rows of each of `ranges`, ascending.
+  virtual Result<std::vector<std::vector<StoredRow>>> list_rows(
+      std::span<const RowRange> ranges) = 0;
+  /// Stores each of `rows`, or deletes it if its value is empty. Fails unless each replaces the
+  /// version before its own. The keys are distinct and sorted.
+  virtual Status write_rows(std::vector<StoredRow> rows) = 0;
+  /// Succeeds only when the writes, and all that they could read, are durable.
+  virtual Status commit() = 0;
+
+  /// Returns a number that changes whenever the database may have lost a commit while receivers
+  /// kept running, as in a restart or a failover. Called after `read_rows`.
+  virtual std::uint64_t get_incarnation() const { return 0; }
+  /// For a store that has LegacyReceipts. Deletes and returns all those of `sender_names`, and
+  /// fences older receivers for these names. Adds, without deleting it, a receipt of each of
+  /// `stream_ids` that is stored under another name.
+  virtual Result<std::vector<LegacyReceipt>> take_legacy_receipts(
+      std::span<const std::string> /*sender_names*/, std::span<const StreamId> /*stream_ids*/) {
+    return std::vector<LegacyReceipt>();
+  }
+};
+
+enum class TransactionKind : std::uint8_t {
+  /// Only reads, should wait for no lock, and is not committed.
+  read,
+  write,
+  /// A write that should end the transactions which hold its locks, if they do not end soon:
+  /// they may belong to a paused receiver.
+  takeover,
+};
+
+/// A transactional table of rows, in which the library keeps ownerships and receipts. Implement it
+/// to keep them in the application's own database. Methods are called from several threads. They
+/// may block, unless the store is not durable: the I/O threads use such a store directly.
 class PULLWIRE_API ReceiptStore {
  public:
   /// Receipts end with the process: after a restart, unconfirmed messages come again, flagged.
   static std::shared_ptr<ReceiptStore> in_memory();
-  /// Opens or creates a checksummed log in `directory`, and locks it against other processes.
+  /// Opens or creates checksummed files in `directory`, and locks it against other processes.
   static Result<std::shared_ptr<ReceiptStore>> in_directory(const std::filesystem::path& directory);
 
   virtual ~ReceiptStore() = default;
@@ -96,27 +152,32 @@ class PULLWIRE_API ReceiptStore {
   virtual UniqueId get_id() const = 0;
   /// Whether receipts outlive the process.
   virtual bool is_durable() const = 0;
-
-  /// Makes `receiver_id` the owner of `sender_name`, raising its epoch if the owner changes, and
-  /// then reads its receipts. No transaction that checked an older epoch may commit afterwards.
-  /// The first epoch is 1. A store that only one receiver can use at a time may always return 1.
-  virtual Result<SenderReceipts> attach_sender(const std::string& sender_name,
-                                               const UniqueId& receiver_id) = 0;
-  /// Reads the current epoch and receipts of `sender_name`.
-  virtual Result<SenderReceipts> load_sender(const std::string& sender_name) = 0;
-  /// Returns a number that changes whenever another receiver takes a name from `receiver_id`, and
-  /// never returns to an earlier value. A receiver reads it every 150 ms while it hands messages
-  /// over. Without a value, it calls `load_sender` that often for each active sender instead.
-  virtual Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& /*receiver_id*/) {
-    return std::optional<std::uint64_t>();
-  }
-  /// Adds `receipts`, skipping existing keys, then applies `compactions` in order, each atomically.
-  /// Returns success only when all of it is durable.
-  /// A store that can be rolled back while it is open returns `corrupt_storage`, and changes
-  /// nothing, if a summary has a consumed or rejected sequence that the store lacks. The receiver
-  /// then compares positions with those senders, which reports the loss.
-  virtual Status commit_receipts(std::span<const Receipt> receipts,
-                                 std::span<const ReceiptCompaction> compactions) = 0;
+  /// Whether receivers in other processes can use the store at the same time.
+  virtual bool is_shared() const { return true; }
+  /// The store outlives the transaction.
+  virtual Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) = 0;
 };
+
+/// Apply a message only if its claim is `granted`, and after the commit call `settle_committed`.
+/// Otherwise, and whenever the transaction fails or its result is unknown, release the message.
+enum class ClaimResult : std::uint8_t {
+  /// The receipt is written, and commits or rolls back with the transaction.
+  granted,
+  /// Another receiver has taken over the connection, or the store was rolled back.
+  fenced,
+  /// An earlier transaction settled the message.
+  already_settled,
+};
+
+/// Checks the ownership of each of `receipts` and writes it, in a transaction of the application,
+/// which this call does not commit. Returns one result for each. After an error, roll back.
+PULLWIRE_API Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
+                                                             std::span<const Receipt> receipts);
+
+/// Deletes what `store` has of a sender that is retired, except for one small row for each stream:
+/// if a copy of its outbox returns, the messages that were settled end as `unknown`.
+/// Receivers may be running. Returns the number of streams. After an error, call it again.
+PULLWIRE_API Result<std::uint64_t> purge_receipts(ReceiptStore& store,
+                                                  const std::string& sender_name);
 
 }  // namespace pullwire

@@ -1,25 +1,112 @@
 #include "store/memory_receipts.hpp"
 
+#include <fmt/core.h>
+
+#include <ranges>
+
 #include "crypto/system_random.hpp"
-#include "store/local_receipts.hpp"
 
 namespace pullwire {
-namespace {
 
-class MemoryReceiptStore final : public LocalReceiptStore {
+Error make_version_conflict(const StoredRow& row, std::uint64_t stored_version) {
+  return {ErrorCode::storage, fmt::format("version {} of a receipt row cannot replace version {}",
+                                          row.version, stored_version)};
+}
+
+/// Writes in place, and keeps the replaced rows for a rollback.
+class MemoryReceiptStore::Transaction final : public ReceiptTransaction {
  public:
-  explicit MemoryReceiptStore(const UniqueId& id) : LocalReceiptStore(id, {}) {}
+  explicit Transaction(MemoryReceiptStore& store) : lock_(store.mutex_), store_(store) {}
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
 
-  bool is_durable() const override { return false; }
+  ~Transaction() override {
+    for (StoredRow& row : std::views::reverse(replaced_rows_)) {
+      exchange_row(store_.rows_.try_emplace(row.key).first, row);
+    }
+  }
 
-  Status commit_receipts(std::span<const Receipt> receipts,
-                         std::span<const ReceiptCompaction> compactions) override {
-    apply_changes({receipts, compactions});
+  Status lock_rows(std::span<const std::string> /*keys*/) override { return {}; }
+
+  Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) override {
+    std::vector<StoredRow> rows(keys.size());
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      if (const auto found = store_.rows_.find(keys[index]); found != store_.rows_.end()) {
+        rows[index] = {{}, found->second.version, found->second.value};
+      }
+    }
+    return rows;
+  }
+
+  Result<std::vector<std::vector<StoredRow>>> list_rows(std::span<const RowRange> ranges) override {
+    std::vector<std::vector<StoredRow>> results;
+    for (const RowRange& range : ranges) {
+      std::vector<StoredRow>& rows = results.emplace_back();
+      for (auto row = store_.rows_.lower_bound(range.begin);
+           row != store_.rows_.end() && row->first < range.end && rows.size() < range.max_count;
+           ++row) {
+        rows.push_back({row->first, row->second.version, row->second.value});
+      }
+    }
+    return results;
+  }
+
+  Status write_rows(std::vector<StoredRow> rows) override {
+    for (StoredRow& row : rows) {
+      const auto entry = store_.rows_.try_emplace(row.key).first;
+      const std::uint64_t stored_version = entry->second.version;
+      if (stored_version + 1 != row.version) {
+        if (stored_version == 0) {
+          store_.rows_.erase(entry);
+        }
+        return make_version_conflict(row, stored_version);
+      }
+      exchange_row(entry, row);
+      replaced_rows_.push_back(std::move(row));
+    }
     return {};
   }
+
+  Status commit() override {
+    replaced_rows_.clear();
+    return {};
+  }
+
+  std::uint64_t get_incarnation() const override { return store_.incarnation_; }
+
+ private:
+  void exchange_row(RowMap::iterator entry, StoredRow& row) {
+    std::swap(entry->second.version, row.version);
+    std::swap(entry->second.value, row.value);
+    if (entry->second.value.empty()) {
+      store_.rows_.erase(entry);
+    }
+  }
+
+  std::scoped_lock<std::mutex> lock_;
+  MemoryReceiptStore& store_;
+  std::vector<StoredRow> replaced_rows_;
 };
 
-}  // namespace
+Result<std::unique_ptr<ReceiptTransaction>> MemoryReceiptStore::begin_transaction(
+    TransactionKind /*kind*/) {
+  return std::unique_ptr<ReceiptTransaction>(std::make_unique<Transaction>(*this));
+}
+
+RowMap MemoryReceiptStore::copy_rows() const {
+  const std::scoped_lock lock(mutex_);
+  return rows_;
+}
+
+void MemoryReceiptStore::restore_rows(RowMap rows) {
+  const std::scoped_lock lock(mutex_);
+  rows_ = std::move(rows);
+}
+
+void MemoryReceiptStore::set_incarnation(std::uint64_t incarnation) {
+  const std::scoped_lock lock(mutex_);
+  incarnation_ = incarnation;
+}
 
 std::shared_ptr<ReceiptStore> make_memory_receipts(RandomSource& random) {
   return std::make_shared<MemoryReceiptStore>(random.draw_value<UniqueId>());

@@ -1,0 +1,254 @@
+#include "store/receipt_rows.hpp"
+
+#include <algorithm>
+#include <concepts>
+
+#include "base/byte_io.hpp"
+#include "store/crc32c.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::uint8_t kRowFormatVersion = 1;
+
+template <typename Value, typename Type>
+concept Is = std::same_as<std::remove_const_t<Value>, Type>;
+
+// Each overload lists the stored fields of one type, for both RowEncoder and RowDecoder.
+void visit_fields(auto& visit, Is<SequenceRange> auto& range) {
+  visit(range.begin, range.end);
+}
+void visit_fields(auto& visit, Is<StreamRange> auto& range) {
+  visit(range.stream_id, range.sequences);
+}
+void visit_fields(auto& visit, Is<SettledTags> auto& tags) {
+  visit(tags.stream_id, tags.through_tag, tags.later_tags);
+}
+void visit_fields(auto& visit, Is<RollbackReport> auto& report) {
+  visit(report.id, report.lost_ranges, report.settled_tags);
+}
+void visit_fields(auto& visit, Is<OutcomeRun> auto& run) {
+  visit(run.sequences, run.verdict);
+  if (run.verdict == Verdict::rejected) {
+    visit(run.rejection_code, run.rejection_reason);
+  }
+}
+void visit_fields(auto& visit, Is<StreamReceipts::Tag> auto& tag) {
+  visit(tag.sequence, tag.value);
+}
+void visit_fields(auto& visit, Is<ConnectionRow::StreamIndex> auto& entry) {
+  visit(entry.stream_id, entry.index);
+}
+void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
+  visit(row.ownership.epoch, row.ownership.owner_token, row.ownership.incarnation, row.instance_id,
+        row.attach_number, row.attach_id, row.contest_mark, row.drained_sequences,
+        row.outbox_behind_id, row.stream_indexes, row.end_stream_index);
+}
+void visit_fields(auto& visit, Is<StreamRow> auto& row) {
+  visit(row.sender_name, row.outbox_name, row.index, row.trusted_sequence,
+        row.receipts.first_sequence, row.receipts.settled_end, row.receipts.max_tag,
+        row.receipts.runs, row.receipts.tags);
+}
+void visit_fields(auto& /*visit*/, Is<IndexRow> auto& /*row*/) {}
+void visit_fields(auto& /*visit*/, Is<std::monostate> auto& /*row*/) {}
+void visit_fields(auto& visit, Is<ReportRow> auto& row) {
+  visit(row.key.sender_name, row.key.outbox_name, row.key.connection_name, row.sender_loss,
+        row.receiver_loss, row.outbox_behind);
+}
+void visit_fields(auto& visit, Is<HorizonRow> auto& row) {
+  visit(row.end_sequence, row.start_tick);
+}
+
+class RowEncoder {
+ public:
+  explicit RowEncoder(std::string& output) : output_(output) {}
+
+  void operator()(const auto&... fields) { (write_field(fields), ...); }
+
+ private:
+  void write_field(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7U) {
+      output_.push_back(static_cast<char>(value | 0x80U));
+    }
+    output_.push_back(static_cast<char>(value));
+  }
+  void write_field(std::uint32_t value) { write_field(std::uint64_t{value}); }
+  void write_field(Verdict verdict) { write_field(static_cast<std::uint64_t>(verdict)); }
+  void write_field(const UniqueId& id) {
+    output_.append(reinterpret_cast<const char*>(id.bytes.data()), id.bytes.size());
+  }
+  void write_field(std::string_view text) {
+    write_field(text.size());
+    output_.append(text);
+  }
+  void write_field(const std::string& text) { write_field(std::string_view(text)); }
+  template <typename T>
+  void write_field(const std::optional<T>& value) {
+    output_.push_back(value ? 1 : 0);
+    if (value) {
+      write_field(*value);
+    }
+  }
+  template <typename T>
+  void write_field(const T& value) {
+    if constexpr (std::ranges::range<T>) {
+      write_field(value.size());
+      for (const auto& element : value) {
+        write_field(element);
+      }
+    } else {
+      visit_fields(*this, value);
+    }
+  }
+
+  std::string& output_;
+};
+
+class RowDecoder {
+ public:
+  explicit RowDecoder(ByteReader& input) : input_(input) {}
+
+  void operator()(auto&... fields) { (read_field(fields), ...); }
+
+ private:
+  void read_field(std::uint64_t& value) { value = input_.read_varint(); }
+  void read_field(std::uint32_t& value) {
+    value = static_cast<std::uint32_t>(input_.read_varint(UINT32_MAX));
+  }
+  void read_field(Verdict& verdict) {
+    verdict = static_cast<Verdict>(input_.read_varint(static_cast<int>(Verdict::forgotten)));
+  }
+  void read_field(UniqueId& id) { id = input_.read_fixed<UniqueId>(); }
+  void read_field(std::string& text) { text = input_.read_string(SIZE_MAX); }
+  void read_field(IntervalSet& set) {
+    std::vector<Interval> ranges;
+    read_field(ranges);
+    for (const Interval& range : ranges) {
+      set.insert(range);
+    }
+  }
+  template <typename T>
+  void read_field(std::optional<T>& value) {
+    if (input_.read_varint(1) == 1) {
+      read_field(value.emplace());
+    }
+  }
+  template <typename T>
+  void read_field(std::vector<T>& values) {
+    values.resize(input_.read_varint(input_.get_remaining()));
+    for (T& value : values) {
+      read_field(value);
+    }
+  }
+  void read_field(auto& value) { visit_fields(*this, value); }
+
+  ByteReader& input_;
+};
+
+std::uint32_t compute_checksum(std::string_view key, std::uint64_t version, std::string_view body) {
+  const std::uint32_t checksum = extend_crc32c(extend_crc32c(0, std::as_bytes(std::span(key))),
+                                               std::as_bytes(std::span(&version, 1)));
+  return extend_crc32c(checksum, std::as_bytes(std::span(body)));
+}
+
+std::string make_key(RowKind kind, const auto&... fields) {
+  std::string key;
+  key.reserve(64);
+  key.push_back(static_cast<char>(kind));
+  RowEncoder{key}(fields...);
+  return key;
+}
+
+RowContent make_content(std::string_view key) {
+  switch (static_cast<RowKind>(key.empty() ? '\0' : key.front())) {
+    case RowKind::connection:
+      return ConnectionRow();
+    case RowKind::horizon:
+      return HorizonRow();
+    case RowKind::index:
+      return key.size() > sizeof(StreamId) ? IndexRow() : RowContent();
+    case RowKind::report:
+      return ReportRow();
+    case RowKind::stream:
+      return key.size() > sizeof(StreamId) ? StreamRow() : RowContent();
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string make_row_key(RowKind kind, const ConnectionKey& key) {
+  return make_key(kind, key.sender_name, key.outbox_name, key.connection_name);
+}
+
+std::string make_sender_key(RowKind kind, std::string_view sender_name) {
+  return make_key(kind, sender_name);
+}
+
+std::string make_stream_key(const StreamId& stream_id) {
+  return make_key(RowKind::stream, stream_id);
+}
+
+std::string make_index_prefix(const ConnectionKey& key) {
+  const std::string_view name = key.outbox_name;
+  return make_key(RowKind::index, key.sender_name,
+                  name.starts_with(kUnnamedOutboxPrefix) ? name.substr(0, 1) : name,
+                  key.connection_name);
+}
+
+std::string make_index_key(const ConnectionKey& key, std::uint64_t index,
+                           const StreamId& stream_id) {
+  std::string result = make_index_prefix(key);
+  for (int shift = 56; shift >= 0; shift -= 8) {
+    result.push_back(static_cast<char>(~index >> shift));
+  }
+  RowEncoder{result}(stream_id);
+  return result;
+}
+
+StreamId get_key_stream_id(std::string_view key) {
+  return ByteReader(std::as_bytes(std::span(key)).last(std::min(key.size(), sizeof(StreamId))))
+      .read_fixed<StreamId>();
+}
+
+RowRange make_prefix_range(const std::string& prefix, std::size_t max_count) {
+  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  end.back() = static_cast<char>(static_cast<std::uint8_t>(end.back()) + 1);
+  return {prefix, std::move(end), max_count};
+}
+
+StoredRow encode_row(std::string key, std::uint64_t version, const RowContent& content) {
+  StoredRow row{std::move(key), version};
+  if (!std::holds_alternative<std::monostate>(content)) {
+    row.value.reserve(112);
+    row.value.push_back(kRowFormatVersion);
+    RowEncoder encoder(row.value);
+    std::visit(encoder, content);
+    const std::uint32_t checksum = compute_checksum(row.key, version, row.value);
+    row.value.append(reinterpret_cast<const char*>(&checksum), sizeof(checksum));
+  }
+  return row;
+}
+
+std::optional<RowContent> decode_row(std::string_view key, const StoredRow& row) {
+  if (row.version == 0 && row.value.empty()) {
+    return RowContent();
+  }
+  RowContent content = make_content(key);
+  if (row.value.size() <= sizeof(std::uint32_t) || content.index() == 0) {
+    return std::nullopt;
+  }
+  const std::string_view body(row.value.data(), row.value.size() - sizeof(std::uint32_t));
+  ByteReader input(std::as_bytes(std::span(row.value)));
+  if (input.read_fixed<std::uint8_t>() != kRowFormatVersion) {
+    return std::nullopt;
+  }
+  std::visit(RowDecoder(input), content);
+  if (input.read_fixed<std::uint32_t>() != compute_checksum(key, row.version, body) ||
+      !input.is_valid() || input.get_remaining() != 0) {
+    return std::nullopt;
+  }
+  return content;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,102 @@
+// The rows of a receipt store, their keys and their encoding. docs/storage.md has the format.
+#pragma once
+
+#include <variant>
+
+#include "store/stream_receipts.hpp"
+#include "wire/attach.hpp"
+#include "wire/protocol_limits.hpp"
+
+namespace pullwire {
+
+/// The first byte of a key. The values are stored and must not change.
+enum class RowKind : char {
+  connection = 'c',
+  horizon = 'h',
+  index = 'i',
+  report = 'r',
+  stream = 's',
+};
+
+/// Changes only at an attach, a contest or a drain. Every write locks it.
+struct ConnectionRow {
+  struct StreamIndex {
+    StreamId stream_id;
+    std::uint64_t index = 0;
+  };
+
+  Ownership ownership;
+  UniqueId instance_id;
+  std::uint64_t attach_number = 0;
+  /// The `random_id` of the last accepted attach.
+  UniqueId attach_id;
+  std::optional<UniqueId> contest_mark;
+  /// Set once `ownership` has ended in a drain.
+  std::optional<IntervalSet> drained_sequences;
+  /// The last `outbox_behind` report that was stored.
+  std::optional<UniqueId> outbox_behind_id;
+  /// For the listed streams that had no verdict at that attach. They follow the order of the list,
+  /// whichever stream gets a receipt first.
+  std::vector<StreamIndex> stream_indexes;
+  /// Above the index of every stream that the attach listed or read.
+  std::uint64_t end_stream_index = 0;
+};
+
+struct StreamRow {
+  /// Empty if an earlier release stored the stream under several names.
+  std::string sender_name;
+  /// Empty for a migrated stream.
+  std::string outbox_name;
+  /// 0 until a message is consumed or rejected.
+  std::uint64_t index = 0;
+  /// No earlier release has evicted a receipt at or above this sequence.
+  std::uint64_t trusted_sequence = kMaxCounter;
+  StreamReceipts receipts;
+};
+
+/// Has only a key, which orders a stream among the latest ones.
+struct IndexRow {};
+
+/// Exists while one of the applications has not acknowledged a report.
+struct ReportRow {
+  ConnectionKey key;
+  std::optional<RollbackReport> sender_loss;
+  std::optional<RollbackReport> receiver_loss;
+  std::optional<RollbackReport> outbox_behind;
+
+  bool is_empty() const { return !sender_loss && !receiver_loss && !outbox_behind; }
+};
+
+/// What an earlier release left of the streams of one sender name that it evicted. Never changes.
+struct HorizonRow {
+  /// None of them had a verdict at or above this sequence.
+  std::uint64_t end_sequence = 0;
+  /// None of their ids had a later start time.
+  std::uint64_t start_tick = 0;
+};
+
+/// `std::monostate` stands for a row that does not exist.
+using RowContent =
+    std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow, HorizonRow>;
+
+/// For a connection row or a report row.
+std::string make_row_key(RowKind kind, const ConnectionKey& key);
+/// The key of a horizon row, and the prefix of a sender's connection, index and report rows.
+std::string make_sender_key(RowKind kind, std::string_view sender_name);
+std::string make_stream_key(const StreamId& stream_id);
+/// Returns the prefix of the index rows that an attach of `key` reads. All unnamed outboxes share
+/// it. Migrated streams have an empty outbox name and connection name.
+std::string make_index_prefix(const ConnectionKey& key);
+/// Keys with one prefix sort by descending `index`.
+std::string make_index_key(const ConnectionKey& key, std::uint64_t index,
+                           const StreamId& stream_id);
+/// Takes the key of a stream row or an index row.
+StreamId get_key_stream_id(std::string_view key);
+RowRange make_prefix_range(const std::string& prefix, std::size_t max_count);
+
+/// The value is empty for `std::monostate`.
+StoredRow encode_row(std::string key, std::uint64_t version, const RowContent& content);
+/// Returns nothing if the row is damaged. The checksum covers `key` and the version too.
+std::optional<RowContent> decode_row(std::string_view key, const StoredRow& row);
+
+}  // namespace pullwire

@@ -1,0 +1,121 @@
+#include "store/rollback_reports.hpp"
+
+#include <algorithm>
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kMaxReportRowCount = INT32_MAX;
+
+/// `pending` takes the id of `report`, and keeps what `report` does not supersede.
+void merge_report(const RollbackReport& report, std::optional<RollbackReport>& pending) {
+  RollbackReport& merged = pending ? *pending : pending.emplace();
+  merged.id = report.id;
+  for (const StreamRange& range : report.lost_ranges) {
+    // Only the range that stands for all unlisted streams can be lost twice.
+    if (range.stream_id == StreamId()) {
+      const auto found = std::ranges::find(merged.lost_ranges, StreamId(), &StreamRange::stream_id);
+      if (found != merged.lost_ranges.end()) {
+        found->sequences.end = std::max(found->sequences.end, range.sequences.end);
+        continue;
+      }
+    }
+    merged.lost_ranges.push_back(range);
+  }
+  for (const SettledTags& tags : report.settled_tags) {
+    std::erase_if(merged.settled_tags,
+                  [&](const SettledTags& other) { return other.stream_id == tags.stream_id; });
+    merged.settled_tags.push_back(tags);
+  }
+}
+
+bool remove_report(const std::optional<UniqueId>& id, std::optional<RollbackReport>& pending) {
+  if (!pending || pending->id != id) {
+    return false;
+  }
+  pending.reset();
+  return true;
+}
+
+void store_reports(const ReportRow& reports, CachedRow& cached) {
+  if (reports.is_empty()) {
+    cached.delete_content();
+  } else {
+    cached.change_content<ReportRow>() = reports;
+  }
+}
+
+Status acknowledge_reports(RowCache& cache,
+                           std::span<const ReportAcknowledgement> acknowledgements) {
+  std::vector<CachedRow*> rows;
+  for (const ReportAcknowledgement& acknowledgement : acknowledgements) {
+    rows.push_back(&cache.request_locked_row(make_row_key(RowKind::report, acknowledgement.key)));
+  }
+  if (Status status = cache.load_rows(); !status) {
+    return status;
+  }
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    auto* reports = rows[index]->find_content<ReportRow>();
+    const UniqueId& id = acknowledgements[index].report_id;
+    if (reports != nullptr &&
+        (remove_report(id, reports->receiver_loss) || remove_report(id, reports->outbox_behind))) {
+      store_reports(*reports, *rows[index]);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void update_reports(const AttachOperation& operation, std::vector<StreamRange> lost_ranges,
+                    ConnectionRow& connection, CachedRow& cached_reports, AttachResult& result) {
+  const AttachRequest& request = operation.request;
+  const auto* stored = cached_reports.find_content<ReportRow>();
+  ReportRow reports = stored != nullptr ? *stored : ReportRow{operation.key};
+  bool is_changed = remove_report(request.acknowledged_loss_id, reports.sender_loss);
+  if (!lost_ranges.empty()) {
+    const RollbackReport loss{operation.random_id, std::move(lost_ranges)};
+    merge_report(loss, reports.sender_loss);
+    merge_report(loss, reports.receiver_loss);
+    is_changed = true;
+  }
+  if (request.outbox_behind && request.outbox_behind->id != connection.outbox_behind_id) {
+    connection.outbox_behind_id = request.outbox_behind->id;
+    merge_report(*request.outbox_behind, reports.outbox_behind);
+    is_changed = true;
+  }
+  if (is_changed) {
+    store_reports(reports, cached_reports);
+  }
+  result.receipts_lost = std::move(reports.sender_loss);
+  result.pending_reports = {operation.key, std::move(reports.receiver_loss),
+                            std::move(reports.outbox_behind)};
+}
+
+Result<std::vector<PendingReports>> exchange_reports(
+    ReceiptStore& store, std::span<const ReportAcknowledgement> acknowledgements) {
+  std::vector<PendingReports> pending;
+  const Status status = run_transaction(
+      store, acknowledgements.empty() ? TransactionKind::read : TransactionKind::write,
+      [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
+        if (Status acknowledged = acknowledge_reports(cache, acknowledgements); !acknowledged) {
+          return acknowledged;
+        }
+        const RowRange range =
+            make_prefix_range({static_cast<char>(RowKind::report)}, kMaxReportRowCount);
+        const auto rows = list_ranges(transaction, {&range, 1});
+        if (!rows) {
+          return rows.error();
+        }
+        for (const StoredRow& row : rows->front()) {
+          const auto* reports = cache.add_row(row).find_content<ReportRow>();
+          if (reports != nullptr && (reports->receiver_loss || reports->outbox_behind)) {
+            pending.push_back({reports->key, reports->receiver_loss, reports->outbox_behind});
+          }
+        }
+        return {};
+      });
+  return status ? Result(std::move(pending)) : status.error();
+}
+
+}  // namespace pullwire

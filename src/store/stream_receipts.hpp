@@ -1,0 +1,45 @@
+// The verdicts and tags of one stream.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wire/frames.hpp"
+
+namespace pullwire {
+
+/// A sequence has at most one verdict, and the first one stands. A stream that was consumed in
+/// order has one run and one tag.
+struct StreamReceipts {
+  struct Tag {
+    std::uint64_t sequence = 0;
+    std::uint64_t value = 0;
+  };
+
+  /// Gives the verdict of `run` to those of its sequences that have none, and returns them.
+  IntervalSet add_run(const OutcomeRun& run);
+  /// `sequence` must have a verdict.
+  void add_tag(std::uint64_t sequence, std::uint64_t value);
+  /// Bounds the size. Beyond the latest rejections whose outcomes the sender has, all verdicts
+  /// become `forgotten`; only a restored outbox asks for them again.
+  void trim_history(std::uint64_t completed_sequence);
+
+  /// Returns the lowest sequence at or above `from` that has no verdict.
+  std::uint64_t find_unsettled(std::uint64_t from) const;
+  IntervalSet list_settled() const;
+  /// Appends the verdicts of the settled sequences in `range`, ascending.
+  void append_outcomes(SequenceRange range, std::vector<OutcomeRun>& outcomes) const;
+  /// `stream_id` is copied into the result.
+  SettledTags get_tags(const StreamId& stream_id) const;
+
+  std::uint64_t first_sequence = 0;
+  /// One past the highest sequence that was consumed or rejected.
+  std::uint64_t settled_end = 0;
+  std::optional<std::uint64_t> max_tag;
+  /// Ascending and disjoint.
+  std::vector<OutcomeRun> runs;
+  /// Ascending. The last tag below the first unsettled sequence, and later ones.
+  std::vector<Tag> tags;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,218 @@
+// Fenced writes, claims and ownership checks.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "store/row_cache.hpp"
+#include "store/store_requests.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Returns the connection's row if its last attach gave it `ownership` in this incarnation.
+ConnectionRow* find_owned_row(CachedRow& cached, const Ownership& ownership,
+                              const ReceiptTransaction& transaction) {
+  auto* row = cached.find_content<ConnectionRow>();
+  return row != nullptr && row->ownership == ownership &&
+                 ownership.incarnation == transaction.get_incarnation()
+             ? row
+             : nullptr;
+}
+
+/// If this fails, the next attach reports the damage, the other name or the lost receipts.
+bool is_stream_writable(CachedRow& cached, const ConnectionKey& key, const StreamWrite& write) {
+  const auto* row = cached.find_content<StreamRow>();
+  if (row == nullptr) {
+    return !cached.is_damaged && write.min_watermark <= write.first_sequence;
+  }
+  return (row->sender_name == key.sender_name || row->sender_name.empty()) &&
+         write.min_watermark <= row->receipts.find_unsettled(write.first_sequence);
+}
+
+void apply_stream_write(RowCache& cache, CachedRow& cached, const ConnectionKey& key,
+                        const ConnectionRow& connection, const StreamWrite& write) {
+  const bool is_new = cached.find_content<StreamRow>() == nullptr;
+  if (is_new && write.entries.empty()) {
+    return;
+  }
+  // A row is written even if it is only read: that commit makes what was read durable.
+  auto& row = cached.change_content<StreamRow>();
+  if (is_new) {
+    row = {key.sender_name, key.outbox_name};
+  }
+  StreamReceipts& receipts = row.receipts;
+  receipts.first_sequence = write.first_sequence;
+  for (const auto& [run, last_tag, max_tag] : write.entries) {
+    const IntervalSet added = receipts.add_run(run);
+    if (added.empty()) {
+      continue;
+    }
+    receipts.max_tag = std::max({receipts.max_tag, max_tag, last_tag});
+    if (last_tag && added.back().end == run.sequences.end) {
+      receipts.add_tag(run.sequences.end - 1, *last_tag);
+    }
+  }
+  receipts.trim_history(write.completed_sequence);
+  if (row.index == 0 && receipts.settled_end != 0) {
+    const auto planned = std::ranges::find(connection.stream_indexes, write.stream_id,
+                                           &ConnectionRow::StreamIndex::stream_id);
+    row.index =
+        planned == connection.stream_indexes.end() ? connection.end_stream_index : planned->index;
+    cache.create_row(make_index_key(key, row.index, write.stream_id), IndexRow());
+  }
+}
+
+std::vector<OutcomeRun> list_written_outcomes(CachedRow& cached, const StreamWrite& write) {
+  std::vector<OutcomeRun> outcomes;
+  if (const auto* row = cached.find_content<StreamRow>()) {
+    IntervalSet sequences = write.lookups;
+    for (const StreamWrite::Entry& entry : write.entries) {
+      sequences.insert(entry.run.sequences);
+    }
+    for (const Interval& range : sequences) {
+      row->receipts.append_outcomes(range, outcomes);
+    }
+  }
+  return outcomes;
+}
+
+/// `rows` are the connection's row and then one for each stream.
+WriteResult apply_write(const ReceiptTransaction& transaction, RowCache& cache,
+                        const WriteOperation& operation, std::span<CachedRow* const> rows) {
+  ConnectionRow* connection = find_owned_row(*rows.front(), operation.ownership, transaction);
+  // A drain may be repeated.
+  if (connection == nullptr || (connection->drained_sequences && !operation.drained_sequences)) {
+    return {.is_fenced = true};
+  }
+  for (std::size_t index = 0; index < operation.streams.size(); ++index) {
+    if (!is_stream_writable(*rows[index + 1], operation.key, operation.streams[index])) {
+      return {.is_fenced = true};
+    }
+  }
+  WriteResult result;
+  for (std::size_t index = 0; index < operation.streams.size(); ++index) {
+    const StreamWrite& write = operation.streams[index];
+    apply_stream_write(cache, *rows[index + 1], operation.key, *connection, write);
+    result.outcomes.push_back(list_written_outcomes(*rows[index + 1], write));
+  }
+  if (connection->contest_mark && connection->contest_mark == operation.refuted_contest_mark) {
+    rows.front()->change_content<ConnectionRow>().contest_mark.reset();
+  }
+  if (operation.drained_sequences) {
+    rows.front()->change_content<ConnectionRow>().drained_sequences = operation.drained_sequences;
+  }
+  return result;
+}
+
+ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
+                        const Receipt& receipt, const ConnectionKey& key,
+                        CachedRow& cached_connection, CachedRow& stream) {
+  const StreamWrite write{.stream_id = receipt.stream_id,
+                          .first_sequence = receipt.first_sequence,
+                          .min_watermark = receipt.min_watermark,
+                          .completed_sequence = receipt.completed_sequence,
+                          .entries = {{{receipt.sequences, receipt.verdict, receipt.rejection_code,
+                                        receipt.rejection_reason},
+                                       receipt.tag}}};
+  const ConnectionRow* connection =
+      find_owned_row(cached_connection, receipt.ownership, transaction);
+  if (connection == nullptr || connection->drained_sequences ||
+      !is_stream_writable(stream, key, write)) {
+    return ClaimResult::fenced;
+  }
+  if (!list_written_outcomes(stream, write).empty()) {
+    return ClaimResult::already_settled;
+  }
+  apply_stream_write(cache, stream, key, *connection, write);
+  return ClaimResult::granted;
+}
+
+}  // namespace
+
+Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
+                                                std::span<const WriteOperation> operations) {
+  std::vector<WriteResult> results;
+  const Status status = run_transaction(
+      store, TransactionKind::write,
+      [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
+        std::vector<CachedRow*> rows;
+        for (const WriteOperation& operation : operations) {
+          rows.push_back(
+              &cache.request_locked_row(make_row_key(RowKind::connection, operation.key)));
+          for (const StreamWrite& write : operation.streams) {
+            rows.push_back(&cache.request_row(make_stream_key(write.stream_id)));
+          }
+        }
+        if (Status loaded = cache.load_rows(); !loaded) {
+          return loaded;
+        }
+        std::span remaining_rows(rows);
+        for (const WriteOperation& operation : operations) {
+          results.push_back(apply_write(transaction, cache, operation, remaining_rows));
+          remaining_rows = remaining_rows.subspan(1 + operation.streams.size());
+        }
+        return {};
+      });
+  return status ? Result(std::move(results)) : status.error();
+}
+
+Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
+                                                std::span<const Receipt> receipts) {
+  struct Claim {
+    ConnectionKey key;
+    CachedRow* connection;
+    CachedRow* stream;
+  };
+  RowCache cache(transaction);
+  std::vector<Claim> claims;
+  for (const Receipt& receipt : receipts) {
+    const auto [begin, end] = receipt.sequences;
+    if (begin >= end || end > kMaxCounter || receipt.verdict > Verdict::forgotten ||
+        (receipt.verdict == Verdict::rejected && end != begin + 1)) {
+      return Error{ErrorCode::invalid_argument,
+                   fmt::format("receipts[{}] cannot have verdict {} for sequences [{}, {})",
+                               claims.size(), static_cast<int>(receipt.verdict), begin, end)};
+    }
+    ConnectionKey key{receipt.sender_name, receipt.outbox_name, receipt.connection_name};
+    CachedRow& connection = cache.request_locked_row(make_row_key(RowKind::connection, key));
+    claims.push_back(
+        {std::move(key), &connection, &cache.request_row(make_stream_key(receipt.stream_id))});
+  }
+  if (const Status status = cache.load_rows(); !status) {
+    return status.error();
+  }
+  std::vector<ClaimResult> results;
+  for (const auto& [key, connection, stream] : claims) {
+    results.push_back(
+        apply_claim(transaction, cache, receipts[results.size()], key, *connection, *stream));
+  }
+  const Status status = cache.write_changes();
+  return status ? Result(std::move(results)) : status.error();
+}
+
+Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
+                                                  std::span<const CheckOperation> operations) {
+  std::vector<CheckResult> results;
+  const Status status = run_transaction(
+      store, TransactionKind::read,
+      [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
+        std::vector<CachedRow*> rows;
+        for (const CheckOperation& operation : operations) {
+          rows.push_back(&cache.request_row(make_row_key(RowKind::connection, operation.key)));
+        }
+        if (Status loaded = cache.load_rows(); !loaded) {
+          return loaded;
+        }
+        for (std::size_t index = 0; index < operations.size(); ++index) {
+          const ConnectionRow* row =
+              find_owned_row(*rows[index], operations[index].ownership, transaction);
+          results.push_back(row == nullptr || row->drained_sequences
+                                ? CheckResult{.is_fenced = true}
+                                : CheckResult{.contest_mark = row->contest_mark});
+        }
+        return {};
+      });
+  return status ? Result(std::move(results)) : status.error();
+}
+
+}  // namespace pullwire
