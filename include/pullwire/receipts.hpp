@@ -81,7 +81,7 @@ inline constexpr std::size_t kMaxRowKeySize = 1024;
 /// A row of a receipt store. The key and the value are opaque bytes, and the value has a checksum.
 struct StoredRow {
   std::string key;
-  /// Counts the row's writes, from 1. A row that does not exist reads as version 0.
+  /// Counts the row's writes, from 1.
   std::uint64_t version = 0;
   std::string value;
   bool operator==(const StoredRow&) const = default;
@@ -104,13 +104,13 @@ class PULLWIRE_API ReceiptTransaction {
   /// sorted, until this one ends. Later reads must see all that was committed before, or fail.
   /// A store that runs one writing transaction at a time has nothing to do.
   virtual Status lock_rows(std::span<const std::string> keys) = 0;
-  /// Returns one row for each of `keys`, in order. Their `key` fields may be left empty.
+  /// Returns the rows of `keys` that exist, in any order. The keys are distinct.
   virtual Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) = 0;
   /// Returns the rows of each of `ranges`, ascending.
   virtual Result<std::vector<std::vector<StoredRow>>> list_rows(
       std::span<const RowRange> ranges) = 0;
   /// Stores each of `rows`, or deletes it if its value is empty. Fails unless each replaces the
-  /// version before its own. The keys are distinct and sorted.
+  /// version before its own, or for version 1 is new. The keys are distinct and sorted.
   virtual Status write_rows(std::vector<StoredRow> rows) = 0;
   /// Succeeds only when the writes, and all that they could read, are durable.
   virtual Status commit() = 0;
@@ -173,6 +173,11 @@ enum class ClaimResult : std::uint8_t {
 /// which this call does not commit. Returns one result for each. After an error, roll back.
 PULLWIRE_API Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
                                                              std::span<const Receipt> receipts);
+
+/// Stores `receipts`, which must be all those of their sender names, in one transaction. This is
+/// the upgrade of a store of an earlier release, while no receiver uses it. It can be repeated.
+PULLWIRE_API Status import_legacy_receipts(ReceiptStore& store,
+                                           std::span<const LegacyReceipt> receipts);
 
 /// Deletes what `store` has of a sender that is retired, except for one small row for each stream:
 /// if a copy of its outbox returns, the messages that were settled end as `unknown`.

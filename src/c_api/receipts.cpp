@@ -1,27 +1,46 @@
 // Receipt stores in the C ABI.
 #include <fmt/format.h>
 
-#include <cstring>
-
 #include "c_api/conversions.hpp"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the C header names this type.
-struct pullwire_receipt_list {
-  std::vector<pullwire::Receipt> receipts;
-  /// A list that lacks a receipt would cause a repeat, so a failed append fails the load.
+struct pullwire_row_list {
+  std::vector<pullwire::StoredRow> rows;
+  /// A list that lacks a row could cause a repeat, so a failed append fails the read.
   bool is_complete = true;
 };
 
 namespace pullwire::c_api {
 namespace {
 
-std::vector<pullwire_receipt> convert_receipts(std::span<const Receipt> receipts) {
-  std::vector<pullwire_receipt> converted;
-  converted.reserve(receipts.size());
-  for (const Receipt& receipt : receipts) {
-    converted.push_back(convert_receipt(receipt));
-  }
+using Callbacks = pullwire_receipt_store_callbacks;
+
+pullwire_bytes convert_bytes(const std::string& bytes) {
+  return {bytes.data(), bytes.size()};
+}
+
+std::string read_bytes(const pullwire_bytes& bytes, const char* parameter) {
+  const std::span<const char> data = read_array(bytes.data, bytes.size, parameter);
+  return {data.begin(), data.end()};
+}
+
+std::vector<pullwire_bytes> convert_keys(std::span<const std::string> keys) {
+  std::vector<pullwire_bytes> converted(keys.size());
+  std::ranges::transform(keys, converted.begin(), convert_bytes);
   return converted;
+}
+
+Callbacks read_callbacks(const Callbacks* callbacks) {
+  check_not_null(callbacks, "callbacks");
+  const Callbacks source = read_options(callbacks);
+  if (source.begin_transaction == nullptr || source.lock_rows == nullptr ||
+      source.read_rows == nullptr || source.list_rows == nullptr || source.write_rows == nullptr ||
+      source.commit == nullptr || source.end_transaction == nullptr) {
+    throw std::invalid_argument(
+        "callbacks needs begin_transaction, lock_rows, read_rows, list_rows, write_rows, commit "
+        "and end_transaction");
+  }
+  return source;
 }
 
 template <typename Callback>
@@ -37,18 +56,77 @@ Status invoke_callback(const char* name, Callback callback) {
 }
 
 template <typename Callback>
-Result<SenderReceipts> load_receipts(const char* name, Callback callback) {
-  std::uint64_t epoch = 0;
-  pullwire_receipt_list list;
-  if (const Status status = invoke_callback(name, [&] { return callback(&epoch, &list); });
-      !status) {
+Result<std::vector<StoredRow>> collect_rows(const char* name, Callback callback) {
+  pullwire_row_list list;
+  if (const Status status = invoke_callback(name, [&] { return callback(&list); }); !status) {
     return status.error();
   }
   if (!list.is_complete) {
-    return Error{ErrorCode::storage, fmt::format("{} could not append a receipt", name)};
+    return Error{ErrorCode::storage, fmt::format("{} could not append a row", name)};
   }
-  return SenderReceipts{epoch, std::move(list.receipts)};
+  return std::move(list.rows);
 }
+
+class CallbackTransaction final : public ReceiptTransaction {
+ public:
+  CallbackTransaction(const Callbacks& callbacks, void* handle, void (*end_transaction)(void*))
+      : callbacks_(callbacks), handle_(handle), end_transaction_(end_transaction) {}
+  CallbackTransaction(const CallbackTransaction&) = delete;
+  CallbackTransaction& operator=(const CallbackTransaction&) = delete;
+  ~CallbackTransaction() override { end_transaction_(handle_); }
+
+  Status lock_rows(std::span<const std::string> keys) override {
+    return invoke_callback("lock_rows", [&] {
+      return callbacks_.lock_rows(handle_, convert_keys(keys).data(), keys.size());
+    });
+  }
+
+  Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) override {
+    return collect_rows("read_rows", [&](pullwire_row_list* list) {
+      return callbacks_.read_rows(handle_, convert_keys(keys).data(), keys.size(), list);
+    });
+  }
+
+  Result<std::vector<std::vector<StoredRow>>> list_rows(std::span<const RowRange> ranges) override {
+    std::vector<std::vector<StoredRow>> results;
+    for (const RowRange& range : ranges) {
+      const pullwire_bytes begin = convert_bytes(range.begin);
+      const pullwire_bytes end = convert_bytes(range.end);
+      auto rows = collect_rows("list_rows", [&](pullwire_row_list* list) {
+        return callbacks_.list_rows(handle_, &begin, &end, range.max_count, list);
+      });
+      if (!rows) {
+        return rows.error();
+      }
+      results.push_back(std::move(*rows));
+    }
+    return results;
+  }
+
+  Status write_rows(std::vector<StoredRow> rows) override {
+    std::vector<pullwire_row> converted;
+    converted.reserve(rows.size());
+    for (const StoredRow& row : rows) {
+      converted.push_back({convert_bytes(row.key), row.version, convert_bytes(row.value)});
+    }
+    return invoke_callback("write_rows", [&] {
+      return callbacks_.write_rows(handle_, converted.data(), rows.size());
+    });
+  }
+
+  Status commit() override {
+    return invoke_callback("commit", [&] { return callbacks_.commit(handle_); });
+  }
+
+  std::uint64_t get_incarnation() const override {
+    return callbacks_.get_incarnation == nullptr ? 0 : callbacks_.get_incarnation(handle_);
+  }
+
+ private:
+  const Callbacks& callbacks_;
+  void* handle_;
+  void (*end_transaction_)(void*);
+};
 
 class CallbackReceiptStore final : public ReceiptStore {
  public:
@@ -64,54 +142,23 @@ class CallbackReceiptStore final : public ReceiptStore {
 
   UniqueId get_id() const override { return convert_id(callbacks_.id); }
   bool is_durable() const override { return callbacks_.durable; }
+  bool is_shared() const override { return !callbacks_.exclusive; }
 
-  Result<SenderReceipts> attach_sender(const std::string& sender_name,
-                                       const UniqueId& receiver_id) override {
-    const pullwire_id id = convert_id(receiver_id);
-    return load_receipts("attach_sender", [&](auto* epoch, auto* list) {
-      return callbacks_.attach_sender(callbacks_.context, sender_name.c_str(), &id, epoch, list);
-    });
-  }
-
-  Result<SenderReceipts> load_sender(const std::string& sender_name) override {
-    return load_receipts("load_sender", [&](auto* epoch, auto* list) {
-      return callbacks_.load_sender(callbacks_.context, sender_name.c_str(), epoch, list);
-    });
-  }
-
-  Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& receiver_id) override {
-    if (callbacks_.count_takeovers == nullptr) {
-      return ReceiptStore::count_takeovers(receiver_id);
-    }
-    const pullwire_id id = convert_id(receiver_id);
-    std::uint64_t count = 0;
-    const Status status = invoke_callback("count_takeovers", [&] {
-      return callbacks_.count_takeovers(callbacks_.context, &id, &count);
+  Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override {
+    void* handle = nullptr;
+    const Status status = invoke_callback("begin_transaction", [&] {
+      return callbacks_.begin_transaction(callbacks_.context,
+                                          static_cast<pullwire_transaction_kind>(kind), &handle);
     });
     if (!status) {
       return status.error();
     }
-    return std::optional(count);
-  }
-
-  Status commit_receipts(std::span<const Receipt> receipts,
-                         std::span<const ReceiptCompaction> compactions) override {
-    const auto added = convert_receipts(receipts);
-    std::vector<std::vector<pullwire_receipt>> summaries;
-    std::vector<pullwire_receipt_compaction> converted;
-    for (const ReceiptCompaction& compaction : compactions) {
-      const auto& summary = summaries.emplace_back(convert_receipts(compaction.summary));
-      converted.push_back({compaction.sender_name.c_str(), convert_id(compaction.stream_id),
-                           compaction.below, summary.data(), summary.size()});
-    }
-    return invoke_callback("commit_receipts", [&] {
-      return callbacks_.commit_receipts(callbacks_.context, added.data(), added.size(),
-                                        converted.data(), converted.size());
-    });
+    return std::unique_ptr<ReceiptTransaction>(
+        std::make_unique<CallbackTransaction>(callbacks_, handle, callbacks_.end_transaction));
   }
 
  private:
-  pullwire_receipt_store_callbacks callbacks_;
+  Callbacks callbacks_;
 };
 
 }  // namespace
@@ -119,7 +166,6 @@ class CallbackReceiptStore final : public ReceiptStore {
 pullwire_receipt convert_receipt(const Receipt& receipt) {
   return {.sender_name = receipt.sender_name.c_str(),
           .stream_id = convert_id(receipt.stream_id),
-          .stream_index = receipt.stream_index,
           .begin = receipt.sequences.begin,
           .end = receipt.sequences.end,
           .verdict = static_cast<pullwire_verdict>(receipt.verdict),
@@ -127,7 +173,15 @@ pullwire_receipt convert_receipt(const Receipt& receipt) {
           .tag = receipt.tag.value_or(0),
           .rejection_code = receipt.rejection_code,
           .rejection_reason = receipt.rejection_reason.c_str(),
-          .rejection_reason_size = receipt.rejection_reason.size()};
+          .rejection_reason_size = receipt.rejection_reason.size(),
+          .outbox_name = receipt.outbox_name.c_str(),
+          .connection_name = receipt.connection_name.c_str(),
+          .epoch = receipt.ownership.epoch,
+          .owner_token = convert_id(receipt.ownership.owner_token),
+          .incarnation = receipt.ownership.incarnation,
+          .first_sequence = receipt.first_sequence,
+          .min_watermark = receipt.min_watermark,
+          .completed_sequence = receipt.completed_sequence};
 }
 
 Receipt convert_receipt(const pullwire_receipt& receipt) {
@@ -136,8 +190,13 @@ Receipt convert_receipt(const pullwire_receipt& receipt) {
     throw std::invalid_argument(fmt::format("verdict is {}; expected 0, 1 or 2", verdict));
   }
   return {.sender_name = read_string(receipt.sender_name, "sender_name"),
+          .outbox_name = read_optional_string(receipt.outbox_name),
+          .connection_name = read_optional_string(receipt.connection_name),
+          .ownership = {receipt.epoch, convert_id(receipt.owner_token), receipt.incarnation},
           .stream_id = convert_id(receipt.stream_id),
-          .stream_index = receipt.stream_index,
+          .first_sequence = receipt.first_sequence,
+          .min_watermark = receipt.min_watermark,
+          .completed_sequence = receipt.completed_sequence,
           .sequences = {receipt.begin, receipt.end},
           .verdict = static_cast<Verdict>(verdict),
           .tag = receipt.has_tag ? std::optional(receipt.tag) : std::nullopt,
@@ -169,20 +228,8 @@ pullwire_status pullwire_receipt_store_open_directory(const char* directory,
 pullwire_status pullwire_receipt_store_open_custom(
     const pullwire_receipt_store_callbacks* callbacks, pullwire_receipt_store** store) {
   return call_guarded([&] {
-    // In version 0.1.0, the struct ended before `count_takeovers`.
-    constexpr std::size_t kFirstSize = offsetof(pullwire_receipt_store_callbacks, count_takeovers);
-    check_not_null(callbacks, "callbacks");
-    pullwire_receipt_store_callbacks source{};
-    if (callbacks->struct_size == kFirstSize) {
-      std::memcpy(&source, callbacks, kFirstSize);
-    } else {
-      source = read_options(callbacks);
-    }
-    if (source.attach_sender == nullptr || source.load_sender == nullptr ||
-        source.commit_receipts == nullptr) {
-      throw std::invalid_argument("attach_sender, load_sender and commit_receipts are required");
-    }
-    *store = new pullwire_receipt_store{std::make_shared<CallbackReceiptStore>(source)};
+    *store = new pullwire_receipt_store{
+        std::make_shared<CallbackReceiptStore>(read_callbacks(callbacks))};
   });
 }
 
@@ -190,13 +237,63 @@ void pullwire_receipt_store_free(pullwire_receipt_store* store) {
   delete store;
 }
 
-pullwire_status pullwire_receipt_list_append(pullwire_receipt_list* receipts,
-                                             const pullwire_receipt* receipt) {
-  const pullwire_status status = call_guarded([&] {
-    check_not_null(receipt, "receipt");
-    receipts->receipts.push_back(convert_receipt(*receipt));
+pullwire_status pullwire_receipt_store_import_legacy(pullwire_receipt_store* store,
+                                                     const pullwire_receipt* receipts,
+                                                     size_t receipt_count) {
+  return call_guarded([&] {
+    std::vector<LegacyReceipt> converted;
+    for (const pullwire_receipt& source : read_array(receipts, receipt_count, "receipts")) {
+      const Receipt receipt = convert_receipt(source);
+      converted.push_back({receipt.sender_name, receipt.stream_id, source.stream_index,
+                           receipt.sequences, receipt.verdict, receipt.tag, receipt.rejection_code,
+                           receipt.rejection_reason});
+    }
+    return import_legacy_receipts(*store->store, converted);
   });
-  receipts->is_complete = receipts->is_complete && status == PULLWIRE_OK;
+}
+
+pullwire_status pullwire_receipt_store_purge(pullwire_receipt_store* store, const char* sender_name,
+                                             uint64_t* stream_count) {
+  return call_guarded([&]() -> Status {
+    check_not_null(stream_count, "stream_count");
+    const auto result = purge_receipts(*store->store, read_string(sender_name, "sender_name"));
+    if (!result) {
+      return result.error();
+    }
+    *stream_count = *result;
+    return {};
+  });
+}
+
+pullwire_status pullwire_claim_receipts(const pullwire_receipt_store_callbacks* callbacks,
+                                        void* transaction, const pullwire_receipt* receipts,
+                                        size_t receipt_count, pullwire_claim_result* results) {
+  return call_guarded([&]() -> Status {
+    read_array(results, receipt_count, "results");
+    std::vector<Receipt> converted;
+    for (const pullwire_receipt& receipt : read_array(receipts, receipt_count, "receipts")) {
+      converted.push_back(convert_receipt(receipt));
+    }
+    const Callbacks source = read_callbacks(callbacks);
+    CallbackTransaction borrowed(source, transaction, [](void* /*transaction*/) {});
+    const auto claims = claim_receipts(borrowed, converted);
+    if (!claims) {
+      return claims.error();
+    }
+    std::ranges::transform(*claims, results, [](ClaimResult claim) {
+      return static_cast<pullwire_claim_result>(claim);
+    });
+    return {};
+  });
+}
+
+pullwire_status pullwire_row_list_append(pullwire_row_list* rows, const pullwire_row* row) {
+  const pullwire_status status = call_guarded([&] {
+    check_not_null(row, "row");
+    rows->rows.push_back(
+        {read_bytes(row->key, "key"), row->version, read_bytes(row->value, "value")});
+  });
+  rows->is_complete = rows->is_complete && status == PULLWIRE_OK;
   return status;
 }
 

@@ -27,6 +27,8 @@ struct AttachRows {
   std::vector<CachedStream> listed_streams;
   /// The latest streams that the request does not list.
   std::vector<CachedStream> other_streams;
+  /// The rows of the connection from before its outbox was named. A copy may still be using them.
+  std::vector<CachedRow*> former_connections;
 };
 
 /// The names under which streams are stored that have not been migrated yet.
@@ -63,6 +65,26 @@ Result<LegacyNames> migrate_senders(ReceiptTransaction& transaction, RowCache& c
   return status ? Result(std::move(legacy_names)) : status.error();
 }
 
+/// An outbox that had no name may get one, once.
+bool gains_name(const StreamRow& row, const ConnectionKey& key) {
+  return row.outbox_name.starts_with(kUnnamedOutboxPrefix) &&
+         !key.outbox_name.starts_with(kUnnamedOutboxPrefix);
+}
+
+void request_former_connections(RowCache& cache, const AttachOperation& operation,
+                                AttachRows& rows) {
+  for (const CachedStream& stream : rows.listed_streams) {
+    const StreamRow* row = stream.find_row();
+    if (row != nullptr && row->sender_name == operation.key.sender_name &&
+        gains_name(*row, operation.key) && !operation.request.is_diagnostic) {
+      ConnectionKey key = operation.key;
+      key.outbox_name = row->outbox_name;
+      rows.former_connections.push_back(
+          &cache.request_locked_row(make_row_key(RowKind::connection, key)));
+    }
+  }
+}
+
 /// Reads the latest streams for a first attach, and for one that must give a stream its index.
 Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
                            std::span<const AttachOperation> operations,
@@ -72,7 +94,9 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
   for (std::size_t index = 0; index < operations.size(); ++index) {
     const AttachOperation& operation = operations[index];
     const std::vector<CachedStream>& listed = rows[index].listed_streams;
-    if (operation.request.is_first_attach || listed.empty() || listed.back().get_index() == 0) {
+    request_former_connections(cache, operation, rows[index]);
+    if (operation.request.is_first_attach ||
+        !std::ranges::all_of(listed, &CachedStream::find_row)) {
       for (const ConnectionKey& key : {operation.key, ConnectionKey{operation.key.sender_name}}) {
         ranges.push_back(make_prefix_range(make_index_prefix(key), kLatestStreamCount));
         readers.push_back(&rows[index]);
@@ -116,6 +140,12 @@ Status verify_rows(const AttachOperation& operation, const AttachRows& rows,
       return Error{ErrorCode::unauthorized,
                    fmt::format("stream {} of this outbox belongs to a sender other than {}",
                                to_string(stream.id), name)};
+    }
+    if (row != nullptr && !row->outbox_name.empty() &&
+        row->outbox_name != operation.key.outbox_name && !gains_name(*row, operation.key)) {
+      return Error{ErrorCode::superseded,
+                   fmt::format("stream {} belongs to the outbox named '{}', not '{}'",
+                               to_string(stream.id), row->outbox_name, operation.key.outbox_name)};
     }
   }
   return {};
@@ -163,8 +193,9 @@ void take_ownership(const AttachOperation& operation, std::uint64_t incarnation,
   result.ownership = row.ownership;
 }
 
-/// A stream without an index precedes the next listed stream that has one, or follows all others.
-void plan_stream_indexes(const AttachRequest& request, const AttachRows& rows, ConnectionRow& row) {
+/// Creates the missing rows of the listed streams. A new stream precedes the next listed one that
+/// has a row, or else follows all others.
+void register_streams(const AttachOperation& operation, const AttachRows& rows) {
   std::uint64_t max_index = 0;
   for (const auto* streams : {&rows.listed_streams, &rows.other_streams}) {
     for (const CachedStream& stream : *streams) {
@@ -172,33 +203,29 @@ void plan_stream_indexes(const AttachRequest& request, const AttachRows& rows, C
     }
   }
   std::uint64_t index = max_index + rows.listed_streams.size() + 1;
-  row.end_stream_index = index;
-  row.stream_indexes.clear();
   for (std::size_t position = rows.listed_streams.size(); position-- > 0;) {
     const CachedStream& stream = rows.listed_streams[position];
-    const auto [begin, end] = request.streams[position].sequences;
-    index = stream.get_index() != 0 ? stream.get_index() : std::max<std::uint64_t>(index - 1, 1);
-    if (stream.get_index() == 0 && request.confirmed.find_absent(begin) < end) {
-      row.stream_indexes.push_back({stream.id, index});
+    if (stream.find_row() == nullptr) {
+      stream.cached->change_content<StreamRow>() = {.sender_name = operation.key.sender_name,
+                                                    .index = std::max<std::uint64_t>(index, 2) - 1};
     }
+    if (stream.find_row()->outbox_name != operation.key.outbox_name) {
+      auto& row = stream.cached->change_content<StreamRow>();
+      row.outbox_name = operation.key.outbox_name;
+      row.receipts.first_sequence = operation.request.streams[position].sequences.begin;
+    }
+    index = stream.get_index();
+  }
+  for (CachedRow* former_connection : rows.former_connections) {
+    former_connection->delete_content();
   }
 }
 
 /// Gives the verdict `forgotten` to those of `sequences` that have none, and returns them.
-IntervalSet forget_sequences(const ConnectionKey& key, const StreamRange& listed, CachedRow& cached,
-                             const IntervalSet& sequences) {
-  const auto* stored = cached.find_content<StreamRow>();
-  IntervalSet missing =
-      stored != nullptr ? sequences.subtract(stored->receipts.list_settled()) : sequences;
-  if (!missing.empty()) {
-    auto& row = cached.change_content<StreamRow>();
-    if (stored == nullptr) {
-      row = {key.sender_name, key.outbox_name};
-      row.receipts.first_sequence = listed.sequences.begin;
-    }
-    for (const Interval& range : missing) {
-      row.receipts.add_run({range, Verdict::forgotten});
-    }
+IntervalSet forget_sequences(const CachedStream& stream, const IntervalSet& sequences) {
+  IntervalSet missing = sequences.subtract(stream.find_row()->receipts.list_settled());
+  for (const Interval& range : missing) {
+    stream.cached->change_content<StreamRow>().receipts.add_run({range, Verdict::forgotten});
   }
   return missing;
 }
@@ -212,7 +239,7 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
     const StreamRange& listed = request.streams[index];
     const CachedStream& stream = rows.listed_streams[index];
     const IntervalSet confirmed = request.confirmed.intersect(listed.sequences);
-    const IntervalSet lost = forget_sequences(operation.key, listed, *stream.cached, confirmed);
+    const IntervalSet lost = forget_sequences(stream, confirmed);
     // An outbox lists only its latest streams. If a loss reaches the first, any earlier message
     // may be lost too.
     if (index == 0 && !lost.empty() && listed.sequences.begin != 0) {
@@ -226,13 +253,11 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
     unconfirmed = unconfirmed.subtract(confirmed);
     if (const auto* horizon = rows.horizon->find_content<HorizonRow>()) {
       const std::uint64_t end = std::min(request.exposed_sequence,
-                                         find_evicted_end(*horizon, stream.id, stream.find_row()));
-      forget_sequences(operation.key, listed, *stream.cached, unconfirmed.intersect({0, end}));
+                                         find_evicted_end(*horizon, stream.id, *stream.find_row()));
+      forget_sequences(stream, unconfirmed.intersect({0, end}));
     }
-    if (const StreamRow* row = stream.find_row()) {
-      for (const Interval& range : unconfirmed) {
-        row->receipts.append_outcomes(range, outcomes);
-      }
+    for (const Interval& range : unconfirmed) {
+      stream.find_row()->receipts.append_outcomes(range, outcomes);
     }
   }
   return lost_ranges;
@@ -247,7 +272,7 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
   std::ranges::stable_sort(streams, {}, &CachedStream::get_index);
   std::vector<StreamPosition> positions;
   for (const CachedStream& stream : streams) {
-    if (const StreamRow* row = stream.find_row()) {
+    if (const StreamRow* row = stream.find_row(); row != nullptr && !row->receipts.runs.empty()) {
       positions.push_back(
           {.index = row->index,
            .has_same_outbox_name = row->outbox_name.empty() || row->outbox_name == key.outbox_name,
@@ -282,7 +307,7 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
       stored == nullptr && std::ranges::none_of(rows.listed_streams, &CachedStream::find_row);
   auto& row = rows.connection->change_content<ConnectionRow>();
   take_ownership(operation, incarnation, row, result);
-  plan_stream_indexes(request, rows, row);
+  register_streams(operation, rows);
   update_reports(operation, compare_streams(operation, rows, result.outcomes), row, *rows.reports,
                  result);
   if (request.is_first_attach) {

@@ -4,101 +4,213 @@
 #include <utility>
 
 #include "crypto/system_random.hpp"
-#include "store/local_receipts.hpp"
+#include "store/directory_rows.hpp"
 #include "store/log.hpp"
 
 namespace pullwire {
 namespace {
 
-constexpr LogFormat kReceiptFormat{.name = "receipts", .magic = {'P', 'W', 'R', 'C'}, .version = 2};
+constexpr LogFormat kReceiptFormat{.name = "receipts", .magic = {'P', 'W', 'R', 'C'}, .version = 3};
 
-/// Calls that arrive during a sync share the next one, which one of them performs for all.
-/// The table holds only what is durable.
-class DirectoryReceiptStore final : public LocalReceiptStore {
+/// Moves the rows of `newer` into `rows`.
+void merge_rows(RowMap& newer, RowMap& rows) {
+  newer.merge(rows);
+  rows = std::exchange(newer, {});
+}
+
+/// One transaction runs at a time, but commits that arrive during a sync share the next one. A
+/// transaction may therefore read rows that are not durable yet; its commit then covers them.
+class DirectoryReceiptStore final : public ReceiptStore {
  public:
-  DirectoryReceiptStore(Log log, ReceiptTable table)
-      : LocalReceiptStore(log.get_id(), std::move(table)), log_(std::move(log)) {}
+  DirectoryReceiptStore(Log log, DirectoryRows rows, std::size_t max_logged_row_count)
+      : id_(log.get_id()),
+        max_logged_row_count_(max_logged_row_count),
+        log_(std::move(log)),
+        rows_(std::move(rows)) {}
 
+  UniqueId get_id() const override { return id_; }
   bool is_durable() const override { return true; }
+  bool is_shared() const override { return false; }
+  Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override;
 
-  Status commit_receipts(std::span<const Receipt> receipts,
-                         std::span<const ReceiptCompaction> compactions) override {
-    Request request{.changes = {receipts, compactions}};
-    std::unique_lock lock(queue_mutex_);
-    queue_.push_back(&request);
-    group_finished_.wait(lock, [&] { return request.result || !is_writing_; });
-    if (request.result) {
-      return *request.result;
+ private:
+  class Transaction;
+
+  /// Returns when all that was queued before the call is durable, or has failed to become so.
+  Status sync_queued_rows(std::unique_lock<std::mutex>& lock) {
+    const std::uint64_t commit_number = started_commit_count_ + 1;
+    commit_finished_.wait(lock, [&] {
+      return finished_commit_count_ >= commit_number ||
+             finished_commit_count_ == started_commit_count_;
+    });
+    if (finished_commit_count_ < commit_number) {
+      ++started_commit_count_;
+      commit_status_ = commit_queued_rows(lock);
+      ++finished_commit_count_;
+      commit_finished_.notify_all();
     }
-    is_writing_ = true;
-    const std::vector<Request*> group = std::exchange(queue_, {});
+    return commit_status_;
+  }
+
+  Status commit_queued_rows(std::unique_lock<std::mutex>& lock) {
+    merge_rows(queued_rows_, changes_.rows);
+    if (changes_.rows.empty()) {
+      return {};
+    }
+    if (changes_.pages.empty()) {
+      // If this fails, as on a full disk, the rows stay in the log.
+      if (auto pages = rows_.write_pages(log_.get_directory(), max_logged_row_count_)) {
+        changes_.pages = std::move(*pages);
+      }
+    }
     lock.unlock();
-    Status status = commit_group(group);
+    FrameBody body;
+    encode_changes(changes_.pages, changes_.rows, body);
+    Status status = log_.commit_changes(body, rows_.estimate_state_size(),
+                                        [this](FrameBody& state) { rows_.encode_state(state); });
     lock.lock();
-    for (Request* member : group) {
-      member->result = status;
+    if (status) {
+      rows_.apply_changes(std::exchange(changes_, {}));
     }
-    is_writing_ = false;
-    group_finished_.notify_all();
+    return status;
+  }
+
+  UniqueId id_;
+  std::size_t max_logged_row_count_;
+  /// Used only by the thread that commits.
+  Log log_;
+  /// Guards the members below. Only the thread that commits changes `changes_` and the state of
+  /// `rows_`, so it reads them without the lock.
+  std::mutex mutex_;
+  DirectoryRows rows_;
+  /// Being committed. After a failure they may be on the disk, and are part of the next commit.
+  RowChanges changes_;
+  RowMap queued_rows_;
+  std::uint64_t started_commit_count_ = 0;
+  std::uint64_t finished_commit_count_ = 0;
+  Status commit_status_;
+  std::condition_variable commit_finished_;
+};
+
+class DirectoryReceiptStore::Transaction final : public ReceiptTransaction {
+ public:
+  explicit Transaction(DirectoryReceiptStore& store) : lock_(store.mutex_), store_(store) {}
+
+  Status lock_rows(std::span<const std::string> /*keys*/) override { return {}; }
+
+  Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) override {
+    std::vector<StoredRow> rows;
+    for (const std::string& key : keys) {
+      Result<VersionedValue> row = find_row(key);
+      if (!row) {
+        return row.error();
+      }
+      if (row->version != 0) {
+        rows.push_back({key, row->version, std::move(row->value)});
+      }
+    }
+    return rows;
+  }
+
+  Result<std::vector<std::vector<StoredRow>>> list_rows(std::span<const RowRange> ranges) override {
+    std::vector<std::vector<StoredRow>> results;
+    for (const RowRange& range : ranges) {
+      auto rows = store_.rows_.list_rows(range, {layers_.begin(), layers_.end()});
+      if (!rows) {
+        return rows.error();
+      }
+      results.push_back(std::move(*rows));
+    }
+    return results;
+  }
+
+  Status write_rows(std::vector<StoredRow> rows) override {
+    for (StoredRow& row : rows) {
+      const Result<VersionedValue> stored = find_row(row.key);
+      if (!stored || stored->version + 1 != row.version) {
+        return stored ? make_version_conflict(row, stored->version) : stored.error();
+      }
+      written_rows_[std::move(row.key)] = {row.value.empty() ? 0 : row.version,
+                                           std::move(row.value)};
+    }
+    return {};
+  }
+
+  Status commit() override {
+    merge_rows(written_rows_, store_.queued_rows_);
+    Status status = store_.sync_queued_rows(lock_);
+    lock_.unlock();
     return status;
   }
 
  private:
-  struct Request {
-    ReceiptChanges changes;
-    std::optional<Status> result;
-  };
-
-  Status commit_group(const std::vector<Request*>& group) {
-    FrameBody changes;
-    for (const Request* member : group) {
-      encode_receipt_changes(member->changes, changes);
-    }
-    Status status =
-        log_.commit_changes(changes, get_table().estimate_encoded_size(),
-                            [this](FrameBody& body) { get_table().encode_state(body); });
-    if (status) {
-      for (const Request* member : group) {
-        apply_changes(member->changes);
+  Result<VersionedValue> find_row(const std::string& key) {
+    for (const RowMap* layer : layers_) {
+      if (const auto found = layer->find(key); found != layer->end()) {
+        return found->second;
       }
     }
-    return status;
+    return store_.rows_.find_row(key);
   }
 
-  /// Used only by the thread that set `is_writing_`.
-  Log log_;
-  std::mutex queue_mutex_;
-  std::condition_variable group_finished_;
-  std::vector<Request*> queue_;
-  bool is_writing_ = false;
+  std::unique_lock<std::mutex> lock_;
+  DirectoryReceiptStore& store_;
+  RowMap written_rows_;
+  std::array<const RowMap*, 3> layers_{&written_rows_, &store_.queued_rows_, &store_.changes_.rows};
 };
+
+Result<std::unique_ptr<ReceiptTransaction>> DirectoryReceiptStore::begin_transaction(
+    TransactionKind /*kind*/) {
+  return std::unique_ptr<ReceiptTransaction>(std::make_unique<Transaction>(*this));
+}
+
+Result<ReceiptInspection> read_directory(FileSystem& file_system,
+                                         const std::filesystem::path& path) {
+  DirectoryRows rows;
+  const auto description = inspect_log(file_system, path, kReceiptFormat,
+                                       std::bind_front(&DirectoryRows::replay_frame, &rows));
+  const auto directory = description ? file_system.open_directory(path, DirectoryAccess::read_only)
+                                     : description.error();
+  const Status status = directory ? rows.finish_replay(**directory) : directory.error();
+  Result<RowMap> exported = status ? rows.export_rows() : status.error();
+  if (!exported) {
+    return exported.error();
+  }
+  return ReceiptInspection{*description, std::move(*exported)};
+}
 
 }  // namespace
 
 Result<std::shared_ptr<ReceiptStore>> open_directory_receipts(
     FileSystem& file_system, RandomSource& random, const std::filesystem::path& directory,
-    const LogOptions& options) {
-  ReceiptTable table;
+    const LogOptions& options, std::size_t max_logged_row_count) {
+  DirectoryRows rows;
   Result<Log> log = Log::open(file_system, random, directory, kReceiptFormat, options,
-                              std::bind_front(&ReceiptTable::replay_frame, &table));
-  if (!log) {
-    return log.error();
+                              std::bind_front(&DirectoryRows::replay_frame, &rows));
+  Status status = log ? rows.finish_replay(log->get_directory()) : log.error();
+  if (status && log->get_version() != kReceiptFormat.version) {
+    FrameBody state;
+    rows.encode_state(state);
+    status = log->upgrade_format(state);
   }
-  return std::shared_ptr<ReceiptStore>(
-      std::make_shared<DirectoryReceiptStore>(std::move(*log), std::move(table)));
+  if (!status) {
+    return status.error();
+  }
+  return std::shared_ptr<ReceiptStore>(std::make_shared<DirectoryReceiptStore>(
+      std::move(*log), std::move(rows), max_logged_row_count));
 }
 
 Result<ReceiptInspection> inspect_receipts(FileSystem& file_system,
                                            const std::filesystem::path& directory) {
-  ReceiptTable table;
-  const auto description = inspect_log(file_system, directory, kReceiptFormat,
-                                       std::bind_front(&ReceiptTable::replay_frame, &table));
-  if (!description) {
-    return description.error();
+  // A running receiver may use the space of a page again after the log was read.
+  constexpr int kAttemptCount = 3;
+  for (int attempt = 1;; ++attempt) {
+    auto inspection = read_directory(file_system, directory);
+    if (inspection || inspection.error().code != ErrorCode::corrupt_storage ||
+        attempt == kAttemptCount) {
+      return inspection;
+    }
   }
-  ReceiptInspection inspection{*description, table.export_senders()};
-  inspection.senders.erase(kEpochRecordName);
-  return inspection;
 }
 
 Result<std::shared_ptr<ReceiptStore>> ReceiptStore::in_directory(

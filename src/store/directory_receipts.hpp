@@ -1,27 +1,30 @@
 // The receipt store behind ReceiptStore::in_directory.
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "base/random.hpp"
-#include "pullwire/receipts.hpp"
 #include "store/file_system.hpp"
 #include "store/log_types.hpp"
+#include "store/memory_receipts.hpp"
 
 namespace pullwire {
 
+/// Above the number of streams that a receiver with the default `max_connections` writes at a time.
+inline constexpr std::size_t kMaxLoggedRowCount = 24576;
+
 /// Opens or creates the receipt store in `directory`. `file_system` must outlive the store.
+/// Rows beyond `max_logged_row_count` leave the log and the memory.
 /// Errors: `storage`, `storage_locked`, `corrupt_storage`.
 Result<std::shared_ptr<ReceiptStore>> open_directory_receipts(
     FileSystem& file_system, RandomSource& random, const std::filesystem::path& directory,
-    const LogOptions& options = {});
+    const LogOptions& options = {}, std::size_t max_logged_row_count = kMaxLoggedRowCount);
 
 struct ReceiptInspection {
   /// `log.log_id` is the store's identifier.
   LogDescription log;
-  /// By sender name, each sorted by stream identifier and sequence.
-  std::map<std::string, std::vector<Receipt>> senders;
+  /// As they are after a migration. `decode_row` reads them.
+  RowMap rows;
 };
 
 /// Reads a receipt store, even one in use, and changes nothing.

@@ -106,9 +106,12 @@ void migrate_sender(RowCache& cache, const std::string& name, const LegacySender
     const std::uint64_t trusted_sequence = find_trusted_sequence(stream_id, receipts, end_index);
     row.trusted_sequence = std::max(trusted_sequence, is_new ? 0 : row.trusted_sequence);
     row.sender_name = is_new || row.sender_name == name ? name : "";
+    const bool has_index_row = row.receipts.settled_end != 0;
     const std::uint64_t index = fold_receipts(receipts, row.receipts) + 1;
-    if (row.index == 0 && row.receipts.settled_end != 0) {
+    if (!has_index_row) {
       row.index = index;
+    }
+    if (!has_index_row && row.receipts.settled_end != 0) {
       cache.create_row(make_index_key({name}, index, stream_id), IndexRow());
     }
   }
@@ -138,10 +141,17 @@ Status migrate_receipts(RowCache& cache, std::span<const LegacyReceipt> receipts
   return {};
 }
 
+Status import_legacy_receipts(ReceiptStore& store, std::span<const LegacyReceipt> receipts) {
+  return run_transaction(store, TransactionKind::write,
+                         [&](ReceiptTransaction& /*transaction*/, RowCache& cache) {
+                           return migrate_receipts(cache, receipts);
+                         });
+}
+
 std::uint64_t find_evicted_end(const HorizonRow& horizon, const StreamId& stream_id,
-                               const StreamRow* row) {
+                               const StreamRow& row) {
   return is_legacy_stream_id(stream_id) && get_legacy_start_tick(stream_id) <= horizon.start_tick
-             ? std::min(horizon.end_sequence, row != nullptr ? row->trusted_sequence : kMaxCounter)
+             ? std::min(horizon.end_sequence, row.trusted_sequence)
              : 0;
 }
 

@@ -9,9 +9,8 @@ namespace pullwire {
 Status migrate_receipts(RowCache& cache, std::span<const LegacyReceipt> receipts);
 
 /// Returns the sequence below which an earlier release may have evicted receipts of the stream.
-/// `row` is null if the stream has none.
 std::uint64_t find_evicted_end(const HorizonRow& horizon, const StreamId& stream_id,
-                               const StreamRow* row);
+                               const StreamRow& row);
 
 /// Whether an earlier release may have drawn `stream_id`.
 bool is_legacy_stream_id(const StreamId& stream_id);

@@ -16,6 +16,9 @@ class Log {
                           const LogOptions& options, const ReplayCallback& replay);
 
   const UniqueId& get_id() const { return last_header_.log_id; }
+  /// Returns the format version of the active file.
+  std::uint16_t get_version() const { return last_header_.version; }
+  Directory& get_directory() const { return *log_.directory; }
 
   /// Makes `changes` durable, atomically. After a failure they may or may not be recovered, and
   /// the next commit replaces them. `write_state` encodes the state before `changes`, which takes
@@ -23,6 +26,8 @@ class Log {
   /// `state_size` may change only after a success.
   Status commit_changes(const FrameBody& changes, std::uint64_t state_size,
                         const std::function<void(FrameBody&)>& write_state);
+  /// Writes a checkpoint in the current format version. After a failure the log must be closed.
+  Status upgrade_format(const FrameBody& state) { return write_checkpoint(state, {}); }
 
  private:
   Log(LogFiles log, const LogFormat& format, const LogOptions& options,

@@ -29,10 +29,11 @@ class MemoryReceiptStore::Transaction final : public ReceiptTransaction {
   Status lock_rows(std::span<const std::string> /*keys*/) override { return {}; }
 
   Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) override {
-    std::vector<StoredRow> rows(keys.size());
-    for (std::size_t index = 0; index < keys.size(); ++index) {
-      if (const auto found = store_.rows_.find(keys[index]); found != store_.rows_.end()) {
-        rows[index] = {{}, found->second.version, found->second.value};
+    std::vector<StoredRow> rows;
+    rows.reserve(keys.size());
+    for (const std::string& key : keys) {
+      if (const auto found = store_.rows_.find(key); found != store_.rows_.end()) {
+        rows.push_back({key, found->second.version, found->second.value});
       }
     }
     return rows;

@@ -36,13 +36,10 @@ void visit_fields(auto& visit, Is<OutcomeRun> auto& run) {
 void visit_fields(auto& visit, Is<StreamReceipts::Tag> auto& tag) {
   visit(tag.sequence, tag.value);
 }
-void visit_fields(auto& visit, Is<ConnectionRow::StreamIndex> auto& entry) {
-  visit(entry.stream_id, entry.index);
-}
 void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
   visit(row.ownership.epoch, row.ownership.owner_token, row.ownership.incarnation, row.instance_id,
         row.attach_number, row.attach_id, row.contest_mark, row.drained_sequences,
-        row.outbox_behind_id, row.stream_indexes, row.end_stream_index);
+        row.outbox_behind_id);
 }
 void visit_fields(auto& visit, Is<StreamRow> auto& row) {
   visit(row.sender_name, row.outbox_name, row.index, row.trusted_sequence,
@@ -231,9 +228,6 @@ StoredRow encode_row(std::string key, std::uint64_t version, const RowContent& c
 }
 
 std::optional<RowContent> decode_row(std::string_view key, const StoredRow& row) {
-  if (row.version == 0 && row.value.empty()) {
-    return RowContent();
-  }
   RowContent content = make_content(key);
   if (row.value.size() <= sizeof(std::uint32_t) || content.index() == 0) {
     return std::nullopt;

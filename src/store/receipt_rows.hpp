@@ -20,11 +20,6 @@ enum class RowKind : char {
 
 /// Changes only at an attach, a contest or a drain. Every write locks it.
 struct ConnectionRow {
-  struct StreamIndex {
-    StreamId stream_id;
-    std::uint64_t index = 0;
-  };
-
   Ownership ownership;
   UniqueId instance_id;
   std::uint64_t attach_number = 0;
@@ -35,26 +30,23 @@ struct ConnectionRow {
   std::optional<IntervalSet> drained_sequences;
   /// The last `outbox_behind` report that was stored.
   std::optional<UniqueId> outbox_behind_id;
-  /// For the listed streams that had no verdict at that attach. They follow the order of the list,
-  /// whichever stream gets a receipt first.
-  std::vector<StreamIndex> stream_indexes;
-  /// Above the index of every stream that the attach listed or read.
-  std::uint64_t end_stream_index = 0;
 };
 
+/// Created by the first accepted attach that lists the stream.
 struct StreamRow {
   /// Empty if an earlier release stored the stream under several names.
   std::string sender_name;
-  /// Empty for a migrated stream.
+  /// Empty for a migrated stream until an attach lists it.
   std::string outbox_name;
-  /// 0 until a message is consumed or rejected.
+  /// Follows the order in which the outbox lists its streams, whichever gets a receipt first.
   std::uint64_t index = 0;
   /// No earlier release has evicted a receipt at or above this sequence.
   std::uint64_t trusted_sequence = kMaxCounter;
   StreamReceipts receipts;
 };
 
-/// Has only a key, which orders a stream among the latest ones.
+/// Has only a key, which orders a stream among the latest ones. Created when a first message is
+/// consumed or rejected, so that starts without one displace no stream.
 struct IndexRow {};
 
 /// Exists while one of the applications has not acknowledged a report.

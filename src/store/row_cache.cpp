@@ -7,18 +7,13 @@
 namespace pullwire {
 namespace {
 
-void fill_row(std::string_view key, const StoredRow& stored, CachedRow& row) {
-  std::optional<RowContent> content = decode_row(key, stored);
+void fill_row(const StoredRow& stored, CachedRow& row) {
+  std::optional<RowContent> content = decode_row(stored.key, stored);
   row.version = stored.version;
   row.is_damaged = !content;
   if (content) {
     row.content = std::move(*content);
   }
-}
-
-Error make_count_error(std::string_view method, std::size_t count, std::size_t expected_count) {
-  return {ErrorCode::storage, fmt::format("the receipt store's {} returned {} results, not {}",
-                                          method, count, expected_count)};
 }
 
 }  // namespace
@@ -27,7 +22,6 @@ CachedRow& RowCache::request_row(std::string key) {
   const auto [entry, is_new] = rows_.try_emplace(std::move(key));
   if (is_new) {
     requested_keys_.push_back(entry->first);
-    requested_rows_.push_back(&entry->second);
   }
   return entry->second;
 }
@@ -52,14 +46,14 @@ Status RowCache::load_rows() {
   if (!stored) {
     return stored.error();
   }
-  if (stored->size() != requested_keys_.size()) {
-    return make_count_error("read_rows", stored->size(), requested_keys_.size());
-  }
-  for (std::size_t index = 0; index < stored->size(); ++index) {
-    fill_row(requested_keys_[index], (*stored)[index], *requested_rows_[index]);
+  for (const StoredRow& row : *stored) {
+    const auto found = rows_.find(row.key);
+    if (found == rows_.end()) {
+      return Error{ErrorCode::storage, "the receipt store's read_rows returned another key"};
+    }
+    fill_row(row, found->second);
   }
   requested_keys_.clear();
-  requested_rows_.clear();
   return {};
 }
 
@@ -70,7 +64,7 @@ void RowCache::create_row(std::string key, RowContent content) {
 CachedRow& RowCache::add_row(const StoredRow& row) {
   const auto [entry, is_new] = rows_.try_emplace(row.key);
   if (is_new) {
-    fill_row(row.key, row, entry->second);
+    fill_row(row, entry->second);
   }
   return entry->second;
 }
@@ -93,7 +87,9 @@ Result<std::vector<std::vector<StoredRow>>> list_ranges(ReceiptTransaction& tran
   }
   auto rows = transaction.list_rows(ranges);
   if (rows && rows->size() != ranges.size()) {
-    return make_count_error("list_rows", rows->size(), ranges.size());
+    return Error{ErrorCode::storage,
+                 fmt::format("the receipt store's list_rows returned {} results for {} ranges",
+                             rows->size(), ranges.size())};
   }
   return rows;
 }

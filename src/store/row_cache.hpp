@@ -54,7 +54,6 @@ class RowCache {
   std::map<std::string, CachedRow> rows_;
   std::vector<std::string> locked_keys_;
   std::vector<std::string> requested_keys_;
-  std::vector<CachedRow*> requested_rows_;
 };
 
 /// Calls `transaction.list_rows`, and checks the number of results.

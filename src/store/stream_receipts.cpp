@@ -1,6 +1,7 @@
 #include "store/stream_receipts.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "wire/attach.hpp"
 
@@ -57,8 +58,10 @@ IntervalSet StreamReceipts::add_run(const OutcomeRun& run) {
 void StreamReceipts::add_tag(std::uint64_t sequence, std::uint64_t value) {
   const auto next = std::ranges::upper_bound(tags, sequence, {}, &Tag::sequence);
   // Beyond the reported tags, only the last of a settled range is needed, for when the gaps close.
-  if (next - tags.begin() > static_cast<std::ptrdiff_t>(kMaxLaterTags) + 1 &&
-      find_unsettled(std::prev(next)->sequence) > sequence) {
+  const bool has_enough_tags = std::cmp_greater(next - tags.begin(), kMaxLaterTags + 1);
+  if (next != tags.begin() &&
+      (std::prev(next)->sequence == sequence ||
+       (has_enough_tags && find_unsettled(std::prev(next)->sequence) > sequence))) {
     *std::prev(next) = {sequence, value};
   } else {
     tags.insert(next, {sequence, value});

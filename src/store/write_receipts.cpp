@@ -22,26 +22,17 @@ ConnectionRow* find_owned_row(CachedRow& cached, const Ownership& ownership,
 /// If this fails, the next attach reports the damage, the other name or the lost receipts.
 bool is_stream_writable(CachedRow& cached, const ConnectionKey& key, const StreamWrite& write) {
   const auto* row = cached.find_content<StreamRow>();
-  if (row == nullptr) {
-    return !cached.is_damaged && write.min_watermark <= write.first_sequence;
-  }
-  return (row->sender_name == key.sender_name || row->sender_name.empty()) &&
+  return row != nullptr && row->outbox_name == key.outbox_name &&
+         (row->sender_name == key.sender_name || row->sender_name.empty()) &&
          write.min_watermark <= row->receipts.find_unsettled(write.first_sequence);
 }
 
 void apply_stream_write(RowCache& cache, CachedRow& cached, const ConnectionKey& key,
-                        const ConnectionRow& connection, const StreamWrite& write) {
-  const bool is_new = cached.find_content<StreamRow>() == nullptr;
-  if (is_new && write.entries.empty()) {
-    return;
-  }
+                        const StreamWrite& write) {
   // A row is written even if it is only read: that commit makes what was read durable.
   auto& row = cached.change_content<StreamRow>();
-  if (is_new) {
-    row = {key.sender_name, key.outbox_name};
-  }
   StreamReceipts& receipts = row.receipts;
-  receipts.first_sequence = write.first_sequence;
+  const bool has_index_row = receipts.settled_end != 0;
   for (const auto& [run, last_tag, max_tag] : write.entries) {
     const IntervalSet added = receipts.add_run(run);
     if (added.empty()) {
@@ -53,11 +44,7 @@ void apply_stream_write(RowCache& cache, CachedRow& cached, const ConnectionKey&
     }
   }
   receipts.trim_history(write.completed_sequence);
-  if (row.index == 0 && receipts.settled_end != 0) {
-    const auto planned = std::ranges::find(connection.stream_indexes, write.stream_id,
-                                           &ConnectionRow::StreamIndex::stream_id);
-    row.index =
-        planned == connection.stream_indexes.end() ? connection.end_stream_index : planned->index;
+  if (!has_index_row && receipts.settled_end != 0) {
     cache.create_row(make_index_key(key, row.index, write.stream_id), IndexRow());
   }
 }
@@ -92,7 +79,7 @@ WriteResult apply_write(const ReceiptTransaction& transaction, RowCache& cache,
   WriteResult result;
   for (std::size_t index = 0; index < operation.streams.size(); ++index) {
     const StreamWrite& write = operation.streams[index];
-    apply_stream_write(cache, *rows[index + 1], operation.key, *connection, write);
+    apply_stream_write(cache, *rows[index + 1], operation.key, write);
     result.outcomes.push_back(list_written_outcomes(*rows[index + 1], write));
   }
   if (connection->contest_mark && connection->contest_mark == operation.refuted_contest_mark) {
@@ -123,7 +110,7 @@ ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
   if (!list_written_outcomes(stream, write).empty()) {
     return ClaimResult::already_settled;
   }
-  apply_stream_write(cache, stream, key, *connection, write);
+  apply_stream_write(cache, stream, key, write);
   return ClaimResult::granted;
 }
 

@@ -1,0 +1,68 @@
+// The rows of a receipt directory that are kept on disk only. journal/receipt-directory.md gives
+// the reasons.
+#pragma once
+
+#include "base/interval_set.hpp"
+#include "store/log_frame.hpp"
+#include "store/memory_receipts.hpp"
+
+namespace pullwire {
+
+inline constexpr const char* kPageFileName = "receipts.pages";
+
+/// The sorted rows of one range of keys.
+struct PageLocation {
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+  std::uint32_t checksum = 0;
+};
+/// By the first key of the page's range, which ends where the next one begins.
+using PageMap = std::map<std::string, PageLocation, std::less<>>;
+
+/// Refers to the bytes that it was read from.
+struct RowView {
+  std::string_view key;
+  std::uint64_t version = 0;
+  std::string_view value;
+};
+
+/// Pages and log records encode a row alike.
+void write_row(const RowView& row, FrameBody& body);
+RowView read_row(ByteReader& reader);
+
+/// A file of pages. A page is never overwritten: new pages take over its range when the log has
+/// committed their locations, and only then is its space used again. Not thread-safe.
+class RowPages {
+ public:
+  struct Page {
+    std::vector<std::byte> bytes;
+    std::vector<RowView> rows;
+    bool is_damaged = false;
+  };
+
+  const PageMap& get_pages() const { return pages_; }
+  PageMap::const_iterator find_page(std::string_view key) const;
+  /// Opens the file if there are pages.
+  Status open_file(Directory& directory);
+
+  Result<Page> read_page(const PageLocation& location) const;
+  /// Writes the rows of page `first_key` with `changes` to free space, without a sync, and adds the
+  /// new pages to `written`. An empty value deletes a row. A damaged page stays as it is.
+  Status rewrite_page(Directory& directory, const std::string& first_key,
+                      std::span<const RowView> changes, PageMap& written);
+  Status sync_pages() { return file_->sync_data(); }
+  /// Puts `pages` in the place of those whose ranges they cover.
+  void replace_pages(const PageMap& pages);
+  /// Makes all space outside the current pages available.
+  void reclaim_space();
+
+ private:
+  Status write_page(std::string_view first_key, const FrameBody& body, PageMap& written);
+
+  std::unique_ptr<File> file_;
+  PageMap pages_{{"", {}}};
+  /// In bytes, at multiples of kFileBlockSize.
+  IntervalSet free_space_;
+};
+
+}  // namespace pullwire
