@@ -19,11 +19,17 @@ class SenderRuntime;
 /// Where a sender keeps messages until their outcomes are acknowledged.
 struct Outbox {
   /// Messages end with the process.
-  static Outbox in_memory() { return {}; }
-  /// Messages survive kills and power loss. One process at a time can open `path`.
-  static Outbox in_directory(std::filesystem::path path) { return {std::move(path)}; }
+  static Outbox in_memory(std::string name = {}) { return {std::nullopt, std::move(name)}; }
+  /// Messages survive kills and power loss. One process at a time can open `path`, and only
+  /// with the sender name that it was first opened with.
+  static Outbox in_directory(std::filesystem::path path, std::string name = {}) {
+    return {std::move(path), std::move(name)};
+  }
 
   std::optional<std::filesystem::path> directory;
+  /// Optional, up to 253 bytes. Tells this outbox from the others of the same sender name, also
+  /// after its disk was wiped. A directory keeps its name, and opens under no other.
+  std::string name;
 };
 
 /// One way out of this host. With both fields empty, the routing table decides.

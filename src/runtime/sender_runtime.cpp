@@ -12,6 +12,7 @@ namespace pullwire {
 namespace {
 
 constexpr std::size_t kReadBufferCount = 32;
+constexpr std::size_t kMaxOutboxNameSize = 253;
 
 Status validate_options(const SenderOptions& options) {
   if (!options.outbox) {
@@ -20,6 +21,11 @@ Status validate_options(const SenderOptions& options) {
   }
   if (options.outbox->directory && options.outbox->directory->empty()) {
     return Error{ErrorCode::invalid_argument, "the outbox directory is an empty path"};
+  }
+  if (options.outbox->name.size() > kMaxOutboxNameSize) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("the outbox name has {} bytes; expected at most {}",
+                             options.outbox->name.size(), kMaxOutboxNameSize)};
   }
   if (options.max_message_size == 0 || options.max_message_size > kMessageSizeLimit) {
     return Error{ErrorCode::invalid_argument,
@@ -41,7 +47,10 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
   if (!poller || !descriptor) {
     return poller ? descriptor.error() : poller.error();
   }
-  SenderRuntime::Resources resources{.config = {.max_message_size = options.max_message_size},
+  const OutboxNames names{options.credentials.name(), outbox.name};
+  SenderRuntime::Resources resources{.config = {.max_message_size = options.max_message_size,
+                                                .sender_name = names.sender_name,
+                                                .outbox_identity = {.names = names}},
                                      .poller = std::move(*poller),
                                      .signal_descriptor = std::move(*descriptor)};
   if (outbox.directory) {
@@ -50,6 +59,10 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
     if (!opened) {
       return opened.error();
     }
+    if (const Status status = bind_outbox_names(*opened, names); !status) {
+      return status.error();
+    }
+    resources.config.outbox_identity = std::move(opened->identity);
     resources.outbox = std::move(opened->store);
     resources.config.recovered_outbox = std::move(opened->recovered);
   }

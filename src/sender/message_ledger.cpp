@@ -39,6 +39,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
                                                 : recovered.pending_messages.front().sequence),
       streams_(std::move(recovered.streams)),
       store_id_(recovered.receipt_store_id),
+      attach_state_(std::move(recovered.attach_state)),
       recovered_state_{.last_stored_tag = recovered.last_stored_tag},
       reported_stored_sequence_(recovered.next_sequence) {
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
@@ -113,7 +114,8 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
         now, connection_index_,
         {name_, StoredMessage{sequence, options.tag, options.ordered, payload}});
   }
-  queue_.push_message({std::move(payload), options.tag, now, options.ordered});
+  queue_.push_message({std::move(payload), options.tag, now, options.ordered,
+                       flagged_tag_ceiling_ && options.tag <= *flagged_tag_ceiling_});
   if (!context_.is_durable) {
     queue_.mark_next_stored();
   }
@@ -185,6 +187,8 @@ void MessageLedger::handle_committed_record(const OutboxRecord& record) {
     queue_.mark_next_stored();
   } else if (const auto* outcome = std::get_if<StoredOutcome>(&record.change)) {
     complete_message(*outcome);
+  } else if (std::holds_alternative<StoredAttachState>(record.change)) {
+    --unsynced_attach_state_count_;
   }
 }
 
@@ -198,28 +202,82 @@ void MessageLedger::report_stored_messages() {
   }
 }
 
-void MessageLedger::fill_positions(AttachRequest& request) const {
+void MessageLedger::store_attach_state(Instant now, std::vector<std::byte> state) {
+  if (state == attach_state_) {
+    return;
+  }
+  attach_state_ = std::move(state);
+  if (context_.is_durable) {
+    ++unsynced_attach_state_count_;
+    context_.outbox.add_record(now, connection_index_, {name_, StoredAttachState{attach_state_}});
+  }
+}
+
+void MessageLedger::confirm_sender_name(Instant now) {
+  OutboxNames& names = context_.outbox_identity.names;
+  if (names.sender_name != context_.sender_name) {
+    names.sender_name = context_.sender_name;
+    context_.outbox.add_record(now, connection_index_, {.change = names});
+  }
+}
+
+std::vector<StreamRange> MessageLedger::list_streams() const {
   // Past the limit the newest stream stays empty, and `check_capacity` keeps it so.
   const std::size_t count = std::min(streams_.size(), kMaxAttachStreams);
+  std::vector<StreamRange> streams;
   for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t end = index + 1 < count ? streams_[index + 1].first_sequence : kMaxCounter;
-    request.streams.push_back({streams_[index].stream_id, {streams_[index].first_sequence, end}});
+    streams.push_back({streams_[index].stream_id, {streams_[index].first_sequence, end}});
   }
-  request.exposed_sequence = queue_.get_first_sequence();
-  request.confirmed.insert({0, queue_.get_first_sequence()});
+  return streams;
+}
+
+IntervalSet MessageLedger::get_confirmed_sequences() const {
+  IntervalSet confirmed;
+  confirmed.insert({0, queue_.get_first_sequence()});
   for (std::uint64_t sequence = queue_.get_first_sequence();
        sequence < queue_.get_stored_sequence(); ++sequence) {
-    const OutgoingMessage& message = queue_.get_message(sequence);
-    if (message.state != OutgoingMessage::State::pending) {
-      request.confirmed.insert_value(sequence);
+    if (queue_.get_message(sequence).state != OutgoingMessage::State::pending) {
+      confirmed.insert_value(sequence);
     }
-    if (context_.is_durable || message.may_repeat || message.was_transmitted) {
-      request.exposed_sequence = sequence + 1;
+  }
+  return confirmed;
+}
+
+std::uint64_t MessageLedger::get_exposed_sequence() const {
+  std::uint64_t end = queue_.get_stored_sequence();
+  while (!context_.is_durable && end > queue_.get_first_sequence() &&
+         !queue_.get_message(end - 1).may_repeat && !queue_.get_message(end - 1).was_transmitted) {
+    --end;
+  }
+  return end;
+}
+
+void MessageLedger::flag_sequences(const IntervalSet& sequences) {
+  for (const Interval& range :
+       sequences.intersect({queue_.get_first_sequence(), queue_.get_next_sequence()})) {
+    for (std::uint64_t sequence = range.begin; sequence < range.end; ++sequence) {
+      queue_.get_message(sequence).may_repeat = true;
     }
   }
 }
 
-void MessageLedger::flag_copyable_messages(Instant time) {
+void MessageLedger::flag_tags_through(std::optional<std::uint64_t> ceiling) {
+  flagged_tag_ceiling_ = ceiling;
+  for (std::uint64_t sequence = queue_.get_first_sequence();
+       ceiling && sequence < queue_.get_next_sequence(); ++sequence) {
+    OutgoingMessage& message = queue_.get_message(sequence);
+    message.may_repeat |= message.tag <= *ceiling;
+  }
+}
+
+void MessageLedger::fill_positions(AttachRequest& request) const {
+  request.streams = list_streams();
+  request.confirmed = get_confirmed_sequences();
+  request.exposed_sequence = get_exposed_sequence();
+}
+
+void MessageLedger::flag_stored_messages(Instant time) {
   for (std::uint64_t sequence = queue_.get_first_sequence();
        sequence < queue_.get_next_sequence() &&
        (sequence < queue_.get_stored_sequence() ||
@@ -233,7 +291,7 @@ void MessageLedger::flag_copyable_messages(Instant time) {
 void MessageLedger::apply_attach_reply(Instant now, const AttachReply& reply) {
   const bool is_same_store = store_id_ == reply.store_id;
   if (context_.is_durable) {
-    flag_copyable_messages(now - reply.exclusive_time);
+    flag_stored_messages(now - reply.exclusive_time);
   }
   receiver_size_limit_ = reply.max_message_size;
   store_id_ = reply.store_id;

@@ -27,6 +27,32 @@ class MessageLedger {
   /// Reports the messages that `handle_committed_record` found stored since the last call.
   void report_stored_messages();
 
+  /// Returns the last value of `store_attach_state`, from this run or an earlier one.
+  const std::vector<std::byte>& get_attach_state() const { return attach_state_; }
+  /// Replaces the attach state. It is synced no later than anything that is stored after this call.
+  void store_attach_state(Instant now, std::vector<std::byte> state);
+  /// Returns whether `get_attach_state` would survive a restart; always true without a disk.
+  bool is_attach_state_synced() const { return unsynced_attach_state_count_ == 0; }
+  /// Stores the sender's name in an outbox that has none. Call it when an attach was accepted.
+  void confirm_sender_name(Instant now);
+
+  /// Oldest first, at most kMaxAttachStreams. The range of the last one ends at kMaxCounter.
+  std::vector<StreamRange> list_streams() const;
+  /// Returns the sequences whose outcomes the sender has.
+  IntervalSet get_confirmed_sequences() const;
+  /// Returns one past the last message that a receiver may have had, from this sender or from a
+  /// copy of its outbox.
+  std::uint64_t get_exposed_sequence() const;
+
+  // A flag is permanent, and makes every later frame of its message carry `may_repeat`.
+  /// Flags those of `sequences` that have been accepted.
+  void flag_sequences(const IntervalSet& sequences);
+  /// Flags what was accepted until `time` and is stored, or may be after a failed write.
+  void flag_stored_messages(Instant time = kNever);
+  /// Flags every pending message whose tag is at most `ceiling`, and every such message that is
+  /// accepted until the next call. UINT64_MAX flags all, and an empty `ceiling` none.
+  void flag_tags_through(std::optional<std::uint64_t> ceiling);
+
   /// Sets the streams and confirmed sequences of `request`.
   void fill_positions(AttachRequest& request) const;
   void apply_attach_reply(Instant now, const AttachReply& reply);
@@ -41,8 +67,6 @@ class MessageLedger {
   void report_outcome(const StoredOutcome& outcome);
   void complete_message(const StoredOutcome& outcome);
   void signal_writable();
-  /// Flags what was accepted until `time` and is on the disk, from which a copy may have sent it.
-  void flag_copyable_messages(Instant time);
 
   SenderContext& context_;
   std::uint32_t connection_index_;
@@ -53,6 +77,9 @@ class MessageLedger {
   /// Oldest first; the last takes new messages.
   std::vector<StreamStart> streams_;
   std::optional<UniqueId> store_id_;
+  std::vector<std::byte> attach_state_;
+  std::uint32_t unsynced_attach_state_count_ = 0;
+  std::optional<std::uint64_t> flagged_tag_ceiling_;
   RecoveredState recovered_state_;
   IntervalSet unacknowledged_;
   std::uint64_t buffered_bytes_ = 0;

@@ -22,6 +22,10 @@ struct SenderContext {
   std::uint64_t max_message_size;
   bool is_durable;
   UniqueId instance_id;
+  /// The name in the sender's certificate.
+  std::string sender_name;
+  /// The `log_id` of an outbox in memory is `instance_id`.
+  OutboxIdentity outbox_identity;
 
   /// By `Route::socket_index`; null where there is none.
   std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;

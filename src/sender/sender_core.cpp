@@ -11,8 +11,13 @@ SenderCore::SenderCore(SenderConfig config, RandomSource& random,
                        ClientHandshakeFactory& handshakes)
     : context_(std::make_unique<SenderContext>(
           SenderContext{random, handshakes, config.max_message_size,
-                        config.recovered_outbox.has_value(), random.draw_value<UniqueId>()})),
+                        config.recovered_outbox.has_value(), random.draw_value<UniqueId>(),
+                        std::move(config.sender_name), std::move(config.outbox_identity)})),
       recovered_outbox_(std::move(config.recovered_outbox).value_or(RecoveredOutbox())) {
+  if (!context_->is_durable) {
+    context_->outbox_identity.log_id = context_->instance_id;
+    context_->outbox_identity.names.sender_name = context_->sender_name;
+  }
   for (const auto& [name, recovered] : recovered_outbox_) {
     if (!recovered.pending_messages.empty() || !recovered.outcomes.empty()) {
       recovered_names_.push_back(name);

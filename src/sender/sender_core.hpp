@@ -18,6 +18,10 @@ struct SenderConfig {
   std::uint64_t max_message_size = 4_MiB;
   /// Set for a durable outbox.
   std::optional<RecoveredOutbox> recovered_outbox;
+  /// The name in the sender's certificate.
+  std::string sender_name;
+  /// What a durable outbox has stored. For an outbox in memory only `names.outbox_name` is read.
+  OutboxIdentity outbox_identity;
 };
 
 struct UplinkConfig {

@@ -15,6 +15,7 @@ struct OpenedOutbox {
   std::unique_ptr<OutboxStore> store;
   /// All of it is durable.
   RecoveredOutbox recovered;
+  OutboxIdentity identity;
 };
 
 /// Opens or creates the outbox in `directory`. `file_system` must outlive the store.
@@ -22,6 +23,11 @@ struct OpenedOutbox {
 Result<OpenedOutbox> open_directory_outbox(FileSystem& file_system, RandomSource& random,
                                            const std::filesystem::path& directory,
                                            const LogOptions& options = {});
+
+/// Refuses `outbox` with `invalid_argument` if it has other names than `names`, and stores those
+/// that it lacks. An empty `names.outbox_name` keeps the stored one. An outbox that was used
+/// without a sender name keeps none: only a receiver can tell whose it is.
+Status bind_outbox_names(OpenedOutbox& outbox, const OutboxNames& names);
 
 struct OutboxInspection {
   LogDescription log;

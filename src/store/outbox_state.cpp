@@ -17,6 +17,8 @@ enum class RecordType : std::uint8_t {
   receipt_store_id = 6,
   /// The next sequence and the last stored tag, which outlive their message.
   position = 7,
+  attach_state = 8,
+  names = 9,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -72,6 +74,17 @@ void encode_change(const StoredAcknowledgement& acknowledgement, FrameBody& body
 void encode_change(const StoredReceiptStoreId& store, FrameBody& body) {
   body.write_fixed(RecordType::receipt_store_id);
   body.write_fixed(store.id);
+}
+
+void encode_change(const StoredAttachState& state, FrameBody& body) {
+  body.write_fixed(RecordType::attach_state);
+  body.write_payload(state.bytes);
+}
+
+void encode_change(const OutboxNames& names, FrameBody& body) {
+  body.write_fixed(RecordType::names);
+  body.write_string(names.sender_name);
+  body.write_string(names.outbox_name);
 }
 
 StoredMessage decode_message(ByteReader& body) {
@@ -140,6 +153,14 @@ void OutboxState::replay_frame(FrameKind kind, ByteReader& body) {
       case RecordType::receipt_store_id:
         apply_change(*connection, StoredReceiptStoreId{body.read_fixed<UniqueId>()});
         break;
+      case RecordType::attach_state: {
+        const ByteSpan bytes = body.read_bytes(body.read_varint());
+        connection->attach_state.assign(bytes.begin(), bytes.end());
+        break;
+      }
+      case RecordType::names:
+        names_ = {std::string(body.read_string(SIZE_MAX)), std::string(body.read_string(SIZE_MAX))};
+        break;
       case RecordType::position:
         connection->next_sequence = body.read_varint();
         connection->last_stored_tag = read_optional(body);
@@ -151,11 +172,15 @@ void OutboxState::replay_frame(FrameKind kind, ByteReader& body) {
 }
 
 void OutboxState::encode_state(FrameBody& body) const {
+  encode_connection_name({}, body);
+  encode_change(names_, body);
   for (const auto& [name, connection] : connections_) {
     encode_connection_name(name, body);
     if (connection.receipt_store_id) {
       encode_change(StoredReceiptStoreId{*connection.receipt_store_id}, body);
     }
+    body.write_fixed(RecordType::attach_state);
+    body.write_payload(connection.attach_state);
     for (const auto& [sequence, message] : connection.messages) {
       encode_change(message, body);
     }
@@ -175,11 +200,15 @@ void OutboxState::encode_state(FrameBody& body) const {
 RecoveredOutbox OutboxState::export_connections() const {
   RecoveredOutbox outbox;
   for (const auto& [name, connection] : connections_) {
+    if (name.empty()) {
+      continue;
+    }
     RecoveredConnection& recovered = outbox[name];
     recovered = {.streams = connection.get_retained_streams(),
                  .next_sequence = connection.next_sequence,
                  .last_stored_tag = connection.last_stored_tag,
-                 .receipt_store_id = connection.receipt_store_id};
+                 .receipt_store_id = connection.receipt_store_id,
+                 .attach_state = connection.attach_state};
     for (const auto& [sequence, message] : connection.messages) {
       recovered.pending_messages.push_back(message);
     }
@@ -246,6 +275,10 @@ void OutboxState::apply_change(Connection& connection,
 
 void OutboxState::apply_change(Connection& connection, const StoredReceiptStoreId& store) {
   connection.receipt_store_id = store.id;
+}
+
+void OutboxState::apply_change(Connection& connection, const StoredAttachState& state) {
+  connection.attach_state = state.bytes;
 }
 
 template <typename Entry>

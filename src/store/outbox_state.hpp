@@ -19,6 +19,7 @@ class OutboxState {
   /// Returns about how many bytes `encode_state` writes.
   std::uint64_t estimate_encoded_size() const { return encoded_size_; }
   RecoveredOutbox export_connections() const;
+  const OutboxNames& get_names() const { return names_; }
 
  private:
   struct Connection {
@@ -26,6 +27,7 @@ class OutboxState {
     std::uint64_t next_sequence = 0;
     std::optional<std::uint64_t> last_stored_tag;
     std::optional<UniqueId> receipt_store_id;
+    std::vector<std::byte> attach_state;
     std::map<std::uint64_t, StoredMessage> messages;
     std::map<std::uint64_t, StoredOutcome> outcomes;
 
@@ -39,10 +41,13 @@ class OutboxState {
   void apply_change(Connection& connection, const StoredOutcome& outcome);
   void apply_change(Connection& connection, const StoredAcknowledgement& acknowledgement);
   static void apply_change(Connection& connection, const StoredReceiptStoreId& store);
+  static void apply_change(Connection& connection, const StoredAttachState& state);
+  void apply_change(Connection& /*connection*/, const OutboxNames& names) { names_ = names; }
   template <typename Entry>
   void erase_entry(std::map<std::uint64_t, Entry>& entries, std::uint64_t sequence);
 
   std::map<std::string, Connection> connections_;
+  OutboxNames names_;
   std::uint64_t encoded_size_ = 0;
 };
 

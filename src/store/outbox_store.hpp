@@ -46,11 +46,31 @@ struct StoredReceiptStoreId {
   UniqueId id;
 };
 
+/// State of the attach protocol, which the outbox does not interpret. Replaces the previous one.
+struct StoredAttachState {
+  std::vector<std::byte> bytes;
+};
+
+/// The names under which the whole outbox is used. Its record belongs to no connection.
+struct OutboxNames {
+  /// Empty in an outbox of log format 1 or 2, until a receiver has accepted an attach.
+  std::string sender_name;
+  /// Empty for an unnamed outbox.
+  std::string outbox_name;
+  bool operator==(const OutboxNames&) const = default;
+};
+
+struct OutboxIdentity {
+  /// Drawn when the outbox was created; copies of it have the same.
+  UniqueId log_id;
+  OutboxNames names;
+};
+
 /// A StreamStart precedes its stream's first message, and messages come in sequence order.
 struct OutboxRecord {
   std::string connection_name;
   std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement,
-               StoredReceiptStoreId>
+               StoredReceiptStoreId, StoredAttachState, OutboxNames>
       change;
 };
 
@@ -65,6 +85,7 @@ struct RecoveredConnection {
   std::uint64_t next_sequence = 0;
   std::optional<std::uint64_t> last_stored_tag;
   std::optional<UniqueId> receipt_store_id;
+  std::vector<std::byte> attach_state;
   /// Both in sequence order.
   std::vector<StoredMessage> pending_messages;
   std::vector<StoredOutcome> outcomes;
