@@ -23,12 +23,23 @@ class PeerIdentity : public std::enable_shared_from_this<PeerIdentity> {
   virtual ~PeerIdentity() = default;
 };
 
+/// The bound on `AuthenticatedPeer::valid_for`, which keeps `now + valid_for` from overflowing.
+inline constexpr Duration kMaxPeerValidity = std::chrono::years(100);
+
+/// Ends a session that has outlived the certificate of its handshake. It is no refusal: the peer
+/// may have a new certificate by now, and the next handshake checks that.
+inline Error make_session_expiry_error() {
+  return {ErrorCode::closed, "the session is renewed, because its certificate's validity ended"};
+}
+
 struct AuthenticatedPeer {
   std::string name;
   std::shared_ptr<const PeerIdentity> identity;
   std::unique_ptr<PacketProtector> protector;
   /// The route of the latest handshake exchange; its remote address is validated.
   Route route;
+  /// The time from the handshake until the peer's chain expires. The session must end then.
+  Duration valid_for = kMaxPeerValidity;
 };
 
 struct CompletedHandshake {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 
+#include <algorithm>
 #include <array>
 
 #include "crypto/aes_gcm_protector.hpp"
@@ -108,9 +109,13 @@ class OpenSslSession final : public TlsSession {
     auto protector = server_name_ ? create_aes_gcm_protector(sender_secret, receiver_secret)
                                   : create_aes_gcm_protector(receiver_secret, sender_secret);
     OPENSSL_cleanse(secrets.data(), sizeof(secrets));
-    return AuthenticatedPeer{std::move(*name),
-                             std::make_shared<CertificateIdentity>(summarize_chain(chain)),
-                             std::move(protector)};
+    auto identity = std::make_shared<CertificateIdentity>(summarize_chain(chain));
+    const std::chrono::seconds valid_for(std::clamp<std::time_t>(
+        identity->chain.expiry_time - std::time(nullptr), 0, kMaxPeerValidity / 1s));
+    return AuthenticatedPeer{.name = std::move(*name),
+                             .identity = std::move(identity),
+                             .protector = std::move(protector),
+                             .valid_for = valid_for};
   }
 
  private:
