@@ -161,18 +161,16 @@ Result<std::unique_ptr<AggregatorTransport>> open_pullwire_aggregator(
   if (!stores) {
     return stores.error();
   }
-  const std::uint32_t sharing_count = spec.shared_link ? spec.count : 1;
-  auto receiver = Receiver::open(
-      {.credentials = *std::move(credentials),
-       .listen = {launch.listen},
-       .link_rate = static_cast<std::uint64_t>(spec.link_bits_per_second / 8 / sharing_count),
-       .link_buffer = spec.link_buffer_bytes / sharing_count,
-       .memory_budget = spec.memory_budget_bytes,
-       .receipts = stores->receipts,
-       .max_message_size = context.get_workload().get_max_size(),
-       .standing_credit = launch.standing_credit,
-       .io_threads = launch.io_threads,
-       .log = context.make_logger(name)});
+  ReceiverOptions options{.credentials = *std::move(credentials),
+                          .listen = {launch.listen},
+                          .memory_budget = spec.memory_budget_bytes,
+                          .receipts = stores->receipts,
+                          .max_message_size = context.get_workload().get_max_size(),
+                          .standing_credit = launch.standing_credit,
+                          .io_threads = launch.io_threads,
+                          .log = context.make_logger(name)};
+  spec.apply_link_options(options);
+  auto receiver = Receiver::open(std::move(options));
   if (!receiver) {
     return receiver.error();
   }

@@ -28,6 +28,8 @@ class Workload {
   std::uint32_t get_count_bound(std::uint32_t gateway, std::uint32_t aggregator) const;
   /// Returns an upper bound on the size of every message.
   std::uint32_t get_max_size() const;
+  /// Returns the fraction of the Poisson load that `gateway` sends.
+  double get_share(std::uint32_t gateway) const;
 
  private:
   /// A period with a constant, positive Poisson rate.
@@ -37,7 +39,6 @@ class Workload {
     double messages_per_second;
   };
 
-  double get_share(std::uint32_t gateway) const;
   std::uint32_t get_poisson_bound(std::uint32_t gateway) const;
   std::vector<const Event*> find_bursts(std::uint32_t gateway, std::uint32_t aggregator) const;
 

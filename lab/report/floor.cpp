@@ -20,16 +20,15 @@ class IdealScheduler {
     }
   }
 
-  /// Returns the time of the confirmation. Calls are in order of `due`.
-  double schedule_message(Duration due, std::uint32_t size) {
+  /// Calls are in order of `due`.
+  IdealTransfer schedule_message(Duration due, std::uint32_t size) {
     Duration start = due;
     while (start != Duration::max()) {
-      const double return_delay = find_candidates(start, false);
-      if (std::isfinite(return_delay)) {
-        return fill_candidates(size) + return_delay;
-      }
-      if (const double backup_delay = find_candidates(start, true); std::isfinite(backup_delay)) {
-        return fill_candidates(size) + backup_delay;
+      for (const bool includes_backups : {false, true}) {
+        if (const double delay = find_candidates(start, includes_backups); std::isfinite(delay)) {
+          const double last_arrival = fill_candidates(size);
+          return {candidates_.front().first_arrival, last_arrival, delay};
+        }
       }
       Duration next_change = Duration::max();
       for (const Path& path : paths_) {
@@ -37,7 +36,7 @@ class IdealScheduler {
       }
       start = next_change;
     }
-    return kInfinity;
+    return {kInfinity, kInfinity, kInfinity};
   }
 
  private:
@@ -107,9 +106,9 @@ double get_ideal_wire_bytes(double payload_size, std::uint32_t mtu) {
   return payload_size * mtu / (mtu - kHeaderBytes);
 }
 
-std::vector<std::int64_t> compute_floor_latencies(const Scenario& scenario,
-                                                  std::span<const MessageRow> messages) {
-  std::vector<std::int64_t> latencies(messages.size());
+std::vector<IdealTransfer> schedule_ideal_transfers(const Scenario& scenario,
+                                                    std::span<const MessageRow> messages) {
+  std::vector<IdealTransfer> transfers(messages.size());
   std::vector<const MessageRow*> due_order;
   visit_gateways(messages, [&](std::span<const MessageRow> rows) {
     due_order.clear();
@@ -119,12 +118,26 @@ std::vector<std::int64_t> compute_floor_latencies(const Scenario& scenario,
     std::ranges::stable_sort(due_order, {}, &MessageRow::due_ns);
     IdealScheduler scheduler(scenario, rows.front().key.gateway);
     for (const MessageRow* row : due_order) {
-      const double confirmed = scheduler.schedule_message(Duration(row->due_ns), row->size);
-      latencies[row - messages.data()] =
-          std::isfinite(confirmed) ? std::llround(confirmed * 1e9) - row->due_ns : kNoTime;
+      transfers[row - messages.data()] =
+          scheduler.schedule_message(Duration(row->due_ns), row->size);
     }
   });
+  return transfers;
+}
+
+std::vector<std::int64_t> compute_floor_latencies(const Scenario& scenario,
+                                                  std::span<const MessageRow> messages) {
+  std::vector<std::int64_t> latencies;
+  for (const IdealTransfer& transfer : schedule_ideal_transfers(scenario, messages)) {
+    latencies.push_back(
+        get_latency_ns(messages[latencies.size()], transfer.last_arrival + transfer.return_delay));
+  }
   return latencies;
+}
+
+std::int64_t get_latency_ns(const MessageRow& row, double confirmation_seconds) {
+  return std::isfinite(confirmation_seconds) ? std::llround(confirmation_seconds * 1e9) - row.due_ns
+                                             : kNoTime;
 }
 
 }  // namespace pullwire::lab

@@ -20,6 +20,20 @@ double get_ideal_wire_bytes(double payload_size, std::uint32_t mtu);
 std::vector<std::int64_t> compute_floor_latencies(const Scenario& scenario,
                                                   std::span<const MessageRow> messages);
 
+/// The times of one message under the ideal scheduler, in seconds; infinite if no path returns.
+struct IdealTransfer {
+  double first_arrival = 0;
+  double last_arrival = 0;
+  double return_delay = 0;
+};
+
+/// Returns the transfers from which compute_floor_latencies() derives its result.
+std::vector<IdealTransfer> schedule_ideal_transfers(const Scenario& scenario,
+                                                    std::span<const MessageRow> messages);
+
+/// Returns kNoTime if `confirmation_seconds` is infinite.
+std::int64_t get_latency_ns(const MessageRow& row, double confirmation_seconds);
+
 /// Calls `visit` with the rows of each gateway that has any. `messages` are sorted by key.
 template <typename Visitor>
 void visit_gateways(std::span<const MessageRow> messages, Visitor visit) {

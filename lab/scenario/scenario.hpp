@@ -62,6 +62,8 @@ struct AggregatorSpec {
   std::uint64_t link_buffer_bytes = 4U << 20U;
   bool shared_link = false;
   bool trimming = false;
+  /// Whether the receivers are given `link_rate` and `link_buffer`.
+  bool configure_link = true;
   /// 0 is unlimited.
   double consume_per_second = 0;
   Duration consume_delay{};
@@ -69,6 +71,17 @@ struct AggregatorSpec {
   double reject_fraction = 0;
   double release_fraction = 0;
   std::uint64_t memory_budget_bytes = 256U << 20U;
+
+  /// Sets `link_rate` and `link_buffer` of a receiver's `options` to its share of the link, unless
+  /// `configure_link` is false.
+  template <typename Options>
+  void apply_link_options(Options& options) const {
+    if (configure_link) {
+      const std::uint32_t share_count = shared_link ? count : 1;
+      options.link_rate = static_cast<std::uint64_t>(link_bits_per_second / 8) / share_count;
+      options.link_buffer = link_buffer_bytes / share_count;
+    }
+  }
 };
 
 struct SizeBand {

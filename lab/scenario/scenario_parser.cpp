@@ -26,6 +26,7 @@ AggregatorSpec parse_aggregators(TableReader table) {
   read_number(table, "link_buffer_kib", {1, 1 << 24}, kKibibyte, spec.link_buffer_bytes);
   read_boolean(table, "shared_link", spec.shared_link);
   read_boolean(table, "trimming", spec.trimming);
+  read_boolean(table, "configure_link", spec.configure_link);
   read_number(table, "consume_per_s", kMessageRate, 1, spec.consume_per_second);
   read_number(table, "consume_delay_ms", kMilliseconds, kMillisecond, spec.consume_delay);
   read_number(table, "consume_jitter_ms", kMilliseconds, kMillisecond, spec.consume_jitter);

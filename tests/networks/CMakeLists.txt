@@ -1,0 +1,1 @@
+add_test_program(networks_tests lab_networks)
