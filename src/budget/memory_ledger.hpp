@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.hpp"
 #include "budget/transfer_pools.hpp"
@@ -104,6 +105,35 @@ class MemoryLedger {
   Instant empty_time_;
   Instant settle_time_;
   std::atomic<bool> has_settled_ = false;
+};
+
+/// Owns a part of a MemoryLedger that holds no message, and returns it on destruction.
+class ScopedReservation {
+ public:
+  explicit ScopedReservation(MemoryLedger& memory) : memory_(&memory) {}
+  ScopedReservation(ScopedReservation&& other) noexcept
+      : memory_(other.memory_), bytes_(std::exchange(other.bytes_, 0)) {}
+  ScopedReservation& operator=(ScopedReservation&& other) noexcept {
+    std::swap(memory_, other.memory_);
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~ScopedReservation() {
+    if (bytes_ != 0) {
+      memory_->release_incomplete(bytes_);
+    }
+  }
+
+  std::uint64_t get_bytes() const { return bytes_; }
+  [[nodiscard]] bool try_add_bytes(std::uint64_t bytes) {
+    const bool has_room = memory_->try_reserve_unscheduled(bytes);
+    bytes_ += has_room ? bytes : 0;
+    return has_room;
+  }
+
+ private:
+  MemoryLedger* memory_;
+  std::uint64_t bytes_ = 0;
 };
 
 }  // namespace pullwire

@@ -39,23 +39,24 @@ bool PartialMessage::add_frame(const DataFrame& frame) {
 }
 
 void PartialMessage::store_repair_row(const DataFrame& frame) {
-  // Rows are outside the memory budget, so beyond the first they may add a quarter at most.
-  if (repair_bytes_ > payload_.size() / 4) {
+  // Beyond the first row, a sender may add at most a quarter to the memory of its message.
+  if (repair_memory_.get_bytes() > payload_.size() / 4) {
     return;
   }
   const Interval range = get_block_range(payload_.size(), frame.offset, frame.bytes.size());
   auto block = std::ranges::find(repair_blocks_, range, &RepairBlock::range);
-  if (block == repair_blocks_.end()) {
-    if (repair_blocks_.size() == kMaxRepairBlocks) {
-      return;
-    }
-    block = repair_blocks_.insert(block, {range});
-  } else if (block->rows[0].bytes.size() != frame.bytes.size() ||
-             std::ranges::count(block->rows, *frame.repair_row, &RepairRow::index) != 0) {
+  const bool is_usable =
+      block == repair_blocks_.end()
+          ? repair_blocks_.size() < kMaxRepairBlocks
+          : block->rows[0].bytes.size() == frame.bytes.size() &&
+                std::ranges::count(block->rows, *frame.repair_row, &RepairRow::index) == 0;
+  if (!is_usable || !repair_memory_.try_add_bytes(frame.bytes.size())) {
     return;
   }
+  if (block == repair_blocks_.end()) {
+    block = repair_blocks_.insert(block, {range});
+  }
   block->rows.push_back({*frame.repair_row, {frame.bytes.begin(), frame.bytes.end()}});
-  repair_bytes_ += frame.bytes.size();
 }
 
 bool PartialMessage::try_recover(RepairBlock& block) {

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "budget/memory_ledger.hpp"
 #include "wire/erasure_code.hpp"
 #include "wire/frames.hpp"
 
@@ -11,8 +12,10 @@ namespace pullwire {
 
 class PartialMessage {
  public:
-  /// `payload` must outlive the object.
-  explicit PartialMessage(std::span<std::byte> payload) : payload_(payload) {}
+  /// `payload` and `memory` must outlive the object. A repair row is kept only if `memory` has
+  /// room.
+  PartialMessage(std::span<std::byte> payload, MemoryLedger& memory)
+      : payload_(payload), repair_memory_(memory) {}
 
   /// Returns false if `frame` contradicts earlier ones or the message has too many gaps.
   [[nodiscard]] bool add_frame(const DataFrame& frame);
@@ -35,7 +38,7 @@ class PartialMessage {
   std::uint64_t received_bytes_ = 0;
   bool has_frame_ = false;
   std::vector<RepairBlock> repair_blocks_;
-  std::uint64_t repair_bytes_ = 0;
+  ScopedReservation repair_memory_;
 };
 
 }  // namespace pullwire

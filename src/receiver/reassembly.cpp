@@ -54,7 +54,7 @@ void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size,
   spares.pop_back();
   delivery->payload =
       context_.buffer_pool.allocate_buffer(size, !context_.budget_state.is_memory_open);
-  PartialMessage contents(delivery->payload.get_bytes());
+  PartialMessage contents(delivery->payload.get_bytes(), context_.memory);
   recent_slot_ =
       slots_.emplace(sequence, Slot{std::move(delivery), std::move(contents), transfer_class})
           .first;

@@ -64,7 +64,8 @@ TEST(PartialMessageTest, RepairFrameThatArrivesFirstCompletesTheMessageLater) {
   const std::vector<std::byte> message = FakeRandom(3).draw_bytes(3500);
   const std::vector<RepairRow> rows = encode_rows(message, 1200, std::vector<std::uint8_t>{0});
   std::vector<std::byte> payload(message.size());
-  PartialMessage partial(payload);
+  MemoryLedger memory(1_MiB, 4_KiB);
+  PartialMessage partial(payload, memory);
   ASSERT_TRUE(partial.add_frame({.message_size = 3500, .repair_row = 0, .bytes = rows[0].bytes}));
   ASSERT_TRUE(partial.add_frame(make_frame(message, 0, 1150)));
   EXPECT_FALSE(partial.is_complete());
@@ -73,10 +74,25 @@ TEST(PartialMessageTest, RepairFrameThatArrivesFirstCompletesTheMessageLater) {
   EXPECT_EQ(payload, message);
 }
 
+TEST(PartialMessageTest, RepairRowsCountAgainstTheMemoryBudget) {
+  const std::vector<std::byte> row(1000);
+  std::vector<std::byte> payload(100'000);
+  MemoryLedger memory(payload.size() + 2500, payload.size());
+  {
+    PartialMessage partial(payload, memory);
+    for (std::uint8_t index = 0; index < 4; ++index) {
+      ASSERT_TRUE(partial.add_frame({.message_size = 100'000, .repair_row = index, .bytes = row}));
+    }
+    EXPECT_EQ(memory.get_reserved(), 2000U);
+  }
+  EXPECT_EQ(memory.get_reserved(), 0U);
+}
+
 TEST(PartialMessageTest, RefusesAnotherSizeAndExcessiveFragmentation) {
   const std::vector<std::byte> message(4096);
   std::vector<std::byte> payload(message.size());
-  PartialMessage partial(payload);
+  MemoryLedger memory(1_MiB, 4_KiB);
+  PartialMessage partial(payload, memory);
   EXPECT_FALSE(partial.add_frame(make_frame(std::span(message).first(4000), 0, 100)));
   std::size_t offset = 0;
   while (offset < message.size() && partial.add_frame(make_frame(message, offset, 1))) {
