@@ -17,8 +17,11 @@ Error make_disk_error(const char* cause) {
 
 class FakeDisk::FakeFile final : public File {
  public:
-  FakeFile(FakeDisk& disk, std::shared_ptr<Inode> inode)
-      : disk_(disk), process_index_(disk.process_index_), inode_(std::move(inode)) {}
+  FakeFile(FakeDisk& disk, std::filesystem::path path, std::shared_ptr<Inode> inode)
+      : disk_(disk),
+        process_index_(disk.process_index_),
+        path_(std::move(path)),
+        inode_(std::move(inode)) {}
 
   Result<std::uint64_t> get_size() override { return inode_->cached_bytes.size(); }
 
@@ -62,6 +65,27 @@ class FakeDisk::FakeFile final : public File {
     }
     return status;
   }
+
+  Status allocate_to(std::uint64_t size) override {
+    const std::uint64_t old_size = inode_->cached_bytes.size();
+    const std::vector<std::byte> zeros(size - std::min(size, old_size));
+    if (const auto capacity = disk_.faults_.capacity;
+        capacity && !zeros.empty() && disk_.get_used_bytes() + zeros.size() > *capacity) {
+      return make_disk_error("no space left on device");
+    }
+    const std::array pieces{ByteSpan(zeros)};
+    const Status status = write_bytes(old_size, pieces);
+    return status ? sync_data() : status;
+  }
+
+  Status check_path() override {
+    const Entries& entries = disk_.entry_history_.back();
+    const auto entry = entries.find(path_);
+    return entry != entries.end() && entry->second == inode_ ? Status()
+                                                             : make_disk_error("no such file");
+  }
+
+  void prefetch_contents() override {}
 
   Status write_durably(std::uint64_t offset, std::span<const ByteSpan> pieces) override {
     const std::uint64_t end = offset + count_bytes(pieces);
@@ -108,6 +132,7 @@ class FakeDisk::FakeFile final : public File {
 
   FakeDisk& disk_;
   std::uint64_t process_index_;
+  std::filesystem::path path_;
   std::shared_ptr<Inode> inode_;
 };
 
@@ -130,7 +155,7 @@ class FakeDisk::FakeDirectory final : public Directory {
     if (entry == entries.end()) {
       return std::unique_ptr<File>();
     }
-    return std::unique_ptr<File>(std::make_unique<FakeFile>(disk_, entry->second));
+    return std::unique_ptr<File>(std::make_unique<FakeFile>(disk_, entry->first, entry->second));
   }
 
   Result<std::unique_ptr<File>> create_file(const std::string& name) override {
@@ -152,6 +177,24 @@ class FakeDisk::FakeDirectory final : public Directory {
     }
     entries[path_ / new_name] = entry.mapped();
     return {};
+  }
+
+  Status remove_file(const std::string& name) override {
+    Status status = disk_.begin_change(process_index_);
+    if (status) {
+      add_history_entry().erase(path_ / name);
+    }
+    return status;
+  }
+
+  Result<std::vector<std::string>> list_files() override {
+    std::vector<std::string> names;
+    for (const auto& [path, inode] : disk_.entry_history_.back()) {
+      if (path.parent_path() == path_) {
+        names.push_back(path.filename());
+      }
+    }
+    return names;
   }
 
   Status sync_entries() override {

@@ -69,6 +69,12 @@ const Options& read_options(const Options* options) {
   return *options;
 }
 
+/// Accepts any nonzero byte as true. Foreign function interfaces write bytes such as 0xFF, which a
+/// C++ `bool` must not hold.
+inline bool read_bool(const bool& value) {
+  return *reinterpret_cast<const volatile unsigned char*>(&value) != 0;
+}
+
 inline std::string read_optional_string(const char* text) {
   return text == nullptr ? std::string() : text;
 }

@@ -63,7 +63,7 @@ class CallbackReceiptStore final : public ReceiptStore {
   }
 
   UniqueId get_id() const override { return convert_id(callbacks_.id); }
-  bool is_durable() const override { return callbacks_.durable; }
+  bool is_durable() const override { return read_bool(callbacks_.durable); }
 
   Result<SenderReceipts> attach_sender(const std::string& sender_name,
                                        const UniqueId& receiver_id) override {
@@ -140,7 +140,7 @@ Receipt convert_receipt(const pullwire_receipt& receipt) {
           .stream_index = receipt.stream_index,
           .sequences = {receipt.begin, receipt.end},
           .verdict = static_cast<Verdict>(verdict),
-          .tag = receipt.has_tag ? std::optional(receipt.tag) : std::nullopt,
+          .tag = read_bool(receipt.has_tag) ? std::optional(receipt.tag) : std::nullopt,
           .rejection_code = receipt.rejection_code,
           .rejection_reason =
               std::string(read_reason(receipt.rejection_reason, receipt.rejection_reason_size))};

@@ -54,7 +54,7 @@ ReceiverOptions convert_options(const pullwire_receiver_options& source) {
   assign_if_set(options.memory_budget, source.memory_budget);
   assign_if_set(options.max_message_size, source.max_message_size);
   assign_if_set(options.max_connections, source.max_connections);
-  if (source.has_standing_credit) {
+  if (read_bool(source.has_standing_credit)) {
     options.standing_credit = source.standing_credit;
   }
   if (source.authorize != nullptr) {
@@ -129,8 +129,9 @@ pullwire_status pullwire_receiver_set_sender_policy(pullwire_receiver* receiver,
                                                     const pullwire_sender_policy* policy) {
   return call_guarded([&] {
     const pullwire_sender_policy& source = read_options(policy);
-    SenderPolicy converted{
-        .rate_cap = source.rate_cap, .memory_quota = source.memory_quota, .paused = source.paused};
+    SenderPolicy converted{.rate_cap = source.rate_cap,
+                           .memory_quota = source.memory_quota,
+                           .paused = read_bool(source.paused)};
     assign_if_set(converted.weight, source.weight);
     return receiver->receiver.set_sender_policy(read_string(sender_name, "sender_name"), converted);
   });

@@ -40,15 +40,15 @@ struct CompletionHandle : pullwire_completion {
 Uplink read_uplink(const pullwire_uplink* uplink) {
   check_not_null(uplink, "uplink");
   return {read_optional_string(uplink->interface_name), read_optional_string(uplink->local_address),
-          uplink->backup};
+          read_bool(uplink->backup)};
 }
 
 SenderOptions convert_options(const pullwire_sender_options& source) {
-  if (source.outbox_in_memory == (source.outbox_directory != nullptr)) {
+  if (read_bool(source.outbox_in_memory) == (source.outbox_directory != nullptr)) {
     throw std::invalid_argument("set exactly one of outbox_directory and outbox_in_memory");
   }
   SenderOptions options{.credentials = read_credentials(source.credentials),
-                        .outbox = source.outbox_in_memory
+                        .outbox = source.outbox_directory == nullptr
                                       ? Outbox::in_memory()
                                       : Outbox::in_directory(source.outbox_directory),
                         .log = wrap_log(source.log, source.context),
@@ -85,7 +85,7 @@ pullwire_status send_payload(const void* payload, std::size_t size,
       owner = std::shared_ptr<void>(source.release_context, source.release_payload);
     }
     const auto bytes = read_array(static_cast<const std::byte*>(payload), size, "payload");
-    const SendOptions converted{.tag = source.tag, .ordered = !source.unordered};
+    const SendOptions converted{.tag = source.tag, .ordered = !read_bool(source.unordered)};
     const Result<MessageId> result = source.release_payload != nullptr
                                          ? send(SharedPayload{bytes, std::move(owner)}, converted)
                                          : send(bytes, converted);

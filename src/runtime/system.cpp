@@ -9,6 +9,8 @@
 #include <csignal>
 #include <system_error>
 
+#include "base/standard_descriptors.hpp"
+
 namespace pullwire {
 
 UniqueDescriptor::~UniqueDescriptor() {
@@ -23,6 +25,7 @@ Error make_errno_error(std::string_view operation) {
 }
 
 Result<UniqueDescriptor> adopt_descriptor(int value, std::string_view operation) {
+  value = raise_descriptor(value);
   if (value < 0) {
     return make_errno_error(operation);
   }
@@ -63,12 +66,14 @@ std::thread start_thread(const char* name, std::function<void()> function) {
   sigset_t previous_signals{};
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread thread([name, function = std::move(function)] {
+  const auto restore_signals = [](const sigset_t* signals) {
+    pthread_sigmask(SIG_SETMASK, signals, nullptr);
+  };
+  const std::unique_ptr<const sigset_t, decltype(restore_signals)> restorer(&previous_signals);
+  return std::thread([name, function = std::move(function)] {
     pthread_setname_np(pthread_self(), name);
     function();
   });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  return thread;
 }
 
 }  // namespace pullwire

@@ -51,6 +51,7 @@ timespec to_timespec(Duration duration);
 /// Returns how many cores this process may run on.
 std::uint32_t count_available_cores();
 /// Starts a thread that blocks all signals, so that they reach the application's threads.
+/// Throws std::system_error, with no effect, if the thread cannot be created.
 std::thread start_thread(const char* name, std::function<void()> function);
 
 }  // namespace pullwire

@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "pullwire/result.hpp"
 
@@ -38,11 +39,17 @@ class File {
   /// the disk: they must be written again.
   virtual Status write_durably(std::uint64_t offset, std::span<const ByteSpan> pieces) = 0;
   virtual Status truncate_to(std::uint64_t size) = 0;
+  /// Durably extends the file with zeros to at least `size`, so that writes below it need no space.
+  virtual Status allocate_to(std::uint64_t size) = 0;
+  /// Fails if the path under which the file was opened no longer leads to it.
+  virtual Status check_path() = 0;
+  /// Starts to read the whole file into the page cache.
+  virtual void prefetch_contents() = 0;
   /// Syncs the whole file, whoever wrote it. A failure has the effect that `write_durably` states.
   virtual Status sync_data() = 0;
 };
 
-/// New and renamed entries survive a power loss only after `sync_entries`.
+/// New, renamed and removed entries survive a power loss only after `sync_entries`.
 class Directory {
  public:
   virtual ~Directory() = default;
@@ -51,6 +58,8 @@ class Directory {
   /// Returns an empty file, replacing the contents of an existing one.
   virtual Result<std::unique_ptr<File>> create_file(const std::string& name) = 0;
   virtual Status rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  virtual Status remove_file(const std::string& name) = 0;
+  virtual Result<std::vector<std::string>> list_files() = 0;
   virtual Status sync_entries() = 0;
 };
 

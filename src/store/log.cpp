@@ -12,6 +12,35 @@ Status write_durable_frame(File& file, FrameHeader& header, std::span<const Byte
   return file.write_durably(header.offset, encode_frame(header, body));
 }
 
+std::uint64_t get_frame_size(std::span<const ByteSpan> body) {
+  return FrameHeader{.body_size = count_bytes(body)}.get_frame_size();
+}
+
+/// Grows `file` by a quarter more than `size` if there is room, since each growth costs a sync.
+Status allocate_file(File& file, std::uint64_t size) {
+  const Result<std::uint64_t> current_size = file.get_size();
+  if (!current_size || *current_size >= size) {
+    return current_size ? Status() : current_size.error();
+  }
+  const std::uint64_t block_count = (size + kLogBlockSize - 1) / kLogBlockSize;
+  return file.allocate_to((block_count + block_count / 4) * kLogBlockSize)
+             ? Status()
+             : file.allocate_to(block_count * kLogBlockSize);
+}
+
+Status create_missing_files(LogFiles& log, const LogFormat& format) {
+  for (std::size_t index = 0; index < log.files.size(); ++index) {
+    if (!log.files[index]) {
+      auto file = log.directory->create_file(format.get_file_name(index));
+      if (!file) {
+        return file.error();
+      }
+      log.files[index] = std::move(*file);
+    }
+  }
+  return {};
+}
+
 /// The log exists from the moment at which file 0 appears under its name, complete.
 Status create_log(LogFiles& log, const LogFormat& format, const UniqueId& log_id) {
   const std::string temporary_name = format.get_file_name(0) + ".new";
@@ -50,7 +79,8 @@ Status create_log(LogFiles& log, const LogFormat& format, const UniqueId& log_id
 
 Result<Log> Log::open(FileSystem& file_system, RandomSource& random,
                       const std::filesystem::path& path, const LogFormat& format,
-                      const LogOptions& options, const ReplayCallback& replay) {
+                      const LogOptions& options, const ReplayCallback& replay,
+                      const SalvageCallback& salvage) {
   auto files = open_log_files(file_system, path, format, DirectoryAccess::exclusive);
   const Result<bool> exists = files ? has_log(*files) : files.error();
   if (!exists) {
@@ -61,15 +91,18 @@ Result<Log> Log::open(FileSystem& file_system, RandomSource& random,
       return status.error();
     }
   }
-  const Result<RecoveredLog> recovered = recover_log(*files, format, replay);
-  if (!recovered) {
-    return recovered.error();
+  const Result<RecoveredLog> recovered = recover_log(*files, format, replay, salvage);
+  if (Status status = recovered ? create_missing_files(*files, format) : recovered.error();
+      !status) {
+    return status.error();
   }
   Log log(std::move(*files), format, options, *recovered);
   if (Status status = log.make_recovery_durable(*recovered); !status) {
     return status.error();
   }
-  log.preallocate_files();
+  if (!log.needs_checkpoint_) {
+    log.preallocate_files();
+  }
   return log;
 }
 
@@ -80,6 +113,11 @@ Status Log::make_recovery_durable(const RecoveredLog& recovered) {
   // Files that were restored from a backup may be unsynced, and a commit syncs only its own range.
   if (status) {
     status = get_active_file().sync_data();
+  }
+  // The damaged frames must stay, and stay proven, until a checkpoint holds what was salvaged.
+  needs_checkpoint_ = !description_.damage.empty();
+  if (needs_checkpoint_) {
+    return status;
   }
   if (status && !recovered.is_sealed) {
     const std::array body{ByteSpan(recovered.last_body)};
@@ -127,18 +165,66 @@ void Log::preallocate_files() {
 
 Status Log::commit_changes(const FrameBody& changes, std::uint64_t state_size,
                            const std::function<void(FrameBody&)>& write_state) {
-  // A checkpoint that failed may be on the disk all the same, and would supersede anything appended
-  // to the active file. Nothing is: a failure changes neither side of this condition.
-  const std::uint64_t offset = last_header_.get_next_offset();
-  if (offset >= std::max(options_.min_checkpoint_offset, kCheckpointRatio * state_size)) {
-    FrameBody state;
-    write_state(state);
-    return write_checkpoint(state, changes);
+  has_written_changes_ = false;
+  if (Status status = check_active_size(); !status) {
+    return status;
   }
-  std::vector<ByteSpan> body;
-  changes.append_pieces(body);
-  FrameHeader header = make_header(FrameKind::commit, offset);
-  Status status = write_durable_frame(get_active_file(), header, body);
+  std::vector<ByteSpan> commit_body;
+  changes.append_pieces(commit_body);
+  const bool is_checkpoint_due = needs_checkpoint_ || last_header_.get_next_offset() >=
+                                                          std::max(options_.min_checkpoint_offset,
+                                                                   kCheckpointRatio * state_size);
+  if (!is_checkpoint_due && allocate_commit(commit_body)) {
+    return write_commit(commit_body);
+  }
+  FrameBody state;
+  write_state(state);
+  std::vector<ByteSpan> checkpoint_body;
+  state.append_pieces(checkpoint_body);
+  changes.append_pieces(checkpoint_body);
+  // The additional block is the seal's.
+  Status status = allocate_file(get_spare_file(), get_frame_size(checkpoint_body) + kLogBlockSize);
+  if (status) {
+    return write_checkpoint(checkpoint_body);
+  }
+  return !needs_checkpoint_ && allocate_commit(commit_body) ? write_commit(commit_body) : status;
+}
+
+Status Log::reserve_space(std::uint64_t size) {
+  // Allocation would hide a truncation.
+  Status status = check_active_size();
+  if (status && !needs_checkpoint_) {
+    status = allocate_file(get_active_file(), size);
+  }
+  reserved_size_ = size;
+  return status ? allocate_file(get_spare_file(), size) : status;
+}
+
+Status Log::check_active_size() {
+  const Result<std::uint64_t> size = get_active_file().get_size();
+  if (!size) {
+    return size.error();
+  }
+  needs_checkpoint_ |= *size < last_header_.get_end_offset();
+  return {};
+}
+
+Status Log::allocate_commit(std::span<const ByteSpan> body) {
+  return allocate_file(get_active_file(), last_header_.get_next_offset() + get_frame_size(body));
+}
+
+Status Log::write_changes(File& file, FrameHeader& header, std::span<const ByteSpan> body) {
+  has_written_changes_ = true;
+  Status status = write_durable_frame(file, header, body);
+  for (const std::unique_ptr<File>& log_file : log_.files) {
+    status = status ? log_file->check_path() : status;
+  }
+  return status;
+}
+
+Status Log::write_commit(std::span<const ByteSpan> body) {
+  FrameHeader header = make_header(FrameKind::commit, last_header_.get_next_offset());
+  Status status = write_changes(get_active_file(), header, body);
   if (status) {
     last_header_ = header;
     write_seal();
@@ -146,14 +232,13 @@ Status Log::commit_changes(const FrameBody& changes, std::uint64_t state_size,
   return status;
 }
 
-Status Log::write_checkpoint(const FrameBody& state, const FrameBody& changes) {
-  std::vector<ByteSpan> body;
-  state.append_pieces(body);
-  changes.append_pieces(body);
+Status Log::write_checkpoint(std::span<const ByteSpan> body) {
   FrameHeader header = make_header(FrameKind::checkpoint, 0);
   header.version = version_;
   ++header.generation;
-  if (Status status = write_durable_frame(get_spare_file(), header, body); !status) {
+  Status status = write_changes(get_spare_file(), header, body);
+  needs_checkpoint_ = !status;
+  if (!status) {
     return status;
   }
   last_header_ = header;
@@ -163,8 +248,10 @@ Status Log::write_checkpoint(const FrameBody& state, const FrameBody& changes) {
   // The commit is durable whether or not these succeed: the higher generation wins.
   FrameHeader retirement = make_header(FrameKind::retirement, 0);
   std::ignore = write_frame(get_spare_file(), retirement, {});
-  if (const auto size = get_spare_file().get_size(); size && *size > options_.retained_file_size) {
-    std::ignore = get_spare_file().truncate_to(options_.retained_file_size);
+  const std::uint64_t retained_size =
+      std::max(options_.retained_file_size, (reserved_size_ / kLogBlockSize + 1) * kLogBlockSize);
+  if (const auto size = get_spare_file().get_size(); size && *size > retained_size) {
+    std::ignore = get_spare_file().truncate_to(retained_size);
   }
   return {};
 }

@@ -11,18 +11,29 @@ namespace pullwire {
 class Log {
  public:
   /// Locks the directory, creates the log if there is none, replays it and makes it durable.
+  /// After `salvage` was called, the recovered state is durable only with the next commit.
   static Result<Log> open(FileSystem& file_system, RandomSource& random,
                           const std::filesystem::path& path, const LogFormat& format,
-                          const LogOptions& options, const ReplayCallback& replay);
+                          const LogOptions& options, const ReplayCallback& replay,
+                          const SalvageCallback& salvage = {});
 
   const UniqueId& get_id() const { return last_header_.log_id; }
+  /// Returns what `open` found.
+  const LogDescription& get_description() const { return description_; }
+  Directory& get_directory() const { return *log_.directory; }
 
   /// Makes `changes` durable, atomically. After a failure they may or may not be recovered, and
   /// the next commit replaces them. `write_state` encodes the state before `changes`, which takes
-  /// about `state_size` bytes; it is called only when a checkpoint is due.
-  /// `state_size` may change only after a success.
+  /// about `state_size` bytes; it is called only when a checkpoint is due, or when the active file
+  /// cannot grow. Fails if a file has been deleted or replaced.
   Status commit_changes(const FrameBody& changes, std::uint64_t state_size,
                         const std::function<void(FrameBody&)>& write_state);
+  /// Returns whether the last `commit_changes` got as far as writing.
+  bool has_written_changes() const { return has_written_changes_; }
+
+  /// Allocates both files to `size`. From then on a commit needs no free space while the state, the
+  /// changes and two more blocks fit into `size`.
+  Status reserve_space(std::uint64_t size);
 
  private:
   Log(LogFiles log, const LogFormat& format, const LogOptions& options,
@@ -32,10 +43,17 @@ class Log {
         options_(options),
         active_index_(recovered.active_index),
         checkpoint_size_(recovered.checkpoint_size),
-        last_header_(recovered.last_header) {}
+        last_header_(recovered.last_header),
+        description_(recovered.description) {}
 
   Status make_recovery_durable(const RecoveredLog& recovered);
-  Status write_checkpoint(const FrameBody& state, const FrameBody& changes);
+  /// Notices if the active file was truncated, in which case only a checkpoint can continue.
+  Status check_active_size();
+  Status allocate_commit(std::span<const ByteSpan> body);
+  Status write_commit(std::span<const ByteSpan> body);
+  Status write_checkpoint(std::span<const ByteSpan> body);
+  /// Also checks that the written frame is where the next `open` will look.
+  Status write_changes(File& file, FrameHeader& header, std::span<const ByteSpan> body);
   Status erase_next_header();
   void preallocate_files();
   /// A seal only improves the detection of damage, so it is not synced and may fail.
@@ -52,6 +70,12 @@ class Log {
   std::uint64_t checkpoint_size_;
   /// Of the last durable frame.
   FrameHeader last_header_;
+  LogDescription description_;
+  std::uint64_t reserved_size_ = 0;
+  /// The active file is damaged, or a checkpoint that failed may be on the disk all the same and
+  /// would supersede anything appended to the active file.
+  bool needs_checkpoint_ = false;
+  bool has_written_changes_ = false;
 };
 
 }  // namespace pullwire

@@ -49,7 +49,7 @@ void FrameBody::write_string(std::string_view text) {
 
 void FrameBody::write_payload(ByteSpan payload) {
   write_varint(payload.size());
-  payloads_.push_back({bytes_.size(), payload});
+  refer_to_bytes(payload);
 }
 
 void FrameBody::append_pieces(std::vector<ByteSpan>& pieces) const {

@@ -76,6 +76,10 @@ class FrameBody {
   /// Writes a varint length and `payload`, which must stay valid until the frame is written.
   void write_payload(ByteSpan payload);
 
+  /// Like `write_payload`, without the length.
+  void refer_to_bytes(ByteSpan bytes) { payloads_.push_back({bytes_.size(), bytes}); }
+  void copy_bytes(ByteSpan bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
+
   void append_pieces(std::vector<ByteSpan>& pieces) const;
 
  private:
@@ -84,8 +88,6 @@ class FrameBody {
     std::size_t offset;
     ByteSpan payload;
   };
-
-  void copy_bytes(ByteSpan bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
 
   std::vector<std::byte> bytes_;
   std::vector<PayloadReference> payloads_;

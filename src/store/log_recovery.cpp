@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "store/crc32c.hpp"
 
@@ -13,24 +14,22 @@ namespace {
 using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
 /// Returns the offset before which everything was durable when the frame was written. `block`
-/// begins with `header`. A seal that points past `file_size` proves nothing more than its own
-/// offset: a reader that took the size first, as tar(1) does, sees one in a healthy log that is
-/// growing.
-std::uint64_t get_proven_offset(const FrameHeader& header, ByteSpan block,
-                                std::uint64_t file_size) {
+/// begins with `header`.
+std::uint64_t get_proven_offset(const FrameHeader& header, ByteSpan block) {
   ByteReader reader(block.subspan(sizeof(header)));
   const ByteSpan body = reader.read_bytes(sizeof(std::uint64_t));
   const bool has_offset = header.kind == FrameKind::seal && header.body_size == body.size() &&
                           reader.is_valid() && extend_crc32c(0, body) == header.body_checksum;
   const auto offset = ByteReader(body).read_fixed<std::uint64_t>();
-  return has_offset && offset <= file_size ? offset : header.offset;
+  return has_offset ? offset : header.offset;
 }
 
 /// Keeps the first I/O error, after which every frame reads as absent.
 class LogReader {
  public:
-  LogReader(const LogFiles& log, const LogFormat& format, const ReplayCallback& replay)
-      : log_(log), format_(format), replay_(replay) {}
+  LogReader(const LogFiles& log, const LogFormat& format, const ReplayCallback& replay,
+            const SalvageCallback& salvage)
+      : log_(log), format_(format), replay_(replay), salvage_(salvage) {}
 
   Result<RecoveredLog> recover() {
     const Status status = replay_log();
@@ -46,28 +45,82 @@ class LogReader {
       return status;
     }
     // The scan comes first, so that what a concurrent writer appends is not taken for damage.
-    const std::array proven{find_proven_position(0), find_proven_position(1)};
-    if (!read_checkpoint()) {
+    const LogPosition durable = std::max(scan_headers(0), scan_headers(1));
+    const bool has_checkpoint = read_checkpoint();
+    if (!has_checkpoint && (durable.first == 0 || !salvage_)) {
       return describe_damage(0, "and its counterpart hold no intact checkpoint");
     }
-    if (Status status = replay_frames(); !status) {
+    Status status = has_checkpoint && result_.last_header.generation >= durable.first
+                        ? replay_last_frame()
+                        : salvage_checkpoint(durable);
+    for (bool has_frame = true; status && has_frame;) {
+      has_frame = read_commit();
+      if (has_frame) {
+        status = replay_last_frame();
+      } else if (durable > LogPosition(result_.last_header.generation, next_offset_)) {
+        has_frame = true;
+        status = salvage_commits(durable.second);
+      }
+    }
+    result_.is_sealed = durable >= LogPosition(result_.last_header.generation,
+                                               result_.last_header.get_end_offset());
+    return status;
+  }
+
+  Status salvage_checkpoint(const LogPosition& durable) {
+    // A retirement is in the other file than the checkpoint that it proves.
+    const auto holds_generation = [&](std::size_t index) {
+      return first_headers_[index] && first_headers_[index]->generation == durable.first
+                 ? first_headers_[index]->kind == FrameKind::checkpoint
+                 : later_headers_[index].lower_bound({durable.first, 0}) !=
+                       later_headers_[index].end();
+    };
+    const bool is_first_retired = first_headers_[0] && !holds_generation(0);
+    result_.active_index = is_first_retired || holds_generation(1) ? 1 : 0;
+    result_.description.generation = durable.first;
+    result_.description.has_torn_tail = false;
+    result_.last_header = {.magic = format_.magic,
+                           .version = format_.version,
+                           .log_id = result_.description.log_id,
+                           .generation = durable.first};
+    next_offset_ = 0;
+    return salvage_range(FrameKind::checkpoint, UINT64_MAX,
+                         fmt::format("has lost its checkpoint of generation {}", durable.first));
+  }
+
+  Status salvage_commits(std::uint64_t durable_offset) {
+    result_.description.has_torn_tail = false;
+    const std::uint64_t size = file_sizes_[result_.active_index];
+    return salvage_range(FrameKind::commit, durable_offset,
+                         fmt::format("is {} at offset {}, and holds confirmed data up to offset {}",
+                                     size <= next_offset_ ? "cut short" : "damaged",
+                                     std::min(size, next_offset_), durable_offset));
+  }
+
+  /// Salvages from `next_offset_` to the next intact commit header, or else to `end`.
+  Status salvage_range(FrameKind kind, std::uint64_t end, std::string_view predicate) {
+    if (Status status = report_damage(result_.active_index, predicate); !status) {
       return status;
     }
-    const FrameHeader& last = result_.last_header;
-    const std::uint64_t end_offset = last.get_next_offset();
-    const LogPosition durable = std::max(proven[0], proven[1]);
-    if (durable.first > last.generation) {
-      return describe_damage(
-          1 - result_.active_index,
-          fmt::format("has lost its checkpoint of generation {}", durable.first));
+    const std::uint64_t generation = result_.last_header.generation;
+    const auto& headers = later_headers_[result_.active_index];
+    for (auto next = headers.upper_bound({generation, next_offset_});
+         next != headers.end() && next->first < LogPosition(generation, end); ++next) {
+      end = next->second == FrameKind::commit ? next->first.second : end;
     }
-    if (durable > LogPosition(last.generation, end_offset)) {
-      return describe_damage(
-          result_.active_index,
-          fmt::format("is damaged at offset {}, and holds confirmed data up to offset {}",
-                      end_offset, durable.second));
+    std::vector<std::byte> bytes;
+    read_range(result_.active_index, next_offset_, end - next_offset_, bytes);
+    salvage_(kind, result_.description.log_id, bytes);
+    next_offset_ = end;
+    return {};
+  }
+
+  Status report_damage(std::size_t index, std::string_view predicate) {
+    Error error = describe_damage(index, predicate);
+    if (!salvage_) {
+      return error;
     }
-    result_.is_sealed = durable >= LogPosition(last.generation, last.get_end_offset());
+    result_.description.damage.push_back(std::move(error.message));
     return {};
   }
 
@@ -75,7 +128,10 @@ class LogReader {
     std::optional<UniqueId> log_id;
     for (std::size_t index = 0; index < 2; ++index) {
       if (!log_.files[index]) {
-        return describe_damage(index, "is missing");
+        if (Status status = report_damage(index, "is missing"); !status) {
+          return status;
+        }
+        continue;
       }
       const Result<std::uint64_t> size = log_.files[index]->get_size();
       if (!size) {
@@ -95,14 +151,14 @@ class LogReader {
       }
       log_id = header->log_id;
     }
-    result_.description = {.log_id = log_id.value_or(UniqueId()),
-                           .disk_bytes = file_sizes_[0] + file_sizes_[1]};
+    result_.description.log_id = log_id.value_or(UniqueId());
+    result_.description.disk_bytes = file_sizes_[0] + file_sizes_[1];
     return {};
   }
 
   /// Every frame but a checkpoint is written only after all before it is durable. Returns the
   /// latest position that such a frame in one file proves.
-  LogPosition find_proven_position(std::size_t index) {
+  LogPosition scan_headers(std::size_t index) {
     constexpr std::uint64_t kChunkSize = 64 * kLogBlockSize;
     LogPosition latest;
     std::vector<std::byte> chunk;
@@ -113,8 +169,8 @@ class LogReader {
         const auto header = parse_frame_header(block, start + offset);
         if (header && header->log_id == result_.description.log_id &&
             header->kind != FrameKind::checkpoint) {
-          latest = std::max(
-              latest, {header->generation, get_proven_offset(*header, block, file_sizes_[index])});
+          latest = std::max(latest, {header->generation, get_proven_offset(*header, block)});
+          later_headers_[index][{header->generation, header->offset}] = header->kind;
         }
       }
     }
@@ -142,25 +198,29 @@ class LogReader {
     return false;
   }
 
-  Status replay_frames() {
-    while (true) {
-      const FrameHeader last = result_.last_header;
-      ByteReader body(result_.last_body);
-      replay_(last.kind, body);
-      if (!body.is_valid()) {
-        return describe_damage(result_.active_index,
-                               fmt::format("has a malformed record at offset {}", last.offset));
-      }
-      ++result_.description.frame_count;
-      const auto next = read_header(result_.active_index, last.get_next_offset());
-      if (!next || next->log_id != last.log_id || next->generation != last.generation) {
-        return {};
-      }
-      if (next->kind != FrameKind::commit || !read_frame(*next)) {
-        result_.description.has_torn_tail |= next->kind == FrameKind::commit;
-        return {};
-      }
+  Status replay_last_frame() {
+    const FrameHeader& last = result_.last_header;
+    ByteReader body(result_.last_body);
+    replay_(last.kind, body);
+    ++result_.description.frame_count;
+    next_offset_ = last.get_next_offset();
+    if (!body.is_valid()) {
+      return describe_damage(result_.active_index,
+                             fmt::format("has a malformed record at offset {}", last.offset));
     }
+    return {};
+  }
+
+  /// Makes the commit at `next_offset_` the last frame, if it is intact.
+  bool read_commit() {
+    const auto next = read_header(result_.active_index, next_offset_);
+    if (!next || next->log_id != result_.last_header.log_id ||
+        next->generation != result_.last_header.generation || next->kind != FrameKind::commit) {
+      return false;
+    }
+    const bool is_intact = read_frame(*next);
+    result_.description.has_torn_tail |= !is_intact;
+    return is_intact;
   }
 
   /// Makes the frame the last one, if its body is intact.
@@ -200,8 +260,12 @@ class LogReader {
   const LogFiles& log_;
   const LogFormat& format_;
   const ReplayCallback& replay_;
+  const SalvageCallback& salvage_;
   std::array<std::uint64_t, 2> file_sizes_{};
   std::array<std::optional<FrameHeader>, 2> first_headers_;
+  /// The kinds of all intact headers other than checkpoints.
+  std::array<std::map<LogPosition, FrameKind>, 2> later_headers_;
+  std::uint64_t next_offset_ = 0;
   Status io_status_;
   RecoveredLog result_;
 };
@@ -237,12 +301,13 @@ Result<bool> has_log(const LogFiles& log) {
 }
 
 Result<RecoveredLog> recover_log(const LogFiles& log, const LogFormat& format,
-                                 const ReplayCallback& replay) {
-  return LogReader(log, format, replay).recover();
+                                 const ReplayCallback& replay, const SalvageCallback& salvage) {
+  return LogReader(log, format, replay, salvage).recover();
 }
 
 Result<LogDescription> inspect_log(FileSystem& file_system, const std::filesystem::path& path,
-                                   const LogFormat& format, const ReplayCallback& replay) {
+                                   const LogFormat& format, const ReplayCallback& replay,
+                                   const SalvageCallback& salvage) {
   const auto log = open_log_files(file_system, path, format, DirectoryAccess::read_only);
   const Result<bool> exists = log ? has_log(*log) : log.error();
   if (!exists) {
@@ -255,8 +320,8 @@ Result<LogDescription> inspect_log(FileSystem& file_system, const std::filesyste
   // A concurrent checkpoint makes one reading fail; damage makes all of them fail.
   constexpr int kMaxAttempts = 20;
   for (int attempt = 1;; ++attempt) {
-    const Result<RecoveredLog> recovered = recover_log(*log, format, replay);
-    if (recovered) {
+    const Result<RecoveredLog> recovered = recover_log(*log, format, replay, salvage);
+    if (recovered && (recovered->description.damage.empty() || attempt == kMaxAttempts)) {
       return recovered->description;
     }
     if (attempt == kMaxAttempts) {

@@ -12,6 +12,10 @@ namespace pullwire {
 /// Calls `ByteReader::mark_invalid` on a malformed record.
 using ReplayCallback = std::function<void(FrameKind kind, ByteReader& body)>;
 
+/// Takes the place of a ReplayCallback for a range of the file that held confirmed frames and is
+/// damaged. `bytes` begins where a frame of `kind` was, and ends early if the file does.
+using SalvageCallback = std::function<void(FrameKind kind, const UniqueId& log_id, ByteSpan bytes)>;
+
 struct LogFiles {
   std::filesystem::path path;
   std::unique_ptr<Directory> directory;
@@ -37,12 +41,14 @@ Result<LogFiles> open_log_files(FileSystem& file_system, const std::filesystem::
 Result<bool> has_log(const LogFiles& log);
 
 /// Replays the newest intact checkpoint and the commits after it. Changes nothing.
-/// Returns `corrupt_storage` if any frame header proves that more than that was once durable.
+/// A frame header that proves that more than that was once durable shows damage, which is
+/// `corrupt_storage` unless `salvage` is set.
 Result<RecoveredLog> recover_log(const LogFiles& log, const LogFormat& format,
-                                 const ReplayCallback& replay);
+                                 const ReplayCallback& replay, const SalvageCallback& salvage = {});
 
 /// Like `recover_log`, for a log that another process may be writing.
 Result<LogDescription> inspect_log(FileSystem& file_system, const std::filesystem::path& path,
-                                   const LogFormat& format, const ReplayCallback& replay);
+                                   const LogFormat& format, const ReplayCallback& replay,
+                                   const SalvageCallback& salvage = {});
 
 }  // namespace pullwire

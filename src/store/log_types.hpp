@@ -11,7 +11,8 @@ struct LogOptions {
   /// No checkpoint is written before the active file holds this many bytes. Opening extends
   /// both files to a quarter more.
   std::uint64_t min_checkpoint_offset = 1_MiB;
-  /// A retired file is truncated to this size. Overwriting its blocks is faster than growing it.
+  /// A retired file is truncated to this size, or to that of `Log::reserve_space`. Overwriting its
+  /// blocks is faster than growing it.
   std::uint64_t retained_file_size = 16_MiB;
 };
 
@@ -29,6 +30,8 @@ struct LogDescription {
   std::uint64_t disk_bytes = 0;
   /// Whether an incomplete commit, which was never confirmed, follows the last frame.
   bool has_torn_tail = false;
+  /// Describes each damaged part. Only a store that salvages them opens with any.
+  std::vector<std::string> damage;
 };
 
 }  // namespace pullwire

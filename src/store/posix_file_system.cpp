@@ -1,3 +1,4 @@
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
@@ -11,6 +12,7 @@
 #include <system_error>
 #include <vector>
 
+#include "base/standard_descriptors.hpp"
 #include "store/file_system.hpp"
 
 namespace pullwire {
@@ -22,6 +24,11 @@ constexpr std::uint64_t kMaxCopySize = 1U << 20U;
 Error describe_errno(std::string_view operation, const std::filesystem::path& path) {
   const std::string cause = std::generic_category().message(errno);
   return {ErrorCode::storage, fmt::format("cannot {} {}: {}", operation, path.string(), cause)};
+}
+
+int open_descriptor(int directory, const char* name, int flags) {
+  const StandardDescriptorGuard guard;
+  return raise_descriptor(::openat(directory, name, flags | O_CLOEXEC, 0600));
 }
 
 /// An open descriptor and the path that its errors name.
@@ -117,6 +124,28 @@ class PosixFile final : public File, Handle {
     return check_call(::ftruncate(get_descriptor(), static_cast<off_t>(size)), "truncate");
   }
 
+  Status allocate_to(std::uint64_t size) override {
+    errno = ::posix_fallocate(get_descriptor(), 0, static_cast<off_t>(size));
+    return errno == 0 ? sync_data() : describe_errno("extend", get_path());
+  }
+
+  Status check_path() override {
+    struct stat opened {};
+    struct stat named {};
+    if (::fstat(get_descriptor(), &opened) < 0 || ::stat(get_path().c_str(), &named) < 0) {
+      return describe_errno("find", get_path());
+    }
+    if (opened.st_dev != named.st_dev || opened.st_ino != named.st_ino) {
+      return Error{ErrorCode::storage,
+                   fmt::format("{} was replaced while it was open", get_path().string())};
+    }
+    return {};
+  }
+
+  void prefetch_contents() override {
+    ::posix_fadvise(get_descriptor(), 0, 0, POSIX_FADV_WILLNEED);
+  }
+
   Status sync_data() override { return check_call(::fdatasync(get_descriptor()), "sync"); }
 
  private:
@@ -173,12 +202,34 @@ class PosixDirectory final : public Directory, Handle {
         "rename a file in");
   }
 
+  Status remove_file(const std::string& name) override {
+    return check_call(::unlinkat(get_descriptor(), name.c_str(), 0), "remove a file in");
+  }
+
+  Result<std::vector<std::string>> list_files() override {
+    const int descriptor = open_descriptor(get_descriptor(), ".", O_RDONLY | O_DIRECTORY);
+    const Handle directory(descriptor, get_path());
+    std::vector<std::string> names;
+    alignas(dirent64) std::array<char, 32768> buffer{};
+    while (const ssize_t size =
+               descriptor < 0 ? -1 : ::getdents64(descriptor, buffer.data(), buffer.size())) {
+      if (size < 0) {
+        return describe_errno("list", get_path());
+      }
+      for (const char* cursor = buffer.data(); cursor < buffer.data() + size;) {
+        names.emplace_back(cursor + offsetof(dirent64, d_name));
+        cursor += reinterpret_cast<const dirent64*>(cursor)->d_reclen;
+      }
+    }
+    return names;
+  }
+
   Status sync_entries() override { return check_call(::fsync(get_descriptor()), "sync"); }
 
  private:
   Result<std::unique_ptr<File>> open_entry(const std::string& name, int flags) {
     const std::filesystem::path path = get_path() / name;
-    const int descriptor = ::openat(get_descriptor(), name.c_str(), flags | O_CLOEXEC, 0600);
+    const int descriptor = open_descriptor(get_descriptor(), name.c_str(), flags);
     if (descriptor < 0) {
       if (errno == ENOENT && (flags & O_CREAT) == 0) {
         return std::unique_ptr<File>();
@@ -189,7 +240,7 @@ class PosixDirectory final : public Directory, Handle {
     if (access_ == DirectoryAccess::exclusive) {
       const int direct_flag = supports_direct_io(descriptor) ? O_DIRECT : 0;
       durable_descriptor =
-          ::openat(get_descriptor(), name.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC | direct_flag);
+          open_descriptor(get_descriptor(), name.c_str(), O_WRONLY | O_DSYNC | direct_flag);
       if (durable_descriptor < 0) {
         const Handle discarded(descriptor, path);
         return describe_errno("open", path);
@@ -202,7 +253,7 @@ class PosixDirectory final : public Directory, Handle {
 };
 
 int open_directory_descriptor(const std::filesystem::path& path) {
-  return ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  return open_descriptor(AT_FDCWD, path.c_str(), O_RDONLY | O_DIRECTORY);
 }
 
 /// Creates `path`, and syncs the entry of each of its components. Existing ones are synced too,
@@ -237,12 +288,15 @@ class PosixFileSystem final : public FileSystem {
         return status.error();
       }
     }
-    const int descriptor = open_directory_descriptor(path);
+    // `File::check_path` must not depend on the working directory.
+    std::error_code error;
+    std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
+    const int descriptor = open_directory_descriptor(absolute_path);
     if (descriptor < 0) {
       return describe_errno("open the directory", path);
     }
     std::unique_ptr<Directory> directory =
-        std::make_unique<PosixDirectory>(descriptor, path, access);
+        std::make_unique<PosixDirectory>(descriptor, std::move(absolute_path), access);
     if (access == DirectoryAccess::exclusive && ::flock(descriptor, LOCK_EX | LOCK_NB) < 0) {
       if (errno != EWOULDBLOCK) {
         return describe_errno("lock", path);

@@ -95,6 +95,20 @@ TEST_F(CApi, OutboxIsRecovered) {
   pullwire_sender_free(std::exchange(sender, nullptr));
 }
 
+TEST_F(CApi, AnyNonzeroByteIsTrue) {
+  const TemporaryDirectory directory;
+  sender_options.outbox_in_memory = false;
+  sender_options.outbox_directory = directory.get_path().c_str();
+  open_receiver();
+  open_sender();
+  pullwire_send_options options{.struct_size = sizeof options, .tag = 5};
+  std::memset(&options.unordered, 0xff, 1);
+  ASSERT_OK(pullwire_connection_send(connection, "x", 1, &options, kTestTimeout, nullptr));
+  pullwire_sender_free(std::exchange(sender, nullptr));
+  open_sender();
+  EXPECT_EQ(pullwire_connection_get_recovered_state(connection)->pending_tag_count, 1);
+}
+
 TEST_F(CApi, CallbacksGetTheirContext) {
   static std::atomic<int> key_line_count;
   receiver_options.context = &key_line_count;

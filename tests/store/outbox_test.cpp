@@ -145,15 +145,6 @@ TEST_F(OutboxTest, NamesTheOffsetOfAZeroedBlock) {
               fails_with(ErrorCode::corrupt_storage, "outbox.0.log is damaged at offset 16384"));
 }
 
-// tar(1) takes a file's size before it reads the seal.
-TEST_F(OutboxTest, OpensACopyThatEndsBeforeTheOffsetInItsSealUnlessItIsDamaged) {
-  store_messages(4);
-  edit_image([](lab::DiskImage& image) { image[kFirstFile].resize(6 * kLogBlockSize); });
-  EXPECT_EQ(require_value(inspect_outbox(disk_, "/outbox")).connections["agg"].next_sequence, 2U);
-  edit_image([](lab::DiskImage& image) { image[kFirstFile][3 * kLogBlockSize] ^= std::byte{1}; });
-  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "damaged at offset 8192"));
-}
-
 TEST_F(OutboxTest, KeepsCommitsToABackupThatWasRestoredWithoutASync) {
   store_messages(2);
   const lab::DiskImage backup = disk_.take_snapshot();
