@@ -190,6 +190,12 @@ Status Log::commit_changes(const FrameBody& changes, std::uint64_t state_size,
   return !needs_checkpoint_ && allocate_commit(commit_body) ? write_commit(commit_body) : status;
 }
 
+Status Log::upgrade_format(const FrameBody& state) {
+  std::vector<ByteSpan> body;
+  state.append_pieces(body);
+  return write_checkpoint(body);
+}
+
 Status Log::reserve_space(std::uint64_t size) {
   // Allocation would hide a truncation.
   Status status = check_active_size();

@@ -20,6 +20,8 @@ class Log {
   const UniqueId& get_id() const { return last_header_.log_id; }
   /// Returns what `open` found.
   const LogDescription& get_description() const { return description_; }
+  /// Returns the format version of the active file.
+  std::uint16_t get_version() const { return last_header_.version; }
   Directory& get_directory() const { return *log_.directory; }
 
   /// Makes `changes` durable, atomically. After a failure they may or may not be recovered, and
@@ -28,6 +30,8 @@ class Log {
   /// cannot grow. Fails if a file has been deleted or replaced.
   Status commit_changes(const FrameBody& changes, std::uint64_t state_size,
                         const std::function<void(FrameBody&)>& write_state);
+  /// Writes a checkpoint in the current format version. After a failure the log must be closed.
+  Status upgrade_format(const FrameBody& state);
   /// Returns whether the last `commit_changes` got as far as writing.
   bool has_written_changes() const { return has_written_changes_; }
 
