@@ -27,14 +27,18 @@ void write_packet(ByteWriter& writer, const SenderPacket& packet) {
   for (const DataFrame& frame : packet.data) {
     PW_CHECK(frame.offset + frame.bytes.size() <= frame.message_size);
     PW_CHECK(frame.message_size <= kMessageSizeLimit && frame.unordered_run <= frame.sequence);
+    PW_CHECK(frame.extensions.empty() || frame.offset == 0);
+    write_frame(writer, ConnectionFrame{frame.connection_id});
+    write_frame(writer, frame);
   }
-  PW_CHECK(packet.waiting.sizes.size() <= kMaxWaitingMessages);
-  write_frame(writer, FrameType::spend, packet.truncated_spend.value_or(0));
-  write_frames(writer, packet.data);
+  for (const WaitingFrame& frame : packet.waiting_lists) {
+    PW_CHECK(frame.sizes.size() <= kMaxWaitingMessages);
+    write_frame(writer, frame);
+  }
+  write_spend_frame(writer, packet.truncated_spend.value_or(0));
   write_frames(writer, packet.status);
-  write_frame(writer, packet.waiting);
+  write_frames(writer, packet.connection_statuses);
   write_frames(writer, packet.write_offs);
-  write_frames(writer, packet.close);
 }
 
 void write_packet(ByteWriter& writer, const ReceiverPacket& packet) {
@@ -45,9 +49,9 @@ void write_packet(ByteWriter& writer, const ReceiverPacket& packet) {
     PW_CHECK(writer.get_size() - initial_size <= get_max_size(frame));
   }
   write_frames(writer, packet.window);
-  write_frame(writer, packet.outcomes);
+  write_frames(writer, packet.connection_windows);
+  write_frames(writer, packet.outcomes);
   write_frames(writer, packet.trimmed);
-  write_frames(writer, packet.close);
 }
 
 // Returns nothing if `body` is malformed.
@@ -57,9 +61,16 @@ std::optional<Bytes> normalize_packet(std::span<const std::byte> body) {
   if (!parse_packet(body, packet)) {
     return std::nullopt;
   }
-  Bytes bytes(body.size() + kBaseDatagramSize);
+  // The writer states the fields that the input may have omitted.
+  Bytes bytes(8 * body.size() + kBaseDatagramSize);
   ByteWriter writer(bytes);
   write_packet(writer, packet);
+  if (const auto& attach = packet.attach) {
+    PW_CHECK(attach->offset + attach->bytes.size() <= attach->payload_size);
+    write_frame(writer, *attach);
+  }
+  write_frames(writer, packet.detaches);
+  write_frames(writer, packet.close);
   bytes.resize(writer.get_size());
   return bytes;
 }

@@ -17,18 +17,19 @@ enum class ErrorCode {
   message_too_large,  ///< Larger than `max_message_size`.
   timeout,
   closed,
-  network,           ///< A socket or name resolution failed.
-  storage,           ///< A read, write or sync failed. Nothing was confirmed.
-  corrupt_storage,   ///< Stored data is damaged or has an unknown format version.
-  storage_locked,    ///< Another process has the directory open.
-  authentication,    ///< A certificate is unusable, expired, revoked or for another name.
-  unauthorized,      ///< The receiver's `authorize` callback refused the sender.
-  version_mismatch,  ///< The two ends share no protocol version.
-  limit_exceeded,    ///< A documented limit on connections or streams was reached.
-  superseded,        ///< Another sender with a copy of this outbox holds the stream.
-  fenced,            ///< Another receiver has taken over this sender in the shared store.
-  store_mismatch,    ///< A standby receiver uses another receipt store.
-  protocol,          ///< The peer violated the protocol.
+  network,            ///< A socket or name resolution failed.
+  storage,            ///< A read, write or sync failed. Nothing was confirmed.
+  corrupt_storage,    ///< Stored data is damaged or has an unknown format version.
+  storage_locked,     ///< Another process has the directory open.
+  authentication,     ///< A certificate is unusable, expired, revoked or for another name.
+  unauthorized,       ///< The receiver's `authorize` callback refused the sender.
+  version_mismatch,   ///< The two ends share no protocol version.
+  limit_exceeded,     ///< A documented limit on connections or streams was reached.
+  superseded,         ///< Another sender with a copy of this outbox holds the stream.
+  fenced,             ///< Another receiver has taken over this sender in the shared store.
+  store_mismatch,     ///< A standby receiver uses another receipt store.
+  protocol,           ///< The peer violated the protocol.
+  store_unavailable,  ///< The receiver cannot reach its receipt store.
 };
 
 /// Returns the enumerator's name, such as "would_block".

@@ -8,26 +8,36 @@
 namespace pullwire::sim {
 namespace {
 
-std::vector<std::byte> encode_window(const WindowFrame& window) {
+template <typename Frame>
+std::vector<std::byte> encode_frame(const Frame& frame) {
   std::vector<std::byte> bytes(kBaseDatagramSize);
   ByteWriter writer(bytes);
-  write_frame(writer, window);
+  write_frame(writer, frame);
   bytes.resize(bytes.size() - writer.get_remaining());
   return bytes;
 }
 
-/// Rewrites the window in `body`, unless that would change its size.
+/// Rewrites `frame` in `body`, unless that would change its size.
+template <typename Frame>
+void replace_frame(std::span<std::byte> body, const Frame& frame, const Frame& replacement) {
+  const auto position = std::ranges::search(body, encode_frame(frame));
+  if (const auto bytes = encode_frame(replacement); bytes.size() == position.size()) {
+    std::ranges::copy(bytes, position.begin());
+  }
+}
+
 void falsify_window(std::span<std::byte> body, const Greed& greed) {
   ReceiverPacket packet;
   if (!parse_packet(body, packet) || !packet.window) {
     return;
   }
   WindowFrame window = *packet.window;
-  const auto position = std::ranges::search(body, encode_window(window));
   window.credit_limit *= greed.ignores_link_credit ? 2 : 1;
-  window.is_open |= greed.ignores_admission;
-  if (const std::vector<std::byte> bytes = encode_window(window); bytes.size() == position.size()) {
-    std::ranges::copy(bytes, position.begin());
+  replace_frame(body, *packet.window, window);
+  for (const ConnectionWindowFrame& original : packet.connection_windows) {
+    ConnectionWindowFrame opened = original;
+    opened.is_open |= greed.ignores_admission;
+    replace_frame(body, original, opened);
   }
 }
 

@@ -66,6 +66,9 @@ bool HostileSession::handle_datagram(Instant now, const Datagram& datagram) {
                                                   datagram.bytes) &&
              parse_packet(get_packet_body(datagram.bytes), packet)) {
     state_->window = packet.window.value_or(state_->window);
+    if (!packet.connection_windows.empty()) {
+      state_->connection_window = packet.connection_windows.front();
+    }
     if (packet.close) {
       state_.reset();
     }
@@ -135,8 +138,9 @@ SenderPacket HostileSession::plan_packet() {
       break;
     case Abuse::trickle:
       status.backlog = kBaseDatagramSize;
-      packet.waiting = {state.window.admitted_sequence, std::vector(8, max_message_size_)};
-      if (state.window.admitted_sequence > 0 && credit > kBaseDatagramSize) {
+      packet.waiting_lists = {
+          {state.connection_window.admitted_sequence, std::vector(8, max_message_size_)}};
+      if (state.connection_window.admitted_sequence > 0 && credit > kBaseDatagramSize) {
         packet.data.push_back({.message_size = max_message_size_,
                                .offset = state.next_offset++ % max_message_size_,
                                .bytes = std::span(kPayload).first(1)});
@@ -147,7 +151,8 @@ SenderPacket HostileSession::plan_packet() {
       packet.close = {.error = {ErrorCode::closed}};
       break;
     case Abuse::list_oversized:
-      packet.waiting = {state.next_sequence, std::vector(kListedCount, max_message_size_ + 1)};
+      packet.waiting_lists = {
+          {state.next_sequence, std::vector(kListedCount, max_message_size_ + 1)}};
       state.next_sequence += kListedCount;
       break;
   }
@@ -158,11 +163,13 @@ void HostileSession::send_packet(Instant now, const SenderPacket& packet, Transm
   State& state = *state_;
   ++state.status.number;
   state.status.timestamp = now - state.start_time;
-  state.status.window_epoch = state.window.window_epoch;
   PacketBuilder builder(output, kBaseDatagramSize, state.id, 0, state.packet_number++);
   ByteWriter& writer = builder.get_writer();
   write_frame(writer, state.status);
-  write_frame(writer, packet.waiting);
+  write_frame(writer, ConnectionStatusFrame{.window_epoch = state.connection_window.window_epoch});
+  for (const WaitingFrame& frame : packet.waiting_lists) {
+    write_frame(writer, frame);
+  }
   if (packet.close) {
     write_frame(writer, *packet.close);
   }
@@ -176,7 +183,7 @@ void HostileSession::send_packet(Instant now, const SenderPacket& packet, Transm
         builder.get_size() + kSpendFrameSize + padding_size + route_.remote.get_header_size();
     state.status.spent += wire_size;
     state.path_spend += wire_size;
-    write_frame(writer, FrameType::spend, static_cast<std::uint32_t>(state.path_spend));
+    write_spend_frame(writer, static_cast<std::uint32_t>(state.path_spend));
     writer.write_bytes(std::span(kPayload).first(padding_size));
   }
   builder.commit_packet(*state.handshake.peer.protector, route_, true);

@@ -50,6 +50,7 @@ class HostileSession {
     SessionId id;
     Instant start_time;
     WindowFrame window;
+    ConnectionWindowFrame connection_window;
     ReceivedPackets received_packets;
     StatusFrame status;
     std::uint64_t packet_number = 0;

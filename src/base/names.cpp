@@ -11,7 +11,7 @@ std::string_view to_string(ErrorCode code) {
                                         "storage",          "corrupt_storage", "storage_locked",
                                         "authentication",   "unauthorized",    "version_mismatch",
                                         "limit_exceeded",   "superseded",      "fenced",
-                                        "store_mismatch",   "protocol"};
+                                        "store_mismatch",   "protocol",        "store_unavailable"};
   return kNames.at(static_cast<std::size_t>(code) - 1);
 }
 

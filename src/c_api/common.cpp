@@ -11,7 +11,7 @@ thread_local std::array<char, 1024> last_error{"no call has failed"};
 
 static_assert(PULLWIRE_REJECTED_TOO_LARGE == kRejectedTooLarge);
 static_assert(PULLWIRE_INVALID_ARGUMENT == static_cast<int>(ErrorCode::invalid_argument));
-static_assert(PULLWIRE_PROTOCOL == static_cast<int>(ErrorCode::protocol));
+static_assert(PULLWIRE_STORE_UNAVAILABLE == static_cast<int>(ErrorCode::store_unavailable));
 static_assert(PULLWIRE_OUTCOME_UNKNOWN == static_cast<int>(Outcome::unknown));
 static_assert(PULLWIRE_EVENT_OUTBOX_BEHIND == static_cast<int>(EventKind::outbox_behind));
 static_assert(PULLWIRE_LIMITER_STORAGE == static_cast<int>(Limiter::storage));
@@ -162,7 +162,7 @@ const char* pullwire_get_status_name(pullwire_status status) {
     case PULLWIRE_INTERNAL:
       return "internal";
     default:
-      return get_name<ErrorCode>(status, PULLWIRE_INVALID_ARGUMENT, PULLWIRE_PROTOCOL);
+      return get_name<ErrorCode>(status, PULLWIRE_INVALID_ARGUMENT, PULLWIRE_STORE_UNAVAILABLE);
   }
 }
 

@@ -31,7 +31,8 @@ Status invoke_callback(const char* name, Callback callback) {
   if (status == PULLWIRE_OK) {
     return {};
   }
-  const bool is_error_code = status >= PULLWIRE_INVALID_ARGUMENT && status <= PULLWIRE_PROTOCOL;
+  const bool is_error_code =
+      status >= PULLWIRE_INVALID_ARGUMENT && status <= PULLWIRE_STORE_UNAVAILABLE;
   return Error{is_error_code ? static_cast<ErrorCode>(status) : ErrorCode::storage,
                fmt::format("{} failed: {}", name, pullwire_get_last_error())};
 }

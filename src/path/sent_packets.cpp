@@ -104,10 +104,12 @@ const SentPacket* SentPackets::find_oldest_unanswered() const {
   return nullptr;
 }
 
-void SentPackets::clip_positions(std::uint64_t position) {
+void SentPackets::clip_positions(ConnectionId connection_id, std::uint64_t position) {
   for (std::size_t index = 0; index < packets_.size(); ++index) {
-    Interval& positions = packets_[index].positions;
-    positions = {std::min(positions.begin, position), std::min(positions.end, position)};
+    if (packets_[index].connection_id == connection_id) {
+      Interval& positions = packets_[index].positions;
+      positions = {std::min(positions.begin, position), std::min(positions.end, position)};
+    }
   }
 }
 

@@ -66,7 +66,7 @@ bool Admission::needs_request() const {
          (!requested_class_ || classify_message(waiting_sizes_.front()) < *requested_class_);
 }
 
-void Admission::fill_window(Instant now, WindowFrame& window) {
+void Admission::fill_window(Instant now, ConnectionWindowFrame& window) {
   window.is_open = should_open();
   window.admitted_sequence = reassembly_.get_admitted_sequence();
   window.window_epoch = told_epoch_ = epoch_;
@@ -80,12 +80,12 @@ bool Admission::is_window_outdated() const {
   return told_epoch_ != epoch_ || (should_open() && !was_told_open_);
 }
 
-void Admission::handle_status(const StatusFrame& status) {
+void Admission::handle_status(const StatusFrame& status, std::uint64_t window_epoch) {
   round_trip_time_ = status.round_trip_time;
   reported_rate_ = status.rate;
   spent_credit_ = status.spent;
   backlog_ = status.backlog;
-  echoed_epoch_ = std::clamp(status.window_epoch, echoed_epoch_, epoch_);
+  echoed_epoch_ = std::clamp(window_epoch, echoed_epoch_, epoch_);
 }
 
 void Admission::drop_admitted_entries() {
@@ -259,8 +259,8 @@ void Admission::measure_progress(Instant now, std::uint64_t credit_limit) {
   if (rate >= kMinRate) {
     stall_count_ = 0;
   }
-  // The budget sees no request from a session that waits for its name's limits.
-  if (is_stalled && (context_.budget_state.has_memory_waiter() || sender_.sessions.size() > 1)) {
+  // The budget sees no request from a connection that waits for its name's limits.
+  if (is_stalled && (context_.budget_state.has_memory_waiter() || sender_.connections.size() > 1)) {
     // Otherwise a sender just below kMinRate would start the same message again for ever.
     stall_count_ = std::min(kMaxStallCount, stall_count_ + (progress != 0 ? 1 : 0));
     revoke_from(0);

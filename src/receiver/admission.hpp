@@ -1,4 +1,4 @@
-// Decides which of a session's messages get memory, and takes it back from a stalled sender.
+// Decides which of a connection's messages get memory, and takes it back from a stalled sender.
 #pragma once
 
 #include "base/ring_buffer.hpp"
@@ -19,14 +19,14 @@ class Admission {
   Admission(const Admission&) = delete;
   Admission& operator=(const Admission&) = delete;
 
-  /// Sets the memory fields of `window`, which the sender is about to be told.
-  void fill_window(Instant now, WindowFrame& window);
+  /// Sets the fields of `window`, which the sender is about to be told.
+  void fill_window(Instant now, ConnectionWindowFrame& window);
   /// Returns whether the sender was told something that no longer holds and should hear so now.
   bool is_window_outdated() const;
   /// Returns whether messages wait for memory that has not been requested from the budget.
   bool needs_request() const;
 
-  void handle_status(const StatusFrame& status);
+  void handle_status(const StatusFrame& status, std::uint64_t window_epoch);
   /// Ignores entries at or above `end_sequence`.
   void handle_waiting_list(const WaitingFrame& frame, std::uint64_t end_sequence);
   /// For a frame whose message has no memory. Returns whether the frame can now be added.

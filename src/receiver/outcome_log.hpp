@@ -1,10 +1,15 @@
-// The stored verdicts that a session's sender has not yet acknowledged.
+// The stored verdicts that a connection's sender has not yet acknowledged.
 #pragma once
 
 #include "base/ring_buffer.hpp"
 #include "wire/frames.hpp"
 
 namespace pullwire {
+
+/// Returns how long a sent run may stay unacknowledged.
+constexpr Duration get_outcome_timeout(Duration round_trip_time) {
+  return round_trip_time + round_trip_time / 2 + 1ms;
+}
 
 /// Every run states its verdict, so no loss or reordering of packets can turn a rejection into
 /// a delivery. Each control packet repeats the unacknowledged runs as far as they fit.

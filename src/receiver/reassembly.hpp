@@ -1,4 +1,4 @@
-// Collects a session's messages from their frames, and completes them in send order.
+// Collects a connection's messages from their frames, and completes them in send order.
 #pragma once
 
 #include <map>

@@ -51,11 +51,8 @@ ReceiverSession* ReceiverShard::find_session(std::uint32_t number) {
   return recent_session_;
 }
 
-void ReceiverShard::end_session(Instant now, ReceiverSession& session, const Error& error,
-                                bool is_drained) {
-  session.send_close(now, error, is_drained, close_packets_);
-  session.get_sender().active_time = now;
-  context_->events.push_back({EventKind::disconnected, session.get_sender().identity->name, error});
+void ReceiverShard::end_session(Instant now, ReceiverSession& session, const Error& error) {
+  session.send_close(now, error, close_packets_);
   recent_session_ = nullptr;
   sessions_.erase(session.get_id().number);
 }
@@ -327,8 +324,10 @@ void ReceiverShard::verify_peers(Instant now,
 
 void ReceiverShard::begin_drain(Instant now) {
   context_->is_draining = true;
-  for (const auto& [number, session] : sessions_) {
-    session->revoke_window(now);
+  for (const auto& [name, sender] : senders_) {
+    for (ReceiverConnection* connection : sender->connections) {
+      connection->revoke_window(now);
+    }
   }
 }
 
@@ -346,7 +345,11 @@ void ReceiverShard::close(Instant now, TransmitQueue& output) {
         std::ranges::all_of(sender.streams, [](const auto& entry) {
           return entry.second.handed.empty() && entry.second.unstored_count == 0;
         });
-    end_session(now, session, {ErrorCode::closed, "the receiver closed"}, is_drained);
+    const Error error{ErrorCode::closed, "the receiver closed"};
+    for (const ConnectionTable& connections = session.get_connections(); !connections.empty();) {
+      session.detach_connection(now, (*connections.begin())->get_id(), error, is_drained);
+    }
+    end_session(now, session, error);
   }
   output.move_datagrams(close_packets_);
 }
@@ -367,7 +370,9 @@ void ReceiverShard::add_statistics(Instant now, bool include_connections,
   }
   if (include_connections) {
     for (const auto& [number, session] : sessions_) {
-      statistics.connections.push_back(session->get_statistics(now));
+      for (const auto& connection : session->get_connections()) {
+        statistics.connections.push_back(connection->get_statistics(now));
+      }
     }
   }
 }

@@ -96,8 +96,7 @@ class ReceiverShard {
 
   ReceiverSession* find_session(std::uint32_t number);
   /// Queues a close frame with `error` and destroys the session.
-  void end_session(Instant now, ReceiverSession& session, const Error& error,
-                   bool is_drained = false);
+  void end_session(Instant now, ReceiverSession& session, const Error& error);
   /// Ends each session for which `check` fails.
   void check_sessions(Instant now, const std::function<Status(ReceiverSession&)>& check);
   void observe_socket_wait(Instant now, Instant arrival_time);

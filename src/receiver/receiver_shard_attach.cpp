@@ -104,8 +104,8 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
       request->has_alternatives ? std::min(now, sender.identity->lease_expiry.load()) : kNever;
   if (request->is_first_attach) {
     // What a dead predecessor left in the network must not be handed over after newer messages.
-    for (ReceiverSession* session : sender.sessions) {
-      session->revoke_window(now);
+    for (ReceiverConnection* connection : sender.connections) {
+      connection->revoke_window(now);
     }
   } else {
     ++sender.reconnect_count;
@@ -121,9 +121,10 @@ Result<AttachReply> ReceiverShard::open_session(Instant now, IncomingHandshake h
   }
   report_comparison(sender, *request, comparison, reply);
   auto session = std::make_unique<ReceiverSession>(
-      now, *context_, sender,
-      SessionSetup{id, *account, std::move(handshake.peer), comparison.streams}, *request);
-  reply.is_open = session->tell_first_window(now);
+      now, *context_, sender, SessionSetup{id, *account, std::move(handshake.peer)});
+  ReceiverConnection& connection = session->add_connection(std::make_unique<ReceiverConnection>(
+      now, *context_, *session, 0, comparison.streams, *request));
+  reply.is_open = connection.make_window(now).is_open;
   sessions_.emplace(id.number, std::move(session));
   evict_old_streams(sender, context_->kept_stream_count, context_->receipt_writer);
   renew_streams(sender, context_->kept_stream_count, context_->receipt_writer);
@@ -168,7 +169,7 @@ Status ReceiverShard::supersede_sessions(Instant now, SenderRecord& sender,
       continue;
     }
     StreamRecord& stream = found->second;
-    const ReceiverSession& owner = *stream.owner;
+    const ReceiverConnection& owner = *stream.owner;
     if (owner.get_instance_id() == request.instance_id) {
       if (owner.get_attach_number() >= request.attach_number) {
         return Error{ErrorCode::superseded, "a newer attach of this connection has arrived"};
@@ -187,7 +188,8 @@ Status ReceiverShard::supersede_sessions(Instant now, SenderRecord& sender,
     }
     const UniqueId instance_id = stream->owner->get_instance_id();
     if (instance_id == request.instance_id) {
-      end_session(now, *stream->owner, {ErrorCode::closed, "the sender has attached again"});
+      end_session(now, stream->owner->get_session(),
+                  {ErrorCode::closed, "the sender has attached again"});
       continue;
     }
     std::vector<UniqueId>& instances = stream->superseded_instances;
@@ -195,7 +197,7 @@ Status ReceiverShard::supersede_sessions(Instant now, SenderRecord& sender,
       instances.erase(instances.begin());
     }
     instances.push_back(instance_id);
-    end_session(now, *stream->owner,
+    end_session(now, stream->owner->get_session(),
                 {ErrorCode::superseded,
                  fmt::format("a sender that was started later from this outbox, or from a copy "
                              "of it, has attached stream {}",

@@ -11,6 +11,7 @@
 
 namespace pullwire {
 
+class ReceiverConnection;
 class ReceiverSession;
 struct SenderRecord;
 
@@ -43,8 +44,8 @@ struct StreamRecord {
   IntervalSet unrestored;
   IntervalSet unreported;
 
-  /// The session that may send its messages, and the instances that lost it to a copy.
-  ReceiverSession* owner = nullptr;
+  /// The connection that may send its messages, and the instances that lost it to a copy.
+  ReceiverConnection* owner = nullptr;
   std::vector<UniqueId> superseded_instances;
   /// As the latest attach has listed them. Lower ones belong to earlier streams.
   SequenceRange sequences;
@@ -97,6 +98,7 @@ struct SenderRecord {
   std::map<StreamId, StreamRecord> streams;
   EvictionHorizon horizon;
   std::vector<ReceiverSession*> sessions;
+  std::vector<ReceiverConnection*> connections;
   /// All memory that its messages hold, and the part for those not yet in the delivery queue.
   std::uint64_t reserved_bytes = 0;
   std::uint64_t incomplete_bytes = 0;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "receiver/receiver_session.hpp"
+#include "receiver/receiver_connection.hpp"
 #include "wire/stream_id.hpp"
 
 namespace pullwire {

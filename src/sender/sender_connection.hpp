@@ -15,6 +15,9 @@ class SenderConnection {
   MessageLedger& get_ledger() { return ledger_; }
   /// Null while disconnected.
   SenderSession* get_session() { return session_.get(); }
+  AttachedConnection* find_attachment() const {
+    return session_ ? session_->get_connections().find_connection(0) : nullptr;
+  }
 
   void set_addresses(std::size_t receiver_index, std::vector<Address> addresses);
   /// Follows a change of the uplinks or addresses.

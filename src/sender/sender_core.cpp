@@ -98,16 +98,16 @@ Result<MessageId> SenderCore::submit_message(Instant now, std::uint32_t connecti
                                              SharedPayload payload, const SendOptions& options) {
   SenderConnection& connection = *connections_.at(connection_index);
   Result<MessageId> id = connection.get_ledger().submit_message(now, std::move(payload), options);
-  if (id && connection.get_session() != nullptr) {
-    connection.get_session()->finish_announcement();
+  if (id && connection.find_attachment() != nullptr) {
+    connection.find_attachment()->finish_announcement();
   }
   return id;
 }
 
 void SenderCore::announce_message(Instant now, std::uint32_t connection_index, std::uint64_t size,
                                   Duration delay) {
-  if (SenderSession* session = connections_.at(connection_index)->get_session()) {
-    session->announce_message(now, std::min(size, context_->max_message_size), delay);
+  if (AttachedConnection* attachment = connections_.at(connection_index)->find_attachment()) {
+    attachment->announce_message(now, std::min(size, context_->max_message_size), delay);
   }
 }
 

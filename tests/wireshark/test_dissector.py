@@ -18,26 +18,34 @@ Fields = list[tuple[str, str]]
 
 EXPECTED_FRAMES = [
     "data unordered=0 may_repeat=1 sequence=300 message_size=70000 offset=0"
-    " tag=18446744073709551615 unordered_run=4 size=3 bytes=61:62:63",
+    " tag=18446744073709551615 unordered_run=4 extensions_size=2 extensions=61:62 size=3"
+    " bytes=61:62:63",
     "data unordered=1 may_repeat=0 sequence=5 message_size=900 offset=800 size=3 bytes=61:62:63",
     "data unordered=0 may_repeat=0 sequence=6 message_size=9 offset=1 repair_row=2 size=3"
     " repair_bytes=61:62:63",
-    "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate_kib=6 round_trip_us=8"
-    " reply_path=7 outcome_index=9 completed_sequence=10 window_epoch=11 oldest_age_ms=12"
-    " limiter=4",
+    "data unordered=0 may_repeat=0 cancelled=1 sequence=7 message_size=0 offset=0 tag=0 size=0",
+    "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate=6 round_trip_us=8"
+    " reply_path=7 unsent_age_us=13",
+    "connection_status connection=3 outcome_index=9 completed_sequence=10 window_epoch=11"
+    " oldest_age_ms=12 limiter=3",
     "spend path_spend=4000000000",
     "write_off path=1 path_spend=2000",
-    "waiting first_sequence=1 count=2 size=300 size=4",
+    "waiting connection=5 first_sequence=1 count=2 size=300 size=4",
     "path_response token=1152921504606846976",
-    "close error=14 message_size=3 message=why final_outcome_index_plus_one=9",
-    "window flags=2 open=0 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
+    "close error=8 message_size=3 message=why",
+    "connection connection=200",
+    "attach connection=1 received_size=2 payload_size=30 offset=4 size=3 bytes=61:62:63",
+    "detach connection=6 error=2 message_size=3 message=why final_outcome_index=9 flags=65"
+    " drained=1",
+    "window flags=65 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
     " standing_credit=4 conditional_credit=5 conditional_delay_us=6 early_rate=77"
-    " latency_target_us=10"
-    " output_delay_us=11"
-    " admitted_sequence=7 window_epoch=8 revoked_sequence=9",
+    " latency_target_us=10 output_delay_us=11 control_interval_us=12",
+    "connection_window connection=2 flags=65 open=1 admitted_sequence=7 window_epoch=8"
+    " revoked_sequence=9",
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",
-    "outcomes first_index=10 index_count=3 run_count=2 verdict=0 sequence=20 message_count=5"
-    " verdict=1 sequence=30 rejection_code=77 reason_size=4 reason=bad!",
+    "outcomes connection=4 first_index=10 index_count=3 run_count=2"
+    " verdict=1 sequence=20 message_count=5"
+    " verdict=2 sequence=30 message_count=1 rejection_code=77 reason_size=4 reason=bad!",
     "trimmed path=1 packet_number=70000",
     "path_challenge token=9",
 ]
@@ -95,21 +103,24 @@ class DissectorTest(CommandCase):
                 f"{name.split('.')[-1]}={value}".removesuffix("=") for name, value in fields
             )
             header = f"shard=3 session=0x01020304 path=2 packet_number={1001 + index} from=sender"
-            self.assertEqual(actual, f"key_phase={index % 16} {header} {frame} ping padding")
+            self.assertEqual(
+                actual, f"key_phase={index % 16} {header} {frame} unknown ping padding"
+            )
         text = self.run_tshark(samples, "-V", "-opullwire.key_log:keys")
-        for named_value in ("limiter: uplink", "error: fenced", "verdict: rejected"):
+        for named_value in ("limiter: memory", "error: fenced", "verdict: rejected"):
             self.assertIn(named_value, text)
 
     def test_every_encoded_frame_type_and_flag_is_declared(self) -> None:
         header = (SOURCE_DIRECTORY / "src/wire/frames.hpp").read_text()
-        codec = (SOURCE_DIRECTORY / "src/wire/frames.cpp").read_text()
+        codec = (SOURCE_DIRECTORY / "src/wire/frame_encoding.hpp").read_text()
         types = re.findall(r"^  (\w+) = 0x", header, re.MULTILINE)
         script = (DISSECTOR_DIRECTORY / "pullwire_frames.lua").read_text()
         self.assertEqual(
-            {name for name in types if f"FrameType::{name}" in codec},
+            set(types) - {"grease"} | {"unknown"},
             set(re.findall(r'name = "(\w+)"', script)),
         )
-        sampled_flags = ["Unordered", "MayRepeat", "UnorderedRun", "Repair", "Open", "Congested"]
+        sampled_flags = ["Unordered", "MayRepeat", "UnorderedRun", "Repair", "Extensions"]
+        sampled_flags += ["Cancelled", "Open", "Congested", "Drained", "Grease"]
         self.assertCountEqual(re.findall(r"\bk(\w+)Flag =", codec), sampled_flags)
 
     def test_damaged_packets_stay_encrypted(self) -> None:

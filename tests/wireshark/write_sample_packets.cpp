@@ -24,8 +24,13 @@ class PacketPrinter {
     std::array<std::byte, 512> packet{};
     ByteWriter writer(packet);
     write_packet_header(writer, PacketKind::protected_packet, {{3, 0x01020304}, 2, ++number_});
-    write_frame(writer, arguments...);
-    writer.write_fixed(FrameType::ping);
+    if constexpr ((std::is_same_v<Arguments, std::uint32_t> && ...)) {
+      write_spend_frame(writer, arguments...);
+    } else {
+      write_frame(writer, arguments...);
+    }
+    write_grease_frame(writer, 0x25);
+    write_frame(writer, FrameType::ping);
     writer.write_fixed(FrameType::padding);
     writer.claim_bytes(kAuthenticationTagSize);
     const auto sealed = std::span(packet).first(writer.get_size());
@@ -45,29 +50,36 @@ void print_sender_frames(PacketPrinter& printer) {
                                 .tag = UINT64_MAX,
                                 .unordered_run = 4,
                                 .may_repeat = true,
-                                .bytes = bytes});
+                                .bytes = bytes,
+                                .extensions = bytes.first(2)});
   printer.print_frame(DataFrame{
       .sequence = 5, .message_size = 900, .offset = 800, .is_ordered = false, .bytes = bytes});
   printer.print_frame(
       DataFrame{.sequence = 6, .message_size = 9, .offset = 1, .repair_row = 2, .bytes = bytes});
+  printer.print_frame(DataFrame{.sequence = 7, .is_cancelled = true});
   printer.print_frame(StatusFrame{.number = 1,
                                   .timestamp = microseconds(2),
                                   .spent = 400,
                                   .forfeited = 3,
                                   .backlog = 5,
-                                  .rate = 6 * 1024,
+                                  .rate = 6,
                                   .round_trip_time = microseconds(8),
                                   .reply_path = 7,
-                                  .outcome_index = 9,
-                                  .completed_sequence = 10,
-                                  .window_epoch = 11,
-                                  .oldest_age = std::chrono::milliseconds(12),
-                                  .limiter = Limiter::uplink});
-  printer.print_frame(FrameType::spend, std::uint32_t{4'000'000'000});
+                                  .unsent_age = microseconds(13)});
+  printer.print_frame(ConnectionStatusFrame{.connection_id = 3,
+                                            .outcome_index = 9,
+                                            .completed_sequence = 10,
+                                            .window_epoch = 11,
+                                            .oldest_age = std::chrono::milliseconds(12),
+                                            .limiter = Limiter::memory});
+  printer.print_frame(std::uint32_t{4'000'000'000});
   printer.print_frame(WriteOffFrame{.path_index = 1, .path_spend = 2000});
-  printer.print_frame(WaitingFrame{.first_sequence = 1, .sizes = {300, 4}});
+  printer.print_frame(WaitingFrame{.first_sequence = 1, .sizes = {300, 4}, .connection_id = 5});
   printer.print_frame(FrameType::path_response, std::uint64_t{1} << 60U);
-  printer.print_frame(CloseFrame{.error = {ErrorCode::fenced, "why"}, .final_outcome_index = 8});
+  printer.print_frame(CloseFrame{.error = {ErrorCode::fenced, "why"}});
+  printer.print_frame(ConnectionFrame{200});
+  printer.print_frame(AttachFrame{1, 2, 30, 4, bytes});
+  printer.print_frame(DetachFrame{6, {ErrorCode::timeout, "why"}, 9, true});
 }
 
 void print_receiver_frames(PacketPrinter& printer) {
@@ -80,10 +92,13 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .early_rate = 77,
                                   .latency_target = microseconds(10),
                                   .output_delay = microseconds(11),
-                                  .admitted_sequence = 7,
                                   .is_congested = true,
-                                  .window_epoch = 8,
-                                  .revoked_sequence = 9});
+                                  .control_interval = microseconds(12)});
+  printer.print_frame(ConnectionWindowFrame{.connection_id = 2,
+                                            .admitted_sequence = 7,
+                                            .is_open = true,
+                                            .window_epoch = 8,
+                                            .revoked_sequence = 9});
   printer.print_frame(AckFrame{.path_index = 2,
                                .delay = microseconds(3),
                                .ranges = {{{490, 500}, {400, 420}}},
@@ -91,7 +106,8 @@ void print_receiver_frames(PacketPrinter& printer) {
   printer.print_frame(OutcomesFrame{
       .first_index = 10,
       .end_index = 13,
-      .runs = {{{20, 25}, Verdict::consumed}, {{30, 31}, Verdict::rejected, 77, "bad!"}}});
+      .runs = {{{20, 25}, Verdict::consumed}, {{30, 31}, Verdict::rejected, 77, "bad!"}},
+      .connection_id = 4});
   printer.print_frame(TrimmedFrame{.path_index = 1, .truncated_number = 70000});
   printer.print_frame(FrameType::path_challenge, std::uint64_t{9});
 }

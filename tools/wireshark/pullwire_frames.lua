@@ -1,12 +1,12 @@
 -- The frames inside protected packets, for pullwire.lua. See docs/wire-protocol.md.
-local LIMITERS = {[0] = "none", "application", "memory", "link_budget", "uplink", "no_path",
+local LIMITERS = {[0] = "uplink", "none", "application", "memory", "link_budget", "no_path",
                   "storage"}
-local VERDICTS = {[0] = "consumed", "rejected", "forgotten"}
-local ERRORS = {[0] = "invalid_argument", "would_block", "message_too_large", "timeout", "closed",
-                "network", "storage", "corrupt_storage", "storage_locked", "authentication",
-                "unauthorized", "version_mismatch", "limit_exceeded", "superseded", "fenced",
-                "store_mismatch", "protocol"}
-local DATA_TYPE = 0x10
+local VERDICTS = {[0] = "forgotten", "consumed", "rejected"}
+local ERRORS = {[0] = "closed", "protocol", "timeout", "authentication", "unauthorized",
+                "version_mismatch", "limit_exceeded", "superseded", "fenced", "store_mismatch",
+                "store_unavailable", "storage", "corrupt_storage", "storage_locked", "network",
+                "invalid_argument", "message_too_large"}
+local DATA_TYPE = 0x40
 
 local function has_flag(flags, mask)
   return bit.band(flags, mask) ~= 0
@@ -14,6 +14,9 @@ end
 
 local function read_data(reader, type_byte)
   reader:add_flags("unordered may_repeat")
+  if has_flag(type_byte, 32) then
+    reader:add_flags("cancelled")
+  end
   reader:read_fields("sequence message_size")
   if reader:read_field("offset") == 0 then
     reader:read_field("tag")
@@ -25,28 +28,17 @@ local function read_data(reader, type_byte)
   if is_repair then
     reader:read_field("repair_row")
   end
+  if has_flag(type_byte, 16) then
+    reader:read_bytes("extensions", reader:read_field("extensions_size"))
+  end
   reader:read_bytes(is_repair and "repair_bytes" or "bytes", reader:read_field("size"))
 end
 
 local function read_waiting(reader)
-  reader:read_field("first_sequence")
+  reader:read_fields("connection first_sequence")
   for _ = 1, reader:read_field("count") do
     reader:read_field("size")
   end
-end
-
-local function read_close(reader)
-  reader:read_field("error")
-  reader:read_bytes("message", reader:read_field("message_size"))
-  reader:read_field("final_outcome_index_plus_one")
-end
-
-local function read_window(reader)
-  reader:read_field("flags")
-  reader:add_flags("open congested")
-  reader:read_fields("timestamp_us echoed_timestamp_us credit_limit standing_credit "
-                     .. "conditional_credit conditional_delay_us early_rate latency_target_us "
-                     .. "output_delay_us admitted_sequence window_epoch revoked_sequence")
 end
 
 local function read_ack(reader)
@@ -57,50 +49,58 @@ local function read_ack(reader)
 end
 
 local function read_outcomes(reader)
-  reader:read_fields("first_index index_count")
+  reader:read_fields("connection first_index index_count")
   for _ = 1, reader:read_field("run_count") do
-    local verdict = VERDICTS[reader:read_field("verdict")]
-    reader:read_field("sequence")
-    if verdict == "rejected" then
-      reader:read_field("rejection_code")
-      reader:read_bytes("reason", reader:read_field("reason_size"))
-    else
-      reader:read_field("message_count")
-    end
+    reader:read_with_length(function()
+      reader:read_fields("verdict sequence message_count rejection_code reason_size reason")
+    end)
   end
 end
 
 -- `fields` declares each name, with ":" and its kind unless it is a varint: a size in bytes,
--- "flag", "bytes" or "text". Without `read`, the fields follow each other in that order.
+-- "flag" for the next bit of the preceding field, or "bytes" or "text" of the size in the preceding
+-- field. Without `read`, the fields follow each other in that order.
 local FRAMES = {
-  [0x00] = {name = "padding", fields = "bytes:bytes",
+  [0x00] = {name = "padding", fields = "bytes:bytes", has_no_length = true,
             read = function(reader) reader:read_bytes("bytes", reader:get_remaining()) end},
   [0x01] = {name = "ping", fields = ""},
-  [0x02] = {name = "status", value_names = {limiter = LIMITERS},
-            fields = "number timestamp_us spent forfeited backlog rate_kib round_trip_us "
-                     .. "reply_path outcome_index completed_sequence window_epoch oldest_age_ms "
-                     .. "limiter"},
-  [0x03] = {name = "spend", fields = "path_spend:4"},
+  [0x02] = {name = "status",
+            fields = "number timestamp_us spent forfeited backlog rate round_trip_us reply_path "
+                     .. "unsent_age_us"},
+  [0x03] = {name = "spend", fields = "path_spend:4", has_no_length = true},
   [0x04] = {name = "write_off", fields = "path path_spend"},
-  [0x05] = {name = "waiting", fields = "first_sequence count size", read = read_waiting},
+  [0x05] = {name = "waiting", fields = "connection first_sequence count size", read = read_waiting},
   [0x06] = {name = "path_response", fields = "token:8"},
-  [0x07] = {name = "close", value_names = {error = ERRORS}, read = read_close,
-            fields = "error message_size message:text final_outcome_index_plus_one"},
-  [0x08] = {name = "window", read = read_window,
-            fields = "flags:1 open:flag congested:flag timestamp_us echoed_timestamp_us "
-                     .. "credit_limit standing_credit conditional_credit conditional_delay_us "
-                     .. "early_rate latency_target_us output_delay_us admitted_sequence "
-                     .. "window_epoch revoked_sequence"},
+  [0x07] = {name = "close", value_names = {error = ERRORS},
+            fields = "error message_size message:text"},
+  [0x08] = {name = "window",
+            fields = "flags congested:flag timestamp_us echoed_timestamp_us credit_limit "
+                     .. "standing_credit conditional_credit conditional_delay_us early_rate "
+                     .. "latency_target_us output_delay_us control_interval_us"},
   [0x09] = {name = "ack", fields = "path delay_us further_range_count end gap length",
             read = read_ack},
   [0x0a] = {name = "outcomes", value_names = {verdict = VERDICTS}, read = read_outcomes,
-            fields = "first_index index_count run_count verdict sequence message_count "
-                     .. "rejection_code reason_size reason:text"},
+            fields = "connection first_index index_count run_count verdict sequence "
+                     .. "message_count rejection_code reason_size reason:text"},
   [0x0b] = {name = "trimmed", fields = "path packet_number:4"},
   [0x0c] = {name = "path_challenge", fields = "token:8"},
-  [DATA_TYPE] = {name = "data", read = read_data,
-                 fields = "unordered:flag may_repeat:flag sequence message_size offset tag "
-                          .. "unordered_run repair_row size:2 bytes:bytes repair_bytes:bytes"},
+  [0x0d] = {name = "connection", fields = "connection"},
+  [0x0e] = {name = "connection_status", value_names = {limiter = LIMITERS},
+            fields = "connection outcome_index completed_sequence window_epoch oldest_age_ms "
+                     .. "limiter"},
+  [0x0f] = {name = "connection_window",
+            fields = "connection flags open:flag admitted_sequence window_epoch revoked_sequence"},
+  [0x10] = {name = "attach",
+            fields = "connection received_size payload_size offset size bytes:bytes"},
+  [0x11] = {name = "detach", value_names = {error = ERRORS},
+            fields = "connection error message_size message:text final_outcome_index flags "
+                     .. "drained:flag"},
+  [DATA_TYPE] = {name = "data", read = read_data, has_no_length = true,
+                 fields = "unordered:flag may_repeat:flag has_run:flag is_repair:flag "
+                          .. "has_extensions:flag cancelled:flag sequence message_size offset tag "
+                          .. "unordered_run repair_row extensions_size extensions:bytes size:2 "
+                          .. "bytes:bytes repair_bytes:bytes"},
+  unknown = {name = "unknown", fields = ""},
 }
 
 -- Reads the fields of one frame into its tree. A read past the end raises an error.
@@ -108,7 +108,7 @@ local Reader = {}
 Reader.__index = Reader
 
 function Reader:get_remaining()
-  return self.buffer:len() - self.offset
+  return self.end_offset - self.offset
 end
 
 function Reader:take_range(size)
@@ -117,27 +117,50 @@ function Reader:take_range(size)
   return self.buffer(self.offset - size, size)
 end
 
--- Returns the value as a Lua number.
-function Reader:read_field(name)
-  local start, value, size = self.offset, UInt64(0), tonumber(self.frame.kinds[name])
-  if size then
-    value = self:take_range(size):le_uint64()
-  else
-    for shift = 0, 63, 7 do
-      local byte = self:take_range(1):uint()
-      value = value:bor(UInt64(byte % 128):lshift(shift))
-      if byte < 128 then
-        break
-      end
+function Reader:take_varint()
+  local value = UInt64(0)
+  for shift = 0, 63, 7 do
+    local byte = self:take_range(1):uint()
+    value = value:bor(UInt64(byte % 128):lshift(shift))
+    if byte < 128 then
+      break
     end
   end
+  return value
+end
+
+-- Reads a length, confines `read` to that many bytes, and skips those that it leaves.
+function Reader:read_with_length(read)
+  local outer_end_offset, size = self.end_offset, self:take_varint():tonumber()
+  assert(size <= self:get_remaining())
+  self.end_offset = self.offset + size
+  read()
+  self.offset, self.end_offset = self.end_offset, outer_end_offset
+end
+
+-- Returns the value as a Lua number.
+function Reader:read_field(name)
+  local start, size = self.offset, tonumber(self.frame.kinds[name])
+  local value = size and self:take_range(size):le_uint64() or self:take_varint()
   self.tree:add(self.frame.proto_fields[name], self.buffer(start, self.offset - start), value)
   return value:tonumber()
 end
 
+-- Stops where the frame omits its trailing fields.
 function Reader:read_fields(names)
+  local value, start
   for name in names:gmatch("([%w_]+)%S*") do
-    self:read_field(name)
+    local kind = self.frame.kinds[name]
+    if kind == "flag" then
+      self.tree:add(self.frame.proto_fields[name], self.buffer(start, 1))
+    elseif kind == "bytes" or kind == "text" then
+      self:read_bytes(name, value)
+    elseif self:get_remaining() == 0 then
+      return
+    else
+      start = self.offset
+      value = self:read_field(name)
+    end
   end
 end
 
@@ -180,20 +203,29 @@ end
 
 -- Returns the frames' names, and whether all of `buffer` was understood.
 local function dissect_frames(buffer, tree)
-  local reader, names = setmetatable({buffer = buffer, offset = 0}, Reader), {}
+  local reader, names = setmetatable({buffer = buffer, offset = 0, end_offset = buffer:len()},
+                                     Reader), {}
   local is_valid = pcall(function()
     while reader:get_remaining() > 0 do
       local start, type_range = reader.offset, reader:take_range(1)
       local type_byte = type_range:uint()
-      local frame = assert(FRAMES[bit.band(type_byte, 0xf0) == DATA_TYPE and DATA_TYPE or type_byte])
+      local frame = FRAMES[bit.band(type_byte, 0xc0) == DATA_TYPE and DATA_TYPE or type_byte]
+                    or FRAMES.unknown
       reader.frame, reader.tree = frame, tree:add(frame.tree_field, type_range)
       if names[#names] ~= frame.name then
         table.insert(names, frame.name)
       end
-      if frame.read then
-        frame.read(reader, type_byte)
+      local function read_frame()
+        if frame.read then
+          frame.read(reader, type_byte)
+        else
+          reader:read_fields(frame.fields)
+        end
+      end
+      if frame.has_no_length then
+        read_frame()
       else
-        reader:read_fields(frame.fields)
+        reader:read_with_length(read_frame)
       end
       reader.tree:set_len(reader.offset - start)
     end

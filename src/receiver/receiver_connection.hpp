@@ -1,0 +1,80 @@
+// One attached connection at the receiver: its messages from admission to their outcomes.
+#pragma once
+
+#include "receiver/admission.hpp"
+#include "receiver/outcome_log.hpp"
+#include "wire/attach.hpp"
+
+namespace pullwire {
+
+class ReceiverSession;
+
+/// Owned by its session. Registers itself with its sender and streams for as long as it exists.
+class ReceiverConnection {
+ public:
+  ReceiverConnection(Instant now, ShardContext& context, ReceiverSession& session, ConnectionId id,
+                     const std::vector<SessionStream>& streams, const AttachRequest& request);
+  ~ReceiverConnection();
+  ReceiverConnection(const ReceiverConnection&) = delete;
+  ReceiverConnection& operator=(const ReceiverConnection&) = delete;
+
+  ConnectionId get_id() const { return id_; }
+  ReceiverSession& get_session() const { return session_; }
+  Admission& get_admission() { return admission_; }
+  OutcomeLog& get_outcome_log() { return outcome_log_; }
+  /// Returns the size of the oldest incomplete message, or 0.
+  std::uint64_t get_oldest_size() const { return reassembly_.get_oldest_size(); }
+  const UniqueId& get_instance_id() const { return instance_id_; }
+  std::uint64_t get_attach_number() const { return attach_number_; }
+  /// Returns whether the sender has shown that it has the attach reply.
+  bool has_status() const { return status_number_ != 0; }
+  /// Returns whether the sender has used the connection, and has not fallen silent since.
+  bool is_alive(Instant now) const;
+
+  /// These take the connection's frames from its session. An error ends the session.
+  Status handle_status(Instant now, const StatusFrame& session_status,
+                       const ConnectionStatusFrame& status);
+  void handle_waiting_list(Instant now, const WaitingFrame& frame);
+  Status handle_data(Instant now, const DataFrame& frame);
+  /// Until `expiry`, the sender cannot have moved to a receiver with another store.
+  void extend_lease(Instant expiry);
+  /// The last call before the connection is destroyed, whichever end has detached it.
+  void handle_detach(Instant now, const Error& error);
+
+  /// Takes a receipt that the store now has.
+  void handle_receipt(Instant now, const StreamRecord& stream, const Receipt& receipt);
+  /// Drops all incomplete messages; a live sender sends them again.
+  void revoke_window(Instant now);
+  /// Returns the window, which the sender is about to be told.
+  ConnectionWindowFrame make_window(Instant now);
+
+  ConnectionStatistics get_statistics(Instant now) const;
+
+ private:
+  /// Returns the first sequence that the sender may not use yet.
+  std::uint64_t get_end_sequence() const;
+  /// Returns the first sequence whose entry in a waiting list is ignored.
+  std::uint64_t get_admission_end() const;
+  void count_sender_entries(Instant now, std::size_t frame_count);
+
+  ShardContext& context_;
+  ReceiverSession& session_;
+  SenderRecord& sender_;
+  ConnectionId id_;
+  UniqueId instance_id_;
+  std::uint64_t attach_number_;
+  bool has_alternatives_;
+  /// The sequences that the sender has confirmed or that are in the outcome log.
+  IntervalSet reported_;
+  Reassembly reassembly_;
+  Admission admission_;
+  OutcomeLog outcome_log_;
+
+  /// The newest status, its number and its arrival.
+  ConnectionStatusFrame status_;
+  std::uint64_t status_number_ = 0;
+  Instant status_time_;
+  std::uint64_t completed_sequence_;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,178 @@
+#include "sender/attached_connection.hpp"
+
+namespace pullwire {
+namespace {
+
+/// An upper bound on a data packet's wire bytes other than positions, with IPv6 and a status.
+constexpr std::uint64_t kMaxPacketOverhead = 320;
+constexpr std::uint64_t kMaxListedPerPacket = 128;
+constexpr std::size_t kMaxAnnouncements = 4096;
+constexpr Duration kMaxAnnouncementDelay = 1h;
+constexpr Duration kAnnouncementMargin = 5ms;
+constexpr Duration kAnnouncementLifetime = 100ms;
+
+/// Includes the headers of full packets at the smallest MTU.
+constexpr std::uint64_t estimate_wire_size(std::uint64_t position_count) {
+  return position_count == 0 ? 0 : position_count + position_count / 16 + kMaxPacketOverhead;
+}
+
+}  // namespace
+
+std::uint64_t AttachedConnection::get_sendable_end() const {
+  return window_.is_open ? UINT64_MAX : queue_.get_position(window_.admitted_sequence);
+}
+
+std::uint64_t AttachedConnection::get_backlog() const {
+  return detach_ ? 0
+                 : estimate_wire_size(queue_.count_unsent(get_sendable_end()) +
+                                      repairs_.get_queued_bytes());
+}
+
+Limiter AttachedConnection::get_limiter(Limiter session_limiter) const {
+  const std::uint64_t first_sequence = queue_.get_first_sequence();
+  if (first_sequence == queue_.get_next_sequence()) {
+    return Limiter::none;
+  }
+  if (!queue_.has_stored_messages() ||
+      queue_.get_message(first_sequence).state == OutgoingMessage::State::answered) {
+    return Limiter::storage;
+  }
+  if (session_limiter == Limiter::no_path) {
+    return Limiter::no_path;
+  }
+  if (queue_.is_acked(first_sequence)) {
+    return Limiter::application;
+  }
+  if (!window_.is_open && window_.admitted_sequence <= first_sequence) {
+    return Limiter::memory;
+  }
+  return session_limiter;
+}
+
+std::optional<std::uint64_t> AttachedConnection::apply_window(const ConnectionWindowFrame& window) {
+  if (std::exchange(window_, window).window_epoch >= window.window_epoch) {
+    return std::nullopt;
+  }
+  queue_.rewind_to(window.revoked_sequence);
+  repairs_.clear();
+  restart_waiting_list();
+  return queue_.get_position(window.revoked_sequence);
+}
+
+void AttachedConnection::count_outcomes(const OutcomesFrame& frame) {
+  if (frame.first_index <= outcome_index_) {
+    outcome_index_ = std::max(outcome_index_, frame.end_index);
+  }
+}
+
+void AttachedConnection::handle_detach(const DetachFrame& frame) {
+  detach_ = frame;
+}
+
+const DetachFrame* AttachedConnection::find_final_detach() const {
+  const bool is_final =
+      detach_ && (outcome_index_ >= detach_->final_outcome_index || !queue_.has_stored_messages());
+  return is_final ? &*detach_ : nullptr;
+}
+
+void AttachedConnection::announce_message(Instant now, std::uint64_t size, Duration delay) {
+  if (announcements_.size() < kMaxAnnouncements) {
+    announcements_.push_back({size, now + std::clamp(delay, Duration(), kMaxAnnouncementDelay)});
+  }
+}
+
+void AttachedConnection::finish_announcement() {
+  if (!announcements_.empty()) {
+    announcements_.pop_front();
+  }
+}
+
+std::uint64_t AttachedConnection::update_announcements(Instant now, Duration round_trip_time,
+                                                       Instant& deadline) {
+  while (!announcements_.empty() &&
+         now >= announcements_.front().due_time + kAnnouncementLifetime) {
+    announcements_.pop_front();
+  }
+  // Asking one round trip ahead makes the grants arrive when the receiver expects them used.
+  std::uint64_t bytes = 0;
+  for (std::size_t index = 0; index < announcements_.size(); ++index) {
+    const Instant request_time =
+        announcements_[index].due_time - round_trip_time - kAnnouncementMargin;
+    if (request_time > now) {
+      deadline = std::min(deadline, request_time);
+      break;
+    }
+    bytes += estimate_wire_size(announcements_[index].size);
+  }
+  return bytes;
+}
+
+std::size_t AttachedConnection::get_data_prefix_size() const {
+  return get_id() == 0 ? 0 : 2 + get_varint_size(get_id());
+}
+
+void AttachedConnection::write_data_prefix(ByteWriter& writer) const {
+  if (get_id() != 0) {
+    write_frame(writer, ConnectionFrame{get_id()});
+  }
+}
+
+Interval AttachedConnection::write_data_frames(Instant now, ByteWriter& writer,
+                                               const RepairConditions& conditions,
+                                               bool is_congested) {
+  write_data_prefix(writer);
+  finished_sequences_.clear();
+  const Interval positions =
+      queue_.write_data_frames(writer, get_sendable_end(), finished_sequences_);
+  PW_CHECK(positions.begin != positions.end);
+  // While the receiver holds a backlog back, repair would only add to it.
+  if (!finished_sequences_.empty() &&
+      ((window_.is_open && !is_congested) || queue_.count_unsent(UINT64_MAX) == 0)) {
+    for (const std::uint64_t sequence : finished_sequences_) {
+      repairs_.protect_message(now, queue_, sequence, conditions);
+    }
+  }
+  return positions;
+}
+
+ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter session_limiter) const {
+  const std::uint64_t first_sequence = queue_.get_first_sequence();
+  return {.connection_id = get_id(),
+          .outcome_index = outcome_index_,
+          .completed_sequence = first_sequence,
+          .window_epoch = window_.window_epoch,
+          .oldest_age = first_sequence == queue_.get_next_sequence()
+                            ? Duration()
+                            : now - queue_.get_message(first_sequence).submit_time,
+          .limiter = get_limiter(session_limiter)};
+}
+
+bool AttachedConnection::is_waiting_list_due() const {
+  if (window_.is_open || detach_) {
+    return false;
+  }
+  const std::uint64_t first = std::max(window_.admitted_sequence, queue_.get_first_sequence());
+  const std::uint64_t end = std::min(queue_.get_stored_sequence(), first + kMaxWaitingMessages);
+  const std::uint64_t listed = std::max(first, listed_sequence_);
+  // While the receiver still has a long list, new entries can wait and share a packet.
+  return end > listed && end - listed >= std::min((listed - first) / 2, kMaxListedPerPacket);
+}
+
+void AttachedConnection::write_waiting_list(ByteWriter& writer) {
+  if (writer.get_remaining() < kMaxWaitingHeaderSize + kMaxWaitingEntrySize) {
+    return;
+  }
+  const std::uint64_t max_count = std::min(
+      kMaxListedPerPacket, (writer.get_remaining() - kMaxWaitingHeaderSize) / kMaxWaitingEntrySize);
+  const std::uint64_t first = std::max(window_.admitted_sequence, queue_.get_first_sequence());
+  WaitingFrame frame{.first_sequence = std::max(first, listed_sequence_),
+                     .connection_id = get_id()};
+  listed_sequence_ = std::min({queue_.get_stored_sequence(), first + kMaxWaitingMessages,
+                               frame.first_sequence + max_count});
+  for (std::uint64_t sequence = frame.first_sequence; sequence < listed_sequence_; ++sequence) {
+    frame.sizes.push_back(queue_.get_message(sequence).size);
+  }
+  write_frame(writer, frame);
+}
+
+}  // namespace pullwire

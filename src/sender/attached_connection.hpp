@@ -1,0 +1,75 @@
+// A connection as its session sees it: what the receiver has admitted, and what it was told.
+#pragma once
+
+#include "sender/repair_queue.hpp"
+
+namespace pullwire {
+
+/// Lives from an accepted attach to the detach. The queue outlives it.
+class AttachedConnection {
+ public:
+  /// `is_open` is the first window, from the attach reply.
+  AttachedConnection(ConnectionId id, SendQueue& queue, bool is_open)
+      : queue_(queue), window_{.connection_id = id, .is_open = is_open} {}
+
+  ConnectionId get_id() const { return window_.connection_id; }
+  SendQueue& get_queue() const { return queue_; }
+  RepairQueue& get_repairs() { return repairs_; }
+  const ConnectionWindowFrame& get_window() const { return window_; }
+  std::uint64_t get_outcome_index() const { return outcome_index_; }
+  /// Returns the wire bytes that it could send if the session had credit.
+  std::uint64_t get_backlog() const;
+  /// `session_limiter` is no_path, link_budget or uplink: what limits data that may be sent.
+  Limiter get_limiter(Limiter session_limiter) const;
+
+  /// Takes the newest window. Returns the position from which it voids all acks, if it does.
+  std::optional<std::uint64_t> apply_window(const ConnectionWindowFrame& window);
+  /// Advances the outcome index if `frame` leaves no gap. Its runs are for the caller to apply.
+  void count_outcomes(const OutcomesFrame& frame);
+  /// From now on it sends no data.
+  void handle_detach(const DetachFrame& frame);
+  /// Returns the receiver's detach frame once no outcome that precedes it is missing, or null.
+  const DetachFrame* find_final_detach() const;
+
+  void announce_message(Instant now, std::uint64_t size, Duration delay);
+  /// Ends the oldest announcement, as its message has been submitted.
+  void finish_announcement();
+  /// Returns the announced bytes to ask for now, and lowers `deadline` to the next change.
+  std::uint64_t update_announcements(Instant now, Duration round_trip_time, Instant& deadline);
+
+  /// Returns the size of what `write_data_prefix` writes.
+  std::size_t get_data_prefix_size() const;
+  /// Names the connection for the data frames that follow.
+  void write_data_prefix(ByteWriter& writer) const;
+  /// Fills `writer` with data frames and returns their positions. `is_congested` is the session's.
+  Interval write_data_frames(Instant now, ByteWriter& writer, const RepairConditions& conditions,
+                             bool is_congested);
+  ConnectionStatusFrame make_status(Instant now, Limiter session_limiter) const;
+  bool is_waiting_list_due() const;
+  /// Writes as much of the list as fits.
+  void write_waiting_list(ByteWriter& writer);
+  /// Lets the next list start from the first message that waits.
+  void restart_waiting_list() { listed_sequence_ = 0; }
+
+ private:
+  struct Announcement {
+    std::uint64_t size = 0;
+    Instant due_time;
+  };
+
+  /// Returns the end of the positions that the receiver lets the sender transmit.
+  std::uint64_t get_sendable_end() const;
+
+  SendQueue& queue_;
+  ConnectionWindowFrame window_;
+  RepairQueue repairs_;
+  /// Scratch storage of `write_data_frames`.
+  std::vector<std::uint64_t> finished_sequences_;
+  std::uint64_t outcome_index_ = 0;
+  /// The receiver was told the sizes of the messages below this.
+  std::uint64_t listed_sequence_ = 0;
+  RingBuffer<Announcement> announcements_;
+  std::optional<DetachFrame> detach_;
+};
+
+}  // namespace pullwire

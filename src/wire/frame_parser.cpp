@@ -1,0 +1,312 @@
+// Parses frames. Bytes after a frame's last known field are ignored.
+#include "wire/erasure_code.hpp"
+#include "wire/frame_encoding.hpp"
+#include "wire/frames.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::uint64_t kMaxAgeMilliseconds = std::uint64_t{1} << 40U;
+
+template <typename T>
+T read_bounded(ByteReader& reader, T maximum) {
+  return static_cast<T>(reader.read_varint(static_cast<std::uint64_t>(maximum)));
+}
+
+/// Returns 0 for a field that lies past the end of its frame.
+template <typename T = std::uint64_t>
+T read_field(ByteReader& reader, T maximum = std::numeric_limits<T>::max()) {
+  return reader.get_remaining() == 0 ? 0 : read_bounded(reader, maximum);
+}
+
+Duration read_duration(ByteReader& reader, std::uint64_t max_microseconds) {
+  return std::chrono::microseconds(read_field(reader, max_microseconds));
+}
+
+std::uint8_t read_path_index(ByteReader& reader) {
+  return read_field<std::uint8_t>(reader, kMaxPathCount - 1);
+}
+
+template <typename T, std::size_t kCount>
+T read_enumerator(ByteReader& reader, const std::array<T, kCount>& table) {
+  const std::uint64_t value = read_field(reader);
+  return table[value < kCount ? value : 0];
+}
+
+/// Reads a length, and passes that many bytes to `read_fields`.
+template <typename Function>
+void read_with_length(ByteReader& reader, const Function& read_fields) {
+  ByteReader fields(reader.read_bytes(reader.read_varint()));
+  read_fields(fields);
+  if (!fields.is_valid()) {
+    reader.mark_invalid();
+  }
+}
+
+void read_data(ByteReader& reader, std::uint8_t type, DataFrame& frame) {
+  frame.is_ordered = (type & kUnorderedFlag) == 0;
+  frame.may_repeat = (type & kMayRepeatFlag) != 0;
+  frame.is_cancelled = (type & kCancelledFlag) != 0;
+  frame.sequence = reader.read_varint(kMaxCounter);
+  frame.message_size =
+      read_bounded<std::uint32_t>(reader, frame.is_cancelled ? 0 : kMessageSizeLimit);
+  frame.offset = read_bounded(reader, frame.message_size);
+  if (frame.offset == 0) {
+    frame.tag = reader.read_varint();
+  }
+  if ((type & kUnorderedRunFlag) != 0) {
+    frame.unordered_run = static_cast<std::uint32_t>(
+        reader.read_varint(std::min(frame.sequence, kMaxPendingMessages)));
+  }
+  if ((type & kRepairFlag) != 0) {
+    frame.repair_row = read_bounded<std::uint8_t>(reader, kMaxRepairRows - 1);
+  }
+  if ((type & kExtensionsFlag) != 0) {
+    frame.extensions = reader.read_bytes(reader.read_varint(frame.offset == 0 ? UINT16_MAX : 0));
+  }
+  frame.bytes = reader.read_bytes(reader.read_fixed<std::uint16_t>());
+  if (frame.bytes.size() > frame.message_size - frame.offset ||
+      frame.bytes.empty() != (frame.message_size == 0) ||
+      (frame.repair_row && frame.bytes.empty())) {
+    reader.mark_invalid();
+  }
+}
+
+void read_status(ByteReader& reader, StatusFrame& frame) {
+  frame.number = read_field(reader, kMaxCounter);
+  frame.timestamp = read_duration(reader, kMaxTimestampMicroseconds);
+  frame.spent = read_field(reader, kMaxCounter);
+  frame.forfeited = read_field(reader, frame.spent);
+  frame.backlog = read_field(reader, kMaxCounter);
+  frame.rate = read_field(reader, kMaxWireRate);
+  frame.round_trip_time = read_duration(reader, to_microseconds(kMaxRoundTripTime));
+  frame.reply_path = read_path_index(reader);
+  frame.unsent_age = read_duration(reader, kMaxTimestampMicroseconds);
+}
+
+void read_connection_status(ByteReader& reader, ConnectionStatusFrame& frame) {
+  frame.connection_id = read_field<ConnectionId>(reader);
+  frame.outcome_index = read_field(reader, kMaxCounter);
+  frame.completed_sequence = read_field(reader, kMaxCounter);
+  frame.window_epoch = read_field(reader, kMaxCounter);
+  frame.oldest_age = std::chrono::milliseconds(read_field(reader, kMaxAgeMilliseconds));
+  frame.limiter = read_enumerator(reader, kWireLimiters);
+}
+
+void read_waiting(ByteReader& reader, WaitingFrame& frame) {
+  frame.connection_id = read_field<ConnectionId>(reader);
+  frame.first_sequence = read_field(reader, kMaxCounter);
+  frame.sizes.resize(read_field(reader, std::min(kMaxWaitingMessages, reader.get_remaining())));
+  for (std::uint32_t& size : frame.sizes) {
+    size = read_bounded<std::uint32_t>(reader, kMessageSizeLimit);
+  }
+}
+
+void read_attach(ByteReader& reader, AttachFrame& frame) {
+  frame.connection_id = read_field<ConnectionId>(reader);
+  frame.received_size = read_field<std::uint32_t>(reader);
+  frame.payload_size = read_field<std::uint32_t>(reader);
+  frame.offset = read_field(reader, frame.payload_size);
+  frame.bytes = reader.read_bytes(read_field(reader, frame.payload_size - frame.offset));
+}
+
+void read_detach(ByteReader& reader, DetachFrame& frame) {
+  frame.connection_id = read_field<ConnectionId>(reader);
+  frame.error = read_error(reader);
+  frame.final_outcome_index = read_field(reader, kMaxCounter);
+  frame.is_drained = (read_field(reader) & kDrainedFlag) != 0;
+}
+
+void read_window(ByteReader& reader, WindowFrame& frame) {
+  frame.is_congested = (read_field(reader) & kCongestedFlag) != 0;
+  frame.timestamp = read_duration(reader, kMaxTimestampMicroseconds);
+  frame.echoed_timestamp = read_duration(reader, 2 * kMaxTimestampMicroseconds);
+  frame.credit_limit = read_field(reader, kMaxCounter);
+  frame.standing_credit = read_field(reader, kMaxCounter);
+  frame.conditional_credit = read_field(reader, kMaxCounter);
+  frame.conditional_delay = read_duration(reader, to_microseconds(kMaxRoundTripTime));
+  frame.early_rate = read_field(reader, kMaxCounter);
+  frame.latency_target = read_duration(reader, to_microseconds(4 * kMaxRoundTripTime));
+  frame.output_delay = read_duration(reader, to_microseconds(kMaxRoundTripTime));
+  frame.control_interval = read_duration(reader, to_microseconds(kMaxRoundTripTime));
+}
+
+void read_connection_window(ByteReader& reader, ConnectionWindowFrame& frame) {
+  frame.connection_id = read_field<ConnectionId>(reader);
+  frame.is_open = (read_field(reader) & kOpenFlag) != 0;
+  frame.admitted_sequence = read_field(reader, 2 * kMaxCounter);
+  frame.window_epoch = read_field(reader, kMaxCounter);
+  frame.revoked_sequence = read_field(reader, 2 * kMaxCounter);
+}
+
+void read_ack(ByteReader& reader, AckFrame& frame) {
+  frame.path_index = read_path_index(reader);
+  frame.delay = read_duration(reader, kMaxTimestampMicroseconds);
+  frame.range_count = reader.read_varint(kMaxAckRanges - 1) + 1;
+  std::uint64_t position = reader.read_varint(kMaxCounter);
+  for (std::size_t index = 0; index < frame.range_count; ++index) {
+    const std::uint64_t end = position - (index == 0 ? 0 : reader.read_varint(position));
+    position = end - reader.read_varint(end);
+    frame.ranges[index] = {position, end};
+    if (position == end) {
+      reader.mark_invalid();
+    }
+  }
+}
+
+void read_run(ByteReader& reader, OutcomeRun& run) {
+  run.verdict = read_enumerator(reader, kWireVerdicts);
+  run.sequences.begin = reader.read_varint(2 * kMaxCounter);
+  run.sequences.end = run.sequences.begin + reader.read_varint(kMaxCounter);
+  if (run.verdict == Verdict::rejected) {
+    run.rejection_code = read_field<std::uint32_t>(reader);
+    run.rejection_reason = reader.get_remaining() == 0 ? "" : reader.read_string(kMaxReasonSize);
+  }
+}
+
+void read_outcomes(ByteReader& reader, OutcomesFrame& frame) {
+  frame.connection_id = read_field<ConnectionId>(reader);
+  frame.first_index = read_field(reader, kMaxCounter);
+  frame.end_index = frame.first_index + read_field(reader, kMaxCounter);
+  frame.runs.resize(read_field(reader, reader.get_remaining() / 4));
+  for (OutcomeRun& run : frame.runs) {
+    read_with_length(reader, [&](ByteReader& fields) { read_run(fields, run); });
+  }
+}
+
+/// Both overloads read the frames that are specific to their direction, and skip the unknown ones.
+void read_frame(ByteReader& reader, FrameType type, SenderPacket& packet) {
+  switch (type) {
+    case FrameType::status:
+      return read_status(reader, packet.status.emplace());
+    case FrameType::connection_status:
+      return read_connection_status(reader, packet.connection_statuses.emplace_back());
+    case FrameType::write_off:
+      return packet.write_offs.push_back(
+          {read_path_index(reader), read_field(reader, kMaxCounter)});
+    case FrameType::waiting:
+      return read_waiting(reader, packet.waiting_lists.emplace_back());
+    case FrameType::path_response:
+      packet.path_response = reader.read_fixed<std::uint64_t>();
+      return;
+    default:
+      return;
+  }
+}
+
+void read_frame(ByteReader& reader, FrameType type, ReceiverPacket& packet) {
+  switch (type) {
+    case FrameType::window:
+      return read_window(reader, packet.window.emplace());
+    case FrameType::connection_window:
+      return read_connection_window(reader, packet.connection_windows.emplace_back());
+    case FrameType::ack:
+      return read_ack(reader, packet.acks.emplace_back());
+    case FrameType::outcomes:
+      return read_outcomes(reader, packet.outcomes.emplace_back());
+    case FrameType::trimmed:
+      return packet.trimmed.push_back(
+          {read_path_index(reader), reader.read_fixed<std::uint32_t>()});
+    case FrameType::path_challenge:
+      packet.path_challenge = reader.read_fixed<std::uint64_t>();
+      return;
+    default:
+      return;
+  }
+}
+
+/// Reads any frame but a spend, connection or data frame, after its type.
+template <typename Packet>
+void read_control_frame(ByteReader& reader, FrameType type, Packet& packet) {
+  if (type == FrameType::padding) {
+    reader.read_bytes(reader.get_remaining());
+    return;
+  }
+  read_with_length(reader, [&](ByteReader& fields) {
+    switch (type) {
+      case FrameType::ping:
+        packet.has_ping = true;
+        return;
+      case FrameType::attach:
+        return read_attach(fields, packet.attach.emplace());
+      case FrameType::detach:
+        return read_detach(fields, packet.detaches.emplace_back());
+      case FrameType::close:
+        packet.close = {read_error(fields)};
+        return;
+      default:
+        return read_frame(fields, type, packet);
+    }
+  });
+}
+
+template <typename Packet>
+void clear_common_frames(Packet& packet) {
+  packet.has_ping = false;
+  packet.attach.reset();
+  packet.detaches.clear();
+  packet.close.reset();
+}
+
+bool is_data_type(FrameType type) {
+  return FrameType(static_cast<std::uint8_t>(type) & kDataTypeMask) == FrameType::data;
+}
+
+}  // namespace
+
+bool parse_packet(std::span<const std::byte> body, SenderPacket& packet) {
+  clear_common_frames(packet);
+  packet.truncated_spend.reset();
+  packet.data.clear();
+  packet.status.reset();
+  packet.connection_statuses.clear();
+  packet.waiting_lists.clear();
+  packet.write_offs.clear();
+  packet.path_response.reset();
+  ConnectionId connection_id = 0;
+  ByteReader reader(body);
+  while (reader.get_remaining() != 0) {
+    const auto type = reader.read_fixed<FrameType>();
+    if (is_data_type(type)) {
+      read_data(reader, static_cast<std::uint8_t>(type), packet.data.emplace_back());
+      packet.data.back().connection_id = connection_id;
+    } else if (type == FrameType::spend) {
+      packet.truncated_spend = reader.read_fixed<std::uint32_t>();
+    } else if (type == FrameType::connection) {
+      read_with_length(
+          reader, [&](ByteReader& fields) { connection_id = read_field<ConnectionId>(fields); });
+    } else {
+      read_control_frame(reader, type, packet);
+    }
+  }
+  return reader.is_valid() && (packet.data.empty() || packet.truncated_spend) &&
+         (packet.connection_statuses.empty() || packet.status);
+}
+
+bool parse_packet(std::span<const std::byte> body, ReceiverPacket& packet) {
+  clear_common_frames(packet);
+  packet.window.reset();
+  packet.acks.clear();
+  packet.connection_windows.clear();
+  packet.outcomes.clear();
+  packet.trimmed.clear();
+  packet.path_challenge.reset();
+  ByteReader reader(body);
+  while (reader.get_remaining() != 0) {
+    const auto type = reader.read_fixed<FrameType>();
+    if (is_data_type(type) || type == FrameType::spend) {
+      return false;
+    }
+    read_control_frame(reader, type, packet);
+  }
+  // An ack's delay is relative to the window's timestamp.
+  return reader.is_valid() && (packet.acks.empty() || packet.window);
+}
+
+Error read_error(ByteReader& reader) {
+  const ErrorCode code = read_enumerator(reader, kWireErrorCodes);
+  return {code, reader.get_remaining() == 0 ? std::string()
+                                            : std::string(reader.read_string(kMaxErrorTextSize))};
+}
+
+}  // namespace pullwire
