@@ -50,7 +50,8 @@ Status invoke_callback(const char* name, Callback callback) {
   if (status == PULLWIRE_OK) {
     return {};
   }
-  const bool is_error_code = status >= PULLWIRE_INVALID_ARGUMENT && status <= PULLWIRE_PROTOCOL;
+  const bool is_error_code =
+      status >= PULLWIRE_INVALID_ARGUMENT && status <= PULLWIRE_STORE_UNAVAILABLE;
   return Error{is_error_code ? static_cast<ErrorCode>(status) : ErrorCode::storage,
                fmt::format("{} failed: {}", name, pullwire_get_last_error())};
 }
@@ -141,8 +142,8 @@ class CallbackReceiptStore final : public ReceiptStore {
   }
 
   UniqueId get_id() const override { return convert_id(callbacks_.id); }
-  bool is_durable() const override { return callbacks_.durable; }
-  bool is_shared() const override { return !callbacks_.exclusive; }
+  bool is_durable() const override { return read_bool(callbacks_.durable); }
+  bool is_shared() const override { return !read_bool(callbacks_.exclusive); }
 
   Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override {
     void* handle = nullptr;
@@ -199,7 +200,7 @@ Receipt convert_receipt(const pullwire_receipt& receipt) {
           .completed_sequence = receipt.completed_sequence,
           .sequences = {receipt.begin, receipt.end},
           .verdict = static_cast<Verdict>(verdict),
-          .tag = receipt.has_tag ? std::optional(receipt.tag) : std::nullopt,
+          .tag = read_bool(receipt.has_tag) ? std::optional(receipt.tag) : std::nullopt,
           .rejection_code = receipt.rejection_code,
           .rejection_reason =
               std::string(read_reason(receipt.rejection_reason, receipt.rejection_reason_size))};

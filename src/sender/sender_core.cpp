@@ -11,8 +11,13 @@ SenderCore::SenderCore(SenderConfig config, RandomSource& random,
                        ClientHandshakeFactory& handshakes)
     : context_(std::make_unique<SenderContext>(
           SenderContext{random, handshakes, config.max_message_size,
-                        config.recovered_outbox.has_value(), random.draw_value<UniqueId>()})),
+                        config.recovered_outbox.has_value(), random.draw_value<UniqueId>(),
+                        std::move(config.sender_name), std::move(config.outbox_identity)})),
       recovered_outbox_(std::move(config.recovered_outbox).value_or(RecoveredOutbox())) {
+  if (!context_->is_durable) {
+    context_->outbox_identity.log_id = context_->instance_id;
+    context_->outbox_identity.names.sender_name = context_->sender_name;
+  }
   for (const auto& [name, recovered] : recovered_outbox_) {
     if (!recovered.pending_messages.empty() || !recovered.outcomes.empty()) {
       recovered_names_.push_back(name);
@@ -93,16 +98,16 @@ Result<MessageId> SenderCore::submit_message(Instant now, std::uint32_t connecti
                                              SharedPayload payload, const SendOptions& options) {
   SenderConnection& connection = *connections_.at(connection_index);
   Result<MessageId> id = connection.get_ledger().submit_message(now, std::move(payload), options);
-  if (id && connection.get_session() != nullptr) {
-    connection.get_session()->finish_announcement();
+  if (id && connection.find_attachment() != nullptr) {
+    connection.find_attachment()->finish_announcement();
   }
   return id;
 }
 
 void SenderCore::announce_message(Instant now, std::uint32_t connection_index, std::uint64_t size,
                                   Duration delay) {
-  if (SenderSession* session = connections_.at(connection_index)->get_session()) {
-    session->announce_message(now, std::min(size, context_->max_message_size), delay);
+  if (AttachedConnection* attachment = connections_.at(connection_index)->find_attachment()) {
+    attachment->announce_message(now, std::min(size, context_->max_message_size), delay);
   }
 }
 
