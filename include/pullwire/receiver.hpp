@@ -50,8 +50,15 @@ struct ReceiverOptions {
   /// 0 derives the count from `link_rate` and the available cores. At most 64.
   std::uint32_t io_threads = 0;
   std::uint32_t max_connections = 20'000;
-  /// Decides whether a verified sender name may connect; without it, all may.
-  /// Called from library threads.
+  /// A message that was released this often without a delay is rejected with
+  /// kRejectedTooManyDeliveries. 0 never gives up.
+  std::uint32_t max_delivery_count = 0;
+  /// With true, EventKind::outbox_behind comes again after each restart until
+  /// `acknowledge_outbox_behind`. With false, the next `poll_events` acknowledges it.
+  bool explicit_acknowledgement = false;
+  /// Decides whether a verified sender name may connect; without it, all may. It is called at each
+  /// handshake, by `set_credentials`, and every few seconds for each sender, from library threads.
+  /// A refusal has the effect of `disconnect_sender`.
   std::function<bool(std::string_view sender_name)> authorize;
   LogCallback log;
   KeyLogCallback key_log;
@@ -79,7 +86,13 @@ class PULLWIRE_API Message {
   const MessageId& id() const;
   /// The name in the sender's verified certificate.
   const std::string& sender_name() const;
+  /// The name of the sender's connection: that of its primary receiver.
+  const std::string& connection_name() const;
   std::uint64_t tag() const;
+  /// The sender's `SendOptions::ordered`.
+  bool ordered() const;
+  /// Counts the hand-overs, this one included, since this receiver took the connection.
+  std::uint32_t delivery_count() const;
   /// Whether this or another receiver may have handed the message over before.
   bool redelivered() const;
 
@@ -87,8 +100,11 @@ class PULLWIRE_API Message {
   void consume();
   /// Refuses the message for good. The sender hears `rejected`, with `code` and `reason`.
   void reject(std::uint32_t code, std::string_view reason);
-  /// Returns the message, to come again, flagged, before any later one not yet handed over.
+  /// Returns the message, to come again, flagged: at once the first time, and then after a backoff
+  /// that grows to 5 s. Only the ordered messages behind it on its connection wait for it.
   void release();
+  /// As above, with `delay` in place of the backoff. It does not count for `max_delivery_count`.
+  void release(Duration delay);
   /// Consumes each of `messages`, with less locking than single calls.
   static void consume_all(std::span<Message> messages);
 
@@ -98,10 +114,11 @@ class PULLWIRE_API Message {
   Receipt make_rejection_receipt(std::uint32_t code, std::string_view reason) const;
   std::uint64_t epoch() const;
   /// Settles the message with the verdict of `receipt`, which the application has committed.
-  void settle_committed(const Receipt& receipt);
+  /// Returns false, and does nothing, if `receipt` was not made for this message.
+  bool settle_committed(const Receipt& receipt);
 
  private:
-  const Delivery& get_delivery() const;
+  Delivery& get_delivery() const;
   void return_delivery();
 
   std::unique_ptr<Delivery> delivery_;
@@ -122,7 +139,8 @@ class PULLWIRE_API Receiver {
   std::vector<std::string> get_addresses() const;
 
   /// Returns up to `max_count` messages, waiting up to `timeout` for one.
-  /// Returns early, possibly empty, when an event arrives or the receiver closes.
+  /// Returns early, possibly empty, when an event arrives or the receiver closes. With a store that
+  /// other receivers share, `timeout` includes one read of it; a later call gets what that missed.
   std::vector<Message> receive_batch(Duration timeout, std::size_t max_count = 256);
   /// Returns the next message, or nothing after `timeout` or `close`.
   std::optional<Message> receive(Duration timeout);
@@ -134,6 +152,12 @@ class PULLWIRE_API Receiver {
 
   /// Resumes a sender that waits because a durable store reported EventKind::receipts_lost.
   void acknowledge_lost_receipts(const std::string& sender_name);
+  /// Ends the repetition of EventKind::outbox_behind; see `explicit_acknowledgement`.
+  void acknowledge_outbox_behind(const std::string& sender_name);
+  /// Ends the sender's sessions, and drops its queued and released messages without verdicts.
+  /// Messages that the application holds can still be settled. The sender attaches again, unless
+  /// `authorize` or the credentials refuse it.
+  void disconnect_sender(const std::string& sender_name);
 
   Status set_sender_policy(const std::string& sender_name, const SenderPolicy& policy);
   Status set_link_rate(std::uint64_t link_rate);
@@ -141,14 +165,16 @@ class PULLWIRE_API Receiver {
   /// While paused, no message is admitted; connections stay open.
   void pause();
   void resume();
-  /// Later handshakes use `credentials`. A sender that they no longer trust is disconnected.
+  /// Later handshakes use `credentials`. A sender that they no longer trust is disconnected,
+  /// as by `disconnect_sender`.
   Status set_credentials(Credentials credentials);
 
   ReceiverStatistics get_statistics(bool include_connections = false) const;
 
   /// Stops handing over, waits up to `timeout` for the application to settle what it holds and
   /// for the receipts, tells the senders and stops. The senders keep everything else.
-  /// Returns `timeout` if a message was left unsettled.
+  /// Returns `timeout` if a message was left unsettled. The last write to the store gets at least
+  /// 1 s. Only the destructor waits for a store call or an `authorize` call that blocks.
   Status close(Duration timeout);
 
  private:

@@ -44,6 +44,8 @@ inline constexpr std::size_t kMaxReasonSize = 256;
 
 /// The rejection code of a message above the receiver's `max_message_size`.
 inline constexpr std::uint32_t kRejectedTooLarge = UINT32_MAX;
+/// The rejection code of a message that reached the receiver's `max_delivery_count`.
+inline constexpr std::uint32_t kRejectedTooManyDeliveries = UINT32_MAX - 1;
 
 /// A 128-bit identifier. It is random, except that the last 8 bytes of a StreamId are not.
 struct UniqueId {
@@ -99,6 +101,7 @@ enum class EventKind : std::uint8_t {
   storage_recovered,  ///< A write succeeded after `storage_failed`.
   receipts_lost,      ///< The receipt store lacks `ranges`, which it had confirmed.
   outbox_behind,      ///< The outbox is older than the receipts, or empty; see `settled_tags`.
+  delivery_failing,   ///< Receiver: the message in `ranges` keeps being released.
 };
 
 PULLWIRE_API std::string_view to_string(EventKind kind);

@@ -21,7 +21,7 @@ Admission::Admission(Instant now, ShardContext& context, SenderRecord& sender,
       progress_time_(now) {}
 
 bool Admission::is_suspended() const {
-  return context_.is_draining || sender_.is_held || sender_.is_taking_over || sender_.policy.paused;
+  return context_.is_draining || reassembly_.get_record().is_held() || sender_.policy.paused;
 }
 
 bool Admission::should_open() const {

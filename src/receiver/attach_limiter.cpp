@@ -11,16 +11,16 @@ constexpr Duration kRecoveryTime = 10s;
 }  // namespace
 
 Status AttachLimiter::check_allowance(Instant now, const std::string& sender_name) {
-  const std::scoped_lock lock(mutex_);
   const auto entry = recent_work_.find(sender_name);
   if (entry != recent_work_.end() && entry->second.add_value(now, 0) > kMaxRecentWork) {
-    return Error{ErrorCode::limit_exceeded, "this sender name attaches too often"};
+    return Error{ErrorCode::limit_exceeded,
+                 "this sender name attaches more than 100 times a second, or with too many streams "
+                 "or gaps; it may be in a crash loop"};
   }
   return {};
 }
 
 void AttachLimiter::charge_attach(Instant now, const std::string& sender_name, std::size_t work) {
-  const std::scoped_lock lock(mutex_);
   if (now >= cleanup_time_) {
     cleanup_time_ = now + kRecoveryTime;
     for (auto entry = recent_work_.begin(); entry != recent_work_.end();) {

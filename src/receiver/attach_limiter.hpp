@@ -2,14 +2,14 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <string>
 
+#include "pullwire/result.hpp"
 #include "receiver/sender_limits.hpp"
 
 namespace pullwire {
 
-/// Work is counted in request bytes and receipts read. Thread-safe.
+/// Work is counted in request bytes.
 class AttachLimiter {
  public:
   /// Fails while the name's recent attaches have taken too much work.
@@ -17,7 +17,6 @@ class AttachLimiter {
   void charge_attach(Instant now, const std::string& sender_name, std::size_t work);
 
  private:
-  std::mutex mutex_;
   std::map<std::string, DecayingSum> recent_work_;
   Instant cleanup_time_ = Instant::min();
 };

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/buffer_pool.hpp"
 #include "base/time.hpp"
@@ -13,22 +14,17 @@ namespace pullwire {
 
 struct StreamRecord;
 
-/// What application threads may read about one sender name.
-struct SenderIdentity {
-  std::string name;
-  std::uint32_t shard_index = 0;
-  /// The epoch that this receiver last obtained from the receipt store.
-  std::atomic<std::uint64_t> epoch = 0;
-  /// Discarded messages that the shard still counts as handed over. A session that starts meanwhile
-  /// skips them, so every other message is discarded too.
-  std::atomic<std::uint32_t> unseen_discard_count = 0;
-  /// Rises when the shard sees a discarded message; deliveries of earlier generations are
-  /// discarded.
-  std::atomic<std::uint32_t> generation = 0;
+/// What application threads may read about one ownership of a connection.
+struct DeliverySource {
+  const ConnectionKey key;
+  const Ownership ownership;
+  const std::uint32_t shard_index = 0;
   /// Until when the sender cannot have moved to a receiver with another store.
   std::atomic<Instant> lease_expiry = kNever;
-  /// The round of the OwnerLease in which the delivery queue last found `epoch` in the store.
-  std::uint64_t verified_round = 0;
+  /// The host's suspended time at the latest attach. Any later suspension ends the lease.
+  std::atomic<Duration> suspended_time{};
+  /// A message of an earlier generation is discarded when it is released.
+  std::atomic<std::uint32_t> generation = 0;
 };
 
 enum class Settlement : std::uint8_t {
@@ -37,28 +33,43 @@ enum class Settlement : std::uint8_t {
   needs_receipt,
   /// The verdict is set, and the receipt is in the store.
   committed,
-  /// Dropped without a verdict; the sender still has the message.
-  discarded,
+  /// The shard decides whether it comes again. Until then it delays what is ordered behind it.
+  released,
+  /// An ownership check has failed.
+  fenced,
+};
+
+/// What is kept of a message that was handed over, even if its payload is dropped.
+struct RetryState {
+  /// Position in the order of first hand-overs; 0 until the message is queued.
+  std::uint64_t ticket = 0;
+  std::uint32_t delivery_count = 0;
+  /// Counts the releases without an explicit delay.
+  std::uint32_t failure_count = 0;
+  Instant first_release_time = kNever;
+  Instant due_time = Instant::min();
 };
 
 struct Delivery {
-  std::shared_ptr<SenderIdentity> sender;
+  std::shared_ptr<DeliverySource> source;
   /// For the shard's thread only.
   StreamRecord* stream = nullptr;
   MessageId id;
-  std::uint64_t stream_index = 0;
   std::uint64_t tag = 0;
-  std::uint64_t epoch = 0;
-  std::uint32_t generation = 0;
   Buffer payload;
+  /// As in Receipt.
+  std::uint64_t first_sequence = 0;
+  std::uint64_t min_watermark = 0;
+  std::uint64_t completed_sequence = 0;
+  RetryState retry;
+  /// The latest ownership check that covered it, or 0, and when that check began.
+  std::uint64_t check_round = 0;
+  Instant check_time;
+  std::uint32_t generation = 0;
+  bool is_ordered = true;
   bool is_redelivered = false;
-  /// Whether this receiver's application has seen the message.
-  bool was_handed_over = false;
-  /// Position in the order of first hand-overs.
-  std::uint64_t ticket = 0;
-  /// The round and the end of the OwnerLease under which it left the delivery queue.
-  std::uint64_t lease_round = 0;
-  Instant owner_lease_expiry;
+  /// Whether the application got a receipt for it, which it may have committed.
+  bool is_in_doubt = false;
 
   Settlement settlement = Settlement::unsettled;
   Verdict verdict = Verdict::consumed;
@@ -68,8 +79,12 @@ struct Delivery {
   /// Truncates `reason` to kMaxReasonSize.
   void settle(Settlement kind, Verdict new_verdict, std::uint32_t code = 0,
               std::string_view reason = {});
+  /// Sets `is_in_doubt`.
   Receipt make_receipt(Verdict receipt_verdict, std::uint32_t code = 0,
-                       std::string_view reason = {}) const;
+                       std::string_view reason = {});
+  /// Settles it as committed if `receipt` is one that `make_receipt` returned.
+  bool settle_committed(const Receipt& receipt);
+  std::uint64_t get_charge() const;
 };
 
 using DeliveryList = std::vector<std::unique_ptr<Delivery>>;

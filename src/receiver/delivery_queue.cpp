@@ -1,181 +1,287 @@
 #include "receiver/delivery_queue.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <bit>
+#include <ranges>
 #include <utility>
 
+#include "base/containers.hpp"
 #include "base/prefetch.hpp"
 #include "budget/memory_ledger.hpp"
-#include "receiver/stream_receipts.hpp"
 
 namespace pullwire {
 namespace {
 
-std::uint64_t get_charge(const Delivery& delivery) {
-  return get_memory_charge(delivery.payload.get_bytes().size());
+constexpr std::size_t kMaxCheckDemand = 4096;
+/// A call that cannot wait for its own check continues the empty call before it, if that is recent.
+constexpr Duration kMaxPollPause = 250ms;
+/// Two clocks are read to measure the suspended time, so it varies by less than this.
+constexpr Duration kMinSuspension = 50ms;
+/// A message is reported at this delivery count, and at each doubling.
+constexpr std::uint32_t kReportedDeliveryCount = 8;
+/// A longer delay cannot be told from an infinite one, and would overflow.
+constexpr Duration kMaxReleaseDelay = 100 * 365 * 24h;
+
+std::uint64_t get_ticket(const std::unique_ptr<Delivery>& delivery) {
+  return delivery->retry.ticket;
 }
 
-bool may_have_moved(Instant now, const Delivery& delivery) {
-  return now > std::min(delivery.owner_lease_expiry, delivery.sender->lease_expiry.load()) ||
-         delivery.epoch != delivery.sender->epoch;
+/// An application often releases a whole batch because of one message. Separating those that have
+/// failed twice lets the others succeed.
+bool needs_own_batch(const Delivery& delivery) {
+  return delivery.retry.failure_count >= 2;
 }
 
-/// Once one message is dropped, no later one of that sender may be handed over before it.
-bool follows_discard(const Delivery& delivery) {
-  // The shard raises the generation before it lowers the count, so this order of reads misses none.
-  return delivery.sender->unseen_discard_count != 0 ||
-         delivery.generation != delivery.sender->generation;
-}
-
-void discard_delivery(std::unique_ptr<Delivery> delivery, DeliveryList& settled) {
-  ++delivery->sender->unseen_discard_count;
-  delivery->settlement = Settlement::discarded;
-  settled.push_back(std::move(delivery));
-}
-
-/// A released message may have a receipt that the application committed. So may one whose sender
-/// another receiver has had, or may have now.
-bool needs_lookup(const Delivery& delivery, std::uint64_t lease_round) {
-  const SenderIdentity& sender = *delivery.sender;
-  return delivery.was_handed_over || follows_discard(delivery) || delivery.epoch != sender.epoch ||
-         sender.verified_round != lease_round;
+Event make_failing_event(const Delivery& delivery) {
+  const MessageId& id = delivery.id;
+  return {.kind = EventKind::delivery_failing,
+          .peer_name = delivery.source->key.sender_name,
+          .error = Error{ErrorCode::limit_exceeded,
+                         fmt::format("the message with tag {} was released {} times", delivery.tag,
+                                     delivery.retry.delivery_count)},
+          .ranges = {{id.stream_id, {id.sequence, id.sequence + 1}}}};
 }
 
 }  // namespace
 
-void DeliveryQueue::hand_over(Instant now, std::unique_ptr<Delivery> delivery,
-                              DeliveryList& handed) const {
-  delivery->lease_round = lease_.get_round();
-  delivery->owner_lease_expiry = lease_.get_expiry();
-  delivery->is_redelivered |=
-      std::exchange(delivery->was_handed_over, true) || may_have_moved(now, *delivery);
-  handed.push_back(std::move(delivery));
+void DeliveryQueue::merge_ready(DeliveryList& deliveries) {
+  delayed_bytes_ = retries_.get_bytes();
+  if (deliveries.empty()) {
+    return;
+  }
+  std::ranges::sort(deliveries, {}, get_ticket);
+  const std::ptrdiff_t earlier_count =
+      std::ranges::upper_bound(ready_, get_ticket(deliveries.back()), {}, get_ticket) -
+      ready_.begin();
+  for (auto& delivery : std::views::reverse(deliveries)) {
+    memory_.count_queued(delivery->get_charge(), true);
+    ready_.push_front(std::move(delivery));
+  }
+  const auto middle = ready_.begin() + std::ssize(deliveries);
+  std::ranges::inplace_merge(ready_.begin(), middle, middle + earlier_count, {}, get_ticket);
+}
+
+void DeliveryQueue::set_suspended_time(Duration suspended_time) {
+  for (Duration known = suspended_time_;
+       known < suspended_time && !suspended_time_.compare_exchange_weak(known, suspended_time);) {
+  }
+}
+
+bool DeliveryQueue::was_suspended(const DeliverySource& source) const {
+  return source.lease_expiry.load() != kNever &&
+         suspended_time_.load() > source.suspended_time.load() + kMinSuspension;
+}
+
+void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed) {
+  const std::scoped_lock lock(mutex_);
+  DeliveryList due;
+  retries_.take_due(now, due);
+  merge_ready(due);
+  // An I/O thread wrote these last, so each would be a cache miss.
+  for (std::size_t index = 0; index < std::min(ready_.size(), request.max_count); ++index) {
+    prefetch_objects(ready_[index].get());
+  }
+
+  const bool needs_check = is_store_shared_;
+  std::uint64_t bytes = 0;
+  for (; !ready_.empty() && handed.size() < request.max_count; ready_.pop_front()) {
+    Delivery& delivery = *ready_.front();
+    if (retries_.is_blocked(delivery)) {
+      bytes += delivery.get_charge();
+      retries_.park_delivery(std::move(ready_.front()));
+      continue;
+    }
+    if (!handed.empty() && (needs_own_batch(delivery) || needs_own_batch(*handed.back()))) {
+      break;
+    }
+    if (needs_check && delivery.check_round < request.check_round) {
+      if (!request.is_last_attempt || delivery.check_round <= used_check_round_) {
+        check_demand_ += handed.empty() ? std::min(request.max_count, kMaxCheckDemand) : 0;
+        break;
+      }
+      delivery.is_redelivered |= now > delivery.check_time + kMaxPollPause ||
+                                 suspended_time_.load() > check_suspended_time_ + kMinSuspension;
+    }
+    delivery.is_redelivered |= delivery.retry.delivery_count++ != 0 ||
+                               now > delivery.source->lease_expiry.load() ||
+                               was_suspended(*delivery.source);
+    delivery.check_round = 0;
+    bytes += delivery.get_charge();
+    handed.push_back(std::move(ready_.front()));
+  }
+  used_check_round_ = handed.empty() ? used_check_round_ : check_round_.load();
+  memory_.count_fetched(bytes);
+  delayed_bytes_ = retries_.get_bytes();
+}
+
+std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  if (check_demand_ == 0 || is_check_out_ || now < check_time_ || ready_.empty()) {
+    return nullptr;
+  }
+  const std::size_t count =
+      std::min({std::exchange(check_demand_, 0), kMaxCheckDemand, ready_.size()});
+  CheckedSources sources;
+  for (std::size_t index = 0; index < count; ++index) {
+    sources.push_back(ready_[index]->source);
+  }
+  std::ranges::sort(sources, {}, [](const auto& source) {
+    return std::tie(source->key, source->ownership.owner_token);
+  });
+  sources.erase(std::ranges::unique(sources).begin(), sources.end());
+  std::vector<CheckOperation> operations;
+  for (const auto& source : sources) {
+    operations.push_back({source->key, source->ownership});
+  }
+
+  is_check_out_ = true;
+  check_time_ = now;
+  check_suspended_time_ = suspended_time_;
+  ++check_round_;
+  return make_store_request(
+      check_ownerships, std::move(operations),
+      [this, sources = std::move(sources), last_ticket = get_ticket(ready_[count - 1])](
+          Instant time, const auto& /*operations*/, const auto& results) {
+        const std::scoped_lock result_lock(mutex_);
+        finish_check(time, sources, last_ticket, results);
+      });
+}
+
+void DeliveryQueue::finish_check(Instant now, const CheckedSources& sources,
+                                 std::uint64_t last_ticket,
+                                 const Result<std::vector<CheckResult>>& results) {
+  is_check_out_ = false;
+  storage_health_.report_result(results ? Status() : results.error(), events_);
+  if (!results) {
+    check_time_ = now + kStorageRetryInterval;
+    return;
+  }
+  SourceSet owned_sources;
+  SourceSet fenced_sources;
+  for (std::size_t index = 0; index < sources.size(); ++index) {
+    ((*results)[index].is_fenced ? fenced_sources : owned_sources).insert(sources[index].get());
+  }
+  if (!fenced_sources.empty()) {
+    DeliveryList fenced;
+    remove_sources(fenced_sources, fenced);
+    for (const auto& delivery : fenced) {
+      delivery->settlement = Settlement::fenced;
+    }
+    move_elements(fenced, returned_);
+  }
+  for (auto entry = ready_.begin(); entry != ready_.end() && get_ticket(*entry) <= last_ticket;
+       ++entry) {
+    if (owned_sources.contains((*entry)->source.get())) {
+      (*entry)->check_round = check_round_;
+      (*entry)->check_time = check_time_;
+    }
+  }
+}
+
+void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> delivery,
+                                     std::optional<Duration> delay) {
+  const std::scoped_lock lock(mutex_);
+  RetryState& retry = delivery->retry;
+  retry.failure_count += delay ? 0 : 1;
+  if (!delay && retry.failure_count == max_delivery_count_) {
+    delivery->settle(Settlement::needs_receipt, Verdict::rejected, kRejectedTooManyDeliveries,
+                     fmt::format("the message was released {} times, which is the receiver's "
+                                 "max_delivery_count",
+                                 max_delivery_count_));
+    returned_.push_back(std::move(delivery));
+    return;
+  }
+  if (retry.delivery_count >= kReportedDeliveryCount && std::has_single_bit(retry.delivery_count)) {
+    events_.push_back(make_failing_event(*delivery));
+  }
+  retry.first_release_time = std::min(retry.first_release_time, now);
+  retry.due_time = now + std::clamp(delay.value_or(get_retry_delay(retry.failure_count)),
+                                    Duration(), kMaxReleaseDelay);
+  if (delivery->is_in_doubt || delivery->generation != delivery->source->generation) {
+    retries_.add_blocker(*delivery);
+    delivery->settlement = Settlement::released;
+    returned_.push_back(std::move(delivery));
+  } else {
+    retries_.delay_delivery(std::move(delivery));
+    delayed_bytes_ = retries_.get_bytes();
+  }
+}
+
+void DeliveryQueue::take_output(DeliveryList& returned, std::vector<Event>& events) {
+  const std::scoped_lock lock(mutex_);
+  move_elements(returned_, returned);
+  move_elements(events_, events);
+}
+
+DeliveryQueue::Readiness DeliveryQueue::get_readiness(Instant now) const {
+  const std::scoped_lock lock(mutex_);
+  const Instant due_time = retries_.get_deadline();
+  const bool can_check = !is_check_out_ && now >= check_time_;
+  return {(!ready_.empty() && ready_.front()->check_round > used_check_round_) ||
+              (can_check && (!ready_.empty() || due_time <= now)),
+          std::min(due_time > now ? due_time : kNever, check_time_ > now ? check_time_ : kNever)};
 }
 
 void DeliveryQueue::push_deliveries(DeliveryList& deliveries) {
-  const std::scoped_lock lock(queue_mutex_);
+  const std::scoped_lock lock(mutex_);
   std::uint64_t bytes = 0;
   for (auto& delivery : deliveries) {
-    bytes += get_charge(*delivery);
-    delivery->ticket = next_ticket_++;
-    queue_.push_back(std::move(delivery));
+    if (delivery->retry.ticket == 0) {
+      bytes += delivery->get_charge();
+      delivery->retry.ticket = ++last_ticket_;
+      ready_.push_back(std::move(delivery));
+    } else {
+      memory_.count_queued(delivery->get_charge(), false);
+      memory_.count_fetched(delivery->get_charge());
+      retries_.delay_delivery(std::move(delivery));
+    }
   }
   memory_.count_queued(bytes, false);
+  delayed_bytes_ = retries_.get_bytes();
   deliveries.clear();
 }
 
-void DeliveryQueue::release_delivery(std::unique_ptr<Delivery> delivery) {
-  const std::scoped_lock lock(queue_mutex_);
-  memory_.count_queued(get_charge(*delivery), true);
-  const auto position = std::ranges::upper_bound(queue_, delivery->ticket, {}, &Delivery::ticket);
-  queue_.insert(position, std::move(delivery));
+void DeliveryQueue::resume_delivery(std::unique_ptr<Delivery> delivery) {
+  const std::scoped_lock lock(mutex_);
+  delivery->settlement = Settlement::unsettled;
+  delivery->is_in_doubt = false;
+  retries_.delay_delivery(std::move(delivery));
+  delayed_bytes_ = retries_.get_bytes();
 }
 
-std::unique_ptr<Delivery> DeliveryQueue::pop_first_transmissions(Instant now, std::size_t end_count,
-                                                                 DeliveryList& handed) {
-  const std::scoped_lock lock(queue_mutex_);
-  // An I/O thread wrote these last, so each would be a cache miss.
-  for (std::size_t index = 0; index < std::min(queue_.size(), end_count - handed.size()); ++index) {
-    prefetch_objects(queue_[index].get());
-  }
-  std::unique_ptr<Delivery> repeat;
-  std::uint64_t bytes = 0;
-  for (; !repeat && !queue_.empty() && handed.size() < end_count; queue_.pop_front()) {
-    bytes += get_charge(*queue_.front());
-    if (needs_lookup(*queue_.front(), lease_.get_round())) {
-      repeat = std::move(queue_.front());
-    } else {
-      hand_over(now, std::move(queue_.front()), handed);
+void DeliveryQueue::remove_blocker(const Delivery& delivery) {
+  const std::scoped_lock lock(mutex_);
+  DeliveryList unblocked;
+  retries_.remove_blocker(*delivery.source, delivery.retry.ticket, unblocked);
+  merge_ready(unblocked);
+}
+
+void DeliveryQueue::remove_deliveries(const SourceSet& sources, DeliveryList& removed) {
+  const std::scoped_lock lock(mutex_);
+  remove_sources(sources, removed);
+}
+
+void DeliveryQueue::remove_sources(const SourceSet& sources, DeliveryList& removed) {
+  retries_.remove_deliveries(sources, removed);
+  delayed_bytes_ = retries_.get_bytes();
+  for (auto& delivery : ready_) {
+    if (sources.contains(delivery->source.get())) {
+      memory_.count_fetched(removed.emplace_back(std::move(delivery))->get_charge());
     }
   }
-  memory_.count_fetched(bytes);
-  return repeat;
+  std::erase(ready_, nullptr);
 }
 
-Status DeliveryQueue::pop_deliveries(Instant now, std::size_t max_count, DeliveryList& handed,
-                                     DeliveryList& settled) {
-  const std::scoped_lock lock(pop_mutex_);
-  if (empty()) {
-    return {};
-  }
-  Status status = lease_.renew_if_due(now);
-  const std::size_t end_count = handed.size() + std::min(max_count, SIZE_MAX - handed.size());
-  while (status) {
-    auto delivery = pop_first_transmissions(now, end_count, handed);
-    if (!delivery) {
-      break;
-    }
-    status = look_up_delivery(now, std::move(delivery), handed, settled);
-  }
-  return status;
+bool DeliveryQueue::needs_eviction() const {
+  return delayed_bytes_ > memory_.get_budget() / 4;
 }
 
-Status DeliveryQueue::look_up_delivery(Instant now, std::unique_ptr<Delivery> delivery,
-                                       DeliveryList& handed, DeliveryList& settled) {
-  SenderIdentity& sender = *delivery->sender;
-  const Result<SenderReceipts> stored = store_.load_sender(sender.name);
-  if (!stored) {
-    release_delivery(std::move(delivery));
-    return stored.error();
-  }
-  StreamReceipts receipts;
-  for (const Receipt& receipt : stored->receipts) {
-    if (receipt.stream_id == delivery->id.stream_id) {
-      receipts.add_receipt(receipt);
-    }
-  }
-  const std::vector<OutcomeRun> runs =
-      receipts.list_outcomes({delivery->id.sequence, delivery->id.sequence + 1});
-  if (!runs.empty()) {
-    delivery->settle(Settlement::committed, runs[0].verdict, runs[0].rejection_code,
-                     runs[0].rejection_reason);
-    settled.push_back(std::move(delivery));
-  } else if (stored->epoch != delivery->epoch || follows_discard(*delivery)) {
-    discard_delivery(std::move(delivery), settled);
-    discard_matching(&sender, settled);
-  } else {
-    sender.verified_round = lease_.get_round();
-    hand_over(now, std::move(delivery), handed);
-  }
-  return {};
-}
-
-void DeliveryQueue::renew_leases(Instant now, DeliveryList& handed) {
-  const std::scoped_lock lock(pop_mutex_);
-  if (!lease_.renew_if_due(now)) {
-    return;
-  }
-  for (const auto& delivery : handed) {
-    if (delivery->lease_round == lease_.get_round()) {
-      delivery->owner_lease_expiry = lease_.get_expiry();
-    }
-  }
-}
-
-void DeliveryQueue::flag_expired_leases(Instant now, DeliveryList& handed) {
-  for (const auto& delivery : handed) {
-    delivery->is_redelivered |= may_have_moved(now, *delivery);
-  }
-}
-
-void DeliveryQueue::discard_deliveries(DeliveryList& settled) {
-  const std::scoped_lock lock(pop_mutex_);
-  discard_matching(nullptr, settled);
-}
-
-void DeliveryQueue::discard_matching(const SenderIdentity* sender, DeliveryList& settled) {
-  const std::scoped_lock lock(queue_mutex_);
-  for (auto& delivery : queue_) {
-    if (sender == nullptr || delivery->sender.get() == sender) {
-      memory_.count_fetched(get_charge(*delivery));
-      discard_delivery(std::move(delivery), settled);
-    }
-  }
-  std::erase(queue_, nullptr);
-}
-
-bool DeliveryQueue::empty() const {
-  const std::scoped_lock lock(queue_mutex_);
-  return queue_.empty();
+void DeliveryQueue::evict_deliveries(std::uint32_t shard_index, DeliveryList& removed) {
+  const std::scoped_lock lock(mutex_);
+  retries_.evict_deliveries(shard_index, removed);
+  delayed_bytes_ = retries_.get_bytes();
 }
 
 }  // namespace pullwire

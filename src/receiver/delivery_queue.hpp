@@ -1,65 +1,116 @@
 // Complete messages in the order in which the application gets them.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
+#include <optional>
 
-#include "receiver/delivery.hpp"
-#include "receiver/owner_lease.hpp"
+#include "base/storage_health.hpp"
+#include "receiver/retry_schedule.hpp"
+#include "receiver/store_request.hpp"
+#include "store/store_requests.hpp"
 
 namespace pullwire {
 
 class MemoryLedger;
 
-/// Thread-safe.
+/// One attempt of a `receive` call.
+struct PopRequest {
+  /// The result of `begin_receive`.
+  std::uint64_t check_round = 0;
+  std::size_t max_count = 0;
+  /// Set when the call's timeout has expired. It then takes what an earlier call's check covered.
+  bool is_last_attempt = false;
+};
+
+/// If other receivers can use the store, a message is handed over only after an ownership check
+/// that began during the `receive` call. Thread-safe.
 class DeliveryQueue {
  public:
-  DeliveryQueue(ReceiptStore& store, const UniqueId& receiver_id, MemoryLedger& memory)
-      : store_(store), memory_(memory), lease_(store, receiver_id) {}
+  /// A `max_delivery_count` of 0 is unlimited.
+  DeliveryQueue(MemoryLedger& memory, bool is_store_shared, std::uint32_t max_delivery_count)
+      : memory_(memory),
+        max_delivery_count_(max_delivery_count),
+        is_store_shared_(is_store_shared) {}
+
+  bool is_store_shared() const { return is_store_shared_; }
+  /// Call it before a second receiver of this process uses the store.
+  void mark_store_shared() { is_store_shared_ = true; }
+  /// The total time for which the host was suspended, which `Instant` does not count.
+  Duration get_suspended_time() const { return suspended_time_; }
+  /// A value below an earlier one is ignored.
+  void set_suspended_time(Duration suspended_time);
+  /// Returns whether `source` has a lease that a suspension has ended.
+  bool was_suspended(const DeliverySource& source) const;
+
+  // For the application's side. Call `take_output` after each method that is not const.
+
+  std::uint64_t begin_receive() const { return check_round_ + 1; }
+  void pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed);
+  /// Returns the ownership check that a `pop_deliveries` needed, or null.
+  std::unique_ptr<StoreRequest> take_check(Instant now);
+  /// Without a `delay`, it counts as a failure and waits for `get_retry_delay`.
+  void release_delivery(Instant now, std::unique_ptr<Delivery> delivery,
+                        std::optional<Duration> delay);
+  /// Appends the deliveries to pass to their shards, and the events.
+  void take_output(DeliveryList& returned, std::vector<Event>& events);
+  struct Readiness {
+    /// Whether a last attempt would get a message or start a check.
+    bool has_deliveries = false;
+    /// When that can next change by itself.
+    Instant deadline = kNever;
+  };
+  Readiness get_readiness(Instant now) const;
+
+  // For the shards.
 
   /// Appends and empties `deliveries`.
   void push_deliveries(DeliveryList& deliveries);
-  /// Puts a message that the application released before all later ones.
-  void release_delivery(std::unique_ptr<Delivery> delivery);
-
-  /// Appends up to `max_count` messages to `handed`. A possible repeat is first looked up in the
-  /// receipt store, which may block; if it has a receipt or is fenced it goes to `settled`
-  /// instead, which the caller passes to the shards. Returns the store's error if that read
-  /// failed; the message then stays first in the queue.
-  Status pop_deliveries(Instant now, std::size_t max_count, DeliveryList& handed,
-                        DeliveryList& settled);
-  /// Extends the lease of those of `handed` whose sender no receiver has taken in the meantime, so
-  /// that a stall alone flags nothing. May block.
-  void renew_leases(Instant now, DeliveryList& handed);
-  /// Flags those of `handed` that another receiver may have taken while `pop_deliveries` was
-  /// blocked.
-  static void flag_expired_leases(Instant now, DeliveryList& handed);
-  /// Appends every queued message to `settled`, discarded.
-  void discard_deliveries(DeliveryList& settled);
-  bool empty() const;
+  /// A delivery that went to its shard as released either comes again, or stops blocking.
+  void resume_delivery(std::unique_ptr<Delivery> delivery);
+  void remove_blocker(const Delivery& delivery);
+  /// Appends every message of `sources` to `removed`.
+  void remove_deliveries(const SourceSet& sources, DeliveryList& removed);
+  /// Returns whether delayed messages hold more than their part of the memory budget.
+  bool needs_eviction() const;
+  /// See RetrySchedule::evict_deliveries.
+  void evict_deliveries(std::uint32_t shard_index, DeliveryList& removed);
 
  private:
-  /// Hands over until `handed` has `end_count` entries. Stops early at, and returns, a message
-  /// that must be looked up in the store.
-  std::unique_ptr<Delivery> pop_first_transmissions(Instant now, std::size_t end_count,
-                                                    DeliveryList& handed);
-  /// Hands `delivery` over, settles it or discards it, as the store decides.
-  Status look_up_delivery(Instant now, std::unique_ptr<Delivery> delivery, DeliveryList& handed,
-                          DeliveryList& settled);
-  void hand_over(Instant now, std::unique_ptr<Delivery> delivery, DeliveryList& handed) const;
-  /// A null `sender` matches every message.
-  void discard_matching(const SenderIdentity* sender, DeliveryList& settled);
+  using CheckedSources = std::vector<std::shared_ptr<DeliverySource>>;
 
-  ReceiptStore& store_;
+  // These require `mutex_`.
+  void merge_ready(DeliveryList& deliveries);
+  void remove_sources(const SourceSet& sources, DeliveryList& removed);
+  void finish_check(Instant now, const CheckedSources& sources, std::uint64_t last_ticket,
+                    const Result<std::vector<CheckResult>>& results);
+
   MemoryLedger& memory_;
-  /// Held across a store read, so that no later message overtakes the one being looked up.
-  std::mutex pop_mutex_;
-  /// Guarded by `pop_mutex_`, like each SenderIdentity::verified_round.
-  OwnerLease lease_;
-  mutable std::mutex queue_mutex_;
+  const std::uint32_t max_delivery_count_;
+  std::atomic<bool> is_store_shared_;
+  std::atomic<Duration> suspended_time_{};
+  /// Counts the checks that have begun.
+  std::atomic<std::uint64_t> check_round_ = 0;
+  /// A copy of `retries_.get_bytes()`.
+  std::atomic<std::uint64_t> delayed_bytes_ = 0;
+
+  mutable std::mutex mutex_;
   /// Sorted by ticket.
-  std::deque<std::unique_ptr<Delivery>> queue_;
-  std::uint64_t next_ticket_ = 0;
+  std::deque<std::unique_ptr<Delivery>> ready_;
+  RetrySchedule retries_;
+  std::uint64_t last_ticket_ = 0;
+  /// How many messages the next check should cover.
+  std::size_t check_demand_ = 0;
+  /// A check up to this one began before a hand-over, so it is of no use to a later call.
+  std::uint64_t used_check_round_ = 0;
+  bool is_check_out_ = false;
+  /// When the latest check began; after a failure, when the next one may.
+  Instant check_time_ = Instant::min();
+  Duration check_suspended_time_{};
+  StorageHealth storage_health_;
+  DeliveryList returned_;
+  std::vector<Event> events_;
 };
 
 }  // namespace pullwire

@@ -4,14 +4,12 @@
 
 namespace pullwire {
 
-Reassembly::Reassembly(ShardContext& context, SenderRecord& sender,
-                       std::vector<SessionStream> streams, IntervalSet done)
+Reassembly::Reassembly(ShardContext& context, ConnectionRecord& record, IntervalSet done)
     : context_(context),
-      sender_(sender),
-      generation_(sender.identity->generation),
-      streams_(std::move(streams)),
+      record_(record),
+      sender_(record.get_sender()),
       done_(std::move(done)),
-      passable_(done_),
+      nonblocking_(done_),
       admitted_sequence_(done_.find_absent(0)) {}
 
 Reassembly::SlotMap::iterator Reassembly::find_slot(std::uint64_t sequence) {
@@ -19,12 +17,6 @@ Reassembly::SlotMap::iterator Reassembly::find_slot(std::uint64_t sequence) {
     recent_slot_ = slots_.find(sequence);
   }
   return recent_slot_;
-}
-
-StreamRecord& Reassembly::find_stream(std::uint64_t sequence) const {
-  return *std::ranges::partition_point(streams_, [&](const SessionStream& stream) {
-            return stream.sequences.end <= sequence;
-          })->record;
 }
 
 bool Reassembly::has_unordered_reservations() const {
@@ -101,15 +93,17 @@ std::optional<std::uint64_t> Reassembly::reclassify_messages(double rate,
 }
 
 void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size) {
-  StreamRecord& stream = find_stream(sequence);
-  Receipt receipt = stream.make_receipt({sequence, sequence + 1}, Verdict::rejected);
-  receipt.rejection_code = kRejectedTooLarge;
-  receipt.rejection_reason =
-      fmt::format("the message has {} bytes, but the receiver's max_message_size is {}", size,
-                  context_.budget.get_max_message_size());
-  context_.receipt_writer.add_receipt(stream, std::move(receipt));
-  done_.insert_value(sequence);
-  passable_.insert_value(sequence);
+  skip_message({{sequence, sequence + 1},
+                Verdict::rejected,
+                kRejectedTooLarge,
+                fmt::format("the message has {} bytes, but the receiver's max_message_size is {}",
+                            size, context_.budget.get_max_message_size())});
+}
+
+void Reassembly::skip_message(OutcomeRun run) {
+  done_.insert(run.sequences);
+  nonblocking_.insert(run.sequences);
+  record_.add_verdict(std::move(run));
   advance_admitted_sequence();
   deliver_in_order();
 }
@@ -119,6 +113,12 @@ bool Reassembly::add_frame(const DataFrame& frame) {
   if (found == slots_.end()) {
     return true;
   }
+  if (frame.is_cancelled) {
+    discard_slot(found);
+    nonblocking_.insert({frame.sequence - frame.unordered_run, frame.sequence});
+    skip_message({{frame.sequence, frame.sequence + 1}, Verdict::forgotten});
+    return true;
+  }
   Slot& slot = found->second;
   const std::uint64_t previous_bytes = slot.contents.get_received_bytes();
   if (!slot.contents.add_frame(frame)) {
@@ -126,6 +126,7 @@ bool Reassembly::add_frame(const DataFrame& frame) {
   }
   const bool is_complete = slot.contents.is_complete();
   slot.delivery->is_redelivered |= frame.may_repeat;
+  slot.delivery->is_ordered = frame.is_ordered;
   if (frame.offset == 0) {
     slot.delivery->tag = frame.tag;
   }
@@ -136,7 +137,7 @@ bool Reassembly::add_frame(const DataFrame& frame) {
   const Interval unordered = frame.is_ordered
                                  ? Interval{frame.sequence - frame.unordered_run, frame.sequence}
                                  : Interval{frame.sequence, frame.sequence + 1};
-  if (passable_.insert(unordered) != 0 || is_complete) {
+  if (nonblocking_.insert(unordered) != 0 || is_complete) {
     if (is_complete && !frame.is_ordered) {
       deliver_message(found);
     }
@@ -146,9 +147,9 @@ bool Reassembly::add_frame(const DataFrame& frame) {
 }
 
 void Reassembly::deliver_in_order() {
-  for (auto slot = find_slot(passable_.find_absent(0));
+  for (auto slot = find_slot(nonblocking_.find_absent(0));
        slot != slots_.end() && slot->second.contents.is_complete();
-       slot = find_slot(passable_.find_absent(0))) {
+       slot = find_slot(nonblocking_.find_absent(0))) {
     deliver_message(slot);
   }
 }
@@ -160,33 +161,31 @@ void Reassembly::deliver_message(SlotMap::iterator slot) {
   slots_.erase(slot);
   recent_slot_ = slots_.end();
   done_.insert_value(sequence);
-  passable_.insert_value(sequence);
+  nonblocking_.insert_value(sequence);
 
-  StreamRecord& stream = find_stream(sequence);
-  if (stream.sequences.begin != 0 && !stream.decided.contains(0)) {
-    // With this, the settled prefix of every stream starts at 0.
-    context_.receipt_writer.add_receipt(
-        stream, stream.make_receipt({0, stream.sequences.begin}, Verdict::forgotten));
+  record_.add_delivery(sequence, std::move(delivery));
+}
+
+void Reassembly::forget_messages(const IntervalSet& sequences) {
+  for (const Interval& range : sequences) {
+    done_.erase(range);
+    nonblocking_.erase(range);
   }
-  stream.handed.insert_value(sequence);
-  delivery->sender = sender_.identity;
-  delivery->stream = &stream;
-  delivery->id = {stream.id, sequence};
-  delivery->stream_index = stream.index;
-  delivery->epoch = sender_.identity->epoch;
-  delivery->generation = generation_;
-  context_.deliveries.push_back(std::move(delivery));
-  ++context_.unsettled_count;
+}
+
+void Reassembly::discard_slot(SlotMap::iterator slot) {
+  const std::uint64_t charge = remove_incomplete(slot->second);
+  sender_.reserved_bytes -= charge;
+  context_.memory.release_incomplete(charge);
+  context_.buffer_pool.recycle_buffer(std::move(slot->second.delivery->payload));
+  slots_.erase(slot);
+  recent_slot_ = slots_.end();
 }
 
 void Reassembly::discard_from(std::uint64_t sequence) {
-  for (auto slot = slots_.lower_bound(sequence); slot != slots_.end(); slot = slots_.erase(slot)) {
-    const std::uint64_t charge = remove_incomplete(slot->second);
-    sender_.reserved_bytes -= charge;
-    context_.memory.release_incomplete(charge);
-    context_.buffer_pool.recycle_buffer(std::move(slot->second.delivery->payload));
+  while (!slots_.empty() && slots_.rbegin()->first >= sequence) {
+    discard_slot(std::prev(slots_.end()));
   }
-  recent_slot_ = slots_.end();
   admitted_sequence_ = std::min(admitted_sequence_, done_.find_absent(sequence));
 }
 

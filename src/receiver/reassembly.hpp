@@ -8,22 +8,15 @@
 
 namespace pullwire {
 
-/// The part of a stream that a session sends.
-struct SessionStream {
-  StreamRecord* record;
-  SequenceRange sequences;
-};
-
 class Reassembly {
  public:
   /// `done` holds the sequences that must not be handed over: confirmed, settled or handed.
-  Reassembly(ShardContext& context, SenderRecord& sender, std::vector<SessionStream> streams,
-             IntervalSet done);
+  Reassembly(ShardContext& context, ConnectionRecord& record, IntervalSet done);
   ~Reassembly() { discard_from(0); }
   Reassembly(const Reassembly&) = delete;
   Reassembly& operator=(const Reassembly&) = delete;
 
-  const std::vector<SessionStream>& get_streams() const { return streams_; }
+  const ConnectionRecord& get_record() const { return record_; }
   /// Every message below this is done or has its memory.
   std::uint64_t get_admitted_sequence() const { return admitted_sequence_; }
   std::uint64_t get_incomplete_bytes() const { return incomplete_bytes_; }
@@ -52,6 +45,8 @@ class Reassembly {
   [[nodiscard]] bool add_frame(const DataFrame& frame);
   /// Drops the incomplete messages from `sequence` on, and returns their memory.
   void discard_from(std::uint64_t sequence);
+  /// Takes complete messages as missing again. Call `discard_from` for the first one afterwards.
+  void forget_messages(const IntervalSet& sequences);
 
  private:
   struct Slot {
@@ -62,7 +57,9 @@ class Reassembly {
   using SlotMap = std::map<std::uint64_t, Slot>;
 
   SlotMap::iterator find_slot(std::uint64_t sequence);
-  StreamRecord& find_stream(std::uint64_t sequence) const;
+  void discard_slot(SlotMap::iterator slot);
+  /// Settles a message without a hand-over.
+  void skip_message(OutcomeRun run);
   void deliver_message(SlotMap::iterator slot);
   /// Takes the message of `slot` out of the incomplete bytes, and returns its memory charge.
   std::uint64_t remove_incomplete(const Slot& slot);
@@ -71,15 +68,14 @@ class Reassembly {
   void advance_admitted_sequence();
 
   ShardContext& context_;
+  ConnectionRecord& record_;
   SenderRecord& sender_;
-  std::uint32_t generation_;
-  std::vector<SessionStream> streams_;
   SlotMap slots_;
   /// Caches the result of `find_slot`.
   SlotMap::iterator recent_slot_ = slots_.end();
   IntervalSet done_;
   /// `done_` and the unordered messages: those that hold back no ordered message.
-  IntervalSet passable_;
+  IntervalSet nonblocking_;
   std::uint64_t admitted_sequence_;
   std::uint64_t incomplete_bytes_ = 0;
   std::uint64_t missing_bytes_ = 0;

@@ -1,64 +1,48 @@
-// Groups a shard's receipts into batches for the store, and keeps the store compact.
+// Groups the writes of a shard's connections into transactions.
 #pragma once
 
-#include <functional>
+#include <memory>
+#include <vector>
 
-#include "receiver/receiver_shard.hpp"
-#include "receiver/sender_record.hpp"
+#include "base/storage_health.hpp"
+#include "receiver/store_request.hpp"
+#include "store/store_requests.hpp"
 
 namespace pullwire {
 
+class ConnectionRecord;
+
+/// One transaction is out at a time, and one that fails is repeated until it succeeds.
 class ReceiptWriter {
  public:
-  /// Called for each receipt once it is in the store.
-  using Listener = std::function<void(StreamRecord&, const Receipt&)>;
-  ReceiptWriter(bool is_store_durable, Listener listener);
+  ReceiptWriter() = default;
+  ReceiptWriter(const ReceiptWriter&) = delete;
+  ReceiptWriter& operator=(const ReceiptWriter&) = delete;
+  ~ReceiptWriter();
 
-  /// Queues `receipt`, whose sequences must have no verdict yet or be restored ones.
-  /// `memory_charge` is returned by `finish_batch` with it.
-  void add_receipt(StreamRecord& stream, Receipt receipt, std::uint64_t memory_charge = 0);
-  /// Takes a receipt that is already in the store.
-  void add_stored_receipt(StreamRecord& stream, const Receipt& receipt);
-  void add_compaction(ReceiptCompaction compaction) {
-    next_.contents.compactions.push_back(std::move(compaction));
+  /// `record` gets a call of `take_write`, and later one of `finish_write`.
+  void add_record(std::shared_ptr<ConnectionRecord> record) {
+    due_records_.push_back(std::move(record));
   }
-
-  /// Counts the compactions of `sender_name` that wait behind the batch that is out.
-  std::size_t count_compactions(const std::string& sender_name) const {
-    return static_cast<std::size_t>(std::ranges::count(next_.contents.compactions, sender_name,
-                                                       &ReceiptCompaction::sender_name));
-  }
-
-  const ReceiptBatch* take_batch(Instant now);
-  /// Returns the memory charges of the batch that was out.
-  std::uint64_t finish_batch();
-  void fail_batch(Instant now);
-  /// Removes the compactions from the batch that failed, and returns them.
-  std::vector<ReceiptCompaction> take_failed_compactions() {
-    return std::exchange(current_.contents.compactions, {});
-  }
-
-  /// Returns when a failed batch is due again, if that is after `now`.
-  Instant get_deadline(Instant now) const;
-  bool empty() const { return current_.empty() && next_.empty(); }
+  /// Returns null if nothing is due. The request's completion may append to `events`.
+  std::unique_ptr<StoreRequest> take_request(Instant now, std::vector<Event>& events);
+  /// Returns when a failed transaction is due again, if that is after `now`.
+  Instant get_deadline(Instant now) const { return retry_time_ > now ? retry_time_ : kNever; }
+  bool empty() const { return due_records_.empty() && written_records_.empty(); }
+  /// Whether the latest transaction has failed.
+  bool has_failed() const { return has_failed_; }
 
  private:
-  struct Batch {
-    ReceiptBatch contents;
-    /// The stream of each receipt.
-    std::vector<StreamRecord*> streams;
-    std::uint64_t memory_charge = 0;
+  using RecordList = std::vector<std::shared_ptr<ConnectionRecord>>;
 
-    bool empty() const { return streams.empty() && contents.compactions.empty(); }
-  };
-
-  std::size_t receipts_per_compaction_;
-  Listener listener_;
-  Batch next_;
-  /// The batch that is out, or that failed and must come again.
-  Batch current_;
-  bool is_batch_out_ = false;
+  RecordList due_records_;
+  /// Those of the transaction that is out, or that must be repeated with `failed_operations_`.
+  RecordList written_records_;
+  std::vector<WriteOperation> failed_operations_;
+  bool is_request_out_ = false;
+  bool has_failed_ = false;
   Instant retry_time_ = Instant::min();
+  StorageHealth storage_health_;
 };
 
 }  // namespace pullwire

@@ -1,8 +1,6 @@
 #include "receiver/receiver_connection.hpp"
 
-#include "receiver/position_comparison.hpp"
 #include "receiver/receiver_session.hpp"
-#include "receiver/stream_eviction.hpp"
 
 namespace pullwire {
 namespace {
@@ -10,62 +8,41 @@ namespace {
 constexpr Duration kEntryCountInterval = 50ms;
 constexpr std::size_t kFramesPerEntryCount = 8192;
 
-IntervalSet collect_done_sequences(const std::vector<SessionStream>& streams, IntervalSet done) {
-  for (const SessionStream& stream : streams) {
-    for (const IntervalSet* set : {&stream.record->decided, &stream.record->handed}) {
-      for (const Interval& part : set->intersect(stream.sequences)) {
-        done.insert(part);
-      }
-    }
-  }
-  return done;
-}
-
 }  // namespace
 
 ReceiverConnection::ReceiverConnection(Instant now, ShardContext& context, ReceiverSession& session,
-                                       ConnectionId id, const std::vector<SessionStream>& streams,
-                                       const AttachRequest& request)
+                                       ConnectionId id, const AttachRequest& request,
+                                       AcceptedAttach& accepted)
     : context_(context),
       session_(session),
       sender_(session.get_sender()),
+      record_(accepted.record->shared_from_this()),
       id_(id),
-      instance_id_(request.instance_id),
-      attach_number_(request.attach_number),
-      has_alternatives_(request.has_alternatives),
       reported_(request.confirmed),
-      reassembly_(context, sender_, streams, collect_done_sequences(streams, request.confirmed)),
+      reported_count_(reported_.count_values()),
+      reassembly_(context, *record_, std::move(accepted.done)),
       admission_(now, context, sender_, reassembly_),
       status_time_(now),
       completed_sequence_(request.confirmed.find_absent(0)) {
   sender_.connections.push_back(this);
-  for (const SessionStream& stream : reassembly_.get_streams()) {
-    stream.record->owner = this;
-    IntervalSet range;
-    range.insert(stream.sequences);
-    for (const Interval& unconfirmed : range.subtract(request.confirmed)) {
-      for (OutcomeRun& run : stream.record->receipts.list_outcomes(unconfirmed)) {
-        reported_.insert(run.sequences);
-        outcome_log_.append_run(std::move(run));
-      }
-    }
+  record_->set_connection(this);
+  // The sender's outbox may not have synced the outcomes that it confirms.
+  record_->set_completed_sequence(0);
+  record_->get_source().lease_expiry = request.has_alternatives ? now : kNever;
+  record_->get_source().suspended_time = context.queue.get_suspended_time();
+  for (OutcomeRun& run : accepted.outcomes) {
+    append_outcome(std::move(run));
   }
 }
 
 ReceiverConnection::~ReceiverConnection() {
   std::erase(sender_.connections, this);
-  for (const SessionStream& stream : reassembly_.get_streams()) {
-    stream.record->owner = nullptr;
-  }
-}
-
-bool ReceiverConnection::is_alive(Instant now) const {
-  return has_status() && now < session_.get_receive_time() + 2 * kKeepAliveInterval + 1s;
+  record_->set_connection(nullptr);
 }
 
 std::uint64_t ReceiverConnection::get_end_sequence() const {
-  // The second window allows for a status that is overtaken by data.
-  return std::min(completed_sequence_ + 2 * kMaxPendingMessages, kMaxCounter);
+  // A sender limits the number of its messages without an outcome, not their distance.
+  return std::min(reported_count_ + 2 * kMaxPendingMessages, kMaxCounter);
 }
 
 std::uint64_t ReceiverConnection::get_admission_end() const {
@@ -84,15 +61,17 @@ void ReceiverConnection::count_sender_entries(Instant now, std::size_t frame_cou
   }
   sender_.uncounted_frame_count = 0;
   sender_.entry_count_time = now + kEntryCountInterval;
-  std::size_t count = 0;
-  for (const auto& [id, stream] : sender_.streams) {
-    count += stream.count_entries();
+  std::uint64_t count = 0;
+  for (const ReceiverConnection* connection : sender_.connections) {
+    count +=
+        std::max<std::uint64_t>(connection->reported_.size(), connection->rejected_.count_values());
   }
   std::size_t outcome_count = 0;
   for (const ReceiverSession* session : sender_.sessions) {
     outcome_count += session->count_outcome_runs();
   }
-  sender_.has_excess_entries = std::max(count, outcome_count) > kMaxEntryCount;
+  sender_.has_excess_entries =
+      std::max(count + sender_.unstored_entry_count, outcome_count) > kMaxEntryCount;
 }
 
 Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session_status,
@@ -100,22 +79,13 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
   if (session_status.number <= status_number_) {
     return {};
   }
-  const bool is_first_status = !has_status();
   status_ = status;
   status_number_ = session_status.number;
   status_time_ = now;
-  if (is_first_status) {
-    // The sender has the attach reply, and with it the news of lost receipts.
-    for (const SessionStream& stream : reassembly_.get_streams()) {
-      stream.record->unreported.clear();
-    }
-    if (!sender_.is_held) {
-      restore_lost_ranges(sender_, context_.receipt_writer, true);
-    }
-    renew_streams(sender_, context_.kept_stream_count, context_.receipt_writer);
-  }
   completed_sequence_ =
       std::clamp(status.completed_sequence, completed_sequence_, reported_.find_absent(0));
+  record_->set_completed_sequence(completed_sequence_);
+  rejected_.erase({0, completed_sequence_});
   admission_.handle_status(session_status, status.window_epoch);
   outcome_log_.handle_acknowledgement(now, status.outcome_index,
                                       get_outcome_timeout(session_status.round_trip_time));
@@ -150,31 +120,38 @@ Status ReceiverConnection::handle_data(Instant now, const DataFrame& frame) {
 }
 
 void ReceiverConnection::extend_lease(Instant expiry) {
-  if (has_alternatives_) {
-    std::atomic<Instant>& lease_expiry = sender_.identity->lease_expiry;
-    lease_expiry.store(std::max(expiry, lease_expiry.load()), std::memory_order_relaxed);
+  std::atomic<Instant>& lease_expiry = record_->get_source().lease_expiry;
+  if (expiry > lease_expiry.load(std::memory_order_relaxed)) {
+    lease_expiry.store(expiry, std::memory_order_relaxed);
   }
 }
 
 void ReceiverConnection::handle_detach(Instant now, const Error& error) {
   sender_.active_time = now;
-  context_.events.push_back({EventKind::disconnected, sender_.identity->name, error});
+  context_.events.push_back({EventKind::disconnected, sender_.name, error});
 }
 
-void ReceiverConnection::handle_receipt(Instant now, const StreamRecord& stream,
-                                        const Receipt& receipt) {
-  // After a rollback of the outbox, the connection's part of the stream ends below its receipts.
-  const auto& streams = reassembly_.get_streams();
-  const auto found =
-      std::ranges::find(streams.rbegin(), streams.rend(), &stream, &SessionStream::record);
-  const SequenceRange range{std::max(receipt.sequences.begin, found->sequences.begin),
-                            std::min(receipt.sequences.end, found->sequences.end)};
-  found->record->completed_sequence = completed_sequence_;
-  if (reported_.insert(range) != 0) {
-    outcome_log_.append_run(
-        {range, receipt.verdict, receipt.rejection_code, receipt.rejection_reason});
-    session_.schedule_control(now);
+void ReceiverConnection::append_outcome(OutcomeRun run) {
+  const std::uint64_t new_count = reported_.insert(run.sequences);
+  if (new_count == 0) {
+    return;
   }
+  reported_count_ += new_count;
+  if (run.verdict == Verdict::rejected) {
+    rejected_.insert(run.sequences);
+  }
+  outcome_log_.append_run(std::move(run));
+}
+
+void ReceiverConnection::report_outcome(Instant now, OutcomeRun run) {
+  append_outcome(std::move(run));
+  session_.schedule_control(now);
+}
+
+void ReceiverConnection::pull_again(Instant now, const IntervalSet& sequences) {
+  reassembly_.forget_messages(sequences);
+  admission_.revoke_from(sequences.front().begin);
+  session_.schedule_control(now);
 }
 
 void ReceiverConnection::revoke_window(Instant now) {
@@ -198,7 +175,7 @@ ConnectionStatistics ReceiverConnection::get_statistics(Instant now) const {
       now > session_.get_receive_time() + 5 * kMaxPollInterval + session_.get_round_trip_time();
   const Limiter limiter = is_silent ? Limiter::no_path : status_.limiter;
   ConnectionStatistics statistics{
-      .peer_name = sender_.identity->name,
+      .peer_name = sender_.name,
       .connected = true,
       .limiter = has_pending ? limiter : Limiter::none,
       .oldest_unconfirmed_age =

@@ -2,18 +2,18 @@
 #pragma once
 
 #include "receiver/admission.hpp"
+#include "receiver/attach_queue.hpp"
 #include "receiver/outcome_log.hpp"
-#include "wire/attach.hpp"
 
 namespace pullwire {
 
 class ReceiverSession;
 
-/// Owned by its session. Registers itself with its sender and streams for as long as it exists.
+/// Owned by its session. Registers itself with its sender and its record for as long as it exists.
 class ReceiverConnection {
  public:
   ReceiverConnection(Instant now, ShardContext& context, ReceiverSession& session, ConnectionId id,
-                     const std::vector<SessionStream>& streams, const AttachRequest& request);
+                     const AttachRequest& request, AcceptedAttach& accepted);
   ~ReceiverConnection();
   ReceiverConnection(const ReceiverConnection&) = delete;
   ReceiverConnection& operator=(const ReceiverConnection&) = delete;
@@ -24,12 +24,6 @@ class ReceiverConnection {
   OutcomeLog& get_outcome_log() { return outcome_log_; }
   /// Returns the size of the oldest incomplete message, or 0.
   std::uint64_t get_oldest_size() const { return reassembly_.get_oldest_size(); }
-  const UniqueId& get_instance_id() const { return instance_id_; }
-  std::uint64_t get_attach_number() const { return attach_number_; }
-  /// Returns whether the sender has shown that it has the attach reply.
-  bool has_status() const { return status_number_ != 0; }
-  /// Returns whether the sender has used the connection, and has not fallen silent since.
-  bool is_alive(Instant now) const;
 
   /// These take the connection's frames from its session. An error ends the session.
   Status handle_status(Instant now, const StatusFrame& session_status,
@@ -41,8 +35,10 @@ class ReceiverConnection {
   /// The last call before the connection is destroyed, whichever end has detached it.
   void handle_detach(Instant now, const Error& error);
 
-  /// Takes a receipt that the store now has.
-  void handle_receipt(Instant now, const StreamRecord& stream, const Receipt& receipt);
+  /// Takes a verdict that the store has.
+  void report_outcome(Instant now, OutcomeRun run);
+  /// Has the sender transmit `sequences` again, which were complete and have been dropped.
+  void pull_again(Instant now, const IntervalSet& sequences);
   /// Drops all incomplete messages; a live sender sends them again.
   void revoke_window(Instant now);
   /// Returns the window, which the sender is about to be told.
@@ -55,17 +51,19 @@ class ReceiverConnection {
   std::uint64_t get_end_sequence() const;
   /// Returns the first sequence whose entry in a waiting list is ignored.
   std::uint64_t get_admission_end() const;
+  void append_outcome(OutcomeRun run);
   void count_sender_entries(Instant now, std::size_t frame_count);
 
   ShardContext& context_;
   ReceiverSession& session_;
   SenderRecord& sender_;
+  const std::shared_ptr<ConnectionRecord> record_;
   ConnectionId id_;
-  UniqueId instance_id_;
-  std::uint64_t attach_number_;
-  bool has_alternatives_;
   /// The sequences that the sender has confirmed or that are in the outcome log.
   IntervalSet reported_;
+  std::uint64_t reported_count_;
+  /// Those from `completed_sequence_` on that are rejected, each of which the store keeps.
+  IntervalSet rejected_;
   Reassembly reassembly_;
   Admission admission_;
   OutcomeLog outcome_log_;

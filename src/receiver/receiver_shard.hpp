@@ -1,53 +1,46 @@
 // The sessions and senders of one I/O thread.
 #pragma once
 
-#include <deque>
-#include <map>
+#include <functional>
 #include <memory>
-#include <unordered_map>
 #include <vector>
 
 #include "base/random.hpp"
-#include "base/storage_health.hpp"
 #include "handshake/handshake.hpp"
 #include "pullwire/receiver.hpp"
 #include "receiver/delivery.hpp"
-#include "wire/attach.hpp"
+#include "receiver/handshake_reply.hpp"
+#include "receiver/store_request.hpp"
 
 namespace pullwire {
 
+class AttachQueue;
 class Budget;
-class ReceiverSession;
+class ConnectionAcceptor;
+class DeliveryQueue;
+class OwnershipWatcher;
+class SessionTable;
 struct Grant;
-struct PositionComparison;
-struct SenderRecord;
 struct ShardContext;
 
-struct ReceiptBatch {
-  std::vector<Receipt> receipts;
-  std::vector<ReceiptCompaction> compactions;
-};
-
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect
-/// deliveries, events and the receipt batch.
+/// store requests, handshake replies and events. The completion of a store request is an input.
 class ReceiverShard {
  public:
-  ReceiverShard(Instant now, std::uint32_t index, Budget& budget, const ReceiptStore& store,
-                RandomSource& random, std::shared_ptr<BufferArena> arena,
-                std::size_t kept_stream_count);
+  ReceiverShard(Instant now, std::uint32_t index, Budget& budget, DeliveryQueue& queue,
+                const ReceiptStore& store, RandomSource& random,
+                std::shared_ptr<BufferArena> arena);
   ~ReceiverShard();
 
-  /// Opens a session and returns the handshake's reply, which may be a refusal. `receipts` is
-  /// the result of `ReceiptStore::attach_sender`, called after the handshake came in, or the
-  /// error with which to refuse the sender.
-  std::vector<std::byte> attach_sender(Instant now, IncomingHandshake handshake,
-                                       const Result<SenderReceipts>& receipts);
-
+  /// Opens a session, unless `admission` is the error with which to refuse the sender. The reply
+  /// comes from `take_handshake_replies`.
+  void attach_sender(Instant now, IncomingHandshake handshake, const Status& admission,
+                     std::uint32_t server_index = 0);
   /// Optional. Overlaps the cache misses that `handle_datagram` would take one by one.
   void prefetch_sessions(std::span<const Datagram> datagrams);
   /// Takes any datagram that is not a handshake packet. May queue a reset hint.
   void handle_datagram(Instant now, const Datagram& datagram, TransmitQueue& output);
-  /// Takes back, and empties, settled deliveries whose `sender->shard_index` is this shard's.
+  /// Takes back, and empties, settled deliveries whose `source->shard_index` is this shard's.
   void handle_settlements(Instant now, DeliveryList& deliveries);
   /// Runs timers, exchanges with the budget, queues datagrams and returns the next call's time.
   Instant poll_transmit(Instant now, TransmitQueue& output);
@@ -55,82 +48,63 @@ class ReceiverShard {
   /// Takes the time spent sending the output. If that is much, control packets are spaced out.
   void add_send_time(Duration duration);
 
-  /// Appends complete messages, for `DeliveryQueue::push_deliveries`.
-  void take_deliveries(DeliveryList& output);
-  void take_events(std::vector<Event>& output);
+  /// See `DeliveryQueue::set_suspended_time`.
+  void set_suspended_time(Duration suspended_time);
 
-  /// Returns what to pass to `ReceiptStore::commit_receipts`; null if nothing is due or a batch
-  /// is still out. It stays valid and unchanged until `handle_receipt_result`.
-  const ReceiptBatch* take_receipt_batch(Instant now);
-  void handle_receipt_result(Instant now, const Status& status);
+  /// Returns, once, whether the delivery queue may have gained a message.
+  bool take_queue_change();
+  void take_events(std::vector<Event>& output);
+  std::vector<HandshakeReply> take_handshake_replies();
+  /// Call it until it returns null. One request of each kind is out at a time.
+  std::unique_ptr<StoreRequest> take_store_request(Instant now);
 
   void set_sender_policy(Instant now, const std::string& sender_name, const SenderPolicy& policy);
-  void acknowledge_lost_receipts(Instant now, const std::string& sender_name);
-  /// Ends each session for which `verify` fails, and tells its sender the error.
+  /// See `ReportTracker::acknowledge_reports`.
+  void acknowledge_reports(const std::string& sender_name, EventKind kind,
+                           Instant raise_time = kNever);
+  /// Returns the names that have a session or an ownership.
+  std::vector<std::string> list_senders() const;
+  /// Ends the sender's sessions with `error`, and drops its queued and released messages.
+  void disconnect_sender(Instant now, const std::string& sender_name, const Error& error);
+  /// Ends each session for which `verify` fails, and tells its sender the error. An error of
+  /// `authentication` also drops the messages that arrived under that certificate.
   void verify_peers(Instant now, const std::function<Status(const PeerIdentity&)>& verify);
 
-  /// Stops admitting and delivering messages, and refuses new sessions.
+  /// Stops admitting messages, drops the queued ones, and refuses attaches.
   void begin_drain(Instant now);
   /// Whether every delivery has come back and every receipt is stored.
   bool is_drained() const;
+  /// After `begin_drain`: writes the drain records. Later settlements are not stored.
+  void end_ownerships();
+  /// Whether the drain records and acknowledgements are stored, or the store has failed.
+  bool has_finished_writes() const;
   /// Sends the last outcomes and ends every session.
   void close(Instant now, TransmitQueue& output);
 
   void add_statistics(Instant now, bool include_connections, ReceiverStatistics& statistics) const;
 
  private:
-  Result<AttachReply> open_session(Instant now, IncomingHandshake handshake,
-                                   const SenderReceipts& receipts);
-  SenderRecord& find_or_create_sender(const std::string& sender_name);
-  /// Follows a change of the epoch that the store returned for an attach.
-  void take_ownership(Instant now, SenderRecord& sender, const SenderReceipts& receipts);
-  /// Lets the senders proceed whose kTakeoverDelay has passed. Returns when the next one may.
-  Instant finish_takeovers(Instant now);
-  void fence_sessions(Instant now, SenderRecord& sender);
-  /// Ends the sessions that hold the request's streams, or returns why they keep them.
-  Status supersede_sessions(Instant now, SenderRecord& sender, const AttachRequest& request);
-  /// Frees a session slot of the sender name, or returns why there is none.
-  Status limit_sessions(Instant now, SenderRecord& sender);
-  void report_comparison(SenderRecord& sender, const AttachRequest& request,
-                         const PositionComparison& comparison, AttachReply& reply);
-
-  ReceiverSession* find_session(std::uint32_t number);
-  /// Queues a close frame with `error` and destroys the session.
-  void end_session(Instant now, ReceiverSession& session, const Error& error);
-  /// Ends each session for which `check` fails.
-  void check_sessions(Instant now, const std::function<Status(ReceiverSession&)>& check);
   void observe_socket_wait(Instant now, Instant arrival_time);
-  void settle_delivery(Instant now, Delivery& delivery);
   void exchange_with_budget(Instant now);
-  void forget_idle_senders(Instant now);
+  void run_checks(Instant now);
+  void evict_delayed_messages(Instant now);
+  void end_replaced_sessions(Instant now);
 
-  std::uint32_t index_;
-  UniqueId store_id_;
-  bool is_store_durable_;
-  Instant start_time_;
   std::unique_ptr<ShardContext> context_;
-  /// The time of the call in progress.
-  Instant now_;
-  std::map<std::string, SenderPolicy, std::less<>> policies_;
-  std::map<std::string, std::unique_ptr<SenderRecord>, std::less<>> senders_;
-  std::unordered_map<std::uint32_t, std::unique_ptr<ReceiverSession>> sessions_;
-  /// The names that are being taken over, by the end of their delay.
-  std::deque<std::pair<Instant, std::string>> takeovers_;
-  /// Caches the result of `find_session`.
-  ReceiverSession* recent_session_ = nullptr;
-  std::vector<const ReceiverSession*> prefetched_sessions_;
-  /// Close frames that wait for the next `poll_transmit`.
-  TransmitQueue close_packets_;
+  std::unique_ptr<SessionTable> sessions_;
+  std::unique_ptr<AttachQueue> attaches_;
+  std::unique_ptr<ConnectionAcceptor> acceptor_;
+  std::unique_ptr<OwnershipWatcher> watcher_;
   std::vector<Grant> grants_;
-  StorageHealth storage_health_;
   /// The times of the two latest batches of datagrams.
   Instant read_time_;
   Instant previous_read_time_;
   /// The last batch with a datagram that no earlier read had left in the socket.
   Instant backlog_start_time_;
   Instant check_time_;
-  Instant forget_time_;
+  Instant eviction_time_;
   std::uint32_t reset_hint_allowance_ = 0;
+  bool has_ended_ownerships_ = false;
 };
 
 }  // namespace pullwire

@@ -22,10 +22,6 @@ inline constexpr std::size_t kMaxEntryCount = 2 * kMaxIdleEntryCount;
 /// Above kMaxEntryCount, each of the name's sessions has a window of this many messages.
 inline constexpr std::uint64_t kReducedWindowSize = 256;
 
-/// The finished streams whose receipts are kept. Many times what an outbox remembers, so that
-/// eviction is not mistaken for loss.
-inline constexpr std::size_t kKeptStreamCount = 1024;
-
 /// A sum that decays exponentially toward 0.
 class DecayingSum {
  public:

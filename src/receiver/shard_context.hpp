@@ -1,21 +1,34 @@
-// What all sessions of one shard share.
+// What all sessions and connections of one shard share.
 #pragma once
 
 #include <queue>
 
 #include "base/random.hpp"
 #include "budget/budget.hpp"
+#include "receiver/connection_record.hpp"
+#include "receiver/delivery_queue.hpp"
 #include "receiver/receipt_writer.hpp"
+#include "receiver/report_tracker.hpp"
+#include "receiver/sender_record.hpp"
 
 namespace pullwire {
 
+/// All sessions and connections of one sender name live on one shard.
+inline std::uint32_t select_shard(std::string_view sender_name, std::size_t shard_count) {
+  return static_cast<std::uint32_t>(std::hash<std::string_view>()(sender_name) % shard_count);
+}
+
 struct ShardContext {
+  using RecordMap = std::map<ConnectionKey, std::shared_ptr<ConnectionRecord>>;
+
+  const std::uint32_t shard_index;
   Budget& budget;
   MemoryLedger& memory;
+  DeliveryQueue& queue;
   RandomSource& random;
   BufferPool buffer_pool;
-  ReceiptWriter receipt_writer;
-  std::size_t kept_stream_count;
+  const UniqueId store_id;
+  const bool is_store_durable;
 
   /// As of the latest exchange.
   BudgetState budget_state;
@@ -23,9 +36,12 @@ struct ShardContext {
   /// How long the latest datagram had been in the socket buffer when the previous read left it
   /// there.
   Duration socket_wait{};
+
   ShardReport report;
   /// The numbers of the sessions with news for the budget.
   std::vector<std::uint32_t> changed_sessions;
+  /// The numbers of the sessions that have lost a connection to a new attach.
+  std::vector<std::uint32_t> replaced_sessions;
   /// When each session's next control packet is due. Outdated entries are skipped.
   std::priority_queue<std::pair<Instant, std::uint32_t>,
                       std::vector<std::pair<Instant, std::uint32_t>>, std::greater<>>
@@ -33,16 +49,42 @@ struct ShardContext {
   /// The session of the latest delay sample.
   std::uint32_t sampled_session = 0;
 
+  std::map<std::string, SenderPolicy, std::less<>> policies;
+  std::map<std::string, SenderRecord, std::less<>> senders;
+  /// The latest ownership of each connection.
+  RecordMap records;
+
+  /// Complete messages that wait for `push_deliveries`.
   DeliveryList deliveries;
+  /// Whether the queue may have gained a message since the host last asked.
+  bool has_queue_changed = false;
   /// Settled ones, kept to save their allocation.
   DeliveryList spare_deliveries;
   /// Deliveries that have not come back.
   std::size_t unsettled_count = 0;
   std::vector<Event> events;
+  ReceiptWriter receipt_writer;
+  ReportTracker reports{[this](const std::string& sender_name) {
+                          return select_shard(sender_name, budget.get_config().shard_count) ==
+                                 shard_index;
+                        },
+                        events};
   ReceiverStatistics statistics;
+
   /// Storage for the frames being parsed and written.
   SenderPacket packet;
   OutcomesFrame outcomes;
+
+  void push_deliveries();
+  SenderRecord& find_or_create_sender(const std::string& sender_name);
+  /// Returns null if this receiver has no ownership of the connection, current or just ended.
+  ConnectionRecord* find_record(const ConnectionKey& key) const;
+  /// Any earlier record of `key` must have ended.
+  ConnectionRecord& replace_record(SenderRecord& sender, const ConnectionKey& key,
+                                   const Ownership& ownership);
+  std::vector<ConnectionRecord*> list_records(const std::string& sender_name) const;
+  /// Holds the record's sender while a durable store's loss of receipts is not acknowledged.
+  void update_hold(ConnectionRecord& record) const;
 };
 
 }  // namespace pullwire

@@ -5,14 +5,13 @@
 namespace pullwire {
 namespace {
 
-constexpr Duration kStoreRetryInterval = 100ms;
 // Polling ends after this many intervals without deliveries.
 constexpr int kMaxEmptyPollCount = 4;
 
 }  // namespace
 
-Result<std::shared_ptr<Inbox>> Inbox::open(DeliveryQueue& queue, const Logger& logger,
-                                           std::uint32_t shard_count) {
+Result<std::shared_ptr<Inbox>> Inbox::open(DeliveryQueue& queue, StoreExecutor& executor,
+                                           const Logger& logger, std::uint32_t shard_count) {
   std::shared_ptr<Inbox> inbox;
   while (!inbox || inbox->get_shard_count() < shard_count) {
     auto descriptor = open_event_descriptor();
@@ -22,21 +21,15 @@ Result<std::shared_ptr<Inbox>> Inbox::open(DeliveryQueue& queue, const Logger& l
     if (inbox) {
       inbox->mailboxes_.push_back(std::make_unique<ShardMailbox>(std::move(*descriptor)));
     } else {
-      inbox = std::make_shared<Inbox>(queue, logger, std::move(*descriptor));
+      inbox = std::make_shared<Inbox>(queue, executor, logger, std::move(*descriptor));
     }
   }
   return inbox;
 }
 
-Inbox::Inbox(DeliveryQueue& queue, const Logger& logger, UniqueDescriptor descriptor)
-    : queue_(queue), logger_(logger), signal_(std::move(descriptor)) {}
-
-void Inbox::publish_deliveries(DeliveryList& deliveries, Duration poll_interval) {
-  if (!deliveries.empty()) {
-    queue_.push_deliveries(deliveries);
-    notify_application(poll_interval);
-  }
-}
+Inbox::Inbox(DeliveryQueue& queue, StoreExecutor& executor, const Logger& logger,
+             UniqueDescriptor descriptor)
+    : queue_(queue), executor_(executor), logger_(logger), signal_(std::move(descriptor)) {}
 
 void Inbox::publish_events(std::vector<Event>& events) {
   if (events.empty()) {
@@ -57,42 +50,28 @@ DeliveryList Inbox::wait_for_deliveries(Instant deadline, std::size_t max_count,
   const auto has_event = [&] { return stops_at_event && events_.has_unseen_event(); };
   DeliveryList handed;
   std::unique_lock lock(mutex_);
-  while (max_count > 0) {
-    if (has_deliveries()) {
-      lock.unlock();
-      pop_deliveries(max_count, handed);
-      lock.lock();
-    }
-    if (!handed.empty() || is_stopped_ || has_event() || read_clock() >= deadline) {
+  PopRequest request{is_stopped_ ? 0 : queue_.begin_receive(), max_count};
+  while (max_count > 0 && !is_stopped_) {
+    request.is_last_attempt = read_clock() >= deadline;
+    const std::uint64_t notification_count = notification_count_;
+    lock.unlock();
+    pop_deliveries(request, handed);
+    lock.lock();
+    if (!handed.empty() || is_stopped_ || has_event() || request.is_last_attempt) {
       break;
     }
-    if (!has_deliveries()) {
-      update_signal();
+    update_signal();
+    if (notification_count == notification_count_) {
       wait_for_change(lock, deadline);
     }
   }
   if (stops_at_event) {
     events_.mark_seen();
   }
-  update_signal();
-  if (has_deliveries()) {
+  if (update_signal()) {
     condition_.notify_one();
   }
-  lock.unlock();
-  check_leases(handed);
   return handed;
-}
-
-void Inbox::check_leases(DeliveryList& handed) {
-  Instant now = read_clock();
-  if (!handed.empty() && now > handed.front()->owner_lease_expiry) {
-    const std::shared_lock lifetime_lock(queue_lifetime_mutex_);
-    if (!is_closed_) {
-      queue_.renew_leases(now, handed);
-    }
-    now = read_clock();
-  }
-  DeliveryQueue::flag_expired_leases(now, handed);
 }
 
 std::vector<Event> Inbox::take_events() {
@@ -109,21 +88,21 @@ int Inbox::observe_descriptor() {
 
 void Inbox::return_deliveries(std::span<std::unique_ptr<Delivery>> deliveries) {
   while (!deliveries.empty()) {
-    const std::uint32_t shard_index = deliveries.front()->sender->shard_index;
+    const std::uint32_t shard_index = deliveries.front()->source->shard_index;
     // Keeping the order lets a shard extend one receipt range per sender.
     const auto others = std::ranges::stable_partition(deliveries, [&](const auto& delivery) {
-      return delivery->sender->shard_index == shard_index;
+      return delivery->source->shard_index == shard_index;
     });
     mailboxes_[shard_index]->post_settlements({deliveries.begin(), others.begin()});
     deliveries = others;
   }
 }
 
-void Inbox::release_delivery(std::unique_ptr<Delivery> delivery) {
+void Inbox::release_delivery(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay) {
   const std::shared_lock lifetime_lock(queue_lifetime_mutex_);
   if (!is_closed_) {
-    queue_.release_delivery(std::move(delivery));
-    notify_application();
+    queue_.release_delivery(read_clock(), std::move(delivery), delay);
+    forward_queue_output();
   }
 }
 
@@ -134,58 +113,69 @@ void Inbox::stop_deliveries() {
     update_signal();
   }
   condition_.notify_all();
-  discard_deliveries();
 }
 
 void Inbox::close() {
   const std::lock_guard lifetime_lock(queue_lifetime_mutex_);
   is_closed_ = true;
-  retry_worker_.stop();
+  timer_.stop();
   for (const auto& mailbox : mailboxes_) {
     mailbox->close();
   }
 }
 
-void Inbox::pop_deliveries(std::size_t max_count, DeliveryList& handed) {
+void Inbox::pop_deliveries(const PopRequest& request, DeliveryList& handed) {
   const std::shared_lock lifetime_lock(queue_lifetime_mutex_);
   if (is_closed_) {
     return;
   }
-  DeliveryList settled;
-  const Status status = queue_.pop_deliveries(read_clock(), max_count, handed, settled);
-  return_deliveries(settled);
-  if (!status || has_store_failed_) {
-    handle_store_result(status);
+  const auto finish_check = [this](StoreRequest& check) {
+    check.complete(read_clock());
+    forward_queue_output();
+  };
+  while (true) {
+    queue_.set_suspended_time(read_suspended_time());
+    queue_.pop_deliveries(read_clock(), request, handed);
+    std::unique_ptr<StoreRequest> check =
+        handed.empty() ? queue_.take_check(read_clock()) : nullptr;
+    if (!check || !(check = executor_.execute_request(std::move(check), finish_check))) {
+      return;
+    }
+    finish_check(*check);
   }
 }
 
-void Inbox::handle_store_result(const Status& status) {
-  if (has_store_failed_.exchange(!status) != !status) {
-    std::vector<Event> events = {
-        status ? Event{.kind = EventKind::storage_recovered}
-               : Event{.kind = EventKind::storage_failed, .error = status.error()}};
-    publish_events(events);
-  }
-  const std::lock_guard lock(mutex_);
-  if (!status && !std::exchange(is_backing_off_, true)) {
-    const auto end_backoff = [this] {
-      const std::lock_guard task_lock(mutex_);
-      is_backing_off_ = false;
-      update_signal();
-      condition_.notify_one();
+void Inbox::forward_queue_output() {
+  DeliveryList returned;
+  std::vector<Event> events;
+  queue_.take_output(returned, events);
+  return_deliveries(returned);
+  publish_events(events);
+  notify_application();
+}
+
+bool Inbox::update_signal() {
+  const Instant now = read_clock();
+  const DeliveryQueue::Readiness readiness =
+      is_stopped_ ? DeliveryQueue::Readiness() : queue_.get_readiness(now);
+  signal_.set_level(readiness.has_deliveries || !events_.empty());
+  if (readiness.deadline < timer_time_) {
+    timer_time_ = readiness.deadline;
+    const auto handle_timer = [this] {
+      {
+        const std::lock_guard lock(mutex_);
+        timer_time_ = timer_time_ <= read_clock() ? kNever : timer_time_;
+      }
+      notify_application();
     };
-    retry_worker_.post_task(end_backoff, make_deadline(kStoreRetryInterval));
+    timer_.post_task(handle_timer, timer_time_);
   }
-}
-
-void Inbox::discard_deliveries() {
-  DeliveryList discarded;
-  queue_.discard_deliveries(discarded);
-  return_deliveries(discarded);
+  return readiness.has_deliveries;
 }
 
 void Inbox::notify_application(Duration poll_interval) {
   std::unique_lock lock(mutex_);
+  ++notification_count_;
   update_signal();
   if (poll_interval > 0s) {
     poll_interval_ = poll_interval;
@@ -193,9 +183,6 @@ void Inbox::notify_application(Duration poll_interval) {
   }
   const bool needs_wake_up = poll_interval == 0s || polling_count_ == 0;
   lock.unlock();
-  if (is_stopped_) {
-    discard_deliveries();
-  }
   if (needs_wake_up) {
     condition_.notify_one();
   }

@@ -10,6 +10,7 @@
 #include "runtime/level_signal.hpp"
 #include "runtime/logger.hpp"
 #include "runtime/shard_mailbox.hpp"
+#include "runtime/store_executor.hpp"
 #include "runtime/worker.hpp"
 
 namespace pullwire {
@@ -18,17 +19,20 @@ namespace pullwire {
 /// Messages share its ownership, so it may outlive the receiver. Thread-safe.
 class Inbox {
  public:
-  /// `queue` and `logger` are not used after `close`.
-  static Result<std::shared_ptr<Inbox>> open(DeliveryQueue& queue, const Logger& logger,
-                                             std::uint32_t shard_count);
-  Inbox(DeliveryQueue& queue, const Logger& logger, UniqueDescriptor descriptor);
+  /// `queue`, `executor` and `logger` are not used after `close`.
+  static Result<std::shared_ptr<Inbox>> open(DeliveryQueue& queue, StoreExecutor& executor,
+                                             const Logger& logger, std::uint32_t shard_count);
+  Inbox(DeliveryQueue& queue, StoreExecutor& executor, const Logger& logger,
+        UniqueDescriptor descriptor);
 
   ShardMailbox& get_mailbox(std::uint32_t shard_index) { return *mailboxes_[shard_index]; }
   std::uint32_t get_shard_count() const { return static_cast<std::uint32_t>(mailboxes_.size()); }
 
-  /// Both empty their first argument. With a `poll_interval` above 0, more deliveries are expected
-  /// soon, and waiting threads collect them at that interval instead of being woken for each batch.
-  void publish_deliveries(DeliveryList& deliveries, Duration poll_interval);
+  /// Call it after a change of the queue that may end a wait. With a `poll_interval` above 0, more
+  /// deliveries are expected soon, and waiting threads collect them at that interval instead of
+  /// being woken for each batch.
+  void notify_application(Duration poll_interval = {});
+  /// Empties `events`.
   void publish_events(std::vector<Event>& events);
 
   /// Returns nothing at `deadline`, after `stop_deliveries` and, with `stops_at_event`, once for
@@ -39,28 +43,24 @@ class Inbox {
 
   /// Moves settled deliveries to their shards, reordering `deliveries`.
   void return_deliveries(std::span<std::unique_ptr<Delivery>> deliveries);
-  void release_delivery(std::unique_ptr<Delivery> delivery);
+  void release_delivery(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay);
 
-  /// Hands over nothing more, and returns what is queued, now or later, to the shards.
+  /// Hands over nothing more.
   void stop_deliveries();
   /// Call it after `stop_deliveries`, once the I/O threads have ended.
   void close();
 
  private:
-  void pop_deliveries(std::size_t max_count, DeliveryList& handed);
-  /// Flags what another receiver may have taken since it left the queue.
-  void check_leases(DeliveryList& handed);
-  void handle_store_result(const Status& status);
-  void discard_deliveries();
-  /// Both require `mutex_`.
-  bool has_deliveries() const { return !is_stopped_ && !is_backing_off_ && !queue_.empty(); }
-  void update_signal() { signal_.set_level(has_deliveries() || !events_.empty()); }
-  /// Call it after a change that may end a wait.
-  void notify_application(Duration poll_interval = {});
+  void pop_deliveries(const PopRequest& request, DeliveryList& handed);
+  /// Passes on what the queue has for the shards and the application.
+  void forward_queue_output();
+  /// Requires `mutex_`. Returns whether deliveries are available.
+  bool update_signal();
   /// Returns at `deadline`, after a notification, or after `poll_interval_` while polling lasts.
   void wait_for_change(std::unique_lock<std::mutex>& lock, Instant deadline);
 
   DeliveryQueue& queue_;
+  StoreExecutor& executor_;
   const Logger& logger_;
   std::vector<std::unique_ptr<ShardMailbox>> mailboxes_;
 
@@ -76,11 +76,11 @@ class Inbox {
   Instant poll_end_time_;
   /// The waiting threads whose timeout is at most `poll_interval_`.
   std::uint32_t polling_count_ = 0;
-  std::atomic<bool> is_stopped_ = false;
-  /// The receipt store failed a read, and the next attempt is not yet due.
-  bool is_backing_off_ = false;
-  std::atomic<bool> has_store_failed_ = false;
-  Worker retry_worker_{"pullwire-retry"};
+  std::uint64_t notification_count_ = 0;
+  bool is_stopped_ = false;
+  /// When `timer_` next notifies the application.
+  Instant timer_time_ = kNever;
+  Worker timer_{"pullwire-retry"};
 };
 
 }  // namespace pullwire

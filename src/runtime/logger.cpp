@@ -20,6 +20,7 @@ LogLevel select_level(const Event& event) {
     case EventKind::disconnected:
     case EventKind::connect_failed:
     case EventKind::outbox_behind:
+    case EventKind::delivery_failing:
       return LogLevel::warning;
     case EventKind::storage_failed:
     case EventKind::receipts_lost:

@@ -40,7 +40,7 @@ const MessageId& Message::id() const {
 }
 
 const std::string& Message::sender_name() const {
-  return get_delivery().sender->name;
+  return get_delivery().source->key.sender_name;
 }
 
 std::uint64_t Message::tag() const {
@@ -52,7 +52,19 @@ bool Message::redelivered() const {
 }
 
 std::uint64_t Message::epoch() const {
-  return get_delivery().epoch;
+  return get_delivery().source->ownership.epoch;
+}
+
+std::uint32_t Message::delivery_count() const {
+  return get_delivery().retry.delivery_count;
+}
+
+const std::string& Message::connection_name() const {
+  return get_delivery().source->key.connection_name;
+}
+
+bool Message::ordered() const {
+  return get_delivery().is_ordered;
 }
 
 void Message::consume() {
@@ -71,7 +83,13 @@ void Message::reject(std::uint32_t code, std::string_view reason) {
 
 void Message::release() {
   if (delivery_) {
-    inbox_->release_delivery(std::move(delivery_));
+    inbox_->release_delivery(std::move(delivery_), std::nullopt);
+  }
+}
+
+void Message::release(Duration delay) {
+  if (delivery_) {
+    inbox_->release_delivery(std::move(delivery_), delay);
   }
 }
 
@@ -102,15 +120,15 @@ Receipt Message::make_rejection_receipt(std::uint32_t code, std::string_view rea
   return get_delivery().make_receipt(Verdict::rejected, code, reason);
 }
 
-void Message::settle_committed(const Receipt& receipt) {
-  if (delivery_) {
-    delivery_->settle(Settlement::committed, receipt.verdict, receipt.rejection_code,
-                      receipt.rejection_reason);
-    return_delivery();
+bool Message::settle_committed(const Receipt& receipt) {
+  if (!delivery_ || !delivery_->settle_committed(receipt)) {
+    return false;
   }
+  return_delivery();
+  return true;
 }
 
-const Delivery& Message::get_delivery() const {
+Delivery& Message::get_delivery() const {
   PW_CHECK(delivery_ != nullptr && "the message was already settled");
   return *delivery_;
 }

@@ -54,7 +54,7 @@ std::optional<Message> Receiver::receive(Duration timeout) {
 }
 
 std::vector<Event> Receiver::poll_events() {
-  return runtime_->get_inbox()->take_events();
+  return runtime_->poll_events();
 }
 
 int Receiver::get_descriptor() const {
@@ -62,9 +62,16 @@ int Receiver::get_descriptor() const {
 }
 
 void Receiver::acknowledge_lost_receipts(const std::string& sender_name) {
-  runtime_->get_shard_thread(sender_name).update_shard([&](ReceiverShard& shard, Instant now) {
-    shard.acknowledge_lost_receipts(now, sender_name);
-  });
+  runtime_->acknowledge_reports(sender_name, EventKind::receipts_lost);
+}
+
+void Receiver::acknowledge_outbox_behind(const std::string& sender_name) {
+  runtime_->acknowledge_reports(sender_name, EventKind::outbox_behind);
+}
+
+void Receiver::disconnect_sender(const std::string& sender_name) {
+  runtime_->disconnect_sender(sender_name,
+                              {ErrorCode::closed, "the receiving application has disconnected it"});
 }
 
 Status Receiver::set_sender_policy(const std::string& sender_name, const SenderPolicy& policy) {

@@ -13,10 +13,9 @@ constexpr std::uint32_t kMaxIoThreadCount = 64;
 // The share of `link_rate` that one I/O thread carries with headroom. See docs/sizing.md.
 constexpr std::uint64_t kRatePerIoThread = 2_gbit;
 constexpr std::uint32_t kMaxHandshakeThreadCount = 4;
-// Each takeover of a sender waits for a commit, and concurrent ones share a sync.
-constexpr std::size_t kAttachWorkerCount = 16;
-// A sender whose attach does not fit is refused, and tries again.
-constexpr std::size_t kMaxQueuedAttachCount = 256;
+constexpr Duration kAuthorizationInterval = 3s;
+// What the application settled before `close` must not come again, even with no time to drain.
+constexpr Duration kMinFinalWriteTime = 1s;
 // Anyone can make a handshake fail, so the reports are limited.
 constexpr std::size_t kMaxFailureReportsPerSecond = 20;
 // See journal/resident-memory.md.
@@ -87,11 +86,12 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
 
 ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& config,
                                  Listeners listeners)
-    : store_(std::move(options.receipts)),
-      authorize_(std::move(options.authorize)),
+    : acknowledges_explicitly_(options.explicit_acknowledgement),
       logger_(std::move(options.log)),
       engine_(std::move(options.credentials), std::move(options.key_log)),
-      core_(read_clock(), config, *store_, random_),
+      core_(read_clock(), config, *options.receipts, random_, options.max_delivery_count),
+      executor_(std::move(options.receipts), core_.get_delivery_queue()),
+      authorizer_(std::move(options.authorize)),
       addresses_(listeners.get_addresses()),
       resident_memory_(core_.get_arena(), core_.get_memory(), config.max_message_size),
       max_prefault_size_(config.link_rate / 8),
@@ -99,85 +99,120 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
 
 ReceiverRuntime::~ReceiverRuntime() {
   if (inbox_) {
-    static_cast<void>(close(Duration::zero()));
+    static_cast<void>(close(Duration::zero(), kNoTimeout));
   }
 }
 
 Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
-  auto inbox = Inbox::open(core_.get_delivery_queue(), logger_, shard_count);
+  auto inbox = Inbox::open(core_.get_delivery_queue(), executor_, logger_, shard_count);
   if (!inbox) {
     return inbox.error();
   }
   inbox_ = std::move(*inbox);
-  while (attach_workers_.size() < kAttachWorkerCount) {
-    attach_workers_.push_back(std::make_unique<Worker>("pullwire-attach"));
+  for (std::uint32_t index = 0; index < std::min(count_available_cores(), kMaxHandshakeThreadCount);
+       ++index) {
+    handshake_threads_.push_back(std::make_unique<HandshakeThread>(
+        engine_, random_, listeners_.get_sockets(0),
+        HandshakeThread::Callbacks{
+            [this, index](HandshakeThread& /*thread*/, IncomingHandshake handshake) {
+              attach_sender(index, std::move(handshake));
+            },
+            std::bind_front(&ReceiverRuntime::report_failure, this)}));
   }
-  const HandshakeThread::Callbacks callbacks{
-      std::bind_front(&ReceiverRuntime::queue_attach, this),
-      std::bind_front(&ReceiverRuntime::report_failure, this)};
-  while (handshake_threads_.size() < std::min(count_available_cores(), kMaxHandshakeThreadCount)) {
-    handshake_threads_.push_back(
-        std::make_unique<HandshakeThread>(engine_, random_, listeners_.get_sockets(0), callbacks));
-  }
-  const auto post_handshake = [this](const Datagram& datagram) {
-    handshake_threads_[get_handshake_server_index(datagram.bytes, handshake_threads_.size())]
-        ->post_datagram(datagram);
-  };
+  const ShardThread::HandshakeSinks sinks{
+      [this](const Datagram& datagram) {
+        handshake_threads_[get_handshake_server_index(datagram.bytes, handshake_threads_.size())]
+            ->post_datagram(datagram);
+      },
+      [this](HandshakeReply reply) {
+        handshake_threads_[reply.server_index]->post_reply(reply.handshake_id,
+                                                           std::move(reply.bytes));
+      }};
   for (std::uint32_t index = 0; index < shard_count; ++index) {
-    shard_threads_.push_back(
-        std::make_unique<ShardThread>(index, core_.get_shard(index), listeners_.get_sockets(index),
-                                      *inbox_, *store_, resident_memory_, post_handshake));
+    shard_threads_.push_back(std::make_unique<ShardThread>(index, core_.get_shard(index),
+                                                           listeners_.get_sockets(index), *inbox_,
+                                                           executor_, resident_memory_, sinks));
   }
   std::ranges::for_each(handshake_threads_, &HandshakeThread::start);
   std::ranges::for_each(shard_threads_, &ShardThread::start);
+  if (authorizer_.has_callback()) {
+    schedule_authorization();
+  }
   return {};
 }
 
-void ReceiverRuntime::queue_attach(HandshakeThread& thread, IncomingHandshake handshake) {
+void ReceiverRuntime::attach_sender(std::uint32_t server_index, IncomingHandshake handshake) {
   ++handshake_count_;
   resident_memory_.expect_usage(
       std::min(max_prefault_size_, (core_.count_sessions() + 1) * kPrefaultSizePerSender));
-  const std::uint64_t handshake_id = handshake.handshake_id;
-  const std::string& name = handshake.peer.name;
-  Worker& worker = *attach_workers_[std::hash<std::string>()(name) % attach_workers_.size()];
-  if (worker.count_tasks() >= kMaxQueuedAttachCount) {
-    const Error error{ErrorCode::limit_exceeded, "too many senders wait for the receipt store"};
-    thread.post_reply(handshake_id,
-                      get_shard_thread(name).update_shard([&](ReceiverShard& shard, Instant now) {
-                        return shard.attach_sender(now, std::move(handshake), error);
-                      }));
-    return;
-  }
-  // A task must be copyable.
-  auto shared = std::make_shared<IncomingHandshake>(std::move(handshake));
-  worker.post_task([this, &thread, handshake_id, shared] {
-    thread.post_reply(handshake_id, attach_sender(std::move(*shared)));
+  const std::string name = handshake.peer.name;
+  // A handler must be copyable.
+  const auto shared = std::make_shared<IncomingHandshake>(std::move(handshake));
+  authorizer_.authorize_sender(name, [this, name, server_index, shared](const Status& status) {
+    get_shard_thread(name).update_shard([&](ReceiverShard& shard, Instant now) {
+      if (!status && status.error().code == ErrorCode::unauthorized) {
+        shard.disconnect_sender(now, name, status.error());
+      }
+      // Under the shard's lock, so that `set_credentials` cannot miss the session.
+      const Status admission = status ? engine_.verify_peer(*shared->peer.identity) : status;
+      shard.attach_sender(now, std::move(*shared), admission, server_index);
+    });
   });
 }
 
-std::vector<std::byte> ReceiverRuntime::attach_sender(IncomingHandshake handshake) {
-  Result<SenderReceipts> receipts = admit_sender(handshake);
-  return get_shard_thread(handshake.peer.name).update_shard([&](ReceiverShard& shard, Instant now) {
-    // `set_credentials` may have checked this shard since `admit_sender`.
-    if (const Status status = engine_.verify_peer(*handshake.peer.identity); !status) {
-      receipts = status.error();
+void ReceiverRuntime::authorize_senders() {
+  for (const auto& thread : shard_threads_) {
+    for (const std::string& name : thread->inspect_shard(
+             [](const ReceiverShard&shard, Instant /*now*/) { return shard.list_senders(); })) {
+      authorizer_.authorize_sender(name, [this, name](const Status& status) {
+        if (!status && status.error().code == ErrorCode::unauthorized) {
+          disconnect_sender(name, status.error());
+        }
+      });
     }
-    return shard.attach_sender(now, std::move(handshake), receipts);
+  }
+}
+
+void ReceiverRuntime::schedule_authorization() {
+  authorization_timer_.post_task(
+      [this] {
+        authorize_senders();
+        schedule_authorization();
+      },
+      make_deadline(kAuthorizationInterval));
+}
+
+void ReceiverRuntime::disconnect_sender(const std::string& sender_name, const Error& error) {
+  get_shard_thread(sender_name).update_shard([&](ReceiverShard& shard, Instant now) {
+    shard.disconnect_sender(now, sender_name, error);
   });
 }
 
-Result<SenderReceipts> ReceiverRuntime::admit_sender(const IncomingHandshake& handshake) {
-  const AuthenticatedPeer& peer = handshake.peer;
-  if (is_closing_) {
-    return make_closed_error();
+void ReceiverRuntime::acknowledge_reports(const std::string& sender_name, EventKind kind,
+                                          Instant raise_time) {
+  get_shard_thread(sender_name).update_shard([&](ReceiverShard& shard, Instant /*now*/) {
+    shard.acknowledge_reports(sender_name, kind, raise_time);
+  });
+}
+
+std::vector<Event> ReceiverRuntime::poll_events() {
+  Instant poll_time = read_clock();
+  std::vector<Event> events = inbox_->take_events();
+  std::vector<std::string> names;
+  for (const Event& event : events) {
+    if (event.kind == EventKind::outbox_behind && !acknowledges_explicitly_) {
+      names.push_back(event.peer_name);
+    }
   }
-  if (const Status status = engine_.verify_peer(*peer.identity); !status) {
-    return status.error();
+  {
+    const std::lock_guard lock(mutex_);
+    std::swap(names, polled_names_);
+    std::swap(poll_time, poll_time_);
   }
-  if (authorize_ && !authorize_(peer.name)) {
-    return Error{ErrorCode::unauthorized, fmt::format("sender '{}' is not authorized", peer.name)};
+  for (const std::string& name : names) {
+    acknowledge_reports(name, EventKind::outbox_behind, poll_time);
   }
-  return core_.attach_to_store(read_clock(), handshake);
+  return events;
 }
 
 void ReceiverRuntime::report_failure(const HandshakeFailure& failure) {
@@ -236,6 +271,7 @@ Status ReceiverRuntime::set_credentials(Credentials credentials) {
     thread->update_shard(
         [&](ReceiverShard& shard, Instant now) { shard.verify_peers(now, verify); });
   }
+  authorize_senders();
   return {};
 }
 
@@ -254,14 +290,22 @@ ReceiverStatistics ReceiverRuntime::get_statistics(bool include_connections) {
   return statistics;
 }
 
-bool ReceiverRuntime::is_drained() {
-  return std::ranges::all_of(shard_threads_, [](const auto& thread) {
-    return thread->inspect_shard(
-        [](const ReceiverShard& shard, Instant /*now*/) { return shard.is_drained(); });
-  });
+void ReceiverRuntime::wait_for_shards(bool (ReceiverShard::*condition)() const,
+                                      const std::function<Instant()>& get_deadline) {
+  for (const auto& thread : shard_threads_) {
+    while (!thread->inspect_shard([&](const ReceiverShard& shard, Instant /*now*/) {
+      return (shard.*condition)();
+    }) && read_clock() < get_deadline()) {
+      std::this_thread::sleep_until(std::min(get_deadline(), make_deadline(kDrainPollInterval)));
+    }
+  }
 }
 
 Status ReceiverRuntime::close(Duration timeout) {
+  return close(timeout, kMinFinalWriteTime);
+}
+
+Status ReceiverRuntime::close(Duration timeout, Duration min_write_time) {
   {
     const std::lock_guard lock(mutex_);
     drain_deadline_ = std::min(drain_deadline_.load(), make_deadline(timeout));
@@ -271,22 +315,27 @@ Status ReceiverRuntime::close(Duration timeout) {
     return *close_status_;
   }
   is_closing_ = true;
+  authorization_timer_.stop();
+  authorizer_.close();
+  inbox_->stop_deliveries();
   for (const auto& thread : shard_threads_) {
     thread->update_shard([](ReceiverShard& shard, Instant now) { shard.begin_drain(now); });
   }
-  inbox_->stop_deliveries();
-  while (!is_drained() && read_clock() < drain_deadline_.load()) {
-    std::this_thread::sleep_until(
-        std::min(drain_deadline_.load(), make_deadline(kDrainPollInterval)));
-  }
+  wait_for_shards(&ReceiverShard::is_drained, [this] { return drain_deadline_.load(); });
+  std::ranges::for_each(shard_threads_, &ShardThread::end_ownerships);
+  wait_for_shards(&ReceiverShard::has_finished_writes,
+                  [this, write_deadline = make_deadline(min_write_time)] {
+                    return std::max(drain_deadline_.load(), write_deadline);
+                  });
   std::ranges::for_each(handshake_threads_, &HandshakeThread::stop);
-  std::ranges::for_each(attach_workers_, &Worker::stop);
+  executor_.cancel_requests();
   resident_memory_.stop();
   bool is_complete = true;
   for (const auto& thread : shard_threads_) {
     is_complete &= thread->stop();
   }
   inbox_->close();
+  executor_.close();
   close_status_ = is_complete ? Status()
                               : Error{ErrorCode::timeout,
                                       "a message was still unsettled, or its receipt unstored"};

@@ -4,6 +4,7 @@
 #include "crypto/system_random.hpp"
 #include "handshake/openssl_engine.hpp"
 #include "receiver/receiver_core.hpp"
+#include "runtime/authorizer.hpp"
 #include "runtime/handshake_thread.hpp"
 #include "runtime/listeners.hpp"
 #include "runtime/resident_memory.hpp"
@@ -26,33 +27,39 @@ class ReceiverRuntime {
 
   /// Calls `change`, which uses a setter of the core, and lets every shard act on it.
   Status update_core(const std::function<Status(ReceiverCore&)>& change);
+  std::vector<Event> poll_events();
+  void acknowledge_reports(const std::string& sender_name, EventKind kind,
+                           Instant raise_time = kNever);
+  void disconnect_sender(const std::string& sender_name, const Error& error);
   Status set_credentials(Credentials credentials);
   ReceiverStatistics get_statistics(bool include_connections);
   Status close(Duration timeout);
 
  private:
+  Status close(Duration timeout, Duration min_write_time);
   Status start_threads(std::uint32_t shard_count);
-  void queue_attach(HandshakeThread& thread, IncomingHandshake handshake);
-
-  /// Runs on an attach worker and returns the handshake's reply.
-  std::vector<std::byte> attach_sender(IncomingHandshake handshake);
-  Result<SenderReceipts> admit_sender(const IncomingHandshake& handshake);
+  void attach_sender(std::uint32_t server_index, IncomingHandshake handshake);
+  /// Asks `authorize` again about each sender.
+  void authorize_senders();
+  void schedule_authorization();
   void report_failure(const HandshakeFailure& failure);
-  bool is_drained();
+  /// Waits until `condition` holds for every shard, or until `get_deadline()`.
+  void wait_for_shards(bool (ReceiverShard::*condition)() const,
+                       const std::function<Instant()>& get_deadline);
 
-  const std::shared_ptr<ReceiptStore> store_;
-  const std::function<bool(std::string_view)> authorize_;
+  const bool acknowledges_explicitly_;
   const Logger logger_;
   SystemRandom random_;
   OpenSslEngine engine_;
   ReceiverCore core_;
+  StoreExecutor executor_;
+  Authorizer authorizer_;
   const std::vector<std::string> addresses_;
   ResidentMemory resident_memory_;
   std::shared_ptr<Inbox> inbox_;
   std::vector<std::unique_ptr<ShardThread>> shard_threads_;
   std::vector<std::unique_ptr<HandshakeThread>> handshake_threads_;
-  /// Each sender name has one worker, so that its attaches keep their order.
-  std::vector<std::unique_ptr<Worker>> attach_workers_;
+  Worker authorization_timer_{"pullwire-auth"};
   const std::uint64_t max_prefault_size_;
 
   std::atomic<std::uint64_t> handshake_count_ = 0;
@@ -65,6 +72,9 @@ class ReceiverRuntime {
   std::uint64_t final_drop_count_ = 0;
   Instant failure_window_end_;
   std::size_t reported_failure_count_ = 0;
+  /// The senders with EventKind::outbox_behind in the latest `poll_events`, and its start.
+  std::vector<std::string> polled_names_;
+  Instant poll_time_;
 
   std::mutex close_mutex_;
   /// The earliest deadline of any `close` call.

@@ -39,16 +39,16 @@ class LoadMeter {
 }  // namespace
 
 ShardThread::ShardThread(std::uint32_t index, ReceiverShard& shard,
-                         std::vector<const UdpSocket*> sockets, Inbox& inbox, ReceiptStore& store,
-                         ResidentMemory& resident_memory, HandshakeSink handshake_sink)
+                         std::vector<const UdpSocket*> sockets, Inbox& inbox,
+                         StoreExecutor& executor, ResidentMemory& resident_memory,
+                         HandshakeSinks handshake_sinks)
     : index_(index),
       sockets_(std::move(sockets)),
       inbox_(inbox),
       mailbox_(inbox.get_mailbox(index)),
-      store_(store),
-      is_store_durable_(store.is_durable()),
+      executor_(executor),
       resident_memory_(resident_memory),
-      handshake_sink_(std::move(handshake_sink)),
+      handshake_sinks_(std::move(handshake_sinks)),
       shard_(shard),
       reader_(kReadBufferCount, kCoalescedBufferSize) {}
 
@@ -56,16 +56,15 @@ void ShardThread::start() {
   thread_ = start_thread("pullwire-shard", [this] { run_loop(); });
 }
 
+void ShardThread::end_ownerships() {
+  is_ending_ownerships_ = true;
+  mailbox_.wake_thread();
+}
+
 bool ShardThread::stop() {
   is_stopping_ = true;
   mailbox_.wake_thread();
   thread_.join();
-  commit_worker_.stop();
-  // What the application settled before `close` must not come again, even with no time to drain.
-  commit_batch();
-  handle_mailbox();
-  produce_output();
-  commit_batch();
   const bool is_drained = inspect_shard([this](ReceiverShard& shard, Instant now) {
     const bool was_drained = shard.is_drained();
     shard.close(now, output_);
@@ -86,11 +85,17 @@ void ShardThread::run_loop() {
   while (true) {
     const Instant start_time = read_clock();
     std::size_t input_count = read_sockets();
+    const bool is_ending_ownerships = is_ending_ownerships_;
     // Settlements come last, so that those made during the reads leave with this round's packets.
     input_count += handle_mailbox();
     // After `handle_mailbox`, which consumes the wake-up from `stop`.
     if (is_stopping_) {
       return;
+    }
+    if (is_ending_ownerships) {
+      inspect_shard([](ReceiverShard& shard, Instant /*now*/) { shard.end_ownerships(); });
+    } else if (is_ending_ownerships_) {
+      continue;
     }
     const bool is_busy = load_meter.record_inputs(start_time, input_count);
     poll_interval_ = is_busy ? kApplicationPollInterval : 0s;
@@ -146,7 +151,7 @@ std::size_t ShardThread::read_sockets() {
 void ShardThread::dispatch_datagram(Instant now, const Datagram& datagram) {
   const PacketKind kind = get_packet_kind(datagram.bytes);
   if (kind == PacketKind::handshake) {
-    handshake_sink_(datagram);
+    handshake_sinks_.post_datagram(datagram);
     return;
   }
   // The kernel steers a coalesced batch by its first datagram only.
@@ -163,19 +168,28 @@ void ShardThread::dispatch_datagram(Instant now, const Datagram& datagram) {
 }
 
 Instant ShardThread::produce_output() {
-  const Instant deadline = inspect_shard([this](ReceiverShard& shard, Instant now) {
+  bool has_queue_changed = false;
+  std::vector<HandshakeReply> replies;
+  const Instant deadline = inspect_shard([&](ReceiverShard& shard, Instant now) {
+    shard.set_suspended_time(read_suspended_time());
     shard.add_send_time(std::exchange(send_time_, 0s));
     // Committing first lets the outcomes leave with this round's packets.
-    start_commit(now);
+    start_store_requests(now);
     const Instant next_time = shard.poll_transmit(now, output_);
-    const bool has_new_input = start_commit(now);
-    shard.take_deliveries(deliveries_);
+    const bool has_new_input = start_store_requests(now);
+    has_queue_changed = shard.take_queue_change();
+    replies = shard.take_handshake_replies();
     shard.take_events(events_);
     return has_new_input ? Instant() : next_time;
   });
   resident_memory_.check_usage();
   inbox_.publish_events(events_);
-  inbox_.publish_deliveries(deliveries_, poll_interval_);
+  if (has_queue_changed) {
+    inbox_.notify_application(poll_interval_);
+  }
+  for (HandshakeReply& reply : replies) {
+    handshake_sinks_.post_reply(std::move(reply));
+  }
   if (!output_.get_transmits().empty()) {
     const Instant start_time = read_clock();
     writer_.write_datagrams(output_, sockets_);
@@ -184,29 +198,18 @@ Instant ShardThread::produce_output() {
   return deadline;
 }
 
-bool ShardThread::start_commit(Instant now) {
-  const ReceiptBatch* batch = shard_.take_receipt_batch(now);
-  if (batch == nullptr) {
-    return false;
+bool ShardThread::start_store_requests(Instant now) {
+  const auto complete_request = [this](StoreRequest& request) {
+    update_shard([&](ReceiverShard& /*shard*/, Instant time) { request.complete(time); });
+  };
+  bool has_result = false;
+  while (std::unique_ptr<StoreRequest> request = shard_.take_store_request(now)) {
+    if (const auto executed = executor_.execute_request(std::move(request), complete_request)) {
+      executed->complete(now);
+      has_result = true;
+    }
   }
-  if (is_store_durable_) {
-    pending_batch_ = batch;
-    commit_worker_.post_task([this] { commit_batch(); });
-    return false;
-  }
-  shard_.handle_receipt_result(now, store_.commit_receipts(batch->receipts, batch->compactions));
-  return true;
-}
-
-void ShardThread::commit_batch() {
-  const ReceiptBatch* batch = inspect_shard([this](ReceiverShard& /*shard*/, Instant /*now*/) {
-    return std::exchange(pending_batch_, {});
-  });
-  if (batch != nullptr) {
-    const Status status = store_.commit_receipts(batch->receipts, batch->compactions);
-    update_shard(
-        [&](ReceiverShard& shard, Instant now) { shard.handle_receipt_result(now, status); });
-  }
+  return has_result;
 }
 
 }  // namespace pullwire

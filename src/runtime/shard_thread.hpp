@@ -15,16 +15,20 @@ namespace pullwire {
 /// Drives one ReceiverShard. Its public methods are thread-safe, except `start` and `stop`.
 class ShardThread {
  public:
-  using HandshakeSink = std::function<void(const Datagram&)>;
+  struct HandshakeSinks {
+    std::function<void(const Datagram&)> post_datagram;
+    std::function<void(HandshakeReply)> post_reply;
+  };
 
   /// `sockets` is indexed by `Route::socket_index`. The references outlive this object.
   ShardThread(std::uint32_t index, ReceiverShard& shard, std::vector<const UdpSocket*> sockets,
-              Inbox& inbox, ReceiptStore& store, ResidentMemory& resident_memory,
-              HandshakeSink handshake_sink);
+              Inbox& inbox, StoreExecutor& executor, ResidentMemory& resident_memory,
+              HandshakeSinks handshake_sinks);
 
   void start();
-  /// Ends the thread, stores the remaining receipts and closes the shard.
-  /// Returns whether the shard was drained.
+  /// The thread takes what the application has settled so far, and then ends the ownerships.
+  void end_ownerships();
+  /// Ends the thread and closes the shard. Returns whether the shard was drained.
   bool stop();
 
   /// Calls `function(shard, now)` while the I/O thread is not using the shard.
@@ -51,22 +55,19 @@ class ShardThread {
   /// Passes on the complete messages, and returns the time of the next call.
   Instant produce_output();
   /// Requires `mutex_`. Returns whether the shard was given a result.
-  bool start_commit(Instant now);
-  void commit_batch();
+  bool start_store_requests(Instant now);
 
   const std::uint32_t index_;
   const std::vector<const UdpSocket*> sockets_;
   Inbox& inbox_;
   ShardMailbox& mailbox_;
-  ReceiptStore& store_;
-  const bool is_store_durable_;
+  StoreExecutor& executor_;
   ResidentMemory& resident_memory_;
-  const HandshakeSink handshake_sink_;
+  const HandshakeSinks handshake_sinks_;
 
-  /// Guards `shard_` and `pending_batch_`; never held across a socket call or a durable commit.
+  /// Guards `shard_`; never held across a socket call or a store call that may block.
   std::mutex mutex_;
   ReceiverShard& shard_;
-  const ReceiptBatch* pending_batch_ = nullptr;
 
   // Used by the I/O thread only.
   DatagramReader reader_;
@@ -74,14 +75,13 @@ class ShardThread {
   TransmitQueue output_;
   DatagramBacklog forwarded_;
   DeliveryList settlements_;
-  DeliveryList deliveries_;
   std::vector<Event> events_;
   Duration send_time_{};
-  /// For `Inbox::publish_deliveries`.
+  /// For `Inbox::notify_application`.
   Duration poll_interval_{};
 
+  std::atomic<bool> is_ending_ownerships_ = false;
   std::atomic<bool> is_stopping_ = false;
-  Worker commit_worker_{"pullwire-commit"};
   std::thread thread_;
 };
 

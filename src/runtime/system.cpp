@@ -45,6 +45,14 @@ void clear_event_descriptor(const UniqueDescriptor& descriptor) {
   eventfd_read(descriptor.get(), &count);
 }
 
+Duration read_suspended_time() {
+  // In this order, a delay between the two reads is not taken for a suspension.
+  timespec boot_time{};
+  clock_gettime(CLOCK_BOOTTIME, &boot_time);
+  return std::chrono::seconds(boot_time.tv_sec) + Duration(boot_time.tv_nsec) -
+         read_clock().time_since_epoch();
+}
+
 Instant make_deadline(Duration timeout) {
   const Instant now = read_clock();
   return timeout >= kNever - now ? kNever : now + std::max(timeout, Duration::zero());

@@ -43,6 +43,9 @@ inline Instant read_clock() {
   return std::chrono::steady_clock::now();
 }
 
+/// Returns the total time for which the host was suspended, which `read_clock` does not count.
+Duration read_suspended_time();
+
 /// Returns the time `timeout` from now, saturating at kNever. A negative `timeout` counts as 0.
 Instant make_deadline(Duration timeout);
 /// A negative `duration` counts as 0.

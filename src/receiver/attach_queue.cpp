@@ -1,0 +1,264 @@
+#include "receiver/attach_queue.hpp"
+
+#include <fmt/core.h>
+
+#include "receiver/receiver_session.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kMaxAttachesPerConnection = 8;
+/// A sender that has somewhere else to go does not wait long for this receiver's store.
+constexpr Duration kFailoverTimeout = 3s;
+constexpr Duration kAttachTimeout = 15s;
+/// An attached instance loses its connection to another after this many silent round trips.
+constexpr int kSilentRoundTripCount = 4;
+constexpr Duration kMinSilence = 100ms;
+/// Another receiver needs two watches, a round trip to its sender and a write to refute a contest.
+constexpr Duration kContestTimeout = 1250ms;
+constexpr Duration kContestPollInterval = 100ms;
+
+Error make_live_owner_error() {
+  return {ErrorCode::superseded, "another running sender with this outbox has the connection"};
+}
+
+/// Returns whether the sender can have had no other owner since it had the one of `record`.
+bool continues_ownership(ConnectionRecord& record, const AttachRequest& request) {
+  const AttachState& state = record.get_attach_state();
+  return request.owner_token == record.get_source().ownership.owner_token ||
+         (state.succession && request.instance_id == state.instance_id &&
+          request.owner_token == state.succession->owner_token);
+}
+
+}  // namespace
+
+Status AttachQueue::add_attach(Instant now, SenderRecord& sender, AttachRequest request,
+                               Handler handler) {
+  auto& attaches = attaches_[{sender.name, request.outbox_name, request.connection_name}];
+  if (attaches.size() == kMaxAttachesPerConnection) {
+    return Error{ErrorCode::limit_exceeded,
+                 fmt::format("{} attaches of this connection wait for the receipt store",
+                             kMaxAttachesPerConnection)};
+  }
+  const Instant expiry = now + (request.has_alternatives ? kFailoverTimeout : kAttachTimeout);
+  attaches.push_back({&sender, std::move(request), std::move(handler), expiry, now});
+  ++sender.use_count;
+  return {};
+}
+
+void AttachQueue::finish_attach(Instant now, Attach& attach, Result<AcceptedAttach> result) {
+  if (attach.handler) {
+    std::exchange(attach.handler, {})(now, attach.request, std::move(result));
+  }
+}
+
+void AttachQueue::refuse_attaches(Instant now, const SenderRecord* sender, const Error& error) {
+  for (auto& [key, attaches] : attaches_) {
+    for (Attach& attach : attaches) {
+      if (sender == nullptr || attach.sender == sender) {
+        finish_attach(now, attach, error);
+      }
+    }
+  }
+}
+
+Instant AttachQueue::run_timers(Instant now) {
+  Instant deadline = kNever;
+  for (auto entry = attaches_.begin(); entry != attaches_.end();) {
+    auto& [key, attaches] = *entry;
+    for (Attach& attach : attaches) {
+      if (now >= attach.expiry) {
+        finish_attach(now, attach,
+                      Error{ErrorCode::store_unavailable, "the receipt store does not answer"});
+      }
+      deadline = std::min(deadline, attach.handler ? attach.expiry : kNever);
+    }
+    std::erase_if(attaches, [](const Attach& attach) {
+      const bool is_finished = !attach.handler && attach.step_time != kNever;
+      attach.sender->use_count -= is_finished ? 1 : 0;
+      return is_finished;
+    });
+    if (ConnectionRecord* record = context_.find_record(key)) {
+      record->get_attach_state().is_pending = !attaches.empty();
+    }
+    if (!attaches.empty() && attaches.front().step_time > now) {
+      deadline = std::min(deadline, attaches.front().step_time);
+    }
+    entry = attaches.empty() ? attaches_.erase(entry) : std::next(entry);
+  }
+  return deadline;
+}
+
+bool AttachQueue::contest_connection(Instant now, Attach& attach, ConnectionRecord& record) {
+  const AttachState& state = record.get_attach_state();
+  if (attach.request.instance_id == state.instance_id) {
+    if (attach.request.attach_number <= state.attach_number) {
+      finish_attach(now, attach,
+                    Error{ErrorCode::superseded, "a newer attach of this connection has arrived"});
+    }
+    return static_cast<bool>(attach.handler);
+  }
+  if (record.get_connection() == nullptr) {
+    return true;
+  }
+  ReceiverSession& session = record.get_connection()->get_session();
+  const Instant start_time = attach.contest_time.emplace(attach.contest_time.value_or(now));
+  const Duration round_trip_time = session.get_round_trip_time();
+  // An earlier packet may have left before its sender was killed.
+  if (session.get_receive_time() > start_time + round_trip_time / 2) {
+    finish_attach(now, attach, make_live_owner_error());
+    return false;
+  }
+  const Duration silence = std::max(kMinSilence, kSilentRoundTripCount * round_trip_time);
+  if (now >= start_time + silence) {
+    return true;
+  }
+  session.request_status(now);
+  attach.step_time = now + silence / kSilentRoundTripCount;
+  return false;
+}
+
+std::optional<AttachOperation> AttachQueue::prepare_operation(Instant now, const ConnectionKey& key,
+                                                              Attach& attach) {
+  const AttachRequest& request = attach.request;
+  AttachOperation operation{.key = key, .is_only_receiver = !context_.queue.is_store_shared()};
+  ConnectionRecord* record = request.is_diagnostic ? nullptr : context_.find_record(key);
+  if (record != nullptr && !record->has_ended()) {
+    record->get_attach_state().is_pending = true;
+    if (!contest_connection(now, attach, *record)) {
+      return std::nullopt;
+    }
+    const bool is_same_instance = request.instance_id == record->get_attach_state().instance_id;
+    if (const ReceiverConnection* connection = record->get_connection()) {
+      context_.replaced_sessions.push_back(connection->get_session().get_id().number);
+      record->detach_sender(now, {ErrorCode::closed, "the sender has attached again"});
+    }
+    if (!is_same_instance || !continues_ownership(*record, request)) {
+      record->drop_queue(now);
+      attach.unlisted_tag = std::max(attach.unlisted_tag, record->find_unlisted_tag(request));
+    }
+    operation.keeps_ownership =
+        record->is_active() && continues_ownership(*record, request) && !attach.unlisted_tag;
+    if (!operation.keeps_ownership) {
+      record->revoke_messages(now);
+      // A new epoch would fence the verdicts that the application has already given.
+      if (record->is_writing()) {
+        return std::nullopt;
+      }
+    }
+    operation.own_ownership = record->get_source().ownership;
+  }
+  operation.request = request;
+  operation.random_id = context_.random.draw_value<UniqueId>();
+  if (attach.contest_mark && now >= attach.contest_time.value_or(now) + kContestTimeout) {
+    operation.expired_contest_mark = attach.contest_mark;
+  }
+  return operation;
+}
+
+std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
+  if (is_request_out_) {
+    return nullptr;
+  }
+  run_timers(now);
+  std::vector<AttachOperation> operations;
+  for (auto& [key, attaches] : attaches_) {
+    Attach& attach = attaches.front();
+    if (now < attach.step_time) {
+      continue;
+    }
+    if (auto operation = prepare_operation(now, key, attach)) {
+      attach.step_time = kNever;
+      operations.push_back(std::move(*operation));
+    }
+  }
+  if (operations.empty()) {
+    return nullptr;
+  }
+  is_request_out_ = true;
+  return make_store_request(
+      attach_connections, std::move(operations),
+      [this](Instant time, const std::vector<AttachOperation>& executed, auto& results) {
+        is_request_out_ = false;
+        for (std::size_t index = 0; index < executed.size(); ++index) {
+          handle_result(time, executed[index],
+                        results ? std::move((*results)[index])
+                                : Error{ErrorCode::store_unavailable, results.error().message});
+        }
+      });
+}
+
+void AttachQueue::handle_result(Instant now, const AttachOperation& operation,
+                                Result<AttachResult> result) {
+  Attach& attach = attaches_.at(operation.key).front();
+  attach.step_time = now;
+  if (!result) {
+    finish_attach(now, attach, result.error());
+  } else if (attach.request.is_diagnostic) {
+    finish_attach(now, attach, AcceptedAttach());
+  } else if (!result->contest_mark) {
+    finish_attach(now, attach, adopt_ownership(now, attach, operation, *result));
+  } else if (attach.contest_mark && attach.contest_mark != result->contest_mark) {
+    finish_attach(now, attach, make_live_owner_error());
+  } else {
+    if (!std::exchange(attach.contest_mark, result->contest_mark)) {
+      attach.contest_time = now;
+    }
+    attach.step_time = now + kContestPollInterval;
+  }
+}
+
+Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& attach,
+                                                    const AttachOperation& operation,
+                                                    AttachResult& result) {
+  const AttachRequest& request = attach.request;
+  const std::uint64_t incarnation = result.ownership.incarnation;
+  if (std::exchange(incarnation_, incarnation).value_or(incarnation) != incarnation) {
+    incarnation_time_ = now;
+  }
+  const Error lost_error{ErrorCode::fenced, "the receiver lost the connection during the attach"};
+  ConnectionRecord* record = context_.find_record(operation.key);
+  if (result.ownership != operation.own_ownership) {
+    if (record != nullptr) {
+      record->handle_end(now);
+    }
+    record = &context_.replace_record(*attach.sender, operation.key, result.ownership);
+    record->get_attach_state().succession = {
+        request.owner_token, std::move(result.drained_sequences),
+        result.is_first_owner ? std::optional(incarnation_time_) : std::nullopt,
+        attach.unlisted_tag};
+  } else if (record == nullptr || !record->is_active()) {
+    // A token that continues promises that its owner remembers every hand-over.
+    return lost_error;
+  } else if (request.owner_token == result.ownership.owner_token) {
+    record->get_attach_state().succession.reset();
+  }
+
+  AttachState& state = record->get_attach_state();
+  state.is_pending = true;
+  state.instance_id = request.instance_id;
+  state.attach_number = request.attach_number;
+  state.has_alternatives = request.has_alternatives;
+  if (record->has_evicted_messages()) {
+    record->drop_queue(now);
+  }
+  std::optional<IntervalSet> done = record->adopt_streams(request, result.outcomes);
+  if (!done) {
+    record->handle_end(now);
+    return lost_error;
+  }
+  result.pending_reports.key = operation.key;
+  context_.reports.add_reports(now, result.pending_reports);
+
+  AttachReply reply{.owner_token = result.ownership.owner_token,
+                    .positions = std::move(result.positions),
+                    .receipts_lost = std::move(result.receipts_lost)};
+  if (state.succession) {
+    reply.drained_sequences = state.succession->drained_sequences;
+    reply.exclusive_time = now - state.succession->exclusive_since.value_or(now);
+    reply.unlisted_tag = state.succession->unlisted_tag;
+  }
+  return AcceptedAttach{record, std::move(reply), std::move(*done), std::move(result.outcomes)};
+}
+
+}  // namespace pullwire

@@ -1,0 +1,351 @@
+#include "receiver/connection_record.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.hpp"
+#include "receiver/receiver_session.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kMaxIdentityCount = 16;
+constexpr std::size_t kMaxSpareDeliveryCount = 2048;
+/// What a settled message still counts until its receipt is stored, so that a failing store
+/// becomes back-pressure.
+constexpr std::uint64_t kReceiptCharge = 256;
+
+Interval get_sequences(const Delivery& delivery) {
+  return {delivery.id.sequence, delivery.id.sequence + 1};
+}
+
+}  // namespace
+
+ConnectionRecord::ConnectionRecord(ShardContext& context, SenderRecord& sender,
+                                   const ConnectionKey& key, const Ownership& ownership)
+    : context_(context), sender_(sender), source_{key, ownership, context.shard_index} {}
+
+void ConnectionRecord::detach_sender(Instant now, const Error& error) {
+  if (connection_ != nullptr) {
+    connection_->get_session().detach_connection(now, connection_->get_id(), error);
+  }
+}
+
+void ConnectionRecord::set_held(bool is_held) {
+  if (std::exchange(is_held_, is_held) != is_held && connection_ != nullptr) {
+    connection_->get_session().mark_changed();
+  }
+}
+
+std::optional<IntervalSet> ConnectionRecord::adopt_streams(const AttachRequest& request,
+                                                           std::vector<OutcomeRun>& outcomes) {
+  for (auto& [stream_id, run] : std::exchange(recent_outcomes_, {})) {
+    const auto listed = std::ranges::find(request.streams, stream_id, &StreamRange::stream_id);
+    if (listed != request.streams.end() && run.sequences.begin < listed->sequences.end) {
+      run.sequences.end = std::min(run.sequences.end, listed->sequences.end);
+      outcomes.push_back(std::move(run));
+    }
+  }
+  IntervalSet done = request.confirmed;
+  for (const OutcomeRun& run : outcomes) {
+    done.insert(run.sequences);
+  }
+  if (!streams_.list_streams(request.streams, done)) {
+    return std::nullopt;
+  }
+  for (const auto& [id, stream] : streams_.get_streams()) {
+    for (const Interval& range : stream.outstanding.intersect(stream.sequences)) {
+      done.insert(range);
+    }
+  }
+  return done;
+}
+
+std::optional<std::uint64_t> ConnectionRecord::find_unlisted_tag(
+    const AttachRequest& request) const {
+  std::optional<std::uint64_t> tag;
+  for (const auto& [id, stream] : streams_.get_streams()) {
+    const auto listed = std::ranges::find(request.streams, id, &StreamRange::stream_id);
+    const std::uint64_t end = listed == request.streams.end() ? 0 : listed->sequences.end;
+    const auto dropped = dropped_.lower_bound({id, end});
+    if (stream.outstanding.find_first({end, kMaxCounter}) ||
+        (dropped != dropped_.end() && dropped->first.stream_id == id)) {
+      tag = std::max(tag.value_or(0), stream.max_tag);
+    }
+  }
+  return tag;
+}
+
+void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Delivery> delivery) {
+  StreamRecord& stream = streams_.find_stream(sequence);
+  stream.outstanding.insert_value(sequence);
+  stream.max_tag = std::max(stream.max_tag, delivery->tag);
+  delivery->source = {shared_from_this(), &source_};
+  delivery->stream = &stream;
+  delivery->id = {stream.write.stream_id, sequence};
+  delivery->first_sequence = stream.write.first_sequence;
+  delivery->min_watermark = stream.write.min_watermark;
+  delivery->completed_sequence = completed_sequence_;
+  delivery->generation = source_.generation;
+  if (auto dropped = dropped_.extract(delivery->id)) {
+    delivery->retry = dropped.mapped();
+  }
+  context_.deliveries.push_back(std::move(delivery));
+  ++context_.unsettled_count;
+}
+
+void ConnectionRecord::add_verdict(OutcomeRun run) {
+  StreamRecord& stream = streams_.find_stream(run.sequences.begin);
+  stream.outstanding.insert(run.sequences);
+  add_entry(stream, std::move(run), std::nullopt);
+}
+
+void ConnectionRecord::add_entry(StreamRecord& stream, OutcomeRun run,
+                                 std::optional<std::uint64_t> tag) {
+  sender_.unstored_entry_count += streams_.add_entry(stream, std::move(run), tag) ? 1 : 0;
+  schedule_write();
+}
+
+void ConnectionRecord::schedule_write() {
+  if (!std::exchange(is_write_due_, true)) {
+    context_.receipt_writer.add_record(shared_from_this());
+  }
+}
+
+void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> delivery) {
+  PW_CHECK(delivery->settlement != Settlement::unsettled);
+  StreamRecord& stream = *delivery->stream;
+  if (delivery->settlement == Settlement::fenced) {
+    handle_end(now);
+  }
+  if (delivery->settlement == Settlement::released) {
+    if (delivery->is_in_doubt && is_active()) {
+      streams_.add_lookup(stream, delivery->id.sequence);
+      lookups_.push_back(std::move(delivery));
+      schedule_write();
+    } else {
+      finish_release(now, std::move(delivery));
+    }
+    return;
+  }
+  if (!is_active()) {
+    discard_delivery(std::move(delivery));
+    return;
+  }
+
+  const bool is_consumed = delivery->verdict == Verdict::consumed;
+  ReceiverStatistics& totals = context_.statistics;
+  ++(is_consumed ? sender_.consumed_count : sender_.rejected_count);
+  ++(is_consumed ? totals.consumed_messages : totals.rejected_messages);
+  sender_.consumed_bytes += is_consumed ? delivery->payload.get_bytes().size() : 0;
+  OutcomeRun run{get_sequences(*delivery), delivery->verdict, delivery->rejection_code,
+                 std::move(delivery->rejection_reason)};
+  if (delivery->settlement == Settlement::committed) {
+    report_outcome(now, stream, std::move(run));
+    free_delivery(std::move(delivery));
+  } else {
+    add_entry(stream, std::move(run), delivery->tag);
+    receipt_charge_ += kReceiptCharge;
+    free_delivery(std::move(delivery), kReceiptCharge);
+  }
+}
+
+void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, OutcomeRun run) {
+  StreamTable::mark_stored(stream, run.sequences);
+  const StreamId& id = stream.write.stream_id;
+  dropped_.erase(dropped_.lower_bound({id, run.sequences.begin}),
+                 dropped_.lower_bound({id, run.sequences.end}));
+  if (connection_ != nullptr) {
+    connection_->report_outcome(now, std::move(run));
+  } else if (attach_state_.is_pending) {
+    recent_outcomes_.push_back({id, std::move(run)});
+  }
+}
+
+void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> delivery) {
+  if (is_active() && delivery->generation == source_.generation) {
+    context_.queue.resume_delivery(std::move(delivery));
+    context_.has_queue_changed = true;
+    return;
+  }
+  // Nothing that is ordered behind it may stay in the queue.
+  evicted_.insert_value(delivery->id.sequence);
+  drop_queue(now);
+  context_.queue.remove_blocker(*delivery);
+  discard_delivery(std::move(delivery));
+}
+
+void ConnectionRecord::discard_delivery(std::unique_ptr<Delivery> delivery) {
+  delivery->stream->outstanding.erase(get_sequences(*delivery));
+  if (delivery->retry.delivery_count != 0) {
+    dropped_[delivery->id] = delivery->retry;
+  }
+  free_delivery(std::move(delivery));
+}
+
+void ConnectionRecord::free_delivery(std::unique_ptr<Delivery> delivery,
+                                     std::uint64_t kept_charge) {
+  const std::uint64_t charge = delivery->get_charge();
+  sender_.reserved_bytes -= charge;
+  --context_.unsettled_count;
+  context_.memory.release_fetched(charge - kept_charge);
+  context_.buffer_pool.recycle_buffer(std::move(delivery->payload));
+  for (ReceiverSession* session : sender_.sessions) {
+    session->handle_memory_release();
+  }
+  if (context_.spare_deliveries.size() < kMaxSpareDeliveryCount) {
+    *delivery = {};
+    context_.spare_deliveries.push_back(std::move(delivery));
+  }
+}
+
+void ConnectionRecord::evict_delivery(std::unique_ptr<Delivery> delivery) {
+  const RetryState& retry = delivery->retry;
+  if (!delivery->is_ordered) {
+    evicted_due_time_ = std::min(evicted_due_time_, retry.due_time);
+  } else if (!evicted_head_ || retry.ticket < evicted_head_->ticket) {
+    evicted_head_ = retry;
+  }
+  evicted_.insert_value(delivery->id.sequence);
+  discard_delivery(std::move(delivery));
+}
+
+void ConnectionRecord::drop_queue(Instant now) {
+  context_.push_deliveries();
+  DeliveryList removed;
+  if (has_evicted_messages() || streams_.has_outstanding_messages()) {
+    context_.queue.remove_deliveries({&source_}, removed);
+  }
+  for (auto& delivery : removed) {
+    evict_delivery(std::move(delivery));
+  }
+  if (connection_ != nullptr && has_evicted_messages()) {
+    connection_->pull_again(now, evicted_);
+  }
+  evicted_.clear();
+  evicted_head_.reset();
+  evicted_due_time_ = kNever;
+}
+
+void ConnectionRecord::revoke_messages(Instant now) {
+  ++source_.generation;
+  drop_queue(now);
+}
+
+void ConnectionRecord::add_identity(Instant now, std::shared_ptr<const PeerIdentity> identity) {
+  if (identities_.size() == kMaxIdentityCount) {
+    revoke_messages(now);
+  }
+  if (identities_.size() == kMaxIdentityCount || !streams_.has_outstanding_messages()) {
+    identities_.clear();
+  }
+  if (std::ranges::count(identities_, identity) == 0) {
+    identities_.push_back(std::move(identity));
+  }
+}
+
+void ConnectionRecord::verify_identities(Instant now,
+                                         const std::function<Status(const PeerIdentity&)>& verify) {
+  const auto is_revoked = [&](const auto& identity) {
+    const Status status = verify(*identity);
+    return !status && status.error().code == ErrorCode::authentication;
+  };
+  if (std::erase_if(identities_, is_revoked) != 0) {
+    revoke_messages(now);
+  }
+}
+
+void ConnectionRecord::run_timers(Instant now) {
+  if (now >= std::min(evicted_due_time_, evicted_head_ ? evicted_head_->due_time : kNever)) {
+    drop_queue(now);
+  }
+  if (context_.queue.was_suspended(source_)) {
+    // Only a new attach shows that the sender has had no other receiver meanwhile.
+    detach_sender(now, {ErrorCode::closed, "the receiver's host was suspended"});
+  }
+  if (connection_ == nullptr && !attach_state_.is_pending) {
+    recent_outcomes_.clear();
+    if (!streams_.has_outstanding_messages()) {
+      drop_queue(now);
+      begin_drain();
+    }
+  }
+}
+
+void ConnectionRecord::begin_drain() {
+  if (is_active()) {
+    state_ = State::draining;
+    schedule_write();
+  }
+}
+
+void ConnectionRecord::handle_end(Instant now) {
+  const State state = std::exchange(state_, State::ended);
+  if (state == State::active) {
+    detach_sender(now, {ErrorCode::fenced, "this receiver no longer owns the connection"});
+    revoke_messages(now);
+  }
+}
+
+void ConnectionRecord::refute_contest(const UniqueId& mark) {
+  refuted_mark_ = mark;
+  schedule_write();
+}
+
+WriteOperation ConnectionRecord::take_write() {
+  WriteOperation operation{.key = source_.key,
+                           .ownership = source_.ownership,
+                           .refuted_contest_mark = std::exchange(refuted_mark_, {})};
+  streams_.take_writes(completed_sequence_, operation);
+  if (state_ == State::draining) {
+    IntervalSet& sequences = operation.drained_sequences.emplace();
+    for (const auto& [id, stream] : streams_.get_streams()) {
+      for (const Interval& range : stream.outstanding.subtract(stream.decided)) {
+        sequences.insert(range);
+      }
+    }
+    for (const auto& [id, retry] : dropped_) {
+      sequences.insert_value(id.sequence);
+    }
+  }
+  written_lookups_.swap(lookups_);
+  written_receipt_charge_ = std::exchange(receipt_charge_, 0);
+  is_write_due_ = false;
+  is_write_out_ = true;
+  return operation;
+}
+
+void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation,
+                                    WriteResult& result) {
+  is_write_out_ = false;
+  context_.memory.release_fetched(std::exchange(written_receipt_charge_, 0));
+  streams_.finish_writes(operation);
+  for (std::size_t index = 0; index < operation.streams.size(); ++index) {
+    sender_.unstored_entry_count -= operation.streams[index].entries.size();
+    if (!result.is_fenced) {
+      StreamRecord& stream = streams_.get_stream(operation.streams[index].stream_id);
+      for (OutcomeRun& run : result.outcomes[index]) {
+        report_outcome(now, stream, std::move(run));
+      }
+    }
+  }
+  if (result.is_fenced || operation.drained_sequences) {
+    handle_end(now);
+  }
+  for (auto& delivery : std::exchange(written_lookups_, {})) {
+    if (delivery->stream->decided.contains(delivery->id.sequence)) {
+      context_.queue.remove_blocker(*delivery);
+      context_.has_queue_changed = true;
+      free_delivery(std::move(delivery));
+    } else {
+      finish_release(now, std::move(delivery));
+    }
+  }
+}
+
+void ConnectionRecord::discard_lookups() {
+  lookups_.clear();
+  written_lookups_.clear();
+}
+
+}  // namespace pullwire

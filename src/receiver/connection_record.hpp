@@ -1,0 +1,150 @@
+// One ownership of a connection: its complete messages, until their receipts are stored.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "receiver/delivery.hpp"
+#include "receiver/stream_table.hpp"
+
+namespace pullwire {
+
+class PeerIdentity;
+class ReceiverConnection;
+struct SenderRecord;
+struct ShardContext;
+
+/// What the attach that began or continued the ownership left for the next one.
+struct AttachState {
+  UniqueId instance_id;
+  std::uint64_t attach_number = 0;
+  bool has_alternatives = false;
+  /// The token that the instance presented before it was given this one, and what it was told. An
+  /// instance that presents that token again has lost the reply.
+  struct Succession {
+    std::optional<UniqueId> owner_token;
+    std::optional<IntervalSet> drained_sequences;
+    std::optional<Instant> exclusive_since;
+    std::optional<std::uint64_t> unlisted_tag;
+  };
+  std::optional<Succession> succession;
+  /// The latest contest mark in the store, and when this receiver first read it.
+  std::optional<std::pair<UniqueId, Instant>> contest;
+  /// Whether an attach of the connection waits or is at the store.
+  bool is_pending = false;
+};
+
+/// Deliveries share its ownership, so it may be destroyed on any thread, and after its shard.
+class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
+ public:
+  ConnectionRecord(ShardContext& context, SenderRecord& sender, const ConnectionKey& key,
+                   const Ownership& ownership);
+
+  DeliverySource& get_source() { return source_; }
+  SenderRecord& get_sender() const { return sender_; }
+  AttachState& get_attach_state() { return attach_state_; }
+  /// Null while no sender is attached.
+  ReceiverConnection* get_connection() const { return connection_; }
+  void set_connection(ReceiverConnection* connection) { connection_ = connection; }
+  void set_completed_sequence(std::uint64_t sequence) { completed_sequence_ = sequence; }
+  void detach_sender(Instant now, const Error& error);
+
+  /// Takes the streams of an accepted attach and the store's `outcomes`, to which it adds those
+  /// stored since the attach began. Returns the sequences not to hand over, or nothing if the store
+  /// was rolled back.
+  std::optional<IntervalSet> adopt_streams(const AttachRequest& request,
+                                           std::vector<OutcomeRun>& outcomes);
+  /// Returns the highest tag of a stream with a message that the application has had, that has no
+  /// stored verdict and that `request` does not list. Call `drop_queue` first.
+  std::optional<std::uint64_t> find_unlisted_tag(const AttachRequest& request) const;
+
+  std::size_t count_streams() const { return streams_.get_streams().size(); }
+
+  /// Queues the complete message `sequence` for the application.
+  void add_delivery(std::uint64_t sequence, std::unique_ptr<Delivery> delivery);
+  /// Stores a verdict for a message that is not handed over.
+  void add_verdict(OutcomeRun run);
+  /// Takes back a delivery of this record.
+  void settle_delivery(Instant now, std::unique_ptr<Delivery> delivery);
+
+  /// Drops the messages that are queued or delayed. An attached sender sends them again.
+  void drop_queue(Instant now);
+  /// Does that, and drops what the application releases of the messages that it holds.
+  void revoke_messages(Instant now);
+  /// Notes a certificate under which messages may arrive. If `verify` finds that it is no longer
+  /// trusted, they are revoked.
+  void add_identity(Instant now, std::shared_ptr<const PeerIdentity> identity);
+  void verify_identities(Instant now, const std::function<Status(const PeerIdentity&)>& verify);
+  /// Frees a delivery that the queue has evicted. `run_timers` pulls it again when it is due.
+  void evict_delivery(std::unique_ptr<Delivery> delivery);
+  /// Whether its sender waits for the application to acknowledge EventKind::receipts_lost.
+  bool is_held() const { return is_held_; }
+  void set_held(bool is_held);
+  bool has_evicted_messages() const { return !evicted_.empty(); }
+  /// Also drains an ownership that has neither a sender nor a message.
+  void run_timers(Instant now);
+
+  /// Ends the ownership with a drain record. Nothing may be queued, or be queued again.
+  void begin_drain();
+  /// Whether it has neither ended nor begun its drain.
+  bool is_active() const { return state_ == State::active; }
+  bool has_ended() const { return state_ == State::ended; }
+  /// Follows the loss or the end of the ownership.
+  void handle_end(Instant now);
+
+  void refute_contest(const UniqueId& mark);
+  /// Whether a write is due or out.
+  bool is_writing() const { return is_write_due_ || is_write_out_; }
+  WriteOperation take_write();
+  void finish_write(Instant now, const WriteOperation& operation, WriteResult& result);
+  /// Frees the deliveries that wait for a lookup. Each keeps this object alive.
+  void discard_lookups();
+
+ private:
+  enum class State : std::uint8_t { active, draining, ended };
+
+  void add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
+  void schedule_write();
+  void report_outcome(Instant now, StreamRecord& stream, OutcomeRun run);
+  /// For a released delivery that has no verdict in the store.
+  void finish_release(Instant now, std::unique_ptr<Delivery> delivery);
+  /// Returns the message to its sender's care.
+  void discard_delivery(std::unique_ptr<Delivery> delivery);
+  /// `kept_charge` bytes of its memory stay reserved.
+  void free_delivery(std::unique_ptr<Delivery> delivery, std::uint64_t kept_charge = 0);
+
+  ShardContext& context_;
+  SenderRecord& sender_;
+  DeliverySource source_;
+  State state_ = State::active;
+  bool is_held_ = false;
+  ReceiverConnection* connection_ = nullptr;
+  AttachState attach_state_;
+  std::vector<std::shared_ptr<const PeerIdentity>> identities_;
+
+  StreamTable streams_{*this};
+  /// Stored while an attach was pending, so that its read of the store may lack them.
+  std::vector<StoredRun> recent_outcomes_;
+  /// The messages that the application has had, and that were dropped without a verdict.
+  std::map<MessageId, RetryState> dropped_;
+  /// The sequences that the sender takes for received, but that are not in memory.
+  IntervalSet evicted_;
+  /// When the first evicted ordered message is due, and the earliest unordered one.
+  std::optional<RetryState> evicted_head_;
+  Instant evicted_due_time_ = kNever;
+
+  /// The sender has durable outcomes below this.
+  std::uint64_t completed_sequence_ = 0;
+  bool is_write_due_ = false;
+  bool is_write_out_ = false;
+  std::optional<UniqueId> refuted_mark_;
+  /// Each of these is for the next write, then for the one that is out.
+  DeliveryList lookups_;
+  DeliveryList written_lookups_;
+  std::uint64_t receipt_charge_ = 0;
+  std::uint64_t written_receipt_charge_ = 0;
+};
+
+}  // namespace pullwire

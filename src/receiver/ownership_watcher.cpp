@@ -1,0 +1,72 @@
+#include "receiver/ownership_watcher.hpp"
+
+#include "receiver/receiver_session.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr Duration kWatchInterval = 200ms;
+constexpr std::uint32_t kMaxFailedIntervalCount = 5;
+
+void apply_check(Instant now, ConnectionRecord& record, const CheckResult& result) {
+  if (!record.is_active()) {
+    return;
+  }
+  if (result.is_fenced) {
+    record.handle_end(now);
+  } else if (result.contest_mark && record.get_connection() != nullptr) {
+    ReceiverSession& session = record.get_connection()->get_session();
+    // A packet from before the mark may be the last one of a sender that was killed.
+    auto& contest = record.get_attach_state().contest;
+    if (!contest || contest->first != *result.contest_mark) {
+      contest = {*result.contest_mark, now};
+    }
+    if (session.get_receive_time() > contest->second) {
+      record.refute_contest(*result.contest_mark);
+    } else {
+      session.request_status(now);
+    }
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
+  if (now < watch_time_ || !context_.queue.is_store_shared()) {
+    return nullptr;
+  }
+  watch_time_ = now + kWatchInterval;
+  std::vector<std::shared_ptr<ConnectionRecord>> records;
+  std::vector<CheckOperation> operations;
+  const bool is_unavailable = ++failed_interval_count_ > kMaxFailedIntervalCount;
+  for (const auto& [key, record] : context_.records) {
+    if (is_unavailable && record->get_attach_state().has_alternatives) {
+      record->detach_sender(
+          now, {ErrorCode::store_unavailable, "the receiver cannot reach its receipt store"});
+    }
+    if (record->is_active() && !is_request_out_) {
+      records.push_back(record);
+      operations.push_back({key, record->get_source().ownership});
+    }
+  }
+  if (operations.empty()) {
+    failed_interval_count_ = is_request_out_ ? failed_interval_count_ : 0;
+    return nullptr;
+  }
+  is_request_out_ = true;
+  return make_store_request(
+      check_ownerships, std::move(operations),
+      [this, records = std::move(records)](Instant time, const auto& /*operations*/,
+                                           const auto& results) {
+        is_request_out_ = false;
+        storage_health_.report_result(results ? Status() : results.error(), context_.events);
+        if (results && !context_.receipt_writer.has_failed()) {
+          failed_interval_count_ = 0;
+        }
+        for (std::size_t index = 0; results && index < records.size(); ++index) {
+          apply_check(time, *records[index], (*results)[index]);
+        }
+      });
+}
+
+}  // namespace pullwire

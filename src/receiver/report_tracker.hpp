@@ -1,0 +1,52 @@
+// The rollback reports that the receiving application has not acknowledged.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "receiver/store_request.hpp"
+#include "store/store_requests.hpp"
+
+namespace pullwire {
+
+/// The store keeps each report until it has the acknowledgement. A receiver raises it once.
+class ReportTracker {
+ public:
+  /// Only reports of senders for which `is_own_sender` holds are raised, as entries of `events`.
+  ReportTracker(std::function<bool(const std::string&)> is_own_sender, std::vector<Event>& events)
+      : is_own_sender_(std::move(is_own_sender)), events_(events) {}
+
+  void add_reports(Instant now, const PendingReports& reports);
+  bool has_report(const ConnectionKey& key, EventKind kind) const {
+    return reports_.contains({key, kind});
+  }
+  /// Acknowledges the sender's reports of `kind` that were raised until `raise_time`.
+  void acknowledge_reports(const std::string& sender_name, EventKind kind, Instant raise_time);
+
+  /// The first request reads the reports that earlier receivers have left.
+  std::unique_ptr<StoreRequest> take_request(Instant now);
+  /// Whether an acknowledgement waits for a store that has not failed.
+  bool is_writing() const { return !acknowledged_ids_.empty() && !has_failed_; }
+
+ private:
+  struct Report {
+    UniqueId id;
+    Instant raise_time;
+  };
+
+  void add_report(Instant now, const ConnectionKey& key, EventKind kind,
+                  const std::optional<RollbackReport>& report);
+
+  std::function<bool(const std::string&)> is_own_sender_;
+  std::vector<Event>& events_;
+  std::map<std::pair<ConnectionKey, EventKind>, Report> reports_;
+  /// The acknowledgements that the store does not have yet.
+  std::map<UniqueId, ConnectionKey> acknowledged_ids_;
+  bool has_read_store_ = false;
+  bool has_failed_ = false;
+  /// kNever while a request is out.
+  Instant request_time_ = Instant::min();
+};
+
+}  // namespace pullwire

@@ -1,0 +1,69 @@
+// The streams of one ownership, and their verdicts on the way to the store.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "store/store_requests.hpp"
+
+namespace pullwire {
+
+class ConnectionRecord;
+
+struct StreamRecord {
+  ConnectionRecord* connection = nullptr;
+  /// As the latest attach has listed them; empty if it has not listed the stream.
+  SequenceRange sequences;
+  /// The sequences that have a verdict, stored or not, and all below the stream's first.
+  IntervalSet decided;
+  /// The sequences that are queued or with the application, or whose verdict is not yet stored.
+  IntervalSet outstanding;
+  /// The highest tag of the messages that were queued.
+  std::uint64_t max_tag = 0;
+  /// The next write. The store has every verdict below its `min_watermark`.
+  StreamWrite write;
+  /// Set while a write is out: the value of `min_watermark` after it.
+  std::optional<std::uint64_t> written_watermark;
+
+  bool has_changes() const { return !write.entries.empty() || !write.lookups.empty(); }
+};
+
+/// A verdict that the store has.
+struct StoredRun {
+  StreamId stream_id;
+  OutcomeRun run;
+};
+
+class StreamTable {
+ public:
+  explicit StreamTable(ConnectionRecord& connection) : connection_(connection) {}
+
+  /// Takes the streams of an accepted attach. `stored` are the sequences that have a verdict in the
+  /// store. Returns false, if the store lacks a verdict that it had confirmed under this ownership.
+  [[nodiscard]] bool list_streams(std::span<const StreamRange> listed, const IntervalSet& stored);
+  /// Returns the listed stream with `sequence`.
+  StreamRecord& find_stream(std::uint64_t sequence) const;
+  StreamRecord& get_stream(const StreamId& id) { return streams_.at(id); }
+  const std::map<StreamId, StreamRecord>& get_streams() const { return streams_; }
+  bool has_outstanding_messages() const;
+
+  /// Returns false if it has extended an earlier entry.
+  bool add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
+  void add_lookup(StreamRecord& stream, std::uint64_t sequence);
+  static void mark_stored(StreamRecord& stream, SequenceRange sequences);
+  /// Moves the entries and lookups to `operation`. One write may be out at a time.
+  void take_writes(std::uint64_t completed_sequence, WriteOperation& operation);
+  void finish_writes(const WriteOperation& operation);
+
+ private:
+  void mark_changed(StreamRecord& stream);
+
+  ConnectionRecord& connection_;
+  std::map<StreamId, StreamRecord> streams_;
+  /// By sequence.
+  std::vector<StreamRecord*> listed_streams_;
+  std::vector<StreamRecord*> changed_streams_;
+};
+
+}  // namespace pullwire

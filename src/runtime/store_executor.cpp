@@ -1,0 +1,46 @@
+#include "runtime/store_executor.hpp"
+
+#include <map>
+#include <mutex>
+
+namespace pullwire {
+namespace {
+
+/// The store of each open receiver of the process.
+struct OpenReceivers {
+  std::mutex mutex;
+  std::map<DeliveryQueue*, const ReceiptStore*> stores;
+};
+
+OpenReceivers& get_open_receivers() {
+  // Never destroyed, because a receiver may be a static object.
+  static OpenReceivers& receivers = *new OpenReceivers();
+  return receivers;
+}
+
+}  // namespace
+
+StoreExecutor::StoreExecutor(std::shared_ptr<ReceiptStore> store, DeliveryQueue& queue)
+    : store_(std::move(store)),
+      queue_(queue),
+      may_block_(store_->is_durable() || store_->is_shared()) {
+  OpenReceivers& receivers = get_open_receivers();
+  const std::lock_guard lock(receivers.mutex);
+  for (const auto& [other_queue, other_store] : receivers.stores) {
+    if (other_store == store_.get()) {
+      other_queue->mark_store_shared();
+      queue.mark_store_shared();
+    }
+  }
+  receivers.stores[&queue] = store_.get();
+}
+
+void StoreExecutor::close() {
+  pool_.cancel();
+  OpenReceivers& receivers = get_open_receivers();
+  const std::lock_guard lock(receivers.mutex);
+  receivers.stores.erase(&queue_);
+  store_.reset();
+}
+
+}  // namespace pullwire

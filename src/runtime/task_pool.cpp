@@ -1,0 +1,65 @@
+#include "runtime/task_pool.hpp"
+
+#include "runtime/system.hpp"
+
+namespace pullwire {
+
+TaskPool::~TaskPool() {
+  cancel();
+  for (std::thread& thread : threads_) {
+    thread.get_id() == std::this_thread::get_id() ? thread.detach() : thread.join();
+  }
+}
+
+void TaskPool::post_task(Task task) {
+  {
+    const std::lock_guard lock(state_->mutex);
+    if (state_->is_cancelled) {
+      return;
+    }
+    state_->tasks.push_back(std::move(task));
+    if (state_->tasks.size() > state_->idle_count && threads_.size() < max_thread_count_) {
+      ++state_->idle_count;
+      threads_.push_back(start_thread(thread_name_, [state = state_] { run_tasks(*state); }));
+    }
+  }
+  state_->condition.notify_one();
+}
+
+void TaskPool::cancel() {
+  std::deque<Task> dropped;
+  const std::lock_guard completion_lock(state_->completion_mutex);
+  const std::lock_guard lock(state_->mutex);
+  state_->is_cancelled = true;
+  dropped.swap(state_->tasks);
+  state_->condition.notify_all();
+}
+
+void TaskPool::run_tasks(State& state) {
+  while (true) {
+    Task task;
+    {
+      std::unique_lock lock(state.mutex);
+      state.condition.wait(lock, [&] { return state.is_cancelled || !state.tasks.empty(); });
+      if (state.is_cancelled) {
+        return;
+      }
+      task = std::move(state.tasks.front());
+      state.tasks.pop_front();
+      --state.idle_count;
+    }
+    task.work();
+    const std::shared_lock completion_lock(state.completion_mutex);
+    if (state.is_cancelled) {
+      return;
+    }
+    {
+      // The completion often causes the next task, which this thread should take.
+      const std::lock_guard lock(state.mutex);
+      ++state.idle_count;
+    }
+    task.completion();
+  }
+}
+
+}  // namespace pullwire
