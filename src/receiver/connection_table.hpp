@@ -17,7 +17,7 @@ class ConnectionTable {
 
   ReceiverConnection& add_connection(std::unique_ptr<ReceiverConnection> connection);
   /// Destroys the connection. Its outcomes and a detach frame are repeated until `handle_detach`.
-  void detach_connection(Instant now, ConnectionId id, const Error& error, bool is_drained);
+  void detach_connection(Instant now, ConnectionId id, const Error& error);
   void handle_detach(Instant now, const DetachFrame& frame);
   /// An error ends the session.
   Status handle_status(Instant now, const StatusFrame& session_status,

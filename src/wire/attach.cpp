@@ -1,55 +1,166 @@
 #include "wire/attach.hpp"
 
+#include <fmt/core.h>
+
 #include <set>
 
 #include "wire/frames.hpp"
-#include "wire/stream_id.hpp"
+#include "wire/parameters.hpp"
 
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kFixedPartSize = 160 + kMaxErrorTextSize;
-constexpr std::size_t kMaxStreamRangeSize = sizeof(StreamId) + 2 * kMaxVarintSize;
+enum class RequestType : std::uint64_t {
+  outbox_name = 1,
+  connection_name = 2,
+  instance_id = 3,
+  attach_number = 4,
+  first_attach = 5,
+  durable_outbox = 6,
+  alternatives = 7,
+  diagnostic = 8,
+  required_store_id = 9,
+  owner_token = 10,
+  stream = 11,
+  confirmed = 12,
+  exposed_sequence = 13,
+  acknowledged_loss_id = 14,
+  outbox_behind = 15,
+};
+enum class ReplyType : std::uint64_t {
+  refusal = 1,
+  store_id = 2,
+  max_message_size = 3,
+  open = 4,
+  owner_token = 5,
+  drained_sequences = 6,
+  exclusive_time = 7,
+  position = 8,
+  unlisted_tag = 9,
+  receipts_lost = 10,
+};
+enum class ReportType : std::uint64_t { id = 1, lost_ranges = 2, settled_tags = 3 };
+enum class PositionType : std::uint64_t {
+  index = 1,
+  same_outbox_name = 2,
+  settled_end = 3,
+  max_tag = 4,
+  tags = 5,
+};
+enum class TagsType : std::uint64_t { stream_id = 1, through_tag = 2, later_tags = 3 };
 
-bool read_flag(ByteReader& reader) {
-  return reader.read_varint(1) != 0;
-}
-
-void write_optional_varint(ByteWriter& writer, std::optional<std::uint64_t> value) {
-  writer.write_fixed(value.has_value());
-  writer.write_varint(value.value_or(0));
-}
-
-std::optional<std::uint64_t> read_optional_varint(ByteReader& reader) {
-  const bool has_value = read_flag(reader);
-  const std::uint64_t value = reader.read_varint();
-  return has_value ? std::optional(value) : std::nullopt;
-}
-
-void write_range(ByteWriter& writer, SequenceRange range, std::uint64_t base) {
-  writer.write_varint(range.begin - base);
-  writer.write_varint(range.end - range.begin);
-}
-
-SequenceRange read_range(ByteReader& reader, std::uint64_t base) {
-  const std::uint64_t begin = base + reader.read_varint(kMaxCounter - base);
-  return {begin, begin + reader.read_varint(kMaxCounter - begin)};
-}
-
-void write_stream_ranges(ByteWriter& writer, std::span<const StreamRange> ranges) {
-  writer.write_varint(ranges.size());
-  for (const StreamRange& range : ranges) {
-    writer.write_fixed(range.stream_id);
-    write_range(writer, range.sequences, 0);
+std::vector<std::byte> encode_tags(const SettledTags& tags) {
+  ParameterWriter<TagsType> writer;
+  writer.add_parameter(TagsType::stream_id, tags.stream_id);
+  writer.add_parameter(TagsType::through_tag, tags.through_tag);
+  ValueWriter later_tags;
+  for (const std::uint64_t tag : tags.later_tags) {
+    later_tags.write_varint(tag);
   }
+  writer.add_parameter(TagsType::later_tags, later_tags.take_bytes());
+  return writer.take_bytes();
 }
 
-std::vector<StreamRange> read_stream_ranges(ByteReader& reader, std::size_t max_count) {
-  std::vector<StreamRange> ranges(reader.read_varint(max_count));
-  for (StreamRange& range : ranges) {
-    range = {reader.read_fixed<StreamId>(), read_range(reader, 0)};
+SettledTags read_tags(ByteReader& reader) {
+  SettledTags tags;
+  read_parameters<TagsType>(reader, [&](TagsType type, ByteReader& value) {
+    if (type == TagsType::stream_id) {
+      tags.stream_id = value.read_fixed<StreamId>();
+    } else if (type == TagsType::through_tag) {
+      tags.through_tag = value.read_varint();
+    }
+    while (type == TagsType::later_tags && value.get_remaining() != 0) {
+      tags.later_tags.push_back(value.read_varint());
+    }
+  });
+  if (tags.later_tags.size() > kMaxLaterTags) {
+    reader.mark_invalid();
   }
-  return ranges;
+  return tags;
+}
+
+std::vector<std::byte> encode_position(const StreamPosition& position) {
+  ParameterWriter<PositionType> writer;
+  writer.add_parameter(PositionType::index, position.index);
+  writer.add_flag(PositionType::same_outbox_name, position.has_same_outbox_name);
+  writer.add_parameter(PositionType::settled_end, position.settled_end);
+  writer.add_parameter(PositionType::max_tag, position.max_tag);
+  writer.add_parameter(PositionType::tags, encode_tags(position.tags));
+  return writer.take_bytes();
+}
+
+StreamPosition read_position(ByteReader& reader) {
+  StreamPosition position;
+  read_parameters<PositionType>(reader, [&](PositionType type, ByteReader& value) {
+    switch (type) {
+      case PositionType::index:
+        position.index = value.read_varint();
+        break;
+      case PositionType::same_outbox_name:
+        position.has_same_outbox_name = true;
+        break;
+      case PositionType::settled_end:
+        position.settled_end = value.read_varint(kMaxCounter);
+        break;
+      case PositionType::max_tag:
+        position.max_tag = value.read_varint();
+        break;
+      case PositionType::tags:
+        position.tags = read_tags(value);
+        break;
+    }
+  });
+  return position;
+}
+
+void read_request_value(RequestType type, ByteReader& value, AttachRequest& request) {
+  switch (type) {
+    case RequestType::outbox_name:
+      request.outbox_name = read_remaining_text(value, kMaxOutboxNameSize);
+      break;
+    case RequestType::connection_name:
+      request.connection_name = read_remaining_text(value, kMaxOutboxNameSize);
+      break;
+    case RequestType::instance_id:
+      request.instance_id = value.read_fixed<UniqueId>();
+      break;
+    case RequestType::attach_number:
+      request.attach_number = value.read_varint(kMaxCounter);
+      break;
+    case RequestType::first_attach:
+      request.is_first_attach = true;
+      break;
+    case RequestType::durable_outbox:
+      request.has_durable_outbox = true;
+      break;
+    case RequestType::alternatives:
+      request.has_alternatives = true;
+      break;
+    case RequestType::diagnostic:
+      request.is_diagnostic = true;
+      break;
+    case RequestType::required_store_id:
+      request.required_store_id = value.read_fixed<UniqueId>();
+      break;
+    case RequestType::owner_token:
+      request.owner_token = value.read_fixed<UniqueId>();
+      break;
+    case RequestType::stream:
+      request.streams.push_back({value.read_fixed<StreamId>(), read_range(value)});
+      break;
+    case RequestType::confirmed:
+      request.confirmed = read_interval_set(value);
+      break;
+    case RequestType::exposed_sequence:
+      request.exposed_sequence = value.read_varint(kMaxCounter);
+      break;
+    case RequestType::acknowledged_loss_id:
+      request.acknowledged_loss_id = value.read_fixed<UniqueId>();
+      break;
+    case RequestType::outbox_behind:
+      request.outbox_behind = read_rollback_report(value);
+      break;
+  }
 }
 
 bool are_streams_valid(const std::vector<StreamRange>& streams) {
@@ -58,128 +169,181 @@ bool are_streams_valid(const std::vector<StreamRange>& streams) {
     const bool is_last = index + 1 == streams.size();
     const std::uint64_t expected_end = is_last ? kMaxCounter : streams[index + 1].sequences.begin;
     if (streams[index].sequences.end != expected_end ||
-        streams[index].sequences.begin == expected_end || is_reserved(streams[index].stream_id) ||
+        streams[index].sequences.begin == expected_end ||
         !ids.insert(streams[index].stream_id).second) {
       return false;
     }
   }
-  return !streams.empty();
+  return !streams.empty() && streams.size() <= kMaxAttachStreams;
+}
+
+bool is_request_valid(const AttachRequest& request) {
+  const auto& report = request.outbox_behind;
+  return are_streams_valid(request.streams) &&
+         request.confirmed.find_absent(0) >= request.streams.front().sequences.begin &&
+         request.confirmed.size() <= kMaxPendingMessages + 1 &&
+         (!report ||
+          (report->lost_ranges.empty() && report->settled_tags.size() <= kLatestStreamCount));
 }
 
 }  // namespace
 
+std::vector<std::byte> encode_rollback_report(const RollbackReport& report) {
+  ParameterWriter<ReportType> writer;
+  writer.add_parameter(ReportType::id, report.id);
+  // One parameter holds each run of ascending ranges of one stream.
+  const std::vector<StreamRange>& ranges = report.lost_ranges;
+  for (std::size_t index = 0; index < ranges.size();) {
+    const StreamId& stream_id = ranges[index].stream_id;
+    ValueWriter value;
+    value.write_id(stream_id);
+    for (std::uint64_t base = 0; index < ranges.size() && ranges[index].stream_id == stream_id &&
+                                 ranges[index].sequences.begin >= base;
+         base = ranges[index++].sequences.end) {
+      value.write_range(ranges[index].sequences, base);
+    }
+    writer.add_parameter(ReportType::lost_ranges, value.take_bytes());
+  }
+  for (const SettledTags& tags : report.settled_tags) {
+    writer.add_parameter(ReportType::settled_tags, encode_tags(tags));
+  }
+  return writer.take_bytes();
+}
+
+RollbackReport read_rollback_report(ByteReader& reader) {
+  RollbackReport report;
+  read_parameters<ReportType>(reader, [&](ReportType type, ByteReader& value) {
+    if (type == ReportType::id) {
+      report.id = value.read_fixed<UniqueId>();
+    } else if (type == ReportType::settled_tags) {
+      report.settled_tags.push_back(read_tags(value));
+    } else if (type == ReportType::lost_ranges) {
+      for (StreamRange range{value.read_fixed<StreamId>()}; value.get_remaining() != 0;) {
+        range.sequences = read_range(value, range.sequences.end);
+        report.lost_ranges.push_back(range);
+      }
+    }
+  });
+  return report;
+}
+
 std::vector<std::byte> encode_attach_request(const AttachRequest& request) {
-  std::vector<std::byte> bytes(kFixedPartSize + request.streams.size() * kMaxStreamRangeSize +
-                               request.confirmed.size() * 2 * kMaxVarintSize);
-  ByteWriter writer(bytes);
-  writer.write_fixed(request.instance_id);
-  writer.write_varint(request.attach_number);
-  writer.write_fixed(request.is_first_attach);
-  writer.write_fixed(request.has_durable_outbox);
-  writer.write_fixed(request.has_alternatives);
-  writer.write_fixed(request.required_store_id.has_value());
-  if (request.required_store_id) {
-    writer.write_fixed(*request.required_store_id);
+  ParameterWriter<RequestType> writer;
+  writer.add_parameter(RequestType::outbox_name, request.outbox_name);
+  writer.add_parameter(RequestType::connection_name, request.connection_name);
+  writer.add_parameter(RequestType::instance_id, request.instance_id);
+  writer.add_parameter(RequestType::attach_number, request.attach_number);
+  writer.add_flag(RequestType::first_attach, request.is_first_attach);
+  writer.add_flag(RequestType::durable_outbox, request.has_durable_outbox);
+  writer.add_flag(RequestType::alternatives, request.has_alternatives);
+  writer.add_flag(RequestType::diagnostic, request.is_diagnostic);
+  writer.add_parameter(RequestType::required_store_id, request.required_store_id);
+  writer.add_parameter(RequestType::owner_token, request.owner_token);
+  for (const StreamRange& stream : request.streams) {
+    ValueWriter value;
+    value.write_id(stream.stream_id);
+    value.write_range(stream.sequences);
+    writer.add_parameter(RequestType::stream, value.take_bytes());
   }
-  writer.write_varint(request.exposed_sequence);
-  write_stream_ranges(writer, request.streams);
-  writer.write_varint(request.confirmed.size());
-  std::uint64_t base = 0;
-  for (const Interval& range : request.confirmed) {
-    write_range(writer, range, base);
-    base = range.end;
+  writer.add_parameter(RequestType::confirmed, request.confirmed);
+  writer.add_parameter(RequestType::exposed_sequence, request.exposed_sequence);
+  writer.add_parameter(RequestType::acknowledged_loss_id, request.acknowledged_loss_id);
+  if (request.outbox_behind) {
+    writer.add_parameter(RequestType::outbox_behind,
+                         encode_rollback_report(*request.outbox_behind));
   }
-  bytes.resize(writer.get_size());
-  return bytes;
+  return writer.take_bytes();
 }
 
 Result<AttachRequest> decode_attach_request(std::span<const std::byte> bytes) {
   ByteReader reader(bytes);
   AttachRequest request;
-  request.instance_id = reader.read_fixed<UniqueId>();
-  request.attach_number = reader.read_varint();
-  request.is_first_attach = read_flag(reader);
-  request.has_durable_outbox = read_flag(reader);
-  request.has_alternatives = read_flag(reader);
-  if (read_flag(reader)) {
-    request.required_store_id = reader.read_fixed<UniqueId>();
-  }
-  request.exposed_sequence = reader.read_varint(kMaxCounter);
-  request.streams = read_stream_ranges(reader, kMaxAttachStreams);
-  std::uint64_t base = 0;
-  for (std::uint64_t count = reader.read_varint(kMaxPendingMessages / 2 + 1); count != 0; --count) {
-    const SequenceRange range = read_range(reader, base);
-    request.confirmed.insert(range);
-    base = range.end;
-  }
-  if (!reader.is_valid() || reader.get_remaining() != 0 || !are_streams_valid(request.streams) ||
-      request.confirmed.find_absent(0) < request.streams.front().sequences.begin ||
-      base > request.confirmed.find_absent(0) + kMaxPendingMessages) {
+  read_parameters<RequestType>(reader, [&](RequestType type, ByteReader& value) {
+    read_request_value(type, value, request);
+  });
+  if (!reader.is_valid() || !is_request_valid(request)) {
     return Error{ErrorCode::protocol, "the attach request is malformed"};
   }
   return request;
 }
 
 std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
-  std::size_t capacity = kFixedPartSize;
-  if (reply) {
-    capacity += reply->lost_ranges.size() * kMaxStreamRangeSize +
-                reply->settled_tags.size() * (kMaxLaterTags + 5) * kMaxVarintSize;
+  ParameterWriter<ReplyType> writer;
+  if (!reply) {
+    std::array<std::byte, kMaxErrorTextSize + kMaxVarintSize> bytes{};
+    ByteWriter value(bytes);
+    write_error(value, reply.error());
+    writer.add_parameter(ReplyType::refusal, std::span(bytes).first(value.get_size()));
+    return writer.take_bytes();
   }
-  std::vector<std::byte> bytes(capacity);
-  ByteWriter writer(bytes);
-  writer.write_fixed(static_cast<bool>(reply));
-  if (reply) {
-    writer.write_fixed(reply->session_id.shard_index);
-    writer.write_fixed(reply->session_id.number);
-    writer.write_fixed(reply->store_id);
-    writer.write_varint(reply->max_message_size);
-    writer.write_varint(reply->first_window);
-    writer.write_fixed(reply->is_open);
-    writer.write_varint(to_microseconds(reply->exclusive_time));
-    write_stream_ranges(writer, reply->lost_ranges);
-    writer.write_varint(reply->settled_tags.size());
-    for (const SettledTags& tags : reply->settled_tags) {
-      writer.write_fixed(tags.stream_id);
-      write_optional_varint(writer, tags.through_tag);
-      writer.write_varint(tags.later_tags.size());
-      for (const std::uint64_t tag : tags.later_tags) {
-        writer.write_varint(tag);
-      }
-    }
-  } else {
-    write_error(writer, reply.error());
+  writer.add_parameter(ReplyType::store_id, reply->store_id);
+  writer.add_parameter(ReplyType::max_message_size, reply->max_message_size);
+  writer.add_flag(ReplyType::open, reply->is_open);
+  writer.add_parameter(ReplyType::owner_token, reply->owner_token);
+  writer.add_parameter(ReplyType::drained_sequences, reply->drained_sequences);
+  writer.add_parameter(ReplyType::exclusive_time, to_microseconds(reply->exclusive_time));
+  for (const StreamPosition& position : reply->positions) {
+    writer.add_parameter(ReplyType::position, encode_position(position));
   }
-  bytes.resize(writer.get_size());
+  writer.add_parameter(ReplyType::unlisted_tag, reply->unlisted_tag);
+  if (reply->receipts_lost) {
+    writer.add_parameter(ReplyType::receipts_lost, encode_rollback_report(*reply->receipts_lost));
+  }
+  std::vector<std::byte> bytes = writer.take_bytes();
+  if (bytes.size() > kMaxAttachSize) {
+    return encode_attach_reply(Error{
+        ErrorCode::limit_exceeded, fmt::format("the attach reply has {} bytes; expected at most {}",
+                                               bytes.size(), kMaxAttachSize)});
+  }
   return bytes;
 }
 
 Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
-  const Error malformed{ErrorCode::protocol, "the attach reply is malformed"};
   ByteReader reader(bytes);
-  if (!read_flag(reader)) {
-    const Error refusal = read_error(reader);
-    return reader.is_valid() ? refusal : malformed;
-  }
   AttachReply reply;
-  reply.session_id = {reader.read_fixed<std::uint8_t>(), reader.read_fixed<std::uint32_t>()};
-  reply.store_id = reader.read_fixed<UniqueId>();
-  reply.max_message_size = reader.read_varint(kMessageSizeLimit);
-  reply.first_window = reader.read_varint(kMaxCounter);
-  reply.is_open = read_flag(reader);
-  reply.exclusive_time = std::chrono::microseconds(reader.read_varint(kMaxTimestampMicroseconds));
-  reply.lost_ranges = read_stream_ranges(reader, kMaxLostRanges);
-  reply.settled_tags.resize(reader.read_varint(kMaxSettledTagStreams));
-  for (SettledTags& tags : reply.settled_tags) {
-    tags.stream_id = reader.read_fixed<StreamId>();
-    tags.through_tag = read_optional_varint(reader);
-    tags.later_tags.resize(reader.read_varint(kMaxLaterTags));
-    for (std::uint64_t& tag : tags.later_tags) {
-      tag = reader.read_varint();
+  std::optional<Error> refusal;
+  bool has_owner_token = false;
+  read_parameters<ReplyType>(reader, [&](ReplyType type, ByteReader& value) {
+    switch (type) {
+      case ReplyType::refusal:
+        refusal = read_error(value);
+        break;
+      case ReplyType::store_id:
+        reply.store_id = value.read_fixed<UniqueId>();
+        break;
+      case ReplyType::max_message_size:
+        reply.max_message_size = value.read_varint(kMessageSizeLimit);
+        break;
+      case ReplyType::open:
+        reply.is_open = true;
+        break;
+      case ReplyType::owner_token:
+        reply.owner_token = value.read_fixed<UniqueId>();
+        has_owner_token = true;
+        break;
+      case ReplyType::drained_sequences:
+        reply.drained_sequences = read_interval_set(value);
+        break;
+      case ReplyType::exclusive_time:
+        reply.exclusive_time =
+            std::chrono::microseconds(value.read_varint(kMaxTimestampMicroseconds));
+        break;
+      case ReplyType::position:
+        reply.positions.push_back(read_position(value));
+        break;
+      case ReplyType::unlisted_tag:
+        reply.unlisted_tag = value.read_varint();
+        break;
+      case ReplyType::receipts_lost:
+        reply.receipts_lost = read_rollback_report(value);
+        break;
     }
+  });
+  if (!reader.is_valid() || (!refusal && !has_owner_token)) {
+    return Error{ErrorCode::protocol, "the attach reply is malformed"};
   }
-  if (!reader.is_valid() || reader.get_remaining() != 0) {
-    return malformed;
+  if (refusal) {
+    return *refusal;
   }
   return reply;
 }

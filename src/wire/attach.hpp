@@ -6,11 +6,14 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_io.hpp"
 #include "base/interval_set.hpp"
 #include "pullwire/types.hpp"
 
 namespace pullwire {
 
+/// The bound on an encoded request and on an encoded reply.
+inline constexpr std::size_t kMaxAttachSize = 511 * 1024;
 /// An attach reads this many of the latest streams besides those that it lists.
 inline constexpr std::size_t kLatestStreamCount = 8;
 inline constexpr std::size_t kMaxLaterTags = 1024;
@@ -91,10 +94,14 @@ struct AttachReply {
   std::optional<RollbackReport> receipts_lost;
 };
 
+std::vector<std::byte> encode_rollback_report(const RollbackReport& report);
+/// Reads the rest of `reader`.
+RollbackReport read_rollback_report(ByteReader& reader);
+
 std::vector<std::byte> encode_attach_request(const AttachRequest& request);
 Result<AttachRequest> decode_attach_request(std::span<const std::byte> bytes);
 
-/// An error is a refusal.
+/// An error is a refusal. So is the result for a reply above kMaxAttachSize: nothing is cut.
 std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply);
 Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes);
 

@@ -91,6 +91,7 @@ void read_connection_status(ByteReader& reader, ConnectionStatusFrame& frame) {
   frame.window_epoch = read_field(reader, kMaxCounter);
   frame.oldest_age = std::chrono::milliseconds(read_field(reader, kMaxAgeMilliseconds));
   frame.limiter = read_enumerator(reader, kWireLimiters);
+  frame.requests_drain = (read_field(reader) & kDrainFlag) != 0;
 }
 
 void read_waiting(ByteReader& reader, WaitingFrame& frame) {
@@ -114,7 +115,6 @@ void read_detach(ByteReader& reader, DetachFrame& frame) {
   frame.connection_id = read_field<ConnectionId>(reader);
   frame.error = read_error(reader);
   frame.final_outcome_index = read_field(reader, kMaxCounter);
-  frame.is_drained = (read_field(reader) & kDrainedFlag) != 0;
 }
 
 void read_window(ByteReader& reader, WindowFrame& frame) {

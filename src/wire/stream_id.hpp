@@ -1,27 +1,20 @@
 // The layout of stream ids.
 #pragma once
 
+#include <algorithm>
+
 #include "base/random.hpp"
-#include "base/time.hpp"
+#include "pullwire/types.hpp"
 
 namespace pullwire {
 
-/// Returns a new id with 64 random bits, from which `get_start_tick` recovers `start_time`.
-StreamId draw_stream_id(RandomSource& random, WallTime start_time);
-
-/// Returns the start time in `id` in units of 10 ms since 1970, or 0 if `id` has none. It is a
-/// property of the id, so a wrong clock at the sender cannot make two ends disagree about it.
-std::uint64_t get_start_tick(const StreamId& id);
-
-/// Stream ids that no sender may use: receipts under them describe the evicted streams.
-constexpr StreamId make_reserved_stream_id(std::uint8_t number) {
-  StreamId id;
-  id.bytes.fill(0xff);
-  id.bytes.back() = number;
+/// Returns an id with 96 random bits. The other 32 tell it from the ids of earlier releases, to
+/// which alone a store's frozen eviction horizon applies.
+inline StreamId draw_stream_id(RandomSource& random) {
+  constexpr std::array<std::uint8_t, 4> kMarker = {0x70, 0x77, 0x75, 0x00};
+  auto id = random.draw_value<StreamId>();
+  std::ranges::copy(kMarker, id.bytes.begin() + 8);
   return id;
-}
-constexpr bool is_reserved(const StreamId& id) {
-  return id == make_reserved_stream_id(id.bytes.back());
 }
 
 }  // namespace pullwire

@@ -146,19 +146,17 @@ TEST_F(FramesTest, DataBelongsToThePrecedingConnectionFrame) {
 }
 
 TEST_F(FramesTest, LongDetachRoundTripsWithinItsStatedSize) {
-  const DetachFrame frame{UINT32_MAX,
-                          {ErrorCode::store_unavailable, std::string(kMaxErrorTextSize, 'x')},
-                          kMaxCounter,
-                          true};
+  const DetachFrame frame{
+      UINT32_MAX, {ErrorCode::store_unavailable, std::string(kMaxErrorTextSize, 'x')}, kMaxCounter};
   write_frame(writer, frame);
   EXPECT_LE(writer.get_size(), get_max_size(frame));
   ReceiverPacket packet;
   ASSERT_TRUE(parse_packet(get_body(), packet));
   const DetachFrame& parsed = packet.detaches.at(0);
   EXPECT_EQ(std::tuple(parsed.connection_id, parsed.error.code, parsed.error.message,
-                       parsed.final_outcome_index, parsed.is_drained),
+                       parsed.final_outcome_index),
             std::tuple(frame.connection_id, frame.error.code, frame.error.message,
-                       frame.final_outcome_index, true));
+                       frame.final_outcome_index));
 }
 
 TEST(PacketHeaderTest, TruncatedNumbersExpandAcrossTheWrap) {

@@ -27,7 +27,7 @@ EXPECTED_FRAMES = [
     "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate=6 round_trip_us=8"
     " reply_path=7 unsent_age_us=13",
     "connection_status connection=3 outcome_index=9 completed_sequence=10 window_epoch=11"
-    " oldest_age_ms=12 limiter=3",
+    " oldest_age_ms=12 limiter=3 flags=64 requests_drain=0",
     "spend path_spend=4000000000",
     "write_off path=1 path_spend=2000",
     "waiting connection=5 first_sequence=1 count=2 size=300 size=4",
@@ -35,8 +35,7 @@ EXPECTED_FRAMES = [
     "close error=8 message_size=3 message=why",
     "connection connection=200",
     "attach connection=1 received_size=2 payload_size=30 offset=4 size=3 bytes=61:62:63",
-    "detach connection=6 error=2 message_size=3 message=why final_outcome_index=9 flags=65"
-    " drained=1",
+    "detach connection=6 error=2 message_size=3 message=why final_outcome_index=9",
     "window flags=65 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
     " standing_credit=4 conditional_credit=5 conditional_delay_us=6 early_rate=77"
     " latency_target_us=10 output_delay_us=11 control_interval_us=12",
@@ -120,7 +119,7 @@ class DissectorTest(CommandCase):
             set(re.findall(r'name = "(\w+)"', script)),
         )
         sampled_flags = ["Unordered", "MayRepeat", "UnorderedRun", "Repair", "Extensions"]
-        sampled_flags += ["Cancelled", "Open", "Congested", "Drained", "Grease"]
+        sampled_flags += ["Cancelled", "Open", "Congested", "Drain", "Grease"]
         self.assertCountEqual(re.findall(r"\bk(\w+)Flag =", codec), sampled_flags)
 
     def test_damaged_packets_stay_encrypted(self) -> None:

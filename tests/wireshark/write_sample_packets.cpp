@@ -79,7 +79,7 @@ void print_sender_frames(PacketPrinter& printer) {
   printer.print_frame(CloseFrame{.error = {ErrorCode::fenced, "why"}});
   printer.print_frame(ConnectionFrame{200});
   printer.print_frame(AttachFrame{1, 2, 30, 4, bytes});
-  printer.print_frame(DetachFrame{6, {ErrorCode::timeout, "why"}, 9, true});
+  printer.print_frame(DetachFrame{6, {ErrorCode::timeout, "why"}, 9});
 }
 
 void print_receiver_frames(PacketPrinter& printer) {

@@ -87,14 +87,13 @@ local FRAMES = {
   [0x0d] = {name = "connection", fields = "connection"},
   [0x0e] = {name = "connection_status", value_names = {limiter = LIMITERS},
             fields = "connection outcome_index completed_sequence window_epoch oldest_age_ms "
-                     .. "limiter"},
+                     .. "limiter flags requests_drain:flag"},
   [0x0f] = {name = "connection_window",
             fields = "connection flags open:flag admitted_sequence window_epoch revoked_sequence"},
   [0x10] = {name = "attach",
             fields = "connection received_size payload_size offset size bytes:bytes"},
   [0x11] = {name = "detach", value_names = {error = ERRORS},
-            fields = "connection error message_size message:text final_outcome_index flags "
-                     .. "drained:flag"},
+            fields = "connection error message_size message:text final_outcome_index"},
   [DATA_TYPE] = {name = "data", read = read_data, has_no_length = true,
                  fields = "unordered:flag may_repeat:flag has_run:flag is_repair:flag "
                           .. "has_extensions:flag cancelled:flag sequence message_size offset tag "
