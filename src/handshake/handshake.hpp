@@ -15,7 +15,7 @@
 namespace pullwire {
 
 /// The bound on a handshake's request and on its reply.
-inline constexpr std::size_t kMaxHandshakePayloadSize = 512 * 1024;
+inline constexpr std::size_t kMaxHandshakePayloadSize = 192 * 1024;
 
 /// The verified certificate chain of a peer, kept so that new credentials can check it again.
 class PeerIdentity : public std::enable_shared_from_this<PeerIdentity> {

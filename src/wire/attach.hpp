@@ -13,7 +13,7 @@
 namespace pullwire {
 
 /// The bound on an encoded request and on an encoded reply.
-inline constexpr std::size_t kMaxAttachSize = 511 * 1024;
+inline constexpr std::size_t kMaxAttachSize = 191 * 1024;
 /// An attach reads this many of the latest streams besides those that it lists.
 inline constexpr std::size_t kLatestStreamCount = 8;
 inline constexpr std::size_t kMaxLaterTags = 1024;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "pullwire/result.hpp"
 #include "wire/packet_header.hpp"
 
 namespace pullwire {
