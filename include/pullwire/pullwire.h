@@ -27,6 +27,8 @@ extern "C" {
 #define PULLWIRE_SECOND INT64_C(1000000000)
 /* The rejection code of a message above the receiver's `max_message_size`. */
 #define PULLWIRE_REJECTED_TOO_LARGE UINT32_MAX
+/* The rejection code of a message that reached the receiver's `max_delivery_count`. */
+#define PULLWIRE_REJECTED_TOO_MANY_DELIVERIES (UINT32_MAX - 1)
 
 /* ---- Errors and values ---- */
 
@@ -70,7 +72,8 @@ typedef enum pullwire_event_kind {
   PULLWIRE_EVENT_STORAGE_FAILED,
   PULLWIRE_EVENT_STORAGE_RECOVERED,
   PULLWIRE_EVENT_RECEIPTS_LOST,
-  PULLWIRE_EVENT_OUTBOX_BEHIND
+  PULLWIRE_EVENT_OUTBOX_BEHIND,
+  PULLWIRE_EVENT_DELIVERY_FAILING
 } pullwire_event_kind;
 
 typedef enum pullwire_limiter {
@@ -482,6 +485,8 @@ typedef struct pullwire_receiver_options {
   pullwire_log_callback log;
   pullwire_key_log_callback key_log;
   void* context;
+  uint32_t max_delivery_count;
+  bool explicit_acknowledgement;
 } pullwire_receiver_options;
 
 typedef struct pullwire_sender_policy {
@@ -501,6 +506,9 @@ typedef struct pullwire_message {
   uint64_t tag;
   uint64_t epoch;
   bool redelivered;
+  bool ordered;
+  uint32_t delivery_count;
+  const char* connection_name;
 } pullwire_message;
 
 pullwire_status pullwire_receiver_open(const pullwire_receiver_options* options,
@@ -517,6 +525,10 @@ pullwire_status pullwire_receiver_poll_events(pullwire_receiver* receiver,
 int pullwire_receiver_get_descriptor(const pullwire_receiver* receiver);
 pullwire_status pullwire_receiver_acknowledge_lost_receipts(pullwire_receiver* receiver,
                                                             const char* sender_name);
+pullwire_status pullwire_receiver_acknowledge_outbox_behind(pullwire_receiver* receiver,
+                                                            const char* sender_name);
+pullwire_status pullwire_receiver_disconnect_sender(pullwire_receiver* receiver,
+                                                    const char* sender_name);
 pullwire_status pullwire_receiver_set_sender_policy(pullwire_receiver* receiver,
                                                     const char* sender_name,
                                                     const pullwire_sender_policy* policy);
@@ -540,7 +552,8 @@ pullwire_status pullwire_message_consume_all(pullwire_message* const* messages, 
 pullwire_status pullwire_message_reject(pullwire_message* message, uint32_t code,
                                         const char* reason, size_t reason_size);
 pullwire_status pullwire_message_release(pullwire_message* message);
-/* `receipt` is the one that the application has committed to its own store. */
+pullwire_status pullwire_message_release_after(pullwire_message* message, int64_t delay);
+/* `receipt` is the one made for `message` that the application has committed to its own store. */
 pullwire_status pullwire_message_settle_committed(pullwire_message* message,
                                                   const pullwire_receipt* receipt);
 

@@ -18,7 +18,10 @@ struct MessageHandle : pullwire_message {
                          .sender_name = source.sender_name().c_str(),
                          .tag = source.tag(),
                          .epoch = source.epoch(),
-                         .redelivered = source.redelivered()},
+                         .redelivered = source.redelivered(),
+                         .ordered = source.ordered(),
+                         .delivery_count = source.delivery_count(),
+                         .connection_name = source.connection_name().c_str()},
         message(std::move(source)) {}
 
   Message message;
@@ -47,6 +50,8 @@ ReceiverOptions convert_options(const pullwire_receiver_options& source) {
                           .listen = read_strings(source.listen, source.listen_count, "listen"),
                           .receipts = source.receipts->store,
                           .io_threads = source.io_threads,
+                          .max_delivery_count = source.max_delivery_count,
+                          .explicit_acknowledgement = read_bool(source.explicit_acknowledgement),
                           .log = wrap_log(source.log, source.context),
                           .key_log = wrap_key_log(source.key_log, source.context)};
   assign_if_set(options.link_rate, source.link_rate);
@@ -122,6 +127,19 @@ pullwire_status pullwire_receiver_acknowledge_lost_receipts(pullwire_receiver* r
   return call_guarded([&] {
     receiver->receiver.acknowledge_lost_receipts(read_string(sender_name, "sender_name"));
   });
+}
+
+pullwire_status pullwire_receiver_acknowledge_outbox_behind(pullwire_receiver* receiver,
+                                                            const char* sender_name) {
+  return call_guarded([&] {
+    receiver->receiver.acknowledge_outbox_behind(read_string(sender_name, "sender_name"));
+  });
+}
+
+pullwire_status pullwire_receiver_disconnect_sender(pullwire_receiver* receiver,
+                                                    const char* sender_name) {
+  return call_guarded(
+      [&] { receiver->receiver.disconnect_sender(read_string(sender_name, "sender_name")); });
 }
 
 pullwire_status pullwire_receiver_set_sender_policy(pullwire_receiver* receiver,
@@ -206,11 +224,17 @@ pullwire_status pullwire_message_release(pullwire_message* message) {
   return settle_message(message, [](Message& inner) { inner.release(); });
 }
 
+pullwire_status pullwire_message_release_after(pullwire_message* message, int64_t delay) {
+  return settle_message(message, [&](Message& inner) { inner.release(read_timeout(delay)); });
+}
+
 pullwire_status pullwire_message_settle_committed(pullwire_message* message,
                                                   const pullwire_receipt* receipt) {
   return settle_message(message, [&](Message& inner) {
     check_not_null(receipt, "receipt");
-    inner.settle_committed(convert_receipt(*receipt));
+    if (!inner.settle_committed(convert_receipt(*receipt))) {
+      throw std::invalid_argument("receipt was not made for this message");
+    }
   });
 }
 

@@ -14,9 +14,11 @@ Message& check_unsettled(Message& message) {
   return message;
 }
 
-/// Releasing may wait for a thread that is reading a Python receipt store.
-void release_message(Message& message) {
-  call_without_gil([taken = std::move(message)]() mutable { taken.release(); });
+/// Releasing may wait for a thread that is closing the receiver.
+void release_message(Message& message, std::optional<Duration> delay = {}) {
+  call_without_gil([delay, taken = std::move(message)]() mutable {
+    delay ? taken.release(*delay) : taken.release();
+  });
 }
 
 struct MessageDeleter {
@@ -69,6 +71,8 @@ SharedReceiver open_receiver(const Credentials& credentials, const std::vector<s
   read_limit("standing_credit", options.standing_credit);
   read_limit("io_threads", options.io_threads);
   read_limit("max_connections", options.max_connections);
+  read_limit("max_delivery_count", options.max_delivery_count);
+  read_limit("explicit_acknowledgement", options.explicit_acknowledgement);
   return share_endpoint(
       get_value(call_without_gil([&] { return Receiver::open(std::move(options)); })));
 }
@@ -103,8 +107,17 @@ void bind_message(py::module_& module) {
       .def_property_readonly("tag", read_field<&Message::tag>)
       .def_property_readonly("redelivered", read_field<&Message::redelivered>)
       .def_property_readonly("epoch", read_field<&Message::epoch>)
+      .def_property_readonly("ordered", read_field<&Message::ordered>)
+      .def_property_readonly("delivery_count", read_field<&Message::delivery_count>)
+      .def_property_readonly("connection_name", read_field<&Message::connection_name>)
       .def("consume", [](Message& self) { check_unsettled(self).consume(); })
-      .def("release", [](Message& self) { release_message(check_unsettled(self)); })
+      .def(
+          "release",
+          [](Message& self, Timeout delay) {
+            const auto duration = delay ? std::optional(convert_timeout(delay)) : std::nullopt;
+            release_message(check_unsettled(self), duration);
+          },
+          "delay"_a = py::none())
       .def(
           "reject",
           [](Message& self, std::uint32_t code, const std::string& reason) {
@@ -123,7 +136,9 @@ void bind_message(py::module_& module) {
           "settle_committed",
           [](Message& self, const py::object& receipt) {
             const Receipt converted = read_receipt(receipt);
-            check_unsettled(self).settle_committed(converted);
+            if (!check_unsettled(self).settle_committed(converted)) {
+              throw py::value_error("receipt was not made for this message");
+            }
           },
           "receipt"_a);
   module.def("consume_all", consume_all, "messages"_a);
@@ -166,6 +181,10 @@ void bind_receiver(py::module_& module) {
           "timeout"_a = py::none())
       .def("acknowledge_lost_receipts",
            call_receiver<&Receiver::acknowledge_lost_receipts, std::string>, "sender_name"_a)
+      .def("acknowledge_outbox_behind",
+           call_receiver<&Receiver::acknowledge_outbox_behind, std::string>, "sender_name"_a)
+      .def("disconnect_sender", call_receiver<&Receiver::disconnect_sender, std::string>,
+           "sender_name"_a)
       .def(
           "set_sender_policy",
           [](Receiver& self, const std::string& sender_name, std::uint32_t weight,

@@ -7,6 +7,7 @@ from ._native import Completion, Connection, Credentials, Message, consume_all
 from .types import (
     IN_MEMORY,
     REJECTED_TOO_LARGE,
+    REJECTED_TOO_MANY_DELIVERIES,
     Closed,
     ConnectionStatistics,
     CreditStatistics,
@@ -55,6 +56,7 @@ __all__ = [
     "Outcome",
     "PathStatistics",
     "REJECTED_TOO_LARGE",
+    "REJECTED_TOO_MANY_DELIVERIES",
     "Receipt",
     "ReceiptCompaction",
     "ReceiptStore",

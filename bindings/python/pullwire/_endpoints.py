@@ -110,6 +110,8 @@ class Receiver(_native.Receiver):
         standing_credit: int | None = None,
         io_threads: int | None = None,
         max_connections: int | None = None,
+        max_delivery_count: int | None = None,
+        explicit_acknowledgement: bool = False,
         authorize: Callable[[str], bool] | None = None,
         key_log_file: StrPath | None = None,
     ) -> None:
@@ -126,6 +128,8 @@ class Receiver(_native.Receiver):
             "standing_credit": standing_credit,
             "io_threads": io_threads,
             "max_connections": max_connections,
+            "max_delivery_count": max_delivery_count,
+            "explicit_acknowledgement": explicit_acknowledgement,
         }
         with _open_logs(key_log_file) as (log, key_log):
             super().__init__(credentials, listen, store, limits, authorize, log, key_log)

@@ -38,6 +38,7 @@ IN_MEMORY: Final = InMemory.IN_MEMORY
 """Selects an outbox or a receipt store that ends with the process."""
 
 REJECTED_TOO_LARGE: Final = 2**32 - 1
+REJECTED_TOO_MANY_DELIVERIES: Final = 2**32 - 2
 """The rejection code of a message above the receiver's `max_message_size`."""
 
 
@@ -58,6 +59,7 @@ class EventKind(enum.StrEnum):
     STORAGE_RECOVERED = enum.auto()
     RECEIPTS_LOST = enum.auto()
     OUTBOX_BEHIND = enum.auto()
+    DELIVERY_FAILING = enum.auto()
 
 
 class Limiter(enum.StrEnum):
