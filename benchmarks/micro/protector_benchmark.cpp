@@ -1,7 +1,7 @@
 // The cost of packet protection. Arguments: packet size, session count and CipherLibrary.
 #include <benchmark/benchmark.h>
 
-#include "crypto/aes_gcm_protector.hpp"
+#include "crypto/aead_protector.hpp"
 #include "lab/fake_crypto/fake_random.hpp"
 
 namespace pullwire {
@@ -13,7 +13,7 @@ std::vector<std::unique_ptr<PacketProtector>> create_protectors(const benchmark:
   std::vector<std::unique_ptr<PacketProtector>> protectors;
   for (std::int64_t index = 0; index < state.range(1); ++index) {
     const auto secret = random.draw_value<Secret>();
-    protectors.push_back(create_aes_gcm_protector(
+    protectors.push_back(create_aead_protector(
         secret, secret, {.library = static_cast<CipherLibrary>(state.range(2))}));
   }
   return protectors;

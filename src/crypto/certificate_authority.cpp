@@ -5,6 +5,7 @@
 
 #include "crypto/openssl_support.hpp"
 #include "crypto/peer_name.hpp"
+#include "crypto/revocation_set.hpp"
 #include "crypto/system_random.hpp"
 
 namespace pullwire {
@@ -12,7 +13,7 @@ namespace {
 
 constexpr std::size_t kMaxCommonNameSize = 64;
 
-enum class CertificateRole : std::uint8_t { authority, leaf };
+enum class CertificateRole : std::uint8_t { authority, sender, receiver, sender_and_receiver };
 
 struct KeyPair {
   OpenSslPointer<X509> certificate;
@@ -84,7 +85,9 @@ void add_extensions(X509* certificate, X509* issuer, const std::string& name,
   } else {
     add_extension(NID_basic_constraints, "critical,CA:FALSE");
     add_extension(NID_key_usage, "critical,digitalSignature");
-    add_extension(NID_ext_key_usage, "serverAuth,clientAuth");
+    add_extension(NID_ext_key_usage, role == CertificateRole::sender     ? "clientAuth"
+                                     : role == CertificateRole::receiver ? "serverAuth"
+                                                                         : "serverAuth,clientAuth");
     add_extension(NID_subject_alt_name, "DNS:" + name);
   }
 }
@@ -140,7 +143,8 @@ Result<CredentialPem> issue_certificate(const CredentialPem& issuer_pem, const s
   return pem;
 }
 
-Status copy_revocations(const std::string& previous_list, const KeyPair& issuer, X509_CRL* list) {
+Status copy_revocations(const std::string& previous_list, const KeyPair& issuer, X509_CRL* list,
+                        std::uint64_t& previous_number) {
   const auto previous = parse_revocation_lists(previous_list, "the previous revocation list");
   if (!previous) {
     return previous.error();
@@ -150,6 +154,7 @@ Status copy_revocations(const std::string& previous_list, const KeyPair& issuer,
       return Error{ErrorCode::authentication,
                    "this CA did not sign the previous revocation list: " + take_openssl_error()};
     }
+    previous_number = std::max(previous_number, get_list_number(source.get()));
     const auto* entries = X509_CRL_get_REVOKED(source.get());
     for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
       X509_CRL_add0_revoked(list, X509_REVOKED_dup(sk_X509_REVOKED_value(entries, index)));
@@ -197,11 +202,15 @@ Result<CertificateAuthority> CertificateAuthority::parse_pem(const std::string& 
 }
 
 Result<CredentialPem> CertificateAuthority::issue_leaf(const std::string& name,
-                                                       const Validity& validity) const {
+                                                       const Validity& validity,
+                                                       std::optional<EndpointRole> role) const {
   if (const Status status = validate_peer_name(name); !status) {
     return status.error();
   }
-  return issue_certificate(pem_, name, validity, CertificateRole::leaf);
+  return issue_certificate(pem_, name, validity,
+                           !role                          ? CertificateRole::sender_and_receiver
+                           : role == EndpointRole::sender ? CertificateRole::sender
+                                                          : CertificateRole::receiver);
 }
 
 Result<Credentials> CertificateAuthority::issue_credentials(const std::string& name,
@@ -228,8 +237,9 @@ Result<std::string> CertificateAuthority::issue_revocation_list(
   }
   const auto list = adopt_object(X509_CRL_new());
   Status status = validate_period(validity);
+  std::uint64_t previous_number = 0;
   if (status && !previous_list.empty()) {
-    status = copy_revocations(previous_list, *issuer, list.get());
+    status = copy_revocations(previous_list, *issuer, list.get(), previous_number);
   }
   for (std::size_t index = 0; status && index < certificates.size(); ++index) {
     status = add_revocation(certificates[index], *issuer, list.get());
@@ -247,6 +257,9 @@ Result<std::string> CertificateAuthority::issue_revocation_list(
   const auto key_identifier = adopt_object(
       X509V3_EXT_conf_nid(nullptr, &context, NID_authority_key_identifier, "keyid,issuer"));
   X509_CRL_add_ext(list.get(), key_identifier.get(), -1);
+  const auto number = adopt_object(ASN1_INTEGER_new());
+  ASN1_INTEGER_set_uint64(number.get(), previous_number + 1);
+  X509_CRL_add1_ext_i2d(list.get(), NID_crl_number, number.get(), 0, 0);
   X509_CRL_sort(list.get());
   if (X509_CRL_sign(list.get(), issuer->key.get(), select_digest(*issuer)) <= 0) {
     return Error{ErrorCode::authentication,

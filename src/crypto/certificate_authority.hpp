@@ -2,9 +2,11 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "crypto/endpoint_role.hpp"
 #include "pullwire/credentials.hpp"
 
 namespace pullwire {
@@ -26,9 +28,10 @@ class CertificateAuthority {
   static Result<CertificateAuthority> parse_pem(const std::string& certificate,
                                                 const std::string& private_key);
 
-  /// Generates a key and a certificate for the DNS name `name`, usable by a sender and by a
-  /// receiver. Fills every field but `revocation_list`.
-  Result<CredentialPem> issue_leaf(const std::string& name, const Validity& validity = {}) const;
+  /// Generates a key and a certificate for the DNS name `name`. Without `role`, it serves
+  /// both roles. Fills every field but `revocation_list`.
+  Result<CredentialPem> issue_leaf(const std::string& name, const Validity& validity = {},
+                                   std::optional<EndpointRole> role = {}) const;
   /// `issue_leaf`, then `Credentials::parse_pem`.
   Result<Credentials> issue_credentials(const std::string& name,
                                         const Validity& validity = {}) const;
@@ -36,7 +39,7 @@ class CertificateAuthority {
   Result<CertificateAuthority> issue_intermediate(const std::string& name,
                                                   const Validity& validity = {}) const;
   /// Returns a list that revokes the first certificate of each PEM text in `certificates`, and
-  /// all that `previous_list` (PEM, or empty) revokes.
+  /// all that `previous_list` (PEM, or empty) revokes. Its number follows that of `previous_list`.
   Result<std::string> issue_revocation_list(const std::vector<std::string>& certificates,
                                             const std::string& previous_list = {},
                                             const Validity& validity = {}) const;

@@ -73,8 +73,7 @@ std::string_view get_asn1_bytes(const ASN1_STRING* value) {
           static_cast<std::size_t>(ASN1_STRING_length(value))};
 }
 
-Result<std::vector<OpenSslPointer<X509>>> parse_certificates(std::string_view pem,
-                                                             std::string_view source) {
+Result<Certificates> parse_certificates(std::string_view pem, std::string_view source) {
   return parse_objects(pem, source, "certificate", PEM_read_bio_X509);
 }
 
@@ -110,6 +109,11 @@ Result<std::string> get_certificate_name(const X509* certificate) {
     }
   }
   return Error{ErrorCode::authentication, "the certificate has no DNS subject alternative name"};
+}
+
+bool has_role(X509* certificate, EndpointRole role) {
+  return (X509_get_extended_key_usage(certificate) &
+          (role == EndpointRole::sender ? XKU_SSL_CLIENT : XKU_SSL_SERVER)) != 0;
 }
 
 }  // namespace pullwire

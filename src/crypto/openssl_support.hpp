@@ -11,27 +11,41 @@
 #include <vector>
 
 #include "base/check.hpp"
+#include "crypto/endpoint_role.hpp"
+#include "crypto/exit_guard.hpp"
 #include "pullwire/result.hpp"
 
 namespace pullwire {
 
+/// At least 112 bits: RSA 2048 or any elliptic curve of TLS 1.3.
+inline constexpr int kSecurityLevel = 2;
+
 struct OpenSslDeleter {
-  void operator()(ASN1_TIME* object) const { ASN1_TIME_free(object); }
-  void operator()(BIO* object) const { BIO_free(object); }
-  void operator()(EVP_CIPHER_CTX* object) const { EVP_CIPHER_CTX_free(object); }
-  void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
-  void operator()(GENERAL_NAMES* object) const { GENERAL_NAMES_free(object); }
-  void operator()(SSL* object) const { SSL_free(object); }
-  void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
-  void operator()(STACK_OF(X509) * object) const { sk_X509_pop_free(object, X509_free); }
-  void operator()(X509* object) const { X509_free(object); }
-  void operator()(X509_CRL* object) const { X509_CRL_free(object); }
-  void operator()(X509_EXTENSION* object) const { X509_EXTENSION_free(object); }
-  void operator()(X509_STORE_CTX* object) const { X509_STORE_CTX_free(object); }
+  template <typename T>
+  void operator()(T* object) const {
+    const ExitGuard guard;
+    free_object(object);
+  }
+
+ private:
+  /// Also the type of an ASN1_INTEGER and of an ASN1_TIME.
+  static void free_object(ASN1_STRING* object) { ASN1_STRING_free(object); }
+  static void free_object(BIO* object) { BIO_free(object); }
+  static void free_object(EVP_CIPHER_CTX* object) { EVP_CIPHER_CTX_free(object); }
+  static void free_object(EVP_PKEY* object) { EVP_PKEY_free(object); }
+  static void free_object(GENERAL_NAMES* object) { GENERAL_NAMES_free(object); }
+  static void free_object(SSL* object) { SSL_free(object); }
+  static void free_object(SSL_CTX* object) { SSL_CTX_free(object); }
+  static void free_object(STACK_OF(X509) * object) { sk_X509_pop_free(object, X509_free); }
+  static void free_object(X509* object) { X509_free(object); }
+  static void free_object(X509_CRL* object) { X509_CRL_free(object); }
+  static void free_object(X509_EXTENSION* object) { X509_EXTENSION_free(object); }
+  static void free_object(X509_STORE_CTX* object) { X509_STORE_CTX_free(object); }
 };
 
 template <typename T>
 using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter>;
+using Certificates = std::vector<OpenSslPointer<X509>>;
 
 /// Takes ownership of the result of a call that fails only when memory is exhausted.
 template <typename T>
@@ -48,13 +62,14 @@ std::string_view get_asn1_bytes(const ASN1_STRING* value);
 
 /// These accept CRLF and byte-order marks, and skip blocks of other types. They fail unless there
 /// is at least one object. `source` names the text in errors.
-Result<std::vector<OpenSslPointer<X509>>> parse_certificates(std::string_view pem,
-                                                             std::string_view source);
+Result<Certificates> parse_certificates(std::string_view pem, std::string_view source);
 Result<std::vector<OpenSslPointer<X509_CRL>>> parse_revocation_lists(std::string_view pem,
                                                                      std::string_view source);
 Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem, std::string_view source);
 
 /// Returns the first DNS subject alternative name, if `validate_peer_name` accepts it.
 Result<std::string> get_certificate_name(const X509* certificate);
+/// A certificate without an extended key usage has both roles.
+bool has_role(X509* certificate, EndpointRole role);
 
 }  // namespace pullwire

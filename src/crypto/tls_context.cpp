@@ -4,86 +4,46 @@
 #include <openssl/err.h>
 
 #include <algorithm>
-#include <limits>
+
+#include "crypto/packet_cipher.hpp"
 
 namespace pullwire {
 namespace {
 
-constexpr int kMaxIntermediateCount = 4;
 constexpr long kMaxCertificateListSize = 16L * 1024;
-// At least 112 bits: RSA 2048 or any elliptic curve of TLS 1.3.
-constexpr int kSecurityLevel = 2;
-
-std::string encode_certificate(const X509* certificate) {
-  std::string encoding(static_cast<std::size_t>(i2d_X509(certificate, nullptr)), '\0');
-  auto* cursor = reinterpret_cast<unsigned char*>(encoding.data());
-  i2d_X509(certificate, &cursor);
-  return encoding;
-}
-
-std::string_view classify_verification_error(int code) {
-  switch (code) {
-    case X509_V_ERR_CERT_HAS_EXPIRED:
-      return "expired certificate";
-    case X509_V_ERR_CERT_NOT_YET_VALID:
-      return "certificate not yet valid (check both clocks)";
-    case X509_V_ERR_CERT_REVOKED:
-      return "revoked certificate";
-    case X509_V_ERR_HOSTNAME_MISMATCH:
-      return "wrong name";
-    case X509_V_ERR_CERT_SIGNATURE_FAILURE:
-    case X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT:
-    case X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN:
-    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT:
-    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY:
-    case X509_V_ERR_UNABLE_TO_VERIFY_LEAF_SIGNATURE:
-      return "wrong CA";
-    default:
-      return "invalid certificate";
-  }
-}
-
-Error make_verification_error(const X509_STORE_CTX* context) {
-  const int code = X509_STORE_CTX_get_error(context);
-  const auto name = get_certificate_name(X509_STORE_CTX_get0_cert(context));
-  const bool is_about_name = !name && code == X509_V_ERR_APPLICATION_VERIFICATION;
-  ERR_clear_error();
-  return {ErrorCode::authentication,
-          fmt::format("{}: refused the certificate of {}: {}", classify_verification_error(code),
-                      name ? *name : "the peer",
-                      is_about_name ? name.error().message : X509_verify_cert_error_string(code))};
-}
-
-int filter_verification_result(int is_valid, X509_STORE_CTX* context) {
-  if (is_valid == 0) {
-    // A CA needs no list, and an out-of-date list still revokes what it names.
-    const int code = X509_STORE_CTX_get_error(context);
-    if (code != X509_V_ERR_UNABLE_TO_GET_CRL && code != X509_V_ERR_CRL_HAS_EXPIRED &&
-        code != X509_V_ERR_CRL_NOT_YET_VALID) {
-      return 0;
-    }
-    X509_STORE_CTX_set_error(context, X509_V_OK);
-  } else if (X509_STORE_CTX_get_error_depth(context) == 0 &&
-             !get_certificate_name(X509_STORE_CTX_get0_cert(context))) {
-    X509_STORE_CTX_set_error(context, X509_V_ERR_APPLICATION_VERIFICATION);
-    return 0;
-  }
-  return 1;
-}
 
 TlsCallbackState& get_callback_state(const SSL* connection) {
   return *static_cast<TlsCallbackState*>(SSL_get_ex_data(connection, 0));
 }
 
-// OpenSSL discards a chain that it refuses, so the error is described while the chain exists.
-int record_verification_result(int is_valid, X509_STORE_CTX* context) {
-  if (filter_verification_result(is_valid, context) == 1) {
-    return 1;
+int verify_peer_certificates(X509_STORE_CTX* context, void* trust_store) {
+  TlsCallbackState& state = get_callback_state(static_cast<const SSL*>(
+      X509_STORE_CTX_get_ex_data(context, SSL_get_ex_data_X509_STORE_CTX_idx())));
+  std::vector<X509*> presented = {X509_STORE_CTX_get0_cert(context)};
+  const auto* certificates = X509_STORE_CTX_get0_untrusted(context);
+  for (int index = 0; index < sk_X509_num(certificates); ++index) {
+    presented.push_back(sk_X509_value(certificates, index));
   }
-  const auto* connection = static_cast<const SSL*>(
-      X509_STORE_CTX_get_ex_data(context, SSL_get_ex_data_X509_STORE_CTX_idx()));
-  get_callback_state(connection).verification_error = make_verification_error(context);
-  return 0;
+  ChainVerification verification = static_cast<const TrustStore*>(trust_store)
+                                       ->verify_certificates(presented, state.requirements);
+  state.peer_chain = std::move(verification.chain);
+  X509_STORE_CTX_set_error(context, verification.code);
+  return verification.code == X509_V_OK ? 1 : 0;
+}
+
+int select_application_protocol(SSL* /*connection*/, const unsigned char** selection,
+                                unsigned char* selection_size, const unsigned char* offers,
+                                unsigned int offers_size, void* /*context*/) {
+  // OpenSSL has checked that `offers` is a sequence of strings with one-byte lengths.
+  for (unsigned int offset = 0; offset < offers_size; offset += 1U + offers[offset]) {
+    *selection = offers + offset + 1;
+    *selection_size = offers[offset];
+    if (std::string_view(reinterpret_cast<const char*>(*selection), *selection_size) ==
+        kApplicationProtocol) {
+      return SSL_TLSEXT_ERR_OK;
+    }
+  }
+  return SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
 void forward_key_log_line(const SSL* connection, const char* line) {
@@ -92,24 +52,35 @@ void forward_key_log_line(const SSL* connection, const char* line) {
   }
 }
 
-OpenSslPointer<SSL_CTX> create_handle() {
+OpenSslPointer<SSL_CTX> create_handle(TrustStore& trust_store) {
   auto handle = adopt_object(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = handle.get();
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_security_level(context, kSecurityLevel);
-  PW_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
-  PW_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  PW_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
+  // ChaCha20 is selected if either end lists it first, which it does without AES instructions.
+  PW_CHECK(
+      SSL_CTX_set_ciphersuites(
+          context,
+          has_aes_instructions()
+              ? "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
+              : "TLS_CHACHA20_POLY1305_SHA256:TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") == 1);
+  SSL_CTX_set_options(
+      context, SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // Without NO_AUTO_CHAIN, every handshake verifies the local chain and transmits its root.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_max_cert_list(context, kMaxCertificateListSize);
-  SSL_CTX_set_verify_depth(context, kMaxIntermediateCount);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
-                     record_verification_result);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(context, verify_peer_certificates, &trust_store);
+  const std::string offer =
+      static_cast<char>(kApplicationProtocol.size()) + std::string(kApplicationProtocol);
+  PW_CHECK(SSL_CTX_set_alpn_protos(context, reinterpret_cast<const unsigned char*>(offer.data()),
+                                   static_cast<unsigned>(offer.size())) == 0);
+  SSL_CTX_set_alpn_select_cb(context, select_application_protocol, nullptr);
   SSL_CTX_set_keylog_callback(context, forward_key_log_line);
   return handle;
 }
@@ -119,22 +90,31 @@ Error make_source_error(const std::filesystem::path& source, std::string_view ca
   return {ErrorCode::authentication, fmt::format("{}: {}", source.string(), cause)};
 }
 
-}  // namespace
-
-VerifiedChain summarize_chain(const STACK_OF(X509) * certificates) {
-  VerifiedChain chain{.expiry_time = std::numeric_limits<std::time_t>::max()};
-  for (int index = 0; index < sk_X509_num(certificates); ++index) {
-    const X509* certificate = sk_X509_value(certificates, index);
-    chain.anchor_offset = chain.encoding.size();
-    chain.encoding += encode_certificate(certificate);
-    chain.serial_numbers.emplace_back(get_asn1_bytes(X509_get0_serialNumber(certificate)));
-    std::tm expiry{};
-    ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &expiry);
-    chain.expiry_time = std::min(chain.expiry_time, timegm(&expiry));
+Result<RevocationSet> load_revocations(const Certificates& chain, const Certificates& authorities,
+                                       const CredentialPem& pem, const CredentialFiles& sources) {
+  Result<std::vector<OpenSslPointer<X509_CRL>>> lists = std::vector<OpenSslPointer<X509_CRL>>();
+  if (!sources.revocation_list.empty()) {
+    lists = parse_revocation_lists(pem.revocation_list, sources.revocation_list.string());
   }
-  chain.encoding.shrink_to_fit();
-  return chain;
+  if (!lists) {
+    return lists.error();
+  }
+  Certificates signers;
+  for (const auto group : {std::span(authorities), std::span(chain).subspan(1)}) {
+    for (const auto& certificate : group) {
+      X509_up_ref(certificate.get());
+      signers.emplace_back(certificate.get());
+    }
+  }
+  auto revocations = RevocationSet::create_set(std::move(*lists), std::move(signers));
+  if (!revocations) {
+    return make_source_error(sources.revocation_list,
+                             revocations.error().message + " in " + sources.authority.string());
+  }
+  return revocations;
 }
+
+}  // namespace
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(
     const CredentialPem& pem, const CredentialFiles& sources) {
@@ -142,120 +122,86 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(
   if (!chain) {
     return chain.error();
   }
-  auto issuers = parse_certificates(pem.authority, sources.authority.string());
-  if (!issuers) {
-    return issuers.error();
+  auto authorities = parse_certificates(pem.authority, sources.authority.string());
+  if (!authorities) {
+    return authorities.error();
   }
-  auto context = std::make_shared<TlsContext>();
-  context->handle_ = create_handle();
-  context->load_authorities(*issuers);
-  Status status = context->load_identity(*chain, pem, sources);
-  if (status && !sources.revocation_list.empty()) {
-    std::move(chain->begin() + 1, chain->end(), std::back_inserter(*issuers));
-    status = context->load_revocation_lists(*issuers, pem, sources);
+  auto name = get_certificate_name(chain->front().get());
+  if (!name) {
+    return make_source_error(sources.certificate, name.error().message);
   }
-  if (!status) {
+  auto revocations = load_revocations(*chain, *authorities, pem, sources);
+  if (!revocations) {
+    return revocations.error();
+  }
+  auto context =
+      std::make_shared<TlsContext>(std::move(*name), std::move(*chain),
+                                   TrustStore(std::move(*authorities), std::move(*revocations)));
+  if (const Status status = context->load_identity(pem, sources); !status) {
     return status.error();
   }
   return {std::move(context)};
 }
 
-Status TlsContext::load_identity(const Certificates& chain, const CredentialPem& pem,
-                                 const CredentialFiles& sources) {
-  auto name = get_certificate_name(chain.front().get());
-  if (!name) {
-    return make_source_error(sources.certificate, name.error().message);
-  }
-  name_ = std::move(*name);
+TlsContext::TlsContext(std::string name, Certificates chain, TrustStore trust_store)
+    : name_(std::move(name)),
+      chain_(std::move(chain)),
+      trust_store_(std::move(trust_store)),
+      handle_(create_handle(trust_store_)) {}
+
+Status TlsContext::load_identity(const CredentialPem& pem, const CredentialFiles& sources) {
   const auto key = parse_private_key(pem.private_key, sources.private_key.string());
   if (!key) {
     return key.error();
   }
-  if (X509_check_private_key(chain.front().get(), key->get()) != 1) {
+  if (X509_check_private_key(chain_.front().get(), key->get()) != 1) {
     return make_source_error(
         sources.private_key,
         "the private key does not match the first certificate in " + sources.certificate.string());
   }
-  bool is_usable = SSL_CTX_use_certificate(get_handle(), chain.front().get()) == 1 &&
+  bool is_usable = SSL_CTX_use_certificate(get_handle(), chain_.front().get()) == 1 &&
                    SSL_CTX_use_PrivateKey(get_handle(), key->get()) == 1;
-  for (std::size_t index = 1; is_usable && index < chain.size(); ++index) {
-    is_usable = SSL_CTX_add1_chain_cert(get_handle(), chain[index].get()) == 1;
+  for (std::size_t index = 1; is_usable && index < chain_.size(); ++index) {
+    is_usable = SSL_CTX_add1_chain_cert(get_handle(), chain_[index].get()) == 1;
   }
   return is_usable ? Status() : make_source_error(sources.certificate, take_openssl_error());
 }
 
-void TlsContext::load_authorities(const Certificates& authorities) {
-  X509_STORE* store = SSL_CTX_get_cert_store(get_handle());
-  bool has_root = false;
-  for (const auto& authority : authorities) {
-    PW_CHECK(X509_STORE_add_cert(store, authority.get()) == 1);
-    anchor_encodings_.insert(encode_certificate(authority.get()));
-    has_root = has_root || X509_self_signed(authority.get(), 0) == 1;
+Status TlsContext::check_role(EndpointRole role) const {
+  if (has_role(chain_.front().get(), role)) {
+    return {};
   }
-  // With a root present, intermediates are not anchors, so that the root can revoke them.
-  if (!has_root) {
-    X509_STORE_set_flags(store, X509_V_FLAG_PARTIAL_CHAIN);
-  }
+  return Error{ErrorCode::authentication,
+               fmt::format("wrong role: the local certificate of {} is not issued for a {}", name_,
+                           to_string(role))};
 }
 
-Status TlsContext::load_revocation_lists(const Certificates& issuers, const CredentialPem& pem,
-                                         const CredentialFiles& sources) {
-  const auto lists = parse_revocation_lists(pem.revocation_list, sources.revocation_list.string());
-  if (!lists) {
-    return lists.error();
-  }
-  X509_STORE* store = SSL_CTX_get_cert_store(get_handle());
-  X509_STORE_set_flags(store, X509_V_FLAG_CRL_CHECK | X509_V_FLAG_CRL_CHECK_ALL);
-  std::set<const X509*> used_issuers;
-  for (const auto& list : *lists) {
-    const auto issuer = std::ranges::find_if(issuers, [&](const auto& candidate) {
-      return X509_CRL_verify(list.get(), X509_get0_pubkey(candidate.get())) == 1;
-    });
-    if (issuer == issuers.end()) {
-      return make_source_error(
-          sources.revocation_list,
-          "a revocation list is signed by no certificate in " + sources.authority.string());
-    }
-    // OpenSSL would consult only one of them.
-    if (!used_issuers.insert(issuer->get()).second) {
-      return make_source_error(sources.revocation_list,
-                               "contains two revocation lists of one CA; keep only the newest");
-    }
-    PW_CHECK(X509_STORE_add_crl(store, list.get()) == 1);
-    const auto* entries = X509_CRL_get_REVOKED(list.get());
-    for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
-      revoked_serial_numbers_.emplace(
-          get_asn1_bytes(X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index))));
-    }
-  }
-  ERR_clear_error();
-  return {};
-}
-
-Status TlsContext::verify_chain(const VerifiedChain& chain) const {
-  const auto is_listed = [this](const std::string& serial_number) {
-    return revoked_serial_numbers_.contains(serial_number);
+Status TlsContext::check_succession(const TlsContext& previous) const {
+  // An expired certificate of the chain is harmless if the chain has a path without it.
+  const auto is_expired = [](const auto& certificate) {
+    return X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0;
   };
-  if (anchor_encodings_.contains(std::string_view(chain.encoding).substr(chain.anchor_offset)) &&
-      std::time(nullptr) < chain.expiry_time &&
-      std::ranges::none_of(chain.serial_numbers, is_listed)) {
-    return {};
+  if (is_expired(chain_.front()) ||
+      (std::ranges::any_of(chain_, is_expired) && !verify_local_chain())) {
+    return Error{ErrorCode::authentication,
+                 fmt::format("expired certificate: the local chain of {} has expired", name_)};
   }
-  const auto certificates = adopt_object(sk_X509_new_null());
-  const auto* cursor = reinterpret_cast<const unsigned char*>(chain.encoding.data());
-  for (const auto* end = cursor + chain.encoding.size(); cursor != end;) {
-    sk_X509_push(certificates.get(),
-                 adopt_object(d2i_X509(nullptr, &cursor, end - cursor)).release());
+  if (X509_cmp_current_time(X509_get0_notBefore(chain_.front().get())) > 0) {
+    return Error{ErrorCode::authentication,
+                 fmt::format("certificate not yet valid (check the clock): the local certificate "
+                             "of {}",
+                             name_)};
   }
-  X509* leaf = sk_X509_value(certificates.get(), 0);
-  const auto verification = adopt_object(X509_STORE_CTX_new());
-  PW_CHECK(X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(get_handle()), leaf,
-                               certificates.get()) == 1);
-  X509_STORE_CTX_set_verify_cb(verification.get(), filter_verification_result);
-  if (X509_verify_cert(verification.get()) == 1) {
-    return {};
+  return trust_store_.get_revocations().check_succession(previous.trust_store_.get_revocations());
+}
+
+Status TlsContext::verify_local_chain() const {
+  std::vector<X509*> presented;
+  for (const auto& certificate : chain_) {
+    presented.push_back(certificate.get());
   }
-  return make_verification_error(verification.get());
+  const ChainVerification verification = trust_store_.verify_certificates(presented, {});
+  return verification.chain ? Status() : verification.chain.error();
 }
 
 }  // namespace pullwire

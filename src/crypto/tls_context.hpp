@@ -1,28 +1,16 @@
 // The parsed form of Credentials.
 #pragma once
 
-#include <ctime>
-#include <set>
+#include <optional>
 #include <string>
-#include <vector>
 
-#include "crypto/openssl_support.hpp"
+#include "crypto/trust_store.hpp"
 #include "pullwire/credentials.hpp"
 
 namespace pullwire {
 
-/// A certificate chain that passed verification. It holds no OpenSSL object, as those take about
-/// ten times the memory.
-struct VerifiedChain {
-  /// The DER encodings, concatenated, from the leaf to the trust anchor.
-  std::string encoding;
-  std::size_t anchor_offset = 0;
-  std::vector<std::string> serial_numbers;
-  /// The earliest expiry in the chain.
-  std::time_t expiry_time = 0;
-};
-
-VerifiedChain summarize_chain(const STACK_OF(X509) * certificates);
+/// The ALPN identifier. The wire version is negotiated apart from it.
+inline constexpr std::string_view kApplicationProtocol = "pullwire";
 
 /// Immutable and thread-safe.
 class TlsContext {
@@ -30,32 +18,34 @@ class TlsContext {
   /// Each field of `sources` names the same field of `pem` in errors.
   static Result<std::shared_ptr<const TlsContext>> create_context(const CredentialPem& pem,
                                                                   const CredentialFiles& sources);
+  TlsContext(std::string name, Certificates chain, TrustStore trust_store);
 
   SSL_CTX* get_handle() const { return handle_.get(); }
   const std::string& get_name() const { return name_; }
-  /// Does public-key work only if `chain` has expired, lost its anchor or may be revoked.
-  Status verify_chain(const VerifiedChain& chain) const;
+  const TrustStore& get_trust_store() const { return trust_store_; }
+
+  /// Fails if the extended key usage of the local certificate excludes `role`.
+  Status check_role(EndpointRole role) const;
+  /// Fails if the local certificate is not valid now, or if a revocation of `previous` is lost.
+  Status check_succession(const TlsContext& previous) const;
+  /// Verifies the local chain as would a peer with the same authorities and revocation lists.
+  Status verify_local_chain() const;
 
  private:
-  using Certificates = std::vector<OpenSslPointer<X509>>;
+  Status load_identity(const CredentialPem& pem, const CredentialFiles& sources);
 
-  Status load_identity(const Certificates& chain, const CredentialPem& pem,
-                       const CredentialFiles& sources);
-  void load_authorities(const Certificates& authorities);
-  Status load_revocation_lists(const Certificates& issuers, const CredentialPem& pem,
-                               const CredentialFiles& sources);
-
-  OpenSslPointer<SSL_CTX> handle_;
   std::string name_;
-  std::set<std::string, std::less<>> anchor_encodings_;
-  std::set<std::string, std::less<>> revoked_serial_numbers_;
+  Certificates chain_;
+  TrustStore trust_store_;
+  OpenSslPointer<SSL_CTX> handle_;
 };
 
 /// Every SSL object of a TlsContext has one of these as its application data.
 struct TlsCallbackState {
   KeyLogCallback key_log;
-  /// Why the peer's certificate was refused.
-  std::optional<Error> verification_error;
+  ChainRequirements requirements;
+  /// Set once the peer has presented certificates.
+  std::optional<Result<VerifiedChain>> peer_chain;
 };
 
 }  // namespace pullwire

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "crypto/aes_gcm_protector.hpp"
+#include "crypto/aead_protector.hpp"
 #include "crypto/peer_name.hpp"
 #include "crypto/tls_context.hpp"
 #include "wire/packet_header.hpp"
@@ -27,21 +27,17 @@ class OpenSslSession final : public TlsSession {
   OpenSslSession(std::shared_ptr<const TlsContext> context, KeyLogCallback key_log,
                  std::optional<std::string> server_name)
       : context_(std::move(context)),
-        callbacks_{std::move(key_log)},
         server_name_(std::move(server_name)),
+        callbacks_{std::move(key_log), {.role = EndpointRole::sender}},
         connection_(adopt_object(SSL_new(context_->get_handle()))) {
     SSL* connection = connection_.get();
     SSL_set_bio(connection, adopt_object(BIO_new(BIO_s_mem())).release(),
                 adopt_object(BIO_new(BIO_s_mem())).release());
     SSL_set_ex_data(connection, 0, &callbacks_);
     if (server_name_) {
+      callbacks_.requirements = {EndpointRole::receiver, *server_name_};
       SSL_set_connect_state(connection);
       SSL_set_tlsext_host_name(connection, server_name_->c_str());
-      SSL_set_hostflags(connection,
-                        X509_CHECK_FLAG_NO_WILDCARDS | X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
-      has_expected_name_ =
-          X509_VERIFY_PARAM_set1_host(SSL_get0_param(connection), server_name_->data(),
-                                      server_name_->size()) == 1;
     } else {
       SSL_set_accept_state(connection);
     }
@@ -54,8 +50,8 @@ class OpenSslSession final : public TlsSession {
       if (Status status = validate_peer_name(*server_name_); !status) {
         return status;
       }
-      PW_CHECK(has_expected_name_);
     }
+    const ExitGuard guard;
     ERR_clear_error();
     BIO_write(SSL_get_rbio(connection_.get()), records.data(), static_cast<int>(records.size()));
     std::array<std::byte, 4096> block{};
@@ -69,6 +65,7 @@ class OpenSslSession final : public TlsSession {
   bool is_established() const override { return SSL_is_init_finished(connection_.get()) == 1; }
 
   Status write_plaintext(std::span<const std::byte> plaintext) override {
+    const ExitGuard guard;
     ERR_clear_error();
     std::size_t size = 0;
     return SSL_write_ex(connection_.get(), plaintext.data(), plaintext.size(), &size) == 1
@@ -77,6 +74,7 @@ class OpenSslSession final : public TlsSession {
   }
 
   void drain_output(std::vector<std::byte>& records) override {
+    const ExitGuard guard;
     BIO* output = SSL_get_wbio(connection_.get());
     const std::size_t size = BIO_ctrl_pending(output);
     if (size > 0) {
@@ -86,13 +84,17 @@ class OpenSslSession final : public TlsSession {
   }
 
   Result<AuthenticatedPeer> export_peer() override {
-    const auto* chain = SSL_get0_verified_chain(connection_.get());
-    if (sk_X509_num(chain) <= 0 || SSL_get_verify_result(connection_.get()) != X509_V_OK) {
+    if (!callbacks_.peer_chain || !*callbacks_.peer_chain) {
       return Error{ErrorCode::authentication, "the peer presented no verified certificate"};
     }
-    auto name = get_certificate_name(sk_X509_value(chain, 0));
-    if (!name) {
-      return name.error();
+    const ExitGuard guard;
+    const unsigned char* protocol = nullptr;
+    unsigned int protocol_size = 0;
+    SSL_get0_alpn_selected(connection_.get(), &protocol, &protocol_size);
+    if (protocol_size == 0) {
+      return Error{
+          ErrorCode::protocol,
+          fmt::format("the peer did not negotiate the ALPN protocol \"{}\"", kApplicationProtocol)};
     }
     // The exporter's context binds the keys to the version that the cleartext headers stated.
     std::array<Secret, 2> secrets{};
@@ -106,13 +108,15 @@ class OpenSslSession final : public TlsSession {
     const auto& [sender_secret, receiver_secret] = secrets;
     log_secret("PULLWIRE_SENDER_SECRET", sender_secret);
     log_secret("PULLWIRE_RECEIVER_SECRET", receiver_secret);
-    auto protector = server_name_ ? create_aes_gcm_protector(sender_secret, receiver_secret)
-                                  : create_aes_gcm_protector(receiver_secret, sender_secret);
+    const ProtectorOptions options{.suite = static_cast<CipherSuite>(SSL_CIPHER_get_protocol_id(
+                                       SSL_get_current_cipher(connection_.get())))};
+    auto protector = server_name_ ? create_aead_protector(sender_secret, receiver_secret, options)
+                                  : create_aead_protector(receiver_secret, sender_secret, options);
     OPENSSL_cleanse(secrets.data(), sizeof(secrets));
-    auto identity = std::make_shared<CertificateIdentity>(summarize_chain(chain));
+    auto identity = std::make_shared<CertificateIdentity>(std::move(**callbacks_.peer_chain));
     const std::chrono::seconds valid_for(std::clamp<std::time_t>(
         identity->chain.expiry_time - std::time(nullptr), 0, kMaxPeerValidity / 1s));
-    return AuthenticatedPeer{.name = std::move(*name),
+    return AuthenticatedPeer{.name = identity->chain.name,
                              .identity = std::move(identity),
                              .protector = std::move(protector),
                              .valid_for = valid_for};
@@ -146,7 +150,7 @@ class OpenSslSession final : public TlsSession {
         }
         return "certificate not yet valid (check both clocks) or malformed";
       case SSL_AD_UNSUPPORTED_CERTIFICATE:
-        return "invalid certificate (check its extended key usage)";
+        return "wrong role (check the extended key usage)";
       default:
         return {};
     }
@@ -155,8 +159,8 @@ class OpenSslSession final : public TlsSession {
   Error make_error() const {
     const std::string cause = describe_alert(ERR_GET_REASON(ERR_peek_error()));
     const std::string reason = take_openssl_error();
-    if (callbacks_.verification_error) {
-      Error error = *callbacks_.verification_error;
+    if (callbacks_.peer_chain && !*callbacks_.peer_chain) {
+      Error error = callbacks_.peer_chain->error();
       error.message += server_name_ ? fmt::format(" (connecting to {})", *server_name_) : "";
       return error;
     }
@@ -169,23 +173,26 @@ class OpenSslSession final : public TlsSession {
   }
 
   std::shared_ptr<const TlsContext> context_;
-  TlsCallbackState callbacks_;
   std::optional<std::string> server_name_;
-  bool has_expected_name_ = false;
+  TlsCallbackState callbacks_;
   OpenSslPointer<SSL> connection_;
 };
 
 }  // namespace
 
 OpenSslEngine::OpenSslEngine(Credentials credentials, KeyLogCallback key_log)
-    : key_log_(std::move(key_log)) {
-  set_credentials(std::move(credentials));
+    : credentials_(std::move(credentials)), key_log_(std::move(key_log)) {
+  PW_CHECK(credentials_.context() != nullptr);
 }
 
-void OpenSslEngine::set_credentials(Credentials credentials) {
+Status OpenSslEngine::set_credentials(Credentials credentials) {
   PW_CHECK(credentials.context() != nullptr);
   const std::scoped_lock lock(mutex_);
-  credentials_ = std::move(credentials);
+  Status status = credentials.context()->check_succession(*credentials_.context());
+  if (status) {
+    credentials_ = std::move(credentials);
+  }
+  return status;
 }
 
 Credentials OpenSslEngine::get_credentials() const {
@@ -194,17 +201,25 @@ Credentials OpenSslEngine::get_credentials() const {
 }
 
 std::unique_ptr<TlsSession> OpenSslEngine::create_client(const std::string& server_name) {
+  const ExitGuard guard;
   return std::make_unique<OpenSslSession>(get_credentials().context(), key_log_, server_name);
 }
 
 std::unique_ptr<TlsSession> OpenSslEngine::create_server() {
+  const ExitGuard guard;
   return std::make_unique<OpenSslSession>(get_credentials().context(), key_log_, std::nullopt);
 }
 
 Status OpenSslEngine::verify_peer(const PeerIdentity& identity) const {
   const auto* certificate_identity = dynamic_cast<const CertificateIdentity*>(&identity);
   PW_CHECK(certificate_identity != nullptr);
-  return get_credentials().context()->verify_chain(certificate_identity->chain);
+  const VerifiedChain& chain = certificate_identity->chain;
+  const ExitGuard guard;
+  Status status = get_credentials().context()->get_trust_store().verify_chain(chain);
+  if (status && std::time(nullptr) >= chain.expiry_time) {
+    return make_session_expiry_error();
+  }
+  return status;
 }
 
 }  // namespace pullwire

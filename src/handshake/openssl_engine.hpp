@@ -14,9 +14,10 @@ class OpenSslEngine final : public TlsEngine {
   explicit OpenSslEngine(Credentials credentials, KeyLogCallback key_log = {});
 
   /// Applies to later sessions and to `verify_peer`. `credentials.context()` is not null.
+  /// Refuses a local certificate that is not valid now, and the loss of a revocation.
   /// Afterwards, call `verify_peer` for each open session, and for each IncomingHandshake that
   /// becomes a session later.
-  void set_credentials(Credentials credentials);
+  Status set_credentials(Credentials credentials);
   Credentials get_credentials() const;
 
   std::unique_ptr<TlsSession> create_client(const std::string& server_name) override;

@@ -36,7 +36,8 @@ class TlsEngine {
 
   virtual std::unique_ptr<TlsSession> create_client(const std::string& server_name) = 0;
   virtual std::unique_ptr<TlsSession> create_server() = 0;
-  /// Checks `identity` against the current trust roots, revocation list and time.
+  /// Checks `identity` against the current trust roots, revocation list and time. The error
+  /// for a chain that has only expired is `make_session_expiry_error`.
   virtual Status verify_peer(const PeerIdentity& identity) const = 0;
 };
 

@@ -33,7 +33,7 @@ Status validate_options(const ReceiverOptions& options) {
     return Error{ErrorCode::invalid_argument, fmt::format("io_threads is {}; expected at most {}",
                                                           options.io_threads, kMaxIoThreadCount)};
   }
-  return validate_credentials(options.credentials);
+  return validate_credentials(options.credentials, EndpointRole::receiver);
 }
 
 std::uint32_t select_shard_count(const ReceiverOptions& options) {
@@ -215,10 +215,12 @@ Status ReceiverRuntime::set_credentials(Credentials credentials) {
   if (is_closing_) {
     return make_closed_error();
   }
-  if (Status status = validate_credentials(credentials); !status) {
+  if (Status status = validate_credentials(credentials, EndpointRole::receiver); !status) {
     return status;
   }
-  engine_.set_credentials(std::move(credentials));
+  if (Status status = engine_.set_credentials(std::move(credentials)); !status) {
+    return status;
+  }
   const auto verify = std::bind_front(&OpenSslEngine::verify_peer, &engine_);
   for (const auto& thread : shard_threads_) {
     // The engine caches each success, so checking copies here first keeps the signature

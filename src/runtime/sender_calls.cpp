@@ -197,7 +197,7 @@ Status SenderRuntime::remove_uplink(const Uplink& uplink) {
 }
 
 Status SenderRuntime::set_credentials(Credentials credentials) {
-  if (Status status = validate_credentials(credentials); !status) {
+  if (Status status = validate_credentials(credentials, EndpointRole::sender); !status) {
     return status;
   }
   // Receipts are kept by sender name, so under a new one pending messages would come again.
@@ -207,7 +207,9 @@ Status SenderRuntime::set_credentials(Credentials credentials) {
                              credentials.name(), name)};
   }
   return update_if_open([&](Instant now) {
-    engine_.set_credentials(std::move(credentials));
+    if (Status status = engine_.set_credentials(std::move(credentials)); !status) {
+      return status;
+    }
     core_.verify_peers(now, std::bind_front(&OpenSslEngine::verify_peer, &engine_));
     return Status();
   });

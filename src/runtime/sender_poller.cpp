@@ -3,8 +3,6 @@
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 
-#include "base/standard_descriptors.hpp"
-
 namespace pullwire {
 namespace {
 
@@ -39,9 +37,12 @@ SenderPoller::ReadySet to_ready_set(const EventArray& events, int count) {
 
 Result<SenderPoller> SenderPoller::open() {
   SenderPoller poller;
-  poller.application_epoll_ = UniqueDescriptor(raise_descriptor(epoll_create1(EPOLL_CLOEXEC)));
-  poller.thread_epoll_ = UniqueDescriptor(raise_descriptor(epoll_create1(EPOLL_CLOEXEC)));
-  poller.timer_ = UniqueDescriptor(raise_descriptor(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)));
+  poller.application_epoll_ =
+      UniqueDescriptor::open_private([] { return epoll_create1(EPOLL_CLOEXEC); });
+  poller.thread_epoll_ =
+      UniqueDescriptor::open_private([] { return epoll_create1(EPOLL_CLOEXEC); });
+  poller.timer_ =
+      UniqueDescriptor::open_private([] { return timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC); });
   auto wake_descriptor = open_event_descriptor();
   if (!poller.application_epoll_ || !poller.thread_epoll_ || !poller.timer_ || !wake_descriptor) {
     return make_errno_error("create the sender's event descriptors");

@@ -37,7 +37,7 @@ Status validate_options(const SenderOptions& options) {
                  fmt::format("uplinks has {} entries; expected at most {}", options.uplinks.size(),
                              kMaxPathCount)};
   }
-  return validate_credentials(options.credentials);
+  return validate_credentials(options.credentials, EndpointRole::sender);
 }
 
 Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,

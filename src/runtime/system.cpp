@@ -13,12 +13,6 @@
 
 namespace pullwire {
 
-UniqueDescriptor::~UniqueDescriptor() {
-  if (value_ >= 0) {
-    ::close(value_);
-  }
-}
-
 Error make_errno_error(std::string_view operation) {
   return {ErrorCode::network,
           fmt::format("{}: {}", operation, std::generic_category().message(errno))};
@@ -32,8 +26,17 @@ Result<UniqueDescriptor> adopt_descriptor(int value, std::string_view operation)
   return UniqueDescriptor(value);
 }
 
+Result<UniqueDescriptor> open_private_descriptor(std::string_view operation,
+                                                 const std::function<int()>& open_descriptor) {
+  UniqueDescriptor descriptor = UniqueDescriptor::open_private(open_descriptor);
+  if (!descriptor) {
+    return make_errno_error(operation);
+  }
+  return descriptor;
+}
+
 Result<UniqueDescriptor> open_event_descriptor() {
-  return adopt_descriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd");
+  return open_private_descriptor("eventfd", [] { return eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC); });
 }
 
 void set_event_descriptor(const UniqueDescriptor& descriptor) {

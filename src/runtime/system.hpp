@@ -8,30 +8,15 @@
 #include <utility>
 
 #include "base/time.hpp"
+#include "base/unique_descriptor.hpp"
 
 namespace pullwire {
 
-/// Owns a descriptor; negative means none.
-class UniqueDescriptor {
- public:
-  UniqueDescriptor() = default;
-  explicit UniqueDescriptor(int value) : value_(value) {}
-  UniqueDescriptor(UniqueDescriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
-  UniqueDescriptor& operator=(UniqueDescriptor&& other) noexcept {
-    std::swap(value_, other.value_);
-    return *this;
-  }
-  ~UniqueDescriptor();
-
-  explicit operator bool() const { return value_ >= 0; }
-  int get() const { return value_; }
-
- private:
-  int value_ = -1;
-};
-
 /// Returns an ErrorCode::network error: "`operation`: " and the text for `errno`.
 Error make_errno_error(std::string_view operation);
+/// `UniqueDescriptor::open_private`, for the system call `operation`.
+Result<UniqueDescriptor> open_private_descriptor(std::string_view operation,
+                                                 const std::function<int()>& open_descriptor);
 /// Takes the return value of the system call `operation`.
 Result<UniqueDescriptor> adopt_descriptor(int value, std::string_view operation);
 

@@ -12,7 +12,7 @@
 #include <system_error>
 #include <vector>
 
-#include "base/standard_descriptors.hpp"
+#include "base/unique_descriptor.hpp"
 #include "store/file_system.hpp"
 
 namespace pullwire {
@@ -26,25 +26,18 @@ Error describe_errno(std::string_view operation, const std::filesystem::path& pa
   return {ErrorCode::storage, fmt::format("cannot {} {}: {}", operation, path.string(), cause)};
 }
 
-int open_descriptor(int directory, const char* name, int flags) {
-  const StandardDescriptorGuard guard;
-  return raise_descriptor(::openat(directory, name, flags | O_CLOEXEC, 0600));
+UniqueDescriptor open_descriptor(int directory, const char* name, int flags) {
+  return UniqueDescriptor::open_private(
+      [&] { return ::openat(directory, name, flags | O_CLOEXEC, 0600); });
 }
 
 /// An open descriptor and the path that its errors name.
 class Handle {
  public:
-  Handle(int descriptor, std::filesystem::path path)
-      : descriptor_(descriptor), path_(std::move(path)) {}
-  Handle(const Handle&) = delete;
-  Handle& operator=(const Handle&) = delete;
-  ~Handle() {
-    if (descriptor_ >= 0) {
-      ::close(descriptor_);
-    }
-  }
+  Handle(UniqueDescriptor descriptor, std::filesystem::path path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
-  int get_descriptor() const { return descriptor_; }
+  int get_descriptor() const { return descriptor_.get(); }
   const std::filesystem::path& get_path() const { return path_; }
 
   Status check_call(std::int64_t result, std::string_view operation) const {
@@ -52,7 +45,7 @@ class Handle {
   }
 
  private:
-  int descriptor_;
+  UniqueDescriptor descriptor_;
   std::filesystem::path path_;
 };
 
@@ -71,9 +64,10 @@ bool supports_direct_io([[maybe_unused]] int descriptor) {
 
 class PosixFile final : public File, Handle {
  public:
-  /// `durable_descriptor` is the same file opened with O_DSYNC, or -1 if it is only read.
-  PosixFile(int descriptor, int durable_descriptor, const std::filesystem::path& path)
-      : Handle(descriptor, path), durable_handle_(durable_descriptor, path) {}
+  /// `durable_descriptor` is the same file opened with O_DSYNC, or none if it is only read.
+  PosixFile(UniqueDescriptor descriptor, UniqueDescriptor durable_descriptor,
+            const std::filesystem::path& path)
+      : Handle(std::move(descriptor), path), durable_handle_(std::move(durable_descriptor), path) {}
 
   Result<std::uint64_t> get_size() override {
     struct stat attributes {};
@@ -185,8 +179,8 @@ class PosixFile final : public File, Handle {
 
 class PosixDirectory final : public Directory, Handle {
  public:
-  PosixDirectory(int descriptor, std::filesystem::path path, DirectoryAccess access)
-      : Handle(descriptor, std::move(path)), access_(access) {}
+  PosixDirectory(UniqueDescriptor descriptor, std::filesystem::path path, DirectoryAccess access)
+      : Handle(std::move(descriptor), std::move(path)), access_(access) {}
 
   Result<std::unique_ptr<File>> open_file(const std::string& name) override {
     return open_entry(name, access_ == DirectoryAccess::exclusive ? O_RDWR : O_RDONLY);
@@ -207,12 +201,12 @@ class PosixDirectory final : public Directory, Handle {
   }
 
   Result<std::vector<std::string>> list_files() override {
-    const int descriptor = open_descriptor(get_descriptor(), ".", O_RDONLY | O_DIRECTORY);
-    const Handle directory(descriptor, get_path());
+    const UniqueDescriptor directory =
+        open_descriptor(get_descriptor(), ".", O_RDONLY | O_DIRECTORY);
     std::vector<std::string> names;
     alignas(dirent64) std::array<char, 32768> buffer{};
     while (const ssize_t size =
-               descriptor < 0 ? -1 : ::getdents64(descriptor, buffer.data(), buffer.size())) {
+               !directory ? -1 : ::getdents64(directory.get(), buffer.data(), buffer.size())) {
       if (size < 0) {
         return describe_errno("list", get_path());
       }
@@ -229,30 +223,30 @@ class PosixDirectory final : public Directory, Handle {
  private:
   Result<std::unique_ptr<File>> open_entry(const std::string& name, int flags) {
     const std::filesystem::path path = get_path() / name;
-    const int descriptor = open_descriptor(get_descriptor(), name.c_str(), flags);
-    if (descriptor < 0) {
+    UniqueDescriptor descriptor = open_descriptor(get_descriptor(), name.c_str(), flags);
+    if (!descriptor) {
       if (errno == ENOENT && (flags & O_CREAT) == 0) {
         return std::unique_ptr<File>();
       }
       return describe_errno("open", path);
     }
-    int durable_descriptor = -1;
+    UniqueDescriptor durable_descriptor;
     if (access_ == DirectoryAccess::exclusive) {
-      const int direct_flag = supports_direct_io(descriptor) ? O_DIRECT : 0;
+      const int direct_flag = supports_direct_io(descriptor.get()) ? O_DIRECT : 0;
       durable_descriptor =
           open_descriptor(get_descriptor(), name.c_str(), O_WRONLY | O_DSYNC | direct_flag);
-      if (durable_descriptor < 0) {
-        const Handle discarded(descriptor, path);
+      if (!durable_descriptor) {
         return describe_errno("open", path);
       }
     }
-    return std::unique_ptr<File>(std::make_unique<PosixFile>(descriptor, durable_descriptor, path));
+    return std::unique_ptr<File>(
+        std::make_unique<PosixFile>(std::move(descriptor), std::move(durable_descriptor), path));
   }
 
   DirectoryAccess access_;
 };
 
-int open_directory_descriptor(const std::filesystem::path& path) {
+UniqueDescriptor open_directory_descriptor(const std::filesystem::path& path) {
   return open_descriptor(AT_FDCWD, path.c_str(), O_RDONLY | O_DIRECTORY);
 }
 
@@ -291,20 +285,19 @@ class PosixFileSystem final : public FileSystem {
     // `File::check_path` must not depend on the working directory.
     std::error_code error;
     std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
-    const int descriptor = open_directory_descriptor(absolute_path);
-    if (descriptor < 0) {
+    UniqueDescriptor descriptor = open_directory_descriptor(absolute_path);
+    if (!descriptor) {
       return describe_errno("open the directory", path);
     }
-    std::unique_ptr<Directory> directory =
-        std::make_unique<PosixDirectory>(descriptor, std::move(absolute_path), access);
-    if (access == DirectoryAccess::exclusive && ::flock(descriptor, LOCK_EX | LOCK_NB) < 0) {
+    if (access == DirectoryAccess::exclusive && ::flock(descriptor.get(), LOCK_EX | LOCK_NB) < 0) {
       if (errno != EWOULDBLOCK) {
         return describe_errno("lock", path);
       }
       return Error{ErrorCode::storage_locked,
                    fmt::format("{} is in use by another sender or receiver", path.string())};
     }
-    return directory;
+    return std::unique_ptr<Directory>(
+        std::make_unique<PosixDirectory>(std::move(descriptor), std::move(absolute_path), access));
   }
 };
 

@@ -27,6 +27,29 @@ class CertificateTest(CommandCase):
         self.assertEqual(renewed["pki/gw1~1/private_key.pem"], keys["pki/gw1/private_key.pem"])
         self.assertEqual(len(set(renewed.values())), len(keys) + 2)
 
+    def test_names_that_differ_only_in_case_are_refused(self) -> None:
+        for names in (["AGG"], ["--renew", "Agg"], ["new", "NEW"]):
+            self.assertIn(
+                "only in case", self.run_command("cert", "issue", *names, status=1).stderr
+            )
+        (self.directory / "pki/agg").rename(self.directory / "deployed")
+        self.run_command("cert", "issue", "AGG", status=1)
+        self.run_command("cert", "issue", "agg", "NEW")
+        # An authority of an earlier release has only the directories.
+        shutil.rmtree(self.directory / "pki/.issued")
+        self.run_command("cert", "issue", "GW1", status=1)
+
+    def test_a_role_limits_a_certificate_across_renewals(self) -> None:
+        self.run_command("cert", "issue", "--role=gateway", "gw3", status=2)
+        self.run_command("cert", "issue", "--renew", "--role=sender", "gw1")
+        self.run_command("cert", "issue", "--renew", "--role=receiver", "agg")
+        self.assertEqual(self.run_command("cert", "issue", "--renew", "gw1", "agg").stderr, "")
+        options = ["--credentials=pki/gw1", f"--listen={self.address}", "--directory=inbox"]
+        self.assertIn("wrong role", self.run_command("receive", *options, status=1).stderr)
+        self.start_receiver("--directory=inbox")
+        self.assertIn("wrong role", self.send_refused("agg"))
+        self.send_files("-")
+
     def send_refused(self, name: str, *arguments: str) -> str:
         options = [*self.list_sender_options(name), *arguments]
         return self.run_command("send", "-", *options, status=1).stderr

@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
+#include <unistd.h>
 
+#include <array>
 #include <fstream>
+#include <thread>
 
 #include "crypto/certificate_authority.hpp"
 #include "crypto/peer_name.hpp"
@@ -76,9 +79,6 @@ TEST_F(CredentialFilesTest, ErrorsNameTheFileAndTheCause) {
   EXPECT_THAT(
       load_with_field(&CredentialPem::revocation_list, *other_authority.issue_revocation_list({})),
       HasSubstr("crl.pem: a revocation list is signed by no certificate"));
-  EXPECT_THAT(
-      load_with_field(&CredentialPem::revocation_list, pem.revocation_list + pem.revocation_list),
-      HasSubstr("crl.pem: contains two revocation lists of one CA"));
 }
 
 TEST_F(CredentialFilesTest, UnreadableAndOversizedFilesAreRefused) {
@@ -90,6 +90,45 @@ TEST_F(CredentialFilesTest, UnreadableAndOversizedFilesAreRefused) {
   std::ofstream(files.certificate) << pem.certificate;
   std::filesystem::resize_file(files.certificate, std::uintmax_t{1} << 30U);
   EXPECT_THAT(Credentials::load_files(files).error().message, HasSubstr("leaf.pem: larger than"));
+}
+
+TEST_F(CredentialFilesTest, LoadsOneGenerationWhileASymbolicLinkIsSwapped) {
+  namespace fs = std::filesystem;
+  const fs::path root = directory.get_path();
+  for (const std::string name : {"0", "1"}) {
+    fs::create_directory(root / name);
+    files = {root / name / "leaf", root / name / "key", root / name / "ca", root / name / "crl"};
+    CredentialPem generation = *authority.issue_leaf(name);
+    generation.revocation_list = pem.revocation_list;
+    ASSERT_EQ(load_name(generation), name);
+  }
+  fs::create_symlink("0", root / "data");
+  for (const std::string name : {"leaf", "key", "ca"}) {
+    fs::create_symlink("data/" + name, root / name);
+  }
+  const std::jthread swapper([&](const std::stop_token& stop) {
+    for (int index = 0; !stop.stop_requested(); ++index) {
+      fs::create_symlink(std::to_string(index % 2), root / "next");
+      fs::rename(root / "next", root / "data");
+    }
+  });
+  for (int index = 0; index < 200; ++index) {
+    const fs::path parent = index % 2 == 0 ? root : root / "data";
+    const auto credentials =
+        Credentials::load_files({parent / "leaf", parent / "key", parent / "ca"});
+    ASSERT_TRUE(credentials) << credentials.error().message;
+  }
+}
+
+TEST_F(CredentialFilesTest, ReadsAKeyFromAPipe) {
+  ASSERT_EQ(load_name(pem), "gateway-1.example");
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  ASSERT_GT(write(descriptors[1], pem.private_key.data(), pem.private_key.size()), 0);
+  close(descriptors[1]);
+  files.private_key = "/dev/fd/" + std::to_string(descriptors[0]);
+  EXPECT_TRUE(Credentials::load_files(files));
+  close(descriptors[0]);
 }
 
 TEST_F(CredentialFilesTest, AuthorityRefusesMismatchedInput) {

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "crypto/aes_gcm_protector.hpp"
+#include "crypto/aead_protector.hpp"
 #include "lab/fake_crypto/checksum_protector.hpp"
 #include "lab/fake_crypto/fake_random.hpp"
 #include "wire/packet_header.hpp"
@@ -20,8 +20,8 @@ struct ProtectorPair {
 };
 
 ProtectorPair create_pair(const ProtectorOptions& options) {
-  return {create_aes_gcm_protector(kFirstSecret, kSecondSecret, options),
-          create_aes_gcm_protector(kSecondSecret, kFirstSecret, options)};
+  return {create_aead_protector(kFirstSecret, kSecondSecret, options),
+          create_aead_protector(kSecondSecret, kFirstSecret, options)};
 }
 
 Bytes seal_copy(const ProtectorPair& pair, std::uint8_t path_index, std::uint64_t number,
@@ -54,6 +54,8 @@ void expect_tampering_is_detected(const ProtectorPair& pair) {
 TEST(Protector, DetectsEveryFlippedBitTruncationAndWrongNonce) {
   expect_tampering_is_detected(create_pair({.library = CipherLibrary::preferred}));
   expect_tampering_is_detected(create_pair({.library = CipherLibrary::openssl}));
+  expect_tampering_is_detected(create_pair({.suite = CipherSuite::aes_256_gcm}));
+  expect_tampering_is_detected(create_pair({.suite = CipherSuite::chacha20_poly1305}));
   expect_tampering_is_detected(
       {std::make_unique<ChecksumProtector>(1, 2), std::make_unique<ChecksumProtector>(2, 1)});
 }

@@ -1,58 +1,10 @@
-#include "crypto/certificate_authority.hpp"
-#include "handshake/openssl_engine.hpp"
-#include "tests/handshake/handshake_fixture.hpp"
+#include "tests/handshake/authentication_fixture.hpp"
 
 namespace pullwire {
 namespace {
 
 using testing::HasSubstr;
 using testing::StartsWith;
-
-constexpr Validity kExpired{.not_after = -1h, .not_before = -2h};
-
-class Authentication : public testing::Test {
- protected:
-  static Credentials parse_credentials(const CredentialPem& pem) {
-    return *Credentials::parse_pem(pem);
-  }
-
-  const TestClient& run_handshake(const std::string& receiver_name = "receiver.example") {
-    server_engine.set_credentials(parse_credentials(receiver));
-    client_engine.set_credentials(parse_credentials(sender));
-    const TestClient& client =
-        network.add_client(client_engine, receiver_name, network.random.draw_bytes(64));
-    network.run_for(1s);
-    return client;
-  }
-
-  void expect_cause_at_both_ends(const std::string& cause,
-                                 const std::string& receiver_name = "receiver.example") {
-    network.failures.clear();
-    EXPECT_THAT(describe_failure(run_handshake(receiver_name)),
-                StartsWith("authentication: " + cause));
-    ASSERT_EQ(network.failures.size(), 1);
-    EXPECT_EQ(network.failures[0].error.code, ErrorCode::authentication);
-    EXPECT_THAT(network.failures[0].error.message, StartsWith(cause));
-    EXPECT_TRUE(network.incoming.empty());
-  }
-
-  /// Returns the cause for which the receiver's current PEM text refuses the first sender.
-  std::string verify_first_sender() {
-    server_engine.set_credentials(parse_credentials(receiver));
-    const Status status = server_engine.verify_peer(*network.incoming.at(0).peer.identity);
-    return status ? "trusted" : status.error().message;
-  }
-
-  CertificateAuthority authority = *CertificateAuthority::generate_root("Test CA");
-  CertificateAuthority other_authority = *CertificateAuthority::generate_root("Test CA");
-  CredentialPem receiver = *authority.issue_leaf("receiver.example");
-  CredentialPem sender = *authority.issue_leaf("sender.example");
-  std::vector<std::string> key_log;
-  OpenSslEngine server_engine{parse_credentials(receiver)};
-  OpenSslEngine client_engine{parse_credentials(sender),
-                              [this](std::string_view line) { key_log.emplace_back(line); }};
-  HandshakeNetwork network{server_engine};
-};
 
 TEST_F(Authentication, YieldsVerifiedNamesAndOneKeyPerDirection) {
   const TestClient& client = run_handshake();
@@ -158,7 +110,6 @@ TEST_F(Authentication, ChainThroughAnIntermediateUntilItIsRevoked) {
   ASSERT_TRUE(has_succeeded(run_handshake()));
   receiver.revocation_list = *authority.issue_revocation_list({intermediate.get_certificate()});
   EXPECT_THAT(verify_first_sender(), StartsWith("revoked certificate"));
-  network.incoming.clear();
   expect_cause_at_both_ends("revoked certificate");
 }
 
@@ -194,7 +145,7 @@ TEST_F(Authentication, RevocationDuringAHandshakeRefusesIt) {
   const TestClient& client = network.add_client(client_engine, "receiver.example");
   network.run_for(15ms);
   receiver.revocation_list = *authority.issue_revocation_list({sender.certificate});
-  server_engine.set_credentials(parse_credentials(receiver));
+  ASSERT_EQ(reload_receiver(), "loaded");
   network.run_for(1s);
   EXPECT_TRUE(network.incoming.empty());
   EXPECT_THAT(network.failures.at(0).error.message, StartsWith("revoked certificate"));

@@ -62,6 +62,25 @@ TEST(SecurityTest, SenderNameCannotChange) {
               IsError(ErrorCode::invalid_argument, "other.test"));
 }
 
+TEST(SecurityTest, ReloadRefusesAnExpiredCertificateAndTheOtherRole) {
+  EndpointPair pair;
+  const auto issue = [](const std::string& name, Validity validity, EndpointRole role) {
+    return unwrap_result(
+        Credentials::parse_pem(unwrap_result(get_authority().issue_leaf(name, validity, role))));
+  };
+  const Validity expired{.not_after = -1h, .not_before = -2h};
+  EXPECT_THAT(pair.sender.set_credentials(issue(kSenderName, expired, EndpointRole::sender)),
+              IsError(ErrorCode::authentication, "expired certificate"));
+  EXPECT_THAT(pair.receiver.set_credentials(issue(kReceiverName, expired, EndpointRole::receiver)),
+              IsError(ErrorCode::authentication, "expired certificate"));
+  EXPECT_THAT(pair.sender.set_credentials(issue(kSenderName, {}, EndpointRole::receiver)),
+              IsError(ErrorCode::authentication, "wrong role"));
+  EXPECT_THAT(pair.receiver.set_credentials(issue(kReceiverName, {}, EndpointRole::sender)),
+              IsError(ErrorCode::authentication, "wrong role"));
+  send_message(pair.connection, 0);
+  consume_messages(pair.receiver, 0, 1);
+}
+
 TEST(SecurityTest, RandomDatagramsAreIgnored) {
   EndpointPair pair({.io_threads = 3});
   const UdpSocket socket = unwrap_result(UdpSocket::open_uplink("", std::nullopt));

@@ -2,7 +2,7 @@
 // encoders. Each field has a distinct value, and the key is updated after every packet.
 #include <fmt/format.h>
 
-#include "crypto/aes_gcm_protector.hpp"
+#include "crypto/aead_protector.hpp"
 #include "wire/frames.hpp"
 
 namespace pullwire {
@@ -16,7 +16,7 @@ class PacketPrinter {
     Secret secret{};
     secret.fill(std::byte{0x5a});
     fmt::print("PULLWIRE_SENDER_SECRET 00 {:02x}\n", fmt::join(secret, ""));
-    protector_ = create_aes_gcm_protector(secret, secret, {.packets_per_key = 1});
+    protector_ = create_aead_protector(secret, secret, {.packets_per_key = 1});
   }
 
   template <typename... Arguments>

@@ -2,11 +2,16 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cctype>
+#include <map>
+
 #include "commands/commands.hpp"
 #include "common/endpoint_settings.hpp"
 #include "common/errors.hpp"
 #include "common/values.hpp"
 #include "crypto/certificate_authority.hpp"
+#include "crypto/openssl_support.hpp"
 #include "files/file_io.hpp"
 
 namespace pullwire::tool {
@@ -15,6 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kAuthorityKeyName = "authority_key.pem";
+// No endpoint's name starts with a dot.
+constexpr const char* kIssuedNamesDirectory = ".issued";
 constexpr mode_t kPublicMode = 0644;
 constexpr mode_t kPrivateMode = 0600;
 
@@ -87,11 +94,44 @@ class CaCommand final : public CertCommand {
   std::string name_ = "pullwire-ca";
 };
 
+/// Without a value, a certificate has both roles.
+using RoleLimit = std::optional<EndpointRole>;
+
+RoleLimit parse_role(const std::string& text) {
+  for (const EndpointRole role : {EndpointRole::sender, EndpointRole::receiver}) {
+    if (text == to_string(role)) {
+      return role;
+    }
+  }
+  if (text != "both") {
+    throw UsageError(fmt::format("'{}' is no role; expected sender, receiver or both", text));
+  }
+  return std::nullopt;
+}
+
+RoleLimit read_role(const fs::path& path) {
+  const auto chain = get_value(parse_certificates(read_text_file(path), path.native()));
+  const bool is_sender = has_role(chain.front().get(), EndpointRole::sender);
+  if (is_sender == has_role(chain.front().get(), EndpointRole::receiver)) {
+    return std::nullopt;
+  }
+  return is_sender ? EndpointRole::sender : EndpointRole::receiver;
+}
+
+std::string fold_case(std::string name) {
+  std::ranges::transform(name, name.begin(), [](unsigned char character) {
+    return static_cast<char>(std::tolower(character));
+  });
+  return name;
+}
+
 class IssueCommand final : public CertCommand {
  public:
   IssueCommand() : CertCommand(365) {
     options.add_list("names", "NAME", names_, parse_name, "DNS names of senders or receivers")
         .is_positional = true;
+    options.add_value("role", "ROLE", role_, parse_role,
+                      "sender, receiver or both (default: as before a renewal, otherwise both)");
     options.add_flag("renew", is_renewal_, "Move existing credentials to NAME~1, NAME~2, ...");
   }
 
@@ -108,17 +148,56 @@ class IssueCommand final : public CertCommand {
                         (directory_ / name).native()));
       }
     }
+    record_names();
+    bool has_unlimited_certificate = false;
     for (const std::string& name : names_) {
-      issue_credentials(authority, name, output);
+      const fs::path previous = directory_ / name / kCredentialNames.certificate;
+      const RoleLimit role = role_ ? *role_ : exists(previous) ? read_role(previous) : std::nullopt;
+      has_unlimited_certificate |= !role_ && !role;
+      issue_credentials(authority, name, role, output);
+    }
+    if (has_unlimited_certificate) {
+      output.print_diagnostic(LogLevel::warning,
+                              "without --role sender or --role receiver, a certificate can act as "
+                              "both under its name");
     }
     return 0;
   }
 
  private:
+  /// A sender matches a receiver's name without regard to case, so two such names are one identity.
+  /// The record of a name outlives its directory, which is usually moved to its host.
+  void record_names() const {
+    const fs::path records = directory_ / kIssuedNamesDirectory;
+    const UniqueDescriptor records_directory = open_or_create_directory(records);
+    std::multimap<std::string, std::string> spellings;
+    for (const fs::path& directory : {directory_, records}) {
+      for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+        const std::string file_name = entry.path().filename();
+        const std::string name = file_name.substr(0, file_name.find('~'));
+        spellings.emplace(fold_case(name), name);
+      }
+    }
+    for (const std::string& name : names_) {
+      const auto [begin, end] = spellings.equal_range(fold_case(name));
+      if (begin != end &&
+          std::none_of(begin, end, [&](const auto& entry) { return entry.second == name; })) {
+        throw std::runtime_error(
+            fmt::format("{} differs only in case from {}, and could pose as it; nothing was issued",
+                        name, begin->second));
+      }
+      spellings.emplace(fold_case(name), name);
+    }
+    for (const std::string& name : names_) {
+      open_file(records_directory.get(), name, O_WRONLY | O_CREAT, kPublicMode);
+    }
+    sync_file(records_directory);
+  }
+
   /// The directory appears complete or not at all.
   void issue_credentials(const CertificateAuthority& authority, const std::string& name,
-                         const Output& output) const {
-    const CredentialPem pem = get_value(authority.issue_leaf(name, get_validity()));
+                         RoleLimit role, const Output& output) const {
+    const CredentialPem pem = get_value(authority.issue_leaf(name, get_validity(), role));
     const TemporaryDirectory staging(directory_);
     const fs::path staged = staging.get_path() / name;
     const UniqueDescriptor staged_directory = open_or_create_directory(staged);
@@ -136,9 +215,10 @@ class IssueCommand final : public CertCommand {
       for (int index = 1; previous.empty() || exists(previous); ++index) {
         previous = directory_ / fmt::format("{}~{}", name, index);
       }
-      move_directory(destination, previous);
+      rename(destination, previous);
     }
-    move_directory(staged, destination);
+    // A rename never replaces a directory that has entries.
+    rename(staged, destination);
     sync_file(open_file(AT_FDCWD, directory_, O_DIRECTORY));
     output.print_result(
         {{"name", name}, {"credentials", destination.native()}, {"previous", previous.native()}},
@@ -146,12 +226,8 @@ class IssueCommand final : public CertCommand {
                     previous.empty() ? "" : "; the previous key is in " + previous.native()));
   }
 
-  static void move_directory(const fs::path& source, const fs::path& destination) {
-    check_call(renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, destination.c_str(), RENAME_NOREPLACE),
-               "rename to", destination.native());
-  }
-
   std::vector<std::string> names_;
+  std::optional<RoleLimit> role_;
   bool is_renewal_ = false;
 };
 

@@ -1,13 +1,32 @@
-#include "crypto/aes_gcm.hpp"
+#include "crypto/packet_cipher.hpp"
+
+#ifdef __aarch64__
+#include <sys/auxv.h>
+#endif
 
 namespace pullwire {
 
-void OpenSslAesGcm::set_key(AesKey key) {
-  PW_CHECK(EVP_EncryptInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr,
+bool has_aes_instructions() {
+#if defined(__x86_64__)
+  return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
+         __builtin_cpu_supports("sse4.2");
+#elif defined(__aarch64__)
+  return (getauxval(AT_HWCAP) & HWCAP_AES) != 0;
+#else
+  return false;
+#endif
+}
+
+void OpenSslCipher::set_key(CipherSuite suite, const Secret& key) {
+  const ExitGuard guard;
+  const EVP_CIPHER* cipher = suite == CipherSuite::aes_128_gcm   ? EVP_aes_128_gcm()
+                             : suite == CipherSuite::aes_256_gcm ? EVP_aes_256_gcm()
+                                                                 : EVP_chacha20_poly1305();
+  PW_CHECK(EVP_EncryptInit_ex(context_.get(), cipher, nullptr,
                               reinterpret_cast<const unsigned char*>(key.data()), nullptr) == 1);
 }
 
-void OpenSslAesGcm::transform_body(const GcmNonce& nonce, const PacketParts& packet,
+void OpenSslCipher::transform_body(const PacketNonce& nonce, const PacketParts& packet,
                                    bool is_encrypting) {
   int size = 0;
   PW_CHECK(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data(),
@@ -17,7 +36,8 @@ void OpenSslAesGcm::transform_body(const GcmNonce& nonce, const PacketParts& pac
                             static_cast<int>(packet.body_size)) == 1);
 }
 
-void OpenSslAesGcm::encrypt_packet(const GcmNonce& nonce, const PacketParts& packet) {
+void OpenSslCipher::encrypt_packet(const PacketNonce& nonce, const PacketParts& packet) {
+  const ExitGuard guard;
   transform_body(nonce, packet, true);
   int size = 0;
   PW_CHECK(EVP_CipherFinal_ex(context_.get(), packet.tag, &size) == 1);
@@ -25,7 +45,8 @@ void OpenSslAesGcm::encrypt_packet(const GcmNonce& nonce, const PacketParts& pac
                                packet.tag) == 1);
 }
 
-bool OpenSslAesGcm::decrypt_packet(const GcmNonce& nonce, const PacketParts& packet) {
+bool OpenSslCipher::decrypt_packet(const PacketNonce& nonce, const PacketParts& packet) {
+  const ExitGuard guard;
   transform_body(nonce, packet, false);
   int size = 0;
   return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kAuthenticationTagSize,
@@ -48,8 +69,7 @@ const GcmFunctions& get_gcm_functions() {
     const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
     PW_CHECK(manager != nullptr);
     init_mb_mgr_auto(manager.get(), nullptr);
-    const bool has_aes_instructions = imb_get_errno(manager.get()) == 0;
-    PW_CHECK(has_aes_instructions);
+    PW_CHECK(imb_get_errno(manager.get()) == 0);
     return GcmFunctions{manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
   }();
   return kFunctions;
@@ -57,18 +77,18 @@ const GcmFunctions& get_gcm_functions() {
 
 }  // namespace
 
-void IpsecMbAesGcm::set_key(AesKey key) {
+void IpsecMbAesGcm::set_key(CipherSuite /*suite*/, const Secret& key) {
   get_gcm_functions().expand_key(key.data(), &key_);
 }
 
-void IpsecMbAesGcm::encrypt_packet(const GcmNonce& nonce, const PacketParts& packet) {
+void IpsecMbAesGcm::encrypt_packet(const PacketNonce& nonce, const PacketParts& packet) {
   gcm_context_data context;
   get_gcm_functions().encrypt(&key_, &context, packet.body, packet.body, packet.body_size,
                               nonce.data(), packet.header, kPacketHeaderSize, packet.tag,
                               kAuthenticationTagSize);
 }
 
-bool IpsecMbAesGcm::decrypt_packet(const GcmNonce& nonce, const PacketParts& packet) {
+bool IpsecMbAesGcm::decrypt_packet(const PacketNonce& nonce, const PacketParts& packet) {
   gcm_context_data context;
   std::array<std::uint8_t, kAuthenticationTagSize> expected_tag{};
   get_gcm_functions().decrypt(&key_, &context, packet.body, packet.body, packet.body_size,

@@ -1,11 +1,11 @@
-#include "crypto/aes_gcm_protector.hpp"
+#include "crypto/aead_protector.hpp"
 
 #include <cstring>
 #include <string>
 #include <utility>
 
 #include "base/prefetch.hpp"
-#include "crypto/aes_gcm.hpp"
+#include "crypto/packet_cipher.hpp"
 
 namespace pullwire {
 namespace {
@@ -22,14 +22,17 @@ Secret expand_secret(const Secret& secret, std::string label) {
 template <typename Cipher>
 class PacketKey {
  public:
-  PacketKey(const Secret& secret, std::uint8_t phase) { derive_key(secret, phase); }
+  PacketKey(CipherSuite suite, const Secret& secret, std::uint8_t phase) : suite_(suite) {
+    derive_key(secret, phase);
+  }
   ~PacketKey() { OPENSSL_cleanse(&next_secret_, sizeof(next_secret_)); }
 
   std::uint8_t get_phase() const { return phase_; }
   std::uint8_t get_next_phase() const { return (phase_ + 1U) & kKeyPhaseMask; }
   void advance_generation() { derive_key(next_secret_, get_next_phase()); }
   std::unique_ptr<PacketKey> derive_successor() const {
-    return std::make_unique<PacketKey>(next_secret_, get_next_phase());
+    const ExitGuard guard;
+    return std::make_unique<PacketKey>(suite_, next_secret_, get_next_phase());
   }
 
   void seal_packet(std::uint8_t path_index, std::uint64_t number, const PacketParts& packet) {
@@ -42,7 +45,7 @@ class PacketKey {
  private:
   void derive_key(const Secret& secret, std::uint8_t phase) {
     Secret key = expand_secret(secret, "pullwire key");
-    cipher_.set_key(AesKey(key.data(), AesKey::extent));
+    cipher_.set_key(suite_, key);
     OPENSSL_cleanse(key.data(), key.size());
     const Secret mask = expand_secret(secret, "pullwire iv");
     std::memcpy(&path_mask_, mask.data(), sizeof(path_mask_));
@@ -51,8 +54,8 @@ class PacketKey {
     phase_ = phase;
   }
 
-  GcmNonce make_nonce(std::uint8_t path_index, std::uint64_t number) const {
-    GcmNonce nonce;
+  PacketNonce make_nonce(std::uint8_t path_index, std::uint64_t number) const {
+    PacketNonce nonce;
     ByteWriter writer{std::as_writable_bytes(std::span(nonce))};
     writer.write_fixed<std::uint32_t>(path_mask_ ^ path_index);
     writer.write_fixed<std::uint64_t>(number_mask_ ^ number);
@@ -62,6 +65,7 @@ class PacketKey {
   std::uint64_t number_mask_ = 0;
   std::uint32_t path_mask_ = 0;
   std::uint8_t phase_ = 0;
+  CipherSuite suite_;
   Secret next_secret_{};
   Cipher cipher_;
 };
@@ -69,13 +73,13 @@ class PacketKey {
 // Each direction updates its key alone. A peer cannot miss a whole generation, because a session
 // ends long before `packets_per_key` consecutive packets are lost.
 template <typename Cipher>
-class AesGcmProtector final : public PacketProtector {
+class AeadProtector final : public PacketProtector {
  public:
-  AesGcmProtector(const Secret& seal_secret, const Secret& open_secret,
-                  const ProtectorOptions& options)
+  AeadProtector(const Secret& seal_secret, const Secret& open_secret,
+                const ProtectorOptions& options)
       : options_(options),
-        open_key_(std::make_unique<Key>(open_secret, 0)),
-        seal_key_(seal_secret, 0) {}
+        open_key_(std::make_unique<Key>(options.suite, open_secret, 0)),
+        seal_key_(options.suite, seal_secret, 0) {}
 
   void seal_packet(std::uint8_t path_index, std::uint64_t packet_number,
                    std::span<std::byte> packet) override {
@@ -137,15 +141,17 @@ class AesGcmProtector final : public PacketProtector {
 
 }  // namespace
 
-std::unique_ptr<PacketProtector> create_aes_gcm_protector(const Secret& seal_secret,
-                                                          const Secret& open_secret,
-                                                          const ProtectorOptions& options) {
+std::unique_ptr<PacketProtector> create_aead_protector(const Secret& seal_secret,
+                                                       const Secret& open_secret,
+                                                       const ProtectorOptions& options) {
+  const ExitGuard guard;
 #ifdef PULLWIRE_USE_IPSEC_MB
-  if (options.library == CipherLibrary::preferred) {
-    return std::make_unique<AesGcmProtector<IpsecMbAesGcm>>(seal_secret, open_secret, options);
+  if (options.library == CipherLibrary::preferred && options.suite == CipherSuite::aes_128_gcm &&
+      has_aes_instructions()) {
+    return std::make_unique<AeadProtector<IpsecMbAesGcm>>(seal_secret, open_secret, options);
   }
 #endif
-  return std::make_unique<AesGcmProtector<OpenSslAesGcm>>(seal_secret, open_secret, options);
+  return std::make_unique<AeadProtector<OpenSslCipher>>(seal_secret, open_secret, options);
 }
 
 }  // namespace pullwire

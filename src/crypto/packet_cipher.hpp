@@ -1,10 +1,11 @@
-// AES-128-GCM over one packet, from two libraries. Both produce the same bytes.
+// Authenticated encryption of one packet, from two libraries. Both produce the same bytes.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <span>
 
+#include "crypto/aead_protector.hpp"
 #include "crypto/openssl_support.hpp"
 #include "wire/packet_header.hpp"
 
@@ -14,8 +15,7 @@
 
 namespace pullwire {
 
-using AesKey = std::span<const std::byte, 16>;
-using GcmNonce = std::array<std::uint8_t, 12>;
+using PacketNonce = std::array<std::uint8_t, 12>;
 
 /// A packet, split for authenticated encryption in place.
 struct PacketParts {
@@ -32,26 +32,31 @@ struct PacketParts {
   std::uint8_t* tag;
 };
 
-class OpenSslAesGcm {
+/// Whether the processor computes AES-GCM in hardware.
+bool has_aes_instructions();
+
+/// `set_key` uses as many bytes of `key` as `suite` needs.
+class OpenSslCipher {
  public:
-  void set_key(AesKey key);
-  void encrypt_packet(const GcmNonce& nonce, const PacketParts& packet);
-  [[nodiscard]] bool decrypt_packet(const GcmNonce& nonce, const PacketParts& packet);
+  void set_key(CipherSuite suite, const Secret& key);
+  void encrypt_packet(const PacketNonce& nonce, const PacketParts& packet);
+  [[nodiscard]] bool decrypt_packet(const PacketNonce& nonce, const PacketParts& packet);
 
  private:
-  void transform_body(const GcmNonce& nonce, const PacketParts& packet, bool is_encrypting);
+  void transform_body(const PacketNonce& nonce, const PacketParts& packet, bool is_encrypting);
 
   OpenSslPointer<EVP_CIPHER_CTX> context_ = adopt_object(EVP_CIPHER_CTX_new());
 };
 
 #ifdef PULLWIRE_USE_IPSEC_MB
+/// Requires CipherSuite::aes_128_gcm and `has_aes_instructions`.
 class IpsecMbAesGcm {
  public:
   ~IpsecMbAesGcm() { OPENSSL_cleanse(&key_, sizeof(key_)); }
 
-  void set_key(AesKey key);
-  void encrypt_packet(const GcmNonce& nonce, const PacketParts& packet);
-  [[nodiscard]] bool decrypt_packet(const GcmNonce& nonce, const PacketParts& packet);
+  void set_key(CipherSuite suite, const Secret& key);
+  void encrypt_packet(const PacketNonce& nonce, const PacketParts& packet);
+  [[nodiscard]] bool decrypt_packet(const PacketNonce& nonce, const PacketParts& packet);
 
  private:
   alignas(64) gcm_key_data key_{};
