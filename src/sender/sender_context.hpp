@@ -7,13 +7,13 @@
 #include "base/storage_health.hpp"
 #include "sender/outbox_writer.hpp"
 #include "sender/sender_core.hpp"
-#include "sender/uplink_model.hpp"
+#include "sender/uplink_controller.hpp"
 
 namespace pullwire {
 
 struct UplinkState {
   UplinkConfig config;
-  UplinkModel model;
+  std::unique_ptr<UplinkController> controller = make_uplink_controller();
 };
 
 struct SenderContext {

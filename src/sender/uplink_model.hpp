@@ -6,7 +6,7 @@
 #include "path/loss_classifier.hpp"
 #include "sender/competing_window.hpp"
 #include "sender/queue_scale.hpp"
-#include "sender/rate_sampler.hpp"
+#include "sender/uplink_controller.hpp"
 
 namespace pullwire {
 
@@ -15,27 +15,20 @@ namespace pullwire {
 /// corrections make room for more, which probes for the rate. Random loss and idle gaps leave the
 /// estimate alone. Beside other flows, `CompetingWindow` overrules it.
 /// journal/uplink-model.md has the measurements.
-class UplinkModel {
+class UplinkModel final : public UplinkController {
  public:
-  /// Returns bytes per second.
-  double get_rate() const { return rate_; }
-  double get_pacing_rate() const;
-  /// Returns how long a packet sent now would wait in the bottleneck.
-  Duration get_queue_delay(Instant now) const { return std::max(Duration(), drain_time_ - now); }
-
-  /// Returns how many bytes may be sent now, for a burst of up to `burst_time` at the pacing rate.
-  std::uint64_t get_allowance(Instant now, Duration burst_time, Duration round_trip_time) const;
-  /// Returns when the next burst is due, or kNever if an ack must come first.
-  Instant get_next_send_time(Duration burst_time, Duration round_trip_time) const;
-  /// Notes that the sender has more to send than its allowance.
-  void mark_limited() { round_.was_limited = true; }
-
-  UplinkMark add_packet(Instant now, std::uint32_t wire_size);
-  /// `packet.state` is the one before the ack.
-  void handle_acked(const SentPacket& packet);
-  /// `is_timeout` is whether no later packet arrived, so that the path may be cut.
-  void handle_lost(const SentPacket& packet, bool is_timeout);
-  void add_feedback(Instant now, UplinkFeedback feedback);
+  double get_rate() const override { return rate_; }
+  bool is_rate_measured() const override { return saturated_rate_ != 0; }
+  double get_pacing_rate() const override;
+  Duration get_queue_delay(Instant now) const override { return std::max(0ns, drain_time_ - now); }
+  std::uint64_t get_allowance(Instant now, Duration burst_time,
+                              Duration round_trip_time) const override;
+  Instant get_next_send_time(Duration burst_time, Duration round_trip_time) const override;
+  void mark_limited() override { round_.was_limited = true; }
+  UplinkMark add_packet(Instant now, std::uint32_t wire_size) override;
+  void handle_acked(const SentPacket& packet) override;
+  void handle_lost(const SentPacket& packet, bool is_timeout) override;
+  void add_feedback(Instant now, UplinkFeedback feedback) override;
 
  private:
   static constexpr double kInitialRate = 100_mbit;

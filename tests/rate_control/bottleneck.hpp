@@ -82,7 +82,7 @@ class BulkFlow {
 
 class PullwireFlow final : public BulkFlow {
  public:
-  const UplinkModel& get_model() const { return model_; }
+  const UplinkController& get_controller() const { return *controller_; }
 
   void run_tick(Instant now, lab::AccessLink& link) override {
     const Duration round_trip_time = get_round_trip_time(now, link);
@@ -95,11 +95,11 @@ class PullwireFlow final : public BulkFlow {
       return;
     }
     const Duration burst_time = std::clamp<Duration>(round_trip_time / 6, 1ms, 10ms);
-    const std::uint64_t allowance = model_.get_allowance(now, burst_time, round_trip_time);
+    const std::uint64_t allowance = controller_->get_allowance(now, burst_time, round_trip_time);
     for (std::uint64_t bytes = 0; bytes < allowance; bytes += kPacketSize) {
       send_packet(now, link, kPacketSize);
     }
-    model_.mark_limited();
+    controller_->mark_limited();
   }
 
  private:
@@ -109,7 +109,8 @@ class PullwireFlow final : public BulkFlow {
 
   void send_packet(Instant now, lab::AccessLink& link, std::uint32_t size) {
     transmit_packet(
-        link, {.send_time = now, .uplink_mark = model_.add_packet(now, size), .wire_size = size});
+        link,
+        {.send_time = now, .uplink_mark = controller_->add_packet(now, size), .wire_size = size});
   }
 
   void receive_ack(Instant now, Duration ack_delay) {
@@ -117,21 +118,21 @@ class PullwireFlow final : public BulkFlow {
     std::uint64_t highest_number = 0;
     for (std::optional<Outcome> outcome; (outcome = take_outcome(now, ack_delay)); ++number_) {
       if (outcome->one_way_delay) {
-        model_.handle_acked(outcome->packet);
+        controller_->handle_acked(outcome->packet);
         sampler_.count_acked_packet();
         highest = outcome;
         highest_number = number_;
       } else {
-        model_.handle_lost(outcome->packet, false);
+        controller_->handle_lost(outcome->packet, false);
       }
     }
     if (highest) {
-      model_.add_feedback(now, sampler_.add_arrival(now, highest->packet, highest_number,
-                                                    *highest->one_way_delay + kClockOffset));
+      controller_->add_feedback(now, sampler_.add_arrival(now, highest->packet, highest_number,
+                                                          *highest->one_way_delay + kClockOffset));
     }
   }
 
-  UplinkModel model_;
+  std::unique_ptr<UplinkController> controller_ = make_uplink_controller();
   RateSampler sampler_;
   /// The number of the oldest packet without an outcome.
   std::uint64_t number_ = 0;

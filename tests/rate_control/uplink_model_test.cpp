@@ -69,7 +69,7 @@ TEST(UplinkModelTest, KeepsItsEstimateWhileIdle) {
   bottleneck.run_for(1s);
   bottleneck.skip_time(60s);
   bottleneck.run_for(50ms);
-  EXPECT_NEAR(flow.get_model().get_rate() * 8e-6, 300, 30);
+  EXPECT_NEAR(flow.get_controller().get_rate() * 8e-6, 300, 30);
 }
 
 TEST(UplinkModelTest, ImpossibleDelayDoesNotBlockTheUplink) {
