@@ -52,8 +52,10 @@ Transit AccessLink::transmit(Instant now, std::uint32_t ip_size, std::uint32_t b
   if (ip_size > spec.mtu) {
     return drop(counters_.mtu_drops);
   }
+  // A policer admits the same packets as a queue of its depth, but does not delay them.
+  const bool is_policed = is_up && spec.policer_bytes != 0;
   if (serializer_.get_backlog_bytes(now, rate) >
-      to_seconds(spec.buffer) * spec.up_bits_per_second / 8) {
+      (is_policed ? spec.policer_bytes : to_seconds(spec.buffer) * spec.up_bits_per_second / 8)) {
     return drop(counters_.buffer_drops);
   }
   // A packet that is lost on the way has still used the link.
@@ -63,7 +65,7 @@ Transit AccessLink::transmit(Instant now, std::uint32_t ip_size, std::uint32_t b
   }
 
   Transit transit{.copy_count = random_.draw_chance(spec.duplicate) ? 2U : 1U,
-                  .arrival = draw_arrival(departure, spec)};
+                  .arrival = draw_arrival(is_policed ? now : departure, spec)};
   if (random_.draw_chance(spec.corrupt)) {
     transit.corruption = static_cast<std::uint32_t>(random_.draw_bits());
   }

@@ -180,6 +180,7 @@ PathChange draw_path_keys(TableReader& table, SeededRandom random) {
   draw_key("duplicate", kProbability, 1, change.duplicate);
   draw_key("corrupt", kProbability, 1, change.corrupt);
   draw_key("mtu", {576, 9000}, 1, change.mtu);
+  draw_key("policer_kib", {0, 1 << 20}, kKibibyte, change.policer_bytes);
   change.backup = table.get_boolean("backup");
   return change;
 }

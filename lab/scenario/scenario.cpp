@@ -103,6 +103,7 @@ PathSpec apply_path_change(PathSpec path, const PathChange& change) {
   path.duplicate = change.duplicate.value_or(path.duplicate);
   path.corrupt = change.corrupt.value_or(path.corrupt);
   path.mtu = change.mtu.value_or(path.mtu);
+  path.policer_bytes = change.policer_bytes.value_or(path.policer_bytes);
   path.backup = change.backup.value_or(path.backup);
   return path;
 }

@@ -31,6 +31,8 @@ struct PathSpec {
   double duplicate = 0;
   double corrupt = 0;
   std::uint32_t mtu = 1500;
+  /// If not 0, a token bucket this deep limits the upward rate, and there is no queue.
+  std::uint32_t policer_bytes = 0;
 };
 
 /// The keys that a `set_path` event replaces.
@@ -46,6 +48,7 @@ struct PathChange {
   std::optional<double> duplicate;
   std::optional<double> corrupt;
   std::optional<std::uint32_t> mtu;
+  std::optional<std::uint32_t> policer_bytes;
   std::optional<bool> backup;
 };
 
