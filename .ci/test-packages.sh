@@ -48,6 +48,11 @@ prefix=$directory/root/usr
 "$prefix/bin/pullwire" cert ca
 "$prefix/bin/pullwire" cert issue gateway.example aggregator.example
 test -f "$prefix/lib/systemd/system/pullwire-receive.service"
+test -f "$prefix/share/doc/pullwire/copyright"
+dpkg-deb --control "$package" control
+for script in postinst prerm postrm; do
+  test -x "control/$script"
+done
 
 # The shared library exports the public API and nothing else.
 nm --dynamic --defined-only --demangle --format=just-symbols "$prefix/lib/libpullwire.so" >symbols

@@ -32,9 +32,11 @@ if(PULLWIRE_BUILD_TOOLS)
   install(DIRECTORY tools/systemd/ DESTINATION ${CMAKE_INSTALL_DATADIR}/pullwire
           FILES_MATCHING PATTERN *.toml)
   install(DIRECTORY tools/prometheus tools/wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/pullwire)
-  set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/cmake/postinst)
+  set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm postrm)
+  list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${PROJECT_SOURCE_DIR}/cmake/)
 endif()
 install(DIRECTORY docs/ TYPE DOC)
+install(FILES cmake/copyright TYPE DOC)
 
 configure_file(cmake/pullwire-config.cmake.in pullwire-config.cmake @ONLY)
 write_basic_package_version_file(pullwire-config-version.cmake COMPATIBILITY SameMinorVersion)

@@ -26,6 +26,6 @@ int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   write_part_header(part, header);
   const FilePart copy = parse_file_part(header).value();
   PW_CHECK(copy.name == part.name && copy.offset == part.offset && copy.digest == part.digest &&
-           copy.is_last == part.is_last && copy.data.empty());
+           copy.is_last == part.is_last && copy.is_abort == part.is_abort && copy.data.empty());
   return 0;
 }

@@ -1,5 +1,6 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
+find_package(SQLite3 REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 file(GLOB_RECURSE command_sources CONFIGURE_DEPENDS *.cpp)
@@ -9,5 +10,5 @@ target_include_directories(pullwire_command PRIVATE .)
 target_compile_definitions(pullwire_command PRIVATE ASIO_DISABLE_FENCED_BLOCK)
 target_link_libraries(pullwire_command PRIVATE
   pullwire_internal pullwire::prometheus CLI11::CLI11 nlohmann_json::nlohmann_json
-  tomlplusplus::tomlplusplus)
+  SQLite::SQLite3 tomlplusplus::tomlplusplus)
 set_target_properties(pullwire_command PROPERTIES OUTPUT_NAME pullwire)

@@ -7,6 +7,7 @@
 #include "common/configuration.hpp"
 #include "common/errors.hpp"
 #include "pullwire/pullwire.h"
+#include "wire/packet_header.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -18,6 +19,8 @@ std::vector<CommandEntry> list_commands() {
       {"cert revoke", "Add certificates to the revocation list", create_cert_revoke_command},
       {"send", "Send files, directories or standard input", create_send_command, {"send"}},
       {"receive", "Receive into a directory or a program", create_receive_command, {"receive"}},
+      {"reload", "Reload a running send or receive, and wait for the result",
+       create_reload_command},
       {"bench", "Measure throughput and latency", create_bench_command, {"bench"}},
       {"top", "Show each peer and path, live", create_top_command, {"top", "receive", "send"}},
       {"doctor",
@@ -39,6 +42,7 @@ std::string format_name(const Option& option) {
 
 void apply_values(Option& option, const std::vector<std::string>& values) {
   option.is_set = !values.empty();
+  option.values = values;
   try {
     std::ranges::for_each(values, option.apply_value);
   } catch (const UsageError& error) {
@@ -86,10 +90,17 @@ void apply_positionals(Command& command, std::vector<std::string> values,
   }
 }
 
-int run_arguments(std::span<char*> arguments, Output& output) {
+/// The process ends with `status`; the help or the error has been printed.
+struct EarlyExit {
+  int status;
+};
+
+std::unique_ptr<Command> parse_arguments(std::span<char*> arguments, OutputOptions& output_options,
+                                         ConfigurationFile& configuration) {
   CLI::App root("Moves messages over several paths, confirmed once the receiver has taken them.",
                 "pullwire");
-  root.set_version_flag("--version", std::string("pullwire ") + pullwire_version());
+  root.set_version_flag("--version", fmt::format("pullwire {} (wire version {})",
+                                                 pullwire_version(), kProtocolVersion));
   root.require_subcommand(1);
   CLI::App* cert = root.add_subcommand("cert", "Create, issue and revoke certificates");
   cert->require_subcommand(1);
@@ -105,8 +116,8 @@ int run_arguments(std::span<char*> arguments, Output& output) {
       parser->add_option("-c,--config", configuration_path, "TOML file; arguments override it")
           ->type_name("PATH");
     }
-    parser->add_flag("--json", output.options.is_json, "Print one JSON object per line");
-    parser->add_flag("-v,--verbose", output.options.is_verbose, "Log connections too");
+    parser->add_flag("--json", output_options.is_json, "Print one JSON object per line");
+    parser->add_flag("-v,--verbose", output_options.is_verbose, "Log connections too");
     commands.emplace_back(parser, entry.create_command());
     for (Option& option : commands.back().second->options.get_options()) {
       declare_option(*parser, option);
@@ -116,17 +127,39 @@ int run_arguments(std::span<char*> arguments, Output& output) {
   try {
     root.parse(static_cast<int>(separator - arguments.begin()), arguments.data());
   } catch (const CLI::ParseError& error) {
-    return root.exit(error) == 0 ? 0 : kExitUsage;
+    throw EarlyExit{root.exit(error) == 0 ? 0 : kExitUsage};
   }
   const auto selected =
       std::ranges::find_if(commands, [](const auto& command) { return command.first->parsed(); });
   apply_positionals(*selected->second, selected->first->remaining(),
                     {std::ranges::next(separator, 1, arguments.end()), arguments.end()});
   if (!configuration_path.empty()) {
-    apply_configuration(configuration_path, entries, entries[selected - commands.begin()],
+    configuration.path = configuration_path;
+    apply_configuration(configuration, entries, entries[selected - commands.begin()],
                         *selected->second);
   }
-  return selected->second->run(output);
+  return std::move(selected->second);
+}
+
+int run_arguments(std::span<char*> arguments, Output& output) {
+  try {
+    reserve_standard_descriptors();
+    ConfigurationFile configuration;
+    const auto command = parse_arguments(arguments, output.options, configuration);
+    command->parse_again = [&] {
+      OutputOptions unchanged;
+      return parse_arguments(arguments, unchanged, configuration);
+    };
+    return command->run(output);
+  } catch (const EarlyExit& exit) {
+    return exit.status;
+  } catch (const UsageError& error) {
+    output.print_diagnostic(LogLevel::error, error.what());
+    return kExitUsage;
+  } catch (const std::exception& error) {
+    output.print_diagnostic(LogLevel::error, error.what());
+    return kExitFailure;
+  }
 }
 
 }  // namespace
@@ -135,17 +168,11 @@ int run_arguments(std::span<char*> arguments, Output& output) {
 int main(int argument_count, char** arguments) {
   namespace tool = pullwire::tool;
   tool::Output output;
-  try {
-    const int status = tool::run_arguments({arguments, arguments + argument_count}, output);
-    if (std::ferror(stdout) != 0) {
-      throw std::runtime_error("a write to standard output failed");
-    }
+  const int status = tool::run_arguments({arguments, arguments + argument_count}, output);
+  if (tool::Output::flush_streams()) {
     return status;
-  } catch (const tool::UsageError& error) {
-    output.print_diagnostic(pullwire::LogLevel::error, error.what());
-    return tool::kExitUsage;
-  } catch (const std::exception& error) {
-    output.print_diagnostic(pullwire::LogLevel::error, error.what());
-    return tool::kExitFailure;
   }
+  output.print_diagnostic(pullwire::LogLevel::error, "a write to standard output failed");
+  tool::Output::flush_streams();
+  return std::max(status, tool::kExitFailure);
 }

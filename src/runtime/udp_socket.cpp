@@ -92,9 +92,10 @@ Result<std::vector<UdpSocket>> UdpSocket::open_listeners(const Address& address,
     }
     const bool is_ipv4 = address.is_ipv4();
     socket->is_wildcard_listener_ = is_wildcard(address);
+    // Without GRO, the kernel delivers datagrams one by one.
+    std::ignore = socket->set_option(SOL_UDP, UDP_GRO, 1);
     // The first socket binds without SO_REUSEPORT, so it fails if another receiver has the port.
     if (!socket->set_option(SOL_SOCKET, SO_REUSEPORT, sockets.empty() ? 0 : 1) ||
-        !socket->set_option(SOL_UDP, UDP_GRO, 1) ||
         (!is_ipv4 && !socket->set_option(IPPROTO_IPV6, IPV6_V6ONLY, is_ipv6_only ? 1 : 0)) ||
         !socket->set_option(is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
                             is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO,

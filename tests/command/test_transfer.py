@@ -5,17 +5,11 @@ import os
 import random
 import signal
 import struct
-from pathlib import Path
 
-from command_case import TIMEOUT, CommandCase, wait_until
+from command_case import TIMEOUT, CommandCase, read_tree, wait_until
 
 MIB = 2**20
 MALFORMED_PART, UNUSABLE_NAME, MISSING_PART, FILE_EXISTS = range(1000, 1004)
-
-
-def read_tree(directory: Path) -> dict[str, bytes]:
-    files = (path for path in directory.rglob("*") if path.is_file())
-    return {str(path.relative_to(directory)): path.read_bytes() for path in files}
 
 
 def encode_part(name: bytes, content: bytes, offset: int = 0) -> bytes:

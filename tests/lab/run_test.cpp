@@ -1,6 +1,10 @@
 // Runs `pullwire-lab` on real sockets. No test requires a valid run: that depends on timing.
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -79,7 +83,25 @@ class EmulatedLabTest : public LabTest {
   }
 };
 
-class TransportTest : public EmulatedLabTest, public testing::WithParamInterface<const char*> {};
+class TransportTest : public EmulatedLabTest, public testing::WithParamInterface<const char*> {
+ protected:
+  void SetUp() override {
+    EmulatedLabTest::SetUp();
+    const std::string_view transport = GetParam();
+    if (transport == "mptcp" && !std::filesystem::exists("/proc/sys/net/mptcp")) {
+      GTEST_SKIP() << "this kernel has no MPTCP";
+    }
+    if (transport == "tcp-bbr") {
+      const int probe = socket(AF_INET, SOCK_STREAM, 0);
+      const bool is_absent =
+          setsockopt(probe, IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0 && errno == ENOENT;
+      close(probe);
+      if (is_absent) {
+        GTEST_SKIP() << "this kernel has no BBR";
+      }
+    }
+  }
+};
 
 TEST_P(TransportTest, DeliversEveryMessageOverImpairedPaths) {
   const nlohmann::json summary = run_without_violation({"--transport", GetParam()});

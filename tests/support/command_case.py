@@ -1,5 +1,6 @@
 """A base class for tests that run the `pullwire` command on loopback."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -31,6 +32,21 @@ def wait_until(condition: Callable[[], T | None]) -> T:
             raise AssertionError(f"the condition was not met in {TIMEOUT} s")
         time.sleep(0.01)
     return result
+
+
+def inject_faults(*rules: str) -> list[str]:
+    """Returns a prefix for the command. See tests/command/fault_shim.c for the rules."""
+    return [
+        "env",
+        f"LD_PRELOAD={BIN_DIRECTORY / 'libfault_shim.so'}",
+        f"FAULT_RULES={' '.join(rules)}",
+        f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
+    ]
+
+
+def read_tree(directory: Path) -> dict[str, bytes]:
+    files = (path for path in directory.rglob("*") if path.is_file())
+    return {str(path.relative_to(directory)): path.read_bytes() for path in files}
 
 
 def parse_records(text: str) -> list[Record]:
@@ -77,9 +93,22 @@ class Process:
         self.child.terminate()
         return self.child.wait(TIMEOUT)
 
+    def write_input(self, content: bytes) -> None:
+        assert self.child.stdin
+        self.child.stdin.write(content)
+        self.child.stdin.flush()
+
+    def wait_for_exit(self) -> int:
+        """Closes the standard input, and returns the exit status."""
+        assert self.child.stdin
+        self.child.stdin.close()
+        return self.child.wait(TIMEOUT)
+
     def kill(self) -> None:
         self.child.kill()
-        self.child.communicate()
+        self.child.wait()
+        with contextlib.suppress(BrokenPipeError):
+            self.wait_for_exit()
         # A sanitizer's report does not always change the exit status that a test looks at.
         assert "Sanitizer" not in self.read_errors(), self.read_errors()
 
@@ -137,9 +166,11 @@ class CommandCase(unittest.TestCase):
     def list_sender_options(self, name: str = "gw1") -> list[str]:
         return [f"--credentials=pki/{name}", f"--to={self.address}", "--receiver-name=agg"]
 
-    def start_sender(self, *arguments: Argument, name: str = "gw1") -> Process:
+    def start_sender(
+        self, *arguments: Argument, name: str = "gw1", prefix: Sequence[str] = ()
+    ) -> Process:
         options = self.list_sender_options(name)
-        return self.start_program(COMMAND, "send", "--json", *options, *arguments)
+        return self.start_program(*prefix, COMMAND, "send", "--json", *options, *arguments)
 
     def send_files(
         self, *arguments: Argument, status: int = 0, stdin: str = "", name: str = "gw1"

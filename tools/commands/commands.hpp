@@ -10,6 +10,7 @@ std::unique_ptr<Command> create_cert_issue_command();
 std::unique_ptr<Command> create_cert_revoke_command();
 std::unique_ptr<Command> create_send_command();
 std::unique_ptr<Command> create_receive_command();
+std::unique_ptr<Command> create_reload_command();
 std::unique_ptr<Command> create_bench_command();
 std::unique_ptr<Command> create_top_command();
 std::unique_ptr<Command> create_doctor_command();

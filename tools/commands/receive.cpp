@@ -1,19 +1,37 @@
 // `pullwire receive`
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/resource.h>
+
+#include <set>
 
 #include "commands/commands.hpp"
 #include "common/endpoint_settings.hpp"
 #include "common/errors.hpp"
 #include "common/metrics_server.hpp"
+#include "common/reload.hpp"
 #include "common/signals.hpp"
 #include "common/values.hpp"
-#include "files/dispatcher.hpp"
 #include "files/file_io.hpp"
+#include "receive/dispatcher.hpp"
+#include "receive/expiry_thread.hpp"
 
 namespace pullwire::tool {
 namespace {
 
+using Policies = std::map<std::string, SenderPolicy>;
+
 constexpr std::uint32_t kMaxJobCount = 256;
+constexpr std::size_t kMaxBatchSize = 64;
+/// Lets whoever deletes the directory finish, and create the new one.
+constexpr Duration kReopenDelay = 1s;
+
+/// Leaves three quarters of the descriptors to everything else.
+std::size_t compute_batch_size(std::uint32_t job_count) {
+  rlimit limit{};
+  check_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  return std::clamp<std::size_t>(limit.rlim_cur / 4 / job_count, 1, kMaxBatchSize);
+}
 
 class ReceiveCommand final : public Command {
  public:
@@ -29,6 +47,8 @@ class ReceiveCommand final : public Command {
                      "The receipt store (default <directory>/.receipts, or else memory)");
     options.add_flag("accept_lost_receipts", accepts_lost_receipts_,
                      "Resume senders whose confirmed messages the receipt store has lost");
+    options.add_value("partial_timeout", "DURATION", partial_timeout_, parse_duration,
+                      "Delete an incomplete file that gets no data for this long (default 7d)");
     options.add_value("jobs", "COUNT", job_count_, parse_count,
                       "Senders served at the same time (default 4)");
     options.add_value("drain_timeout", "DURATION", drain_timeout_, parse_duration,
@@ -52,30 +72,22 @@ class ReceiveCommand final : public Command {
   }
 
   int run(const Output& output) override {
-    check_options();
     install_signal_handlers();
-    const Credentials credentials = endpoint_.load_credentials();
+    check_options();
+    Output::start_writer_threads(true);
+    credentials_ = endpoint_.load_credentials();
     std::optional<TemporaryDirectory> spool;
     if (directory_.empty()) {
       spool.emplace(std::filesystem::temp_directory_path());
     }
-    const auto sink =
-        program_.empty()
-            ? create_directory_sink(directory_, overwrites_, output)
-            : create_program_sink(program_, spool ? spool->get_path() : directory_, output);
-    Receiver receiver = settings_.open_receiver(endpoint_, credentials, open_receipts(), output);
-    for (const auto& [name, policy] : policies_) {
-      if (const Status status = receiver.set_sender_policy(name, policy); !status) {
-        throw UsageError(fmt::format("receive.senders.\"{}\": {}", name, status.error().message));
-      }
+    const auto sink = program_.empty() ? create_directory_sink(overwrites_)
+                                       : create_program_sink(program_, output);
+    while (!run_receiver(spool ? spool->get_path() : directory_, *sink, output)) {
+      output.print_diagnostic(LogLevel::warning,
+                              fmt::format("{} has been moved or deleted; opening it again",
+                                          get_receipts_directory().native()));
+      std::this_thread::sleep_for(kReopenDelay);
     }
-    const MetricsServer metrics(
-        metrics_,
-        make_receiver_collector([&] { return receiver.get_statistics(true); }, metrics_.limits),
-        output);
-    print_addresses(receiver, credentials, output);
-    serve_senders(receiver, *sink, output);
-    check_status(receiver.close(drain_timeout_));
     return 0;
   }
 
@@ -87,60 +99,156 @@ class ReceiveCommand final : public Command {
     if (job_count_ == 0 || job_count_ > kMaxJobCount) {
       throw UsageError(fmt::format("--jobs is {}; expected 1 to {}", job_count_, kMaxJobCount));
     }
+    if (partial_timeout_.load() < 1s) {
+      throw UsageError(fmt::format("--partial-timeout is {}; expected at least 1 s",
+                                   format_seconds(to_seconds(partial_timeout_))));
+    }
     if (settings_.receiver.listen.empty()) {
       settings_.receiver.listen = {"0.0.0.0:7400"};
     }
   }
 
-  std::shared_ptr<ReceiptStore> open_receipts() const {
-    if (receipts_directory_.empty() && directory_.empty()) {
-      return ReceiptStore::in_memory();
-    }
-    return get_value(ReceiptStore::in_directory(
-        receipts_directory_.empty() ? directory_ / ".receipts" : receipts_directory_));
+  /// Empty if the receipts are in memory.
+  std::filesystem::path get_receipts_directory() const {
+    return receipts_directory_.empty() && !directory_.empty() ? directory_ / ".receipts"
+                                                              : receipts_directory_;
   }
 
-  void serve_senders(Receiver& receiver, Sink& sink, const Output& output) const {
-    Dispatcher dispatcher(sink, job_count_, output);
-    while (!is_stop_requested()) {
-      dispatcher.add_messages(receiver.receive_batch(kPollInterval));
-      for (const Event& event : receiver.poll_events()) {
-        if (event.kind == EventKind::receipts_lost) {
-          handle_lost_receipts(receiver, event.peer_name, output);
+  /// Returns true after a stop request, and false if the receipt directory must be opened again.
+  bool run_receiver(const std::filesystem::path& root, Sink& sink, const Output& output) {
+    open_or_create_directory(root);
+    const std::filesystem::path receipts_directory = get_receipts_directory();
+    auto receipts = receipts_directory.empty()
+                        ? ReceiptStore::in_memory()
+                        : get_value(ReceiptStore::in_directory(receipts_directory));
+    FileHistory history(receipts_directory);
+    Receiver receiver =
+        settings_.open_receiver(endpoint_, credentials_, std::move(receipts), output);
+    settings_.receiver.listen = receiver.get_addresses();
+    set_policies({}, policies_, receiver);
+    const MetricsServer metrics(
+        metrics_,
+        make_receiver_collector([&] { return receiver.get_statistics(true); }, metrics_.limits),
+        output);
+    print_addresses(receiver, credentials_, output);
+    const BatchContext context{root, history, sink, compute_batch_size(job_count_), output};
+    serve_senders(receiver, context);
+    if (is_stop_requested()) {
+      check_status(receiver.close(drain_timeout_));
+    }
+    return is_stop_requested();
+  }
+
+  void serve_senders(Receiver& receiver, const BatchContext& context) {
+    const std::jthread expiry_thread = start_expiry_thread(context, partial_timeout_);
+    Dispatcher dispatcher(receiver, context, job_count_);
+    for (Instant next_check; !is_stop_requested();) {
+      if (read_clock() >= next_check) {
+        next_check = read_clock() + kPollInterval;
+        dispatcher.report_stalls();
+        if (context.history.is_displaced()) {
+          return;
         }
       }
-      endpoint_.reload_on_request(output, [&](const Credentials& credentials) {
-        return receiver.set_credentials(credentials);
-      });
+      pollfd request{.fd = receiver.get_descriptor(), .events = POLLIN};
+      poll(&request, 1, kPollInterval / 1ms);
+      dispatcher.collect_messages();
+      if (const auto tokens = take_reload_request()) {
+        const auto apply = [&](Command& next) {
+          apply_settings(dynamic_cast<ReceiveCommand&>(next), receiver);
+          dispatcher.release_queues();
+        };
+        reload_command(*this,
+                       {"allow", "link_rate", "memory_budget", "overwrite", "accept_lost_receipts",
+                        "partial_timeout", "drain_timeout"},
+                       apply, *tokens, context.output);
+      }
+      handle_lost_receipts(receiver, context.output);
     }
     dispatcher.drain_queues(drain_timeout_);
   }
 
-  void handle_lost_receipts(Receiver& receiver, const std::string& sender_name,
-                            const Output& output) const {
-    if (accepts_lost_receipts_) {
-      receiver.acknowledge_lost_receipts(sender_name);
-      return;
+  void handle_lost_receipts(Receiver& receiver, const Output& output) {
+    for (const Event& event : receiver.poll_events()) {
+      if (event.kind == EventKind::receipts_lost &&
+          waiting_senders_.insert(event.peer_name).second && !accepts_lost_receipts_) {
+        output.print_diagnostic(
+            LogLevel::error,
+            fmt::format("{} waits: the receipt store lacks messages that it had confirmed. Restore "
+                        "it, or check the files and set --accept-lost-receipts",
+                        event.peer_name));
+      }
     }
-    output.print_diagnostic(
-        LogLevel::error,
-        fmt::format("{} waits: the receipt store lacks messages that it had confirmed. Restore it, "
-                    "or check the files and restart with --accept-lost-receipts",
-                    sender_name));
+    if (accepts_lost_receipts_) {
+      for (const std::string& sender_name : std::exchange(waiting_senders_, {})) {
+        receiver.acknowledge_lost_receipts(sender_name);
+      }
+    }
+  }
+
+  static void set_policies(const Policies& previous, Policies policies, Receiver& receiver) {
+    for (const auto& [name, policy] : previous) {
+      policies.try_emplace(name);
+    }
+    for (const auto& [name, policy] : policies) {
+      if (const Status status = receiver.set_sender_policy(name, policy); !status) {
+        throw UsageError(fmt::format("receive.senders.\"{}\": {}", name, status.error().message));
+      }
+    }
+  }
+
+  /// Changes nothing if it throws.
+  void apply_settings(ReceiveCommand& next, Receiver& receiver) {
+    next.check_options();
+    const Credentials credentials = next.endpoint_.load_credentials();
+    const std::vector<std::string> previous_patterns = settings_.allowed_patterns;
+    try {
+      check_status(receiver.set_link_rate(next.settings_.receiver.link_rate));
+      check_status(receiver.set_memory_budget(next.settings_.receiver.memory_budget));
+      set_policies(policies_, next.policies_, receiver);
+      settings_.allowed_patterns = next.settings_.allowed_patterns;
+      settings_.apply_allowed_patterns();
+      check_status(receiver.set_credentials(credentials));
+    } catch (const std::runtime_error&) {
+      settings_.allowed_patterns = previous_patterns;
+      settings_.apply_allowed_patterns();
+      check_status(receiver.set_link_rate(settings_.receiver.link_rate));
+      check_status(receiver.set_memory_budget(settings_.receiver.memory_budget));
+      for (const auto& [name, policy] : next.policies_) {
+        // An invalid name was never set.
+        if (!policies_.contains(name)) {
+          static_cast<void>(receiver.set_sender_policy(name, {}));
+        }
+      }
+      set_policies({}, policies_, receiver);
+      throw;
+    }
+    credentials_ = credentials;
+    settings_.receiver.link_rate = next.settings_.receiver.link_rate;
+    settings_.receiver.memory_budget = next.settings_.receiver.memory_budget;
+    policies_ = next.policies_;
+    overwrites_ = next.overwrites_.load();
+    accepts_lost_receipts_ = next.accepts_lost_receipts_;
+    partial_timeout_ = next.partial_timeout_.load();
+    drain_timeout_ = next.drain_timeout_;
   }
 
   std::vector<std::string> program_;
   std::filesystem::path directory_;
   std::filesystem::path receipts_directory_;
-  bool overwrites_ = false;
+  std::atomic<bool> overwrites_ = false;
   bool accepts_lost_receipts_ = false;
+  std::atomic<Duration> partial_timeout_{std::chrono::days(7)};
   std::uint32_t job_count_ = 4;
   Duration drain_timeout_ = 5s;
   ReceiverSettings settings_;
   EndpointSettings endpoint_;
   MetricsSettings metrics_;
-  std::map<std::string, SenderPolicy> policies_;
+  Policies policies_;
   OptionSet policy_options_;
+  Credentials credentials_;
+  /// Those that wait for `acknowledge_lost_receipts`.
+  std::set<std::string> waiting_senders_;
 };
 
 }  // namespace

@@ -16,9 +16,12 @@ constexpr std::array<std::string_view, 8> kTopLevelKeys = {
 
 class Configuration {
  public:
-  explicit Configuration(std::filesystem::path path) : path_(std::move(path)) {
+  explicit Configuration(ConfigurationFile& file) : path_(file.path) {
     try {
-      root_ = toml::parse(read_text_file(path_));
+      if (!file.text || is_regular_file(path_)) {
+        file.text = read_text_file(path_);
+      }
+      root_ = toml::parse(*file.text);
     } catch (const toml::parse_error& error) {
       throw UsageError(
           fmt::format("{}:{}: {}", path_.string(), error.source().begin.line, error.description()));
@@ -106,7 +109,7 @@ class Configuration {
     }
   }
 
-  void apply_scalar(const toml::node& node, const std::string& key, const Option& option) const {
+  void apply_scalar(const toml::node& node, const std::string& key, Option& option) const {
     std::string text;
     if (option.kind == OptionKind::flag) {
       if (!node.is_boolean()) {
@@ -126,6 +129,7 @@ class Configuration {
     }
     try {
       option.apply_value(text);
+      option.values.push_back(text);
     } catch (const UsageError& error) {
       fail_at(node, key, error.what());
     }
@@ -137,9 +141,9 @@ class Configuration {
 
 }  // namespace
 
-void apply_configuration(const std::filesystem::path& path, std::span<const CommandEntry> entries,
+void apply_configuration(ConfigurationFile& file, std::span<const CommandEntry> entries,
                          const CommandEntry& entry, Command& command) {
-  const Configuration configuration(path);
+  const Configuration configuration(file);
   configuration.check_file(entries);
   for (const std::string& table_name : entry.table_names) {
     configuration.apply_table(table_name, command, table_name == entry.name);

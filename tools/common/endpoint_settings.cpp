@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include "common/errors.hpp"
-#include "common/signals.hpp"
 #include "common/values.hpp"
 #include "files/file_io.hpp"
 #include "runtime/socket_address.hpp"
@@ -60,20 +59,6 @@ KeyLogCallback EndpointSettings::open_key_log(const Output& output) const {
     const std::string record = std::string(line) + '\n';
     std::ignore = write(file->get(), record.data(), record.size());
   };
-}
-
-void EndpointSettings::reload_on_request(
-    const Output& output, const std::function<Status(Credentials)>& set_credentials) const {
-  if (!take_reload_request()) {
-    return;
-  }
-  try {
-    check_status(set_credentials(load_credentials()));
-    output.print_result({{"event", "reloaded"}}, "reloaded the credentials");
-  } catch (const std::runtime_error& error) {
-    output.print_diagnostic(LogLevel::error,
-                            fmt::format("keeping the previous credentials: {}", error.what()));
-  }
 }
 
 void SenderSettings::add_options(OptionSet& options) {
@@ -149,14 +134,20 @@ Receiver ReceiverSettings::open_receiver(const EndpointSettings& endpoint,
   options.max_message_size = endpoint.max_message_size;
   options.log = output.make_log_callback();
   options.key_log = endpoint.open_key_log(output);
-  if (!allowed_patterns.empty()) {
-    options.authorize = [patterns = allowed_patterns](std::string_view name) {
-      return std::ranges::any_of(patterns, [&](const std::string& pattern) {
-        return fnmatch(pattern.c_str(), std::string(name).c_str(), FNM_CASEFOLD) == 0;
-      });
-    };
-  }
+  options.authorize = [patterns = allowed_patterns_in_use_](std::string_view name) {
+    const std::lock_guard lock(patterns->mutex);
+    return patterns->values.empty() ||
+           std::ranges::any_of(patterns->values, [&](const std::string& pattern) {
+             return fnmatch(pattern.c_str(), std::string(name).c_str(), FNM_CASEFOLD) == 0;
+           });
+  };
+  apply_allowed_patterns();
   return get_value(Receiver::open(std::move(options)));
+}
+
+void ReceiverSettings::apply_allowed_patterns() const {
+  const std::lock_guard lock(allowed_patterns_in_use_->mutex);
+  allowed_patterns_in_use_->values = allowed_patterns;
 }
 
 void print_addresses(const Receiver& receiver, const Credentials& credentials,

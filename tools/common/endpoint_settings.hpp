@@ -1,6 +1,8 @@
 // The options that several commands share, and the endpoints that they describe.
 #pragma once
 
+#include <mutex>
+
 #include "common/options.hpp"
 #include "pullwire/pullwire.hpp"
 
@@ -20,9 +22,6 @@ class EndpointSettings {
   Credentials load_credentials() const;
   /// Opens the key log, with a warning. Empty unless `--key-log` is set.
   KeyLogCallback open_key_log(const Output& output) const;
-  /// Passes new credentials to `set_credentials` after a SIGHUP. A failure keeps the old ones.
-  void reload_on_request(const Output& output,
-                         const std::function<Status(Credentials)>& set_credentials) const;
 
   std::uint64_t max_message_size = SenderOptions().max_message_size;
 
@@ -45,13 +44,24 @@ struct SenderSettings {
   std::filesystem::path outbox;
 };
 
-struct ReceiverSettings {
+class ReceiverSettings {
+ public:
   void add_options(OptionSet& options);
   Receiver open_receiver(const EndpointSettings& endpoint, const Credentials& credentials,
                          std::shared_ptr<ReceiptStore> receipts, const Output& output) const;
+  /// Makes the open receiver use `allowed_patterns` from now on.
+  void apply_allowed_patterns() const;
 
   ReceiverOptions receiver;
   std::vector<std::string> allowed_patterns;
+
+ private:
+  struct SharedPatterns {
+    std::mutex mutex;
+    std::vector<std::string> values;
+  };
+
+  std::shared_ptr<SharedPatterns> allowed_patterns_in_use_ = std::make_shared<SharedPatterns>();
 };
 
 void print_addresses(const Receiver& receiver, const Credentials& credentials,

@@ -25,6 +25,8 @@ struct Option {
   std::function<void(const std::string&)> apply_value;
   bool is_positional = false;
   bool is_set = false;
+  /// The texts that were applied, for the comparison at a reload.
+  std::vector<std::string> values;
 };
 
 /// The targets must outlive the set.
@@ -49,7 +51,8 @@ class OptionSet {
     return add_value(std::move(key), "PATH", target, std::identity(), std::move(help));
   }
 
-  Option& add_flag(std::string key, bool& target, std::string help) {
+  template <typename Boolean>
+  Option& add_flag(std::string key, Boolean& target, std::string help) {
     return add_option({std::move(key), OptionKind::flag, "", std::move(help),
                        [&target](const std::string& text) { target = text == "true"; }});
   }
@@ -85,6 +88,9 @@ class Command {
   }
 
   OptionSet options;
+  /// Parses the arguments and the configuration file again, into a new command of the same type.
+  /// Throws UsageError.
+  std::function<std::unique_ptr<Command>()> parse_again;
 };
 
 struct CommandEntry {

@@ -1,6 +1,9 @@
 // SIGINT and SIGTERM request a clean stop; a second one ends the process. SIGHUP requests a reload.
 #pragma once
 
+#include <optional>
+#include <vector>
+
 #include "base/time.hpp"
 
 namespace pullwire::tool {
@@ -10,7 +13,13 @@ inline constexpr Duration kPollInterval = 100ms;
 
 void install_signal_handlers();
 bool is_stop_requested();
-/// Returns true once per SIGHUP.
-bool take_reload_request();
+
+/// Returns nothing unless a SIGHUP has come since the last call. The result has the values that
+/// `pullwire reload` processes sent with it.
+std::optional<std::vector<int>> take_reload_request();
+
+/// Called when a pipe's writer has ended. Returns once a signal that was sent to both processes
+/// has reached this one too.
+void wait_for_shared_signal();
 
 }  // namespace pullwire::tool

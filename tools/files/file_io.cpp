@@ -45,6 +45,33 @@ UniqueDescriptor create_subdirectory(const UniqueDescriptor& parent, const std::
   return open_file(parent.get(), name, O_DIRECTORY | O_NOFOLLOW);
 }
 
+bool rename_without_replacing(int old_directory, const std::filesystem::path& old_name,
+                              int new_directory, const std::filesystem::path& new_name) {
+  const char* source = old_name.c_str();
+  const char* target = new_name.c_str();
+  int result = renameat2(old_directory, source, new_directory, target, RENAME_NOREPLACE);
+  struct stat status {};
+  if (result != 0 && errno == EINVAL &&
+      fstatat(old_directory, source, &status, AT_SYMLINK_NOFOLLOW) == 0) {
+    // NFS and CephFS lack the flag. A link replaces nothing, and a directory only an empty one.
+    if (S_ISDIR(status.st_mode)) {
+      result = renameat(old_directory, source, new_directory, target);
+    } else if (result = linkat(old_directory, source, new_directory, target, 0); result == 0) {
+      unlinkat(old_directory, source, 0);
+    }
+  }
+  if (result != 0 && (errno == EEXIST || errno == ENOTEMPTY)) {
+    return false;
+  }
+  return check_call(result, "rename to", new_name.native()) == 0;
+}
+
+struct stat read_status(const UniqueDescriptor& file) {
+  struct stat status {};
+  check_call(fstat(file.get(), &status), "fstat");
+  return status;
+}
+
 void write_at(const UniqueDescriptor& file, std::uint64_t offset,
               std::span<const std::byte> bytes) {
   while (!bytes.empty()) {

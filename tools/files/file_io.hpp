@@ -1,7 +1,7 @@
 // File operations that throw std::system_error.
 #pragma once
 
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <span>
@@ -21,6 +21,12 @@ UniqueDescriptor open_or_create_directory(const std::filesystem::path& path);
 /// Opens the entry `name` of `parent`, durably creating it if needed. Refuses a symbolic link.
 UniqueDescriptor create_subdirectory(const UniqueDescriptor& parent, const std::string& name);
 
+/// Renames a file or a directory. Returns false if `new_name` exists. On a file system without
+/// RENAME_NOREPLACE, a crash can leave a file under both names.
+bool rename_without_replacing(int old_directory, const std::filesystem::path& old_name,
+                              int new_directory, const std::filesystem::path& new_name);
+
+struct stat read_status(const UniqueDescriptor& file);
 void write_at(const UniqueDescriptor& file, std::uint64_t offset, std::span<const std::byte> bytes);
 void sync_file(const UniqueDescriptor& file);
 /// Refuses a file larger than 16 MiB.

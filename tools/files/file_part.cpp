@@ -16,6 +16,8 @@ using Magic = std::array<char, 8>;
 constexpr Magic kMagic = {'\x89', 'P', 'W', 'F', 'I', 'L', 'E', '1'};
 constexpr std::size_t kMaxNameSize = 1024;
 constexpr std::size_t kMaxComponentSize = 255;
+constexpr std::uint64_t kLastPart = 1;
+constexpr std::uint64_t kAbortPart = 2;
 constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 62U;
 
 }  // namespace
@@ -28,12 +30,16 @@ void DigestBuilder::add_bytes(std::span<const std::byte> bytes) {
   PW_CHECK(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1);
 }
 
-void DigestBuilder::add_file(const UniqueDescriptor& file) {
+void DigestBuilder::add_field(std::string_view text) {
+  const std::string field = fmt::format("{}:{}", text.size(), text);
+  add_bytes(std::as_bytes(std::span(field)));
+}
+
+void DigestBuilder::add_file(const UniqueDescriptor& file, std::uint64_t offset) {
   std::vector<std::byte> block(64_KiB);
-  off_t offset = 0;
-  while (const auto count =
-             check_call(pread(file.get(), block.data(), block.size(), offset), "read")) {
-    add_bytes(std::span(block).first(static_cast<std::size_t>(count)));
+  while (const auto count = static_cast<std::size_t>(check_call(
+             pread(file.get(), block.data(), block.size(), static_cast<off_t>(offset)), "read"))) {
+    add_bytes(std::span(block).first(count));
     offset += count;
   }
 }
@@ -71,7 +77,7 @@ void write_part_header(const FilePart& part, std::span<std::byte> message) {
   writer.write_fixed(kMagic);
   writer.write_fixed(part.transfer_id);
   writer.write_fixed(part.offset);
-  writer.write_varint(part.is_last ? 1 : 0);
+  writer.write_varint(part.is_abort ? kAbortPart : static_cast<std::uint64_t>(part.is_last));
   writer.write_fixed(part.digest);
   writer.write_string(part.name);
 }
@@ -82,11 +88,13 @@ std::optional<FilePart> parse_file_part(std::span<const std::byte> message) {
     return std::nullopt;
   }
   FilePart part{.transfer_id = reader.read_fixed<UniqueId>(),
-                .offset = reader.read_fixed<std::uint64_t>(),
-                .is_last = reader.read_varint(1) == 1,
-                .digest = reader.read_fixed<Digest>(),
-                .name = std::string(reader.read_string(kMaxNameSize)),
-                .data = reader.read_bytes(reader.get_remaining())};
+                .offset = reader.read_fixed<std::uint64_t>()};
+  const std::uint64_t kind = reader.read_varint(kAbortPart);
+  part.is_last = kind == kLastPart;
+  part.is_abort = kind == kAbortPart;
+  part.digest = reader.read_fixed<Digest>();
+  part.name = reader.read_string(kMaxNameSize);
+  part.data = reader.read_bytes(reader.get_remaining());
   if (!reader.is_valid() || part.offset > kMaxOffset) {
     throw Rejection(RejectionCode::malformed_part, "the file header is truncated or invalid");
   }

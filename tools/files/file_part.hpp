@@ -19,7 +19,10 @@ class DigestBuilder {
  public:
   DigestBuilder();
   void add_bytes(std::span<const std::byte> bytes);
-  void add_file(const UniqueDescriptor& file);
+  /// Adds `text` after its length, so that consecutive fields cannot be confused.
+  void add_field(std::string_view text);
+  /// Adds the content from `offset` on.
+  void add_file(const UniqueDescriptor& file, std::uint64_t offset = 0);
   Digest finish_digest();
 
  private:
@@ -32,6 +35,8 @@ enum class RejectionCode : std::uint32_t {
   unusable_name,
   missing_part,
   file_exists,
+  same_file,
+  unknown_outcome,
 };
 
 /// A message that can never be taken, as opposed to a failure that is retried.
@@ -43,10 +48,12 @@ struct Rejection : std::runtime_error {
 };
 
 struct FilePart {
-  /// Drawn by the sender for each file.
+  /// See file_identity.hpp.
   UniqueId transfer_id;
   std::uint64_t offset = 0;
   bool is_last = false;
+  /// The sender has given up the file. Such a part has no data.
+  bool is_abort = false;
   /// Of the whole file. Set in the last part.
   Digest digest{};
   std::string name;

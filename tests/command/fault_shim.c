@@ -1,0 +1,118 @@
+// Preloaded into the command, to make file system calls fail or to kill it at one of them.
+//
+// FAULT_RULES is a space-separated list of FUNCTION:CALL:ACTION. CALL counts from 1, and 0 means
+// every call. ACTION is an errno value, "kill" or "stop" (before the call), or "kill_after".
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <netinet/udp.h>
+#include <signal.h>
+#include <stdarg.h>
+#include <stdatomic.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+enum { kMaxRuleCount = 8, kMaxNameSize = 32 };
+
+struct rule {
+  char function[kMaxNameSize];
+  char action[kMaxNameSize];
+  int call_number;
+  atomic_int call_count;
+};
+
+static struct rule rules[kMaxRuleCount];
+
+__attribute__((constructor)) static void parse_rules(void) {
+  const char* text = getenv("FAULT_RULES");
+  for (struct rule* rule = rules; text != NULL && rule < rules + kMaxRuleCount; ++rule) {
+    int size = 0;
+    // NOLINTNEXTLINE(cert-err34-c)
+    if (sscanf(text, " %31[^:]:%d:%31s%n", rule->function, &rule->call_number, rule->action,
+               &size) != 3) {
+      break;
+    }
+    text += size;
+  }
+  unsetenv("LD_PRELOAD");
+}
+
+// Returns whether the call must fail, with errno set.
+static bool apply_rules(const char* function, bool* kills_after) {
+  for (struct rule* rule = rules; rule < rules + kMaxRuleCount; ++rule) {
+    if (strcmp(rule->function, function) != 0 ||
+        (++rule->call_count != rule->call_number && rule->call_number != 0)) {
+      continue;
+    }
+    if (strcmp(rule->action, "kill_after") == 0) {
+      *kills_after = true;
+    } else if (strcmp(rule->action, "kill") == 0) {
+      raise(SIGKILL);
+    } else if (strcmp(rule->action, "stop") == 0) {
+      raise(SIGSTOP);
+    } else {
+      errno = (int)strtol(rule->action, NULL, 10);
+      return true;
+    }
+  }
+  return false;
+}
+
+#define FORWARD_CALL(function, rule_name, ...)                                             \
+  bool kills_after = false;                                                                \
+  if (apply_rules(rule_name, &kills_after)) {                                              \
+    return -1;                                                                             \
+  }                                                                                        \
+  const long result = ((__typeof__(&(function)))dlsym(RTLD_NEXT, #function))(__VA_ARGS__); \
+  if (kills_after) {                                                                       \
+    raise(SIGKILL);                                                                        \
+  }                                                                                        \
+  return result
+
+int fsync(int file) {
+  FORWARD_CALL(fsync, "fsync", file);
+}
+
+int fdatasync(int file) {
+  FORWARD_CALL(fdatasync, "fdatasync", file);
+}
+
+ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
+  FORWARD_CALL(pwrite, "pwrite", file, bytes, size, offset);
+}
+
+int rename(const char* source, const char* target) {
+  FORWARD_CALL(rename, "rename", source, target);
+}
+
+int renameat2(int source_directory, const char* source, int target_directory, const char* target,
+              unsigned flags) {
+  FORWARD_CALL(renameat2, flags == 0 ? "rename" : "renameat2", source_directory, source,
+               target_directory, target, flags);
+}
+
+int unlink(const char* path) {
+  FORWARD_CALL(unlink, "unlink", path);
+}
+
+int unlinkat(int directory, const char* path, int flags) {
+  FORWARD_CALL(unlinkat, "unlinkat", directory, path, flags);
+}
+
+int fcntl(int file, int command, ...) {
+  va_list arguments;
+  va_start(arguments, command);
+  void* argument = va_arg(arguments, void*);
+  va_end(arguments);
+  FORWARD_CALL(fcntl, command == F_SETLEASE ? "F_SETLEASE" : "fcntl", file, command, argument);
+}
+
+int setsockopt(int socket, int level, int name, const void* value, socklen_t size) {
+  FORWARD_CALL(setsockopt, level == SOL_UDP && name == UDP_GRO ? "UDP_GRO" : "setsockopt", socket,
+               level, name, value, size);
+}

@@ -1,0 +1,68 @@
+"""SIGHUP, `pullwire reload` and the systemd units."""
+
+import signal
+
+from command_case import SOURCE_DIRECTORY, CommandCase, Process, wait_until
+
+
+class ReloadTest(CommandCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.write_file("a.toml", b'[receive]\nallow = ["gw1"]\n')
+        self.receiver = self.start_receiver("--directory=inbox", "--config=a.toml")
+        self.write_file("x", b"x")
+
+    def reload_with(self, text: str, status: int = 0, process: Process | None = None) -> str:
+        self.write_file("b.toml" if process else "a.toml", text.encode())
+        pid = (process or self.receiver).child.pid
+        return self.run_command("reload", str(pid), status=status).stderr
+
+    def test_signal_applies_allow(self) -> None:
+        self.send_files("x", name="gw2", status=1)
+        self.write_file("a.toml", b'[receive]\nallow = ["gw2"]\n')
+        self.receiver.child.send_signal(signal.SIGHUP)
+        self.receiver.wait_for_record("reloaded")
+        self.send_files("x", name="gw2")
+        self.send_files("x", status=1)
+
+    def test_policy_is_applied_and_removed(self) -> None:
+        self.reload_with("[receive.senders.gw1]\npaused = true")
+        self.send_files("x", "--timeout=500ms", status=1)
+        self.reload_with("[receive]\noverwrite = true")
+        self.send_files("x")
+        self.send_files("-", "--name=x", stdin="other")
+
+    def test_setting_that_needs_a_restart_is_named(self) -> None:
+        errors = self.reload_with("[receive]\njobs = 2\nio_threads = 1", status=1)
+        self.assertIn("restart applies the change of jobs, io_threads", errors)
+        self.send_files("x", name="gw2")
+
+    def test_failed_reload_is_reported_and_changes_nothing(self) -> None:
+        self.assertIn("a.toml:2", self.reload_with("[receive]\nalow = []", status=1))
+        text = "[receive.senders.gw1]\npaused = true\n[receive.senders.gw2]\nweight = 0"
+        self.assertIn("weight", self.reload_with(text, status=1))
+        self.write_file("pki/agg/certificate.pem", b"")
+        self.assertIn("certificate.pem", self.reload_with("", status=1))
+        self.send_files("x", "--timeout=20s")
+        self.send_files("x", name="gw2", status=1)
+
+    def test_sender_applies_paths_and_uplinks(self) -> None:
+        first, second = self.write_file("first/a", b"a"), self.write_file("second/b", b"b")
+        self.write_file("b.toml", b'[send]\npaths = ["first"]\nuplink = ["absent0"]')
+        sender = self.start_sender("--watch", "--remove", "-cb.toml", "--metrics=127.0.0.1:0")
+        sender.wait_for_record("metrics")
+        self.reload_with('[send]\npaths = ["first", "second"]', process=sender)
+        wait_until(lambda: not first.exists() and not second.exists())
+        text = '[send]\npaths = ["first"]\nraw = true'
+        self.assertIn("raw", self.reload_with(text, status=1, process=sender))
+
+    def test_units_never_give_up_and_wait_for_a_reload(self) -> None:
+        for unit in (SOURCE_DIRECTORY / "tools/systemd").glob("*.service"):
+            unit_section, service_section = unit.read_text().split("[Service]")
+            self.assertIn("\nStartLimitIntervalSec=0\n", unit_section)
+            self.assertIn("\nExecReload=/usr/bin/pullwire reload $MAINPID\n", service_section)
+
+    def test_version_names_the_wire_version(self) -> None:
+        self.assertRegex(
+            self.run_command("--version").stdout, r"^pullwire \S+ \(wire version \d+\)"
+        )

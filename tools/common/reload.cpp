@@ -1,0 +1,95 @@
+#include "common/reload.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <csignal>
+#include <random>
+
+#include "common/errors.hpp"
+#include "runtime/system.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+constexpr std::array<std::string_view, 5> kCredentialKeys = {
+    "credentials", "certificate", "private_key", "authority", "revocation_list"};
+
+/// The abstract socket address on which the requester waits for one datagram: the error, if any.
+struct ReplyAddress {
+  explicit ReplyAddress(int token) {
+    fmt::format_to(&address.sun_path[1], "pullwire-reload-{}", token);
+  }
+  const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&address); }
+
+  sockaddr_un address{.sun_family = AF_UNIX};
+};
+
+void send_reply(int token, const std::string& error) {
+  const UniqueDescriptor reply(socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // A requester that gets no reply reports its timeout.
+  sendto(reply.get(), error.data(), error.size(), 0, ReplyAddress(token).get_pointer(),
+         sizeof(sockaddr_un));
+}
+
+std::vector<std::string> list_unapplied_keys(Command& running, Command& next,
+                                             const std::vector<std::string_view>& reloadable_keys) {
+  std::vector<std::string> keys;
+  for (const Option& option : running.options.get_options()) {
+    if (option.values != next.options.find_option(option.key)->values &&
+        std::ranges::count(reloadable_keys, option.key) == 0 &&
+        std::ranges::count(kCredentialKeys, option.key) == 0) {
+      keys.push_back(option.key);
+    }
+  }
+  return keys;
+}
+
+}  // namespace
+
+void reload_command(Command& command, const std::vector<std::string_view>& reloadable_keys,
+                    const std::function<void(Command&)>& apply_settings,
+                    const std::vector<int>& tokens, const Output& output) {
+  std::string error_text;
+  try {
+    const std::unique_ptr<Command> next = command.parse_again();
+    const std::vector<std::string> keys = list_unapplied_keys(command, *next, reloadable_keys);
+    apply_settings(*next);
+    output.print_result({{"event", "reloaded"}, {"needs_restart", keys}},
+                        "reloaded the configuration and the credentials");
+    if (!keys.empty()) {
+      error_text = fmt::format("only a restart applies the change of {}", fmt::join(keys, ", "));
+    }
+  } catch (const std::runtime_error& error) {
+    error_text = fmt::format("keeping the previous credentials and settings: {}", error.what());
+  }
+  if (!error_text.empty()) {
+    output.print_diagnostic(LogLevel::error, error_text);
+  }
+  for (const int token : tokens) {
+    send_reply(token, error_text);
+  }
+}
+
+void request_reload(pid_t process, Duration timeout) {
+  std::random_device random;
+  const int token = std::uniform_int_distribution<int>(1)(random);
+  const UniqueDescriptor reply(check_call(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  check_call(bind(reply.get(), ReplyAddress(token).get_pointer(), sizeof(sockaddr_un)), "bind");
+  check_call(sigqueue(process, SIGHUP, {.sival_int = token}), "signal process",
+             std::to_string(process));
+  pollfd request{.fd = reply.get(), .events = POLLIN};
+  const timespec limit = to_timespec(timeout);
+  if (check_call(ppoll(&request, 1, &limit, nullptr), "poll") == 0) {
+    throw std::runtime_error(fmt::format("process {} has not answered in {}", process,
+                                         format_seconds(to_seconds(timeout))));
+  }
+  std::array<char, 4096> text{};
+  if (const auto size = check_call(recv(reply.get(), text.data(), text.size(), 0), "recv")) {
+    throw std::runtime_error(std::string(text.data(), static_cast<std::size_t>(size)));
+  }
+}
+
+}  // namespace pullwire::tool

@@ -1,0 +1,262 @@
+#include "receive/file_batch.hpp"
+
+#include <fmt/format.h>
+
+#include <future>
+#include <map>
+#include <set>
+
+#include "files/file_io.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+/// On a busy disk, concurrent syncs share their waits. See journal/file-transfer.md.
+void sync_concurrently(const std::map<std::string, UniqueDescriptor>& files) {
+  // With both policies, a call is deferred if no thread can be started.
+  const auto policy =
+      files.size() == 1 ? std::launch::deferred : std::launch::async | std::launch::deferred;
+  std::vector<std::future<void>> results;
+  for (const auto& [name, file] : files) {
+    results.push_back(std::async(policy, sync_file, std::cref(file)));
+  }
+  for (std::future<void>& result : results) {
+    result.get();
+  }
+}
+
+void verify_digest(const UniqueDescriptor& file, const IncomingPart& part) {
+  DigestBuilder content;
+  content.add_file(file);
+  if (content.finish_digest() != part.digest) {
+    throw Rejection(RejectionCode::missing_part,
+                    "the received data does not match its SHA-256; send the file again");
+  }
+}
+
+Rejection make_missing_part_rejection(const Message& message, const IncomingPart& part) {
+  if (message.redelivered()) {
+    return {RejectionCode::unknown_outcome,
+            "the receiver no longer has the file, and cannot tell whether it had been taken"};
+  }
+  return {RejectionCode::missing_part,
+          fmt::format("the data before offset {} is missing; send the file again", part.offset)};
+}
+
+/// Messages of one sender that share their syncs.
+class Batch {
+ public:
+  Batch(const BatchContext& context, std::deque<Message>& messages)
+      : context_(context),
+        messages_(messages),
+        root_(open_or_create_directory(context.root)),
+        partial_files_(root_, messages.front().sender_name()) {}
+
+  void take_messages() {
+    write_parts();
+    sync_parts();
+    const std::exception_ptr failure = take_files();
+    settle_messages();
+    if (failure) {
+      std::rethrow_exception(failure);
+    }
+  }
+
+ private:
+  enum class Action : std::uint8_t { none, take_file, find_file };
+
+  struct Entry {
+    IncomingPart part;
+    Action action = Action::none;
+    bool is_repeat = false;
+    std::optional<Rejection> rejection;
+
+    bool ends_file() const { return part.is_last || part.is_abort || rejection; }
+  };
+
+  /// Fills `entries_`, for a prefix of the messages.
+  void write_parts() {
+    std::set<std::string> ended_files;
+    while (entries_.size() < std::min(messages_.size(), context_.max_message_count)) {
+      const Message& message = messages_[entries_.size()];
+      Entry entry;
+      try {
+        entry.part = read_incoming_part(message);
+        if (ended_files.contains(entry.part.partial_name)) {
+          return;
+        }
+        write_part(message, entry);
+      } catch (const Rejection& rejection) {
+        entry.rejection = rejection;
+      } catch (const std::runtime_error&) {
+        // Those before it go on, and may free what it lacks.
+        if (entries_.empty()) {
+          throw;
+        }
+        return;
+      }
+      if (entries_.emplace_back(std::move(entry)).ends_file()) {
+        ended_files.insert(entries_.back().part.partial_name);
+        if (!context_.sink.stores_files()) {
+          return;
+        }
+      }
+    }
+  }
+
+  void write_part(const Message& message, Entry& entry) {
+    const IncomingPart& part = entry.part;
+    if (part.is_abort) {
+      return;
+    }
+    const auto record =
+        part.history_key ? context_.history.find_record(*part.history_key) : std::nullopt;
+    entry.is_repeat = message.redelivered() || record;
+    if (record && record->settled_message == part.message_id) {
+      entry.rejection = record->rejection;
+      return;
+    }
+    UniqueDescriptor file;
+    reject_permanent_errors([&] { file = partial_files_.write_part(part); });
+    if (!file) {
+      // A file that was taken has no partial file any more. Its last part decides.
+      if (!part.is_last && !entry.is_repeat) {
+        throw make_missing_part_rejection(message, part);
+      }
+      entry.action = part.is_last ? Action::find_file : Action::none;
+      return;
+    }
+    if (part.is_last) {
+      verify_digest(file, part);
+      entry.action = Action::take_file;
+    }
+    has_new_partial_file_ = has_new_partial_file_ || (part.offset == 0 && !part.is_last);
+    if (!part.is_last || context_.sink.stores_files()) {
+      written_files_.try_emplace(part.partial_name, std::move(file));
+    }
+  }
+
+  void sync_parts() {
+    sync_concurrently(std::exchange(written_files_, {}));
+    if (has_new_partial_file_) {
+      partial_files_.sync_directories();
+    }
+  }
+
+  /// Returns the error that ended the batch early, if any; `entries_` then ends before that file.
+  std::exception_ptr take_files() {
+    context_.history.store_records(list_records(false));
+    std::exception_ptr failure;
+    std::vector<IncomingFile> taken_files;
+    for (std::size_t index = 0; index < entries_.size(); ++index) {
+      Entry& entry = entries_[index];
+      const IncomingFile file{root_, partial_files_, messages_[index], entry.part, entry.is_repeat};
+      try {
+        if (entry.action == Action::take_file) {
+          context_.sink.take_file(file);
+        } else if (entry.action == Action::find_file && !context_.sink.has_file(file)) {
+          throw make_missing_part_rejection(file.message, entry.part);
+        }
+      } catch (const Rejection& rejection) {
+        entry.rejection = rejection;
+      } catch (const std::runtime_error&) {
+        failure = std::current_exception();
+        entries_.resize(index);
+        break;
+      }
+      if (entry.action != Action::none &&
+          (!entry.rejection || entry.rejection->code == RejectionCode::same_file)) {
+        taken_files.push_back(file);
+      }
+    }
+    context_.sink.sync_files(taken_files);
+    store_verdicts();
+    return failure;
+  }
+
+  /// They answer a last part that comes again, after a crash, when its partial file is gone.
+  void store_verdicts() {
+    try {
+      context_.history.store_records(list_records(true));
+    } catch (const std::runtime_error& error) {
+      // Without them, only a crash before the receipt repeats the file; a retry would for certain.
+      context_.output.print_diagnostic(LogLevel::warning, error.what());
+    }
+  }
+
+  std::vector<HistoryRecord> list_records(bool is_settled) const {
+    std::vector<HistoryRecord> records;
+    for (const Entry& entry : entries_) {
+      // A stored file of one part can be judged again from its message.
+      const bool needs_verdict = entry.part.offset > 0 || !context_.sink.stores_files();
+      if (entry.action == Action::take_file && entry.part.history_key &&
+          (!is_settled || needs_verdict)) {
+        records.push_back(
+            {*entry.part.history_key, is_settled ? entry.part.message_id : "", entry.rejection});
+      }
+    }
+    return records;
+  }
+
+  void settle_messages() {
+    for (const Entry& entry : entries_) {
+      if (entry.ends_file()) {
+        partial_files_.remove_file(entry.part);
+      }
+      if (entry.rejection) {
+        reject_message(messages_.front(), *entry.rejection);
+      } else {
+        consume_message(messages_.front(), entry);
+      }
+      messages_.pop_front();
+    }
+  }
+
+  void consume_message(Message& message, const Entry& entry) const {
+    const IncomingPart& part = entry.part;
+    if (part.is_last) {
+      context_.output.print_result(
+          {{"event", "file"},
+           {"sender", message.sender_name()},
+           {"name", part.name},
+           {"bytes", part.get_end()},
+           {"id", part.file_id},
+           {"redelivered", entry.is_repeat}},
+          fmt::format("received {}/{} ({}){}", message.sender_name(), part.name,
+                      format_size(static_cast<double>(part.get_end())),
+                      entry.is_repeat ? ", possibly again" : ""));
+    }
+    message.consume();
+  }
+
+  void reject_message(Message& message, const Rejection& rejection) const {
+    const auto code = static_cast<std::uint32_t>(rejection.code);
+    context_.output.print_result(
+        {{"event", "rejected"},
+         {"sender", message.sender_name()},
+         {"rejection_code", code},
+         {"reason", rejection.what()}},
+        fmt::format("rejected a message of {}: {}", message.sender_name(), rejection.what()));
+    message.reject(code, rejection.what());
+  }
+
+  const BatchContext& context_;
+  std::deque<Message>& messages_;
+  UniqueDescriptor root_;
+  PartialFiles partial_files_;
+  std::deque<Entry> entries_;
+  /// By name, because the parts of one file need one sync.
+  std::map<std::string, UniqueDescriptor> written_files_;
+  bool has_new_partial_file_ = false;
+};
+
+}  // namespace
+
+void take_batch(const BatchContext& context, std::deque<Message>& messages) {
+  if (context.history.is_displaced()) {
+    throw std::runtime_error("the receipt directory has been moved or deleted");
+  }
+  Batch(context, messages).take_messages();
+}
+
+}  // namespace pullwire::tool

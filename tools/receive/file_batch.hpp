@@ -1,0 +1,25 @@
+// Takes messages through the steps that both sinks need: assemble, verify, sync, record, settle.
+#pragma once
+
+#include <deque>
+
+#include "receive/file_history.hpp"
+#include "receive/sinks.hpp"
+
+namespace pullwire::tool {
+
+struct BatchContext {
+  /// Opened for each batch, so that it may be replaced.
+  std::filesystem::path root;
+  FileHistory& history;
+  Sink& sink;
+  /// Bounds the descriptors that one batch holds.
+  std::size_t max_message_count;
+  const Output& output;
+};
+
+/// Settles and removes at least one message from the front of `messages`, which are from one
+/// sender, or throws std::runtime_error because the first of those that are left has failed.
+void take_batch(const BatchContext& context, std::deque<Message>& messages);
+
+}  // namespace pullwire::tool

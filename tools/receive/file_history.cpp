@@ -1,0 +1,152 @@
+#include "receive/file_history.hpp"
+
+#include <fmt/format.h>
+#include <sqlite3.h>
+
+#include "common/errors.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+// Exclusive locking needs no shared memory, so it works on NFS. The checkpoint rewrites what an
+// earlier process may have left only in the page cache.
+constexpr const char* kSetup = R"(
+  PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+  PRAGMA wal_autocheckpoint = 100;
+  CREATE TABLE IF NOT EXISTS files (
+    key BLOB NOT NULL UNIQUE, time INTEGER NOT NULL, settled_message TEXT NOT NULL,
+    rejection_code INTEGER NOT NULL, rejection_reason TEXT NOT NULL);
+  PRAGMA wal_checkpoint(TRUNCATE);)";
+
+void check_result(sqlite3* database, int result) {
+  if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) {
+    return;
+  }
+  const char* path = sqlite3_db_filename(database, "main");
+  const bool is_damaged = result == SQLITE_CORRUPT || result == SQLITE_NOTADB;
+  throw std::runtime_error(fmt::format(
+      "the file history {}: {}{}", path == nullptr ? "" : path, sqlite3_errmsg(database),
+      is_damaged ? "; delete it to go on, without flags for files that were taken before" : ""));
+}
+
+class Statement {
+ public:
+  Statement(sqlite3* database, const char* text) : database_(database) {
+    sqlite3_stmt* statement = nullptr;
+    check_result(database, sqlite3_prepare_v2(database, text, -1, &statement, nullptr));
+    statement_.reset(statement);
+  }
+
+  /// The texts among `values` must outlive the use of the row. Returns whether there is a row.
+  template <typename... Values>
+  bool run_with(const Values&... values) {
+    sqlite3_reset(statement_.get());
+    int index = 0;
+    (check_result(database_, bind_value(++index, values)), ...);
+    const int result = sqlite3_step(statement_.get());
+    check_result(database_, result);
+    return result == SQLITE_ROW;
+  }
+
+  std::int64_t read_integer(int column) { return sqlite3_column_int64(statement_.get(), column); }
+  std::string read_text(int column) {
+    const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement_.get(), column));
+    return text == nullptr ? "" : text;
+  }
+
+ private:
+  int bind_value(int index, std::int64_t value) {
+    return sqlite3_bind_int64(statement_.get(), index, value);
+  }
+  int bind_value(int index, const char* text) {
+    return sqlite3_bind_text(statement_.get(), index, text, -1, SQLITE_STATIC);
+  }
+  int bind_value(int index, const UniqueId& id) {
+    return sqlite3_bind_blob(statement_.get(), index, &id.bytes, sizeof id.bytes, SQLITE_STATIC);
+  }
+
+  sqlite3* database_;
+  std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_{nullptr, sqlite3_finalize};
+};
+
+std::int64_t read_unix_time() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1s;
+}
+
+}  // namespace
+
+FileHistory::FileHistory(const std::filesystem::path& directory)
+    : path_(directory.empty() ? "" : absolute(directory / "files.db")),
+      database_(nullptr, sqlite3_close) {
+  sqlite3* database = nullptr;
+  const int result = sqlite3_open(path_.c_str(), &database);
+  database_.reset(database);
+  check_result(database, result);
+  execute_statements(kSetup);
+  if (!path_.empty()) {
+    check_call(stat(path_.c_str(), &status_), "stat", path_.native());
+  }
+}
+
+std::optional<HistoryRecord> FileHistory::find_record(const UniqueId& key) {
+  const std::lock_guard lock(mutex_);
+  Statement select(database_.get(),
+                   "SELECT settled_message, rejection_code, rejection_reason FROM files "
+                   "WHERE key = ?");
+  if (!select.run_with(key)) {
+    return std::nullopt;
+  }
+  HistoryRecord record{key, select.read_text(0)};
+  if (const std::int64_t code = select.read_integer(1); code != 0) {
+    record.rejection.emplace(static_cast<RejectionCode>(code), select.read_text(2));
+  }
+  return record;
+}
+
+void FileHistory::store_records(const std::vector<HistoryRecord>& records) {
+  if (records.empty()) {
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  try {
+    execute_statements("BEGIN");
+    Statement insert(database_.get(), "INSERT OR REPLACE INTO files VALUES (?, ?, ?, ?, ?)");
+    for (const HistoryRecord& record : records) {
+      insert.run_with(record.key, read_unix_time(), record.settled_message.c_str(),
+                      record.rejection ? static_cast<std::int64_t>(record.rejection->code) : 0,
+                      record.rejection ? record.rejection->what() : "");
+    }
+    execute_statements("COMMIT");
+  } catch (const std::runtime_error&) {
+    // On a full disk, the checkpoint lets the next commit reuse the log's blocks.
+    sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
+    sqlite3_wal_checkpoint(database_.get(), nullptr);
+    throw;
+  }
+}
+
+bool FileHistory::remove_old_records(Duration age) {
+  const std::lock_guard lock(mutex_);
+  // A row that is written gets the highest rowid.
+  Statement(database_.get(),
+            "DELETE FROM files WHERE rowid IN (SELECT rowid FROM files ORDER BY rowid LIMIT 1000) "
+            "AND time < ?")
+      .run_with(read_unix_time() - age / 1s);
+  return sqlite3_changes(database_.get()) > 0;
+}
+
+bool FileHistory::is_displaced() const {
+  struct stat status {};
+  if (path_.empty()) {
+    return false;
+  }
+  return stat(path_.c_str(), &status) == 0
+             ? status.st_dev != status_.st_dev || status.st_ino != status_.st_ino
+             : errno == ENOENT;
+}
+
+void FileHistory::execute_statements(const char* text) {
+  check_result(database_.get(), sqlite3_exec(database_.get(), text, nullptr, nullptr, nullptr));
+}
+
+}  // namespace pullwire::tool

@@ -1,0 +1,94 @@
+#include "send/recovered_files.hpp"
+
+#include "common/errors.hpp"
+#include "store/directory_outbox.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+struct RecoveredMessage {
+  std::optional<PartTag> tag;
+  std::optional<FilePart> header;
+  std::uint64_t data_size = 0;
+  bool has_completion = true;
+};
+
+RecoveredMessage describe_message(const StoredMessage& message) {
+  RecoveredMessage result{PartTag::parse_value(message.tag)};
+  try {
+    result.header = parse_file_part(message.payload.bytes);
+  } catch (const Rejection&) {
+    // A raw file may begin with the magic number.
+  }
+  result.data_size = result.header ? result.header->data.size() : message.payload.bytes.size();
+  if (!result.tag && result.header) {
+    // Release 0.1.0 set no tags.
+    result.tag = PartTag::from_part(*result.header);
+  }
+  return result;
+}
+
+std::map<std::uint64_t, RecoveredMessage> list_messages(const RecoveredConnection& connection) {
+  std::map<std::uint64_t, RecoveredMessage> messages;
+  for (const StoredMessage& message : connection.pending_messages) {
+    messages[message.sequence] = describe_message(message);
+  }
+  for (const StoredOutcome& outcome : connection.outcomes) {
+    messages[outcome.sequence] = {PartTag::parse_value(outcome.tag)};
+  }
+  if (const auto tag = PartTag::parse_value(connection.last_stored_tag.value_or(0))) {
+    messages.try_emplace(connection.next_sequence - 1,
+                         RecoveredMessage{.tag = tag, .has_completion = false});
+  }
+  return messages;
+}
+
+bool is_cut_off(const RecoveredFile& file) {
+  return !file.is_whole && file.tag && file.tag->get_kind() != PartTag::Kind::abort;
+}
+
+void add_message(std::vector<RecoveredFile>& files, std::uint64_t sequence,
+                 const RecoveredMessage& message) {
+  const bool continues_file = !files.empty() && is_cut_off(files.back()) && message.tag &&
+                              !message.tag->is_first() &&
+                              message.tag->get_prefix() == files.back().tag->get_prefix();
+  RecoveredFile& file = continues_file ? files.back() : files.emplace_back();
+  file.tag = message.tag;
+  file.is_whole = !message.tag || message.tag->is_last();
+  if (message.header) {
+    file.name = message.header->name;
+    file.transfer_id = message.header->transfer_id;
+  }
+  if (message.has_completion) {
+    file.parts.push_back({sequence, message.data_size});
+  }
+}
+
+}  // namespace
+
+RecoveredFiles read_recovered_files(const std::filesystem::path& outbox,
+                                    const std::string& receiver_name) {
+  RecoveredFiles result;
+  const OutboxInspection inspection = get_value(inspect_outbox(get_posix_file_system(), outbox));
+  for (const auto& [name, connection] : inspection.connections) {
+    if (name == receiver_name) {
+      for (const auto& [sequence, message] : list_messages(connection)) {
+        add_message(result.files, sequence, message);
+      }
+    } else if (const auto count = connection.pending_messages.size() + connection.outcomes.size()) {
+      result.foreign_message_counts[name] = count;
+    }
+  }
+  if (result.files.empty()) {
+    return result;
+  }
+  if (const RecoveredFile& last = result.files.back(); is_cut_off(last)) {
+    result.abort_part =
+        make_abort_part(last.transfer_id, last.name.empty() ? "-" : last.name, last.tag.value());
+  } else if (last.parts.empty()) {
+    result.files.pop_back();
+  }
+  return result;
+}
+
+}  // namespace pullwire::tool

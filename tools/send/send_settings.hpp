@@ -1,0 +1,23 @@
+// The options of `pullwire send`.
+#pragma once
+
+#include "common/endpoint_settings.hpp"
+#include "common/metrics_server.hpp"
+
+namespace pullwire::tool {
+
+struct SendSettings {
+  EndpointSettings endpoint;
+  SenderSettings sender;
+  MetricsSettings metrics;
+  std::vector<std::filesystem::path> paths;
+  std::string input_name;
+  bool is_raw = false;
+  bool removes_files = false;
+  bool assumes_closed = false;
+  bool is_watching = false;
+  Duration timeout = kNoTimeout;
+  Duration drain_timeout = std::chrono::seconds(5);
+};
+
+}  // namespace pullwire::tool
