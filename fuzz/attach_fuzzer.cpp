@@ -1,4 +1,5 @@
 // The input is an attach request or reply. What decodes survives being encoded and decoded again.
+#include "base/check.hpp"
 #include "fuzz/fuzz_input.hpp"
 #include "wire/attach.hpp"
 

@@ -25,21 +25,38 @@ AuthenticatedPeer make_peer(const std::string& name, const Route& route) {
           std::make_unique<ChecksumProtector>(make_protector()), route};
 }
 
-class FinishedHandshake final : public ClientHandshake {
+/// Ends when its result is set, without any packet.
+class DirectHandshake final : public ClientHandshake {
  public:
-  explicit FinishedHandshake(CompletedHandshake result) : result_(std::move(result)) {}
+  explicit DirectHandshake(std::shared_ptr<CompletedHandshake> result)
+      : result_(std::move(result)) {}
   bool handle_datagram(Instant /*now*/, const Datagram& /*datagram*/) override { return false; }
   Instant poll_transmit(Instant /*now*/, TransmitQueue& /*output*/) override { return kNever; }
   bool has_response() const override { return true; }
-  std::optional<Result<CompletedHandshake>> take_result() override { return std::move(result_); }
+  std::optional<Result<CompletedHandshake>> take_result() override {
+    // The network shares the result until the receiver has replied or has stopped.
+    if (result_.use_count() != 1) {
+      return std::nullopt;
+    }
+    return std::move(*std::exchange(result_, {}));
+  }
 
  private:
-  CompletedHandshake result_;
+  std::shared_ptr<CompletedHandshake> result_;
 };
 
 Status make_storage_status(bool is_failing) {
   return is_failing ? Status({ErrorCode::storage, "injected failure"}) : Status();
 }
+
+class FailingStore final : public ReceiptStore {
+ public:
+  UniqueId get_id() const override { return {}; }
+  bool is_durable() const override { return false; }
+  Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind /*kind*/) override {
+    return make_storage_status(true).error();
+  }
+};
 
 // Replaces the varint that follows `index` others.
 void rewrite_varint(FuzzInput& input, Bytes& bytes, std::size_t index) {
@@ -75,11 +92,17 @@ struct CoreNetwork::SenderHost final : ClientHandshakeFactory {
                                                    const std::string& receiver_name,
                                                    std::vector<Route> routes,
                                                    Bytes request) override {
-    Bytes reply = network.attach_sender(
-        *this,
-        {0, make_peer(name, get_receiver_route(routes[0].socket_index)), std::move(request)});
-    return std::make_unique<FinishedHandshake>(CompletedHandshake{
-        make_peer(receiver_name, routes[0]), std::move(reply), 2 * kOneWayDelay});
+    auto result = std::make_shared<CompletedHandshake>(
+        CompletedHandshake{make_peer(receiver_name, routes[0]), {}, 2 * kOneWayDelay});
+    if (index == 0 && network.hostile_end_ == HostileEnd::sender) {
+      network.rewrite_bytes(request);
+    }
+    const std::uint64_t id = network.handshake_count_++;
+    network.handshakes_[id] = {index, result};
+    network.receiver_->get_shard(0).attach_sender(
+        network.now_,
+        {id, make_peer(name, get_receiver_route(routes[0].socket_index)), std::move(request)}, {});
+    return std::make_unique<DirectHandshake>(std::move(result));
   }
 
   CoreNetwork& network;
@@ -107,6 +130,7 @@ CoreNetwork::~CoreNetwork() = default;
 void CoreNetwork::restart_receiver(bool has_new_store) {
   held_messages_.clear();
   handed_ids_.clear();
+  handshakes_.clear();
   receiver_.reset();
   if (has_new_store) {
     store_ = make_memory_receipts(random_);
@@ -147,6 +171,7 @@ void CoreNetwork::close_sender(std::size_t sender_index) {
 ReceiverStatistics CoreNetwork::close_receiver() {
   ReceiverShard& shard = receiver_->get_shard(0);
   TransmitQueue output;
+  shard.begin_drain(now_);
   shard.close(now_, output);
   poll_receiver();
   poll_receiver();
@@ -228,16 +253,22 @@ void CoreNetwork::run_for(Duration duration) {
   }
 }
 
-Bytes CoreNetwork::attach_sender(const SenderHost& sender, IncomingHandshake handshake) {
-  if (sender.index == 0 && hostile_end_ == HostileEnd::sender) {
-    rewrite_bytes(handshake.request);
+bool CoreNetwork::run_store_requests() {
+  ReceiverShard& shard = receiver_->get_shard(0);
+  while (const auto request = shard.take_store_request(now_)) {
+    FailingStore failing_store;
+    request->execute(is_storage_failing_ ? failing_store : *store_);
+    request->complete(now_);
   }
-  Bytes reply = receiver_->get_shard(0).attach_sender(
-      now_, std::move(handshake), store_->attach_sender(sender.name, receiver_->get_id()));
-  if (sender.index == 0 && hostile_end_ == HostileEnd::receiver) {
-    rewrite_bytes(reply);
+  std::vector<HandshakeReply> replies = shard.take_handshake_replies();
+  for (HandshakeReply& reply : replies) {
+    const auto [sender_index, result] = handshakes_.extract(reply.handshake_id).mapped();
+    if (sender_index == 0 && hostile_end_ == HostileEnd::receiver) {
+      rewrite_bytes(reply.bytes);
+    }
+    result->reply = std::move(reply.bytes);
   }
-  return reply;
+  return !replies.empty();
 }
 
 Instant CoreNetwork::poll_sender(SenderHost& sender) {
@@ -266,11 +297,7 @@ Instant CoreNetwork::poll_sender(SenderHost& sender) {
 Instant CoreNetwork::poll_receiver() {
   ReceiverShard& shard = receiver_->get_shard(0);
   run_receiving_application();
-  if (const ReceiptBatch* batch = shard.take_receipt_batch(now_)) {
-    shard.handle_receipt_result(
-        now_, is_storage_failing_ ? make_storage_status(true)
-                                  : store_->commit_receipts(batch->receipts, batch->compactions));
-  }
+  const bool has_replied = run_store_requests();
   TransmitQueue output;
   const Instant next_time = shard.poll_transmit(now_, output);
   send_packets(output, nullptr);
@@ -284,19 +311,19 @@ Instant CoreNetwork::poll_receiver() {
   PW_CHECK(statistics.peak_unconsumed_bytes <= config_.memory_budget);
   PW_CHECK(credit.granted ==
            credit.arrived + credit.lost + credit.written_off + credit.expired + credit.outstanding);
-  return next_time;
+  return has_replied || shard.take_queue_change() ? now_ : next_time;
 }
 
 void CoreNetwork::run_receiving_application() {
   DeliveryQueue& queue = receiver_->get_delivery_queue();
   DeliveryList deliveries;
   DeliveryList settled;
-  receiver_->get_shard(0).take_deliveries(deliveries);
-  queue.push_deliveries(deliveries);
-  PW_CHECK(queue.pop_deliveries(now_, SIZE_MAX, deliveries, settled));
+  std::vector<Event> events;
+  queue.pop_deliveries(now_, {queue.begin_receive(), SIZE_MAX}, deliveries);
+  queue.take_output(settled, events);
   receiver_->get_shard(0).handle_settlements(now_, settled);
   for (auto& delivery : deliveries) {
-    PW_CHECK(handed_ids_.emplace(delivery->sender->name, delivery->id).second ||
+    PW_CHECK(handed_ids_.emplace(delivery->source->key.sender_name, delivery->id).second ||
              delivery->is_redelivered);
     if (is_consuming_) {
       settle_message(std::move(delivery), 0);
@@ -308,7 +335,7 @@ void CoreNetwork::run_receiving_application() {
 
 void CoreNetwork::settle_message(std::unique_ptr<Delivery> delivery, std::uint8_t selector) {
   if (selector % 4 == 3) {
-    receiver_->get_delivery_queue().release_delivery(std::move(delivery));
+    receiver_->get_delivery_queue().release_delivery(now_, std::move(delivery), {});
     return;
   }
   if (selector % 4 == 2) {

@@ -53,7 +53,8 @@ class CoreNetwork {
 
   void run_action(std::uint8_t selector);
   void restart_receiver(bool has_new_store);
-  std::vector<std::byte> attach_sender(const SenderHost& sender, IncomingHandshake handshake);
+  /// Returns whether a handshake has got its reply.
+  bool run_store_requests();
   Instant poll_sender(SenderHost& sender);
   Instant poll_receiver();
   void run_receiving_application();
@@ -82,6 +83,9 @@ class CoreNetwork {
   std::set<std::pair<std::string, MessageId>> handed_ids_;
   std::vector<std::unique_ptr<SenderHost>> senders_;
   std::deque<Packet> packets_;
+  /// By id: the sender's index, and the result that lacks only the reply.
+  std::map<std::uint64_t, std::pair<std::size_t, std::shared_ptr<CompletedHandshake>>> handshakes_;
+  std::uint64_t handshake_count_ = 0;
 };
 
 }  // namespace pullwire

@@ -1,58 +1,60 @@
 #include "lab/sim/application_store.hpp"
 
-#include "store/memory_receipts.hpp"
+#include <fmt/core.h>
 
 namespace pullwire::sim {
-namespace {
 
-Error make_unavailable_error() {
-  return {ErrorCode::storage, "the application's database is unavailable"};
+ApplicationStore::ApplicationStore(SeededSource random)
+    : ApplicationStore(random, std::make_shared<MemoryReceiptStore>(
+                                   SeededSource(random).draw_value<UniqueId>(), true, true)) {}
+
+ApplicationStore::ApplicationStore(SeededSource random, std::shared_ptr<MemoryReceiptStore> memory)
+    : ObservedStore(memory), random_(std::move(random)), memory_(std::move(memory)) {}
+
+Result<std::unique_ptr<ReceiptTransaction>> ApplicationStore::begin_transaction(
+    TransactionKind kind) {
+  if (random_.draw_chance(faults_.refusal)) {
+    return make_store_error();
+  }
+  CommitFault fault = CommitFault::none;
+  if (kind != TransactionKind::read && random_.draw_chance(faults_.rollback)) {
+    fault = CommitFault::rollback;
+  } else if (kind != TransactionKind::read && random_.draw_chance(faults_.commit_in_doubt)) {
+    fault = CommitFault::lost_reply;
+  }
+  if (fault != CommitFault::none && !has_failed_commit()) {
+    replica_ = take_backup();
+  }
+  return begin_with_fault(kind, fault);
 }
 
-}  // namespace
-
-ApplicationStore::ApplicationStore(RandomSource& random)
-    : receipts_(make_memory_receipts(random)) {}
-
-Result<SenderReceipts> ApplicationStore::attach_sender(const std::string& sender_name,
-                                                       const UniqueId& receiver_id) {
-  Ownership& ownership = owners_[sender_name];
-  if (is_available_ && ownership.receiver_id != receiver_id) {
-    ownership = {receiver_id, ownership.epoch + 1};
+Result<ClaimResult> ApplicationStore::commit_transaction(const Receipt& receipt) {
+  const auto transaction = begin_transaction(TransactionKind::write);
+  const auto claims =
+      transaction ? claim_receipts(**transaction, {&receipt, 1}) : transaction.error();
+  if (!claims || claims->front() != ClaimResult::granted) {
+    return claims ? Result(claims->front()) : claims.error();
   }
-  return load_sender(sender_name);
+  // The effect is a row beside the receipts, so that a backup has both or neither.
+  const std::string key =
+      fmt::format("effect {}:{}", to_string(receipt.stream_id), receipt.sequences.begin);
+  if (!(*transaction)->write_rows({{key, 1, "applied"}})) {
+    return Error{ErrorCode::invalid_argument, "the database already has the " + key};
+  }
+  const Status status = (*transaction)->commit();
+  return status ? Result(ClaimResult::granted) : status.error();
 }
 
-Result<SenderReceipts> ApplicationStore::load_sender(const std::string& sender_name) {
-  if (!is_available_) {
-    return make_unavailable_error();
+void ApplicationStore::promote_replica() {
+  if (has_failed_commit()) {
+    restore_backup(std::move(replica_));
   }
-  return SenderReceipts{owners_[sender_name].epoch, receipts_->load_sender(sender_name)->receipts};
+  restart();
 }
 
-Result<std::optional<std::uint64_t>> ApplicationStore::count_takeovers(
-    const UniqueId& receiver_id) {
-  if (!is_available_) {
-    return make_unavailable_error();
-  }
-  std::uint64_t count = 0;
-  for (const auto& [name, ownership] : owners_) {
-    count += ownership.epoch - (ownership.receiver_id == receiver_id ? 1 : 0);
-  }
-  return std::optional(count);
-}
-
-Status ApplicationStore::commit_receipts(std::span<const Receipt> receipts,
-                                         std::span<const ReceiptCompaction> compactions) {
-  return is_available_ ? receipts_->commit_receipts(receipts, compactions)
-                       : make_unavailable_error();
-}
-
-Status ApplicationStore::commit_transaction(const Receipt& receipt, std::uint64_t epoch) {
-  if (is_available_ && owners_[receipt.sender_name].epoch != epoch) {
-    return Error{ErrorCode::fenced, "another receiver owns " + receipt.sender_name};
-  }
-  return commit_receipts({&receipt, 1}, {});
+void ApplicationStore::restore_backup(RowMap rows) {
+  memory_->restore_rows(std::move(rows));
+  acknowledge_all_rows();
 }
 
 }  // namespace pullwire::sim

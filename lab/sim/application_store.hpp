@@ -1,41 +1,49 @@
-// Receipts in the application's own database, which a primary and its standby share.
+// Receipts in the application's own database, which several receivers share.
 #pragma once
 
-#include <map>
-
-#include "base/random.hpp"
-#include "pullwire/receipts.hpp"
+#include "lab/sim/observed_store.hpp"
+#include "lab/sim/random_source.hpp"
+#include "store/memory_receipts.hpp"
 
 namespace pullwire::sim {
 
-/// Survives every process, and fences by epoch as the PostgreSQL and SQLite stores do.
-class ApplicationStore final : public ReceiptStore {
+/// Each is a probability for one transaction.
+struct DatabaseFaults {
+  double refusal = 0;
+  double rollback = 0;
+  /// The commit is visible and not yet replicated, and its client gets an error.
+  double commit_in_doubt = 0;
+};
+
+/// Survives every process. It has a synchronous replica, and incarnations as PostgreSQL has.
+class ApplicationStore final : public ObservedStore {
  public:
-  explicit ApplicationStore(RandomSource& random);
+  explicit ApplicationStore(SeededSource random);
 
-  UniqueId get_id() const override { return receipts_->get_id(); }
-  bool is_durable() const override { return true; }
-  Result<SenderReceipts> attach_sender(const std::string& sender_name,
-                                       const UniqueId& receiver_id) override;
-  Result<SenderReceipts> load_sender(const std::string& sender_name) override;
-  Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& receiver_id) override;
-  Status commit_receipts(std::span<const Receipt> receipts,
-                         std::span<const ReceiptCompaction> compactions) override;
+  Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override;
 
-  /// The application's transaction. Returns `fenced` unless `epoch` is the sender's current one.
-  Status commit_transaction(const Receipt& receipt, std::uint64_t epoch);
-  /// While false, every call fails.
-  void set_available(bool is_available) { is_available_ = is_available; }
+  /// The application's transaction, which claims `receipt` and applies its message.
+  /// Fails with `invalid_argument` if the claim is granted although the database has that effect.
+  Result<ClaimResult> commit_transaction(const Receipt& receipt);
+
+  void set_faults(const DatabaseFaults& faults) { faults_ = faults; }
+  /// Begins a new incarnation with the same rows.
+  void restart() { memory_->set_incarnation(++incarnation_); }
+  /// Begins a new incarnation without the commits that no acknowledged one has followed.
+  void promote_replica();
+  RowMap take_backup() const { return memory_->copy_rows(); }
+  /// Keeps the incarnation, as the snapshot of a virtual machine does. Call `restart` to end it.
+  void restore_backup(RowMap rows);
 
  private:
-  struct Ownership {
-    UniqueId receiver_id;
-    std::uint64_t epoch = 0;
-  };
+  ApplicationStore(SeededSource random, std::shared_ptr<MemoryReceiptStore> memory);
 
-  std::shared_ptr<ReceiptStore> receipts_;
-  std::map<std::string, Ownership> owners_;
-  bool is_available_ = true;
+  SeededSource random_;
+  std::shared_ptr<MemoryReceiptStore> memory_;
+  DatabaseFaults faults_;
+  std::uint64_t incarnation_ = 0;
+  /// Valid while `has_failed_commit()`.
+  RowMap replica_;
 };
 
 }  // namespace pullwire::sim

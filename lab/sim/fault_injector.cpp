@@ -10,7 +10,8 @@ FaultInjector::FaultInjector(World& world, SeededSource& random,
       random_(random),
       counts_(counts),
       sender_snapshots_(world.get_senders().size(), {DiskSnapshot()}),
-      receiver_snapshots_(world.get_receivers().size(), {DiskSnapshot()}) {
+      receiver_snapshots_(world.get_receivers().size(), {DiskSnapshot()}),
+      database_backups_(world.get_config().scenario.aggregators.count, {RowMap()}) {
   world.get_environment().get_fabric().set_filter(
       [this](const Flow& flow) -> std::optional<Duration> {
         const auto found = extra_delays_.find({flow.gateway, flow.receiver});
@@ -33,7 +34,11 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           {"announce_falsely", &FaultInjector::announce_falsely},
           {"ignore_windows", &FaultInjector::ignore_windows},
           {"restart_repeatedly", &FaultInjector::restart_repeatedly},
-          {"set_wall_clock", &FaultInjector::set_wall_clock},
+          {"suspend_sender", &FaultInjector::suspend_sender},
+          {"suspend_receiver", &FaultInjector::suspend_receiver},
+          {"delay_store", &FaultInjector::delay_store},
+          {"fail_over_database", &FaultInjector::fail_over_database},
+          {"fail_messages", &FaultInjector::fail_messages},
           {"remove_uplink", &FaultInjector::remove_uplink},
           {"change_addresses", &FaultInjector::change_addresses},
           {"end_sessions", &FaultInjector::end_sessions},
@@ -48,7 +53,7 @@ std::vector<FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
           {"clone_receipts", &FaultInjector::clone_receipts},
           {"restore_both_ends", &FaultInjector::restore_both_ends},
           {"restore_repeatedly", &FaultInjector::restore_repeatedly},
-          {"restore_evicted_backups", &FaultInjector::restore_evicted_backups},
+          {"restore_old_backups", &FaultInjector::restore_old_backups},
           {"restore_drained_store", &FaultInjector::restore_drained_store},
           {"restart_second_sender", &FaultInjector::restart_second_sender},
           {"lose_attach_reply", &FaultInjector::lose_attach_reply},
@@ -67,7 +72,7 @@ void FaultInjector::schedule_faults() {
     kinds.push_back({"clone_outbox", &FaultInjector::clone_outbox});
     kinds.push_back(random_.draw_choice<FaultKind>(
         {{"restart_second_sender", &FaultInjector::restart_second_sender},
-         {"restore_evicted_backups", &FaultInjector::restore_evicted_backups},
+         {"restore_old_backups", &FaultInjector::restore_old_backups},
          {"restore_drained_store", &FaultInjector::restore_drained_store}}));
   }
   schedule_snapshots();
@@ -98,6 +103,9 @@ void FaultInjector::schedule_snapshots() {
 void FaultInjector::take_snapshots() {
   sender_snapshots_[sender_].push_back(world_.take_snapshot(get_sender_host().get_disk()));
   receiver_snapshots_[receiver_].push_back(world_.take_snapshot(get_receiver_host().get_disk()));
+  if (const ApplicationStore* store = world_.get_store(get_aggregator())) {
+    database_backups_[get_aggregator()].push_back(store->take_backup());
+  }
 }
 
 void FaultInjector::draw_targets() {
@@ -146,11 +154,31 @@ void FaultInjector::leave_lasting_faults() {
     world_.get_environment().trace("S{} is greedy for good", sender_);
     make_sender_greedy();
     world_.excuse_sender(sender_);
+  } else if (random_.draw_chance(0.2)) {
+    world_.get_environment().trace("messages of S{} always fail", sender_);
+    set_failing_share(sender_, random_.draw_choice({0.1, 1.0}));
+    failing_sender_ = sender_;
+    // With a delivery limit, its messages must end as rejected.
+    if (!config.deployment.max_delivery_count) {
+      world_.excuse_sender(sender_);
+      if (sender_ == 0 && config.has_clone_host) {
+        world_.excuse_sender(get_clone_index());
+      }
+    }
   }
   if (config.scenario.aggregators.standby && random_.draw_chance(0.3)) {
     world_.get_environment().trace("R{} is paused for good", receiver_);
     get_receiver_host().get_process().pause();
   }
+}
+
+bool FaultInjector::end_message_failures() {
+  if (failing_sender_) {
+    set_failing_share(*failing_sender_, 0);
+    world_.require_sender(*failing_sender_);
+    world_.require_sender(get_clone_index());
+  }
+  return failing_sender_.has_value();
 }
 
 void FaultInjector::schedule_sender_start(std::uint32_t index) {
@@ -276,21 +304,9 @@ bool FaultInjector::ignore_windows() {
   return true;
 }
 
-bool FaultInjector::set_wall_clock() {
-  constexpr Duration kYear = std::chrono::years(1);
-  const Duration step = random_.draw_log_duration(10ms, 1h);
-  // The correct time is 50 years after 1970.
-  const auto error =
-      random_.draw_choice({step, -step, -50 * kYear, -60 * kYear, kYear, 200 * kYear});
-  const bool is_clone =
-      sender_ == 0 && world_.get_config().has_clone_host && random_.draw_chance(0.5);
-  SenderHost& host = world_.get_senders()[is_clone ? get_clone_index() : sender_].get_host();
-  world_.get_environment().trace("the wall clock of S{} is off by {:.3f} s",
-                                 host.get_config().gateway, to_seconds(error));
-  host.set_wall_clock_error(error);
-  if (random_.draw_chance(0.7)) {
-    schedule_undo([&host] { host.set_wall_clock_error({}); });
-  }
+bool FaultInjector::suspend_sender() {
+  get_sender_host().get_process().begin_suspend();
+  schedule_undo([this, index = sender_] { world_.end_sender_suspend(index); });
   return true;
 }
 
@@ -338,8 +354,14 @@ bool FaultInjector::end_sessions() {
   }
   if (random_.draw_chance(0.5)) {
     sender.access_core().verify_peers(sender.read_clock(), verify);
+    return true;
+  }
+  const std::string& name = sender.get_config().name;
+  ReceiverShard& shard = receiver.access_shard(name);
+  if (random_.draw_chance(0.5)) {
+    shard.verify_peers(receiver.read_clock(), verify);
   } else {
-    receiver.access_shard(sender.get_config().name).verify_peers(receiver.read_clock(), verify);
+    shard.disconnect_sender(receiver.read_clock(), name, {ErrorCode::unauthorized, "refused"});
   }
   return true;
 }
@@ -364,6 +386,14 @@ bool FaultInjector::pause_receiver() {
   return true;
 }
 
+bool FaultInjector::suspend_receiver() {
+  Process& process = get_receiver_host().get_process();
+  process.begin_suspend();
+  schedule_undo(
+      [&process, is_counted = random_.draw_chance(0.5)] { process.end_suspend(is_counted); });
+  return true;
+}
+
 void FaultInjector::disturb_flows(std::optional<DurationRange> extra_delay, Duration length) {
   const auto entry = extra_delays_.emplace(std::pair(sender_, receiver_), extra_delay);
   schedule_undo(length, [this, entry] { extra_delays_.erase(entry); });
@@ -378,90 +408,6 @@ bool FaultInjector::delay_packets() {
   const Duration delay = random_.draw_log_duration(50ms, 20s);
   const DurationRange range{random_.draw_choice({Duration(), delay}), delay};
   disturb_flows(range, draw_fault_length(random_, world_.get_config().scenario));
-  return true;
-}
-
-bool FaultInjector::cut_receiver_power() {
-  cut_power(get_receiver_host().get_disk(), [this, index = receiver_] {
-    receiver_ = index;
-    kill_receiver();
-  });
-  return true;
-}
-
-bool FaultInjector::fail_receipt_store() {
-  ApplicationStore* store = world_.get_store(get_aggregator());
-  if (store == nullptr) {
-    fail_disk(get_receiver_host().get_disk());
-    return world_.get_config().receipt_mode == ReceiptMode::directory;
-  }
-  store->set_available(false);
-  schedule_undo([store] { store->set_available(true); });
-  return true;
-}
-
-bool FaultInjector::restore_receipts() {
-  if (world_.get_config().receipt_mode != ReceiptMode::directory) {
-    return false;
-  }
-  world_.restore_receipts(receiver_, draw_snapshot(receiver_snapshots_[receiver_]));
-  schedule_receiver_start();
-  return true;
-}
-
-bool FaultInjector::clone_receipts() {
-  if (world_.get_config().receipt_mode != ReceiptMode::directory ||
-      world_.get_receivers().size() != 2) {
-    return false;
-  }
-  world_.clone_receipts(1 - receiver_, receiver_);
-  schedule_receiver_start();
-  return true;
-}
-
-bool FaultInjector::stall_application() {
-  ObservedReceiver& receiver = world_.get_receivers()[receiver_];
-  const auto flag =
-      random_.draw_choice({&ConsumerBehavior::is_receiving, &ConsumerBehavior::is_settling});
-  receiver.access_behavior().*flag = false;
-  schedule_undo([&receiver, flag] { receiver.access_behavior().*flag = true; });
-  return true;
-}
-
-bool FaultInjector::pause_admission() {
-  return change_setting(
-      [](ReceiverHost& host, bool is_active) { host.access_core().set_paused(is_active); });
-}
-
-bool FaultInjector::restrict_sender() {
-  const SenderPolicy policy{.weight = random_.draw_choice({1U, 7U, 1000U}),
-                            .rate_cap = random_.draw_choice({0U, 2'000U, 1'000'000U}),
-                            .memory_quota = random_.draw_choice({0U, 1U, 20'000U}),
-                            .paused = random_.draw_chance(0.3)};
-  return change_setting(
-      [policy, name = make_sender_name(sender_)](ReceiverHost& host, bool is_active) {
-        host.access_shard(name).set_sender_policy(host.read_clock(), name,
-                                                  is_active ? policy : SenderPolicy());
-      });
-}
-
-bool FaultInjector::shrink_budget() {
-  return change_setting([](ReceiverHost& host, bool is_active) {
-    const BudgetConfig& budget = host.get_config().budget;
-    PW_CHECK(host.access_core().set_link_rate(is_active ? 1_mbit : budget.link_rate));
-    PW_CHECK(host.access_core().set_memory_budget(is_active ? budget.max_message_size
-                                                            : budget.memory_budget));
-  });
-}
-
-bool FaultInjector::change_setting(const std::function<void(ReceiverHost&, bool)>& apply) {
-  ReceiverHost& host = get_receiver_host();
-  if (!host.get_process().is_running()) {
-    return false;
-  }
-  apply(host, true);
-  schedule_undo(
-      [&host, apply] { host.get_process().post({}, [&host, apply] { apply(host, false); }); });
   return true;
 }
 

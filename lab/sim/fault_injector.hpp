@@ -16,9 +16,11 @@ class FaultInjector {
   /// Draws a subset of the fault kinds, and then faults of those kinds. Few kinds at a time reach
   /// states that a mix of all would keep resetting.
   void schedule_faults();
-  /// Undoes every fault. Afterwards one sender may stay paused or greedy, and one receiver of a
-  /// standby pair paused.
+  /// Undoes every fault. Afterwards one sender may stay paused or greedy or have messages that
+  /// always fail, and one receiver of a standby pair may stay paused.
   void heal_world();
+  /// Lets those messages succeed. Returns false if there are none.
+  bool end_message_failures();
 
  private:
   struct FaultKind {
@@ -59,6 +61,7 @@ class FaultInjector {
   /// Calls `apply(host, true)` on the receiver now, and `apply(host, false)` later.
   bool change_setting(const std::function<void(ReceiverHost&, bool)>& apply);
   void make_sender_greedy();
+  void set_failing_share(std::uint32_t sender, double share);
   void leave_lasting_faults();
 
   bool kill_sender();
@@ -71,28 +74,33 @@ class FaultInjector {
   bool announce_falsely();
   bool ignore_windows();
   bool restart_repeatedly();
-  bool set_wall_clock();
+  bool suspend_sender();
   bool remove_uplink();
   bool change_addresses();
   bool end_sessions();
   bool kill_receiver();
   bool drain_receiver();
   bool pause_receiver();
+  bool suspend_receiver();
   bool isolate_receiver();
   bool delay_packets();
   bool cut_receiver_power();
   bool fail_receipt_store();
+  bool delay_store();
+  bool fail_over_database();
   bool restore_receipts();
   bool clone_receipts();
   bool restore_both_ends();
   bool restore_repeatedly();
-  bool restore_evicted_backups();
+  /// Backups of one stream return after more starts than an outbox or an attach lists.
+  bool restore_old_backups();
   /// A clone delivers a message after a drain, and the store then returns to its drained state.
   bool restore_drained_store();
   /// A second sender of gateway 0's name restarts many times while gateway 0 keeps running.
   bool restart_second_sender();
   bool lose_attach_reply();
   bool stall_application();
+  bool fail_messages();
   bool pause_admission();
   bool restrict_sender();
   bool shrink_budget();
@@ -108,6 +116,9 @@ class FaultInjector {
   std::uint32_t next_undo_id_ = 0;
   std::vector<std::vector<DiskSnapshot>> sender_snapshots_;
   std::vector<std::vector<DiskSnapshot>> receiver_snapshots_;
+  /// By aggregator.
+  std::vector<std::vector<RowMap>> database_backups_;
+  std::optional<std::uint32_t> failing_sender_;
   /// By (sender, receiver). Nothing means that the two cannot reach each other.
   std::multimap<std::pair<std::uint32_t, std::uint32_t>, std::optional<DurationRange>>
       extra_delays_;

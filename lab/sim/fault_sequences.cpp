@@ -111,14 +111,12 @@ bool FaultInjector::restore_repeatedly() {
   return true;
 }
 
-bool FaultInjector::restore_evicted_backups() {
-  const WorldConfig& config = world_.get_config();
-  const auto kept_count = static_cast<std::uint32_t>(config.deployment.kept_stream_count);
-  if (!config.scenario.durable || kept_count == kKeptStreamCount) {
+bool FaultInjector::restore_old_backups() {
+  if (!world_.get_config().scenario.durable) {
     return false;
   }
   const Duration interval = random_.draw_log_duration(20ms, 300ms);
-  const std::uint32_t restart_count = kept_count + random_.draw_between(4, 30);
+  const std::uint32_t restart_count = random_.draw_between(4, 30);
   const auto backups = std::make_shared<std::vector<DiskSnapshot>>(1);
   // The backups are of one stream, and each has a pending message that the previous one lacks.
   for (std::uint32_t index = 0; index < 3; ++index) {
@@ -151,8 +149,7 @@ bool FaultInjector::restore_evicted_backups() {
 
 bool FaultInjector::restore_drained_store() {
   const WorldConfig& config = world_.get_config();
-  if (!config.has_clone_host || config.receipt_mode != ReceiptMode::directory ||
-      !drain_receiver()) {
+  if (!config.has_clone_host || config.receipt_mode == ReceiptMode::memory || !drain_receiver()) {
     return false;
   }
   sender_ = 0;
@@ -160,10 +157,16 @@ bool FaultInjector::restore_drained_store() {
   schedule_step(interval, [this, interval] {
     isolate_sender(3 * interval);
     send_small_message();
+    const ApplicationStore* store = world_.get_store(get_aggregator());
     schedule_step(2 * interval,
-                  [this, backup = world_.take_snapshot(get_receiver_host().get_disk())] {
+                  [this, store, rows = store != nullptr ? store->take_backup() : RowMap(),
+                   backup = world_.take_snapshot(get_receiver_host().get_disk())] {
                     world_.kill_sender(get_clone_index());
-                    world_.restore_receipts(receiver_, backup);
+                    if (store != nullptr) {
+                      world_.restore_database(get_aggregator(), rows);
+                    } else {
+                      world_.restore_receipts(receiver_, backup);
+                    }
                     world_.start_receiver(receiver_);
                   });
     schedule_step(interval / 2, [this] {

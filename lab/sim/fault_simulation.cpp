@@ -13,12 +13,14 @@ constexpr std::uint64_t kMaxBytesPerSender = 1_MiB;
 
 ConsumerBehavior draw_behavior(SeededSource& random) {
   return {.hold_time = {{}, random.draw_choice<Duration>({0ms, 2ms, 50ms, 500ms})},
+          .receive_timeout = random.draw_choice<Duration>({0ms, 10ms, 1s, 1s}),
           .batch_size = random.draw_choice({1U, 3U, 256U}),
           .batch_interval = random.draw_choice<Duration>({100us, 1ms, 20ms}),
           .reject_fraction = random.draw_choice({0.0, 0.05, 0.7}),
           .release_probability = random.draw_choice({0.0, 0.0, 0.05, 0.4}),
+          .max_release_delay = random.draw_choice<Duration>({0ms, 0ms, 300ms}),
           .release_after_commit_probability = random.draw_choice({0.0, 0.2}),
-          .lost_receipts_delay = random.draw_choice<Duration>({0ms, 50ms, 2s})};
+          .report_delay = random.draw_choice<Duration>({0ms, 50ms, 2s})};
 }
 
 PlannedMessage draw_message(SeededSource& random, const WorldConfig& config,
@@ -52,14 +54,15 @@ void trace_world(World& world) {
   Environment& environment = world.get_environment();
   environment.trace(
       "world: durable={} receipt_mode={} aggregators={} standby={} shards={} link_mbit={:.0f} "
-      "memory_budget={} max_message_size={} standing_credit={} clone={} hides_standbys={} healing "
-      "at {:.3f}",
+      "memory_budget={} max_message_size={} standing_credit={} clone={} hides_standbys={} "
+      "one_database={} outbox_name={} max_delivery_count={} healing at {:.3f}",
       config.scenario.durable, static_cast<int>(config.receipt_mode), spec.count, spec.standby,
       config.deployment.shard_count, spec.link_bits_per_second / 1e6, spec.memory_budget_bytes,
       config.deployment.max_message_size,
       config.deployment.standing_credit ? std::to_string(*config.deployment.standing_credit)
                                         : "default",
-      config.has_clone_host, config.deployment.hides_standbys,
+      config.has_clone_host, config.deployment.hides_standbys, config.has_one_database,
+      config.deployment.outbox_name, config.deployment.max_delivery_count.value_or(0),
       to_seconds(config.scenario.duration));
   for (std::size_t gateway = 0; gateway < config.scenario.gateways.size(); ++gateway) {
     for (const lab::PathSpec& path : config.scenario.gateways[gateway].paths) {
@@ -97,6 +100,7 @@ void count_observations(World& world, std::map<std::string, std::uint64_t>& coun
     ++counts[fmt::format("outcome.{}", message.outcome ? to_string(*message.outcome) : "none")];
     counts["unknown_without_hand_over"] +=
         message.outcome == Outcome::unknown && message.handed_count == 0 ? 1 : 0;
+    counts["flagged_first_hand_overs"] += message.handed_count == 1 ? message.flagged_count : 0;
     counts["repeated_hand_overs"] += std::max(message.handed_count, 1U) - 1;
   }
   for (ObservedSender& sender : world.get_senders()) {
@@ -138,6 +142,9 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
     sender.send_message(draw_message(random, config, 0));
   }
   const Duration max_stall = result.max_stall = world.finish_work();
+  if (injector.end_message_failures()) {
+    world.finish_work();
+  }
   ++result.counts[fmt::format("longest_stall_below_{:02}_s",
                               std::bit_ceil<std::uint64_t>(max_stall / 1s + 1))];
   world.get_environment().trace("the longest stall took {:.1f} s", to_seconds(max_stall));

@@ -14,10 +14,11 @@ struct DeploymentOptions {
   std::optional<std::uint64_t> standing_credit;
   std::uint64_t max_message_size = 4_MiB;
   bool uses_ipv6 = false;
-  /// Lower than the library's value, it brings eviction within the reach of a short run.
-  std::size_t kept_stream_count = kKeptStreamCount;
   /// If true, a standby has its primary's name, and is only a second address to the senders.
   bool hides_standbys = false;
+  /// Empty for unnamed outboxes.
+  std::string outbox_name;
+  std::optional<std::uint32_t> max_delivery_count;
 };
 
 std::string make_sender_name(std::uint32_t index);

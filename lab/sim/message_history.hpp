@@ -1,4 +1,4 @@
-// What the applications have seen of each message.
+// What the applications and the stores have seen of each message.
 #pragma once
 
 #include <map>
@@ -14,13 +14,6 @@ namespace pullwire::sim {
 
 /// Unique within a world, and the message's index in `MessageLog::messages`.
 using Tag = std::uint64_t;
-
-/// One start of one receiver host.
-struct ReceiverProcess {
-  std::uint32_t host = 0;
-  std::uint32_t incarnation = 0;
-  auto operator<=>(const ReceiverProcess&) const = default;
-};
 
 struct SenderDescription {
   /// Several hosts have the same name when one runs on a clone of the other's disk.
@@ -43,12 +36,18 @@ struct MessageHistory {
   std::uint32_t handed_count = 0;
   std::uint32_t flagged_count = 0;
   std::optional<Duration> first_handed_time;
-  /// Since when a successor has been handed over without it.
-  std::optional<Duration> skip_time;
-  /// The processes that were handed the message and have not released it.
-  std::set<ReceiverProcess> holders;
-  std::optional<Verdict> verdict;
-  std::optional<Duration> first_taken_time;
+  /// How many hand-overs of the world preceded its first.
+  std::uint64_t first_hand_over_index = 0;
+  /// By owner token: true while the application has it or has settled it, false after a release.
+  std::map<UniqueId, bool> is_taken;
+  /// What the receiving applications have decided.
+  std::set<Verdict> given_verdicts;
+
+  /// What its store has now, since when, and what it has ever had.
+  std::optional<Verdict> stored_verdict;
+  Duration stored_time{};
+  std::set<Verdict> stored_verdicts;
+  bool was_receipt_lost = false;
 
   /// The first outcome.
   std::optional<Outcome> outcome;

@@ -132,33 +132,26 @@ void ObservedSender::handle_event(const Event& event) {
   }
 }
 
-void ObservedSender::observe_attach_request(const std::string& receiver_name,
-                                            std::span<const std::byte> request) {
-  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
-    if (std::ranges::count(host_.get_config().connections[index].receivers, receiver_name,
-                           &ResolvedReceiver::name) != 0) {
-      oracle_.get_rollbacks().record_attach_request(get_index(), index, request);
-    }
-  }
-}
-
 ObservedReceiver::ObservedReceiver(Environment& environment, ReceiverHostConfig config,
-                                   Oracle& oracle, const PayloadSource& payloads,
-                                   ApplicationStore* store)
+                                   std::uint32_t aggregator, Oracle& oracle,
+                                   const PayloadSource& payloads, ApplicationStore* store)
     : environment_(environment),
+      aggregator_(aggregator),
       oracle_(oracle),
       payloads_(payloads),
       store_(store),
       random_(environment.make_random()),
-      host_(environment, std::move(config), *this) {}
+      host_(environment, add_store_observer(std::move(config)), *this) {}
+
+ReceiverHostConfig ObservedReceiver::add_store_observer(ReceiverHostConfig config) {
+  config.store_observer =
+      std::bind_front(&StoreOracle::record_rows, &oracle_.get_store(aggregator_));
+  return config;
+}
 
 ConsumerBehavior& ObservedReceiver::access_behavior() {
   host_.wake_application();
   return behavior_;
-}
-
-ReceiverProcess ObservedReceiver::get_process_id() const {
-  return {host_.get_config().index, host_.get_process().get_incarnation()};
 }
 
 Duration ObservedReceiver::process_messages() {
@@ -176,12 +169,23 @@ Duration ObservedReceiver::process_messages() {
 void ObservedReceiver::receive_batch() {
   const Duration now = environment_.get_elapsed();
   DeliveryList handed;
-  host_.receive_messages(behavior_.batch_size, handed);
+  call_deadline_ = call_deadline_.value_or(now + behavior_.receive_timeout);
+  call_begin_index_ = call_begin_index_.value_or(oracle_.get_hand_over_count());
+  const bool is_last_attempt = now >= *call_deadline_;
+  host_.receive_messages(behavior_.batch_size, handed, is_last_attempt);
+  if (is_last_attempt || !handed.empty()) {
+    call_deadline_.reset();
+  }
+  const std::uint64_t begin_index = *call_begin_index_;
   for (std::unique_ptr<Delivery>& delivery : handed) {
+    call_begin_index_.reset();
     const Tag tag = delivery->tag;
-    environment_.trace("R{} is handed tag {} redelivered={} epoch={}", get_process_id().host, tag,
-                       delivery->is_redelivered, delivery->epoch);
-    if (!oracle_.record_hand_over(get_process_id(), *delivery)) {
+    const DeliverySource& source = *delivery->source;
+    environment_.trace("R{} is handed tag {} redelivered={} epoch={}", get_index(), tag,
+                       delivery->is_redelivered, source.ownership.epoch);
+    if (!oracle_.record_hand_over({tag, delivery->id, source.key.sender_name, aggregator_,
+                                   source.ownership.owner_token, delivery->is_redelivered,
+                                   begin_index})) {
       return;
     }
     if (!payloads_.is_payload_of(make_payload_key(tag), oracle_.get_messages()[tag].size,
@@ -201,79 +205,82 @@ void ObservedReceiver::receive_batch() {
 void ObservedReceiver::settle_message(std::unique_ptr<Delivery> delivery) {
   const Tag tag = delivery->tag;
   held_bytes_ -= delivery->payload.get_bytes().size();
-  if (random_.draw_chance(behavior_.release_probability)) {
+  if (lab::SeededRandom(tag, {}).draw_chance(
+          behavior_.failing_shares[delivery->source->key.sender_name])) {
     release_message(std::move(delivery));
     return;
   }
-  const bool is_rejected = lab::SeededRandom(tag, {}).draw_chance(behavior_.reject_fraction);
+  if (random_.draw_chance(behavior_.release_probability)) {
+    const bool has_delay = behavior_.max_release_delay > 0s && random_.draw_chance(0.5);
+    const Duration delay = random_.draw_duration({}, behavior_.max_release_delay);
+    release_message(std::move(delivery), has_delay ? std::optional(delay) : std::nullopt);
+    return;
+  }
+  const bool is_rejected =
+      lab::SeededRandom(tag, {get_index() + 1}).draw_chance(behavior_.reject_fraction);
   const Verdict verdict = is_rejected ? Verdict::rejected : Verdict::consumed;
   const std::uint32_t code = is_rejected ? get_rejection_code(tag) : 0;
   const std::string reason = is_rejected ? get_rejection_reason(tag) : "";
-  if (store_ != nullptr) {
-    const Receipt receipt = delivery->make_receipt(verdict, code, reason);
-    const Status status = store_->commit_transaction(receipt, delivery->epoch);
-    if (!status) {
-      fenced_count_ += status.error().code == ErrorCode::fenced ? 1 : 0;
-      release_message(std::move(delivery));
-      return;
-    }
-    oracle_.get_rollbacks().record_receipt(get_process_id(), receipt, true);
+  environment_.trace("R{} takes tag {} rejected={}", get_index(), tag, is_rejected);
+  oracle_.record_verdict(tag, verdict);
+  if (store_ == nullptr) {
+    delivery->settle(Settlement::needs_receipt, verdict, code, reason);
+    host_.settle_message(std::move(delivery));
+    return;
   }
-  environment_.trace("R{} takes tag {} rejected={}", get_process_id().host, tag, is_rejected);
-  oracle_.record_verdict(tag, verdict, store_ != nullptr);
-  if (store_ != nullptr && random_.draw_chance(behavior_.release_after_commit_probability)) {
+  const Receipt receipt = delivery->make_receipt(verdict, code, reason);
+  if (!commit_transaction(receipt) ||
+      random_.draw_chance(behavior_.release_after_commit_probability)) {
     release_message(std::move(delivery));
     return;
   }
-  delivery->settle(store_ != nullptr ? Settlement::committed : Settlement::needs_receipt, verdict,
-                   code, reason);
+  PW_CHECK(delivery->settle_committed(receipt));
   host_.settle_message(std::move(delivery));
 }
 
-void ObservedReceiver::release_message(std::unique_ptr<Delivery> delivery) {
-  environment_.trace("R{} releases tag {}", get_process_id().host, delivery->tag);
-  oracle_.record_release(get_process_id(), *delivery);
-  host_.release_message(std::move(delivery));
+bool ObservedReceiver::commit_transaction(const Receipt& receipt) {
+  const Result<ClaimResult> claim = store_->commit_transaction(receipt);
+  if (!claim && claim.error().code != ErrorCode::storage) {
+    environment_.report_violation("P3: " + claim.error().message);
+  }
+  fenced_count_ += claim && *claim == ClaimResult::fenced ? 1 : 0;
+  return claim && *claim == ClaimResult::granted;
+}
+
+void ObservedReceiver::release_message(std::unique_ptr<Delivery> delivery,
+                                       std::optional<Duration> delay) {
+  environment_.trace("R{} releases tag {}", get_index(), delivery->tag);
+  oracle_.record_release(delivery->tag, delivery->source->ownership.owner_token);
+  host_.release_message(std::move(delivery), delay);
 }
 
 void ObservedReceiver::handle_event(const Event& event) {
-  environment_.trace("R{} {}", get_process_id().host, describe_event(event));
+  environment_.trace("R{} {}", get_index(), describe_event(event));
   ++event_counts_[event.kind];
-  oracle_.get_rollbacks().record_receiver_event(get_process_id(), event);
-  if (event.kind == EventKind::receipts_lost) {
-    host_.get_process().post(behavior_.lost_receipts_delay, [this, name = event.peer_name] {
-      host_.access_shard(name).acknowledge_lost_receipts(host_.read_clock(), name);
+  if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
+    // An application that is killed before this has not had the report.
+    host_.get_process().post(behavior_.report_delay, [this, event, time = host_.read_clock()] {
+      oracle_.get_reports().record_receiver_event(event);
+      host_.acknowledge_report(event, time);
     });
   }
 }
 
-void ObservedReceiver::observe_packet(SessionId session_id) {
-  oracle_.get_rollbacks().record_packet(get_process_id(), session_id);
-}
-
-void ObservedReceiver::observe_attach(const ObservedAttach& attach) {
-  oracle_.get_rollbacks().record_attach(get_process_id(), attach);
-  if (const auto callback = attach_callbacks_.extract(attach.sender_name)) {
+void ObservedReceiver::observe_reply(const std::string& sender_name) {
+  if (const auto callback = attach_callbacks_.extract(sender_name)) {
     callback.mapped()();
   }
 }
 
-void ObservedReceiver::observe_backlog(std::uint32_t shard_index, bool has_changes) {
-  oracle_.get_rollbacks().set_commit_time(
-      get_process_id(), shard_index, has_changes ? Duration::max() : environment_.get_elapsed());
-}
-
-void ObservedReceiver::observe_commit(std::span<const Receipt> receipts) {
-  for (const Receipt& receipt : receipts) {
-    oracle_.get_rollbacks().record_receipt(get_process_id(), receipt, false);
-  }
-}
-
 void ObservedReceiver::handle_stop(StopCause cause) {
-  environment_.trace("R{} stops drained={}", get_process_id().host, cause == StopCause::drain);
-  oracle_.record_receiver_stop(get_process_id(), cause);
+  environment_.trace("R{} stops drained={}", get_index(), cause == StopCause::drain);
+  if (!host_.get_config().shared_store && !host_.get_config().is_durable) {
+    oracle_.get_store(aggregator_).record_rollback();
+  }
   held_.clear();
   held_bytes_ = 0;
+  call_deadline_.reset();
+  call_begin_index_.reset();
 }
 
 }  // namespace pullwire::sim

@@ -32,6 +32,8 @@ class ObservedSender final : public SenderApplication {
   /// The message waits in the application until the process runs and has room for it.
   void send_message(const PlannedMessage& message);
   void set_acknowledgement_delay(Duration maximum) { max_acknowledgement_delay_ = maximum; }
+  /// The application takes this long to acknowledge `receipts_lost` or `outbox_behind`.
+  void set_report_delay(Duration delay) { report_delay_ = delay; }
   /// Returns the time since t=0 of the latest outcome.
   Duration get_outcome_time() const { return outcome_time_; }
   /// Describes what the application still waits for.
@@ -40,8 +42,6 @@ class ObservedSender final : public SenderApplication {
   void handle_start() override;
   void handle_completion(const Completion::Data& completion) override;
   void handle_event(const Event& event) override;
-  void observe_attach_request(const std::string& receiver_name,
-                              std::span<const std::byte> request) override;
 
  private:
   struct Connection {
@@ -60,6 +60,7 @@ class ObservedSender final : public SenderApplication {
   SenderHost host_;
   std::vector<Connection> connections_;
   Duration max_acknowledgement_delay_{};
+  Duration report_delay_{};
   Duration outcome_time_{};
   std::string last_handshake_error_;
   EventCounts event_counts_;
@@ -68,15 +69,22 @@ class ObservedSender final : public SenderApplication {
 struct ConsumerBehavior {
   /// How long each message is held; they are settled out of order.
   DurationRange hold_time;
+  /// Of each receive call. After a call without messages, the next one begins at once.
+  Duration receive_timeout = 1s;
   std::size_t batch_size = 256;
   /// The time between two batches.
   Duration batch_interval{};
-  /// The share of messages that are rejected. The choice depends only on the tag.
+  /// The share of messages that are rejected. The choice depends on the tag and the receiver.
   double reject_fraction = 0;
   double release_probability = 0;
+  /// If not 0, half of those releases have an explicit delay up to this.
+  Duration max_release_delay{};
+  /// By sender name: the share of messages that are always released, chosen by their tags.
+  std::map<std::string, double> failing_shares;
   /// After a commit, the application drops the message instead of settling it.
   double release_after_commit_probability = 0;
-  Duration lost_receipts_delay{};
+  /// Until the application acknowledges `receipts_lost` or `outbox_behind`.
+  Duration report_delay{};
   bool is_receiving = true;
   bool is_settling = true;
 };
@@ -84,15 +92,15 @@ struct ConsumerBehavior {
 class ObservedReceiver final : public ReceiverApplication {
  public:
   /// With `store`, each verdict is committed in the application's transaction.
-  ObservedReceiver(Environment& environment, ReceiverHostConfig config, Oracle& oracle,
-                   const PayloadSource& payloads, ApplicationStore* store);
+  ObservedReceiver(Environment& environment, ReceiverHostConfig config, std::uint32_t aggregator,
+                   Oracle& oracle, const PayloadSource& payloads, ApplicationStore* store);
 
   ReceiverHost& get_host() { return host_; }
   std::uint32_t get_event_count(EventKind kind) { return event_counts_[kind]; }
   std::uint32_t get_fenced_count() const { return fenced_count_; }
   /// A change takes effect at once. `reject_fraction` must be set before the first message.
   ConsumerBehavior& access_behavior();
-  /// Calls `callback` once, when the receiver next accepts an attach of `sender_name` and before
+  /// Calls `callback` once, when the receiver next answers a handshake of `sender_name` and before
   /// the reply leaves. It must not stop the process.
   void call_at_next_attach(const std::string& sender_name, Callback callback) {
     attach_callbacks_[sender_name] = std::move(callback);
@@ -101,18 +109,19 @@ class ObservedReceiver final : public ReceiverApplication {
   Duration process_messages() override;
   void handle_event(const Event& event) override;
   void handle_stop(StopCause cause) override;
-  void observe_attach(const ObservedAttach& attach) override;
-  void observe_packet(SessionId session_id) override;
-  void observe_backlog(std::uint32_t shard_index, bool has_changes) override;
-  void observe_commit(std::span<const Receipt> receipts) override;
+  void observe_reply(const std::string& sender_name) override;
 
  private:
-  ReceiverProcess get_process_id() const;
+  ReceiverHostConfig add_store_observer(ReceiverHostConfig config);
+  std::uint32_t get_index() const { return host_.get_config().index; }
   void receive_batch();
   void settle_message(std::unique_ptr<Delivery> delivery);
-  void release_message(std::unique_ptr<Delivery> delivery);
+  /// Returns whether the transaction has applied the message and committed.
+  bool commit_transaction(const Receipt& receipt);
+  void release_message(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay = {});
 
   Environment& environment_;
+  std::uint32_t aggregator_;
   Oracle& oracle_;
   const PayloadSource& payloads_;
   ApplicationStore* store_;
@@ -123,6 +132,10 @@ class ObservedReceiver final : public ReceiverApplication {
   std::multimap<Duration, std::unique_ptr<Delivery>> held_;
   std::uint64_t held_bytes_ = 0;
   Duration next_batch_time_ = Duration::min();
+  /// The end of the receive call in progress.
+  std::optional<Duration> call_deadline_;
+  /// See HandOver. Calls that got nothing count as the beginning of the next one.
+  std::optional<std::uint64_t> call_begin_index_;
   std::uint32_t fenced_count_ = 0;
   std::map<std::string, Callback> attach_callbacks_;
   EventCounts event_counts_;

@@ -1,16 +1,11 @@
-// Checks the documented guarantees against what the applications saw, the calls to the receipt
-// stores, the attach requests and the injected faults. It reads no state of the protocol core.
+// Checks the documented promises against what the applications saw, the rows that the receipt
+// stores committed, and the injected faults. It reads no state of the protocol core.
 #pragma once
 
-#include <map>
-#include <optional>
-#include <set>
-#include <string>
-#include <vector>
+#include <algorithm>
+#include <deque>
 
-#include "lab/sim/environment.hpp"
-#include "lab/sim/receiver_host.hpp"
-#include "lab/sim/rollback_oracle.hpp"
+#include "lab/sim/report_oracle.hpp"
 
 namespace pullwire::sim {
 
@@ -18,16 +13,28 @@ namespace pullwire::sim {
 std::uint32_t get_rejection_code(Tag tag);
 std::string get_rejection_reason(Tag tag);
 
+struct HandOver {
+  Tag tag = 0;
+  MessageId id;
+  std::string sender_name;
+  std::uint32_t aggregator = 0;
+  UniqueId owner_token;
+  bool is_flagged = false;
+  /// `Oracle::get_hand_over_count()` when the receive call began.
+  std::uint64_t call_begin_index = 0;
+};
+
 class Oracle {
  public:
+  /// `store_indexes` has the store of each aggregator, numbered from 0.
   Oracle(Environment& environment, const std::vector<SenderDescription>& senders,
-         std::uint32_t aggregator_count, bool has_durable_receipts, bool has_standby,
-         std::size_t kept_stream_count);
+         std::vector<std::uint32_t> store_indexes);
 
   const std::vector<MessageHistory>& get_messages() const { return log_.messages; }
   Tag get_next_tag() const { return log_.messages.size(); }
-  /// Takes the observations and faults that concern only the contents of disks.
-  RollbackOracle& get_rollbacks() { return rollbacks_; }
+  std::uint64_t get_hand_over_count() const { return hand_over_count_; }
+  StoreOracle& get_store(std::uint32_t aggregator) { return stores_[store_indexes_[aggregator]]; }
+  ReportOracle& get_reports() { return reports_; }
 
   // Observations of sending applications.
   void record_sender_start(std::uint32_t sender, const std::vector<Tag>& pending_tags,
@@ -42,16 +49,25 @@ class Oracle {
   void check_closed_sender(std::uint32_t sender);
 
   // Observations of receiving applications.
-  /// Returns false if `delivery` is no message of this world.
-  bool record_hand_over(ReceiverProcess process, const Delivery& delivery);
-  void record_release(ReceiverProcess process, const Delivery& delivery);
-  void record_verdict(Tag tag, Verdict verdict, bool is_committed);
+  /// Returns false if it is no message of this world.
+  bool record_hand_over(const HandOver& hand_over);
+  void record_release(Tag tag, const UniqueId& owner_token);
+  void record_verdict(Tag tag, Verdict verdict) {
+    log_.messages[tag].given_verdicts.insert(verdict);
+  }
 
   // Faults.
   void record_sender_stop(std::uint32_t sender);
   /// The outbox was restored, wiped or replaced by a clone.
   void record_outbox_rollback(std::uint32_t sender, const OutboxModel& outbox);
-  void record_receiver_stop(ReceiverProcess process, StopCause cause);
+  /// The one limit of P3's flag: a copy of the outbox has had a message handed over, and a store
+  /// has lost every trace of that, with no sign of the loss. Call it when that may have happened.
+  void record_undetectable_rollback() { undetectable_index_ = hand_over_count_; }
+
+  bool has_lost_store() const {
+    return std::ranges::any_of(
+        stores_, [](const StoreOracle& store) { return store.get_rollback_time().has_value(); });
+  }
 
   /// Describes an outcome or a report that the live `sender` still waits for.
   std::optional<std::string> find_unfinished_work(std::uint32_t sender) const;
@@ -64,10 +80,9 @@ class Oracle {
     bool has_outcome = false;
   };
 
-  /// The state of one sender host towards one aggregator.
+  /// The state of one sender process towards one aggregator.
   struct Connection {
     std::optional<Tag> last_ordered_tag;
-    std::optional<Tag> last_first_handed_tag;
     std::uint64_t pending_bytes = 0;
   };
 
@@ -78,31 +93,25 @@ class Oracle {
     bool is_closing = false;
   };
 
-  struct Release {
-    ReceiverProcess process;
-    Tag tag = 0;
-    std::uint64_t epoch = 0;
-  };
-
-  void report_violation(std::string_view guarantee, Tag tag, std::string_view problem);
+  std::vector<const StoreOracle*> create_stores();
+  void report_violation(std::string_view promise, Tag tag, std::string_view problem);
+  bool was_rolled_back(const MessageHistory& message) const;
   void check_outcome(std::uint32_t sender, const Completion::Data& completion);
-  void check_repeat(ReceiverProcess process, const Delivery& delivery);
-  void check_order(ReceiverProcess process, const Delivery& delivery);
-  void check_skipped_messages(Tag tag);
-  void record_stored_range(Sender& sender, const StreamRange& range);
-  std::uint32_t get_name_index(const MessageHistory& message) const;
-  /// Whether the store may have dropped the verdict of `tag`, or may take it for an evicted one.
-  bool may_be_forgotten(Tag tag) const;
+  void check_repeat(const HandOver& hand_over);
+  void check_order(const HandOver& hand_over);
 
   Environment& environment_;
-  std::uint32_t aggregator_count_;
-  bool has_durable_receipts_;
-  bool has_standby_;
   MessageLog log_;
-  RollbackOracle rollbacks_;
+  std::vector<std::uint32_t> store_indexes_;
+  std::deque<StoreOracle> stores_;
+  ReportOracle reports_;
   std::vector<Sender> senders_;
-  /// Released messages that have not come again.
-  std::vector<Release> releases_;
+  std::uint64_t hand_over_count_ = 0;
+  std::uint64_t undetectable_index_ = 0;
+  /// By owner token: the ordered messages that were released and have not come again, and the
+  /// latest ordered message that had its first hand-over.
+  std::map<UniqueId, std::set<Tag>> released_tags_;
+  std::map<UniqueId, Tag> last_first_tags_;
 };
 
 }  // namespace pullwire::sim

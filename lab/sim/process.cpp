@@ -23,6 +23,22 @@ void Process::resume() {
   }
 }
 
+void Process::begin_suspend() {
+  pause();
+  if (suspend_count_++ == 0) {
+    suspend_time_ = loop_.get_time();
+  }
+}
+
+void Process::end_suspend(bool is_counted) {
+  if (--suspend_count_ == 0) {
+    const Duration length = loop_.get_time() - std::exchange(suspend_time_, loop_.get_time());
+    clock_offset_ -= length;
+    suspended_time_ += is_counted ? length : Duration();
+  }
+  resume();
+}
+
 void Process::post(Duration delay, Callback callback) {
   loop_.schedule_after(delay,
                        [this, incarnation = incarnation_, task = std::move(callback)]() mutable {

@@ -1,6 +1,7 @@
 // Operating-system processes and threads in virtual time.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <vector>
 
@@ -16,7 +17,10 @@ class Process {
 
   EventLoop& get_loop() const { return loop_; }
   Instant read_clock() const { return to_local_time(loop_.get_time()); }
-  Instant to_local_time(Instant global) const { return global + clock_offset_; }
+  /// A time during the latest suspend maps to its end.
+  Instant to_local_time(Instant global) const {
+    return (suspend_count_ > 0 ? suspend_time_ : std::max(global, suspend_time_)) + clock_offset_;
+  }
   Instant to_global_time(Instant local) const {
     return local == kNever ? kNever : std::max(local, read_clock()) - clock_offset_;
   }
@@ -31,6 +35,11 @@ class Process {
   /// Pauses nest, and last across a restart.
   void pause() { ++pause_count_; }
   void resume();
+  /// A pause during which the clock stops. With `is_counted`, the host learns its length.
+  void begin_suspend();
+  void end_suspend(bool is_counted);
+  /// Returns the total length of the counted suspends.
+  Duration get_suspended_time() const { return suspended_time_; }
 
   /// Runs `callback` after `delay`: later if the process is paused, and never if it dies first.
   void post(Duration delay, Callback callback);
@@ -40,6 +49,10 @@ class Process {
   Duration clock_offset_;
   bool is_alive_ = false;
   std::uint32_t pause_count_ = 0;
+  std::uint32_t suspend_count_ = 0;
+  /// When the current suspend began, or the latest one ended.
+  Instant suspend_time_;
+  Duration suspended_time_{};
   std::uint32_t incarnation_ = 0;
   std::vector<Callback> postponed_;
 };

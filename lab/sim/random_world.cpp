@@ -101,7 +101,7 @@ lab::Scenario draw_scenario(SeededSource& random, const WorldConfig& config, std
                       : random.draw_choice<Duration>({300ms, 2s, 2s, 6s, 6s, 60s}),
       .durable = config.has_clone_host || random.draw_chance(0.6),
       .aggregators = {
-          .count = random.draw_choice({1U, 1U, 2U}),
+          .count = random.draw_choice({1U, 1U, 1U, 2U, 2U, 4U}),
           .link_bits_per_second = random.draw_log_uniform(5e6, 8e9),
           .standby = config.receipt_mode >= ReceiptMode::database && random.draw_chance(0.7),
           .link_buffer_bytes = random.draw_choice({64_KiB, 256_KiB, 4_MiB}),
@@ -144,9 +144,10 @@ WorldConfig draw_world_config(std::uint64_t seed) {
                          {std::nullopt, std::nullopt, 0, 16_MiB}),
                      .max_message_size = random.draw_choice({4_KiB, 32_KiB, 32_KiB, 256_KiB}),
                      .uses_ipv6 = random.draw_chance(0.3),
-                     .kept_stream_count =
-                         random.draw_choice<std::size_t>({16, 32, kKeptStreamCount}),
-                     .hides_standbys = random.draw_chance(0.2)},
+                     .hides_standbys = random.draw_chance(0.2),
+                     .outbox_name = random.draw_choice({"", "ledger"}),
+                     .max_delivery_count = random.draw_choice<std::optional<std::uint32_t>>(
+                         {std::nullopt, std::nullopt, std::nullopt, 1, 4})},
       .host_model = {.sender_tick = random.draw_choice<Duration>({10us, 50us, 1ms}),
                      .receiver_tick = random.draw_choice<Duration>({20us, 250us, 2ms}),
                      .disk_delay = {50us, random.draw_log_duration(200us, 100ms)},
@@ -156,6 +157,7 @@ WorldConfig draw_world_config(std::uint64_t seed) {
       .receipt_mode = random.draw_choice({ReceiptMode::memory, ReceiptMode::directory,
                                           ReceiptMode::directory, ReceiptMode::database,
                                           ReceiptMode::transaction, ReceiptMode::transaction}),
+      .has_one_database = random.draw_chance(0.6),
       .has_clone_host = random.draw_chance(0.2)};
   config.scenario = draw_scenario(random, config, seed);
   return config;

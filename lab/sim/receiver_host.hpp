@@ -1,11 +1,13 @@
-// A machine that runs one ReceiverCore, as the runtime's I/O, handshake and receipt threads do.
+// A machine that runs one ReceiverCore, as the runtime's I/O, handshake and store threads do.
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "handshake/handshake_server.hpp"
 #include "lab/sim/credit_audit.hpp"
 #include "lab/sim/host.hpp"
+#include "lab/sim/observed_store.hpp"
 #include "receiver/receiver_core.hpp"
 
 namespace pullwire::sim {
@@ -18,7 +20,9 @@ struct ReceiverHostConfig {
   /// If null, the host has its own store: on its disk if `is_durable`, otherwise in memory.
   std::shared_ptr<ReceiptStore> shared_store;
   bool is_durable = false;
-  std::size_t kept_stream_count = kKeptStreamCount;
+  /// Sees the host's own store.
+  StoreObserver store_observer;
+  std::optional<std::uint32_t> max_delivery_count;
   /// The budget is audited after a shard's iteration once this long has passed.
   Duration audit_interval{};
 };
@@ -30,16 +34,6 @@ enum class StopCause : std::uint8_t {
   drain,
 };
 
-/// An attach that the receiver has accepted.
-struct ObservedAttach {
-  std::string sender_name;
-  std::vector<std::byte> request;
-  /// What the receiver read from the store for it, and when since t=0.
-  SenderReceipts stored;
-  Duration read_time{};
-  SessionId session_id;
-};
-
 class ReceiverApplication {
  public:
   virtual ~ReceiverApplication() = default;
@@ -49,13 +43,8 @@ class ReceiverApplication {
   virtual void handle_event(const Event& event) = 0;
   /// The process has ended, and with it every Delivery that the application holds.
   virtual void handle_stop(StopCause cause) = 0;
-  virtual void observe_attach(const ObservedAttach& /*attach*/) {}
-  /// The receiver has accepted a packet of the session.
-  virtual void observe_packet(SessionId /*session_id*/) {}
-  /// The store has committed `receipts` for the receiver.
-  virtual void observe_commit(std::span<const Receipt> /*receipts*/) {}
-  /// The shard has begun to write changes, or has none left.
-  virtual void observe_backlog(std::uint32_t /*shard_index*/, bool /*has_changes*/) {}
+  /// The receiver is about to answer a handshake of `sender_name`.
+  virtual void observe_reply(const std::string& /*sender_name*/) {}
 };
 
 class ReceiverHost final : public Host {
@@ -73,11 +62,17 @@ class ReceiverHost final : public Host {
   void begin_drain(Duration timeout = 24h);
   bool is_draining() const { return instance_ && instance_->is_draining; }
 
-  /// Appends up to `max_count` messages to `handed`.
-  void receive_messages(std::size_t max_count, DeliveryList& handed);
+  /// One attempt of a receive call, which continues until it gets a message or `is_last_attempt`.
+  /// `handed` must be empty.
+  void receive_messages(std::size_t max_count, DeliveryList& handed, bool is_last_attempt = false);
   /// `delivery` has a settlement.
   void settle_message(std::unique_ptr<Delivery> delivery);
-  void release_message(std::unique_ptr<Delivery> delivery);
+  void release_message(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay = {});
+  /// Acknowledges the reports of `event.kind` that the application has had of `event.peer_name`.
+  void acknowledge_report(const Event& event, Instant raise_time = kNever);
+  bool has_waiting_attach() const { return !instance_->attaching_names.empty(); }
+  /// Each way of each store request takes up to `delay` longer.
+  void set_extra_store_delay(Duration delay) { extra_store_delay_ = delay; }
   void wake_application() { application_thread_.wake(); }
 
   /// Both require a live process, and wake the threads that take up what the caller changes.
@@ -99,14 +94,14 @@ class ReceiverHost final : public Host {
   void accept_packet(Packet* packet) override;
 
  private:
+  using ShardCondition = bool (ReceiverShard::*)() const;
+
   struct IoThread {
     IoThread(ReceiverHost& host, std::uint64_t socket_buffer, std::function<Instant()> iterate);
 
     Thread thread;
     Socket socket;
     DeliveryList settlements;
-    /// Set from a successful commit until the shard has been asked for its next batch.
-    bool has_committed = false;
   };
 
   /// What ends with the process.
@@ -117,6 +112,10 @@ class ReceiverHost final : public Host {
     ReceiverCore core;
     HandshakeServer handshake_server;
     CreditAudit audit;
+    /// By handshake id.
+    std::map<std::uint64_t, std::string> attaching_names;
+    /// Of the receive call in progress.
+    std::optional<std::uint64_t> check_round;
     bool is_draining = false;
   };
 
@@ -126,13 +125,18 @@ class ReceiverHost final : public Host {
   Datagram make_datagram(Packet& packet) const;
   void flush_transmit_queue();
   Instant run_handshake_iteration();
-  void attach_sender(IncomingHandshake handshake);
   Instant run_shard_iteration(std::uint32_t index);
-  void start_receipt_commit(std::uint32_t index);
+  void start_shard_requests(std::uint32_t index);
+  /// Executes `request` after a delay, and calls `finish` after another.
+  void start_store_request(std::shared_ptr<StoreRequest> request,
+                           std::function<void(StoreRequest&)> finish);
   void forward_shard_output(ReceiverShard& shard);
   Instant run_application_iteration();
-  void return_settlements(DeliveryList& deliveries);
-  void continue_drain(Instant deadline);
+  void forward_queue_output();
+  bool check_shards(ShardCondition condition);
+  /// Calls `next` once `condition` holds for every shard, or at `deadline`.
+  void wait_for_shards(ShardCondition condition, Instant deadline, Callback next);
+  void finish_drain();
 
   ReceiverHostConfig config_;
   ReceiverApplication& application_;
@@ -142,7 +146,7 @@ class ReceiverHost final : public Host {
   std::unique_ptr<Instance> instance_;
   Instant next_audit_;
   std::uint64_t peak_unconsumed_bytes_ = 0;
-  DeliveryList deliveries_;
+  Duration extra_store_delay_{};
 };
 
 }  // namespace pullwire::sim

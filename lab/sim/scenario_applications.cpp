@@ -197,14 +197,13 @@ Duration Aggregator::process_messages() {
 }
 
 void Aggregator::handle_event(const Event& event) {
-  if (event.kind == EventKind::receipts_lost) {
-    host_.access_shard(event.peer_name)
-        .acknowledge_lost_receipts(host_.read_clock(), event.peer_name);
+  if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
+    host_.acknowledge_report(event);
   }
 }
 
 lab::MessageKey Aggregator::get_key(const Delivery& delivery) const {
-  return {parse_sender_index(delivery.sender->name), index_,
+  return {parse_sender_index(delivery.source->key.sender_name), index_,
           static_cast<std::uint32_t>(delivery.tag)};
 }
 
@@ -214,7 +213,7 @@ void Aggregator::record_hand_over(std::unique_ptr<Delivery> delivery) {
   const std::span<lab::SendRecord> sends = ledger_.get_sends(key.gateway, index_);
   if (delivery->tag >= sends.size()) {
     environment_.report_violation(
-        fmt::format("{} never sent tag {}", delivery->sender->name, delivery->tag));
+        fmt::format("{} never sent tag {}", delivery->source->key.sender_name, delivery->tag));
     return;
   }
   const bool is_intact = ledger_.get_payloads().is_payload_of(key, sends[key.index].size,
@@ -230,9 +229,11 @@ void Aggregator::take_message(std::unique_ptr<Delivery> delivery) {
   const lab::Decision decision = model_.get_decision(key, record.get_handed_count());
   const bool is_rejected = decision == lab::Decision::reject;
   const Verdict verdict = is_rejected ? Verdict::rejected : Verdict::consumed;
-  if (decision == lab::Decision::release ||
-      (store_ != nullptr &&
-       !store_->commit_transaction(delivery->make_receipt(verdict), delivery->epoch))) {
+  const auto commit_transaction = [&] {
+    const Result<ClaimResult> claim = store_->commit_transaction(delivery->make_receipt(verdict));
+    return claim && *claim == ClaimResult::granted;
+  };
+  if (decision == lab::Decision::release || (store_ != nullptr && !commit_transaction())) {
     host_.release_message(std::move(delivery));
     return;
   }

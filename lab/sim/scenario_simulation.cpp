@@ -73,8 +73,7 @@ class ScenarioSimulation {
     for (std::uint32_t receiver = 0; receiver < count_receiver_hosts(scenario_); ++receiver) {
       std::shared_ptr<ApplicationStore>& store = stores[receiver % stores.size()];
       if (scenario_.aggregators.standby && !store) {
-        SeededSource random = environment_.make_random();
-        store = std::make_shared<ApplicationStore>(random);
+        store = std::make_shared<ApplicationStore>(environment_.make_random());
       }
       ReceiverHostConfig config = make_receiver_config(scenario_, deployment, receiver);
       config.shared_store = store;

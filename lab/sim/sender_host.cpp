@@ -9,7 +9,6 @@ namespace {
 constexpr std::uint32_t kPortCount = 3;
 /// A core that still asks for an immediate call after this many waits for the next tick.
 constexpr int kMaxFlushCount = 64;
-constexpr WallTime kWallClockOrigin{std::chrono::years(50)};
 
 }  // namespace
 
@@ -28,7 +27,10 @@ SenderHost::SenderHost(Environment& environment, SenderHostConfig config,
 }
 
 Status SenderHost::start_process() {
-  SenderConfig core_config{.max_message_size = config_.max_message_size};
+  const OutboxNames names{config_.name, config_.outbox_name};
+  SenderConfig core_config{.max_message_size = config_.max_message_size,
+                           .sender_name = config_.name,
+                           .outbox_identity = {.names = names}};
   std::unique_ptr<OutboxStore> outbox;
   if (config_.is_durable) {
     Result<OpenedOutbox> opened =
@@ -36,11 +38,14 @@ Status SenderHost::start_process() {
     if (!opened) {
       return opened.error();
     }
+    if (Status status = bind_outbox_names(*opened, names); !status) {
+      return status;
+    }
+    core_config.outbox_identity = std::move(opened->identity);
     core_config.recovered_outbox = std::move(opened->recovered);
     outbox = std::move(opened->store);
   }
-  instance_ = std::make_unique<Instance>(std::move(core_config), random_,
-                                         static_cast<ClientHandshakeFactory&>(*this));
+  instance_ = std::make_unique<Instance>(std::move(core_config), random_, handshakes_);
   instance_->outbox = std::move(outbox);
   if (Status status = add_uplinks_and_connections(); !status) {
     kill_process();
@@ -55,22 +60,13 @@ Status SenderHost::start_process() {
   return {};
 }
 
-std::unique_ptr<ClientHandshake> SenderHost::start_handshake(Instant now,
-                                                             const std::string& receiver_name,
-                                                             std::vector<Route> routes,
-                                                             std::vector<std::byte> request) {
-  application_.observe_attach_request(receiver_name, request);
-  return handshakes_.start_handshake(now, receiver_name, std::move(routes), std::move(request));
-}
-
 Status SenderHost::add_uplinks_and_connections() {
   for (const UplinkConfig& uplink : config_.uplinks) {
     if (const auto index = instance_->core.add_uplink(read_clock(), uplink); !index) {
       return index.error();
     }
   }
-  for (ConnectionConfig connection : config_.connections) {
-    connection.start_time = read_wall_clock();
+  for (const ConnectionConfig& connection : config_.connections) {
     if (const auto index = instance_->core.add_connection(read_clock(), connection); !index) {
       return index.error();
     }
@@ -88,10 +84,6 @@ void SenderHost::kill_process() {
 void SenderHost::begin_close() {
   instance_->is_closing = true;
   thread_.wake();
-}
-
-WallTime SenderHost::read_wall_clock() const {
-  return kWallClockOrigin + environment_.get_elapsed() + wall_clock_error_;
 }
 
 bool SenderHost::is_closed() const {

@@ -12,6 +12,8 @@ namespace pullwire::sim {
 
 struct SenderHostConfig {
   std::string name;
+  /// Empty for an unnamed outbox.
+  std::string outbox_name;
   /// The index of the scenario's gateway whose paths this host uses.
   std::uint32_t gateway = 0;
   std::vector<UplinkConfig> uplinks;
@@ -27,12 +29,9 @@ class SenderApplication {
   virtual void handle_start() = 0;
   virtual void handle_completion(const Completion::Data& completion) = 0;
   virtual void handle_event(const Event& event) = 0;
-  /// The sender begins a handshake that carries `request`. Must not call the host.
-  virtual void observe_attach_request(const std::string& /*receiver_name*/,
-                                      std::span<const std::byte> /*request*/) {}
 };
 
-class SenderHost final : public Host, private ClientHandshakeFactory {
+class SenderHost final : public Host {
  public:
   /// Hosts are created in the order of `config.gateway`.
   SenderHost(Environment& environment, SenderHostConfig config, SenderApplication& application);
@@ -44,9 +43,6 @@ class SenderHost final : public Host, private ClientHandshakeFactory {
   /// Calls SenderCore::close as soon as no outbox batch is out.
   void begin_close();
   void set_greed(const Greed& greed) { greed_ = greed; }
-  /// Applies from the next start.
-  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
-  WallTime read_wall_clock() const;
   /// Whether the core is closed and its last outbox records are stored.
   bool is_closed() const;
 
@@ -72,9 +68,6 @@ class SenderHost final : public Host, private ClientHandshakeFactory {
     bool is_closed = false;
   };
 
-  std::unique_ptr<ClientHandshake> start_handshake(Instant now, const std::string& receiver_name,
-                                                   std::vector<Route> routes,
-                                                   std::vector<std::byte> request) override;
   Status add_uplinks_and_connections();
   std::uint32_t get_port_index() const;
   Instant run_iteration();
@@ -86,7 +79,6 @@ class SenderHost final : public Host, private ClientHandshakeFactory {
   SenderApplication& application_;
   TlsClientHandshakeFactory tls_handshakes_;
   Greed greed_;
-  Duration wall_clock_error_{};
   GreedyHandshakeFactory handshakes_;
   Thread thread_;
   Socket socket_;

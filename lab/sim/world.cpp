@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire::sim {
@@ -26,17 +28,28 @@ std::vector<SenderDescription> describe_senders(const WorldConfig& config) {
   return senders;
 }
 
+bool has_database(const WorldConfig& config) {
+  return config.receipt_mode == ReceiptMode::database ||
+         config.receipt_mode == ReceiptMode::transaction;
+}
+
+std::vector<std::uint32_t> list_store_indexes(const WorldConfig& config) {
+  std::vector<std::uint32_t> indexes(config.scenario.aggregators.count);
+  if (!has_database(config) || !config.has_one_database) {
+    std::iota(indexes.begin(), indexes.end(), 0);
+  }
+  return indexes;
+}
+
 }  // namespace
 
 World::World(WorldConfig config)
     : config_(std::move(config)),
       environment_(config_.scenario, config_.host_model, {}),
       payloads_(static_cast<std::uint32_t>(config_.deployment.max_message_size)),
-      oracle_(environment_, describe_senders(config_), config_.scenario.aggregators.count,
-              config_.receipt_mode != ReceiptMode::memory, config_.scenario.aggregators.standby,
-              config_.deployment.kept_stream_count),
-      stores_(config_.scenario.aggregators.count) {
+      oracle_(environment_, describe_senders(config_), list_store_indexes(config_)) {
   environment_.set_trace_level(config_.trace_level);
+  create_stores();
   create_receivers();
   for (std::uint32_t gateway = 0; gateway < config_.scenario.gateways.size(); ++gateway) {
     SenderHostConfig host_config =
@@ -49,19 +62,32 @@ World::World(WorldConfig config)
   }
 }
 
+void World::create_stores() {
+  for (const std::uint32_t index : list_store_indexes(config_)) {
+    const auto aggregator = static_cast<std::uint32_t>(stores_.size());
+    StoreOracle& store_oracle = oracle_.get_store(aggregator);
+    store_oracle.set_max_delivery_count(config_.deployment.max_delivery_count);
+    if (!has_database(config_) && config_.scenario.aggregators.standby) {
+      store_oracle.record_second_store();
+    }
+    stores_.push_back(index < aggregator ? stores_[index] : nullptr);
+    if (has_database(config_) && !stores_.back()) {
+      stores_.back() = std::make_shared<ApplicationStore>(environment_.make_random());
+      stores_.back()->set_observer(std::bind_front(&StoreOracle::record_rows, &store_oracle));
+    }
+  }
+}
+
 void World::create_receivers() {
   const ReceiptMode mode = config_.receipt_mode;
   for (std::uint32_t index = 0; index < count_receiver_hosts(config_.scenario); ++index) {
-    std::shared_ptr<ApplicationStore>& store = stores_[index % stores_.size()];
-    if (!store && (mode == ReceiptMode::database || mode == ReceiptMode::transaction)) {
-      SeededSource random = environment_.make_random();
-      store = std::make_shared<ApplicationStore>(random);
-    }
+    const std::uint32_t aggregator = index % config_.scenario.aggregators.count;
+    const std::shared_ptr<ApplicationStore>& store = stores_[aggregator];
     ReceiverHostConfig host_config =
         make_receiver_config(config_.scenario, config_.deployment, index);
     host_config.shared_store = store;
     host_config.is_durable = mode == ReceiptMode::directory;
-    receivers_.emplace_back(environment_, std::move(host_config), oracle_, payloads_,
+    receivers_.emplace_back(environment_, std::move(host_config), aggregator, oracle_, payloads_,
                             mode == ReceiptMode::transaction ? store.get() : nullptr);
     start_receiver(index);
   }
@@ -127,8 +153,6 @@ void World::start_sender(std::uint32_t index) {
         start_sender(index);
       }
     });
-  } else {
-    oracle_.get_rollbacks().record_process_start(index, host.read_wall_clock());
   }
 }
 
@@ -166,6 +190,14 @@ void World::wait_for_sender_exit(std::uint32_t index) {
   });
 }
 
+void World::end_sender_suspend(std::uint32_t index) {
+  senders_[index].get_host().get_process().end_suspend(false);
+  // Its messages now seem to be younger than a receiver that started, with no receipts, meanwhile.
+  if (config_.has_clone_host && oracle_.has_lost_store()) {
+    oracle_.record_undetectable_rollback();
+  }
+}
+
 void World::start_receiver(std::uint32_t index) {
   ReceiverHost& host = receivers_[index].get_host();
   const bool is_due =
@@ -188,12 +220,7 @@ DiskSnapshot World::take_snapshot(const lab::FakeDisk& disk) {
   DiskSnapshot snapshot{disk.take_snapshot()};
   for (std::uint32_t index = 0; index < senders_.size(); ++index) {
     if (&senders_[index].get_host().get_disk() == &disk) {
-      snapshot.outbox = oracle_.get_rollbacks().get_outbox(index);
-    }
-  }
-  for (std::uint32_t index = 0; index < stores_.size(); ++index) {
-    if (&receivers_[index].get_host().get_disk() == &disk) {
-      snapshot.store = oracle_.get_rollbacks().get_store(index);
+      snapshot.outbox = oracle_.get_reports().get_outbox(index);
     }
   }
   return snapshot;
@@ -208,7 +235,19 @@ void World::restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot) {
 void World::restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot) {
   kill_receiver(receiver);
   receivers_[receiver].get_host().get_disk().restore_snapshot(snapshot.image);
-  oracle_.get_rollbacks().replace_store(receiver, snapshot.store);
+  oracle_.get_store(receiver).record_rollback();
+  // The backup may have a drain record, and a directory has no incarnations that would void it.
+  if (config_.has_clone_host && !snapshot.image.empty()) {
+    oracle_.record_undetectable_rollback();
+  }
+}
+
+void World::restore_database(std::uint32_t aggregator, RowMap backup, bool ends_incarnation) {
+  oracle_.get_store(aggregator).record_rollback();
+  stores_[aggregator]->restore_backup(std::move(backup));
+  if (ends_incarnation) {
+    stores_[aggregator]->restart();
+  }
 }
 
 void World::clone_outbox(const DiskSnapshot& snapshot) {

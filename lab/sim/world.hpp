@@ -24,6 +24,8 @@ struct WorldConfig {
   DeploymentOptions deployment;
   HostModel host_model;
   ReceiptMode receipt_mode = ReceiptMode::memory;
+  /// If true, all aggregators use the same database, if they use one.
+  bool has_one_database = false;
   /// If true, the last gateway has the name of gateway 0 and is not started.
   bool has_clone_host = false;
   TraceLevel trace_level = TraceLevel::none;
@@ -32,9 +34,8 @@ struct WorldConfig {
 /// The default is an empty disk.
 struct DiskSnapshot {
   lab::DiskImage image;
-  /// The oracle's model of a sender's disk or of a receiver's.
+  /// The oracle's model of a sender's disk.
   OutboxModel outbox;
-  StoreModel store;
 };
 
 /// Every process starts at t=0. A process that cannot open its store tries again.
@@ -57,6 +58,7 @@ class World {
   Duration finish_work(Duration timeout = Duration::max());
   /// `finish_work` does not wait for this sender.
   void excuse_sender(std::uint32_t index) { excused_senders_.insert(index); }
+  void require_sender(std::uint32_t index) { excused_senders_.erase(index); }
   /// Closes every running sender, and requires each receiver's budget to become whole.
   void close_and_check_budgets();
 
@@ -65,6 +67,8 @@ class World {
   void kill_sender(std::uint32_t index);
   /// Closes the sender with no time to drain. The process exits once its outbox is written.
   void close_sender(std::uint32_t index);
+  /// Ends a suspend that the sender's clock does not count.
+  void end_sender_suspend(std::uint32_t index);
   void start_receiver(std::uint32_t index);
   void kill_receiver(std::uint32_t index);
 
@@ -72,11 +76,14 @@ class World {
   /// Each kills the process first.
   void restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot);
   void restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot);
+  /// The receivers keep running. An empty `backup` wipes the database.
+  void restore_database(std::uint32_t aggregator, RowMap backup, bool ends_incarnation = true);
   /// Gives the last gateway a snapshot of gateway 0.
   void clone_outbox(const DiskSnapshot& snapshot);
   void clone_receipts(std::uint32_t source, std::uint32_t target);
 
  private:
+  void create_stores();
   void create_receivers();
   /// Returns whether to try again.
   bool handle_start_result(const std::string& name, const Status& status);

@@ -1,40 +1,38 @@
 #include <gtest/gtest.h>
 
 #include "receiver/outcome_log.hpp"
-#include "receiver/stream_receipts.hpp"
+#include "store/stream_receipts.hpp"
 
 namespace pullwire {
 namespace {
 
-Receipt make_receipt(std::uint64_t sequence, Verdict verdict) {
-  return {.sequences = {sequence, sequence + 1}, .verdict = verdict, .tag = 1000 + sequence};
+void add_receipt(StreamReceipts& receipts, std::uint64_t sequence, Verdict verdict) {
+  receipts.add_run({{sequence, sequence + 1}, verdict});
+  receipts.add_tag(sequence, 1000 + sequence);
 }
 
-TEST(StreamReceiptsTest, CompactionNeverTurnsARejectionIntoAConsumption) {
+TEST(StreamReceiptsTest, TrimmingNeverTurnsARejectionIntoAConsumption) {
   constexpr std::uint64_t kMessageCount = 1000;
-  StreamReceipts original;
+  StreamReceipts receipts;
   for (std::uint64_t sequence = 0; sequence < kMessageCount; ++sequence) {
-    original.add_receipt(
-        make_receipt(sequence, sequence % 3 == 1 ? Verdict::rejected : Verdict::consumed));
+    add_receipt(receipts, sequence, sequence % 3 == 1 ? Verdict::rejected : Verdict::consumed);
   }
-  const std::vector<Receipt> summary = original.summarize({}, kMessageCount);
-  EXPECT_LT(summary.size(), 300U);
-  StreamReceipts restored;
-  for (const Receipt& receipt : summary) {
-    restored.add_receipt(receipt);
-  }
+  receipts.trim_history(kMessageCount);
+  EXPECT_LT(receipts.runs.size(), 300U);
   for (std::uint64_t sequence = 0; sequence < kMessageCount; ++sequence) {
-    const Verdict verdict = restored.list_outcomes({sequence, sequence + 1}).at(0).verdict;
+    std::vector<OutcomeRun> outcomes;
+    receipts.append_outcomes({sequence, sequence + 1}, outcomes);
+    const Verdict verdict = outcomes.at(0).verdict;
     ASSERT_NE(verdict, sequence % 3 == 1 ? Verdict::consumed : Verdict::rejected) << sequence;
     ASSERT_TRUE(sequence < 700 || verdict != Verdict::forgotten) << sequence;
   }
-  EXPECT_EQ(restored.get_tags({}).through_tag, 1000 + kMessageCount - 1);
+  EXPECT_EQ(receipts.get_tags({}).through_tag, 1000 + kMessageCount - 1);
 }
 
 TEST(StreamReceiptsTest, TagsAfterAGapAreListedSingly) {
   StreamReceipts receipts;
   for (const std::uint64_t sequence : {0, 1, 4, 3}) {
-    receipts.add_receipt(make_receipt(sequence, Verdict::consumed));
+    add_receipt(receipts, sequence, Verdict::consumed);
   }
   const SettledTags tags = receipts.get_tags({});
   EXPECT_EQ(tags.through_tag, 1001U);

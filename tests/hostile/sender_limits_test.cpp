@@ -1,4 +1,6 @@
 // The limits on one sender name, against sessions that are wired directly to a receiver core.
+#include "receiver/sender_limits.hpp"
+
 #include <gmock/gmock.h>
 
 #include "handshake/handshake_client.hpp"
@@ -8,6 +10,7 @@
 #include "lab/sim/hostile_session.hpp"
 #include "receiver/receiver_core.hpp"
 #include "store/memory_receipts.hpp"
+#include "store/receipt_rows.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -64,12 +67,14 @@ class SenderLimitsTest : public testing::Test {
   void poll_receiver(TransmitQueue& output) {
     server.poll_transmit(now, output);
     for (IncomingHandshake& handshake : server.take_incoming()) {
-      const std::uint64_t id = handshake.handshake_id;
-      const auto receipts = core.attach_to_store(now, handshake);
-      server.send_reply(now, id, shard.attach_sender(now, std::move(handshake), receipts));
+      shard.attach_sender(now, std::move(handshake), {});
     }
-    if (const ReceiptBatch* batch = shard.take_receipt_batch(now)) {
-      shard.handle_receipt_result(now, store->commit_receipts(batch->receipts, batch->compactions));
+    while (const auto request = shard.take_store_request(now)) {
+      request->execute(*store);
+      request->complete(now);
+    }
+    for (const HandshakeReply& reply : shard.take_handshake_replies()) {
+      server.send_reply(now, reply.handshake_id, reply.bytes);
     }
     shard.poll_transmit(now, output);
     std::vector<Event> events;
@@ -87,14 +92,22 @@ class SenderLimitsTest : public testing::Test {
     return statistics;
   }
 
-  std::size_t count_stored_receipts() { return store->load_sender("peer")->receipts.size(); }
+  std::size_t count_stored_receipts() {
+    std::size_t count = 0;
+    for (const auto& [key, row] : store->copy_rows()) {
+      const RowContent content = decode_row(key, {key, row.version, row.value}).value();
+      const auto* stream = std::get_if<StreamRow>(&content);
+      count += stream != nullptr ? stream->receipts.runs.size() : 0;
+    }
+    return count;
+  }
 
   Instant now = Instant(1000s);
   FakeRandom random{1};
   FakeTlsEngine engine{"peer", random};
   TlsClientHandshakeFactory handshakes{engine, random};
   HandshakeServer server{engine, random};
-  std::shared_ptr<ReceiptStore> store = make_memory_receipts(random);
+  std::shared_ptr<MemoryReceiptStore> store = std::make_shared<MemoryReceiptStore>(UniqueId{{1}});
   ReceiverCore core{now, kConfig, *store, random};
   ReceiverShard& shard = core.get_shard(0);
   std::deque<HostileSession> sessions;

@@ -12,7 +12,7 @@ TEST_F(OutcomeTest, LostLastConsumptionAckIsRepeated) {
   get_receiver().access_behavior().hold_time = {1s, 1s};
   send_messages(0, 1, 2_KiB);
   world_->run_for(1099ms);
-  ASSERT_TRUE(get_messages().at(0).verdict);
+  ASSERT_TRUE(get_messages().at(0).stored_verdict);
   ASSERT_FALSE(get_messages().at(0).outcome);
   expect_all_delivered_once(500ms);
   expect_no_reconnect();

@@ -1,90 +1,125 @@
 #!/usr/bin/env python3
-"""Plant each bug of planted_bugs.toml in a copy of the sources and run the fault simulator.
+"""Plant each bug of planted_bugs.toml in the simulator, and require that it is caught.
 
-The exit status is 0 only if the unchanged copy passes its seeds and every bug is caught.
+Each patched file is compiled by itself and linked ahead of the library of an existing build, so the
+sources stay unchanged. The exit status is 0 only if the unchanged build passes the same seeds and
+tests, and every bug is caught.
 """
 
 import argparse
+import json
 import re
-import shutil
+import shlex
 import subprocess
 import sys
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
-TEST_PROGRAMS = ("core_tests", "sim_tests")
+SEED_PROGRAM = "pullwire-lab"
+TEST_PROGRAM = "sim_tests"
 
 
 @dataclass(frozen=True)
-class Patch:
+class Bug:
     file: str
     old: str
     new: str
+    # A filter for the directed tests that must catch it. Without one, a random seed must.
+    test: str | None = None
+    is_sample: bool = False
+
+    def get_program(self) -> str:
+        return TEST_PROGRAM if self.test else SEED_PROGRAM
+
+    def patch_source(self) -> str:
+        source = (SOURCE_DIRECTORY / self.file).read_text()
+        if source.count(self.old) != 1:
+            sys.exit(f"{self.file} has {self.old!r} {source.count(self.old)} times; expected once")
+        return source.replace(self.old, self.new)
 
 
-def load_patches(names: list[str]) -> dict[str, Patch]:
+def load_bugs(names: list[str], is_sample: bool) -> dict[str, Bug]:
     tables = tomllib.loads((SCRIPT_DIRECTORY / "planted_bugs.toml").read_text())
-    patches = {}
-    for name in names or tables:
-        if name not in tables:
-            sys.exit(f"planted_bugs.toml has no bug named {name}")
-        patch = patches[name] = Patch(**tables[name])
-        match_count = (SOURCE_DIRECTORY / patch.file).read_text().count(patch.old)
-        if match_count != 1:
-            sys.exit(f"{name}: `old` occurs {match_count} times in {patch.file}, expected 1")
-    return patches
+    if unknown_names := set(names) - set(tables):
+        sys.exit(f"planted_bugs.toml has no bug named {min(unknown_names)}")
+    bugs = {name: Bug(**tables[name]) for name in names or tables}
+    return {name: bug for name, bug in bugs.items() if bug.is_sample or not is_sample}
 
 
-def find_first_failure(copy: Path, seed_count: int, job_count: int) -> str | None:
-    """Build `copy`; return the lowest failing seed's line, or the first failing directed test."""
-    build = ["cmake", "--build", "--preset=release", f"-j{job_count}"]
-    build += ["--target", "pullwire-lab", *TEST_PROGRAMS]
-    subprocess.run(build, cwd=copy, check=True, stdout=subprocess.DEVNULL)
-    command = [str(copy / "build/release/bin/pullwire-lab"), "faults", "--max-failures=1"]
-    command += [f"--count={seed_count}", f"--jobs={job_count}"]
-    output = subprocess.run(command, capture_output=True, text=True).stdout
-    failures = re.finditer(r"^seed (\d+): .*", output, re.MULTILINE)
-    first = min(failures, key=lambda failure: int(failure[1]), default=None)
-    if first:
-        return first[0]
-    for program in TEST_PROGRAMS:
-        tests = [str(copy / "build/release/bin" / program), "--gtest_filter=-*Seed*"]
-        result = subprocess.run(tests, capture_output=True, text=True)
-        if result.returncode != 0:
-            names = re.findall(
-                r"^\[ (?:RUN     | FAILED ) \] ([\w/]+\.[\w/]+)", result.stdout, re.M
-            )
-            return f"test {names[-1]}"
-    return None
+def replace_output(command: list[str], output: Path) -> list[str]:
+    index = command.index("-o")
+    return [*command[:index], "-o", str(output), *command[index + 2 :]]
+
+
+def build_program(build_directory: Path, bug: Bug, output_directory: Path) -> Path:
+    original = str(SOURCE_DIRECTORY / bug.file)
+    source = output_directory / "patched.cpp"
+    source.write_text(bug.patch_source())
+    entries = json.loads((build_directory / "compile_commands.json").read_text())
+    command = shlex.split(next(entry["command"] for entry in entries if entry["file"] == original))
+    command[command.index(original)] = str(source)
+    patched_object = output_directory / "patched.o"
+    run_in_build = partial(subprocess.run, cwd=build_directory, check=True, text=True)
+    run_in_build([*replace_output(command, patched_object), "-w"])
+
+    query = ["ninja", "-t", "commands", "-s", f"bin/{bug.get_program()}"]
+    link_step = run_in_build(query, stdout=subprocess.PIPE).stdout.split("&&")[1]
+    program = output_directory / bug.get_program()
+    linker, *arguments = replace_output(shlex.split(link_step), program)
+    run_in_build([linker, str(patched_object), *arguments])
+    return program
+
+
+def find_failure(program: Path, test: str | None, seed_count: int, job_count: int) -> str | None:
+    """Return the first failing test that matches `test`, or without one the first failing seed."""
+    if test:
+        command = [str(program), f"--gtest_filter={test}", "--gtest_fail_fast"]
+    else:
+        command = [str(program), "faults", "--max-failures=1"]
+        command += [f"--count={seed_count}", f"--jobs={job_count}"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode == 0:
+        return None
+    pattern = r"^\[ RUN      \] (.*)" if test else r"^(seed \d+: .*)"
+    return str(re.findall(pattern, result.stdout, re.MULTILINE)[-1])
+
+
+def plant_bug(build_directory: Path, seed_count: int, bug: Bug) -> str | None:
+    with tempfile.TemporaryDirectory() as directory:
+        program = build_program(build_directory, bug, Path(directory))
+        return find_failure(program, bug.test, seed_count, job_count=1)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant; default: all")
-    parser.add_argument("--count", type=int, default=10_000, help="seeds for each bug, at most")
+    parser.add_argument("--sample", action="store_true", help="plant only those with is_sample")
+    parser.add_argument("--build", type=Path, default=SOURCE_DIRECTORY / "build/release")
+    parser.add_argument("--count", type=int, default=5000, help="seeds for each bug, at most")
     parser.add_argument("--jobs", type=int, default=8)
     arguments = parser.parse_args()
-    patches = load_patches(arguments.names)
+    bugs = load_bugs(arguments.names, arguments.sample)
+    build_directory = arguments.build.resolve()
+    build = ["ninja", "-C", str(build_directory), f"-j{arguments.jobs}", SEED_PROGRAM, TEST_PROGRAM]
+    subprocess.run(build, check=True, stdout=subprocess.DEVNULL)
+    for test, program in {bug.test: bug.get_program() for bug in bugs.values()}.items():
+        path = build_directory / "bin" / program
+        if failure := find_failure(path, test, arguments.count, arguments.jobs):
+            sys.exit(f"the unchanged build fails: {failure}")
+
     missed_count = 0
-    with tempfile.TemporaryDirectory() as directory:
-        copy = Path(directory) / "pullwire"
-        shutil.copytree(SOURCE_DIRECTORY, copy, ignore=shutil.ignore_patterns("build", ".git"))
-        configure = ["cmake", "--preset=release"]
-        subprocess.run(configure, cwd=copy, check=True, stdout=subprocess.DEVNULL)
-        if failure := find_first_failure(copy, arguments.count, arguments.jobs):
-            sys.exit(f"the unchanged sources fail: {failure}")
-        for name, patch in patches.items():
-            original = (copy / patch.file).read_text()
-            (copy / patch.file).write_text(original.replace(patch.old, patch.new))
-            failure = find_first_failure(copy, arguments.count, arguments.jobs)
-            (copy / patch.file).write_text(original)
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        failures = pool.map(partial(plant_bug, build_directory, arguments.count), bugs.values())
+        for name, failure in zip(bugs, failures):
             missed_count += failure is None
             print(f"{name}: {failure or 'NOT CAUGHT'}", flush=True)
-    print(f"{len(patches) - missed_count} of {len(patches)} bugs were caught")
+    print(f"{len(bugs) - missed_count} of {len(bugs)} bugs were caught")
     return 1 if missed_count else 0
 
 

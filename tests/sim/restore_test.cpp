@@ -43,7 +43,7 @@ TEST_F(RestoreTest, OldOutboxIsReportedAndRepeatsNothing) {
 TEST_F(RestoreTest, SenderWaitsUntilLostReceiptsAreAcknowledged) {
   start_world();
   deliver_messages(5);
-  get_receiver().access_behavior().lost_receipts_delay = 10s;
+  get_receiver().access_behavior().report_delay = 10s;
   world_->restore_receipts(0, {});
   world_->start_receiver(0);
   send_messages(0, 1, 2_KiB);
@@ -59,7 +59,7 @@ TEST_F(RestoreTest, SenderThatMissedTheReplyStillHearsOfLostReceipts) {
   world_->restore_receipts(0, {});
   world_->start_receiver(0);
   send_messages(0, 1, 2_KiB);
-  get_receiver().access_behavior().lost_receipts_delay = 0s;
+  get_receiver().access_behavior().report_delay = 0s;
   while (get_receiver().get_event_count(EventKind::receipts_lost) == 0) {
     world_->run_for(10us);
   }

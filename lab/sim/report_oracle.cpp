@@ -1,0 +1,204 @@
+#include "lab/sim/report_oracle.hpp"
+
+#include <algorithm>
+
+#include "lab/sim/host_configs.hpp"
+#include "wire/attach.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+/// An outbox lists the streams of this many earlier starts, as docs/guarantees.md states it.
+constexpr std::uint32_t kListedStartCount = 8;
+
+bool is_listed(const OutboxModel& outbox, const OutboxModel::Message& message) {
+  return outbox.start_count - message.start_index <= kListedStartCount;
+}
+
+bool is_settled(const MessageHistory& message) {
+  return message.stored_verdict.value_or(Verdict::forgotten) != Verdict::forgotten;
+}
+
+template <typename Key>
+bool has_time_since(const std::map<Key, Duration>& times, const Key& key, Duration time) {
+  const auto found = times.find(key);
+  return found != times.end() && found->second >= time;
+}
+
+}  // namespace
+
+ReportOracle::ReportOracle(Environment& environment, const MessageLog& log,
+                           std::vector<const StoreOracle*> stores,
+                           const std::vector<SenderDescription>& senders)
+    : environment_(environment), log_(log), stores_(std::move(stores)) {
+  for (const SenderDescription& description : senders) {
+    senders_.push_back({description});
+  }
+}
+
+bool ReportOracle::is_missing(const Sender& sender, Tag tag) const {
+  return senders_[log_.messages[tag].sender].description.name_index ==
+             sender.description.name_index &&
+         !sender.outbox.messages.contains(tag);
+}
+
+bool ReportOracle::is_store_intact(std::uint32_t aggregator, Duration time) const {
+  return stores_[aggregator]->get_rollback_time() < time;
+}
+
+bool ReportOracle::is_older(const Sender& sender, Tag tag) const {
+  const MessageHistory& missing = log_.messages[tag];
+  const Duration stream_time =
+      log_.messages[log_.tags.lower_bound({missing.id.stream_id, 0})->second].accept_time;
+  bool is_after_all = true;
+  for (const auto& [other_tag, entry] : sender.outbox.messages) {
+    const MessageHistory& other = log_.messages[other_tag];
+    if (other.id.stream_id == missing.id.stream_id && is_listed(sender.outbox, entry)) {
+      return true;
+    }
+    if (other.aggregator == missing.aggregator) {
+      is_after_all &= !other.was_receipt_lost && other.accept_time < stream_time &&
+                      (!other.stored_verdict || other.stored_time < stream_time);
+    }
+  }
+  return is_after_all;
+}
+
+void ReportOracle::record_start(std::uint32_t sender, const std::vector<Tag>& recovered_tags) {
+  Sender& state = senders_[sender];
+  const Duration now = environment_.get_elapsed();
+  if (!state.description.is_durable) {
+    state = {.description = state.description, .rollback_time = now};
+  }
+  const std::set<Tag> recovered(recovered_tags.begin(), recovered_tags.end());
+  std::erase_if(state.outbox.messages, [&](const auto& entry) {
+    return !entry.second.has_outcome && !recovered.contains(entry.first);
+  });
+  ++state.outbox.start_count;
+  // The latest settled message of each aggregator decides.
+  std::set<std::uint32_t> aggregators;
+  for (Tag tag = log_.messages.size(); tag-- > 0;) {
+    const MessageHistory& message = log_.messages[tag];
+    if (is_settled(message) && is_missing(state, tag) &&
+        aggregators.insert(message.aggregator).second && is_older(state, tag)) {
+      state.missing_messages.try_emplace(message.aggregator, tag, now);
+    }
+  }
+}
+
+void ReportOracle::record_acceptance(Tag tag) {
+  OutboxModel& outbox = senders_[log_.messages[tag].sender].outbox;
+  outbox.messages[tag] = {outbox.start_count};
+}
+
+void ReportOracle::record_outcome(std::uint32_t sender, Tag tag) {
+  senders_[sender].outbox.messages.at(tag).has_outcome = true;
+}
+
+void ReportOracle::replace_outbox(std::uint32_t sender, OutboxModel outbox) {
+  Sender& state = senders_[sender];
+  outbox.first_restore_time = outbox.first_restore_time.value_or(environment_.get_elapsed());
+  state = {state.description, std::move(outbox), environment_.get_elapsed()};
+  rolled_back_names_.insert(state.description.name_index);
+}
+
+void ReportOracle::record_lost_ranges(const Event& event, std::set<Tag>& reported_tags) {
+  for (const StreamRange& range : event.ranges) {
+    for (const Tag tag : log_.list_tags(range)) {
+      reported_tags.insert(tag);
+      if (!log_.messages[tag].was_receipt_lost) {
+        environment_.report_violation(
+            fmt::format("P5: receipts_lost for a receipt that was not lost (tag {})", tag));
+      }
+    }
+  }
+}
+
+void ReportOracle::check_settled_tags(const Sender& sender, const SettledTags& settled) {
+  for (const Tag tag : log_.list_tags({settled.stream_id, {0, UINT64_MAX}})) {
+    const MessageHistory& message = log_.messages[tag];
+    const bool is_covered =
+        tag <= settled.through_tag || std::ranges::count(settled.later_tags, tag) != 0;
+    if (is_covered && message.stored_verdicts.empty()) {
+      environment_.report_violation(
+          fmt::format("P5: outbox_behind covers a message without a verdict (tag {})", tag));
+    }
+    // A backup may bring back a report that is older than the receipt.
+    if (!is_covered && is_settled(message) && message.stored_time < sender.rollback_time &&
+        sender.outbox.start_count == 1 &&
+        is_store_intact(message.aggregator, sender.rollback_time) &&
+        settled.later_tags.size() < kMaxLaterTags) {
+      environment_.report_violation(
+          fmt::format("P5: outbox_behind omits a settled message (tag {})", tag));
+    }
+  }
+}
+
+void ReportOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
+                                       const Event& event) {
+  if (event.kind == EventKind::receipts_lost) {
+    record_lost_ranges(event, lost_at_sender_);
+  }
+  if (event.kind != EventKind::outbox_behind) {
+    return;
+  }
+  Sender& state = senders_[sender];
+  state.behind_aggregators.insert(aggregator);
+  sender_behind_times_[{state.description.name_index, aggregator}] = environment_.get_elapsed();
+  bool lacks_message = false;
+  for (Tag tag = 0; tag < log_.messages.size() && !lacks_message; ++tag) {
+    const MessageHistory& message = log_.messages[tag];
+    lacks_message =
+        message.aggregator == aggregator && message.handed_count > 0 && is_missing(state, tag);
+  }
+  if (!lacks_message) {
+    environment_.report_violation(
+        fmt::format("P5: outbox_behind, but the outbox of S{} lacks no message", sender));
+  }
+  for (const SettledTags& settled : event.settled_tags) {
+    check_settled_tags(state, settled);
+  }
+}
+
+void ReportOracle::record_receiver_event(const Event& event) {
+  if (event.kind == EventKind::receipts_lost) {
+    record_lost_ranges(event, lost_at_receiver_);
+  } else if (event.kind == EventKind::outbox_behind) {
+    const std::uint32_t name_index = parse_sender_index(event.peer_name);
+    receiver_behind_times_[name_index] = environment_.get_elapsed();
+    if (!was_rolled_back(name_index)) {
+      environment_.report_violation("P5: outbox_behind at a receiver, without a rollback");
+    }
+  }
+}
+
+std::optional<std::string> ReportOracle::find_missing_report(std::uint32_t sender) const {
+  const Sender& state = senders_[sender];
+  const std::uint32_t name_index = state.description.name_index;
+  for (const auto& [tag, entry] : state.outbox.messages) {
+    const MessageHistory& message = log_.messages[tag];
+    if (message.was_receipt_lost && entry.has_outcome && is_listed(state.outbox, entry) &&
+        !is_settled(message) &&
+        !(lost_at_sender_.contains(tag) && lost_at_receiver_.contains(tag))) {
+      return fmt::format("P5: the {} was not told of a lost receipt (tag {})",
+                         lost_at_sender_.contains(tag) ? "receiver" : "sender", tag);
+    }
+  }
+  // A rollback of the store may remove the evidence, or the report.
+  for (const auto& [aggregator, missing] : state.missing_messages) {
+    if (is_store_intact(aggregator, missing.second) &&
+        !has_time_since(sender_behind_times_, {name_index, aggregator}, state.rollback_time)) {
+      return fmt::format("P5: no outbox_behind for a missing message (tag {})", missing.first);
+    }
+  }
+  const Duration time = state.outbox.first_restore_time.value_or(Duration());
+  for (const std::uint32_t aggregator : state.behind_aggregators) {
+    if (state.description.is_durable && is_store_intact(aggregator, time) &&
+        !has_time_since(receiver_behind_times_, name_index, time)) {
+      return "P5: the receiver was not told that an outbox is behind";
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pullwire::sim

@@ -1,0 +1,80 @@
+// The second half of P5: a disk that was rolled back is reported to both applications, and no
+// other.
+#pragma once
+
+#include "lab/sim/store_oracle.hpp"
+
+namespace pullwire::sim {
+
+/// What the oracle knows of an outbox. A snapshot of the disk copies it, and a restore puts it
+/// back.
+struct OutboxModel {
+  struct Message {
+    /// The `start_count` of the process that accepted it.
+    std::uint32_t start_index = 0;
+    bool has_outcome = false;
+  };
+
+  std::uint32_t start_count = 0;
+  /// A backup of a restored outbox may hold the report of that restore.
+  std::optional<Duration> first_restore_time;
+  std::map<Tag, Message> messages;
+};
+
+class ReportOracle {
+ public:
+  /// `stores` has an entry for each aggregator.
+  ReportOracle(Environment& environment, const MessageLog& log,
+               std::vector<const StoreOracle*> stores,
+               const std::vector<SenderDescription>& senders);
+
+  void record_start(std::uint32_t sender, const std::vector<Tag>& recovered_tags);
+  void record_acceptance(Tag tag);
+  void record_outcome(std::uint32_t sender, Tag tag);
+  void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event);
+  void record_receiver_event(const Event& event);
+
+  const OutboxModel& get_outbox(std::uint32_t sender) const { return senders_[sender].outbox; }
+  void replace_outbox(std::uint32_t sender, OutboxModel outbox);
+  /// Whether an outbox of the name was restored, wiped or cloned.
+  bool was_rolled_back(std::uint32_t name_index) const {
+    return rolled_back_names_.contains(name_index);
+  }
+
+  /// Describes a report that is due because of the outbox of the live `sender`.
+  std::optional<std::string> find_missing_report(std::uint32_t sender) const;
+
+ private:
+  struct Sender {
+    SenderDescription description;
+    OutboxModel outbox;
+    /// When it last lost messages: at a restore, or in memory at a start.
+    Duration rollback_time{};
+    /// By aggregator: a settled message whose absence must be reported, and since when.
+    std::map<std::uint32_t, std::pair<Tag, Duration>> missing_messages;
+    /// The aggregators for which the application has got `outbox_behind` since then.
+    std::set<std::uint32_t> behind_aggregators;
+  };
+
+  bool is_missing(const Sender& sender, Tag tag) const;
+  /// Whether the outbox of `sender` is older than the settled message `tag`, not merely different.
+  bool is_older(const Sender& sender, Tag tag) const;
+  /// Whether the store of `aggregator` has kept its contents since `time`.
+  bool is_store_intact(std::uint32_t aggregator, Duration time) const;
+  void record_lost_ranges(const Event& event, std::set<Tag>& reported_tags);
+  void check_settled_tags(const Sender& sender, const SettledTags& settled);
+
+  Environment& environment_;
+  const MessageLog& log_;
+  std::vector<const StoreOracle*> stores_;
+  std::vector<Sender> senders_;
+  std::set<std::uint32_t> rolled_back_names_;
+  /// The messages that `receipts_lost` has named at each end.
+  std::set<Tag> lost_at_sender_;
+  std::set<Tag> lost_at_receiver_;
+  /// The latest `outbox_behind`: by name index and aggregator, and at a receiver by name index.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Duration> sender_behind_times_;
+  std::map<std::uint32_t, Duration> receiver_behind_times_;
+};
+
+}  // namespace pullwire::sim

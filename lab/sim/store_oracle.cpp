@@ -1,0 +1,125 @@
+#include "lab/sim/store_oracle.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "store/receipt_rows.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+/// As docs/limits.md states it.
+constexpr std::ptrdiff_t kKeptRejectionCount = 128;
+
+}  // namespace
+
+void StoreOracle::record_rows(std::span<const StoredRow> rows, bool is_whole_store) {
+  std::map<StreamId, VerdictSets> streams;
+  if (is_whole_store) {
+    owner_tokens_.clear();
+    for (const StreamId& id : std::views::keys(streams_)) {
+      streams[id] = {};
+    }
+  }
+  for (const StoredRow& row : rows) {
+    const auto kind = static_cast<RowKind>(row.key.front());
+    if (kind != RowKind::connection && kind != RowKind::stream) {
+      continue;
+    }
+    const RowContent content = decode_row(row.key, row).value_or(RowContent());
+    if (const auto* connection = std::get_if<ConnectionRow>(&content)) {
+      owner_tokens_[row.key] = connection->ownership.owner_token;
+    } else if (const auto* stream = std::get_if<StreamRow>(&content)) {
+      VerdictSets& sets = streams[get_key_stream_id(row.key)];
+      sets = {};
+      for (const OutcomeRun& run : stream->receipts.runs) {
+        sets.at(static_cast<std::size_t>(run.verdict)).insert(run.sequences);
+      }
+    } else {
+      environment_.report_violation("P5: a connection row or a stream row is damaged or deleted");
+    }
+  }
+  for (auto& [id, sets] : streams) {
+    update_stream(id, std::move(sets));
+  }
+  if (is_whole_store && std::exchange(is_rollback_due_, has_second_store_)) {
+    rollback_time_ = environment_.get_elapsed();
+  }
+}
+
+void StoreOracle::record_rollback() {
+  is_rollback_due_ = true;
+}
+
+bool StoreOracle::is_current_token(const UniqueId& owner_token) const {
+  return !has_second_store_ &&
+         std::ranges::count(std::views::values(owner_tokens_), owner_token) != 0;
+}
+
+void StoreOracle::update_stream(const StreamId& stream_id, VerdictSets sets) {
+  std::map<Tag, std::optional<Verdict>> changes;
+  VerdictSets& previous = streams_[stream_id];
+  for (std::size_t index = 0; index < sets.size(); ++index) {
+    for (const Interval& range : previous[index].subtract(sets[index])) {
+      for (const Tag tag : log_.list_tags({stream_id, range})) {
+        changes.try_emplace(tag);
+      }
+    }
+    for (const Interval& range : sets[index].subtract(previous[index])) {
+      for (const Tag tag : log_.list_tags({stream_id, range})) {
+        changes[tag] = static_cast<Verdict>(index);
+      }
+    }
+  }
+  previous = std::move(sets);
+  // Later messages first, because their rejections let an earlier verdict be forgotten.
+  for (const auto& [tag, verdict] : std::views::reverse(changes)) {
+    if (aggregators_.contains(log_.messages[tag].aggregator)) {
+      change_verdict(tag, verdict);
+    }
+  }
+}
+
+void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
+  MessageHistory& message = log_.messages[tag];
+  environment_.trace("the store has verdict {} for tag {}",
+                     verdict ? static_cast<int>(*verdict) : -1, tag);
+  if (is_rollback_due_) {
+    message.was_receipt_lost |= message.stored_verdict.has_value();
+  } else if (const char* problem = find_invalid_change(message, verdict)) {
+    environment_.report_violation(fmt::format("{} (tag {})", problem, tag));
+  }
+  message.stored_verdict = verdict;
+  message.stored_time = environment_.get_elapsed();
+  if (verdict) {
+    message.stored_verdicts.insert(*verdict);
+  }
+}
+
+const char* StoreOracle::find_invalid_change(const MessageHistory& message,
+                                             std::optional<Verdict> verdict) const {
+  if (!verdict) {
+    return "P5: the store lost a receipt without a rollback";
+  }
+  if (verdict != Verdict::forgotten) {
+    if (message.stored_verdict) {
+      return "P1: a stored verdict was replaced";
+    }
+    const bool is_given = message.given_verdicts.contains(*verdict) ||
+                          (verdict == Verdict::rejected && is_over_delivery_limit(message));
+    return is_given ? nullptr : "P1: the store has a verdict that no application gave";
+  }
+  if (!message.stored_verdict && message.was_receipt_lost) {
+    return nullptr;
+  }
+  const auto is_rejected = [&](Tag other) {
+    return log_.messages[other].stored_verdicts.contains(Verdict::rejected);
+  };
+  const std::vector<Tag> later_tags =
+      log_.list_tags({message.id.stream_id, {message.id.sequence, UINT64_MAX}});
+  return message.outcome && std::ranges::count_if(later_tags, is_rejected) > kKeptRejectionCount
+             ? nullptr
+             : "P2: a verdict was forgotten without a loss or 128 later rejections";
+}
+
+}  // namespace pullwire::sim
