@@ -1,6 +1,7 @@
 #include "lab/sim/hostile_session.hpp"
 
 #include "path/packet_builder.hpp"
+#include "wire/session_parameters.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -35,7 +36,13 @@ HostileSession::HostileSession(Abuse abuse, std::uint64_t max_message_size, Rand
       route_(route) {}
 
 AttachRequest HostileSession::make_request() {
-  AttachRequest request{.instance_id = random_.draw_value<UniqueId>(), .attach_number = 1};
+  // Each attach is of a new outbox, so that it displaces no other and costs the store most.
+  const auto instance_id = random_.draw_value<UniqueId>();
+  AttachRequest request{.outbox_name = kUnnamedOutboxPrefix + to_string(instance_id),
+                        .connection_name = receiver_name_,
+                        .instance_id = instance_id,
+                        .attach_number = 1,
+                        .is_first_attach = true};
   const std::uint64_t stream_count = abuse_ == Abuse::open_streams ? kMaxAttachStreams : 1;
   for (std::uint64_t index = 0; index < stream_count; ++index) {
     request.streams.push_back({random_.draw_value<StreamId>(), {index, index + 1}});
@@ -90,8 +97,9 @@ void HostileSession::poll_transmit(Instant now, TransmitQueue& output) {
 
 void HostileSession::poll_handshake(Instant now, TransmitQueue& output) {
   if (!handshake_) {
-    handshake_ = handshakes_.start_handshake(now, receiver_name_, {route_},
-                                             encode_attach_request(make_request()));
+    handshake_ = handshakes_.start_handshake(
+        now, receiver_name_, {route_},
+        encode_handshake_request({encode_attach_request(make_request())}));
   }
   handshake_->poll_transmit(now, output);
   auto result = handshake_->take_result();
@@ -99,9 +107,11 @@ void HostileSession::poll_handshake(Instant now, TransmitQueue& output) {
     return;
   }
   handshake_.reset();
-  if (const auto reply = *result ? decode_attach_reply((*result)->reply) : result->error()) {
+  const auto reply = *result ? decode_handshake_reply((*result)->reply) : result->error();
+  if (reply && reply->session && decode_attach_reply(reply->attach_reply)) {
+    const SessionParameters& session = *reply->session;
     state_ =
-        State{std::move(**result), reply->session_id, now, {.credit_limit = reply->first_window}};
+        State{std::move(**result), session.session_id, now, {.credit_limit = session.first_window}};
     state_->status.round_trip_time =
         abuse_ == Abuse::inflate_delay ? kMaxRoundTripTime : state_->handshake.round_trip_time;
     state_->status.rate = kClaimedRate;
