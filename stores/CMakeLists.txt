@@ -1,11 +1,13 @@
 # Receipt stores in the application's own database. They use only the library's public headers.
-add_library(pullwire_sql OBJECT sql_receipt_store.cpp)
+add_library(pullwire_sql OBJECT
+            consumer.cpp consumer_worker.cpp sql_receipt_store.cpp sql_transaction.cpp)
 target_include_directories(pullwire_sql PUBLIC include)
 target_link_libraries(pullwire_sql PUBLIC pullwire::pullwire)
 
-# Defines pullwire::<name> from <name>_store.cpp and the database's client library.
+# Defines pullwire::<name> from <name>_*.cpp and the database's client library.
 function(add_sql_store name client_library)
-  add_library(pullwire_${name} STATIC ${name}_store.cpp $<TARGET_OBJECTS:pullwire_sql>)
+  file(GLOB sources CONFIGURE_DEPENDS ${name}_*.cpp)
+  add_library(pullwire_${name} STATIC ${sources} $<TARGET_OBJECTS:pullwire_sql>)
   target_include_directories(pullwire_${name}
                              PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include>)
   # The package configuration links an installed store to the shared library.

@@ -1,276 +1,185 @@
-#include <endian.h>
-#include <libpq-fe.h>
-#include <poll.h>
-
+// The statements and the entry points for PostgreSQL. journal/sql-rows.md gives the reasons.
 #include <algorithm>
-#include <cstring>
 
+#include "postgres_connection.hpp"
 #include "pullwire/postgres.hpp"
 #include "sql_receipt_store.hpp"
+#include "sql_transaction.hpp"
 
 namespace pullwire::postgres {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-using ConnectionHandle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
-using ResultHandle = std::unique_ptr<PGresult, decltype(&PQclear)>;
+// The functions keep their plans, and these settings, out of the application's statements. A plan
+// that scans a small table would get slower with every write while a backup holds a snapshot.
+#define PULLWIRE_FUNCTION_SETTINGS                                                       \
+  " LANGUAGE plpgsql SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off" \
+  " SET enable_hashjoin = off SET enable_mergejoin = off"                                \
+  " SET plan_cache_mode = force_generic_plan"
 
-constexpr Oid kByteaType = 17;
-constexpr Oid kBigintType = 20;
-constexpr Oid kTextType = 25;
-constexpr int kBinaryFormat = 1;
+/// The version is in the primary key so that a lookup visits one tuple, however many old ones a
+/// snapshot keeps. That index cannot make a key unique, so pullwire_keys does.
+constexpr std::array kCreateTables{
+    R"(CREATE TABLE IF NOT EXISTS pullwire_rows (
+         key BYTEA NOT NULL, version BIGINT NOT NULL, value BYTEA NOT NULL,
+         PRIMARY KEY (key, version)))",
+    "CREATE TABLE IF NOT EXISTS pullwire_keys (key BYTEA PRIMARY KEY)",
+    R"(CREATE OR REPLACE FUNCTION pullwire_lock_rows(keys BYTEA[]) RETURNS void AS $$ BEGIN
+         PERFORM FROM unnest(keys) AS k, LATERAL (
+           SELECT FROM pullwire_rows WHERE key = k FOR NO KEY UPDATE) AS r;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    // A restart or a failover changes the start time, and a restore the table's file or database.
+    R"(CREATE OR REPLACE FUNCTION pullwire_read_rows(keys BYTEA[])
+       RETURNS TABLE (row_key BYTEA, row_version BIGINT, row_value BYTEA) AS $$ BEGIN
+         RETURN QUERY
+           SELECT r.* FROM unnest(keys) AS k, LATERAL (
+             SELECT * FROM pullwire_rows WHERE key = k ORDER BY version DESC LIMIT 1) AS r
+           UNION ALL
+           SELECT '', hashtextextended(concat_ws(' ',
+                    encode(timestamptz_send(pg_postmaster_start_time()), 'hex'),
+                    pg_relation_filenode('pullwire_rows'),
+                    (SELECT oid FROM pg_database WHERE datname = current_database())), 0), '';
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    R"(CREATE OR REPLACE FUNCTION pullwire_list_rows(
+         indexes BIGINT[], begin_keys BYTEA[], end_keys BYTEA[], limits BIGINT[])
+       RETURNS TABLE (row_key BYTEA, row_version BIGINT, row_value BYTEA, range_index BIGINT)
+       AS $$ BEGIN
+         RETURN QUERY
+           SELECT r.*, q.i FROM unnest(indexes, begin_keys, end_keys, limits) AS q(i, b, e, n),
+           LATERAL (SELECT * FROM pullwire_rows WHERE key >= q.b AND key < q.e
+                    ORDER BY key LIMIT q.n) AS r
+           ORDER BY q.i, r.key;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    R"(CREATE OR REPLACE FUNCTION pullwire_replace_rows(
+         keys BYTEA[], versions BIGINT[], new_values BYTEA[]) RETURNS void AS $$
+       DECLARE changed_count BIGINT;
+       BEGIN
+         IF new_values[1] <> '' THEN
+           UPDATE pullwire_rows SET version = n.v, value = n.new_value
+           FROM unnest(keys, versions, new_values) AS n(k, v, new_value)
+           WHERE key = n.k AND version = n.v - 1;
+         ELSE
+           DELETE FROM pullwire_keys WHERE key = ANY(keys);
+           DELETE FROM pullwire_rows USING unnest(keys, versions) AS n(k, v)
+           WHERE key = n.k AND version = n.v - 1;
+         END IF;
+         GET DIAGNOSTICS changed_count = ROW_COUNT;
+         IF changed_count <> cardinality(keys) THEN
+           RAISE serialization_failure USING MESSAGE = 'a row of pullwire_rows has another version';
+         END IF;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS};
+
+#undef PULLWIRE_FUNCTION_SETTINGS
+
+/// The lock makes a migration wait for the writes that have passed the check.
+constexpr std::array kGuardLegacyTables{
+    "CREATE INDEX IF NOT EXISTS pullwire_receipts_by_stream ON pullwire_receipts (stream_id)",
+    R"(CREATE OR REPLACE FUNCTION pullwire_refuse_migrated_sender() RETURNS trigger AS $$ BEGIN
+         IF (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name FOR SHARE)
+             = 'pullwire-schema2' THEN
+           RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
+         END IF;
+         RETURN NEW;
+       END $$ LANGUAGE plpgsql)",
+    R"(DO $$ BEGIN
+         CREATE TRIGGER pullwire_migration BEFORE UPDATE ON pullwire_senders
+           FOR EACH ROW WHEN (OLD.owner_id = 'pullwire-schema2')
+           EXECUTE FUNCTION pullwire_refuse_migrated_sender();
+         CREATE TRIGGER pullwire_migration BEFORE INSERT ON pullwire_receipts
+           FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender();
+       EXCEPTION WHEN duplicate_object THEN
+       END $$)"};
+
+constexpr const char* kReplaceRows = "SELECT pullwire_replace_rows($1, $2, $3)";
 
 constexpr sql::Dialect kDialect{
     .begin_write = "BEGIN ISOLATION LEVEL READ COMMITTED",
     .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('pullwire_store'))",
-    .lock_epoch = "SELECT epoch FROM pullwire_senders WHERE sender_name = $1 FOR SHARE"};
+    .create_tables = kCreateTables,
+    .guard_legacy_tables = kGuardLegacyTables,
+    .lock_rows = "SELECT pullwire_lock_rows($1)",
+    .read_rows = "SELECT * FROM pullwire_read_rows($1)",
+    .list_rows = "SELECT * FROM pullwire_list_rows($1, $2, $3, $4)",
+    .insert_rows = R"(
+      WITH new_keys AS (INSERT INTO pullwire_keys SELECT unnest($1))
+      INSERT INTO pullwire_rows SELECT * FROM unnest($1, $2, $3))",
+    .update_rows = kReplaceRows,
+    .delete_rows = kReplaceRows,
+    .take_legacy_senders = R"(
+      INSERT INTO pullwire_senders AS s SELECT name, 1, $1 FROM unnest($2) AS name
+      WHERE NOT EXISTS (SELECT FROM pullwire_senders WHERE sender_name = name AND owner_id = $1)
+      ORDER BY name
+      ON CONFLICT (sender_name) DO UPDATE SET epoch = s.epoch + 1, owner_id = $1
+      WHERE s.owner_id <> $1)",
+    .select_legacy_receipts = "SELECT * FROM pullwire_receipts WHERE sender_name = ANY($1)",
+    .delete_legacy_receipts = "DELETE FROM pullwire_receipts WHERE sender_name = ANY($1)",
+    .find_legacy_streams =
+        "SELECT DISTINCT ON (stream_id) * FROM pullwire_receipts WHERE stream_id = ANY($1)",
+    .get_process_id = "SELECT pg_backend_pid()",
+    // Only row locks count: a process that holds a table lock is an administrator's. A row's xmax
+    // names its holder, so that all holders end at once and not one after another.
+    .terminate_blockers = R"(
+      WITH waiter AS MATERIALIZED (
+        SELECT pid FROM pg_stat_activity WHERE pid = $1 AND wait_event IN ('transactionid', 'tuple')),
+      holders AS MATERIALIZED (
+        SELECT holder.pid FROM waiter, pg_stat_activity AS holder
+        WHERE holder.pid <> waiter.pid
+          AND coalesce(holder.xact_start <= now() - $2 * interval '1 ms', $3 = 1)
+          AND (holder.pid = ANY(pg_blocking_pids(waiter.pid))
+               OR holder.backend_xid IN (SELECT xmax FROM pullwire_rows WHERE key = ANY($4))))
+      SELECT pg_terminate_backend(pid) FROM holders)"};
 
-/// $1 is 1 to limit the setting to the transaction. Stricter settings stay.
-constexpr const char* kRequireSynchronousCommit = R"(
-  SELECT set_config('synchronous_commit', 'on', $1 = 1)
-  WHERE current_setting('synchronous_commit') = 'off')";
-/// The server then frees the locks of a client that has vanished within seconds, not two hours.
-/// $1 is as above.
-constexpr const char* kDetectDeadClient = R"(
-  SELECT set_config('tcp_keepalives_idle', '2', $1 = 1),
+/// $1 is 1 to limit the settings to the transaction. A commit must wait for the disk, and for a
+/// synchronous replica if there is one. With the TCP timeouts, the server frees the locks of a
+/// client that has vanished within seconds, not two hours.
+constexpr const char* kApplySettings = R"(
+  SELECT CASE WHEN current_setting('synchronous_commit') IN ('off', 'local')
+              THEN set_config('synchronous_commit', 'on', $1 = 1) END,
+         set_config('tcp_keepalives_idle', '2', $1 = 1),
          set_config('tcp_keepalives_interval', '1', $1 = 1),
          set_config('tcp_user_timeout', '10000', $1 = 1))";
-constexpr const char* kSetStatementTimeout =
-    "SELECT set_config('statement_timeout', $1::text, false)";
-/// Only row locks count: a backend that holds a table lock is an administrator's.
-constexpr const char* kTerminateBlockers = R"(
-  SELECT pg_terminate_backend(blocker)
-  FROM pg_stat_activity, unnest(pg_blocking_pids(pid)) AS blocker
-  WHERE pid = $1 AND wait_event IN ('transactionid', 'tuple'))";
+constexpr const char* kApplyOwnSettings = R"(
+  SELECT set_config('statement_timeout', $1::text, false),
+         set_config('client_min_messages', 'warning', false))";
 
-Error make_postgres_error(std::string_view message) {
-  return {ErrorCode::storage, "PostgreSQL: " + std::string(message.substr(0, message.find('\n')))};
-}
-
-/// A statement's parameters in binary format. They refer to the statement's strings.
-class Parameters {
- public:
-  explicit Parameters(std::span<const sql::Value> parameters)
-      : integers_(parameters.size()), formats_(parameters.size(), kBinaryFormat) {
-    for (const sql::Value& value : parameters) {
-      if (const auto* text = std::get_if<std::string>(&value)) {
-        add_parameter(kTextType, text->data(), text->size());
-      } else if (const auto* blob = std::get_if<sql::Blob>(&value)) {
-        add_parameter(kByteaType, blob->bytes.data(), blob->bytes.size());
-      } else if (const auto* integer = std::get_if<std::int64_t>(&value)) {
-        std::uint64_t& encoded = integers_[types_.size()];
-        encoded = htobe64(static_cast<std::uint64_t>(*integer));
-        add_parameter(kBigintType, &encoded, sizeof(encoded));
-      } else {
-        add_parameter(kBigintType, nullptr, 0);
-      }
-    }
+Result<std::unique_ptr<sql::Connection>> open_connection(Connector& connector, Duration timeout) {
+  auto handle = connector.open_connection();
+  if (!handle) {
+    return handle.error();
   }
-
-  /// Replaces the unnamed prepared statement.
-  bool send_prepare(PGconn* connection, const char* text) const {
-    return PQsendPrepare(connection, "", text, static_cast<int>(types_.size()), types_.data()) == 1;
-  }
-
-  bool send_execute(PGconn* connection) const {
-    return PQsendQueryPrepared(connection, "", static_cast<int>(types_.size()), values_.data(),
-                               sizes_.data(), formats_.data(), kBinaryFormat) == 1;
-  }
-
- private:
-  void add_parameter(Oid type, const void* data, std::size_t size) {
-    types_.push_back(type);
-    values_.push_back(static_cast<const char*>(data));
-    sizes_.push_back(static_cast<int>(size));
-  }
-
-  std::vector<std::uint64_t> integers_;
-  std::vector<int> formats_;
-  std::vector<Oid> types_;
-  std::vector<const char*> values_;
-  std::vector<int> sizes_;
-};
-
-sql::Value read_column(const PGresult* result, int row, int column) {
-  if (PQgetisnull(result, row, column) == 1) {
-    return {};
-  }
-  const char* data = PQgetvalue(result, row, column);
-  if (PQftype(result, column) == kBigintType) {
-    std::uint64_t encoded = 0;
-    std::memcpy(&encoded, data, sizeof(encoded));
-    return static_cast<std::int64_t>(be64toh(encoded));
-  }
-  std::string bytes(data, data + PQgetlength(result, row, column));
-  return PQftype(result, column) == kByteaType ? sql::Value(sql::Blob{std::move(bytes)})
-                                               : std::move(bytes);
-}
-
-sql::StatementResult convert_result(PGresult* result) {
-  sql::StatementResult converted{.changed_row_count =
-                                     std::strtol(PQcmdTuples(result), nullptr, 10)};
-  for (int row = 0; row < PQntuples(result); ++row) {
-    sql::Row& values = converted.rows.emplace_back();
-    for (int column = 0; column < PQnfields(result); ++column) {
-      values.push_back(read_column(result, row, column));
-    }
-  }
-  return converted;
-}
-
-Result<std::unique_ptr<sql::Connection>> open_connection(const StoreOptions& options);
-
-/// Sends all statements of a call in one pipeline, and never waits without a timeout.
-class PostgresConnection final : public sql::Connection {
- public:
-  PostgresConnection(ConnectionHandle connection, StoreOptions options)
-      : connection_(std::move(connection)), options_(std::move(options)) {}
-
-  Result<std::vector<sql::StatementResult>> execute_statements(
-      std::span<const sql::Statement> statements) override {
-    PGconn* connection = connection_.get();
-    const int was_nonblocking = PQisnonblocking(connection);
-    if (PQsetnonblocking(connection, 1) != 0 || PQenterPipelineMode(connection) != 1) {
-      return make_postgres_error(PQerrorMessage(connection));
-    }
-    const bool was_sent = send_statements(statements);
-    auto results =
-        was_sent ? read_results(statements) : make_postgres_error(PQerrorMessage(connection));
-    PQexitPipelineMode(connection);
-    PQsetnonblocking(connection, was_nonblocking);
-    return results;
-  }
-
- private:
-  static bool needs_prepare(std::span<const sql::Statement> statements, std::size_t index) {
-    return index == 0 || statements[index].text != statements[index - 1].text;
-  }
-
-  bool send_statements(std::span<const sql::Statement> statements) {
-    for (std::size_t index = 0; index < statements.size(); ++index) {
-      const Parameters parameters(statements[index].parameters);
-      if ((needs_prepare(statements, index) &&
-           !parameters.send_prepare(connection_.get(), statements[index].text)) ||
-          !parameters.send_execute(connection_.get())) {
-        return false;
-      }
-    }
-    return PQpipelineSync(connection_.get()) == 1;
-  }
-
-  /// Reads up to the synchronisation point even after an error, to leave the connection usable.
-  Result<std::vector<sql::StatementResult>> read_results(
-      std::span<const sql::Statement> statements) {
-    const bool preempts_blockers =
-        std::ranges::any_of(statements, &sql::Statement::preempts_blockers);
-    std::vector<sql::StatementResult> results;
-    std::optional<Error> error;
-    bool expects_prepare = true;
-    while (true) {
-      if (const Status status = wait_for_result(preempts_blockers); !status) {
-        return error.value_or(status.error());
-      }
-      const ResultHandle result(PQgetResult(connection_.get()), PQclear);
-      if (!result) {
-        continue;  // Separates the results of two statements.
-      }
-      const ExecStatusType status = PQresultStatus(result.get());
-      if (status == PGRES_PIPELINE_SYNC) {
-        return error ? Result<std::vector<sql::StatementResult>>(*error) : std::move(results);
-      }
-      if (status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
-        error = error.value_or(make_postgres_error(PQresultErrorMessage(result.get())));
-      } else if (expects_prepare) {
-        expects_prepare = false;
-      } else {
-        results.push_back(convert_result(result.get()));
-        expects_prepare =
-            results.size() < statements.size() && needs_prepare(statements, results.size());
-      }
-    }
-  }
-
-  Status wait_for_result(bool preempts_blockers) {
-    PGconn* connection = connection_.get();
-    const Clock::time_point start = Clock::now();
-    while (PQisBusy(connection) == 1) {
-      const Duration remaining = options_.statement_timeout - (Clock::now() - start);
-      if (remaining <= Duration::zero()) {
-        return make_postgres_error("no reply within statement_timeout");
-      }
-      const Duration wait =
-          std::min({remaining, options_.takeover_timeout, Duration(std::chrono::hours(1))});
-      const auto events = static_cast<short>(PQflush(connection) == 1 ? POLLIN | POLLOUT : POLLIN);
-      if (PQisBusy(connection) == 0) {
-        break;  // PQflush also reads.
-      }
-      pollfd request{.fd = PQsocket(connection), .events = events};
-      const auto wait_ms = std::chrono::ceil<std::chrono::milliseconds>(wait).count();
-      if (::poll(&request, 1, static_cast<int>(wait_ms)) == 0 && preempts_blockers) {
-        if (Status status = terminate_blockers(); !status) {
-          return status;
-        }
-      }
-      if (PQconsumeInput(connection) != 1) {
-        return make_postgres_error(PQerrorMessage(connection));
-      }
-    }
-    return PQstatus(connection) == CONNECTION_OK ? Status()
-                                                 : make_postgres_error(PQerrorMessage(connection));
-  }
-
-  /// A paused or unreachable former owner would hold its row locks indefinitely.
-  Status terminate_blockers() {
-    const auto other = open_connection(options_);
-    if (!other) {
-      return other.error();
-    }
-    const auto results = (*other)->execute_statements(std::vector<sql::Statement>{
-        {kTerminateBlockers, {static_cast<std::int64_t>(PQbackendPID(connection_.get()))}}});
-    return results ? Status() : results.error();
-  }
-
-  ConnectionHandle connection_;
-  StoreOptions options_;
-};
-
-Result<std::unique_ptr<sql::Connection>> open_connection(const StoreOptions& options) {
-  // The connection string overrides the keywords before "dbname". A read-only replica would answer
-  // with outdated epochs and receipts.
-  const std::array<const char*, 5> keywords{"connect_timeout", "application_name",
-                                            "target_session_attrs", "dbname"};
-  const std::array<const char*, 5> values{"5", "pullwire", "read-write",
-                                          options.connection_string.c_str()};
-  ConnectionHandle handle(PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
-  if (PQstatus(handle.get()) != CONNECTION_OK) {
-    return make_postgres_error(PQerrorMessage(handle.get()));
-  }
-  // By default libpq prints notices, such as "relation already exists", to standard error.
-  PQsetNoticeProcessor(
-      handle.get(), [](void* /*context*/, const char* /*notice*/) {}, nullptr);
-  std::unique_ptr<sql::Connection> connection =
-      std::make_unique<PostgresConnection>(std::move(handle), options);
+  auto connection = std::make_unique<PipelineConnection>(std::move(*handle), timeout);
+  connection->receive_notices();
   const std::int64_t timeout_ms =
-      std::min<std::int64_t>(options.statement_timeout / std::chrono::milliseconds(1), INT32_MAX);
-  const auto results = connection->execute_statements(
-      std::vector<sql::Statement>{{kRequireSynchronousCommit, {std::int64_t{0}}},
-                                  {kDetectDeadClient, {std::int64_t{0}}},
-                                  {kSetStatementTimeout, {timeout_ms}}});
-  if (!results) {
-    return results.error();
+      std::min<std::int64_t>(timeout / std::chrono::milliseconds(1), INT32_MAX);
+  const std::vector<sql::Statement> statements{{kApplySettings, {std::int64_t{0}}},
+                                               {kApplyOwnSettings, {timeout_ms}}};
+  if (const auto rows = connection->run_statements(statements, {}); !rows) {
+    return rows.error();
   }
-  return connection;
+  return std::unique_ptr<sql::Connection>(std::move(connection));
 }
 
-}  // namespace
-
-Result<std::shared_ptr<ReceiptStore>> open_receipt_store(StoreOptions options) {
+Result<sql::Database> make_database(const StoreOptions& options) {
   if (std::min(options.statement_timeout, options.takeover_timeout) <= Duration::zero()) {
     return Error{ErrorCode::invalid_argument,
                  "statement_timeout and takeover_timeout must be positive"};
   }
-  return sql::open_receipt_store(
-      kDialect, [options = std::move(options)] { return open_connection(options); });
+  return sql::Database{
+      kDialect,
+      [connector = std::make_shared<Connector>(options.connection_string),
+       timeout = options.statement_timeout] { return open_connection(*connector, timeout); },
+      options.takeover_timeout};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<ReceiptStore>> open_receipt_store(const StoreOptions& options) {
+  const Result<sql::Database> database = make_database(options);
+  return database ? sql::open_receipt_store(*database) : database.error();
+}
+
+Result<Consumer> open_consumer(const StoreOptions& store_options, ConsumerOptions options) {
+  const Result<sql::Database> database = make_database(store_options);
+  return database ? sql::open_consumer(*database, std::move(options)) : database.error();
 }
 
 Result<std::vector<ClaimResult>> claim_receipts(pg_conn* connection,
@@ -283,12 +192,8 @@ Result<std::vector<ClaimResult>> claim_receipts(pg_conn* connection,
     return Error{ErrorCode::invalid_argument, "claim_receipts needs an open transaction"};
   }
   const auto keep_open = [](PGconn* /*connection*/) {};
-  PostgresConnection borrowed(ConnectionHandle(connection, keep_open),
-                              {.statement_timeout = timeout});
-  return sql::claim_receipts(
-      kDialect, borrowed,
-      {{kRequireSynchronousCommit, {std::int64_t{1}}}, {kDetectDeadClient, {std::int64_t{1}}}},
-      claims);
+  PipelineConnection borrowed(ConnectionHandle(connection, keep_open), timeout);
+  return sql::claim_receipts(kDialect, borrowed, {{kApplySettings, {std::int64_t{1}}}}, claims);
 }
 
 }  // namespace pullwire::postgres

@@ -1,44 +1,39 @@
-// What the SQL receipt store needs from a database.
+// What the SQL receipt store and the consumer need from a database.
 #pragma once
 
+#include <functional>
 #include <span>
-#include <string>
-#include <variant>
-#include <vector>
 
-#include "pullwire/types.hpp"
+#include "pullwire/consumer.hpp"
 
 namespace pullwire::sql {
 
-struct Blob {
-  std::string bytes;
-};
-
-/// NULL, BIGINT, TEXT or BYTEA.
-using Value = std::variant<std::monostate, std::int64_t, std::string, Blob>;
-using Row = std::vector<Value>;
-
 struct Statement {
-  /// A static string that refers to `parameters` as $1, $2 and so on.
-  const char* text;
-  std::vector<Value> parameters;
-  /// Whether to end other transactions that delay this one for too long, where that is possible.
-  bool preempts_blockers = false;
+  /// Refers to `parameters`, and then to the columns of `batch`, as $1, $2 and so on.
+  std::string text;
+  Row parameters;
+  /// PostgreSQL gets each column as an array. SQLite runs the statement once for each row.
+  std::vector<Row> batch;
+  /// Whether SQLite fails unless each run changes a row. PostgreSQL's statements check that.
+  bool must_change_row = false;
 };
 
-struct StatementResult {
-  std::vector<Row> rows;
-  /// Meaningful for an INSERT, UPDATE or DELETE.
-  std::int64_t changed_row_count = 0;
-};
+/// Called now and then while a statement has no result, with the time that it has taken.
+using WaitCallback = std::function<Status(Duration wait_time)>;
 
-/// Not thread-safe.
+/// Not thread-safe. Closing a connection rolls its transaction back.
 class Connection {
  public:
   virtual ~Connection() = default;
-  /// Runs `statements` in order, and stops at the first error.
-  virtual Result<std::vector<StatementResult>> execute_statements(
-      std::span<const Statement> statements) = 0;
+  /// Runs `statements` in order, stops at the first error, and returns the rows of the last one.
+  /// The code is `invalid_argument` only if the data of a statement is at fault.
+  virtual Result<std::vector<Row>> run_statements(std::span<const Statement> statements,
+                                                  const WaitCallback& handle_wait) = 0;
+  virtual void* get_native_handle() = 0;
+
+  Result<std::vector<Row>> run_statement(const Statement& statement) {
+    return run_statements({&statement, 1}, {});
+  }
 };
 
 /// The statements that differ between databases.
@@ -47,8 +42,43 @@ struct Dialect {
   const char* begin_write;
   /// Serialises concurrent schema creation.
   const char* lock_schema;
-  /// Returns the epoch of sender $1, and keeps it from changing until the transaction ends.
-  const char* lock_epoch;
+  /// These two can be repeated. The second is for a database with the tables of schema version 1.
+  std::span<const char* const> create_tables;
+  std::span<const char* const> guard_legacy_tables;
+
+  /// Takes a batch of keys. Null if a transaction holds the only write lock.
+  const char* lock_rows;
+  /// Takes a batch of keys, and returns key, version and value. A row with an empty key has the
+  /// incarnation as its version.
+  const char* read_rows;
+  /// Takes a batch of index, begin, end and limit, and returns key, version, value and index.
+  const char* list_rows;
+  /// These three take a batch of key, version and value.
+  const char* insert_rows;
+  const char* update_rows;
+  const char* delete_rows;
+
+  /// These three take a batch of sender names. The first gives them to the owner $1.
+  const char* take_legacy_senders;
+  const char* select_legacy_receipts;
+  const char* delete_legacy_receipts;
+  /// Takes a batch of stream ids.
+  const char* find_legacy_streams;
+
+  /// These two are null if no transaction can be ended from outside. The second ends those that
+  /// delay server process $1, or hold a lock on a batch of keys, and began at least $2 ms ago.
+  /// If $3 is 1, it also ends those whose age is hidden.
+  const char* get_process_id;
+  const char* terminate_blockers;
+};
+
+/// Called from several threads.
+using ConnectionFactory = std::function<Result<std::unique_ptr<Connection>>()>;
+
+struct Database {
+  const Dialect& dialect;
+  ConnectionFactory open_connection;
+  Duration takeover_timeout{};
 };
 
 }  // namespace pullwire::sql

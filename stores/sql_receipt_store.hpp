@@ -1,24 +1,16 @@
-// Receipts and fencing in SQL, for any database. docs/storage.md describes the tables.
+// A receipt store in SQL, for any database: its schema and its connections.
 #pragma once
 
-#include <functional>
 #include <memory>
 
-#include "pullwire/transaction.hpp"
 #include "sql_connection.hpp"
 
 namespace pullwire::sql {
 
-/// Called from several threads. Closing a connection rolls its transaction back.
-using ConnectionFactory = std::function<Result<std::unique_ptr<Connection>>()>;
-
 /// Creates the tables if needed. The store keeps one connection for each concurrent caller.
-Result<std::shared_ptr<ReceiptStore>> open_receipt_store(const Dialect& dialect,
-                                                         ConnectionFactory open_connection);
+Result<std::shared_ptr<ReceiptStore>> open_receipt_store(Database database);
 
-/// Runs `statements`, then writes the receipts, inside the open transaction of `connection`.
-Result<std::vector<ClaimResult>> claim_receipts(const Dialect& dialect, Connection& connection,
-                                                std::vector<Statement> statements,
-                                                std::span<const ReceiptClaim> claims);
+/// Opens the store, runs `options.schema`, opens the receiver and starts the threads.
+Result<Consumer> open_consumer(const Database& database, ConsumerOptions options);
 
 }  // namespace pullwire::sql

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "pullwire/consumer.hpp"
 #include "pullwire/transaction.hpp"
 
 struct pg_conn;
@@ -13,23 +14,29 @@ struct pg_conn;
 namespace pullwire::postgres {
 
 struct StoreOptions {
-  /// A libpq connection string or URI. Of several hosts, the first writable one is used.
+  /// A libpq connection string or URI. Of several hosts, the first that proves writable is used.
   std::string connection_string;
   /// A statement with no reply after this long fails, and its connection is replaced.
   Duration statement_timeout = std::chrono::seconds(10);
-  /// How long a takeover waits for the former owner's open transaction before it terminates that
-  /// server process. This needs the same database role, or membership of `pg_signal_backend`.
+  /// A takeover terminates the server processes that hold its locks in a transaction older than
+  /// this. This needs the same database role, or membership of `pg_signal_backend`.
   Duration takeover_timeout = std::chrono::milliseconds(200);
 };
 
-/// Connects, and creates the `pullwire_*` tables unless they exist. The store has its own
-/// connections, and replaces broken ones. Any number of receivers may share the database.
-PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(StoreOptions options);
+/// Connects, and creates the `pullwire_*` tables and functions unless they exist. The store has its
+/// own connections, and replaces broken ones. Any number of receivers may share the database.
+PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(const StoreOptions& options);
 
-/// Checks the epoch and writes the receipt of each of `claims` in one round trip, and returns one
-/// result for each. `connection` is the application's, inside a transaction. For that transaction
-/// it turns `synchronous_commit` on if it is off, and sets the server's TCP timeouts to 10 s.
-/// After an error, roll back; if that fails or `timeout` expired, reset the connection.
+/// Opens the receipt store, and a receiver whose messages are applied to the same database.
+/// `statement_timeout` also holds for the statements of `options.apply`.
+PULLWIRE_API Result<Consumer> open_consumer(const StoreOptions& store_options,
+                                            ConsumerOptions options);
+
+/// Checks the ownership and writes the receipt of each of `claims` in two round trips, and returns
+/// one result for each. `connection` is the application's, inside a transaction. For that
+/// transaction it turns `synchronous_commit` on if it is off or local, and sets the server's TCP
+/// timeouts to 10 s. After an error, roll back; if that fails or `timeout` expired, reset the
+/// connection.
 PULLWIRE_API Result<std::vector<ClaimResult>> claim_receipts(
     pg_conn* connection, std::span<const ReceiptClaim> claims,
     Duration timeout = std::chrono::seconds(10));

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "pullwire/consumer.hpp"
 #include "pullwire/transaction.hpp"
 
 struct sqlite3;
@@ -18,9 +19,14 @@ namespace pullwire::sqlite {
 PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(
     const std::filesystem::path& path, Duration busy_timeout = std::chrono::seconds(5));
 
-/// Checks the epoch and writes the receipt of each of `claims`, and returns one result for each.
-/// `database` is the application's connection, inside `BEGIN IMMEDIATE`, with
-/// `PRAGMA synchronous` at FULL or above. After an error, roll back.
+/// Opens the receipt store at `path`, and a receiver whose messages are applied to that database.
+PULLWIRE_API Result<Consumer> open_consumer(const std::filesystem::path& path,
+                                            ConsumerOptions options,
+                                            Duration busy_timeout = std::chrono::seconds(5));
+
+/// Checks the ownership and writes the receipt of each of `claims`, and returns one result for
+/// each. `database` is the application's connection, inside `BEGIN IMMEDIATE`, with `PRAGMA
+/// synchronous` at FULL or above. After an error, roll back.
 PULLWIRE_API Result<std::vector<ClaimResult>> claim_receipts(sqlite3* database,
                                                              std::span<const ReceiptClaim> claims);
 

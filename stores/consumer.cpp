@@ -1,0 +1,238 @@
+// The threads of a Consumer. journal/transactional-consumer.md gives the reasons.
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "consumer_worker.hpp"
+#include "sql_receipt_store.hpp"
+
+namespace pullwire {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr std::uint32_t kMaxWorkerCount = 64;
+/// A returned message waits at most this long for its release.
+constexpr std::chrono::milliseconds kReceiveTimeout{20};
+constexpr std::chrono::milliseconds kOutageRetryInterval{100};
+
+}  // namespace
+
+/// One thread receives, and it alone releases the messages that workers return. It does so between
+/// two receives, together with all that is queued behind them, so that they come again in order.
+class Consumer::Runtime {
+ public:
+  Runtime(sql::Database database, ConsumerOptions options, Receiver receiver)
+      : database_(std::move(database)),
+        options_(std::move(options)),
+        receiver_(std::move(receiver)),
+        queues_(options_.worker_count) {}
+  Runtime(const Runtime&) = delete;
+  Runtime& operator=(const Runtime&) = delete;
+  ~Runtime() { std::ignore = close(Duration::zero()); }
+
+  void start_threads() {
+    for (WorkerQueue& queue : queues_) {
+      workers_.emplace_back([this, &queue] { run_worker(queue); });
+    }
+    dispatcher_ = std::jthread([this] { run_dispatcher(); });
+  }
+
+  Receiver& get_receiver() { return receiver_; }
+
+  Status close(Duration timeout) {
+    const std::scoped_lock close_lock(close_mutex_);
+    const Clock::time_point start = Clock::now();
+    timeout = std::min<Duration>(timeout, std::chrono::years(100));
+    std::unique_lock lock(mutex_);
+    close_deadline_ = start + timeout;
+    lock.unlock();
+    dispatcher_ = {};
+    lock.lock();
+    has_dispatcher_ended_ = true;
+    lock.unlock();
+    for (WorkerQueue& queue : queues_) {
+      queue.changed.notify_one();
+    }
+    workers_.clear();
+    release_returned_messages();
+    return receiver_.close(std::max(Duration::zero(), timeout - (Clock::now() - start)));
+  }
+
+ private:
+  struct WorkerQueue {
+    std::deque<sql::PendingMessage> messages;
+    std::condition_variable changed;
+  };
+
+  void run_dispatcher() {
+    for (bool is_closing = false; !is_closing;) {
+      const Clock::time_point start = Clock::now();
+      std::vector<Message> messages =
+          receiver_.receive_batch(kReceiveTimeout, options_.max_batch_size);
+      const std::vector<Event> events = receiver_.poll_events();
+      if (messages.empty() && events.empty()) {
+        // A closed receiver does not wait.
+        std::this_thread::sleep_until(start + std::chrono::milliseconds(1));
+      }
+      is_closing = !queue_messages(std::move(messages));
+      release_returned_messages();
+      for (const Event& event : events) {
+        if (options_.handle_event) {
+          options_.handle_event(receiver_, event);
+        }
+      }
+    }
+  }
+
+  /// Returns false if the consumer is closing.
+  bool queue_messages(std::vector<Message> messages) {
+    const std::hash<std::string> hash;
+    const std::scoped_lock lock(mutex_);
+    for (Message& message : messages) {
+      sql::PendingMessage pending(std::move(message));
+      WorkerQueue& queue =
+          queues_[(hash(pending.key.sender_name) * 31 + hash(pending.key.connection_name)) %
+                  queues_.size()];
+      queue.messages.push_back(std::move(pending));
+      if (queue.messages.size() == 1) {
+        queue.changed.notify_one();
+      }
+    }
+    return !close_deadline_;
+  }
+
+  void release_returned_messages() {
+    std::unique_lock lock(mutex_);
+    if (returned_.messages.empty()) {
+      return;
+    }
+    for (WorkerQueue& queue : queues_) {
+      for (sql::PendingMessage& pending : std::exchange(queue.messages, {})) {
+        if (returned_.blocks(pending)) {
+          returned_.add_message(std::move(pending));
+        } else {
+          queue.messages.push_back(std::move(pending));
+        }
+      }
+    }
+    sql::ReturnedMessages returned = std::exchange(returned_, {});
+    lock.unlock();
+    for (sql::PendingMessage& pending : returned.messages) {
+      if (pending.release_delay) {
+        pending.message.release(*pending.release_delay);
+      } else {
+        pending.message.release();
+      }
+    }
+  }
+
+  /// The caller holds `mutex_`.
+  bool is_past_deadline() const { return close_deadline_ && Clock::now() >= *close_deadline_; }
+
+  void run_worker(WorkerQueue& queue) {
+    sql::ConsumerWorker worker(database_, options_, [this] {
+      std::this_thread::sleep_for(kOutageRetryInterval);
+      const std::scoped_lock lock(mutex_);
+      return !is_past_deadline();
+    });
+    std::unique_lock lock(mutex_);
+    while (true) {
+      queue.changed.wait(lock, [&] { return !queue.messages.empty() || has_dispatcher_ended_; });
+      if (queue.messages.empty()) {
+        return;
+      }
+      std::vector<sql::PendingMessage> batch;
+      for (; !queue.messages.empty() && batch.size() < options_.max_batch_size;
+           queue.messages.pop_front()) {
+        if (returned_.blocks(queue.messages.front()) || is_past_deadline()) {
+          returned_.add_message(std::move(queue.messages.front()));
+        } else {
+          batch.push_back(std::move(queue.messages.front()));
+        }
+      }
+      lock.unlock();
+      sql::ReturnedMessages returned = worker.apply_messages(std::move(batch));
+      lock.lock();
+      for (sql::PendingMessage& pending : returned.messages) {
+        returned_.add_message(std::move(pending));
+      }
+    }
+  }
+
+  sql::Database database_;
+  ConsumerOptions options_;
+  Receiver receiver_;
+  /// Guards the four members below.
+  std::mutex mutex_;
+  std::vector<WorkerQueue> queues_;
+  sql::ReturnedMessages returned_;
+  std::optional<Clock::time_point> close_deadline_;
+  bool has_dispatcher_ended_ = false;
+  /// Guards the threads. Destroying one joins it.
+  std::mutex close_mutex_;
+  std::vector<std::jthread> workers_;
+  std::jthread dispatcher_;
+};
+
+Consumer::Consumer(std::unique_ptr<Runtime> runtime) : runtime_(std::move(runtime)) {}
+Consumer::Consumer(Consumer&&) noexcept = default;
+Consumer& Consumer::operator=(Consumer&&) noexcept = default;
+Consumer::~Consumer() = default;
+
+Receiver& Consumer::get_receiver() {
+  return runtime_->get_receiver();
+}
+
+Status Consumer::close(Duration timeout) {
+  return runtime_->close(timeout);
+}
+
+Result<Consumer> sql::open_consumer(const Database& database, ConsumerOptions options) {
+  if (!options.apply || options.receiver.receipts) {
+    return Error{ErrorCode::invalid_argument,
+                 "ConsumerOptions needs apply, and receiver.receipts must be empty"};
+  }
+  if (options.worker_count == 0 || options.worker_count > kMaxWorkerCount ||
+      options.max_batch_size == 0) {
+    return Error{ErrorCode::invalid_argument,
+                 "worker_count is " + std::to_string(options.worker_count) +
+                     " and max_batch_size is " + std::to_string(options.max_batch_size) +
+                     "; expected 1 to 64 and at least 1"};
+  }
+  const auto store = open_receipt_store(database);
+  if (!store) {
+    return store.error();
+  }
+  if (!options.schema.empty()) {
+    std::vector<Statement> statements{{database.dialect.begin_write},
+                                      {database.dialect.lock_schema}};
+    for (const std::string& text : options.schema) {
+      statements.push_back({text});
+    }
+    statements.push_back({"COMMIT"});
+    const auto connection = database.open_connection();
+    const auto rows =
+        connection ? (*connection)->run_statements(statements, {}) : connection.error();
+    if (!rows) {
+      return rows.error();
+    }
+  }
+  options.receiver.receipts = *store;
+  auto receiver = Receiver::open(options.receiver);
+  if (!receiver) {
+    return receiver.error();
+  }
+  auto runtime =
+      std::make_unique<Consumer::Runtime>(database, std::move(options), std::move(*receiver));
+  try {
+    runtime->start_threads();
+  } catch (const std::system_error& error) {
+    return Error{ErrorCode::limit_exceeded, std::string("cannot start a thread: ") + error.what()};
+  }
+  return Consumer(std::move(runtime));
+}
+
+}  // namespace pullwire

@@ -1,0 +1,245 @@
+#include "consumer_worker.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql_transaction.hpp"
+
+namespace pullwire::sql {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxFailedIdCount = 65536;
+/// Gives the receiver time to notice that it was fenced.
+constexpr Duration kFencedDelay = 10ms;
+
+/// For a failure that is not the message's fault.
+Duration get_retry_delay(const Message& message) {
+  return 5ms * (1U << std::min<std::uint64_t>(message.delivery_count(), 8));
+}
+
+class BatchTransaction final : public Transaction {
+ public:
+  BatchTransaction(RowTransaction& rows, Connection& connection,
+                   std::span<PendingMessage* const> batch)
+      : rows_(rows), connection_(connection), batch_(batch) {}
+
+  void reject(const Message& message, std::uint32_t code, std::string_view reason) override {
+    const auto found = std::ranges::find_if(
+        batch_, [&](const PendingMessage* pending) { return &pending->message == &message; });
+    if (found == batch_.end()) {
+      keep_error({ErrorCode::invalid_argument, "the message to reject is not in this batch"});
+    } else if ((*found)->receipt.verdict != Verdict::rejected) {
+      rejections_.emplace_back(*found, message.make_rejection_receipt(code, reason));
+    }
+  }
+
+  Result<void*> get_native_handle() override {
+    const auto rows = run_statements();
+    return rows ? Result(connection_.get_native_handle()) : rows.error();
+  }
+
+  /// Returns whether the transaction is committed; after a rejection it is not.
+  Result<bool> apply_and_commit(const ApplyFunction& apply) {
+    std::vector<const Message*> messages;
+    for (const PendingMessage* pending : batch_) {
+      if (pending->receipt.verdict != Verdict::rejected) {
+        messages.push_back(&pending->message);
+      }
+    }
+    try {
+      if (const Status status = messages.empty() ? Status() : apply(*this, messages); !status) {
+        keep_error(status.error());
+      }
+    } catch (const std::exception& exception) {
+      keep_error({ErrorCode::invalid_argument, std::string("apply threw: ") + exception.what()});
+    }
+    if (rejections_.empty()) {
+      queue_statement("COMMIT", {});
+    }
+    // A rejection may rest on a message before it in the batch, so it holds only if that one does.
+    if (const auto rows = run_statements(); !rows) {
+      return rows.error();
+    }
+    for (auto& [pending, receipt] : rejections_) {
+      pending->receipt = std::move(receipt);
+    }
+    return rejections_.empty();
+  }
+
+ private:
+  void queue_statement(std::string_view text, Row parameters) override {
+    rows_.queue_statement({std::string(text), std::move(parameters)});
+  }
+
+  Result<std::vector<Row>> run_statements() override {
+    auto rows = error_ ? *error_ : rows_.run_statements();
+    if (!rows) {
+      keep_error(rows.error());
+    }
+    return rows;
+  }
+
+  void keep_error(const Error& error) { error_ = error_.value_or(error); }
+
+  RowTransaction& rows_;
+  Connection& connection_;
+  std::span<PendingMessage* const> batch_;
+  std::vector<std::pair<PendingMessage*, Receipt>> rejections_;
+  std::optional<Error> error_;
+};
+
+}  // namespace
+
+PendingMessage::PendingMessage(Message received)
+    : message(std::move(received)), receipt(message.make_receipt()) {
+  key = {receipt.sender_name, receipt.outbox_name, receipt.connection_name};
+}
+
+bool ReturnedMessages::blocks(const PendingMessage& pending) const {
+  return pending.message.ordered() && blocked_keys.contains(pending.key);
+}
+
+void ReturnedMessages::add_message(PendingMessage pending) {
+  if (pending.message.ordered()) {
+    blocked_keys.insert(pending.key);
+  }
+  messages.push_back(std::move(pending));
+}
+
+ReturnedMessages ConsumerWorker::apply_messages(std::vector<PendingMessage> messages) {
+  Batch batch;
+  for (PendingMessage& pending : messages) {
+    if (failed_ids_.erase(pending.message.id()) == 0) {
+      batch.push_back(&pending);
+    } else {
+      apply_batch(std::exchange(batch, {}));
+      apply_batch({&pending});
+    }
+  }
+  apply_batch(std::move(batch));
+  return std::exchange(returned_, {});
+}
+
+void ConsumerWorker::apply_batch(Batch batch) {
+  // The later halves of the batches that were split, the next one last.
+  std::vector<Batch> batches{std::move(batch)};
+  while (!batches.empty()) {
+    Batch& current = batches.back();
+    std::erase_if(current, [&](PendingMessage* pending) {
+      if (pending->message && returned_.blocks(*pending)) {
+        return_message(*pending, Duration::zero());
+      }
+      return !pending->message;
+    });
+    if (current.empty()) {
+      batches.pop_back();
+      continue;
+    }
+    const Result<Status> result = run_transaction(current);
+    if (!result) {
+      connection_.reset();
+      if (!std::exchange(is_in_outage_, true)) {
+        log_warning("the consumer cannot use its database: " + result.error().message);
+      }
+      if (!wait_for_retry_()) {
+        for (PendingMessage* pending : current) {
+          return_message(*pending, Duration::zero());
+        }
+      }
+      continue;
+    }
+    is_in_outage_ = false;
+    if (*result) {
+      continue;
+    }
+    for (PendingMessage* pending : current) {
+      pending->receipt = pending->message.make_receipt();
+    }
+    if (current.size() == 1) {
+      return_failed_message(*current.front(), result->error());
+    } else {
+      Batch first_half(current.begin(), current.begin() + std::ssize(current) / 2);
+      current.erase(current.begin(), current.begin() + std::ssize(first_half));
+      batches.push_back(std::move(first_half));
+    }
+  }
+}
+
+Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
+  if (!connection_) {
+    auto connection = database_.open_connection();
+    if (!connection) {
+      return connection.error();
+    }
+    connection_ = std::move(*connection);
+  }
+  std::vector<Receipt> receipts;
+  for (const PendingMessage* pending : batch) {
+    receipts.push_back(pending->receipt);
+  }
+  RowTransaction rows(database_.dialect, *connection_, {{database_.dialect.begin_write}});
+  const auto claims = pullwire::claim_receipts(rows, receipts);
+  if (!claims) {
+    return claims.error();
+  }
+  Result<bool> is_committed = false;
+  if (std::ranges::count(*claims, ClaimResult::granted) == std::ssize(batch)) {
+    is_committed = BatchTransaction(rows, *connection_, batch).apply_and_commit(options_.apply);
+  }
+  if (!is_committed || !*is_committed) {
+    roll_back_transaction();
+  }
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    PendingMessage& pending = *batch[index];
+    if ((*claims)[index] == ClaimResult::fenced) {
+      return_message(pending, kFencedDelay);
+    } else if ((*claims)[index] == ClaimResult::already_settled) {
+      // The receiver finds its verdict in the store. No later message has to wait for that.
+      pending.message.release(Duration::zero());
+    } else if (is_committed && *is_committed) {
+      pending.message.settle_committed(pending.receipt);
+    }
+  }
+  return is_committed ? Status() : is_committed.error();
+}
+
+void ConsumerWorker::roll_back_transaction() {
+  if (!connection_->run_statement({"ROLLBACK"})) {
+    connection_.reset();
+  }
+}
+
+void ConsumerWorker::return_message(PendingMessage& pending, std::optional<Duration> delay) {
+  pending.release_delay = delay;
+  returned_.add_message(std::move(pending));
+}
+
+void ConsumerWorker::return_failed_message(PendingMessage& pending, const Error& error) {
+  const Message& message = pending.message;
+  log_warning("cannot apply the message with tag " + std::to_string(message.tag()) + " of " +
+              message.sender_name() + ": " + error.message);
+  if (options_.handle_failure) {
+    options_.handle_failure(message, error);
+  }
+  if (failed_ids_.size() >= kMaxFailedIdCount) {
+    failed_ids_.clear();
+  }
+  failed_ids_.insert(message.id());
+  const bool is_database_at_fault =
+      error.code == ErrorCode::storage || error.code == ErrorCode::corrupt_storage;
+  return_message(pending,
+                 is_database_at_fault ? std::optional(get_retry_delay(message)) : std::nullopt);
+}
+
+void ConsumerWorker::log_warning(std::string text) const {
+  // A database's error may quote a peer's text.
+  std::ranges::replace_if(
+      text, [](unsigned char character) { return character < ' ' || character == 0x7f; }, '?');
+  if (options_.receiver.log) {
+    options_.receiver.log(LogLevel::warning, text);
+  }
+}
+
+}  // namespace pullwire::sql

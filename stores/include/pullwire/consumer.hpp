@@ -1,0 +1,115 @@
+// A receiver that applies each message to a SQL database exactly once. Open one with
+// postgres::open_consumer or sqlite::open_consumer.
+#pragma once
+
+#include <concepts>
+#include <functional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "pullwire/receiver.hpp"
+
+namespace pullwire {
+namespace sql {
+
+struct Blob {
+  std::string bytes;
+  bool operator==(const Blob&) const = default;
+};
+
+/// NULL, BIGINT, DOUBLE PRECISION, TEXT or BYTEA. In PostgreSQL, cast other types from or to TEXT.
+using Value = std::variant<std::monostate, std::int64_t, double, std::string, Blob>;
+using Row = std::vector<Value>;
+
+/// An integer of 2^63 or more becomes negative.
+template <typename T>
+Value make_value(const T& value) {
+  if constexpr (std::integral<T>) {
+    return static_cast<std::int64_t>(value);
+  } else if constexpr (std::convertible_to<T, std::string_view>) {
+    return std::string(value);
+  } else if constexpr (std::convertible_to<T, std::span<const std::byte>>) {
+    const std::span<const std::byte> bytes = value;
+    return Blob{{reinterpret_cast<const char*>(bytes.data()), bytes.size()}};
+  } else {
+    return value;
+  }
+}
+
+/// The transaction that applies one batch. The consumer begins and ends it. `text` is one
+/// statement, which refers to its parameters as $1, $2 and so on. Any failed statement fails it.
+class Transaction {
+ public:
+  virtual ~Transaction() = default;
+
+  /// Queues a statement. Those of a batch travel together, with the next query or the commit.
+  void execute(std::string_view text, const auto&... parameters) {
+    queue_statement(text, {make_value(parameters)...});
+  }
+  /// Runs the queued statements and this one, and returns its rows.
+  Result<std::vector<Row>> query(std::string_view text, const auto&... parameters) {
+    queue_statement(text, {make_value(parameters)...});
+    return run_statements();
+  }
+  /// Refuses a message of the batch for good. The transaction is rolled back, and the batch is
+  /// applied again without that message.
+  virtual void reject(const Message& message, std::uint32_t code, std::string_view reason) = 0;
+  /// Runs the queued statements, and returns the `PGconn*` or the `sqlite3*`.
+  virtual Result<void*> get_native_handle() = 0;
+
+ private:
+  virtual void queue_statement(std::string_view text, Row parameters) = 0;
+  virtual Result<std::vector<Row>> run_statements() = 0;
+};
+
+}  // namespace sql
+
+/// Applies `messages`, in order. It is called from several threads, and again after a rollback, so
+/// it must have no effect outside `transaction`. After an error or an exception the batch is split
+/// until the failing message is alone; that one is released, and the others commit unless they are
+/// ordered behind it. The code `storage` means that the message is not at fault: such a failure
+/// does not count toward `ReceiverOptions::max_delivery_count`.
+using ApplyFunction =
+    std::function<Status(sql::Transaction& transaction, std::span<const Message* const> messages)>;
+
+struct ConsumerOptions {
+  /// Leave `receipts` empty: they are in the consumer's database. Failures go to `log`.
+  ReceiverOptions receiver;
+  /// Statements that run once, in one transaction, such as CREATE TABLE IF NOT EXISTS.
+  std::vector<std::string> schema;
+  /// Required.
+  ApplyFunction apply;
+  /// Threads, each with a database connection. One of them applies all messages of a sender's
+  /// connection. SQLite has one write lock, and uses one. From 1 to 64.
+  std::uint32_t worker_count = 2;
+  /// A batch is whatever arrived during the previous commit, up to this many messages.
+  std::size_t max_batch_size = 512;
+  /// Gets the receiver's events, on the consumer's thread. Must not call `Consumer::close`.
+  std::function<void(Receiver& receiver, const Event& event)> handle_event;
+  /// Called, on a worker's thread, each time that a message has failed alone.
+  std::function<void(const Message& message, const Error& error)> handle_failure;
+};
+
+/// Owns a Receiver and the threads that apply its messages. Move-only.
+class PULLWIRE_API Consumer {
+ public:
+  class Runtime;
+  /// For use inside the library.
+  explicit Consumer(std::unique_ptr<Runtime> runtime);
+  Consumer(Consumer&&) noexcept;
+  Consumer& operator=(Consumer&&) noexcept;
+  /// Calls `close` with no time to drain.
+  ~Consumer();
+
+  /// For addresses, policies and statistics. Do not receive messages or events from it.
+  Receiver& get_receiver();
+  /// Applies the messages that it has taken, for up to `timeout`, and closes the receiver.
+  /// It always waits for the transactions that are running.
+  Status close(Duration timeout);
+
+ private:
+  std::unique_ptr<Runtime> runtime_;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,277 @@
+#include "postgres_connection.hpp"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+namespace pullwire::postgres {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using ResultHandle = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+constexpr int kBinaryFormat = 1;
+constexpr Oid kBooleanType = 16;
+constexpr Oid kByteaType = 17;
+constexpr Oid kBigintType = 20;
+constexpr Oid kSmallintType = 21;
+constexpr Oid kIntegerType = 23;
+constexpr Oid kTextType = 25;
+constexpr Oid kDoubleType = 701;
+constexpr Oid kVarcharType = 1043;
+constexpr Oid kVoidType = 2278;
+/// By the index of the alternative in sql::Value. The server infers the type 0.
+constexpr std::array<Oid, 5> kValueTypes{0, kBigintType, kDoubleType, kTextType, kByteaType};
+constexpr std::array<Oid, 5> kArrayTypes{0, 1016, 1022, 1009, 1001};
+
+/// The intervals between the calls of a WaitCallback double from the first to the second.
+constexpr std::chrono::milliseconds kMinWaitInterval{4};
+constexpr std::chrono::milliseconds kMaxWaitInterval{50};
+
+void append_integer(std::uint64_t value, int size, std::string& output) {
+  for (int shift = 8 * (size - 1); shift >= 0; shift -= 8) {
+    output.push_back(static_cast<char>(value >> shift));
+  }
+}
+
+/// Returns the binary format of `value`, which for a number is put into `buffer`.
+std::string_view encode_value(const sql::Value& value, std::string& buffer) {
+  if (const auto* text = std::get_if<std::string>(&value)) {
+    return *text;
+  }
+  if (const auto* blob = std::get_if<sql::Blob>(&value)) {
+    return blob->bytes;
+  }
+  if (value.index() == 0) {
+    return {};
+  }
+  const auto* number = std::get_if<double>(&value);
+  buffer.clear();
+  append_integer(number != nullptr ? std::bit_cast<std::uint64_t>(*number)
+                                   : static_cast<std::uint64_t>(std::get<std::int64_t>(value)),
+                 8, buffer);
+  return buffer;
+}
+
+std::string_view encode_array(std::span<const sql::Row> batch, std::size_t column,
+                              std::string& buffer) {
+  // One dimension, no NULL, the element type, the size and the first index.
+  for (const std::uint64_t field : std::array<std::uint64_t, 5>{
+           1, 0, kValueTypes.at(batch.front()[column].index()), batch.size(), 1}) {
+    append_integer(field, 4, buffer);
+  }
+  std::string number;
+  for (const sql::Row& row : batch) {
+    const std::string_view bytes = encode_value(row[column], number);
+    append_integer(bytes.size(), 4, buffer);
+    buffer.append(bytes);
+  }
+  return buffer;
+}
+
+/// A statement's parameters in binary format. They refer to the statement's strings.
+struct Parameters {
+  explicit Parameters(const sql::Statement& statement) {
+    const std::size_t scalar_count = statement.parameters.size();
+    buffers.resize(scalar_count + (statement.batch.empty() ? 0 : statement.batch.front().size()));
+    formats.resize(buffers.size(), kBinaryFormat);
+    for (std::size_t index = 0; index < buffers.size(); ++index) {
+      std::string_view bytes;
+      if (index < scalar_count) {
+        types.push_back(kValueTypes.at(statement.parameters[index].index()));
+        bytes = encode_value(statement.parameters[index], buffers[index]);
+      } else {
+        types.push_back(kArrayTypes.at(statement.batch.front()[index - scalar_count].index()));
+        bytes = encode_array(statement.batch, index - scalar_count, buffers[index]);
+      }
+      values.push_back(bytes.data());
+      sizes.push_back(static_cast<int>(bytes.size()));
+    }
+  }
+
+  std::vector<std::string> buffers;
+  std::vector<int> formats;
+  std::vector<Oid> types;
+  std::vector<const char*> values;
+  std::vector<int> sizes;
+};
+
+std::optional<sql::Value> read_column(const PGresult* result, int row, int column) {
+  const Oid type = PQftype(result, column);
+  if (PQgetisnull(result, row, column) == 1 || type == kVoidType) {
+    return sql::Value();
+  }
+  std::string bytes(PQgetvalue(result, row, column), PQgetlength(result, row, column));
+  if (type == kByteaType) {
+    return sql::Blob{std::move(bytes)};
+  }
+  if (type == kTextType || type == kVarcharType) {
+    return bytes;
+  }
+  if (std::ranges::count(
+          std::array{kBooleanType, kSmallintType, kIntegerType, kBigintType, kDoubleType}, type) ==
+      0) {
+    return std::nullopt;
+  }
+  std::uint64_t bits = static_cast<std::int8_t>(bytes.at(0)) < 0 ? UINT64_MAX : 0;
+  for (const char byte : bytes) {
+    bits = bits << 8U | static_cast<std::uint8_t>(byte);
+  }
+  return type == kDoubleType ? sql::Value(std::bit_cast<double>(bits)) : sql::make_value(bits);
+}
+
+Result<std::vector<sql::Row>> convert_result(const PGresult* result) {
+  std::vector<sql::Row> rows(PQntuples(result));
+  for (int row = 0; row < PQntuples(result); ++row) {
+    for (int column = 0; column < PQnfields(result); ++column) {
+      std::optional<sql::Value> value = read_column(result, row, column);
+      if (!value) {
+        return make_postgres_error(std::string("column ") + PQfname(result, column) +
+                                   " has an unsupported type; cast it to TEXT");
+      }
+      rows[row].push_back(std::move(*value));
+    }
+  }
+  return rows;
+}
+
+std::string_view get_error_field(const PGresult* result, int field) {
+  const char* text = PQresultErrorField(result, field);
+  return text != nullptr ? text : "";
+}
+
+Error convert_error(const PGresult* result) {
+  // The SQLSTATE classes of bad values, violated constraints and exceptions that routines raise.
+  constexpr std::array<std::string_view, 9> kDataErrorClasses{"21", "22", "23", "27", "2F",
+                                                              "38", "44", "54", "P0"};
+  const std::string_view error_class = get_error_field(result, PG_DIAG_SQLSTATE).substr(0, 2);
+  return make_postgres_error(PQresultErrorMessage(result),
+                             std::ranges::count(kDataErrorClasses, error_class) != 0
+                                 ? ErrorCode::invalid_argument
+                                 : ErrorCode::storage);
+}
+
+}  // namespace
+
+void PipelineConnection::receive_notices() {
+  const auto receive_notice = [](void* context, const PGresult* notice) {
+    constexpr std::string_view kNoActiveTransaction = "25P01";
+    if (get_error_field(notice, PG_DIAG_SOURCE_FUNCTION) == "SyncRepWaitForLSN" ||
+        get_error_field(notice, PG_DIAG_SQLSTATE) == kNoActiveTransaction) {
+      static_cast<PipelineConnection*>(context)->commit_warning_ = convert_error(notice);
+    }
+  };
+  PQsetNoticeReceiver(connection_.get(), receive_notice, this);
+}
+
+Result<std::vector<sql::Row>> PipelineConnection::run_statements(
+    std::span<const sql::Statement> statements, const sql::WaitCallback& handle_wait) {
+  PGconn* connection = connection_.get();
+  // A call that timed out has left its pipeline open.
+  if (PQpipelineStatus(connection) != PQ_PIPELINE_OFF) {
+    return make_postgres_error("the connection is still in pipeline mode");
+  }
+  const int was_nonblocking = PQisnonblocking(connection);
+  if (PQsetnonblocking(connection, 1) != 0 || PQenterPipelineMode(connection) != 1) {
+    return get_connection_error();
+  }
+  commit_warning_.reset();
+  const Result<std::size_t> result_count = send_statements(statements);
+  auto rows = result_count
+                  ? read_results(*result_count, statements.back().text == "COMMIT", handle_wait)
+                  : result_count.error();
+  PQexitPipelineMode(connection);
+  PQsetnonblocking(connection, was_nonblocking);
+  return rows && commit_warning_ ? *commit_warning_ : std::move(rows);
+}
+
+Error PipelineConnection::get_connection_error() const {
+  return make_postgres_error(PQerrorMessage(connection_.get()));
+}
+
+Result<std::size_t> PipelineConnection::send_statements(
+    std::span<const sql::Statement> statements) {
+  PGconn* connection = connection_.get();
+  std::size_t result_count = 0;
+  std::string_view prepared_text;
+  std::vector<Oid> prepared_types;
+  for (const sql::Statement& statement : statements) {
+    const Parameters parameters(statement);
+    const auto count = static_cast<int>(parameters.types.size());
+    if (result_count == 0 || statement.text != prepared_text ||
+        parameters.types != prepared_types) {
+      prepared_text = statement.text;
+      prepared_types = parameters.types;
+      ++result_count;
+      if (PQsendPrepare(connection, "", statement.text.c_str(), count, prepared_types.data()) !=
+          1) {
+        return get_connection_error();
+      }
+    }
+    ++result_count;
+    if (PQsendQueryPrepared(connection, "", count, parameters.values.data(),
+                            parameters.sizes.data(), parameters.formats.data(),
+                            kBinaryFormat) != 1) {
+      return get_connection_error();
+    }
+  }
+  return PQpipelineSync(connection) == 1 ? Result(result_count) : get_connection_error();
+}
+
+/// Reads up to the synchronisation point even after an error, to leave the connection usable.
+Result<std::vector<sql::Row>> PipelineConnection::read_results(
+    std::size_t result_count, bool ends_with_commit, const sql::WaitCallback& handle_wait) {
+  Result<std::vector<sql::Row>> rows = std::vector<sql::Row>();
+  while (true) {
+    if (const Status status = wait_for_result(handle_wait); !status) {
+      return rows ? status.error() : rows.error();
+    }
+    const ResultHandle result(PQgetResult(connection_.get()), PQclear);
+    const ExecStatusType status = PQresultStatus(result.get());
+    if (status == PGRES_PIPELINE_SYNC) {
+      return rows;
+    }
+    // A null result separates those of two statements.
+    if (!result || !rows) {
+      continue;
+    }
+    if (status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
+      rows = convert_error(result.get());
+    } else if (--result_count == 0) {
+      const bool is_rolled_back =
+          ends_with_commit && std::string_view(PQcmdStatus(result.get())) != "COMMIT";
+      rows = is_rolled_back ? make_postgres_error("a failed statement rolled the transaction back")
+                            : convert_result(result.get());
+    }
+  }
+}
+
+Status PipelineConnection::wait_for_result(const sql::WaitCallback& handle_wait) {
+  PGconn* connection = connection_.get();
+  const Clock::time_point start = Clock::now();
+  auto interval = kMinWaitInterval;
+  while (PQisBusy(connection) == 1) {
+    if (Clock::now() - start >= statement_timeout_) {
+      return make_postgres_error("no reply within statement_timeout");
+    }
+    const auto events = static_cast<short>(PQflush(connection) == 1 ? POLLIN | POLLOUT : POLLIN);
+    if (PQisBusy(connection) == 0) {
+      break;  // PQflush also reads.
+    }
+    pollfd request{.fd = PQsocket(connection), .events = events};
+    if (::poll(&request, 1, static_cast<int>(interval.count())) == 0) {
+      interval = std::min(2 * interval, kMaxWaitInterval);
+      if (Status status = handle_wait ? handle_wait(Clock::now() - start) : Status(); !status) {
+        return status;
+      }
+    }
+    if (PQconsumeInput(connection) != 1) {
+      return get_connection_error();
+    }
+  }
+  return PQstatus(connection) == CONNECTION_OK ? Status() : get_connection_error();
+}
+
+}  // namespace pullwire::postgres

@@ -1,0 +1,37 @@
+// Runs statements on a libpq connection.
+#pragma once
+
+#include "postgres_connect.hpp"
+#include "sql_connection.hpp"
+
+namespace pullwire::postgres {
+
+/// Sends all statements of a call in one pipeline, and never waits without a timeout.
+class PipelineConnection final : public sql::Connection {
+ public:
+  PipelineConnection(ConnectionHandle connection, Duration statement_timeout)
+      : connection_(std::move(connection)), statement_timeout_(statement_timeout) {}
+
+  /// For a connection of the library's own. Without this, libpq prints notices to standard error,
+  /// and a COMMIT succeeds although its wait for a synchronous replica was cancelled.
+  void receive_notices();
+
+  Result<std::vector<sql::Row>> run_statements(std::span<const sql::Statement> statements,
+                                               const sql::WaitCallback& handle_wait) override;
+  void* get_native_handle() override { return connection_.get(); }
+
+ private:
+  Error get_connection_error() const;
+  /// Returns the number of results that are due.
+  Result<std::size_t> send_statements(std::span<const sql::Statement> statements);
+  Result<std::vector<sql::Row>> read_results(std::size_t result_count, bool ends_with_commit,
+                                             const sql::WaitCallback& handle_wait);
+  Status wait_for_result(const sql::WaitCallback& handle_wait);
+
+  /// Set by a warning that voids the success of a COMMIT.
+  std::optional<Error> commit_warning_;
+  ConnectionHandle connection_;
+  Duration statement_timeout_;
+};
+
+}  // namespace pullwire::postgres

@@ -1,0 +1,56 @@
+// The rows of a receipt store in SQL, for any database. docs/storage.md describes the tables.
+#pragma once
+
+#include "pullwire/transaction.hpp"
+#include "sql_connection.hpp"
+
+namespace pullwire::sql {
+
+/// Queues the statements whose results are not needed, so that they share a round trip with the
+/// next read or the commit. Their errors are reported there.
+class RowTransaction : public ReceiptTransaction {
+ public:
+  RowTransaction(const Dialect& dialect, Connection& connection, std::vector<Statement> statements)
+      : dialect_(dialect), connection_(connection), statements_(std::move(statements)) {}
+
+  Status lock_rows(std::span<const std::string> keys) override;
+  Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) override;
+  Result<std::vector<std::vector<StoredRow>>> list_rows(std::span<const RowRange> ranges) override;
+  Status write_rows(std::vector<StoredRow> rows) override;
+  Status commit() override;
+  std::uint64_t get_incarnation() const override { return incarnation_; }
+  /// Needs the tables of schema version 1.
+  Result<std::vector<LegacyReceipt>> take_legacy_receipts(
+      std::span<const std::string> sender_names, std::span<const StreamId> stream_ids) override;
+
+  void queue_statement(Statement statement) { statements_.push_back(std::move(statement)); }
+  /// Runs the queued statements, and returns the rows of the last.
+  Result<std::vector<Row>> run_statements();
+
+ protected:
+  /// A WaitCallback.
+  virtual Status handle_wait(Duration /*wait_time*/) { return {}; }
+  bool has_failed() const { return has_failed_; }
+
+ private:
+  /// Like `run_statements`, with errors that blame the storage.
+  Result<std::vector<Row>> run_query(Statement statement);
+
+  const Dialect& dialect_;
+  Connection& connection_;
+  std::vector<Statement> statements_;
+  std::uint64_t incarnation_ = 0;
+  bool has_failed_ = false;
+};
+
+/// Returns a batch with one column.
+std::vector<Row> make_key_batch(std::span<const std::string> keys);
+Value encode_id(const UniqueId& id);
+std::optional<UniqueId> decode_id(const Value& value);
+
+/// Runs `statements`, then writes the receipts, inside the open transaction of `connection`.
+Result<std::vector<ClaimResult>> claim_receipts(const Dialect& dialect, Connection& connection,
+                                                std::vector<Statement> statements,
+                                                std::span<const ReceiptClaim> claims);
+
+}  // namespace pullwire::sql
