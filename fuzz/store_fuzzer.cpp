@@ -6,6 +6,7 @@
 #include "store/directory_outbox.hpp"
 #include "store/directory_receipts.hpp"
 #include "store/log_frame.hpp"
+#include "store/store_requests.hpp"
 
 namespace pullwire {
 namespace {
@@ -70,9 +71,13 @@ void fuzz_receipts(FuzzInput& input, lab::FakeDisk& disk, RandomSource& random) 
   PW_CHECK(open_store());
   write_files(input, disk);
   const bool is_readable = static_cast<bool>(inspect_receipts(disk, kDirectory));
-  const Receipt receipt{"sender", random.draw_value<StreamId>(), 0, {0, 1}};
+  const AttachOperation attach{
+      .key = {"sender", "outbox", "receiver"},
+      .request = {.is_first_attach = true, .streams = {{random.draw_value<StreamId>(), {0, 1}}}},
+      .is_only_receiver = true};
   if (const auto store = open_store()) {
-    PW_CHECK(is_readable && (*store)->commit_receipts({&receipt, 1}, {}));
+    // A damaged row fails the inspection, but costs the store only the attaches that read it.
+    PW_CHECK(attach_connections(**store, {&attach, 1}) && exchange_reports(**store, {}));
   } else {
     PW_CHECK(!is_readable && store.error().code == ErrorCode::corrupt_storage);
   }

@@ -22,3 +22,6 @@ add_sql_store(sqlite SQLite::SQLite3)
 # Pipeline mode needs libpq 14.
 find_package(PostgreSQL 14 REQUIRED GLOBAL)
 add_sql_store(postgres PostgreSQL::PostgreSQL)
+# The shared library does not export this class.
+target_sources(pullwire_postgres PRIVATE ${PROJECT_SOURCE_DIR}/src/base/standard_descriptors.cpp)
+target_include_directories(pullwire_postgres PRIVATE ${PROJECT_SOURCE_DIR}/src)

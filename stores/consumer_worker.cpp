@@ -14,6 +14,10 @@ constexpr std::size_t kMaxFailedIdCount = 65536;
 /// Gives the receiver time to notice that it was fenced.
 constexpr Duration kFencedDelay = 10ms;
 
+bool is_database_at_fault(const Error& error) {
+  return error.code == ErrorCode::storage || error.code == ErrorCode::corrupt_storage;
+}
+
 /// For a failure that is not the message's fault.
 Duration get_retry_delay(const Message& message) {
   return 5ms * (1U << std::min<std::uint64_t>(message.delivery_count(), 8));
@@ -55,17 +59,15 @@ class BatchTransaction final : public Transaction {
     } catch (const std::exception& exception) {
       keep_error({ErrorCode::invalid_argument, std::string("apply threw: ") + exception.what()});
     }
-    if (rejections_.empty()) {
+    if (rejections_.empty() || (error_ && is_database_at_fault(*error_))) {
       queue_statement("COMMIT", {});
-    }
-    // A rejection may rest on a message before it in the batch, so it holds only if that one does.
-    if (const auto rows = run_statements(); !rows) {
-      return rows.error();
+      const auto rows = run_statements();
+      return rows ? Result(true) : rows.error();
     }
     for (auto& [pending, receipt] : rejections_) {
       pending->receipt = std::move(receipt);
     }
-    return rejections_.empty();
+    return false;
   }
 
  private:
@@ -154,6 +156,7 @@ void ConsumerWorker::apply_batch(Batch batch) {
     if (*result) {
       continue;
     }
+    // A rejection may rest on another message of the batch, and so commits only with it.
     for (PendingMessage* pending : current) {
       pending->receipt = pending->message.make_receipt();
     }
@@ -227,10 +230,8 @@ void ConsumerWorker::return_failed_message(PendingMessage& pending, const Error&
     failed_ids_.clear();
   }
   failed_ids_.insert(message.id());
-  const bool is_database_at_fault =
-      error.code == ErrorCode::storage || error.code == ErrorCode::corrupt_storage;
-  return_message(pending,
-                 is_database_at_fault ? std::optional(get_retry_delay(message)) : std::nullopt);
+  return_message(pending, is_database_at_fault(error) ? std::optional(get_retry_delay(message))
+                                                      : std::nullopt);
 }
 
 void ConsumerWorker::log_warning(std::string text) const {

@@ -6,6 +6,8 @@
 #include <map>
 #include <ranges>
 
+#include "base/standard_descriptors.hpp"
+
 namespace pullwire::postgres {
 namespace {
 
@@ -128,6 +130,7 @@ ConnectionHandle Connector::start_connection(const Host& host) const {
 }
 
 Result<ConnectionHandle> Connector::open_connection() {
+  const StandardDescriptorGuard guard;
   const Clock::time_point start = Clock::now();
   const std::size_t first_index = last_host_index_;
   std::vector<Attempt> attempts(hosts_.size());

@@ -2,6 +2,9 @@ add_executable(durable_gateway durable_gateway.cpp)
 target_link_libraries(durable_gateway PRIVATE pullwire::pullwire)
 
 foreach(database IN ITEMS sqlite postgres)
-  add_executable(${database}_aggregator ${database}_aggregator.cpp aggregator_loop.cpp)
+  add_executable(${database}_aggregator ${database}_aggregator.cpp aggregator.cpp)
   target_link_libraries(${database}_aggregator PRIVATE pullwire::${database})
 endforeach()
+
+add_executable(minimal_aggregator minimal_aggregator.cpp)
+target_link_libraries(minimal_aggregator PRIVATE pullwire::postgres)

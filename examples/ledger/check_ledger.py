@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Check the `ledger` table against the outcomes that each durable_gateway printed.
 
-Each of batches 1 to BATCH_COUNT must have one row, the right payload and only `delivered`
+Each of batches 1 to BATCH_COUNT must have been applied once, with the right payload and only `delivered`
 outcomes. Rows of other senders are ignored, so each machine can check its own gateways.
 Exits with 1 after a violation, and with 2 if an input cannot be read.
 """
@@ -17,8 +17,8 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
-# The batch number and the SHA-256 of the payload.
-Row = tuple[int, str]
+# The batch number, the SHA-256 of the payload, and how often it was applied.
+Row = tuple[int, str, int]
 
 MAX_PRINTED_BATCH_COUNT = 5
 
@@ -37,20 +37,21 @@ def compute_expected_digest(batch_number: int) -> str:
 def read_sqlite_rows(path: str, sender_name: str) -> list[Row]:
     uri = f"{Path(path).resolve().as_uri()}?mode=ro"
     with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
-        query = "SELECT batch_number, payload FROM ledger WHERE sender_name = ?"
+        query = "SELECT batch_number, payload, submission_count FROM ledger WHERE sender_name = ?"
         rows = database.execute(query, [sender_name])
-        return [(number, compute_digest(payload or b"")) for number, payload in rows]
+        return [(number, compute_digest(payload or b""), count) for number, payload, count in rows]
 
 
 def read_postgres_rows(connection_string: str, sender_name: str) -> list[Row]:
-    query = """SELECT batch_number, encode(sha256(payload), 'hex') FROM ledger
+    query = """SELECT batch_number, encode(sha256(payload), 'hex'), submission_count FROM ledger
                WHERE sender_name = :'sender_name'"""
     options = ["--no-psqlrc", "--csv", "--tuples-only", "--set=ON_ERROR_STOP=1"]
     command = ["psql", *options, f"--set=sender_name={sender_name}", "--dbname", connection_string]
     result = subprocess.run(command, input=query, capture_output=True, text=True)
     if result.returncode != 0:
         raise OSError(result.stderr.strip())
-    return [(int(number), digest) for number, digest in csv.reader(result.stdout.splitlines())]
+    rows = csv.reader(result.stdout.splitlines())
+    return [(int(number), digest, int(count)) for number, digest, count in rows]
 
 
 def read_outcomes(path: Path) -> dict[int, set[str]]:
@@ -68,9 +69,9 @@ def find_violations(
     batch_count: int, rows: list[Row], outcomes: dict[int, set[str]]
 ) -> dict[str, list[int]]:
     """Returns the batch numbers for each kind of violation that occurred."""
-    digests = defaultdict(list)
-    for number, digest in rows:
-        digests[number].append(digest)
+    digests: dict[int, list[str]] = defaultdict(list)
+    for number, digest, count in rows:
+        digests[number] += [digest] * count
     violations = defaultdict(list)
     expected_numbers = range(1, batch_count + 1)
     for number in sorted({*expected_numbers, *digests, *outcomes}):

@@ -248,6 +248,9 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
     for (const Interval& range : lost) {
       lost_ranges.push_back({listed.stream_id, range});
     }
+    if (std::get<StreamRow>(stream.cached->content).receipts.trim_rejections(confirmed)) {
+      stream.cached->change_content<StreamRow>().receipts.trim_tags();
+    }
     IntervalSet unconfirmed;
     unconfirmed.insert(listed.sequences);
     unconfirmed = unconfirmed.subtract(confirmed);

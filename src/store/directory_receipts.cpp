@@ -6,6 +6,7 @@
 #include "crypto/system_random.hpp"
 #include "store/directory_rows.hpp"
 #include "store/log.hpp"
+#include "store/receipt_rows.hpp"
 
 namespace pullwire {
 namespace {
@@ -176,7 +177,17 @@ Result<ReceiptInspection> read_directory(FileSystem& file_system,
   if (!exported) {
     return exported.error();
   }
-  return ReceiptInspection{*description, std::move(*exported)};
+  ReceiptInspection inspection{*description};
+  for (auto& [key, row] : *exported) {
+    std::optional<RowContent> content = decode_row(key, {{}, row.version, std::move(row.value)});
+    if (!content) {
+      return Error{ErrorCode::corrupt_storage, path.string() + " has a damaged receipt row"};
+    }
+    if (auto* stream = std::get_if<StreamRow>(&*content)) {
+      inspection.senders[stream->sender_name][get_key_stream_id(key)] = std::move(stream->receipts);
+    }
+  }
+  return inspection;
 }
 
 }  // namespace

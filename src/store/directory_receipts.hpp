@@ -1,12 +1,13 @@
 // The receipt store behind ReceiptStore::in_directory.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/random.hpp"
 #include "store/file_system.hpp"
 #include "store/log_types.hpp"
-#include "store/memory_receipts.hpp"
+#include "store/stream_receipts.hpp"
 
 namespace pullwire {
 
@@ -23,8 +24,8 @@ Result<std::shared_ptr<ReceiptStore>> open_directory_receipts(
 struct ReceiptInspection {
   /// `log.log_id` is the store's identifier.
   LogDescription log;
-  /// As they are after a migration. `decode_row` reads them.
-  RowMap rows;
+  /// By sender name, as they are after a migration.
+  std::map<std::string, std::map<StreamId, StreamReceipts>> senders;
 };
 
 /// Reads a receipt store, even one in use, and changes nothing.

@@ -90,6 +90,7 @@ std::uint64_t fold_receipts(std::span<const LegacyReceipt* const> receipts,
   for (const auto& [sequence, tag] : tags) {
     folded.add_tag(sequence, tag);
   }
+  folded.trim_tags();
   return index;
 }
 

@@ -56,37 +56,49 @@ IntervalSet StreamReceipts::add_run(const OutcomeRun& run) {
 }
 
 void StreamReceipts::add_tag(std::uint64_t sequence, std::uint64_t value) {
-  const auto next = std::ranges::upper_bound(tags, sequence, {}, &Tag::sequence);
-  // Beyond the reported tags, only the last of a settled range is needed, for when the gaps close.
-  const bool has_enough_tags = std::cmp_greater(next - tags.begin(), kMaxLaterTags + 1);
-  if (next != tags.begin() &&
-      (std::prev(next)->sequence == sequence ||
-       (has_enough_tags && find_unsettled(std::prev(next)->sequence) > sequence))) {
-    *std::prev(next) = {sequence, value};
-  } else {
-    tags.insert(next, {sequence, value});
-  }
-  const auto later =
-      std::ranges::lower_bound(tags, find_unsettled(first_sequence), {}, &Tag::sequence);
-  if (later != tags.begin()) {
-    tags.erase(tags.begin(), std::prev(later));
+  const auto position = std::ranges::lower_bound(tags, sequence, {}, &Tag::sequence);
+  if (position == tags.end() || position->sequence != sequence) {
+    tags.insert(position, {sequence, value});
   }
 }
 
-void StreamReceipts::trim_history(std::uint64_t completed_sequence) {
+void StreamReceipts::trim_tags() {
+  const auto later =
+      std::ranges::lower_bound(tags, find_unsettled(first_sequence), {}, &Tag::sequence);
+  const std::uint64_t reported_begin = later == tags.begin() ? 0 : std::prev(later)->sequence;
+  const std::uint64_t reported_end = std::cmp_greater(tags.end() - later, kMaxLaterTags)
+                                         ? later[kMaxLaterTags].sequence
+                                         : UINT64_MAX;
+  std::erase_if(tags, [&](const Tag& tag) {
+    const auto is_last_of_run = [&] {
+      const auto run = find_run(runs, tag.sequence);
+      return run != runs.end() && run->sequences.end == tag.sequence + 1;
+    };
+    return (tag.sequence < reported_begin || tag.sequence >= reported_end) && !is_last_of_run();
+  });
+}
+
+bool StreamReceipts::trim_rejections(const IntervalSet& confirmed) {
   if (std::ssize(runs) <= kKeptRejectionCount) {
-    return;
+    return false;
   }
   std::ptrdiff_t rejection_count = 0;
-  auto run = find_run(runs, std::min(completed_sequence, find_unsettled(first_sequence)));
-  while (run != runs.begin()) {
-    if ((--run)->verdict == Verdict::rejected && ++rejection_count > kKeptRejectionCount) {
-      const SequenceRange forgotten{runs.front().sequences.begin, run->sequences.end};
-      runs.erase(runs.begin(), std::next(run));
-      insert_run(runs, {forgotten, Verdict::forgotten});
-      return;
-    }
+  const auto newest = std::find_if(runs.rbegin(), runs.rend(), [&](const OutcomeRun& run) {
+    return run.verdict == Verdict::rejected && confirmed.contains(run.sequences.begin) &&
+           ++rejection_count > kKeptRejectionCount;
+  });
+  if (newest == runs.rend()) {
+    return false;
   }
+  const IntervalSet settled = list_settled().intersect({0, newest->sequences.end});
+  const std::vector<OutcomeRun> former_runs = std::exchange(runs, {});
+  for (const Interval& range : settled.subtract(settled.subtract(confirmed))) {
+    add_run({range, Verdict::forgotten});
+  }
+  for (const OutcomeRun& run : former_runs) {
+    add_run(run);
+  }
+  return true;
 }
 
 std::uint64_t StreamReceipts::find_unsettled(std::uint64_t from) const {
@@ -110,6 +122,11 @@ void StreamReceipts::append_outcomes(SequenceRange range, std::vector<OutcomeRun
     outcomes.emplace_back(*run).sequences = {std::max(range.begin, run->sequences.begin),
                                              std::min(range.end, run->sequences.end)};
   }
+}
+
+std::optional<std::uint64_t> StreamReceipts::find_tag(std::uint64_t sequence) const {
+  const auto tag = std::ranges::lower_bound(tags, sequence, {}, &Tag::sequence);
+  return tag != tags.end() && tag->sequence == sequence ? std::optional(tag->value) : std::nullopt;
 }
 
 SettledTags StreamReceipts::get_tags(const StreamId& stream_id) const {

@@ -20,15 +20,19 @@ struct StreamReceipts {
   IntervalSet add_run(const OutcomeRun& run);
   /// `sequence` must have a verdict.
   void add_tag(std::uint64_t sequence, std::uint64_t value);
-  /// Bounds the size. Beyond the latest rejections whose outcomes the sender has, all verdicts
-  /// become `forgotten`; only a restored outbox asks for them again.
-  void trim_history(std::uint64_t completed_sequence);
+  /// Keeps the tags that `get_tags` returns, and that of each run's last message.
+  void trim_tags();
+  /// Of the `confirmed` sequences, whose outcomes the sender has, those before the latest
+  /// rejections become `forgotten`; only a restored outbox asks for them again. Returns whether
+  /// there were any.
+  bool trim_rejections(const IntervalSet& confirmed);
 
   /// Returns the lowest sequence at or above `from` that has no verdict.
   std::uint64_t find_unsettled(std::uint64_t from) const;
   IntervalSet list_settled() const;
   /// Appends the verdicts of the settled sequences in `range`, ascending.
   void append_outcomes(SequenceRange range, std::vector<OutcomeRun>& outcomes) const;
+  std::optional<std::uint64_t> find_tag(std::uint64_t sequence) const;
   /// `stream_id` is copied into the result.
   SettledTags get_tags(const StreamId& stream_id) const;
 
@@ -38,7 +42,7 @@ struct StreamReceipts {
   std::optional<std::uint64_t> max_tag;
   /// Ascending and disjoint.
   std::vector<OutcomeRun> runs;
-  /// Ascending. The last tag below the first unsettled sequence, and later ones.
+  /// Ascending.
   std::vector<Tag> tags;
 };
 

@@ -43,7 +43,10 @@ void apply_stream_write(RowCache& cache, CachedRow& cached, const ConnectionKey&
       receipts.add_tag(run.sequences.end - 1, *last_tag);
     }
   }
-  receipts.trim_history(write.completed_sequence);
+  IntervalSet completed;
+  completed.insert({0, write.completed_sequence});
+  receipts.trim_rejections(completed);
+  receipts.trim_tags();
   if (!has_index_row && receipts.settled_end != 0) {
     cache.create_row(make_index_key(key, row.index, write.stream_id), IndexRow());
   }

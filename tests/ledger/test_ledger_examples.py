@@ -56,7 +56,7 @@ class CheckerTest(LedgerCase):
         self.run_gateway(8)
         self.assertEqual(self.check_ledger(8), "1 gateways, 8 rows, 0 violations\n")
         self.database.executescript(
-            """INSERT INTO ledger SELECT * FROM ledger WHERE batch_number = 1;
+            """UPDATE ledger SET submission_count = 2 WHERE batch_number = 1;
                DELETE FROM ledger WHERE batch_number = 2;
                UPDATE ledger SET payload = zeroblob(length(payload)) WHERE batch_number = 3;"""
         )

@@ -129,7 +129,7 @@ TEST(LedgerExample, PostgresHasEachBatchOnceAfterAServerCrashToo) {
   PQreset(backend.connection.get());
   run_faults(cluster);
   EXPECT_EQ(cluster.check_ledger("postgres"), 0);
-  ASSERT_TRUE(backend.execute_sql("INSERT INTO ledger SELECT * FROM ledger LIMIT 1"));
+  ASSERT_TRUE(backend.execute_sql("UPDATE ledger SET submission_count = 2 WHERE batch_number = 1"));
   EXPECT_EQ(cluster.check_ledger("postgres"), 1);
 }
 

@@ -75,15 +75,15 @@ void export_rows(const OutboxInspection& outbox, const Output& output) {
 
 void export_rows(const ReceiptInspection& store, const Output& output) {
   static constexpr std::array kVerdictNames = {"consumed", "rejected", "forgotten"};
-  for (const auto& [name, receipts] : store.senders) {
-    for (const Receipt& receipt : receipts) {
-      if (receipt.sequences.begin == receipt.sequences.end) {
-        continue;
+  for (const auto& [name, streams] : store.senders) {
+    for (const auto& [stream_id, receipts] : streams) {
+      for (const OutcomeRun& run : receipts.runs) {
+        print_row(
+            {name, stream_id, run.sequences,
+             kVerdictNames.at(static_cast<std::size_t>(run.verdict)),
+             receipts.find_tag(run.sequences.end - 1), run.rejection_code, run.rejection_reason},
+            output);
       }
-      print_row({name, receipt.stream_id, receipt.sequences,
-                 kVerdictNames.at(static_cast<std::size_t>(receipt.verdict)), receipt.tag,
-                 receipt.rejection_code, receipt.rejection_reason},
-                output);
     }
   }
 }
@@ -124,27 +124,24 @@ void print_summary(const OutboxInspection& outbox, const Output& output) {
 
 void print_summary(const ReceiptInspection& store, const Output& output) {
   Json record = describe_log("receipts", store.log, output);
-  for (const auto& [name, receipts] : store.senders) {
-    // Receipts come sorted by stream and sequence, and their ranges may overlap.
-    std::map<StreamId, std::uint64_t> stream_ends;
+  for (const auto& [name, streams] : store.senders) {
+    std::size_t stream_count = 0;
     std::uint64_t settled_count = 0;
-    for (const Receipt& receipt : receipts) {
-      // These also cover the sequences of earlier streams, and describe evictions.
-      if (receipt.verdict == Verdict::forgotten) {
-        continue;
+    std::size_t rejection_count = 0;
+    for (const auto& [stream_id, receipts] : streams) {
+      stream_count += receipts.settled_end != 0 ? 1 : 0;
+      for (const OutcomeRun& run : receipts.runs) {
+        settled_count +=
+            run.verdict != Verdict::forgotten ? run.sequences.end - run.sequences.begin : 0;
+        rejection_count += run.verdict == Verdict::rejected ? 1 : 0;
       }
-      std::uint64_t& end = stream_ends[receipt.stream_id];
-      const std::uint64_t begin = std::max(end, receipt.sequences.begin);
-      end = std::max(begin, receipt.sequences.end);
-      settled_count += end - begin;
     }
-    const auto rejection_count = std::ranges::count(receipts, Verdict::rejected, &Receipt::verdict);
     record["peers"].push_back({{"peer", name},
-                               {"streams", stream_ends.size()},
+                               {"streams", stream_count},
                                {"settled_messages", settled_count},
                                {"rejection_receipts", rejection_count}});
     output.print_text(fmt::format("  {}: {} messages settled in {} streams, {} rejection receipts",
-                                  name, settled_count, stream_ends.size(), rejection_count));
+                                  name, settled_count, stream_count, rejection_count));
   }
   output.print_result(record, "");
 }

@@ -35,18 +35,6 @@ auto read_field(Message& message) {
   return (check_unsettled(message).*Getter)();
 }
 
-/// `receipts` is None for memory, a directory's name, or a ReceiptStore.
-std::shared_ptr<ReceiptStore> open_receipts(const py::object& receipts) {
-  if (receipts.is_none()) {
-    return ReceiptStore::in_memory();
-  }
-  if (!py::isinstance<py::str>(receipts)) {
-    return wrap_receipt_store(receipts);
-  }
-  const auto directory = receipts.cast<std::filesystem::path>();
-  return get_value(call_without_gil([&] { return ReceiptStore::in_directory(directory); }));
-}
-
 SharedReceiver open_receiver(const Credentials& credentials, const std::vector<std::string>& listen,
                              const py::object& receipts, const py::dict& limits,
                              const py::object& authorize, int log_descriptor,

@@ -136,6 +136,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("version") = pullwire_version();
   bind_credentials(module);
   bind_sender(module);
+  bind_receipts(module);
   bind_receiver(module);
 }
 

@@ -22,6 +22,7 @@ using py::literals::operator""_a;
 using Timeout = std::optional<double>;
 
 void bind_sender(py::module_& module);
+void bind_receipts(py::module_& module);
 void bind_receiver(py::module_& module);
 
 /// Returns the attribute `name` of the module pullwire.types.
@@ -142,8 +143,10 @@ void bind_endpoint_methods(py::class_<Endpoint, std::shared_ptr<Endpoint>>& type
       .def("close", run_with_timeout<Endpoint, &Endpoint::close>, py::arg("timeout"));
 }
 
-/// Adapts an object that implements the protocol pullwire.ReceiptStore.
-std::shared_ptr<ReceiptStore> wrap_receipt_store(py::object store);
+/// The result may be copied and destroyed on any thread.
+std::shared_ptr<py::object> share_object(py::object object);
+/// `receipts` is None for memory, a directory's path, or a pullwire.ReceiptStore.
+std::shared_ptr<ReceiptStore> open_receipts(const py::object& receipts);
 std::function<bool(std::string_view)> wrap_authorize(py::object authorize);
 
 }  // namespace pullwire::python

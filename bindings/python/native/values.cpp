@@ -98,24 +98,4 @@ py::object convert_statistics(const ReceiverStatistics& statistics) {
       convert_connections(statistics.connections));
 }
 
-py::object convert_receipt(const Receipt& receipt) {
-  return get_type("Receipt")(receipt.sender_name, convert_id(receipt.stream_id),
-                             receipt.stream_index, receipt.sequences.begin, receipt.sequences.end,
-                             get_type("Verdict")(static_cast<int>(receipt.verdict)), receipt.tag,
-                             receipt.rejection_code, py::bytes(receipt.rejection_reason));
-}
-
-Receipt read_receipt(const py::handle& receipt) {
-  const py::object verdict = get_type("Verdict")(receipt.attr("verdict"));
-  return {.sender_name = receipt.attr("sender_name").cast<std::string>(),
-          .stream_id = read_id(receipt.attr("stream_id")),
-          .stream_index = receipt.attr("stream_index").cast<std::uint64_t>(),
-          .sequences = {receipt.attr("begin").cast<std::uint64_t>(),
-                        receipt.attr("end").cast<std::uint64_t>()},
-          .verdict = static_cast<Verdict>(verdict.cast<int>()),
-          .tag = receipt.attr("tag").cast<std::optional<std::uint64_t>>(),
-          .rejection_code = receipt.attr("rejection_code").cast<std::uint32_t>(),
-          .rejection_reason = receipt.attr("rejection_reason").cast<std::string>()};
-}
-
 }  // namespace pullwire::python

@@ -1,7 +1,7 @@
 """Value types. Sizes are in bytes, rates in bytes per second and durations in seconds."""
 
 import enum
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Final, NamedTuple, Protocol
 
@@ -76,6 +76,20 @@ class Verdict(enum.IntEnum):
     CONSUMED = 0
     REJECTED = 1
     FORGOTTEN = 2
+
+
+class TransactionKind(enum.IntEnum):
+    """A READ is not committed. A TAKEOVER should end transactions that hold its locks for long."""
+
+    READ = 0
+    WRITE = 1
+    TAKEOVER = 2
+
+
+class ClaimResult(enum.IntEnum):
+    GRANTED = 0
+    FENCED = 1
+    ALREADY_SETTLED = 2
 
 
 class MessageId(NamedTuple):
@@ -197,7 +211,29 @@ class ReceiverStatistics:
 
 @dataclass(frozen=True)
 class Receipt:
-    """One verdict for the sequences [begin, end). The key is sender_name, stream_id, begin, end."""
+    """One verdict for the sequences [begin, end), and the conditions for storing it."""
+
+    sender_name: str
+    stream_id: bytes
+    begin: int
+    end: int
+    verdict: Verdict
+    tag: int | None
+    rejection_code: int
+    rejection_reason: bytes
+    outbox_name: bytes
+    connection_name: bytes
+    epoch: int
+    owner_token: bytes
+    incarnation: int
+    first_sequence: int
+    min_watermark: int
+    completed_sequence: int
+
+
+@dataclass(frozen=True)
+class LegacyReceipt:
+    """A receipt as releases with wire version 3 stored it, for `import_legacy_receipts`."""
 
     sender_name: str
     stream_id: bytes
@@ -210,40 +246,51 @@ class Receipt:
     rejection_reason: bytes
 
 
-@dataclass(frozen=True)
-class SenderReceipts:
-    epoch: int
-    receipts: Sequence[Receipt]
+class StoredRow(NamedTuple):
+    """The key and the value are opaque. The version counts the row's writes, from 1."""
+
+    key: bytes
+    version: int
+    value: bytes
 
 
-@dataclass(frozen=True)
-class ReceiptCompaction:
-    """Replaces the receipts of one stream whose `end <= below` with `summary`."""
+class ReceiptTransaction(Protocol):
+    """One transaction on a table of rows. No method may be async.
 
-    sender_name: str
-    stream_id: bytes
-    below: int
-    summary: list[Receipt]
+    An optional method `get_incarnation() -> int` returns a number that changes whenever the
+    database may have lost a commit while receivers kept running, as in a failover.
+    """
+
+    def lock_rows(self, keys: list[bytes]) -> None:
+        """Locks the existing rows of `keys`, in order. Later reads see all earlier commits."""
+
+    def read_rows(self, keys: list[bytes]) -> Iterable[StoredRow]:
+        """Returns the rows of `keys` that exist, in any order."""
+
+    def list_rows(self, begin: bytes, end: bytes, max_count: int) -> Iterable[StoredRow]:
+        """Returns the first `max_count` rows with `begin <= key < end`, ascending."""
+
+    def write_rows(self, rows: list[StoredRow]) -> None:
+        """Stores each row, or deletes it if its value is empty.
+
+        Raises unless each replaces the version before its own, or for version 1 is new.
+        """
+
+    def commit(self) -> None:
+        """Returns only when the writes are durable."""
+
+    def close(self) -> None:
+        """The last call. Rolls the transaction back unless it was committed."""
 
 
 class ReceiptStore(Protocol):
-    """The application's durable store. Library threads call it, and retry a call that raises.
+    """The application's durable store. Library threads call it, and retry after an exception.
 
-    An optional method `count_takeovers(receiver_id: bytes) -> int` returns a number that rises
-    whenever another receiver takes a name from `receiver_id`. It saves a call of `load_sender`
-    for each active sender every 150 ms.
+    An optional method `is_shared() -> bool` returns False if only one process can use it.
     """
 
     def get_id(self) -> bytes:
         """Returns the 16 random bytes drawn when the store was created."""
 
-    def attach_sender(self, sender_name: str, receiver_id: bytes) -> SenderReceipts:
-        """Makes `receiver_id` the owner, raises the epoch if the owner changes, then loads."""
-
-    def load_sender(self, sender_name: str) -> SenderReceipts:
-        """Reads the current epoch and receipts."""
-
-    def commit_receipts(
-        self, receipts: list[Receipt], compactions: list[ReceiptCompaction]
-    ) -> None:
-        """Adds `receipts`, skipping existing keys, applies `compactions`, and syncs."""
+    def begin_transaction(self, kind: TransactionKind) -> ReceiptTransaction:
+        """Several transactions may be open at once, each on its own thread."""
