@@ -10,8 +10,6 @@
 namespace pullwire {
 namespace {
 
-constexpr std::uint8_t kKeyPhaseMask = 0x0f;
-
 // HKDF-Expand (RFC 5869) for one block of output.
 Secret expand_secret(const Secret& secret, std::string label) {
   label.push_back('\x01');
@@ -28,7 +26,7 @@ class PacketKey {
   ~PacketKey() { OPENSSL_cleanse(&next_secret_, sizeof(next_secret_)); }
 
   std::uint8_t get_phase() const { return phase_; }
-  std::uint8_t get_next_phase() const { return (phase_ + 1U) & kKeyPhaseMask; }
+  std::uint8_t get_next_phase() const { return (phase_ + 1U) & kKeyPhaseBits; }
   void advance_generation() { derive_key(next_secret_, get_next_phase()); }
   std::unique_ptr<PacketKey> derive_successor() const {
     const ExitGuard guard;
@@ -89,7 +87,7 @@ class AeadProtector final : public PacketProtector {
       sealed_count_ = 0;
     }
     ++sealed_count_;
-    packet[0] = (packet[0] & ~std::byte{kKeyPhaseMask}) | std::byte{seal_key_.get_phase()};
+    packet[0] = (packet[0] & ~std::byte{kKeyPhaseBits}) | std::byte{seal_key_.get_phase()};
     seal_key_.seal_packet(path_index, packet_number, PacketParts(packet));
   }
 
@@ -98,7 +96,7 @@ class AeadProtector final : public PacketProtector {
     if (packet.size() < kPacketHeaderSize + kAuthenticationTagSize) {
       return false;
     }
-    Key* key = select_open_key(static_cast<std::uint8_t>(packet[0]) & kKeyPhaseMask);
+    Key* key = select_open_key(static_cast<std::uint8_t>(packet[0]) & kKeyPhaseBits);
     if (key == nullptr || !key->open_packet(path_index, packet_number, PacketParts(packet))) {
       ++forgery_count_;
       return false;

@@ -12,7 +12,7 @@ class PacketProtector {
  public:
   virtual ~PacketProtector() = default;
 
-  /// Encrypts the body in place, writes the tag and sets the low 4 bits of byte 0.
+  /// Encrypts the body in place, writes the tag and sets kKeyPhaseBits in byte 0.
   /// Each (`path_index`, `packet_number`) may be sealed once.
   virtual void seal_packet(std::uint8_t path_index, std::uint64_t packet_number,
                            std::span<std::byte> packet) = 0;

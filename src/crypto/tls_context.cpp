@@ -85,6 +85,19 @@ OpenSslPointer<SSL_CTX> create_handle(TrustStore& trust_store) {
   return handle;
 }
 
+Secret derive_reset_secret(const EVP_PKEY* key) {
+  unsigned char* encoding = nullptr;
+  const int size = i2d_PrivateKey(key, &encoding);
+  PW_CHECK(size > 0);
+  // HKDF-Extract (RFC 5869), with the label as its salt.
+  Secret salt{};
+  std::ranges::copy(std::as_bytes(std::span("pullwire reset")), salt.begin());
+  const Secret secret =
+      compute_hmac(salt, std::as_bytes(std::span(encoding, static_cast<std::size_t>(size))));
+  OPENSSL_clear_free(encoding, static_cast<std::size_t>(size));
+  return secret;
+}
+
 Error make_source_error(const std::filesystem::path& source, std::string_view cause) {
   ERR_clear_error();
   return {ErrorCode::authentication, fmt::format("{}: {}", source.string(), cause)};
@@ -159,6 +172,7 @@ Status TlsContext::load_identity(const CredentialPem& pem, const CredentialFiles
         sources.private_key,
         "the private key does not match the first certificate in " + sources.certificate.string());
   }
+  reset_secret_ = derive_reset_secret(key->get());
   bool is_usable = SSL_CTX_use_certificate(get_handle(), chain_.front().get()) == 1 &&
                    SSL_CTX_use_PrivateKey(get_handle(), key->get()) == 1;
   for (std::size_t index = 1; is_usable && index < chain_.size(); ++index) {

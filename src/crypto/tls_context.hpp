@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "crypto/hmac.hpp"
 #include "crypto/trust_store.hpp"
 #include "pullwire/credentials.hpp"
 
@@ -23,6 +24,8 @@ class TlsContext {
   SSL_CTX* get_handle() const { return handle_.get(); }
   const std::string& get_name() const { return name_; }
   const TrustStore& get_trust_store() const { return trust_store_; }
+  /// Depends only on the private key.
+  const Secret& get_reset_secret() const { return reset_secret_; }
 
   /// Fails if the extended key usage of the local certificate excludes `role`.
   Status check_role(EndpointRole role) const;
@@ -38,6 +41,7 @@ class TlsContext {
   Certificates chain_;
   TrustStore trust_store_;
   OpenSslPointer<SSL_CTX> handle_;
+  Secret reset_secret_{};
 };
 
 /// Every SSL object of a TlsContext has one of these as its application data.

@@ -31,6 +31,9 @@ class PacketBuilder {
   /// Returns the UDP payload size with the frames written so far.
   std::size_t get_size() const { return writer_.get_size() + kAuthenticationTagSize; }
 
+  /// Call it before `commit_packet`, which authenticates the mark.
+  void mark_unscheduled() { bytes_[0] |= std::byte{kUnscheduledBit}; }
+
   void commit_packet(PacketProtector& protector, const Route& route, bool is_separate = false) {
     protector.seal_packet(path_index_, packet_number_, bytes_.first(get_size()));
     output_.commit_datagram(route, get_size(), is_separate);

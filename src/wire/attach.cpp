@@ -130,8 +130,7 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
   ByteWriter writer(bytes);
   writer.write_fixed(static_cast<bool>(reply));
   if (reply) {
-    writer.write_fixed(reply->session_id.shard_index);
-    writer.write_fixed(reply->session_id.number);
+    write_session_id(writer, reply->session_id);
     writer.write_fixed(reply->store_id);
     writer.write_varint(reply->max_message_size);
     writer.write_varint(reply->first_window);
@@ -162,7 +161,7 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
     return reader.is_valid() ? refusal : malformed;
   }
   AttachReply reply;
-  reply.session_id = {reader.read_fixed<std::uint8_t>(), reader.read_fixed<std::uint32_t>()};
+  reply.session_id = read_session_id(reader);
   reply.store_id = reader.read_fixed<UniqueId>();
   reply.max_message_size = reader.read_varint(kMessageSizeLimit);
   reply.first_window = reader.read_varint(kMaxCounter);

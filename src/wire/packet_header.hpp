@@ -9,66 +9,90 @@
 
 namespace pullwire {
 
-inline constexpr std::uint32_t kProtocolVersion = 3;
+inline constexpr std::uint32_t kProtocolVersion = 4;
 
-/// Byte 0 holds the kind. The low 4 bits of a protected packet belong to its PacketProtector,
-/// and the low 7 bits of a handshake packet to the handshake.
+/// The high 2 bits of byte 0. The low 7 bits of a handshake packet belong to the handshake.
 enum class PacketKind : std::uint8_t {
-  invalid = 0,
-  reset_hint = 0x20,
+  reset_hint = 0x00,
   protected_packet = 0x40,
   handshake = 0x80,
+  /// Shorter than a header.
+  invalid = 0xff,
 };
+
+/// In byte 0 of a protected packet: it was sent without a grant, so a queue may trim or drop it.
+inline constexpr std::uint8_t kUnscheduledBit = 0x20;
+/// These vary and mean nothing, so that no middlebox comes to rely on their value.
+inline constexpr std::uint8_t kGreasedBits = 0x18;
+/// These belong to the PacketProtector.
+inline constexpr std::uint8_t kKeyPhaseBits = 0x07;
 
 /// The byte at this offset, modulo the shard count, selects the receiver's I/O thread.
 inline constexpr std::size_t kSteeringByteOffset = 1;
-inline constexpr std::size_t kPacketHeaderSize = 11;
+inline constexpr std::size_t kSessionIdSize = 6;
+inline constexpr std::size_t kPacketHeaderSize = 6 + kSessionIdSize;
 inline constexpr std::size_t kAuthenticationTagSize = 16;
 inline constexpr std::size_t kMaxPathCount = 8;
+
+/// The credit that a packet costs beyond its UDP payload, at both ends and on every path. The real
+/// headers will not do: behind a relay, one end sees IPv4 and the other IPv6.
+inline constexpr std::uint32_t kPacketCreditOverhead = 28;
 
 inline PacketKind get_packet_kind(std::span<const std::byte> datagram) {
   if (datagram.size() < kPacketHeaderSize) {
     return PacketKind::invalid;
   }
   const auto first = static_cast<std::uint8_t>(datagram[0]);
-  if (first >= 0x80) {
-    return PacketKind::handshake;
-  }
-  if ((first & 0xf0U) == 0x40) {
-    return PacketKind::protected_packet;
-  }
-  return first == 0x20 ? PacketKind::reset_hint : PacketKind::invalid;
+  return first >= 0x80 ? PacketKind::handshake : static_cast<PacketKind>(first & 0x40U);
 }
 
-/// Names a session in both directions. The receiver assigns it.
+/// Names a session in both directions. The receiver assigns it, and may divide it differently in a
+/// later release: a sender only copies and compares it.
 struct SessionId {
   std::uint8_t shard_index = 0;
   std::uint32_t number = 0;
+  /// Lets a load balancer keep all paths of the session on one receiver.
+  std::uint8_t server_id = 0;
   auto operator<=>(const SessionId&) const = default;
 };
 
-/// The header of a protected packet, and the whole of a reset hint.
+inline void write_session_id(ByteWriter& writer, SessionId session_id) {
+  writer.write_fixed(session_id.shard_index);
+  writer.write_fixed(session_id.server_id);
+  writer.write_fixed(session_id.number);
+}
+
+inline SessionId read_session_id(ByteReader& reader) {
+  const auto shard_index = reader.read_fixed<std::uint8_t>();
+  const auto server_id = reader.read_fixed<std::uint8_t>();
+  return {shard_index, reader.read_fixed<std::uint32_t>(), server_id};
+}
+
+/// The header of a protected packet, and of a reset.
 struct PacketHeader {
   SessionId session_id;
   std::uint8_t path_index = 0;
   /// The low 32 bits of the packet number.
   std::uint32_t truncated_number = 0;
+  bool is_unscheduled = false;
 };
 
 inline void write_packet_header(ByteWriter& writer, PacketKind kind, const PacketHeader& header) {
-  writer.write_fixed(kind);
-  writer.write_fixed(header.session_id.shard_index);
-  writer.write_fixed(header.session_id.number);
+  const std::uint32_t hash = (header.truncated_number + header.session_id.number) * 0x9e3779b1U;
+  writer.write_fixed(static_cast<std::uint8_t>(static_cast<std::uint32_t>(kind) |
+                                               (header.is_unscheduled ? kUnscheduledBit : 0U) |
+                                               ((hash >> 27U) & kGreasedBits)));
+  write_session_id(writer, header.session_id);
   writer.write_fixed(header.path_index);
   writer.write_fixed(header.truncated_number);
 }
 
 /// `datagram` has at least kPacketHeaderSize bytes.
 inline PacketHeader read_packet_header(std::span<const std::byte> datagram) {
-  ByteReader reader(datagram.subspan(1));
-  return {{reader.read_fixed<std::uint8_t>(), reader.read_fixed<std::uint32_t>()},
-          reader.read_fixed<std::uint8_t>(),
-          reader.read_fixed<std::uint32_t>()};
+  ByteReader reader(datagram);
+  const bool is_unscheduled = (reader.read_fixed<std::uint8_t>() & kUnscheduledBit) != 0;
+  return {read_session_id(reader), reader.read_fixed<std::uint8_t>(),
+          reader.read_fixed<std::uint32_t>(), is_unscheduled};
 }
 
 /// Returns the value closest to `expected` whose low 32 bits are `truncated`.

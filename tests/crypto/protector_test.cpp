@@ -82,13 +82,22 @@ TEST(Protector, BothLibrariesProduceTheSameBytesAtEverySizeAcrossKeyUpdates) {
 
 // The expected values come from Python's `cryptography` package and docs/handshake.md.
 TEST(Protector, MatchesAnIndependentImplementation) {
-  const ProtectorPair pair = create_pair({.packets_per_key = 1});
   const Bytes plaintext(kOverhead + 4, std::byte{0x40});
-  for (const char* expected : {"4040404040404040404040a16c0fc75aa2e8b07650934bfecfd03abe8a70d8",
-                               "4140404040404040404040f36b81b768a93d58c9a2fd8c440b986d3ae41d12"}) {
-    EXPECT_EQ(fmt::format("{:02x}", fmt::join(seal_copy(pair, 2, 0x0102030405, plaintext), "")),
-              expected);
-  }
+  const auto seal_first_generations = [&](CipherSuite suite) {
+    const ProtectorPair pair = create_pair({.suite = suite, .packets_per_key = 1});
+    const Bytes first = seal_copy(pair, 2, 0x0102030405, plaintext);
+    const Bytes second = seal_copy(pair, 2, 0x0102030405, plaintext);
+    return fmt::format("{:02x} {:02x}", fmt::join(first, ""), fmt::join(second, ""));
+  };
+  EXPECT_EQ(seal_first_generations(CipherSuite::aes_128_gcm),
+            "404040404040404040404040a16c0fc7ec746eeafb5dad28472b1bd4c214c039 "
+            "414040404040404040404040f36b81b7236c6ce60da032737fd34474e04b4a70");
+  EXPECT_EQ(seal_first_generations(CipherSuite::aes_256_gcm),
+            "4040404040404040404040405ab9149d40ed70d0f5e1b0488168aa18c9084611 "
+            "414040404040404040404040ef05c62217f9ca675627df8f9320dae5347badad");
+  EXPECT_EQ(seal_first_generations(CipherSuite::chacha20_poly1305),
+            "404040404040404040404040756db7c68e195b5c0ceb0eb00a4b47218d4de0cc "
+            "414040404040404040404040d734c6f7684d13d78bdc31af06ac9708dbeb8598");
 }
 
 TEST(Protector, KeyUpdateSurvivesLossAndReordering) {
@@ -104,7 +113,7 @@ TEST(Protector, KeyUpdateSurvivesLossAndReordering) {
                        std::pair(number, packet));
     }
   }
-  EXPECT_EQ(first_bytes.size(), 16);
+  EXPECT_EQ(first_bytes.size(), 8);
   for (const auto& [time, arrival] : arrivals) {
     ASSERT_TRUE(open_copy(pair, 0, arrival.first, arrival.second)) << arrival.first;
   }

@@ -102,10 +102,9 @@ class DissectorTest(CommandCase):
             actual = " ".join(
                 f"{name.split('.')[-1]}={value}".removesuffix("=") for name, value in fields
             )
-            header = f"shard=3 session=0x01020304 path=2 packet_number={1001 + index} from=sender"
-            self.assertEqual(
-                actual, f"key_phase={index % 16} {header} {frame} unknown ping padding"
-            )
+            header = "unscheduled=1 shard=3 server_id=9 session=0x01020304 path=2"
+            header += f" packet_number={1001 + index} from=sender"
+            self.assertEqual(actual, f"key_phase={index % 8} {header} {frame} unknown ping padding")
         text = self.run_tshark(samples, "-V", "-opullwire.key_log:keys")
         for named_value in ("limiter: memory", "error: fenced", "verdict: rejected"):
             self.assertIn(named_value, text)
@@ -126,7 +125,7 @@ class DissectorTest(CommandCase):
     def test_damaged_packets_stay_encrypted(self) -> None:
         packet = self.generate_samples()[0][1]
         damaged = [packet[:size] for size in range(len(packet))]
-        damaged += [packet[:-1] + bytes([packet[-1] ^ 1]), b"\x81" + bytes(20), b"\x20" + bytes(10)]
+        damaged += [packet[:-1] + bytes([packet[-1] ^ 1]), b"\x81" + bytes(20), b"\x20" + bytes(27)]
         datagrams = [(True, payload) for payload in (packet, *damaged)]
         packets = self.dissect_packets(datagrams, "-opullwire.key_log:keys")
         self.assertEqual(find_values(packets, "from"), ["sender"])
@@ -164,7 +163,7 @@ class DissectorTest(CommandCase):
 
         packets = self.dissect_packets(datagrams, "-opullwire.key_log:keys")
         self.assertEqual(find_values(packets, "malformed") + find_values(packets, "encrypted"), [])
-        self.assertEqual(set(find_values(packets, "handshake.version")), {"3"})
+        self.assertEqual(set(find_values(packets, "handshake.version")), {"4"})
         self.assertRegex(find_values(packets, "handshake.fragment")[0], "16:03:01")
         self.assertEqual(set(find_values(packets, "from")), {"sender", "receiver"})
         self.assertEqual(set(find_values(packets, "outcomes.rejection_code")), {"3"})

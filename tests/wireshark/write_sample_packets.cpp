@@ -23,7 +23,8 @@ class PacketPrinter {
   void print_frame(const Arguments&... arguments) {
     std::array<std::byte, 512> packet{};
     ByteWriter writer(packet);
-    write_packet_header(writer, PacketKind::protected_packet, {{3, 0x01020304}, 2, ++number_});
+    write_packet_header(writer, PacketKind::protected_packet,
+                        {{3, 0x01020304, 9}, 2, ++number_, true});
     if constexpr ((std::is_same_v<Arguments, std::uint32_t> && ...)) {
       write_spend_frame(writer, arguments...);
     } else {

@@ -5,9 +5,9 @@ local crypto = dofile(directory .. "pullwire_crypto.lua")
 local frames = dofile(directory .. "pullwire_frames.lua")
 
 local DEFAULT_PORT = 7400
-local PROTOCOL_VERSION = 3
-local HEADER_SIZE, TAG_SIZE, HANDSHAKE_HEADER_SIZE = 11, 16, 45
-local KEY_PHASE_COUNT = 16
+local PROTOCOL_VERSION = 4
+local HEADER_SIZE, TAG_SIZE, HANDSHAKE_HEADER_SIZE = 12, 16, 45
+local KEY_PHASE_COUNT = 8
 -- After this many packets without a matching secret, a session is not searched for again.
 local MAX_SEARCH_COUNT = 3
 local HANDSHAKE_TYPES = {[0x80] = "version_mismatch", [0x81] = "client_data",
@@ -22,14 +22,17 @@ local protocol = Proto("pullwire", "pullwire")
 protocol.prefs.key_log = Pref.string("Key log file", "", "The file that --key-log writes")
 
 local fields = {
-  key_phase = ProtoField.uint8("pullwire.key_phase", "key_phase", base.DEC, nil, 0x0f),
+  key_phase = ProtoField.uint8("pullwire.key_phase", "key_phase", base.DEC, nil, 0x07),
+  unscheduled = ProtoField.bool("pullwire.unscheduled", "unscheduled", 8, nil, 0x20),
   shard = ProtoField.uint8("pullwire.shard", "shard"),
+  server_id = ProtoField.uint8("pullwire.server_id", "server_id"),
   session = ProtoField.uint32("pullwire.session", "session", base.HEX),
   path = ProtoField.uint8("pullwire.path", "path"),
   packet_number = ProtoField.uint32("pullwire.packet_number", "packet_number"),
   from = ProtoField.string("pullwire.from", "from"),
   encrypted = ProtoField.bytes("pullwire.encrypted", "encrypted"),
   reset_hint = ProtoField.none("pullwire.reset_hint", "reset_hint"),
+  reset_token = ProtoField.bytes("pullwire.reset_token", "reset_token"),
   type = ProtoField.uint8("pullwire.handshake.type", "type", base.HEX, HANDSHAKE_TYPES),
   fragment = ProtoField.bytes("pullwire.handshake.fragment", "fragment"),
 }
@@ -93,7 +96,7 @@ end
 -- The high half of the packet number is taken as 0.
 local function decrypt_packet(packet, direction, generation)
   local key = derive_key(direction, generation)
-  local nonce = packet:sub(7, 7) .. "\0\0\0" .. packet:sub(8, 11) .. "\0\0\0\0"
+  local nonce = packet:sub(8, 8) .. "\0\0\0" .. packet:sub(9, 12) .. "\0\0\0\0"
   return crypto.decrypt_gcm(key.cipher, crypto.xor_strings(nonce, key.nonce_mask),
                             packet:sub(1, HEADER_SIZE), packet:sub(HEADER_SIZE + 1, -TAG_SIZE - 1),
                             packet:sub(-TAG_SIZE))
@@ -118,7 +121,7 @@ local function open_packet(packet, info)
     local match = matches[info.number]
     return match, match and decrypt_packet(packet, match.direction, match.generation)
   end
-  local session_key = packet:sub(2, 6) .. tostring(info.src) .. ":" .. info.src_port
+  local session_key = packet:sub(2, 7) .. tostring(info.src) .. ":" .. info.src_port
   local session = sessions[session_key] or {directions = {}, search_count = 0}
   sessions[session_key] = session
   local match, plaintext = try_directions(packet, session.directions)
@@ -137,15 +140,17 @@ end
 -- Each of the next three functions returns the text of the Info column.
 local function dissect_header(buffer, tree)
   tree:add(fields.shard, buffer(1, 1))
-  tree:add_le(fields.session, buffer(2, 4))
-  tree:add(fields.path, buffer(6, 1))
-  tree:add_le(fields.packet_number, buffer(7, 4))
-  return string.format("session %08x path %d packet %d", buffer(2, 4):le_uint(),
-                       buffer(6, 1):uint(), buffer(7, 4):le_uint())
+  tree:add(fields.server_id, buffer(2, 1))
+  tree:add_le(fields.session, buffer(3, 4))
+  tree:add(fields.path, buffer(7, 1))
+  tree:add_le(fields.packet_number, buffer(8, 4))
+  return string.format("session %08x path %d packet %d", buffer(3, 4):le_uint(),
+                       buffer(7, 1):uint(), buffer(8, 4):le_uint())
 end
 
 local function dissect_protected(buffer, info, tree)
   tree:add(fields.key_phase, buffer(0, 1))
+  tree:add(fields.unscheduled, buffer(0, 1))
   local summary = dissect_header(buffer, tree)
   local match, plaintext = open_packet(buffer:raw(), info)
   if not match then
@@ -182,18 +187,20 @@ local function dissect_handshake(buffer, tree)
 end
 
 function protocol.dissector(buffer, info, root)
-  local first = buffer:len() >= HEADER_SIZE and buffer(0, 1):uint() or 0
-  local is_protected = bit.band(first, 0xf0) == 0x40
-  if not (is_protected or first == 0x20 or HANDSHAKE_TYPES[first]) then
+  local first = buffer:len() >= HEADER_SIZE and buffer(0, 1):uint() or 0xff
+  local is_protected = bit.band(first, 0xc0) == 0x40
+  local is_reset = first < 0x40 and buffer:len() >= HEADER_SIZE + TAG_SIZE
+  if not (is_protected or is_reset or HANDSHAKE_TYPES[first]) then
     return 0
   end
   local tree = root:add(protocol, buffer())
   info.cols.protocol = "pullwire"
   if HANDSHAKE_TYPES[first] then
     info.cols.info = dissect_handshake(buffer, tree)
-  elseif not is_protected then
+  elseif is_reset then
     tree:add(fields.reset_hint, buffer(0, 1))
     info.cols.info = dissect_header(buffer, tree) .. ": reset hint"
+    tree:add(fields.reset_token, buffer(HEADER_SIZE, TAG_SIZE))
   elseif buffer:len() < HEADER_SIZE + TAG_SIZE then
     info.cols.info = dissect_header(buffer, tree) .. ": trimmed"
   else
