@@ -1,11 +1,14 @@
 // Preloaded into the command, to make file system calls fail or to kill it at one of them.
 //
 // FAULT_RULES is a space-separated list of FUNCTION:CALL:ACTION. CALL counts from 1, and 0 means
-// every call. ACTION is an errno value, "kill" or "stop" (before the call), or "kill_after".
+// every call. ACTION is an errno value, "kill" or "stop" (before the call), "kill_after", or
+// "print", which writes FUNCTION and the path of its first argument, a descriptor, to standard
+// output.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <netinet/udp.h>
 #include <signal.h>
 #include <stdarg.h>
@@ -42,8 +45,17 @@ __attribute__((constructor)) static void parse_rules(void) {
   unsetenv("LD_PRELOAD");
 }
 
+static void print_call(const char* function, int file) {
+  char link[kMaxNameSize];
+  char path[PATH_MAX];
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  const int size = (int)readlink(link, path, sizeof path);
+  dprintf(STDOUT_FILENO, "{\"event\": \"%s\", \"path\": \"%.*s\"}\n", function, size < 0 ? 0 : size,
+          path);
+}
+
 // Returns whether the call must fail, with errno set.
-static bool apply_rules(const char* function, bool* kills_after) {
+static bool apply_rules(const char* function, int file, bool* kills_after) {
   for (struct rule* rule = rules; rule < rules + kMaxRuleCount; ++rule) {
     if (strcmp(rule->function, function) != 0 ||
         (++rule->call_count != rule->call_number && rule->call_number != 0)) {
@@ -53,6 +65,8 @@ static bool apply_rules(const char* function, bool* kills_after) {
       *kills_after = true;
     } else if (strcmp(rule->action, "kill") == 0) {
       raise(SIGKILL);
+    } else if (strcmp(rule->action, "print") == 0) {
+      print_call(function, file);
     } else if (strcmp(rule->action, "stop") == 0) {
       raise(SIGSTOP);
     } else {
@@ -63,9 +77,9 @@ static bool apply_rules(const char* function, bool* kills_after) {
   return false;
 }
 
-#define FORWARD_CALL(function, rule_name, ...)                                             \
+#define FORWARD_CALL(function, rule_name, file, ...)                                       \
   bool kills_after = false;                                                                \
-  if (apply_rules(rule_name, &kills_after)) {                                              \
+  if (apply_rules(rule_name, file, &kills_after)) {                                        \
     return -1;                                                                             \
   }                                                                                        \
   const long result = ((__typeof__(&(function)))dlsym(RTLD_NEXT, #function))(__VA_ARGS__); \
@@ -75,33 +89,33 @@ static bool apply_rules(const char* function, bool* kills_after) {
   return result
 
 int fsync(int file) {
-  FORWARD_CALL(fsync, "fsync", file);
+  FORWARD_CALL(fsync, "fsync", file, file);
 }
 
 int fdatasync(int file) {
-  FORWARD_CALL(fdatasync, "fdatasync", file);
+  FORWARD_CALL(fdatasync, "fdatasync", file, file);
 }
 
 ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
-  FORWARD_CALL(pwrite, "pwrite", file, bytes, size, offset);
+  FORWARD_CALL(pwrite, "pwrite", file, file, bytes, size, offset);
 }
 
 int rename(const char* source, const char* target) {
-  FORWARD_CALL(rename, "rename", source, target);
+  FORWARD_CALL(rename, "rename", -1, source, target);
 }
 
 int renameat2(int source_directory, const char* source, int target_directory, const char* target,
               unsigned flags) {
-  FORWARD_CALL(renameat2, flags == 0 ? "rename" : "renameat2", source_directory, source,
-               target_directory, target, flags);
+  FORWARD_CALL(renameat2, flags == 0 ? "rename" : "renameat2", source_directory, source_directory,
+               source, target_directory, target, flags);
 }
 
 int unlink(const char* path) {
-  FORWARD_CALL(unlink, "unlink", path);
+  FORWARD_CALL(unlink, "unlink", -1, path);
 }
 
 int unlinkat(int directory, const char* path, int flags) {
-  FORWARD_CALL(unlinkat, "unlinkat", directory, path, flags);
+  FORWARD_CALL(unlinkat, "unlinkat", directory, directory, path, flags);
 }
 
 int fcntl(int file, int command, ...) {
@@ -109,10 +123,11 @@ int fcntl(int file, int command, ...) {
   va_start(arguments, command);
   void* argument = va_arg(arguments, void*);
   va_end(arguments);
-  FORWARD_CALL(fcntl, command == F_SETLEASE ? "F_SETLEASE" : "fcntl", file, command, argument);
+  FORWARD_CALL(fcntl, command == F_SETLEASE ? "F_SETLEASE" : "fcntl", file, file, command,
+               argument);
 }
 
 int setsockopt(int socket, int level, int name, const void* value, socklen_t size) {
   FORWARD_CALL(setsockopt, level == SOL_UDP && name == UDP_GRO ? "UDP_GRO" : "setsockopt", socket,
-               level, name, value, size);
+               socket, level, name, value, size);
 }

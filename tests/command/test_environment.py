@@ -9,7 +9,15 @@ import struct
 import subprocess
 from pathlib import Path
 
-from command_case import COMMAND, TIMEOUT, CommandCase, inject_faults, read_tree, wait_until
+from command_case import (
+    COMMAND,
+    TIMEOUT,
+    CommandCase,
+    inject_faults,
+    parse_records,
+    read_tree,
+    wait_until,
+)
 
 MIB = 2**20
 WITHOUT_NOREPLACE = f"renameat2:0:{errno.EINVAL}"
@@ -27,6 +35,7 @@ class EnvironmentTest(CommandCase):
 
     def test_file_system_without_rename_noreplace(self) -> None:
         prefix = inject_faults(WITHOUT_NOREPLACE)
+        self.run_program(*prefix, COMMAND, "cert", "issue", "gw3")
         self.start_receiver("--directory=inbox", prefix=prefix)
         self.send_files("x")
         self.assertEqual(self.send_files("-", "--name=x", status=1)[0]["bytes"], 0)
@@ -43,6 +52,30 @@ class EnvironmentTest(CommandCase):
         self.start_receiver("--directory=inbox")
         self.assertEqual(sender.wait_for_exit(), 0)
         self.assertEqual((self.directory / "taken").read_bytes(), b"edited")
+
+    def test_file_and_every_directory_are_synced_before_the_confirmation(self) -> None:
+        (self.inbox / "a").mkdir(parents=True)
+        prefix = inject_faults("fsync:0:print", "renameat2:0:print")
+        receiver = self.start_receiver("--directory=inbox", prefix=prefix)
+        self.send_files("-", "--name=a/x")
+        records = parse_records(receiver.read_output())
+        events = [record["event"] for record in records]
+        paths = [record["path"] if record["event"] == "fsync" else "" for record in records]
+        rename_index = events.index("renameat2")
+        self.assertRegex(" ".join(paths[:rename_index]), r"/\.partial/gw1/\w+")
+        expected = {str(self.inbox / "a"), str(self.inbox), str(self.inbox.parent)}
+        self.assertEqual(expected - set(paths[rename_index : events.index("file")]), set())
+
+    def test_receiver_starts_on_a_full_disk_and_frees_it(self) -> None:
+        self.start_receiver("--directory=full").stop()
+        (self.directory / "inbox").mkdir()
+        script = (
+            "mount -t tmpfs -osize=16m none inbox && cp -a full/. inbox && mkdir -p inbox/.partial/gw2"
+            ' && { cat /dev/zero > inbox/.partial/gw2/abandoned; exec "$@"; }'
+        )
+        prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+        self.start_receiver("--directory=inbox", "--partial-timeout=2s", prefix=prefix)
+        self.send_files("x", "--timeout=50s")
 
     def test_sender_directory_may_be_a_mount_point(self) -> None:
         self.inbox.mkdir(parents=True)

@@ -121,11 +121,28 @@ class RepeatTest(CommandCase):
     def test_rejection_survives_a_crash_before_the_receipt(self) -> None:
         self.assertEqual(self.send_through_crash_after_verdict(3)["rejection_code"], 3)
 
+    def test_outcome_is_unknown_if_a_file_is_damaged_after_its_run(self) -> None:
+        receiver = self.start_logger("kill -9 $PPID")
+        sender = self.start_sender("-")
+        sender.write_input(bytes(3 * MIB))
+        wait_until(
+            lambda: "consumed" in self.run_command("inspect", "--export", "spool/.receipts").stdout
+        )
+        assert sender.child.stdin
+        sender.child.stdin.close()
+        receiver.child.wait(TIMEOUT)
+        with next(self.directory.glob("spool/.partial/gw1/*")).open("r+b") as partial:
+            partial.write(b"damage")
+        self.start_logger()
+        self.assertEqual(sender.wait_for_exit(), 1)
+        self.assertEqual(sender.find_records("file")[0]["outcome"], "unknown")
+
     def test_outcome_is_unknown_if_the_spool_ended_with_the_receiver(self) -> None:
         temporary = ["env", f"TMPDIR={self.directory}"]
         receiver = self.start_receiver("--", "sh", "-c", "kill -9 $PPID", prefix=temporary)
-        sender = self.start_sender("-")
-        sender.write_input(bytes(3 * MIB))
+        sender = self.start_sender("-", "--send-buffer=4MiB")
+        # More than the buffer, so that the first part is confirmed and does not come again.
+        sender.write_input(bytes(7 * MIB))
         assert sender.child.stdin
         sender.child.stdin.close()
         receiver.child.wait(TIMEOUT)

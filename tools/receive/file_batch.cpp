@@ -25,22 +25,24 @@ void sync_concurrently(const std::map<std::string, UniqueDescriptor>& files) {
   }
 }
 
-void verify_digest(const UniqueDescriptor& file, const IncomingPart& part) {
+bool has_digest(const UniqueDescriptor& file, const Digest& digest) {
   DigestBuilder content;
   content.add_file(file);
-  if (content.finish_digest() != part.digest) {
-    throw Rejection(RejectionCode::missing_part,
-                    "the received data does not match its SHA-256; send the file again");
+  return content.finish_digest() == digest;
+}
+
+/// A rejection says that the file had no effect, which is unknown if it `may_be_taken`.
+Rejection make_loss_rejection(std::string_view cause, bool may_be_taken) {
+  if (may_be_taken) {
+    return {RejectionCode::unknown_outcome,
+            fmt::format("{}, and the file may have been taken before", cause)};
   }
+  return {RejectionCode::missing_part, fmt::format("{}; send the file again", cause)};
 }
 
 Rejection make_missing_part_rejection(const Message& message, const IncomingPart& part) {
-  if (message.redelivered()) {
-    return {RejectionCode::unknown_outcome,
-            "the receiver no longer has the file, and cannot tell whether it had been taken"};
-  }
-  return {RejectionCode::missing_part,
-          fmt::format("the data before offset {} is missing; send the file again", part.offset)};
+  return make_loss_rejection(fmt::format("the data before offset {} is missing", part.offset),
+                             message.redelivered());
 }
 
 /// Messages of one sender that share their syncs.
@@ -127,7 +129,10 @@ class Batch {
       return;
     }
     if (part.is_last) {
-      verify_digest(file, part);
+      if (!has_digest(file, part.digest)) {
+        throw make_loss_rejection("the received data does not match its SHA-256",
+                                  message.redelivered() && record);
+      }
       entry.action = Action::take_file;
     }
     has_new_partial_file_ = has_new_partial_file_ || (part.offset == 0 && !part.is_last);

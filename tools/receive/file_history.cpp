@@ -82,14 +82,13 @@ FileHistory::FileHistory(const std::filesystem::path& directory)
   const int result = sqlite3_open(path_.c_str(), &database);
   database_.reset(database);
   check_result(database, result);
-  execute_statements(kSetup);
   if (!path_.empty()) {
     check_call(stat(path_.c_str(), &status_), "stat", path_.native());
   }
 }
 
 std::optional<HistoryRecord> FileHistory::find_record(const UniqueId& key) {
-  const std::lock_guard lock(mutex_);
+  const auto lock = lock_database();
   Statement select(database_.get(),
                    "SELECT settled_message, rejection_code, rejection_reason FROM files "
                    "WHERE key = ?");
@@ -107,7 +106,7 @@ void FileHistory::store_records(const std::vector<HistoryRecord>& records) {
   if (records.empty()) {
     return;
   }
-  const std::lock_guard lock(mutex_);
+  const auto lock = lock_database();
   try {
     execute_statements("BEGIN");
     Statement insert(database_.get(), "INSERT OR REPLACE INTO files VALUES (?, ?, ?, ?, ?)");
@@ -126,7 +125,7 @@ void FileHistory::store_records(const std::vector<HistoryRecord>& records) {
 }
 
 bool FileHistory::remove_old_records(Duration age) {
-  const std::lock_guard lock(mutex_);
+  const auto lock = lock_database();
   // A row that is written gets the highest rowid.
   Statement(database_.get(),
             "DELETE FROM files WHERE rowid IN (SELECT rowid FROM files ORDER BY rowid LIMIT 1000) "
@@ -143,6 +142,15 @@ bool FileHistory::is_displaced() const {
   return stat(path_.c_str(), &status) == 0
              ? status.st_dev != status_.st_dev || status.st_ino != status_.st_ino
              : errno == ENOENT;
+}
+
+std::unique_lock<std::mutex> FileHistory::lock_database() {
+  std::unique_lock lock(mutex_);
+  if (!is_set_up_) {
+    execute_statements(kSetup);
+    is_set_up_ = true;
+  }
+  return lock;
 }
 
 void FileHistory::execute_statements(const char* text) {

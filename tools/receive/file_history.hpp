@@ -36,11 +36,14 @@ class FileHistory {
   bool is_displaced() const;
 
  private:
+  /// Sets the database up at its first use, so that a full disk does not prevent a start.
+  std::unique_lock<std::mutex> lock_database();
   void execute_statements(const char* text);
 
   std::filesystem::path path_;
   std::mutex mutex_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_;
+  bool is_set_up_ = false;
   struct stat status_ {};
 };
 

@@ -1,0 +1,44 @@
+"""The checker of the command's audit, and a short run. run_command_audit.py makes long ones."""
+
+import subprocess
+import sys
+import unittest
+
+from command_checker import Observation, Version, check_observations
+
+FIRST, SECOND = Version("gw/x", "1"), Version("gw/x", "2")
+WRITTEN, TAKEN = Observation("written", FIRST), Observation("taken", FIRST)
+HANDED = Observation("handed", FIRST, "id")
+
+
+class CheckerTest(unittest.TestCase):
+    def test_flagged_repeat_passes(self) -> None:
+        repeat = Observation("handed", FIRST, "id", is_flagged=True)
+        claims = [Observation("confirmed", FIRST), Observation("removed", FIRST)]
+        self.assertEqual(check_observations([WRITTEN, HANDED, repeat, TAKEN, *claims]), [])
+
+    def test_each_rule_can_fail(self) -> None:
+        other_file = [Observation("written", SECOND), Observation("handed", SECOND, "id")]
+        cases = {
+            "content that no producer completed": [Observation("taken", SECOND)],
+            "confirmed before it was taken": [HANDED, Observation("confirmed", FIRST), TAKEN],
+            "removed before it was taken": [HANDED, Observation("removed", FIRST), TAKEN],
+            "unflagged repeat": [HANDED, HANDED],
+            "one file with two ids": [HANDED, Observation("handed", FIRST, "other", True)],
+            "two files with one id": [HANDED, *other_file],
+            "denied and taken": [Observation("denied", FIRST), TAKEN],
+            "no progress": [Observation("stuck", FIRST)],
+        }
+        for rule, observations in cases.items():
+            violations = check_observations([WRITTEN, *observations])
+            self.assertEqual([broken_rule for broken_rule, _ in violations], [rule])
+
+
+class FaultTest(unittest.TestCase):
+    def test_directory_and_program_under_random_faults(self) -> None:
+        namespace = ["unshare", "--map-root-user", "--mount"]
+        audit = [sys.executable, "run_command_audit.py", "--seed-count=2", "--steps=150"]
+        result = subprocess.run([*namespace, *audit], capture_output=True, text=True)
+        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+        for name in ("handed", "confirmed", "removed", "fault KILL", "fault full", "fault damage"):
+            self.assertRegex(result.stdout, rf"\d {name}\n")
