@@ -57,7 +57,8 @@ class ReloadTest(CommandCase):
         self.assertIn("raw", self.reload_with(text, status=1, process=sender))
 
     def test_units_never_give_up_and_wait_for_a_reload(self) -> None:
-        for unit in (SOURCE_DIRECTORY / "tools/systemd").glob("*.service"):
+        for name in ("send", "receive"):
+            unit = SOURCE_DIRECTORY / f"tools/systemd/pullwire-{name}.service"
             unit_section, service_section = unit.read_text().split("[Service]")
             self.assertIn("\nStartLimitIntervalSec=0\n", unit_section)
             self.assertIn("\nExecReload=/usr/bin/pullwire reload $MAINPID\n", service_section)
