@@ -12,31 +12,6 @@ from command_case import TIMEOUT, wait_until
 from endpoint_case import EndpointCase
 
 
-class DictionaryStore:
-    def __init__(self) -> None:
-        self.receipts: set[pullwire.Receipt] = set()
-        self.is_failing = False
-
-    def get_id(self) -> bytes:
-        return b"0123456789abcdef"
-
-    def attach_sender(self, sender_name: str, receiver_id: bytes) -> pullwire.SenderReceipts:
-        return self.load_sender(sender_name)
-
-    def load_sender(self, sender_name: str) -> pullwire.SenderReceipts:
-        receipts = [receipt for receipt in set(self.receipts) if receipt.sender_name == sender_name]
-        return pullwire.SenderReceipts(7, receipts)
-
-    def commit_receipts(
-        self, receipts: list[pullwire.Receipt], compactions: list[pullwire.ReceiptCompaction]
-    ) -> None:
-        if self.is_failing:
-            raise OSError("the database is down")
-        self.receipts.update(receipts)
-        for compaction in compactions:
-            self.receipts.update(compaction.summary)
-
-
 class ConnectedTest(EndpointCase):
     def setUp(self) -> None:
         super().setUp()
@@ -160,52 +135,6 @@ class OptionTest(EndpointCase):
         sender = self.open_sender("agg")
         sender.connect("agg", [self.address])
         self.wait_for_event(sender, pullwire.EventKind.CONNECTED)
-
-    def test_failing_store_confirms_nothing_until_it_recovers(self) -> None:
-        store = DictionaryStore()
-        receiver, sender = self.open_receiver(receipts=store), self.open_sender()
-        sender.connect("agg", [self.address]).send(b"x", tag=3)
-        message = self.receive_message(receiver)
-        store.is_failing = True
-        message.consume()
-        event = self.wait_for_event(receiver, pullwire.EventKind.STORAGE_FAILED)
-        self.assertIn("the database is down", str(event.error))
-        self.assertEqual(sender.poll_completions(0), [])
-        store.is_failing = False
-        self.assertEqual([c.outcome for c in self.take_completions(sender)], ["delivered"])
-        self.assertIn(3, [receipt.tag for receipt in store.receipts])
-
-    def test_store_is_asked_for_takeovers_before_a_hand_over(self) -> None:
-        receiver_ids: list[bytes] = []
-
-        class CountingStore(DictionaryStore):
-            def count_takeovers(self, receiver_id: bytes) -> int:
-                receiver_ids.append(receiver_id)
-                return 0
-
-        receiver, sender = self.open_receiver(receipts=CountingStore()), self.open_sender()
-        sender.connect("agg", [self.address]).send(b"x")
-        self.receive_message(receiver).consume()
-        self.assertEqual(len(receiver_ids[0]), 16)
-
-    def test_receipt_committed_before_a_restart_prevents_a_repeat(self) -> None:
-        store = DictionaryStore()
-        receiver, sender = self.open_receiver(receipts=store), self.open_sender()
-        connection = sender.connect("agg", [self.address])
-        connection.send(b"first", tag=1)
-        message = self.receive_message(receiver)
-        self.assertEqual(message.epoch, 7)
-        store.receipts.add(message.make_rejection_receipt(4, "why"))
-        self.close_endpoint(receiver)
-
-        receiver = self.open_receiver(receipts=store)
-        connection.send(b"second", tag=2)
-        message = self.receive_message(receiver)
-        self.assertEqual(message.tag, 2)
-        store.receipts.add(message.make_receipt())
-        message.settle_committed(message.make_receipt())
-        outcomes = {c.tag: (c.outcome, c.rejection_reason) for c in self.take_completions(sender)}
-        self.assertEqual(outcomes, {1: ("rejected", "why"), 2: ("delivered", "")})
 
     def test_bad_options_name_the_cause(self) -> None:
         self.assertRaisesRegex(ValueError, "link_rate", self.open_receiver, link_rate=-1)

@@ -5,6 +5,8 @@ file(GLOB postgres_directories /usr/lib/postgresql/*/bin)
 find_path(POSTGRES_PROGRAM_DIRECTORY initdb HINTS ${postgres_directories})
 target_compile_definitions(store_test
                            PRIVATE POSTGRES_PROGRAM_DIRECTORY="${POSTGRES_PROGRAM_DIRECTORY}")
+find_program(PGBOUNCER_PROGRAM pgbouncer HINTS /usr/sbin)
+target_compile_definitions(store_test PRIVATE PGBOUNCER_PROGRAM="${PGBOUNCER_PROGRAM}")
 
 foreach(program IN ITEMS durable_gateway sqlite_aggregator postgres_aggregator)
   string(TOUPPER ${program} macro_prefix)

@@ -1,4 +1,4 @@
-// What ReceiptStore requires, checked against all four stores.
+// What every ReceiptStore must do.
 #include <thread>
 
 #include "tests/store/store_backends.hpp"
@@ -9,110 +9,104 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::UnorderedElementsAre;
-using ::testing::UnorderedElementsAreArray;
+using namespace std::string_literals;
 
 template <typename Backend>
 using Conformance = StoreTest<Backend>;
 using Backends = ::testing::Types<MemoryBackend, DirectoryBackend, SqliteBackend, PostgresBackend>;
 TYPED_TEST_SUITE(Conformance, Backends, );
 
-TYPED_TEST(Conformance, KeepsEveryFieldAndSkipsExistingKeys) {
-  const std::string name = "gw'); DROP TABLE pullwire_receipts; --$1\\\xc3\xa9";
-  const std::vector<Receipt> receipts{
-      {name,
-       make_id(UINT64_MAX),
-       UINT64_MAX,
-       {1ULL << 40U, (1ULL << 40U) + 1},
-       Verdict::rejected,
-       UINT64_MAX,
-       UINT32_MAX,
-       std::string("a\0\xff'", 4)},
-      {name, make_id(0), 0, {0, 5}, Verdict::forgotten, std::nullopt},
-      {name, make_id(0), 0, {0, 9}, Verdict::consumed, 0}};
-  EXPECT_THAT(this->load_receipts(name), IsEmpty());
-  require_success(this->store_->commit_receipts(receipts, {}));
-  Receipt same_key = receipts[0];
-  same_key.verdict = Verdict::consumed;
-  require_success(commit_receipt(*this->store_, same_key));
-  require_success(this->store_->commit_receipts({}, {}));
-
-  const SenderReceipts attached = require_value(this->store_->attach_sender(name, make_id(1)));
-  EXPECT_THAT(attached.receipts, UnorderedElementsAreArray(receipts));
-  EXPECT_EQ(require_value(this->store_->load_sender(name)).epoch, attached.epoch);
-  EXPECT_EQ(this->attach_sender(name, 1), attached.epoch);
-  EXPECT_THAT(this->load_receipts("other"), IsEmpty());
+TYPED_TEST(Conformance, ReadsAndListsRowsInTheOrderOfUnsignedBytes) {
+  const std::vector<StoredRow> rows{{"a", 1, "\0'"s},
+                                    {"a\0"s, 1, std::string(100'000, 'x')},
+                                    {"a\x7f", 1, "3"},
+                                    {"a\x80", 1, "4"},
+                                    {std::string(kMaxRowKeySize, 'b'), 1, "5"}};
+  require_success(commit_rows(*this->store_, rows));
+  const auto transaction = require_value(this->store_->begin_transaction(TransactionKind::read));
+  EXPECT_THAT(require_value(transaction->read_rows(std::vector{"a\x80"s, "absent"s, "a"s})),
+              UnorderedElementsAre(rows[0], rows[3]));
+  const std::vector<RowRange> ranges{{"a\0"s, "b", 2}, {"c", "d", 5}, {"a", "a\x80", 9}};
+  EXPECT_THAT(require_value(transaction->list_rows(ranges)),
+              ElementsAre(ElementsAre(rows[1], rows[2]), IsEmpty(),
+                          ElementsAre(rows[0], rows[1], rows[2])));
 }
 
-TYPED_TEST(Conformance, CountsTakeoversAndKeepsEpochsIfDurable) {
-  const auto count_takeovers = [this] {
-    return require_value(this->store_->count_takeovers(make_id(1))).value();
-  };
-  const std::uint64_t initial_count = count_takeovers();
-  EXPECT_EQ(this->attach_sender("gw", 1), 1);
-  EXPECT_EQ(this->attach_sender("other", 1), 1);
-  EXPECT_EQ(count_takeovers(), initial_count);
-  EXPECT_EQ(this->attach_sender("gw", 2), 2);
-  EXPECT_GT(count_takeovers(), initial_count);
-  EXPECT_FALSE(require_value(this->store_->attach_sender("gw", make_id(2))).is_first_owner);
-  EXPECT_EQ(this->attach_sender("gw", 1), 3);
-  EXPECT_GT(count_takeovers(), initial_count);
-  this->store_.reset();
-  this->store_ = require_value(this->backend_.open_store());
-  EXPECT_EQ(this->attach_sender("gw", 3), TypeParam::kIsDurable ? 4 : 1);
-}
-
-TYPED_TEST(Conformance, KeepsAndReplacesAReceiptWithAnEmptyRange) {
-  const std::vector receipts{make_receipt("gw", 0, 1)};
-  Receipt renewal = make_receipt("gw", 0, 0);
-  renewal.verdict = Verdict::forgotten;
-  for (renewal.stream_index = 1; renewal.stream_index < 3; ++renewal.stream_index) {
-    const std::vector<ReceiptCompaction> compactions{{"gw", make_id(1), 0, {renewal}}};
-    require_success(this->store_->commit_receipts(receipts, compactions));
-    EXPECT_THAT(this->load_receipts("gw"), UnorderedElementsAre(receipts[0], renewal));
+TYPED_TEST(Conformance, AWriteReplacesOnlyThePreviousVersionAndIsAtomic) {
+  require_success(commit_rows(*this->store_, {{"b", 1, "first"}, {"c", 1, "first"}}));
+  require_success(commit_rows(*this->store_, {{"b", 2, "second"}, {"c", 2, ""}}));
+  for (const StoredRow& row :
+       std::vector<StoredRow>{{"b", 1, "x"}, {"b", 2, "x"}, {"b", 4, "x"}, {"b", 2, ""}, {"c", 3, "x"}}) {
+    EXPECT_THAT(commit_rows(*this->store_, {{"a", 1, "x"}, row}), fails_with(ErrorCode::storage, ""));
   }
+  require_success(commit_rows(*this->store_, {{"c", 1, "again"}}));
+  EXPECT_THAT(list_all_rows(*this->store_),
+              ElementsAre(StoredRow{"b", 2, "second"}, StoredRow{"c", 1, "again"}));
 }
 
-TYPED_TEST(Conformance, CompactionReplacesOnlyReceiptsThatEndAtOrBelowItsBound) {
-  Receipt other_stream = make_receipt("gw", 0, 1);
-  other_stream.stream_id = make_id(2);
-  const std::vector receipts{make_receipt("gw", 0, 2), make_receipt("gw", 2, 4),
-                             make_receipt("gw", 3, 5), other_stream, make_receipt("other", 0, 1)};
-  const std::vector<ReceiptCompaction> compactions{
-      {"gw", make_id(1), 4, {make_receipt("gw", 0, 4)}}};
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    require_success(this->store_->commit_receipts(receipts, compactions));
-    EXPECT_THAT(this->load_receipts("gw"),
-                UnorderedElementsAre(make_receipt("gw", 0, 4), receipts[2], other_stream));
-  }
-  const std::vector<ReceiptCompaction> erasure{{"gw", make_id(1), UINT64_MAX, {}}};
-  require_success(this->store_->commit_receipts({}, erasure));
-  EXPECT_THAT(this->load_receipts("gw"), ElementsAre(other_stream));
-  EXPECT_THAT(this->load_receipts("other"), ElementsAre(receipts[4]));
+TYPED_TEST(Conformance, ATransactionSeesItsWritesAndRollsThemBack) {
+  require_success(commit_rows(*this->store_, {{"a", 1, "old"}}));
+  auto transaction = require_value(this->store_->begin_transaction(TransactionKind::write));
+  require_success(transaction->write_rows({{"a", 2, ""}, {"b", 1, "new"}}));
+  EXPECT_THAT(require_value(transaction->read_rows(std::vector{"a"s, "b"s})),
+              ElementsAre(StoredRow{"b", 1, "new"}));
+  EXPECT_THAT(require_value(transaction->list_rows(std::vector<RowRange>{{"a", "z", 1}})),
+              ElementsAre(ElementsAre(StoredRow{"b", 1, "new"})));
+  transaction.reset();
+  EXPECT_THAT(list_all_rows(*this->store_), ElementsAre(StoredRow{"a", 1, "old"}));
 }
 
-TYPED_TEST(Conformance, ConcurrentCommitsAreKeptAcrossAReopeningIfDurable) {
+TYPED_TEST(Conformance, ConcurrentWritesOfOneConnectionAreSerialised) {
+  TestConnection connection;
+  connection.attach(*this->store_);
   constexpr std::uint64_t kThreadCount = 4;
-  constexpr std::uint64_t kCommitCount = 100;
   std::vector<std::jthread> threads;
   for (std::uint64_t index = 0; index < kThreadCount; ++index) {
-    threads.emplace_back([this, name = std::to_string(index)] {
-      this->attach_sender(name, 1);
-      for (std::uint64_t sequence = 0; sequence < kCommitCount; ++sequence) {
-        require_success(commit_receipt(*this->store_, make_receipt(name, sequence, sequence + 1)));
-        ASSERT_EQ(this->load_receipts(name).size(), sequence + 1);
+    threads.emplace_back([&, index] {
+      for (std::uint64_t sequence = index; sequence < 100; sequence += kThreadCount) {
+        EXPECT_TRUE(try_write(*this->store_, connection.make_write({{sequence, sequence + 1}})));
       }
     });
   }
   threads.clear();
+  EXPECT_EQ(connection.read_outcomes(*this->store_), "0-100 consumed");
+}
+
+// Otherwise a restored outbox would hear `delivered` for a message that was rejected.
+TYPED_TEST(Conformance, AFormerOwnerCannotWriteAndTheFirstVerdictStands) {
+  TestConnection former;
+  former.attach(*this->store_);
+  TestConnection current = former;
+  current.attach(*this->store_);
+  EXPECT_TRUE(former.is_fenced(*this->store_));
+  EXPECT_EQ(run_write(*this->store_, former.make_write({{0, 1}})), "fenced");
+  EXPECT_EQ(run_write(*this->store_, current.make_write({{0, 1}, Verdict::rejected, 7, "bad"})),
+            "0-1 rejected 7 bad");
+  EXPECT_EQ(run_write(*this->store_, current.make_write({{0, 2}})), "0-1 rejected 7 bad, 1-2 consumed");
+}
+
+TYPED_TEST(Conformance, KeepsItsIdAndRowsIfItIsDurable) {
   const UniqueId id = this->store_->get_id();
+  require_success(commit_rows(*this->store_, {{"a", 1, "x"}}));
   this->store_.reset();
   this->store_ = require_value(this->backend_.open_store());
   EXPECT_EQ(this->store_->is_durable(), TypeParam::kIsDurable);
   EXPECT_EQ(this->store_->get_id() == id, TypeParam::kIsDurable);
-  for (std::uint64_t index = 0; index < kThreadCount; ++index) {
-    EXPECT_EQ(this->load_receipts(std::to_string(index)).size(),
-              TypeParam::kIsDurable ? kCommitCount : 0);
+  EXPECT_EQ(list_all_rows(*this->store_).size(), TypeParam::kIsDurable ? 1U : 0U);
+}
+
+TYPED_TEST(Conformance, PurgeLeavesTombstones) {
+  TestConnection retired;
+  TestConnection other("gw2");
+  for (TestConnection* connection : {&retired, &other}) {
+    connection->attach(*this->store_);
+    run_write(*this->store_, connection->make_write({{0, 3}}));
   }
+  EXPECT_EQ(require_value(purge_receipts(*this->store_, "gw")), 1U);
+  EXPECT_EQ(list_all_rows(*this->store_).size(), 1U + 3U);
+  EXPECT_TRUE(retired.is_fenced(*this->store_));
+  EXPECT_EQ(retired.read_outcomes(*this->store_), "0-3 forgotten");
+  EXPECT_EQ(other.read_outcomes(*this->store_), "0-3 consumed");
 }
 
 }  // namespace

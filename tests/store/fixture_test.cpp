@@ -8,14 +8,6 @@
 namespace pullwire {
 namespace {
 
-void expect_fixture_receipts(ReceiptStore& store) {
-  const Receipt rejection{"gw", make_id(1), 1, {4, 5}, Verdict::rejected, std::nullopt, 7, "bad"};
-  EXPECT_EQ(store.get_id(), make_id(0x1122334455667788));
-  EXPECT_THAT(require_value(store.load_sender("gw")).receipts,
-              ::testing::UnorderedElementsAre(make_receipt("gw", 0, 4), rejection));
-  EXPECT_TRUE(commit_receipt(store, make_receipt("gw", 5, 6)));
-}
-
 /// The parameter is the format version.
 class LogFixture : public ::testing::TestWithParam<std::uint32_t> {
  protected:
@@ -72,26 +64,6 @@ TEST_P(LogFixture, OutboxReportsDamageToItsLastCommit) {
   // The commit follows a checkpoint of one block, and in version 2 the seal.
   std::fstream(path_ / "outbox.1.log").seekp(std::streamoff{GetParam()} * 4096).put('x');
   EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "outbox.1.log is damaged"));
-}
-
-TEST_P(LogFixture, ReceiptDirectoryOpens) {
-  copy_fixture("receipts");
-  expect_fixture_receipts(*require_value(ReceiptStore::in_directory(path_)));
-}
-
-TEST(Fixture, SqliteSchemaVersion1) {
-  const SqliteBackend backend;
-  std::filesystem::copy(get_fixture_path("sqlite-v1.db"), backend.get_path(),
-                        std::filesystem::copy_options::overwrite_existing);
-  expect_fixture_receipts(*require_value(backend.open_store()));
-}
-
-TEST(Fixture, PostgresSchemaVersion1) {
-  const PostgresBackend backend;
-  std::ostringstream script;
-  script << std::ifstream(get_fixture_path("postgres-v1.sql")).rdbuf();
-  ASSERT_TRUE(backend.execute_sql(script.str().c_str()));
-  expect_fixture_receipts(*require_value(backend.open_store()));
 }
 
 }  // namespace

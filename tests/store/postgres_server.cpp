@@ -13,8 +13,10 @@ namespace {
 /// The server refuses to run as root, so root runs it as the user "nobody".
 constexpr uid_t kNobodyId = 65534;
 
-std::vector<std::string> make_command(std::vector<std::string> arguments) {
-  arguments[0] = POSTGRES_PROGRAM_DIRECTORY "/" + arguments[0];
+}  // namespace
+
+std::vector<std::string> make_server_command(std::vector<std::string> arguments) {
+  arguments[0] = std::filesystem::path(POSTGRES_PROGRAM_DIRECTORY) / arguments[0];
   if (::geteuid() == 0) {
     const std::string id = std::to_string(kNobodyId);
     arguments.insert(arguments.begin(), {"--reuid", id, "--regid", id, "--clear-groups"});
@@ -22,14 +24,12 @@ std::vector<std::string> make_command(std::vector<std::string> arguments) {
   return arguments;
 }
 
-}  // namespace
-
 PostgresServer::PostgresServer() {
   const std::filesystem::path& path = directory_.get_path();
   if (::geteuid() == 0 && ::chown(path.c_str(), kNobodyId, kNobodyId) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot chown " + path.string());
   }
-  ChildProcess initdb(make_command({"initdb", "--pgdata=data", "--username=test", "--auth=trust",
+  ChildProcess initdb(make_server_command({"initdb", "--pgdata=data", "--username=test", "--auth=trust",
                                     "--encoding=UTF8", "--no-locale", "--no-sync"}),
                       path / "output");
   if (initdb.wait_for_exit() != 0) {
@@ -45,7 +45,7 @@ std::string PostgresServer::get_connection_string() const {
 void PostgresServer::start_server() {
   // A crash of this server loses every commit that does not turn synchronous_commit on.
   server_.emplace(
-      make_command({"postgres", "-D", "data", "-k", directory_.get_path(), "--port=5432",
+      make_server_command({"postgres", "-D", "data", "-k", directory_.get_path(), "--port=5432",
                     "--listen_addresses=", "--log_min_messages=fatal", "--fsync=off",
                     "--synchronous_commit=off", "--wal_writer_delay=10s"}),
       directory_.get_path() / "output");

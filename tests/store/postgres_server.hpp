@@ -9,6 +9,9 @@
 
 namespace pullwire {
 
+/// Returns the arguments of a ChildProcess that runs as the server's user.
+std::vector<std::string> make_server_command(std::vector<std::string> arguments);
+
 /// Listens only on a Unix socket in its temporary directory. Methods throw on failure.
 class PostgresServer {
  public:
@@ -18,6 +21,8 @@ class PostgresServer {
   ~PostgresServer() { crash_server(); }
 
   std::string get_connection_string() const;
+  /// Has the socket. The server's user may write to it.
+  std::filesystem::path get_directory() const { return directory_.get_path(); }
   /// Returns when the server accepts connections.
   void start_server();
   /// Ends the server without a checkpoint.

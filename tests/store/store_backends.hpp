@@ -7,9 +7,13 @@
 #include "pullwire/postgres.hpp"
 #include "pullwire/sqlite.hpp"
 #include "tests/store/postgres_server.hpp"
-#include "tests/store/store_helpers.hpp"
+#include "tests/store/receipt_helpers.hpp"
 
 namespace pullwire {
+
+inline ReceiptClaim make_claim(const TestConnection& connection, std::uint64_t sequence) {
+  return {connection.make_receipt(sequence), connection.ownership.epoch};
+}
 
 struct MemoryBackend {
   static constexpr bool kIsDurable = false;
@@ -39,6 +43,9 @@ class SqliteBackend {
   std::filesystem::path get_path() const { return directory_.get_path() / "ledger.db"; }
   Result<std::shared_ptr<ReceiptStore>> open_store() const {
     return sqlite::open_receipt_store(get_path(), std::chrono::seconds(60));
+  }
+  Result<Consumer> open_consumer(ConsumerOptions options) const {
+    return sqlite::open_consumer(get_path(), std::move(options), std::chrono::seconds(60));
   }
   bool execute_sql(const char* text) const {
     return sqlite3_exec(database_.get(), text, nullptr, nullptr, nullptr) == SQLITE_OK;
@@ -73,6 +80,9 @@ struct PostgresBackend {
                                          .statement_timeout = std::chrono::seconds(60),
                                          .takeover_timeout = takeover_timeout});
   }
+  Result<Consumer> open_consumer(ConsumerOptions options) const {
+    return postgres::open_consumer({server.get_connection_string()}, std::move(options));
+  }
   std::unique_ptr<PGresult, decltype(&PQclear)> run_query(const char* text) const {
     return {PQexec(connection.get(), text), PQclear};
   }
@@ -97,13 +107,6 @@ struct PostgresBackend {
 template <typename Backend>
 class StoreTest : public ::testing::Test {
  protected:
-  std::vector<Receipt> load_receipts(const std::string& sender_name) {
-    return require_value(store_->load_sender(sender_name)).receipts;
-  }
-  std::uint64_t attach_sender(const std::string& sender_name, std::uint64_t receiver_number) {
-    return require_value(store_->attach_sender(sender_name, make_id(receiver_number))).epoch;
-  }
-
   Backend backend_;
   std::shared_ptr<ReceiptStore> store_ = require_value(backend_.open_store());
 };

@@ -44,19 +44,6 @@ inline UniqueId make_id(std::uint64_t value) {
   return id;
 }
 
-inline Receipt make_receipt(const std::string& sender_name, std::uint64_t begin,
-                            std::uint64_t end) {
-  return {.sender_name = sender_name,
-          .stream_id = make_id(1),
-          .stream_index = 1,
-          .sequences = {begin, end},
-          .tag = end + 100};
-}
-
-inline Status commit_receipt(ReceiptStore& store, const Receipt& receipt) {
-  return store.commit_receipts(std::span(&receipt, 1), {});
-}
-
 /// The payload's bytes depend on `sequence`.
 inline StoredMessage make_message(std::uint64_t sequence, std::size_t size) {
   auto bytes = std::make_shared<std::vector<std::byte>>(size);

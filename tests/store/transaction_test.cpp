@@ -1,4 +1,5 @@
 // Receipts in the application's transaction, and fencing.
+#include <fstream>
 #include <future>
 
 #include "tests/runtime/endpoints.hpp"
@@ -9,7 +10,6 @@ namespace {
 
 using ::testing::Each;
 using ::testing::ElementsAre;
-using ::testing::IsEmpty;
 using enum ClaimResult;
 
 template <typename Backend>
@@ -18,71 +18,82 @@ using Backends = ::testing::Types<SqliteBackend, PostgresBackend>;
 TYPED_TEST_SUITE(Transaction, Backends, );
 
 TYPED_TEST(Transaction, ReceiptsCommitAndRollBackWithIt) {
-  const std::vector<ReceiptClaim> claims{{make_receipt("gw", 0, 1), this->attach_sender("gw", 1)}};
+  TestConnection connection;
+  connection.attach(*this->store_);
+  const std::vector claims{make_claim(connection, 0)};
   EXPECT_THAT(this->backend_.claim_receipts(claims),
               fails_with(ErrorCode::invalid_argument, "claim_receipts"));
+  const std::vector<StoredRow> rows = list_all_rows(*this->store_);
   for (const char* ending : {"ROLLBACK", "COMMIT"}) {
     ASSERT_TRUE(this->backend_.begin_transaction());
     EXPECT_THAT(require_value(this->backend_.claim_receipts(claims)), ElementsAre(granted));
-    EXPECT_THAT(this->load_receipts("gw"), IsEmpty());
+    EXPECT_EQ(list_all_rows(*this->store_), rows);
     ASSERT_TRUE(this->backend_.execute_sql(ending));
   }
-  EXPECT_THAT(this->load_receipts("gw"), ElementsAre(claims[0].receipt));
+  EXPECT_EQ(connection.read_outcomes(*this->store_), "0-1 consumed");
 }
 
 TYPED_TEST(Transaction, EachClaimOfABatchHasItsOwnResult) {
-  const std::uint64_t stale_epoch = this->attach_sender("moved", 1);
-  this->attach_sender("moved", 2);
-  const std::uint64_t returned_epoch = this->attach_sender("moved", 1);
-  const std::uint64_t epoch = this->attach_sender("gw", 1);
-  require_success(commit_receipt(*this->store_, make_receipt("gw", 0, 10)));
+  TestConnection connection;
+  connection.attach(*this->store_);
+  const ReceiptClaim stale = make_claim(connection, 11);
+  connection.attach(*this->store_);
+  run_write(*this->store_, connection.make_write({{0, 10}}));
+  ReceiptClaim after_loss = make_claim(connection, 20);
+  after_loss.receipt.min_watermark = 20;
   ASSERT_TRUE(this->backend_.begin_transaction());
-  EXPECT_THAT(
-      require_value(this->backend_.claim_receipts({{make_receipt("gw", 9, 10), epoch},
-                                                   {make_receipt("gw", 10, 11), epoch},
-                                                   {make_receipt("gw", 10, 11), epoch},
-                                                   {make_receipt("moved", 0, 1), stale_epoch},
-                                                   {make_receipt("moved", 0, 1), returned_epoch},
-                                                   {make_receipt("absent", 0, 1), 0}})),
-      ElementsAre(already_settled, granted, already_settled, fenced, granted, fenced));
+  EXPECT_THAT(require_value(this->backend_.claim_receipts(
+                  {make_claim(connection, 9), make_claim(connection, 10), make_claim(connection, 10),
+                   stale, after_loss, make_claim(TestConnection("absent"), 0)})),
+              ElementsAre(already_settled, granted, already_settled, fenced, fenced, fenced));
+  EXPECT_THAT(require_value(this->backend_.claim_receipts(
+                  {make_claim(connection, 10), make_claim(connection, 11)})),
+              ElementsAre(already_settled, granted));
 }
 
 TYPED_TEST(Transaction, TakeoverSeesTheTransactionThatCheckedTheOlderEpoch) {
-  const ReceiptClaim claim{make_receipt("gw", 0, 1), this->attach_sender("gw", 1)};
+  TestConnection connection;
+  connection.attach(*this->store_);
   const auto standby = require_value(this->backend_.open_store());
   EXPECT_EQ(standby->get_id(), this->store_->get_id());
   ASSERT_TRUE(this->backend_.begin_transaction());
-  require_value(this->backend_.claim_receipts({claim}));
-  EXPECT_EQ(this->attach_sender("gw", 1), claim.epoch);
-  auto takeover = std::async([&] { return standby->attach_sender("gw", make_id(2)); });
-  EXPECT_EQ(takeover.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
+  require_value(this->backend_.claim_receipts({make_claim(connection, 0)}));
+  EXPECT_FALSE(connection.is_fenced(*this->store_));
+  auto takeover = std::async([&] { return connection.read_outcomes(*standby); });
+  EXPECT_EQ(takeover.wait_for(200ms), std::future_status::timeout);
   ASSERT_TRUE(this->backend_.execute_sql("COMMIT"));
-  const SenderReceipts attached = require_value(takeover.get());
-  EXPECT_GT(attached.epoch, claim.epoch);
-  EXPECT_THAT(attached.receipts, ElementsAre(claim.receipt));
+  EXPECT_EQ(takeover.get(), "0-1 consumed");
 }
 
 TYPED_TEST(Transaction, TakesABatchLargerThanTheSocketBuffers) {
-  const std::uint64_t epoch = this->attach_sender("gw", 1);
+  std::vector<TestConnection> connections(3000);
+  std::vector<AttachOperation> attaches;
+  for (TestConnection& connection : connections) {
+    connection.key.outbox_name = fmt::format("{:200}", attaches.size());
+    attaches.push_back(connection.make_attach());
+  }
+  const auto results = require_value(attach_connections(*this->store_, attaches));
   std::vector<ReceiptClaim> claims;
-  for (std::uint64_t sequence = 0; sequence < 20'000; ++sequence) {
-    claims.push_back({make_receipt("gw", sequence, sequence + 1), epoch});
+  for (TestConnection& connection : connections) {
+    connection.ownership = results[claims.size()]->ownership;
+    claims.push_back(make_claim(connection, 0));
   }
   ASSERT_TRUE(this->backend_.begin_transaction());
   EXPECT_THAT(require_value(this->backend_.claim_receipts(claims)), Each(granted));
   ASSERT_TRUE(this->backend_.execute_sql("COMMIT"));
-  EXPECT_EQ(this->load_receipts("gw").size(), claims.size());
+  EXPECT_EQ(connections.back().read_outcomes(*this->store_), "0-1 consumed");
 }
 
-TYPED_TEST(Transaction, CompactionDoesNotHideReceiptsThatARollbackRemoved) {
-  const std::vector receipts{make_receipt("gw", 0, 2), make_receipt("gw", 3, 5)};
-  require_success(this->store_->commit_receipts(receipts, {}));
-  const std::vector<ReceiptCompaction> compactions{
-      {"gw", make_id(1), 4, {make_receipt("gw", 0, 4)}}};
-  EXPECT_THAT(this->store_->commit_receipts({}, compactions),
-              fails_with(ErrorCode::corrupt_storage, "sequence 2"));
-  EXPECT_THAT(this->load_receipts("gw"), ::testing::UnorderedElementsAreArray(receipts));
-  EXPECT_TRUE(this->store_->commit_receipts(std::vector{make_receipt("gw", 2, 3)}, compactions));
+TYPED_TEST(Transaction, SettlesAReceivedMessage) {
+  EndpointPair pair({.receipts = this->store_});
+  send_message(pair.connection, 1);
+  Message message = receive_message(pair.receiver);
+  ASSERT_TRUE(this->backend_.begin_transaction());
+  EXPECT_THAT(require_value(this->backend_.claim_receipts({{message.make_receipt(), message.epoch()}})),
+              ElementsAre(granted));
+  ASSERT_TRUE(this->backend_.execute_sql("COMMIT"));
+  EXPECT_TRUE(message.settle_committed(message.make_receipt()));
+  expect_delivered(pair.sender, 1);
 }
 
 TYPED_TEST(Transaction, RefusesALaterSchemaVersion) {
@@ -103,10 +114,9 @@ TEST_F(SqliteStore, RefusesAConnectionWhoseCommitsAreNotDurable) {
 TEST_F(SqliteStore, ReportsAWriteLockHeldPastTheTimeoutAndThenResumes) {
   store_ = require_value(sqlite::open_receipt_store(backend_.get_path(), Duration::zero()));
   ASSERT_TRUE(backend_.begin_transaction());
-  EXPECT_THAT(commit_receipt(*store_, make_receipt("gw", 0, 1)),
-              fails_with(ErrorCode::storage, "database is locked"));
+  EXPECT_THAT(TestConnection().try_attach(*store_), fails_with(ErrorCode::storage, "database is locked"));
   ASSERT_TRUE(backend_.execute_sql("COMMIT"));
-  EXPECT_TRUE(commit_receipt(*store_, make_receipt("gw", 0, 1)));
+  EXPECT_THAT(TestConnection().try_attach(*store_), IsOk());
 }
 
 TEST_F(SqliteStore, OpensWhileAnotherConnectionHoldsTheWriteLock) {
@@ -114,99 +124,28 @@ TEST_F(SqliteStore, OpensWhileAnotherConnectionHoldsTheWriteLock) {
   EXPECT_THAT(sqlite::open_receipt_store(backend_.get_path(), Duration::zero()), IsOk());
 }
 
-using PostgresStore = StoreTest<PostgresBackend>;
-
-TEST_F(PostgresStore, NeedsOnlyRowPrivilegesOnExistingTablesButAWritableServer) {
-  ASSERT_TRUE(backend_.execute_sql(R"(
-    CREATE ROLE aggregator LOGIN;
-    GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO aggregator)"));
-  const std::string connection_string =
-      backend_.server.get_connection_string() + " user=aggregator";
-  store_ = require_value(postgres::open_receipt_store({connection_string}));
-  EXPECT_EQ(attach_sender("gw", 1), 1U);
-  EXPECT_THAT(commit_receipt(*store_, make_receipt("gw", 0, 1)), IsOk());
-  EXPECT_THAT(postgres::open_receipt_store(
-                  {connection_string + " options=--default_transaction_read_only=on"}),
-              fails_with(ErrorCode::storage, "read-only"));
-}
-
-// A COMMIT whose connection broke takes effect after the message has come again. The snapshot of
-// the second transaction lacks that receipt, so only the receipt's key can refuse the claim.
-TEST_F(PostgresStore, CommitInDoubtIsNotRepeatedUnderSnapshotIsolation) {
-  const TemporaryDirectory directory;
-  const SenderOptions options{.outbox = Outbox::in_directory(directory.get_path())};
-  Receiver receiver = open_receiver({.receipts = store_});
-  std::optional<Sender> sender = open_sender(options);
-  Connection connection = connect_sender(*sender, receiver.get_addresses());
-  constexpr std::uint64_t kMessageCount = 200;
-  for (std::uint64_t tag = 0; tag < kMessageCount; ++tag) {
-    ASSERT_THAT(connection.try_send(make_payload(tag, 1)), IsOk());
+// A WAL frame whose write-back failed is readable until the page cache drops it. Here the disk's
+// copy lacks the last frame that an earlier process wrote, unless that part is written again.
+TEST_F(SqliteStore, CommitsDoNotDependOnTheWalOfAnEarlierProcess) {
+  TestConnection connection;
+  connection.attach(*store_);
+  const TemporaryDirectory restarted;
+  const TemporaryDirectory disk;
+  const auto copy_files = [](const std::filesystem::path& from, const std::filesystem::path& to) {
+    for (const char* name : {"ledger.db", "ledger.db-wal"}) {
+      std::filesystem::copy(from / name, to / name);
+    }
+  };
+  copy_files(backend_.get_path().parent_path(), restarted.get_path());
+  const std::string earlier_wal = restarted.read_file("ledger.db-wal");
+  store_ = require_value(sqlite::open_receipt_store(restarted.get_path() / "ledger.db"));
+  run_write(*store_, connection.make_write({{0, 14}}));
+  copy_files(restarted.get_path(), disk.get_path());
+  if (disk.read_file("ledger.db-wal").starts_with(earlier_wal)) {
+    std::fstream(disk.get_path() / "ledger.db-wal").seekp(std::ssize(earlier_wal) - 4096) << "lost";
   }
-  send_message(connection, kMessageCount);
-  const Message held = receive_message(receiver);
-  ASSERT_TRUE(backend_.execute_sql("BEGIN ISOLATION LEVEL REPEATABLE READ; DO 'BEGIN END'"));
-  require_success(commit_receipt(*store_, held.make_receipt()));
-
-  // The next attach finds the receipt, and the later messages cause a compaction.
-  sender.reset();
-  sender = open_sender(options);
-  connect_sender(*sender, receiver.get_addresses());
-  for (std::uint64_t count = 0; count < kMessageCount; ++count) {
-    expect_delivered(*sender, 1);
-    receive_message(receiver).consume();
-  }
-  const auto results = backend_.claim_receipts({{held.make_receipt(), held.epoch()}});
-  EXPECT_THAT(results, fails_with(ErrorCode::storage, "could not serialize access"));
-}
-
-TEST_F(PostgresStore, TakeoverEndsTheTransactionOfAPausedOwner) {
-  const ReceiptClaim claim{make_receipt("gw", 0, 1), attach_sender("gw", 1)};
-  ASSERT_TRUE(backend_.begin_transaction());
-  require_value(backend_.claim_receipts({claim}));
-  store_ = require_value(backend_.open_store(std::chrono::milliseconds(20)));
-  EXPECT_GT(attach_sender("gw", 2), claim.epoch);
-  EXPECT_FALSE(backend_.execute_sql("COMMIT"));
-  EXPECT_THAT(load_receipts("gw"), IsEmpty());
-}
-
-// Otherwise a connection abandoned during a partition blocks every later claim of its messages.
-TEST_F(PostgresStore, ClaimSetsTheServersTcpTimeoutsForItsTransactionOnly) {
-  const char* query =
-      "SELECT count(*) FROM pg_settings WHERE name ~ '^tcp_' AND source = 'session'";
-  ASSERT_TRUE(backend_.begin_transaction());
-  require_value(backend_.claim_receipts({}));
-  EXPECT_EQ(backend_.query_value(query), "3");
-  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
-  EXPECT_EQ(backend_.query_value(query), "0");
-}
-
-// The server's own setting is synchronous_commit = off.
-TEST_F(PostgresStore, ResumesAfterAServerCrashWithEveryConfirmedReceipt) {
-  const ReceiptClaim claim{make_receipt("gw", 0, 1), attach_sender("gw", 1)};
-  ASSERT_TRUE(backend_.begin_transaction());
-  require_value(backend_.claim_receipts({claim}));
-  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
-  backend_.server.crash_server();
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_THAT(store_->load_sender("gw"), fails_with(ErrorCode::storage, "PostgreSQL: "));
-  }
-  backend_.server.start_server();
-  require_success(commit_receipt(*store_, make_receipt("gw", 1, 2)));
-  backend_.server.crash_server();
-  backend_.server.start_server();
-  EXPECT_FALSE(store_->load_sender("gw"));
-  EXPECT_EQ(load_receipts("gw").size(), 2U);
-}
-
-TEST_F(PostgresStore, TimesOutAndThenRefusesADatabaseWithAnotherStoreId) {
-  store_ = require_value(
-      postgres::open_receipt_store({.connection_string = backend_.server.get_connection_string(),
-                                    .statement_timeout = std::chrono::seconds(2)}));
-  ASSERT_TRUE(backend_.execute_sql("BEGIN; DROP TABLE pullwire_store, pullwire_receipts"));
-  EXPECT_THAT(store_->load_sender("gw"), fails_with(ErrorCode::storage, "timeout"));
-  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
-  require_value(backend_.open_store());
-  EXPECT_THAT(store_->load_sender("gw"), fails_with(ErrorCode::store_mismatch, "receipt store"));
+  store_ = require_value(sqlite::open_receipt_store(disk.get_path() / "ledger.db"));
+  EXPECT_EQ(connection.read_outcomes(*store_), "0-14 consumed");
 }
 
 }  // namespace

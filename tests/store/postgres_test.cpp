@@ -1,0 +1,228 @@
+// PostgreSQL: takeovers, restarts, replicas, poolers and several hosts.
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <fstream>
+#include <future>
+
+#include "tests/runtime/endpoints.hpp"
+#include "tests/store/store_backends.hpp"
+
+namespace pullwire {
+namespace {
+
+using ConnectionHandle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
+
+class PostgresStore : public StoreTest<PostgresBackend> {
+ protected:
+  PostgresStore() { connection_.attach(*store_); }
+
+  void open_store(const std::string& connection_string) {
+    store_ = require_value(postgres::open_receipt_store(
+        {.connection_string = connection_string, .statement_timeout = 60s, .takeover_timeout = 20ms}));
+  }
+
+  /// Returns the database connection of a receiver that is paused after a claim.
+  ConnectionHandle pause_in_claim(const TestConnection& connection) const {
+    ConnectionHandle handle(PQconnectdb(connection_string_.c_str()), PQfinish);
+    PQclear(PQexec(handle.get(), "BEGIN"));
+    require_value(postgres::claim_receipts(handle.get(), std::vector{make_claim(connection, 0)}));
+    return handle;
+  }
+
+  /// From then on, commits wait for a replica that does not exist.
+  void set_standby_names(const std::string& names) const {
+    ASSERT_TRUE(backend_.execute_sql(
+        fmt::format("ALTER SYSTEM SET synchronous_standby_names = '{}'", names).c_str()));
+    backend_.query_value("SELECT pg_reload_conf()");
+    wait_until([&] { return backend_.query_value("SHOW synchronous_standby_names") == names; });
+    // The checkpointer applies the setting, which it does before its next checkpoint.
+    ASSERT_TRUE(backend_.execute_sql("CHECKPOINT"));
+  }
+
+  /// Returns the id of a server process that waits for the replica, unless it is `other_id`.
+  std::string wait_for_replica_waiter(const std::string& other_id = "0") const {
+    const std::string query = fmt::format(
+        "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid <> {}", other_id);
+    std::string process_id;
+    wait_until([&] { return !(process_id = backend_.query_value(query.c_str())).empty(); });
+    return process_id;
+  }
+
+  const std::string connection_string_ = backend_.server.get_connection_string();
+  TestConnection connection_;
+};
+
+TEST_F(PostgresStore, NeedsOnlyRowPrivilegesOnExistingTablesButAWritableServer) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE ROLE aggregator LOGIN;
+    GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO aggregator)"));
+  const std::string connection_string = connection_string_ + " user=aggregator";
+  open_store(connection_string);
+  connection_.attach(*store_);
+  EXPECT_EQ(run_write(*store_, connection_.make_write({{0, 1}})), "0-1 consumed");
+  EXPECT_THAT(postgres::open_receipt_store(
+                  {connection_string + " options=--default_transaction_read_only=on"}),
+              fails_with(ErrorCode::storage, "read-only"));
+}
+
+// A COMMIT whose connection broke takes effect after the message has come again.
+TEST_F(PostgresStore, SnapshotIsolationHidesNeitherACommitNorATakeover) {
+  for (const bool is_takeover : {false, true}) {
+    const ReceiptClaim claim = make_claim(connection_, is_takeover ? 1 : 0);
+    ASSERT_TRUE(backend_.execute_sql("BEGIN ISOLATION LEVEL REPEATABLE READ; DO 'BEGIN END'"));
+    is_takeover ? connection_.read_outcomes(*store_) : run_write(*store_, connection_.make_write({{0, 1}}));
+    EXPECT_THAT(backend_.claim_receipts({claim}), fails_with(ErrorCode::storage, "PostgreSQL: "));
+    ASSERT_TRUE(backend_.execute_sql("ROLLBACK"));
+  }
+}
+
+TEST_F(PostgresStore, TakeoverEndsAllTransactionsOfAPausedOwnerAtOnce) {
+  std::vector<TestConnection> connections(8);
+  std::vector<ConnectionHandle> paused;
+  std::vector<AttachOperation> attaches;
+  for (TestConnection& connection : connections) {
+    connection.key.connection_name = fmt::to_string(paused.size());
+    connection.attach(*store_);
+    paused.push_back(pause_in_claim(connection));
+    attaches.push_back(connection.make_attach());
+  }
+  const ConnectionHandle unrelated = pause_in_claim(connection_);
+  // The first lock belongs to a process that cannot act on the signal, so the attach keeps waiting.
+  wait_until([&] {
+    return backend_.query_value(R"(SELECT count(*) FROM pg_stat_activity
+                                   WHERE xact_start < now() - interval '20 ms')") == "9";
+  });
+  open_store(connection_string_);
+  const pid_t first_holder = PQbackendPID(paused.front().get());
+  ::kill(first_holder, SIGSTOP);
+  auto takeover = std::async([&] { return attach_connections(*store_, attaches); });
+  EXPECT_NO_THROW(wait_until([&] {
+    return backend_.query_value(
+               "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'") == "2";
+  }));
+  ::kill(first_holder, SIGCONT);
+  for (const Result<AttachResult>& result : require_value(takeover.get())) {
+    EXPECT_EQ(describe_runs(require_value(result).outcomes), "");
+  }
+  PQclear(PQexec(unrelated.get(), "COMMIT"));
+  EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+}
+
+// Behind a pooler, PQbackendPID is not the id of the server process.
+TEST_F(PostgresStore, TakeoverEndsAPausedOwnerBehindPgBouncer) {
+  const std::filesystem::path directory = backend_.server.get_directory();
+  std::ofstream(directory / "pgbouncer.ini") << fmt::format(
+      "[databases]\npostgres = {}\n[pgbouncer]\nunix_socket_dir = {}\nlisten_port = 6432\n"
+      "auth_type = any\npool_mode = session\n",
+      connection_string_, directory.string());
+  const ChildProcess pooler(make_server_command({PGBOUNCER_PROGRAM, "--quiet", "pgbouncer.ini"}),
+                            directory / "output");
+  const std::string pooled = connection_string_ + " port=6432";
+  wait_until([&] { return PQping(pooled.c_str()) == PQPING_OK; });
+  open_store(pooled);
+  const ConnectionHandle paused = pause_in_claim(connection_);
+  EXPECT_EQ(connection_.read_outcomes(*store_), "");
+}
+
+TEST_F(PostgresStore, AVerdictThatLacksItsSynchronousReplicaIsNotReported) {
+  open_store(connection_string_);
+  set_standby_names("absent");
+  const ConnectionHandle owner = pause_in_claim(connection_);
+  ASSERT_EQ(PQsendQuery(owner.get(), "COMMIT"), 1);
+  const std::string owner_id = wait_for_replica_waiter();
+  // The takeover terminates the owner's process, which makes its commit visible.
+  auto takeover = std::async([&] { return connection_.try_attach(*store_); });
+  const std::string successor_id = wait_for_replica_waiter(owner_id);
+  // A cancelled wait makes COMMIT succeed, with only a warning.
+  backend_.query_value(fmt::format("SELECT pg_cancel_backend({})", successor_id).c_str());
+  EXPECT_THAT(takeover.get(), fails_with(ErrorCode::storage, "synchronous replication"));
+  auto retry = std::async([&] { return connection_.read_outcomes(*store_); });
+  wait_for_replica_waiter(successor_id);
+  set_standby_names("");
+  EXPECT_EQ(retry.get(), "0-1 consumed");
+}
+
+// Otherwise a connection abandoned during a partition blocks every later claim of its messages.
+TEST_F(PostgresStore, ClaimSetsTheServersTcpTimeoutsForItsTransactionOnly) {
+  const char* query =
+      "SELECT count(*) FROM pg_settings WHERE name ~ '^(tcp_|enable_)' AND source = 'session'";
+  ASSERT_TRUE(backend_.begin_transaction());
+  require_value(backend_.claim_receipts({make_claim(connection_, 0)}));
+  EXPECT_EQ(backend_.query_value(query), "3");
+  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
+  EXPECT_EQ(backend_.query_value(query), "0");
+}
+
+// The server's own setting is synchronous_commit = off.
+TEST_F(PostgresStore, ARestartKeepsEveryConfirmedReceiptAndEndsEveryOwnership) {
+  PQclear(PQexec(pause_in_claim(connection_).get(), "COMMIT"));
+  backend_.server.crash_server();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(connection_.check_ownership(*store_), fails_with(ErrorCode::storage, "PostgreSQL: "));
+  }
+  backend_.server.start_server();
+  EXPECT_TRUE(connection_.is_fenced(*store_));
+  EXPECT_EQ(run_write(*store_, connection_.make_write({{1, 2}})), "fenced");
+  connection_.attach(*store_);
+  run_write(*store_, connection_.make_write({{1, 2}}));
+  backend_.server.crash_server();
+  backend_.server.start_server();
+  EXPECT_FALSE(connection_.check_ownership(*store_));
+  EXPECT_EQ(connection_.read_outcomes(*store_), "0-2 consumed");
+}
+
+TEST_F(PostgresStore, ARestoreIntoTheRunningServerEndsEveryOwnership) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE TABLE backup AS TABLE pullwire_rows;
+    TRUNCATE pullwire_rows;
+    INSERT INTO pullwire_rows TABLE backup)"));
+  EXPECT_TRUE(connection_.is_fenced(*store_));
+}
+
+TEST_F(PostgresStore, AClaimReadsFewPagesWhileABackupKeepsOldVersions) {
+  const ConnectionHandle backup(PQconnectdb(connection_string_.c_str()), PQfinish);
+  PQclear(PQexec(backup.get(), "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE pullwire_rows"));
+  ASSERT_TRUE(backend_.execute_sql("ANALYZE pullwire_rows"));
+  constexpr std::uint64_t kWriteCount = 3000;
+  for (std::uint64_t sequence = 0; sequence < kWriteCount; ++sequence) {
+    run_write(*store_, connection_.make_write({{sequence, sequence + 1}}));
+  }
+  const char* query = "SELECT pg_stat_get_xact_blocks_fetched('pullwire_rows'::regclass)";
+  ASSERT_TRUE(backend_.begin_transaction());
+  const int page_count = std::stoi(backend_.query_value(query));
+  require_value(backend_.claim_receipts({make_claim(connection_, kWriteCount)}));
+  EXPECT_THAT(std::stoi(backend_.query_value(query)) - page_count,
+              ::testing::AllOf(::testing::Gt(0), ::testing::Lt(20)));
+}
+
+TEST_F(PostgresStore, ASilentHostDoesNotDelayTheNextOne) {
+  const TemporaryDirectory directory;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  (directory.get_path() / ".s.PGSQL.5432").string().copy(address.sun_path, sizeof(address.sun_path) - 1);
+  const int listener = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  ASSERT_EQ(::bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  ASSERT_EQ(::listen(listener, 16), 0);
+  // With attempts one after another, this timeout would exceed that of the test.
+  open_store(fmt::format("{} host={},{} connect_timeout=1000", connection_string_,
+                         directory.get_path().string(), backend_.server.get_directory().string()));
+  const auto other = require_value(store_->begin_transaction(TransactionKind::read));
+  EXPECT_FALSE(connection_.is_fenced(*store_));
+  EXPECT_THAT(postgres::open_receipt_store({fmt::format("host={} port=5432 connect_timeout=1",
+                                                        directory.get_path().string())}),
+              fails_with(ErrorCode::storage, "connect_timeout"));
+  ::close(listener);
+}
+
+TEST_F(PostgresStore, TimesOutAndThenRefusesADatabaseWithAnotherStoreId) {
+  store_ = require_value(postgres::open_receipt_store(
+      {.connection_string = connection_string_, .statement_timeout = 2s}));
+  ASSERT_TRUE(backend_.execute_sql("BEGIN; DROP TABLE pullwire_store, pullwire_rows, pullwire_keys"));
+  EXPECT_THAT(connection_.check_ownership(*store_), fails_with(ErrorCode::storage, "timeout"));
+  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
+  require_value(backend_.open_store());
+  EXPECT_THAT(connection_.check_ownership(*store_), fails_with(ErrorCode::store_mismatch, "receipt store"));
+}
+
+}  // namespace
+}  // namespace pullwire

@@ -1,0 +1,136 @@
+// The receipt directory's pages, under disk faults, kills, power losses and damage.
+#include <set>
+
+#include "lab/fake_disk/fake_disk.hpp"
+#include "lab/scenario/seeded_random.hpp"
+#include "store/directory_receipts.hpp"
+#include "store/row_pages.hpp"
+#include "tests/store/crash_schedule.hpp"
+#include "tests/store/receipt_helpers.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kLoggedRowCount = 6;
+
+/// Returns a few valid writes. Values are large, so that pages split.
+std::vector<StoredRow> draw_writes(lab::SeededRandom& random, const std::vector<StoredRow>& rows) {
+  std::set<std::string> keys;
+  for (std::uint64_t count = random.draw_below(5) + 1; count > 0; --count) {
+    keys.insert(fmt::to_string(random.draw_below(40)));
+  }
+  std::vector<StoredRow> writes;
+  for (const std::string& key : keys) {
+    const auto row = std::ranges::find(rows, key, &StoredRow::key);
+    const bool deletes = row != rows.end() && random.draw_chance(0.2);
+    writes.push_back({key, row == rows.end() ? 1 : row->version + 1,
+                      std::string(deletes ? 0 : 1 + random.draw_below(6000),
+                                  static_cast<char>(random.draw_below(256)))});
+  }
+  return writes;
+}
+
+void run_receipt_crashes(std::uint64_t seed) {
+  CrashSchedule schedule(seed);
+  const auto open_store = [&] {
+    return open_directory_receipts(schedule.disk, schedule.id_source, "/receipts", kSmallLog,
+                                   kLoggedRowCount);
+  };
+  std::shared_ptr<ReceiptStore> store = schedule.reopen_store(open_store);
+  const UniqueId store_id = store->get_id();
+  MemoryReceiptStore model({});
+  // The last confirmed state, and the states that failed commits would have produced.
+  std::vector<std::vector<StoredRow>> allowed(1);
+  for (int step = 0; step < 60; ++step) {
+    const std::vector<StoredRow> writes = draw_writes(schedule.random, allowed.back());
+    require_success(commit_rows(model, writes));
+    schedule.draw_faults();
+    if (commit_rows(*store, writes)) {
+      allowed.clear();
+    }
+    allowed.push_back(list_all_rows(model));
+    if (!schedule.draw_crash()) {
+      ASSERT_TRUE(list_all_rows(*store) == allowed.back()) << "step " << step;
+      continue;
+    }
+    store = schedule.reopen_store(open_store);
+    ASSERT_EQ(store->get_id(), store_id);
+    const std::vector<StoredRow> recovered = list_all_rows(*store);
+    ASSERT_NE(std::ranges::count(allowed, recovered), 0) << "step " << step;
+    allowed = {recovered};
+    RowMap rows;
+    for (const StoredRow& row : recovered) {
+      rows[row.key] = {row.version, row.value};
+    }
+    model.restore_rows(rows);
+  }
+}
+
+TEST(Crashes, ReceiptStoreKeepsWhatItConfirmedOrRecovered) {
+  run_seeds(run_receipt_crashes);
+}
+
+class ReceiptDirectory : public ::testing::Test {
+ protected:
+  ReceiptDirectory() {
+    const auto store = require_value(open_store());
+    for (TestConnection& connection : connections_) {
+      connection = TestConnection(fmt::format("gw{}", &connection - connections_.data()));
+      connection.attach(*store);
+      run_write(*store, connection.make_write({{0, 3}}));
+    }
+  }
+
+  Result<std::shared_ptr<ReceiptStore>> open_store() {
+    return open_directory_receipts(disk_, random_, "/receipts", kSmallLog, 64);
+  }
+
+  lab::FakeDisk disk_{1};
+  SystemRandom random_;
+  std::vector<TestConnection> connections_{1500};
+  const std::filesystem::path page_path_ = std::filesystem::path("/receipts") / kPageFileName;
+};
+
+TEST_F(ReceiptDirectory, OldRowsLeaveTheLogAndKeepTheirOutcomes) {
+  const std::size_t page_bytes = disk_.take_snapshot().at(page_path_).size();
+  EXPECT_LT(disk_.get_used_bytes() - page_bytes, 100_KiB);
+  EXPECT_LT(page_bytes, 1_MiB);
+  EXPECT_EQ(require_value(inspect_receipts(disk_, "/receipts")).senders.size(), connections_.size());
+  const auto store = require_value(open_store());
+  for (TestConnection& connection : connections_) {
+    ASSERT_EQ(connection.read_outcomes(*store), "0-3 consumed");
+  }
+}
+
+TEST_F(ReceiptDirectory, ADamagedPageCostsOnlyItsRows) {
+  const lab::DiskImage intact = disk_.take_snapshot();
+  std::size_t max_refused_count = 0;
+  for (std::size_t offset = 9; offset < intact.at(page_path_).size(); offset += 100_KiB) {
+    lab::DiskImage image = intact;
+    image[page_path_][offset] ^= std::byte{1};
+    disk_.restore_snapshot(image);
+    const auto store = require_value(open_store());
+    std::size_t refused_count = 0;
+    for (TestConnection connection : connections_) {
+      if (const auto result = connection.try_attach(*store)) {
+        ASSERT_EQ(describe_runs(result->outcomes), "0-3 consumed");
+      } else {
+        ASSERT_THAT(result, fails_with(ErrorCode::corrupt_storage, "damaged"));
+        ++refused_count;
+      }
+    }
+    max_refused_count = std::max(max_refused_count, refused_count);
+  }
+  EXPECT_GT(max_refused_count, 0U);
+  EXPECT_LT(max_refused_count, connections_.size() / 2);
+}
+
+TEST_F(ReceiptDirectory, RefusesToOpenWithoutItsPages) {
+  lab::DiskImage image = disk_.take_snapshot();
+  image.erase(page_path_);
+  disk_.restore_snapshot(image);
+  EXPECT_THAT(open_store(), fails_with(ErrorCode::corrupt_storage, kPageFileName));
+}
+
+}  // namespace
+}  // namespace pullwire
