@@ -21,10 +21,12 @@ struct RowTable {
   static Rows& get_rows(void* transaction) { return static_cast<Transaction*>(transaction)->rows; }
   static std::string copy_bytes(const pullwire_bytes& bytes) { return {bytes.data, bytes.size}; }
 
-  static void append_row(void* transaction, const Rows::value_type& entry, pullwire_row_list* list) {
+  static void append_row(void* transaction, const Rows::value_type& entry,
+                         pullwire_row_list* list) {
     const auto& [version, value] = entry.second;
     const bool is_unusable = static_cast<Transaction*>(transaction)->table.has_unusable_rows;
-    const pullwire_row row{{entry.first.data(), entry.first.size()}, version,
+    const pullwire_row row{{entry.first.data(), entry.first.size()},
+                           version,
                            {is_unusable ? nullptr : value.data(), value.size()}};
     std::ignore = pullwire_row_list_append(list, &row);
   }
@@ -35,43 +37,50 @@ struct RowTable {
         .context = this,
         .id = {{1}},
         .durable = true,
-        .begin_transaction = [](void* context, pullwire_transaction_kind /*kind*/, void** transaction) {
-          *transaction = new Transaction{*static_cast<RowTable*>(context)};
-          return PULLWIRE_OK;
-        },
+        .begin_transaction =
+            [](void* context, pullwire_transaction_kind /*kind*/, void** transaction) {
+              *transaction = new Transaction{*static_cast<RowTable*>(context)};
+              return PULLWIRE_OK;
+            },
         .lock_rows = [](void*, const pullwire_bytes*, std::size_t) { return PULLWIRE_OK; },
-        .read_rows = [](void* transaction, const pullwire_bytes* keys, std::size_t count, auto* list) {
-          for (const pullwire_bytes& key : std::span(keys, count)) {
-            if (const auto row = get_rows(transaction).find(copy_bytes(key)); row != get_rows(transaction).end()) {
-              append_row(transaction, *row, list);
-            }
-          }
-          return PULLWIRE_OK;
-        },
-        .list_rows = [](void* transaction, auto* begin, auto* end, std::size_t count, auto* list) {
-          const auto last = get_rows(transaction).lower_bound(copy_bytes(*end));
-          for (auto row = get_rows(transaction).lower_bound(copy_bytes(*begin)); row != last && count-- > 0; ++row) {
-            append_row(transaction, *row, list);
-          }
-          return PULLWIRE_OK;
-        },
-        .write_rows = [](void* transaction, const pullwire_row* written, std::size_t count) {
-          for (const pullwire_row& row : std::span(written, count)) {
-            get_rows(transaction)[copy_bytes(row.key)] = {row.version, copy_bytes(row.value)};
-            if (row.value.size == 0) {
-              get_rows(transaction).erase(copy_bytes(row.key));
-            }
-          }
-          return PULLWIRE_OK;
-        },
-        .commit = [](void* transaction) {
-          RowTable& table = static_cast<Transaction*>(transaction)->table;
-          if (table.is_failing) {
-            return pullwire_set_last_error(PULLWIRE_STORAGE, "the database is down");
-          }
-          table.rows = get_rows(transaction);
-          return PULLWIRE_OK;
-        },
+        .read_rows =
+            [](void* transaction, const pullwire_bytes* keys, std::size_t count, auto* list) {
+              for (const pullwire_bytes& key : std::span(keys, count)) {
+                if (const auto row = get_rows(transaction).find(copy_bytes(key));
+                    row != get_rows(transaction).end()) {
+                  append_row(transaction, *row, list);
+                }
+              }
+              return PULLWIRE_OK;
+            },
+        .list_rows =
+            [](void* transaction, auto* begin, auto* end, std::size_t count, auto* list) {
+              const auto last = get_rows(transaction).lower_bound(copy_bytes(*end));
+              for (auto row = get_rows(transaction).lower_bound(copy_bytes(*begin));
+                   row != last && count-- > 0; ++row) {
+                append_row(transaction, *row, list);
+              }
+              return PULLWIRE_OK;
+            },
+        .write_rows =
+            [](void* transaction, const pullwire_row* written, std::size_t count) {
+              for (const pullwire_row& row : std::span(written, count)) {
+                get_rows(transaction)[copy_bytes(row.key)] = {row.version, copy_bytes(row.value)};
+                if (row.value.size == 0) {
+                  get_rows(transaction).erase(copy_bytes(row.key));
+                }
+              }
+              return PULLWIRE_OK;
+            },
+        .commit =
+            [](void* transaction) {
+              RowTable& table = static_cast<Transaction*>(transaction)->table;
+              if (table.is_failing) {
+                return pullwire_set_last_error(PULLWIRE_STORAGE, "the database is down");
+              }
+              table.rows = get_rows(transaction);
+              return PULLWIRE_OK;
+            },
         .end_transaction = [](void* transaction) { delete static_cast<Transaction*>(transaction); },
         .destroy_context = [](void* context) { ++static_cast<RowTable*>(context)->destroy_count; }};
   }
@@ -147,7 +156,8 @@ TEST_F(CustomStore, ReceiptCommittedBeforeARestartPreventsARepeat) {
 }
 
 TEST_F(CustomStore, ImportsAndPurgesUnlessARowIsUnusable) {
-  const pullwire_receipt receipt{.sender_name = "gw", .stream_id = {{2}}, .stream_index = 1, .end = 5};
+  const pullwire_receipt receipt{
+      .sender_name = "gw", .stream_id = {{2}}, .stream_index = 1, .end = 5};
   ASSERT_OK(pullwire_receipt_store_import_legacy(store, &receipt, 1));
   std::uint64_t stream_count = 0;
   table.has_unusable_rows = true;

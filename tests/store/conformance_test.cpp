@@ -35,9 +35,10 @@ TYPED_TEST(Conformance, ReadsAndListsRowsInTheOrderOfUnsignedBytes) {
 TYPED_TEST(Conformance, AWriteReplacesOnlyThePreviousVersionAndIsAtomic) {
   require_success(commit_rows(*this->store_, {{"b", 1, "first"}, {"c", 1, "first"}}));
   require_success(commit_rows(*this->store_, {{"b", 2, "second"}, {"c", 2, ""}}));
-  for (const StoredRow& row :
-       std::vector<StoredRow>{{"b", 1, "x"}, {"b", 2, "x"}, {"b", 4, "x"}, {"b", 2, ""}, {"c", 3, "x"}}) {
-    EXPECT_THAT(commit_rows(*this->store_, {{"a", 1, "x"}, row}), fails_with(ErrorCode::storage, ""));
+  for (const StoredRow& row : std::vector<StoredRow>{
+           {"b", 1, "x"}, {"b", 2, "x"}, {"b", 4, "x"}, {"b", 2, ""}, {"c", 3, "x"}}) {
+    EXPECT_THAT(commit_rows(*this->store_, {{"a", 1, "x"}, row}),
+                fails_with(ErrorCode::storage, ""));
   }
   require_success(commit_rows(*this->store_, {{"c", 1, "again"}}));
   EXPECT_THAT(list_all_rows(*this->store_),
@@ -82,7 +83,8 @@ TYPED_TEST(Conformance, AFormerOwnerCannotWriteAndTheFirstVerdictStands) {
   EXPECT_EQ(run_write(*this->store_, former.make_write({{0, 1}})), "fenced");
   EXPECT_EQ(run_write(*this->store_, current.make_write({{0, 1}, Verdict::rejected, 7, "bad"})),
             "0-1 rejected 7 bad");
-  EXPECT_EQ(run_write(*this->store_, current.make_write({{0, 2}})), "0-1 rejected 7 bad, 1-2 consumed");
+  EXPECT_EQ(run_write(*this->store_, current.make_write({{0, 2}})),
+            "0-1 rejected 7 bad, 1-2 consumed");
 }
 
 TYPED_TEST(Conformance, KeepsItsIdAndRowsIfItIsDurable) {

@@ -25,7 +25,7 @@ class ConsumerTest : public ::testing::Test {
     options.receiver.listen = {get_private_address()};
     options.receiver.log = log_.make_callback();
     options.schema = {
-                      R"(CREATE TABLE IF NOT EXISTS ledger (
+        R"(CREATE TABLE IF NOT EXISTS ledger (
                            sender_name TEXT, tag BIGINT, row_index BIGINT, CHECK (tag <> 1000)))"};
     options.apply = options.apply ? options.apply : insert_messages;
     options.handle_failure = [this](const Message& message, const Error& /*error*/) {
@@ -65,19 +65,21 @@ TYPED_TEST(ConsumerTest, AFailingRowDelaysOnlyWhatIsOrderedBehindIt) {
   wait_until([&] { return this->failure_count_ > 3; });
   EXPECT_EQ(this->failed_tag_, 1000U);
   EXPECT_TRUE(this->log_.contains("cannot apply the message with tag 1000 of sender.test"));
-  EXPECT_EQ(this->query_value("SELECT sum(tag) FROM ledger WHERE sender_name = 'sender.test'"), "8");
+  EXPECT_EQ(this->query_value("SELECT sum(tag) FROM ledger WHERE sender_name = 'sender.test'"),
+            "8");
 }
 
 TYPED_TEST(ConsumerTest, RandomFailuresKeepTheOrderAndApplyEachMessageOnce) {
   std::atomic<std::uint64_t> call_count = 0;
   this->open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) -> Status {
-    require_success(insert_messages(transaction, messages));
-    require_value(transaction.query("SELECT 1"));
-    if (std::mt19937_64(++call_count)() % 3 == 0) {
-      throw std::runtime_error("injected");
-    }
-    return {};
-  }, .max_batch_size = 8});
+                         require_success(insert_messages(transaction, messages));
+                         require_value(transaction.query("SELECT 1"));
+                         if (std::mt19937_64(++call_count)() % 3 == 0) {
+                           throw std::runtime_error("injected");
+                         }
+                         return {};
+                       },
+                       .max_batch_size = 8});
   for (std::uint64_t tag = 0; tag < 300; ++tag) {
     send_message(this->connection_, tag);
   }
@@ -91,16 +93,18 @@ TYPED_TEST(ConsumerTest, RandomFailuresKeepTheOrderAndApplyEachMessageOnce) {
 TYPED_TEST(ConsumerTest, OnlyAMessagesOwnFailuresCountTowardTheDeliveryLimit) {
   this->open_consumer({.receiver = {.max_delivery_count = 2},
                        .apply = [](sql::Transaction& transaction, Messages messages) {
-    if (messages.front()->tag() == 1 && messages.front()->delivery_count() < 5) {
-      transaction.execute("SELECT * FROM missing_table");
-    }
-    return insert_messages(transaction, messages);
-  }});
+                         if (messages.front()->tag() == 1 &&
+                             messages.front()->delivery_count() < 5) {
+                           transaction.execute("SELECT * FROM missing_table");
+                         }
+                         return insert_messages(transaction, messages);
+                       }});
   for (const std::uint64_t tag : {1, 1000, 2}) {
     send_message(this->connection_, tag);
   }
   for (const Completion& completion : collect_completions(this->sender_, 3)) {
-    EXPECT_EQ(completion.rejection_code(), completion.tag() == 1000 ? kRejectedTooManyDeliveries : 0);
+    EXPECT_EQ(completion.rejection_code(),
+              completion.tag() == 1000 ? kRejectedTooManyDeliveries : 0);
   }
   EXPECT_EQ(this->query_value("SELECT sum(tag) FROM ledger"), "3");
 }
@@ -141,8 +145,9 @@ TYPED_TEST(ConsumerTest, AnIgnoredErrorOrARollbackIsNoCommit) {
 TYPED_TEST(ConsumerTest, ValuesKeepTheirTypes) {
   std::vector<sql::Row> rows;
   this->open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
-    rows = require_value(transaction.query("SELECT $1, $2, $3, $4, CAST($5 AS BIGINT), -2", UINT64_MAX,
-                                           -0.5, "it's", messages.front()->payload(), sql::Value()));
+    rows =
+        require_value(transaction.query("SELECT $1, $2, $3, $4, CAST($5 AS BIGINT), -2", UINT64_MAX,
+                                        -0.5, "it's", messages.front()->payload(), sql::Value()));
     return Status();
   }});
   send_message(this->connection_, 1, 0);
@@ -156,8 +161,9 @@ TYPED_TEST(ConsumerTest, RefusesBadOptions) {
   EXPECT_THAT(this->backend_.open_consumer({}), fails_with(ErrorCode::invalid_argument, "apply"));
   EXPECT_THAT(this->backend_.open_consumer({.apply = insert_messages, .worker_count = 0}),
               fails_with(ErrorCode::invalid_argument, "worker_count is 0"));
-  EXPECT_THAT(this->backend_.open_consumer({.schema = {"CREATE nothing"}, .apply = insert_messages}),
-              fails_with(ErrorCode::storage, "syntax error"));
+  EXPECT_THAT(
+      this->backend_.open_consumer({.schema = {"CREATE nothing"}, .apply = insert_messages}),
+      fails_with(ErrorCode::storage, "syntax error"));
 }
 
 using PostgresConsumer = ConsumerTest<PostgresBackend>;
@@ -165,11 +171,11 @@ using PostgresConsumer = ConsumerTest<PostgresBackend>;
 TEST_F(PostgresConsumer, ACrashOfTheServerCountsTowardNoDeliveryLimit) {
   open_consumer({.receiver = {.max_delivery_count = 1},
                  .apply = [](sql::Transaction& transaction, Messages messages) {
-    if (messages.front()->tag() == 0 && messages.front()->delivery_count() == 1) {
-      transaction.execute("DO 'BEGIN RAISE serialization_failure; END'");
-    }
-    return insert_messages(transaction, messages);
-  }});
+                   if (messages.front()->tag() == 0 && messages.front()->delivery_count() == 1) {
+                     transaction.execute("DO 'BEGIN RAISE serialization_failure; END'");
+                   }
+                   return insert_messages(transaction, messages);
+                 }});
   for (std::uint64_t tag = 0; tag < 400; ++tag) {
     send_message(connection_, tag);
     if (tag == 200) {

@@ -10,7 +10,8 @@
 
 namespace pullwire {
 
-inline constexpr LogOptions kSmallLog{.min_checkpoint_offset = 16_KiB, .retained_file_size = 24_KiB};
+inline constexpr LogOptions kSmallLog{.min_checkpoint_offset = 16_KiB,
+                                      .retained_file_size = 24_KiB};
 
 /// Applies the same faults to any store.
 class CrashSchedule {

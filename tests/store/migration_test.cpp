@@ -26,7 +26,8 @@ void load_fixture(const PostgresBackend& backend, const std::string& name) {
 StreamId parse_id(const std::string& digits) {
   StreamId id;
   for (std::size_t index = 0; index < id.bytes.size(); ++index) {
-    id.bytes[index] = static_cast<std::uint8_t>(std::stoi(digits.substr(2 * index, 2), nullptr, 16));
+    id.bytes[index] =
+        static_cast<std::uint8_t>(std::stoi(digits.substr(2 * index, 2), nullptr, 16));
   }
   return id;
 }
@@ -95,20 +96,26 @@ void expect_evicted_streams(ReceiptStore& store, const EvictedFixture& fixture) 
 template <typename Backend>
 void expect_older_receiver_refused(const Backend& backend) {
   EXPECT_EQ(backend.query_value("SELECT schema_version FROM pullwire_store"), "1");
-  EXPECT_EQ(backend.query_value("SELECT epoch FROM pullwire_senders WHERE sender_name = 'gw'"), "2");
+  EXPECT_EQ(backend.query_value("SELECT epoch FROM pullwire_senders WHERE sender_name = 'gw'"),
+            "2");
   EXPECT_EQ(backend.query_value("SELECT DISTINCT sender_name FROM pullwire_receipts"), "idle");
   for (const std::string name : {"gw", "idle"}) {
     const std::string attach = fmt::format(
-        "UPDATE pullwire_senders SET epoch = epoch + 1, owner_id = 'x' WHERE sender_name = '{}'", name);
+        "UPDATE pullwire_senders SET epoch = epoch + 1, owner_id = 'x' WHERE sender_name = '{}'",
+        name);
     const std::string write = fmt::format(
-        "INSERT INTO pullwire_receipts VALUES ('{}', 'x', 0, 1, 1, 0, 0, 0, '') ON CONFLICT DO NOTHING", name);
+        "INSERT INTO pullwire_receipts VALUES ('{}', 'x', 0, 1, 1, 0, 0, 0, '') ON CONFLICT DO "
+        "NOTHING",
+        name);
     EXPECT_EQ(backend.execute_sql(attach.c_str()), name == "idle");
     EXPECT_EQ(backend.execute_sql(write.c_str()), name == "idle");
   }
 }
 
 TEST(Migration, ReceiptLogWithEvictedStreams) {
-  constexpr EvictedFixture kFixture{"receipts-v2-evicted", "463f45c59fe88efa70777429e581f22d", "d0565719f61c08c170777429e5821909", "2e45e3f22be7581270777429e581f22a"};
+  constexpr EvictedFixture kFixture{"receipts-v2-evicted", "463f45c59fe88efa70777429e581f22d",
+                                    "d0565719f61c08c170777429e5821909",
+                                    "2e45e3f22be7581270777429e581f22a"};
   const DirectoryBackend backend;
   load_fixture(backend, kFixture.name);
   const auto inspect = [&] {
@@ -124,7 +131,9 @@ TEST(Migration, ReceiptLogWithEvictedStreams) {
 }
 
 TEST(Migration, SqliteWithEvictedStreams) {
-  constexpr EvictedFixture kFixture{"sqlite-v1-evicted", "05829005d940045370777429e581f22e", "9ad07df829f0ce5e70777429e5821934", "1b944385331de3ec70777429e581f22a"};
+  constexpr EvictedFixture kFixture{"sqlite-v1-evicted", "05829005d940045370777429e581f22e",
+                                    "9ad07df829f0ce5e70777429e5821934",
+                                    "1b944385331de3ec70777429e581f22a"};
   const SqliteBackend backend;
   load_fixture(backend, kFixture.name);
   expect_evicted_streams(*require_value(backend.open_store()), kFixture);
@@ -132,7 +141,9 @@ TEST(Migration, SqliteWithEvictedStreams) {
 }
 
 TEST(Migration, PostgresWithEvictedStreams) {
-  constexpr EvictedFixture kFixture{"postgres-v1-evicted", "b238306d7ba34ef570777429e581f233", "f0f6db97f77d62d570777429e582195e", "60d4e7b5a582d49570777429e581f22f"};
+  constexpr EvictedFixture kFixture{"postgres-v1-evicted", "b238306d7ba34ef570777429e581f233",
+                                    "f0f6db97f77d62d570777429e582195e",
+                                    "60d4e7b5a582d49570777429e581f22f"};
   const PostgresBackend backend;
   load_fixture(backend, kFixture.name);
   // An older receiver is paused in a claim.
@@ -147,9 +158,10 @@ TEST(Migration, PostgresWithEvictedStreams) {
 
 TEST(Migration, ACustomStoreImportsItsReceiptsRepeatably) {
   const auto store = ReceiptStore::in_memory();
-  const std::vector<LegacyReceipt> receipts{{"gw", make_id(1), 1, {0, 3}, Verdict::consumed, 102},
-                                            {"gw", make_id(1), 1, {1, 2}, Verdict::rejected, 101, 7, "bad"},
-                                            {"clone", make_id(1), 1, {3, 4}}};
+  const std::vector<LegacyReceipt> receipts{
+      {"gw", make_id(1), 1, {0, 3}, Verdict::consumed, 102},
+      {"gw", make_id(1), 1, {1, 2}, Verdict::rejected, 101, 7, "bad"},
+      {"clone", make_id(1), 1, {3, 4}}};
   for (int count = 0; count < 2; ++count) {
     require_success(import_legacy_receipts(*store, receipts));
   }

@@ -29,9 +29,10 @@ PostgresServer::PostgresServer() {
   if (::geteuid() == 0 && ::chown(path.c_str(), kNobodyId, kNobodyId) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot chown " + path.string());
   }
-  ChildProcess initdb(make_server_command({"initdb", "--pgdata=data", "--username=test", "--auth=trust",
-                                    "--encoding=UTF8", "--no-locale", "--no-sync"}),
-                      path / "output");
+  ChildProcess initdb(
+      make_server_command({"initdb", "--pgdata=data", "--username=test", "--auth=trust",
+                           "--encoding=UTF8", "--no-locale", "--no-sync"}),
+      path / "output");
   if (initdb.wait_for_exit() != 0) {
     throw std::runtime_error("initdb failed: " + directory_.read_file("output"));
   }
@@ -46,8 +47,8 @@ void PostgresServer::start_server() {
   // A crash of this server loses every commit that does not turn synchronous_commit on.
   server_.emplace(
       make_server_command({"postgres", "-D", "data", "-k", directory_.get_path(), "--port=5432",
-                    "--listen_addresses=", "--log_min_messages=fatal", "--fsync=off",
-                    "--synchronous_commit=off", "--wal_writer_delay=10s"}),
+                           "--listen_addresses=", "--log_min_messages=fatal", "--fsync=off",
+                           "--synchronous_commit=off", "--wal_writer_delay=10s"}),
       directory_.get_path() / "output");
   while (PQping(get_connection_string().c_str()) != PQPING_OK) {
     if (server_->has_exited()) {

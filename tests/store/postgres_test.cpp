@@ -18,8 +18,9 @@ class PostgresStore : public StoreTest<PostgresBackend> {
   PostgresStore() { connection_.attach(*store_); }
 
   void open_store(const std::string& connection_string) {
-    store_ = require_value(postgres::open_receipt_store(
-        {.connection_string = connection_string, .statement_timeout = 60s, .takeover_timeout = 20ms}));
+    store_ = require_value(postgres::open_receipt_store({.connection_string = connection_string,
+                                                         .statement_timeout = 60s,
+                                                         .takeover_timeout = 20ms}));
   }
 
   /// Returns the database connection of a receiver that is paused after a claim.
@@ -71,7 +72,8 @@ TEST_F(PostgresStore, SnapshotIsolationHidesNeitherACommitNorATakeover) {
   for (const bool is_takeover : {false, true}) {
     const ReceiptClaim claim = make_claim(connection_, is_takeover ? 1 : 0);
     ASSERT_TRUE(backend_.execute_sql("BEGIN ISOLATION LEVEL REPEATABLE READ; DO 'BEGIN END'"));
-    is_takeover ? connection_.read_outcomes(*store_) : run_write(*store_, connection_.make_write({{0, 1}}));
+    is_takeover ? connection_.read_outcomes(*store_)
+                : run_write(*store_, connection_.make_write({{0, 1}}));
     EXPECT_THAT(backend_.claim_receipts({claim}), fails_with(ErrorCode::storage, "PostgreSQL: "));
     ASSERT_TRUE(backend_.execute_sql("ROLLBACK"));
   }
@@ -159,7 +161,8 @@ TEST_F(PostgresStore, ARestartKeepsEveryConfirmedReceiptAndEndsEveryOwnership) {
   PQclear(PQexec(pause_in_claim(connection_).get(), "COMMIT"));
   backend_.server.crash_server();
   for (int attempt = 0; attempt < 2; ++attempt) {
-    EXPECT_THAT(connection_.check_ownership(*store_), fails_with(ErrorCode::storage, "PostgreSQL: "));
+    EXPECT_THAT(connection_.check_ownership(*store_),
+                fails_with(ErrorCode::storage, "PostgreSQL: "));
   }
   backend_.server.start_server();
   EXPECT_TRUE(connection_.is_fenced(*store_));
@@ -199,7 +202,9 @@ TEST_F(PostgresStore, AClaimReadsFewPagesWhileABackupKeepsOldVersions) {
 TEST_F(PostgresStore, ASilentHostDoesNotDelayTheNextOne) {
   const TemporaryDirectory directory;
   sockaddr_un address{.sun_family = AF_UNIX};
-  (directory.get_path() / ".s.PGSQL.5432").string().copy(address.sun_path, sizeof(address.sun_path) - 1);
+  (directory.get_path() / ".s.PGSQL.5432")
+      .string()
+      .copy(address.sun_path, sizeof(address.sun_path) - 1);
   const int listener = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
   ASSERT_EQ(::bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
   ASSERT_EQ(::listen(listener, 16), 0);
@@ -217,11 +222,13 @@ TEST_F(PostgresStore, ASilentHostDoesNotDelayTheNextOne) {
 TEST_F(PostgresStore, TimesOutAndThenRefusesADatabaseWithAnotherStoreId) {
   store_ = require_value(postgres::open_receipt_store(
       {.connection_string = connection_string_, .statement_timeout = 2s}));
-  ASSERT_TRUE(backend_.execute_sql("BEGIN; DROP TABLE pullwire_store, pullwire_rows, pullwire_keys"));
+  ASSERT_TRUE(
+      backend_.execute_sql("BEGIN; DROP TABLE pullwire_store, pullwire_rows, pullwire_keys"));
   EXPECT_THAT(connection_.check_ownership(*store_), fails_with(ErrorCode::storage, "timeout"));
   ASSERT_TRUE(backend_.execute_sql("COMMIT"));
   require_value(backend_.open_store());
-  EXPECT_THAT(connection_.check_ownership(*store_), fails_with(ErrorCode::store_mismatch, "receipt store"));
+  EXPECT_THAT(connection_.check_ownership(*store_),
+              fails_with(ErrorCode::store_mismatch, "receipt store"));
 }
 
 }  // namespace

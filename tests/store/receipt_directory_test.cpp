@@ -95,7 +95,8 @@ TEST_F(ReceiptDirectory, OldRowsLeaveTheLogAndKeepTheirOutcomes) {
   const std::size_t page_bytes = disk_.take_snapshot().at(page_path_).size();
   EXPECT_LT(disk_.get_used_bytes() - page_bytes, 100_KiB);
   EXPECT_LT(page_bytes, 1_MiB);
-  EXPECT_EQ(require_value(inspect_receipts(disk_, "/receipts")).senders.size(), connections_.size());
+  EXPECT_EQ(require_value(inspect_receipts(disk_, "/receipts")).senders.size(),
+            connections_.size());
   const auto store = require_value(open_store());
   for (TestConnection& connection : connections_) {
     ASSERT_EQ(connection.read_outcomes(*store), "0-3 consumed");

@@ -29,7 +29,8 @@ inline std::string describe_runs(std::span<const OutcomeRun> runs) {
 
 /// One connection of one sender instance. A message's tag is its sequence plus 100.
 struct TestConnection {
-  explicit TestConnection(const std::string& sender_name = "gw", const StreamId& stream_id = draw_id())
+  explicit TestConnection(const std::string& sender_name = "gw",
+                          const StreamId& stream_id = draw_id())
       : key{sender_name, "outbox", "agg"},
         request{.instance_id = draw_id(),
                 .is_first_attach = true,
@@ -44,7 +45,10 @@ struct TestConnection {
 
   AttachOperation make_attach(bool is_only_receiver = true) {
     ++request.attach_number;
-    return {.key = key, .request = request, .random_id = draw_id(), .is_only_receiver = is_only_receiver};
+    return {.key = key,
+            .request = request,
+            .random_id = draw_id(),
+            .is_only_receiver = is_only_receiver};
   }
 
   /// Keeps the ownership if the attach is accepted.
@@ -90,7 +94,9 @@ struct TestConnection {
     const auto results = check_ownerships(store, std::vector<CheckOperation>{{key, ownership}});
     return results ? Result(results->at(0)) : results.error();
   }
-  bool is_fenced(ReceiptStore& store) const { return require_value(check_ownership(store)).is_fenced; }
+  bool is_fenced(ReceiptStore& store) const {
+    return require_value(check_ownership(store)).is_fenced;
+  }
 
   ConnectionKey key;
   AttachRequest request;
@@ -116,7 +122,8 @@ inline std::string run_write(ReceiptStore& store, const WriteOperation& operatio
 
 inline Status commit_rows(ReceiptStore& store, std::vector<StoredRow> rows) {
   const auto transaction = store.begin_transaction(TransactionKind::write);
-  const Status status = transaction ? (*transaction)->write_rows(std::move(rows)) : transaction.error();
+  const Status status =
+      transaction ? (*transaction)->write_rows(std::move(rows)) : transaction.error();
   return status ? (*transaction)->commit() : status;
 }
 

@@ -21,7 +21,8 @@ class StoreRequests : public ::testing::Test {
       EXPECT_EQ(run_write(store_, drain), "");
     }
   }
-  std::vector<PendingReports> list_reports(const std::vector<ReportAcknowledgement>& acknowledgements = {}) {
+  std::vector<PendingReports> list_reports(
+      const std::vector<ReportAcknowledgement>& acknowledgements = {}) {
     return require_value(exchange_reports(store_, acknowledgements));
   }
 
@@ -67,9 +68,11 @@ TEST_F(StoreRequests, AnotherInstanceWinsOnlyWithAMarkThatWasNotRefuted) {
   TestConnection contender = connection_;
   contender.restart_sender(0);
   AttachOperation operation = contender.make_attach(false);
-  operation.expired_contest_mark = require_value(contender.try_attach(store_, operation)).contest_mark;
+  operation.expired_contest_mark =
+      require_value(contender.try_attach(store_, operation)).contest_mark;
   ASSERT_TRUE(operation.expired_contest_mark);
-  EXPECT_EQ(require_value(connection_.check_ownership(store_)).contest_mark, operation.expired_contest_mark);
+  EXPECT_EQ(require_value(connection_.check_ownership(store_)).contest_mark,
+            operation.expired_contest_mark);
   run_write(store_, {connection_.key, connection_.ownership, {}, operation.expired_contest_mark});
   const auto next_mark = require_value(contender.try_attach(store_, operation)).contest_mark;
   ASSERT_TRUE(next_mark);
@@ -202,8 +205,9 @@ TEST_F(StoreRequests, ARowStaysSmallBehindAHeldMessage) {
   connection_.request.confirmed.clear();
   const AttachResult result = connection_.attach(store_);
   EXPECT_EQ(result.positions.at(0).tags.through_tag, 3099U);
-  EXPECT_THAT(describe_runs(result.outcomes),
-              ::testing::StartsWith("0-1 consumed, 1-1711 forgotten, 1711-1720 consumed, 1720-1721 rej"));
+  EXPECT_THAT(
+      describe_runs(result.outcomes),
+      ::testing::StartsWith("0-1 consumed, 1-1711 forgotten, 1711-1720 consumed, 1720-1721 rej"));
 }
 
 TEST_F(StoreRequests, NoFlippedBitYieldsAnOutcome) {
@@ -223,8 +227,9 @@ TEST_F(StoreRequests, NoFlippedBitYieldsAnOutcome) {
     EXPECT_EQ(run_write(store_, connection_.make_write({{20, 21}})), "fenced");
     const auto results = require_value(
         attach_connections(store_, std::vector{connection_.make_attach(), other.make_attach()}));
-    ASSERT_THAT(results, ElementsAre(fails_with(ErrorCode::corrupt_storage, "damaged row for stream"),
-                                     ::testing::IsTrue()));
+    ASSERT_THAT(results,
+                ElementsAre(fails_with(ErrorCode::corrupt_storage, "damaged row for stream"),
+                            ::testing::IsTrue()));
   }
 }
 
@@ -233,7 +238,8 @@ TEST_F(StoreRequests, ARowUnderAnotherKeyIsDamaged) {
   consume_range(0, 20);
   RowMap rows = store_.copy_rows();
   const StreamId other_id = draw_id();
-  rows[make_stream_key(other_id)] = rows.at(make_stream_key(connection_.request.streams[0].stream_id));
+  rows[make_stream_key(other_id)] =
+      rows.at(make_stream_key(connection_.request.streams[0].stream_id));
   store_.restore_rows(rows);
   EXPECT_THAT(TestConnection("gw", other_id).try_attach(store_),
               fails_with(ErrorCode::corrupt_storage, to_string(other_id)));

@@ -42,10 +42,11 @@ TYPED_TEST(Transaction, EachClaimOfABatchHasItsOwnResult) {
   ReceiptClaim after_loss = make_claim(connection, 20);
   after_loss.receipt.min_watermark = 20;
   ASSERT_TRUE(this->backend_.begin_transaction());
-  EXPECT_THAT(require_value(this->backend_.claim_receipts(
-                  {make_claim(connection, 9), make_claim(connection, 10), make_claim(connection, 10),
-                   stale, after_loss, make_claim(TestConnection("absent"), 0)})),
-              ElementsAre(already_settled, granted, already_settled, fenced, fenced, fenced));
+  EXPECT_THAT(
+      require_value(this->backend_.claim_receipts(
+          {make_claim(connection, 9), make_claim(connection, 10), make_claim(connection, 10), stale,
+           after_loss, make_claim(TestConnection("absent"), 0)})),
+      ElementsAre(already_settled, granted, already_settled, fenced, fenced, fenced));
   EXPECT_THAT(require_value(this->backend_.claim_receipts(
                   {make_claim(connection, 10), make_claim(connection, 11)})),
               ElementsAre(already_settled, granted));
@@ -89,8 +90,9 @@ TYPED_TEST(Transaction, SettlesAReceivedMessage) {
   send_message(pair.connection, 1);
   Message message = receive_message(pair.receiver);
   ASSERT_TRUE(this->backend_.begin_transaction());
-  EXPECT_THAT(require_value(this->backend_.claim_receipts({{message.make_receipt(), message.epoch()}})),
-              ElementsAre(granted));
+  EXPECT_THAT(
+      require_value(this->backend_.claim_receipts({{message.make_receipt(), message.epoch()}})),
+      ElementsAre(granted));
   ASSERT_TRUE(this->backend_.execute_sql("COMMIT"));
   EXPECT_TRUE(message.settle_committed(message.make_receipt()));
   expect_delivered(pair.sender, 1);
@@ -114,7 +116,8 @@ TEST_F(SqliteStore, RefusesAConnectionWhoseCommitsAreNotDurable) {
 TEST_F(SqliteStore, ReportsAWriteLockHeldPastTheTimeoutAndThenResumes) {
   store_ = require_value(sqlite::open_receipt_store(backend_.get_path(), Duration::zero()));
   ASSERT_TRUE(backend_.begin_transaction());
-  EXPECT_THAT(TestConnection().try_attach(*store_), fails_with(ErrorCode::storage, "database is locked"));
+  EXPECT_THAT(TestConnection().try_attach(*store_),
+              fails_with(ErrorCode::storage, "database is locked"));
   ASSERT_TRUE(backend_.execute_sql("COMMIT"));
   EXPECT_THAT(TestConnection().try_attach(*store_), IsOk());
 }
