@@ -197,7 +197,7 @@ Result<std::vector<ClaimResult>> claim_receipts(const Dialect& dialect, Connecti
   RowTransaction transaction(dialect, connection, std::move(statements));
   auto results = pullwire::claim_receipts(transaction, receipts);
   if (const auto rows = results ? transaction.run_statements() : results.error(); !rows) {
-    return rows.error();
+    return results ? Error{ErrorCode::storage, rows.error().message} : rows.error();
   }
   return results;
 }

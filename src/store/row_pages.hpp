@@ -60,7 +60,9 @@ class RowPages {
   Status write_page(std::string_view first_key, const FrameBody& body, PageMap& written);
 
   std::unique_ptr<File> file_;
-  PageMap pages_{{"", {}}};
+  /// No page has rows of two kinds. Every attach reads a horizon row and a report row, which seldom
+  /// exist, so a damaged page that covered their keys would refuse all senders.
+  PageMap pages_{{"", {}}, {"h", {}}, {"i", {}}, {"r", {}}, {"s", {}}};
   /// In bytes, at multiples of kFileBlockSize.
   IntervalSet free_space_;
 };

@@ -17,7 +17,7 @@ constexpr std::size_t kLoggedRowCount = 6;
 std::vector<StoredRow> draw_writes(lab::SeededRandom& random, const std::vector<StoredRow>& rows) {
   std::set<std::string> keys;
   for (std::uint64_t count = random.draw_below(5) + 1; count > 0; --count) {
-    keys.insert(fmt::to_string(random.draw_below(40)));
+    keys.insert(fmt::format("{}{}", "chs"[random.draw_below(3)], random.draw_below(15)));
   }
   std::vector<StoredRow> writes;
   for (const std::string& key : keys) {
@@ -53,7 +53,9 @@ void run_receipt_crashes(std::uint64_t seed) {
       ASSERT_TRUE(list_all_rows(*store) == allowed.back()) << "step " << step;
       continue;
     }
-    store = schedule.reopen_store(open_store);
+    do {
+      store = schedule.reopen_store(open_store);
+    } while (schedule.draw_crash());
     ASSERT_EQ(store->get_id(), store_id);
     const std::vector<StoredRow> recovered = list_all_rows(*store);
     ASSERT_NE(std::ranges::count(allowed, recovered), 0) << "step " << step;
