@@ -144,8 +144,11 @@ class Checker {
   void check_message(const MessageRow& row, const SendRecord& send, const ReceiveRecord& receive) {
     const bool is_confirmed = is_confirmation(send.outcome);
     const bool is_taken = receive.decision != RecordedOutcome::none;
+    const bool has_sql_ledger = scenario_.aggregators.has_sql_store() && !metadata_.simulated;
+    const bool lacks_row =
+        has_sql_ledger && send.outcome == RecordedOutcome::delivered && row.applied_count == 0;
     if (is_confirmed &&
-        (!is_taken || send.confirmed_ns + metadata_.clock_uncertainty_ns < receive.taken_ns)) {
+        (!is_taken || lacks_row || send.confirmed_ns + metadata_.clock_uncertainty_ns < receive.taken_ns)) {
       add_violation(ViolationKind::confirmed_before_taken, row);
     }
     if (send.conflicting_outcome ||
@@ -153,7 +156,8 @@ class Checker {
         (send.outcome == RecordedOutcome::not_delivered && row.handed_count > 0)) {
       add_violation(ViolationKind::outcome_mismatch, row);
     }
-    if (receive.unflagged_repeat || receive.unflagged_count > 1) {
+    // A SQL consumer records a hand-over after its claim, so a paused one records it late.
+    if ((receive.unflagged_repeat && !has_sql_ledger) || receive.unflagged_count > 1) {
       add_violation(ViolationKind::unflagged_repeat, row);
     }
     if (row.applied_count > 1) {

@@ -18,7 +18,8 @@ struct HandOver {
   bool redelivered = false;
 };
 
-/// Thread-safe. An aggregator, its standby and their restarts share one ledger.
+/// Thread-safe. An aggregator, its standby and their restarts share one ledger, and the
+/// members of a group share those of all members.
 class AggregatorApplication {
  public:
   static Result<std::unique_ptr<AggregatorApplication>> open(const RunContext& context,
@@ -26,13 +27,19 @@ class AggregatorApplication {
   AggregatorApplication(const RunContext& context, std::uint32_t aggregator);
 
   /// Verifies and records a hand-over that the transport made at `now`.
-  /// Returns nothing if the run has no such message.
+  /// Returns nothing if the run has no such message. In a group, `aggregator` is the member that the
+  /// message prefers.
   std::optional<HandOver> record_hand_over(Duration now, std::optional<std::uint32_t> gateway,
                                            std::uint64_t index, std::span<const std::byte> payload,
-                                           bool redelivered);
+                                           bool redelivered, std::optional<std::uint32_t> aggregator = {});
   /// Call just before telling the transport that the message is consumed or rejected.
   /// A consumed message is applied to the ledger, unless it is a flagged repeat that is there.
   void record_settlement(const HandOver& hand_over);
+
+  /// For a ledger in a database: records only the decision, and later what the database has.
+  void record_decision(const HandOver& hand_over);
+  /// Does nothing for a message whose record this process does not have.
+  void record_row_count(MessageKey key, std::uint16_t row_count);
 
   /// Returns how long a thread that holds `queue` may wait for more messages.
   template <typename Handle>
@@ -55,16 +62,23 @@ class AggregatorApplication {
   /// Bounds the time to notice a stop request.
   static constexpr Duration kMaxWait = 100ms;
 
+  struct Ledger {
+    RecordFile<ReceiveRecord> records;
+    /// The position of each gateway's first record, then the number of records.
+    std::vector<std::size_t> first_records{0};
+  };
+
+  bool has_record(MessageKey key) const;
   ReceiveRecord& get_record(MessageKey key) const {
-    return ledger_[first_records_[key.gateway] + key.index];
+    const Ledger& ledger = ledgers_[key.aggregator];
+    return ledger.records[ledger.first_records[key.gateway] + key.index];
   }
 
   const RunContext& context_;
   std::uint32_t aggregator_;
   ConsumerModel model_;
-  RecordFile<ReceiveRecord> ledger_;
-  /// The position in `ledger_` of each gateway's first record, then the ledger's size.
-  std::vector<std::size_t> first_records_{0};
+  /// By aggregator; empty for those whose messages cannot come here.
+  std::vector<Ledger> ledgers_;
   std::atomic<std::uint64_t> unidentified_count_{0};
 };
 

@@ -80,7 +80,7 @@ Status run_aggregator(const AggregatorLaunch& launch, const StopWaiter& wait_for
   context.get_control().mark_aggregator_ready(launch.aggregator, launch.is_standby);
   record_samples(**application, **transport, launch.aggregator, samples->get_records(),
                  wait_for_stop);
-  return {};
+  return (*transport)->finish_records();
 }
 
 }  // namespace pullwire::lab

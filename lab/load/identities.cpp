@@ -34,6 +34,15 @@ Status write_leaf(const CertificateAuthority& authority, const CredentialFiles& 
   return status ? write_text(files.private_key, pem->private_key) : status;
 }
 
+std::optional<std::uint32_t> parse_index(std::string_view prefix, std::string_view name) {
+  if (!name.starts_with(prefix)) {
+    return std::nullopt;
+  }
+  std::uint32_t index = 0;
+  const auto [end, error] = std::from_chars(name.begin() + prefix.size(), name.end(), index);
+  return error == std::errc() && end == name.end() ? std::optional(index) : std::nullopt;
+}
+
 }  // namespace
 
 std::string get_gateway_name(std::uint32_t gateway) {
@@ -45,13 +54,11 @@ std::string get_aggregator_name(std::uint32_t aggregator, bool is_standby) {
 }
 
 std::optional<std::uint32_t> parse_gateway_name(std::string_view name) {
-  if (!name.starts_with(kGatewayPrefix)) {
-    return std::nullopt;
-  }
-  name.remove_prefix(kGatewayPrefix.size());
-  std::uint32_t gateway = 0;
-  const auto [end, error] = std::from_chars(name.begin(), name.end(), gateway);
-  return error == std::errc() && end == name.end() ? std::optional(gateway) : std::nullopt;
+  return parse_index(kGatewayPrefix, name);
+}
+
+std::optional<std::uint32_t> parse_aggregator_name(std::string_view name) {
+  return parse_index("aggregator-", name);
 }
 
 Status write_credentials(const std::filesystem::path& run_directory, const Scenario& scenario) {

@@ -12,7 +12,8 @@ namespace pullwire::lab {
 
 std::string get_gateway_name(std::uint32_t gateway);
 std::string get_aggregator_name(std::uint32_t aggregator, bool is_standby = false);
-/// The inverse of `get_gateway_name`.
+/// The inverses of the two above, except for standbys.
+std::optional<std::uint32_t> parse_aggregator_name(std::string_view name);
 std::optional<std::uint32_t> parse_gateway_name(std::string_view name);
 
 /// Writes a new authority's certificate, and a certificate and key for every gateway, aggregator

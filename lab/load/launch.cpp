@@ -31,6 +31,9 @@ Arguments make_common_arguments(std::string command, const CommonLaunch& launch)
   if (!launch.state_directory.empty()) {
     append_option(arguments, "state-directory", launch.state_directory.string());
   }
+  if (!launch.database.empty()) {
+    append_option(arguments, "database", launch.database);
+  }
   if (launch.start_time) {
     append_option(arguments, "start-time", *launch.start_time);
   }
@@ -88,10 +91,10 @@ Result<Scenario> load_launch_scenario(const CommonLaunch& launch) {
 }
 
 Status check_transport_support(const Scenario& scenario, Transport transport) {
-  if (transport != Transport::pullwire && (scenario.durable || scenario.aggregators.standby)) {
+  if (transport != Transport::pullwire && (scenario.durable || scenario.aggregators.has_sql_store())) {
     return Error{
         ErrorCode::invalid_argument,
-        fmt::format("transport {} does not support durable or standby", to_string(transport))};
+        fmt::format("transport {} does not support durable, standby, group or store", to_string(transport))};
   }
   return {};
 }

@@ -41,9 +41,11 @@ struct CommonLaunch {
   Transport transport = Transport::pullwire;
   /// Holds `credentials/`, `records/` and the RunControl file. Prefer a tmpfs.
   std::filesystem::path run_directory;
-  /// The parent of the transport's state, used only with `durable` or `standby`.
+  /// The parent of the transport's state, used only with `durable` or SQLite.
   /// See get_gateway_state_directory() and get_aggregator_state_directory().
   std::filesystem::path state_directory;
+  /// The libpq connection string for `store = "postgres"`.
+  std::string database;
   /// t=0 in seconds of the Unix clock, for runs across machines. With it, a process needs no
   /// orchestrator: it exits by itself once it has finished or the drain timeout has passed.
   std::optional<double> start_time;

@@ -6,13 +6,21 @@
 
 #include "lab/load/aggregator_application.hpp"
 #include "lab/load/transport.hpp"
+#include "pullwire/receiver.hpp"
 
 namespace pullwire::lab {
+
+inline constexpr std::uint32_t kRejectionCode = 1;
+inline constexpr std::string_view kRejectionReason = "selected by reject_fraction";
 
 Result<std::unique_ptr<GatewayTransport>> open_pullwire_gateway(const RunContext& context,
                                                                 const GatewayEndpoints& endpoints);
 
 Result<std::unique_ptr<AggregatorTransport>> open_pullwire_aggregator(
     AggregatorApplication& application, const AggregatorLaunch& launch);
+/// Applies each message with the transactional consumer. `options` has no store.
+Result<std::unique_ptr<AggregatorTransport>> open_sql_aggregator(AggregatorApplication& application,
+                                                                 const AggregatorLaunch& launch,
+                                                                 ReceiverOptions options);
 
 }  // namespace pullwire::lab

@@ -67,6 +67,8 @@ class AggregatorTransport {
  public:
   virtual ~AggregatorTransport() = default;
   virtual AggregatorSample take_sample() = 0;
+  /// Called once, when the run has ended.
+  virtual Status finish_records() { return {}; }
 };
 
 }  // namespace pullwire::lab

@@ -143,7 +143,7 @@ Json summarize_events(const SummaryInput& input) {
     }
     if (event.kind == EventKind::burst) {
       bursts.push_back(summarize_burst(input, event));
-    } else if (is_aggregator_event && input.scenario.aggregators.standby) {
+    } else if (is_aggregator_event && input.scenario.aggregators.has_failover()) {
       recoveries.push_back(summarize_outage(input, event, event.at, true));
     } else if ((is_aggregator_event || is_gateway_event) && event.length) {
       recoveries.push_back(summarize_outage(input, event, event.get_end(), is_aggregator_event));

@@ -101,7 +101,18 @@ Status Orchestrator::start_processes() {
     aggregators = {network_->get_aggregator_namespace(), cpus->aggregators, log_descriptor_};
     gateways = {network_->get_gateway_namespace(), cpus->gateways, log_descriptor_};
   }
-  nodes_ = make_nodes(scenario_, options_, aggregators, gateways);
+  RunOptions options = options_;
+  if (scenario_.aggregators.store == StoreKind::postgres) {
+    ProcessEnvironment database{.cpus = gateways.cpus, .log_descriptor = log_descriptor_};
+    database.cpus.insert(database.cpus.end(), aggregators.cpus.begin(), aggregators.cpus.end());
+    const Result<std::string> connection_string =
+        database_.start_server(database, options.output_directory, options.launch.run_directory);
+    if (!connection_string) {
+      return connection_string.error();
+    }
+    options.launch.database = *connection_string;
+  }
+  nodes_ = make_nodes(scenario_, options, aggregators, gateways);
   fmt::print(stderr, "Starting {} aggregator and {} gateway processes.\n",
              nodes_.aggregators.size(), nodes_.gateways.size());
   if (Status status = start_nodes(

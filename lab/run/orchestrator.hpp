@@ -4,6 +4,7 @@
 #include "lab/load/run_control.hpp"
 #include "lab/run/competing_flow.hpp"
 #include "lab/run/node_set.hpp"
+#include "lab/run/postgres_server.hpp"
 
 namespace pullwire::lab {
 
@@ -35,6 +36,7 @@ class Orchestrator {
   int log_descriptor_;
   RunMetadata& metadata_;
   std::optional<EmulatedNetwork> network_;
+  PostgresServer database_;
   NodeSet nodes_;
   std::vector<CompetingFlow> competing_flows_;
 };

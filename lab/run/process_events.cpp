@@ -40,9 +40,9 @@ Status check_process_events(const Scenario& scenario, const RunOptions& options)
                    fmt::format("{} needs --gateways-per-process 1", to_string(event.kind))};
     }
     if (event.kind == EventKind::kill_aggregator && event.disk != DiskState::kept &&
-        scenario.aggregators.standby) {
+        scenario.aggregators.has_sql_store()) {
       return Error{ErrorCode::invalid_argument,
-                   "kill_aggregator needs disk = \"kept\" when a standby has the same store open"};
+                   "kill_aggregator needs disk = \"kept\" with a SQL store, which holds the ledger"};
     }
   }
   return {};

@@ -58,10 +58,16 @@ struct GatewaySpec {
   std::vector<PathSpec> paths;
 };
 
+enum class StoreKind : std::uint8_t { directory, sqlite, postgres };
+
 struct AggregatorSpec {
   std::uint32_t count = 1;
   double link_bits_per_second = 8e9;
   bool standby = false;
+  /// Whether the aggregators are one group on one store.
+  bool group = false;
+  /// `directory` stands for a store in memory unless the scenario is durable.
+  StoreKind store = StoreKind::directory;
   std::uint64_t link_buffer_bytes = 4U << 20U;
   bool shared_link = false;
   bool trimming = false;
@@ -74,6 +80,10 @@ struct AggregatorSpec {
   double reject_fraction = 0;
   double release_fraction = 0;
   std::uint64_t memory_budget_bytes = 256U << 20U;
+
+  bool has_sql_store() const { return store != StoreKind::directory; }
+  /// Whether another process takes over from an aggregator that fails.
+  bool has_failover() const { return standby || group; }
 
   /// Sets `link_rate` and `link_buffer` of a receiver's `options` to its share of the link, unless
   /// `configure_link` is false.

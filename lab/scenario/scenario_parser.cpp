@@ -23,6 +23,16 @@ AggregatorSpec parse_aggregators(TableReader table) {
   read_integer(table, "count", {1, kMaxAggregatorCount}, spec.count);
   read_number(table, "link_mbit", kMegabits, kMegabit, spec.link_bits_per_second);
   read_boolean(table, "standby", spec.standby);
+  read_boolean(table, "group", spec.group);
+  constexpr std::array<std::string_view, 3> kStoreNames = {"directory", "sqlite", "postgres"};
+  spec.store = static_cast<StoreKind>(
+      table.get_choice("store", kStoreNames).value_or(spec.has_failover() ? 1 : 0));
+  if (spec.has_failover() && !spec.has_sql_store()) {
+    table.report_error("store", "must be sqlite or postgres with standby or group");
+  }
+  if (spec.standby && spec.group) {
+    table.report_error("standby", "cannot be combined with group, whose members are the standbys");
+  }
   read_number(table, "link_buffer_kib", {1, 1 << 24}, kKibibyte, spec.link_buffer_bytes);
   read_boolean(table, "shared_link", spec.shared_link);
   read_boolean(table, "trimming", spec.trimming);
