@@ -147,8 +147,8 @@ class Checker {
     const bool has_sql_ledger = scenario_.aggregators.has_sql_store() && !metadata_.simulated;
     const bool lacks_row =
         has_sql_ledger && send.outcome == RecordedOutcome::delivered && row.applied_count == 0;
-    if (is_confirmed &&
-        (!is_taken || lacks_row || send.confirmed_ns + metadata_.clock_uncertainty_ns < receive.taken_ns)) {
+    if (is_confirmed && (!is_taken || lacks_row ||
+                         send.confirmed_ns + metadata_.clock_uncertainty_ns < receive.taken_ns)) {
       add_violation(ViolationKind::confirmed_before_taken, row);
     }
     if (send.conflicting_outcome ||

@@ -27,11 +27,12 @@ class AggregatorApplication {
   AggregatorApplication(const RunContext& context, std::uint32_t aggregator);
 
   /// Verifies and records a hand-over that the transport made at `now`.
-  /// Returns nothing if the run has no such message. In a group, `aggregator` is the member that the
-  /// message prefers.
+  /// Returns nothing if the run has no such message. In a group, `aggregator` is the member that
+  /// the message prefers.
   std::optional<HandOver> record_hand_over(Duration now, std::optional<std::uint32_t> gateway,
                                            std::uint64_t index, std::span<const std::byte> payload,
-                                           bool redelivered, std::optional<std::uint32_t> aggregator = {});
+                                           bool redelivered,
+                                           std::optional<std::uint32_t> aggregator = {});
   /// Call just before telling the transport that the message is consumed or rejected.
   /// A consumed message is applied to the ledger, unless it is a flagged repeat that is there.
   void record_settlement(const HandOver& hand_over);

@@ -61,7 +61,7 @@ void add_process_options(CLI::App& command, CommonLaunch& launch) {
   command.add_option("--load-scale", launch.load_scale, "Multiply the Poisson rates")
       ->check(CLI::PositiveNumber);
   command.add_option("--database", launch.database,
- "The libpq connection string for store = \"postgres\"");
+                     "The libpq connection string for store = \"postgres\"");
   command.add_option("--state-directory", launch.state_directory,
                      "Directory of the outboxes and receipt stores");
   command

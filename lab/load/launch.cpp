@@ -91,10 +91,11 @@ Result<Scenario> load_launch_scenario(const CommonLaunch& launch) {
 }
 
 Status check_transport_support(const Scenario& scenario, Transport transport) {
-  if (transport != Transport::pullwire && (scenario.durable || scenario.aggregators.has_sql_store())) {
-    return Error{
-        ErrorCode::invalid_argument,
-        fmt::format("transport {} does not support durable, standby, group or store", to_string(transport))};
+  if (transport != Transport::pullwire &&
+      (scenario.durable || scenario.aggregators.has_sql_store())) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("transport {} does not support durable, standby, group or store",
+                             to_string(transport))};
   }
   return {};
 }

@@ -118,8 +118,7 @@ Result<std::unique_ptr<AggregatorTransport>> open_pullwire_aggregator(
   if (!receiver) {
     return receiver.error();
   }
-  return {std::make_unique<PullwireAggregator>(
-      application, *std::move(receiver))};
+  return {std::make_unique<PullwireAggregator>(application, *std::move(receiver))};
 }
 
 }  // namespace pullwire::lab

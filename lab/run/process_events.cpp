@@ -41,8 +41,9 @@ Status check_process_events(const Scenario& scenario, const RunOptions& options)
     }
     if (event.kind == EventKind::kill_aggregator && event.disk != DiskState::kept &&
         scenario.aggregators.has_sql_store()) {
-      return Error{ErrorCode::invalid_argument,
-                   "kill_aggregator needs disk = \"kept\" with a SQL store, which holds the ledger"};
+      return Error{
+          ErrorCode::invalid_argument,
+          "kill_aggregator needs disk = \"kept\" with a SQL store, which holds the ledger"};
     }
   }
   return {};

@@ -160,6 +160,7 @@ void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, Outcome
   } else if (attach_state_.is_pending) {
     recent_outcomes_.push_back({id, std::move(run)});
   }
+  begin_requested_drain();
 }
 
 void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> delivery) {
@@ -173,6 +174,7 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
   drop_queue(now);
   context_.queue.remove_blocker(*delivery);
   discard_delivery(std::move(delivery));
+  begin_requested_drain();
 }
 
 void ConnectionRecord::discard_delivery(std::unique_ptr<Delivery> delivery) {
@@ -272,6 +274,25 @@ void ConnectionRecord::run_timers(Instant now) {
   }
 }
 
+void ConnectionRecord::set_drain_request(Instant now, bool is_requested) {
+  // A drain that has begun cannot be withdrawn.
+  if (!is_active() || std::exchange(is_drain_requested_, is_requested) == is_requested) {
+    return;
+  }
+  if (is_requested) {
+    connection_->revoke_window(now);
+    revoke_messages(now);
+    begin_requested_drain();
+  }
+  connection_->get_session().mark_changed();
+}
+
+void ConnectionRecord::begin_requested_drain() {
+  if (is_drain_requested_ && !streams_.has_outstanding_messages()) {
+    begin_drain();
+  }
+}
+
 void ConnectionRecord::begin_drain() {
   if (is_active()) {
     state_ = State::draining;
@@ -280,10 +301,11 @@ void ConnectionRecord::begin_drain() {
 }
 
 void ConnectionRecord::handle_end(Instant now) {
-  const State state = std::exchange(state_, State::ended);
-  if (state == State::active) {
+  if (std::exchange(state_, State::ended) == State::active) {
     detach_sender(now, {ErrorCode::fenced, "this receiver no longer owns the connection"});
     revoke_messages(now);
+  } else if (is_drain_requested_) {
+    detach_sender(now, {ErrorCode::closed, "the connection is drained"});
   }
 }
 

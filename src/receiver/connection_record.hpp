@@ -47,7 +47,10 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   AttachState& get_attach_state() { return attach_state_; }
   /// Null while no sender is attached.
   ReceiverConnection* get_connection() const { return connection_; }
-  void set_connection(ReceiverConnection* connection) { connection_ = connection; }
+  void set_connection(ReceiverConnection* connection) {
+    connection_ = connection;
+    is_drain_requested_ = false;
+  }
   void set_completed_sequence(std::uint64_t sequence) { completed_sequence_ = sequence; }
   void detach_sender(Instant now, const Error& error);
 
@@ -79,13 +82,16 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void verify_identities(Instant now, const std::function<Status(const PeerIdentity&)>& verify);
   /// Frees a delivery that the queue has evicted. `run_timers` pulls it again when it is due.
   void evict_delivery(std::unique_ptr<Delivery> delivery);
-  /// Whether its sender waits for the application to acknowledge EventKind::receipts_lost.
-  bool is_held() const { return is_held_; }
+  /// Whether nothing is admitted, because the sender has asked for a drain or waits for the
+  /// application to acknowledge EventKind::receipts_lost.
+  bool is_held() const { return is_held_ || is_drain_requested_; }
   void set_held(bool is_held);
   bool has_evicted_messages() const { return !evicted_.empty(); }
   /// Also drains an ownership that has neither a sender nor a message.
   void run_timers(Instant now);
 
+  /// While it is set nothing is handed over, and the drain begins once nothing is outstanding.
+  void set_drain_request(Instant now, bool is_requested);
   /// Ends the ownership with a drain record. Nothing may be queued, or be queued again.
   void begin_drain();
   /// Whether it has neither ended nor begun its drain.
@@ -107,6 +113,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
 
   void add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
   void schedule_write();
+  void begin_requested_drain();
   void report_outcome(Instant now, StreamRecord& stream, OutcomeRun run);
   /// For a released delivery that has no verdict in the store.
   void finish_release(Instant now, std::unique_ptr<Delivery> delivery);
@@ -120,6 +127,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   DeliverySource source_;
   State state_ = State::active;
   bool is_held_ = false;
+  bool is_drain_requested_ = false;
   ReceiverConnection* connection_ = nullptr;
   AttachState attach_state_;
   std::vector<std::shared_ptr<const PeerIdentity>> identities_;

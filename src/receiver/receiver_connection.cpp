@@ -89,6 +89,7 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
   admission_.handle_status(session_status, status.window_epoch);
   outcome_log_.handle_acknowledgement(now, status.outcome_index,
                                       get_outcome_timeout(session_status.round_trip_time));
+  record_->set_drain_request(now, status.requests_drain);
   count_sender_entries(now, 0);
   if (outcome_log_.size() > 4 * kMaxPendingMessages) {
     return make_violation("does not acknowledge its outcomes");
