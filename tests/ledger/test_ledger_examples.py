@@ -109,6 +109,30 @@ class GatewayTest(LedgerCase):
         self.check_ledger(10)
 
 
+class AggregatorTest(LedgerCase):
+    def test_known_batch_is_delivered_only_with_the_same_payload(self) -> None:
+        insertion = "INSERT INTO ledger (sender_name, batch_number, payload) VALUES ('gw1', ?, ?)"
+        self.database.execute(insertion, [2, b"batch 2".ljust(3 * 2048, b".")])
+        self.database.execute(insertion, [3, b"other"])
+        self.run_gateway(4)
+        outcomes = sorted((self.directory / "gw1.out").read_text().splitlines())
+        self.assertEqual(outcomes, ["1 delivered", "2 delivered", "3 rejected", "4 delivered"])
+        rows = self.database.execute("SELECT submission_count FROM ledger ORDER BY batch_number")
+        self.assertEqual(rows.fetchall(), [(1,), (2,), (1,), (1,)])
+
+    def test_failing_row_does_not_stop_other_gateways(self) -> None:
+        self.database.execute(
+            """CREATE TRIGGER refuse BEFORE INSERT ON ledger WHEN NEW.sender_name = 'gw2'
+               BEGIN SELECT RAISE(ABORT, 'refused'); END"""
+        )
+        program = BIN_DIRECTORY / "durable_gateway"
+        files = self.list_pem_files("gw2")
+        self.start_program(program, *files, "outbox2", "10", "1000", *self.receivers)
+        self.primary.wait_for_error("cannot apply the message with tag 1 of gw2")
+        self.run_gateway(100)
+        self.check_ledger(100)
+
+
 class StandbyTest(LedgerCase):
     def pause_primary_in_transaction(self) -> bool:
         """Leaves the primary paused only if it holds the write lock."""
