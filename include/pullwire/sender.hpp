@@ -50,6 +50,9 @@ struct SenderOptions {
   std::uint64_t max_message_size = 4_MiB;
   LogCallback log;
   KeyLogCallback key_log;
+  /// With true, EventKind::receipts_lost and EventKind::outbox_behind come again after each restart
+  /// until `acknowledge_reports`. With false, the next `poll_events` acknowledges them.
+  bool explicit_acknowledgement = false;
 };
 
 struct ReceiverAddress {
@@ -63,11 +66,15 @@ struct ConnectOptions {
   /// The name that the receiver's certificate must have; also this connection's key in the outbox.
   std::string name;
   std::vector<std::string> addresses;
-  /// Receivers that share the primary's receipt store and take over when it is silent.
+  /// Receivers that share the primary's receipt store and take over when it fails. The connection
+  /// returns to the primary by itself.
   std::vector<ReceiverAddress> standbys;
   /// Bound on messages without an acknowledged outcome; each counts as at least 256 bytes.
   /// At least `max_message_size`.
   std::uint64_t send_buffer = 16_MiB;
+  /// Only checks that the receiver would accept the connection and answers protected packets, which
+  /// EventKind::connected then reports. It takes over from nobody, and takes no messages.
+  bool diagnostic = false;
 };
 
 struct SendOptions {
@@ -174,6 +181,8 @@ class PULLWIRE_API Sender {
   std::vector<Completion> poll_completions(Duration timeout);
   /// Returns the available events without waiting.
   std::vector<Event> poll_events();
+  /// Acknowledges the `receipts_lost` and `outbox_behind` events that `poll_events` has returned.
+  void acknowledge_reports();
   /// Returns a descriptor that is readable while completions or events are available.
   /// The sender owns it; do not read or close it.
   int get_descriptor() const;

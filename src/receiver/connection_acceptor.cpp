@@ -34,10 +34,10 @@ void ConnectionAcceptor::accept_handshake(Instant now, IncomingHandshake handsha
                                           const Status& admission, std::uint32_t server_index) {
   const std::string name = handshake.peer.name;
   const auto send_reply = [this, server_index, id = handshake.handshake_id](
-                              const SessionParameters& parameters,
+                              const std::optional<SessionParameters>& parameters,
                               const Result<AttachReply>& reply) {
     replies_.push_back(
-        {id, encode_handshake_reply(parameters, encode_attach_reply(reply)), server_index});
+        {id, encode_handshake_reply({encode_attach_reply(reply), parameters}), server_index});
   };
   const Result<HandshakeRequest> request =
       admission ? decode_handshake_request(handshake.request) : admission.error();
@@ -54,7 +54,7 @@ void ConnectionAcceptor::accept_handshake(Instant now, IncomingHandshake handsha
   start_attach(now, *opened->session, 0, request->attach_request,
                [this, send_reply, parameters](Instant time, ReceiverSession* session,
                                               const Result<AttachReply>& reply) {
-                 send_reply(parameters, reply);
+                 send_reply(reply ? std::optional(parameters) : std::nullopt, reply);
                  if (!reply && session != nullptr) {
                    sessions_.remove_session(time, *session);
                  }

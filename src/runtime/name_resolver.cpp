@@ -23,7 +23,7 @@ Status append_receiver(const ReceiverAddress& receiver, ParsedConnection& parsed
                  fmt::format("receiver '{}' has {} addresses; expected 1 to {}", receiver.name,
                              receiver.addresses.size(), kMaxAddressCount)};
   }
-  parsed.config.receivers.push_back({.name = receiver.name});
+  parsed.config.receivers.push_back({.name = receiver.name, .address_texts = receiver.addresses});
   parsed.endpoints.emplace_back();
   for (const std::string& text : receiver.addresses) {
     auto endpoint = parse_host_and_port(text);
@@ -55,7 +55,8 @@ Result<ParsedConnection> parse_connect_options(const ConnectOptions& options) {
   }
   std::vector<ReceiverAddress> receivers = {{options.name, options.addresses}};
   receivers.insert(receivers.end(), options.standbys.begin(), options.standbys.end());
-  ParsedConnection parsed{.config = {.send_buffer = options.send_buffer}};
+  ParsedConnection parsed{
+      .config = {.send_buffer = options.send_buffer, .is_diagnostic = options.diagnostic}};
   for (const ReceiverAddress& receiver : receivers) {
     if (const Status status = append_receiver(receiver, parsed); !status) {
       return status.error();

@@ -97,6 +97,10 @@ std::vector<Event> Sender::poll_events() {
   return runtime_->take_events();
 }
 
+void Sender::acknowledge_reports() {
+  runtime_->acknowledge_reports();
+}
+
 int Sender::get_descriptor() const {
   return runtime_->observe_descriptor();
 }

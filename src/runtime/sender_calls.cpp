@@ -33,7 +33,6 @@ Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) {
     return make_closed_error();
   }
   const Instant now = read_clock();
-  parsed->config.start_time = std::chrono::system_clock::now();
   auto index = core_.add_connection(now, parsed->config);
   if (index) {
     connections_.push_back({.name = options.name});
@@ -178,9 +177,23 @@ std::vector<Completion::Data> SenderRuntime::wait_for_completions(Duration timeo
 }
 
 std::vector<Event> SenderRuntime::take_events() {
-  const std::lock_guard lock(mutex_);
+  Lock lock(mutex_);
+  const bool has_acknowledged = !has_explicit_acknowledgement_ && state_ != State::shut_down &&
+                                core_.acknowledge_reports(read_clock());
+  core_.mark_reports_seen();
   signal_.set_level(!completions_.empty());
-  return events_.take_events();
+  std::vector<Event> events = events_.take_events();
+  if (has_acknowledged) {
+    finish_update(lock);
+  }
+  return events;
+}
+
+void SenderRuntime::acknowledge_reports() {
+  Lock lock(mutex_);
+  if (state_ != State::shut_down && core_.acknowledge_reports(read_clock())) {
+    finish_update(lock);
+  }
 }
 
 int SenderRuntime::observe_descriptor() {

@@ -7,6 +7,7 @@
 
 #include "runtime/options.hpp"
 #include "store/directory_outbox.hpp"
+#include "wire/attach.hpp"
 
 namespace pullwire {
 namespace {
@@ -26,6 +27,12 @@ Status validate_options(const SenderOptions& options) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("the outbox name has {} bytes; expected at most {}",
                              options.outbox->name.size(), kMaxOutboxNameSize)};
+  }
+  if (options.outbox->name.starts_with(kUnnamedOutboxPrefix)) {
+    return Error{
+        ErrorCode::invalid_argument,
+        fmt::format("the outbox name is \"{}\"; expected one that does not start with '{}'",
+                    options.outbox->name, kUnnamedOutboxPrefix)};
   }
   if (options.max_message_size == 0 || options.max_message_size > kMessageSizeLimit) {
     return Error{ErrorCode::invalid_argument,
@@ -96,6 +103,7 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
     : logger_(std::move(options.log)),
       engine_(std::move(options.credentials), std::move(options.key_log)),
       is_durable_(resources.outbox != nullptr),
+      has_explicit_acknowledgement_(options.explicit_acknowledgement),
       outbox_(std::move(resources.outbox)),
       core_(std::move(resources.config), random_, handshakes_),
       poller_(std::move(resources.poller)),
@@ -260,8 +268,7 @@ void SenderRuntime::apply_resolution(NameResolver::Resolution resolution) {
   if (state_ >= State::closed) {
     return;
   }
-  core_.set_addresses(resolution.connection_index, resolution.receiver_index,
-                      std::move(resolution.addresses));
+  core_.set_addresses(resolution.connection_index, resolution.receiver_index, resolution.addresses);
   if (!resolution.status) {
     publish_event({.kind = EventKind::connect_failed,
                    .peer_name = connections_[resolution.connection_index].name,

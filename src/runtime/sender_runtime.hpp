@@ -47,6 +47,7 @@ class SenderRuntime {
 
   std::vector<Completion::Data> wait_for_completions(Duration timeout);
   std::vector<Event> take_events();
+  void acknowledge_reports();
   int observe_descriptor();
 
   Status add_uplink(const Uplink& uplink);
@@ -109,6 +110,7 @@ class SenderRuntime {
   TlsClientHandshakeFactory handshakes_{engine_, random_};
   PayloadPool payload_pool_;
   const bool is_durable_;
+  const bool has_explicit_acknowledgement_;
   /// Used by `outbox_worker_` only.
   std::unique_ptr<OutboxStore> outbox_;
 

@@ -23,9 +23,9 @@ std::uint64_t AttachedConnection::get_sendable_end() const {
 }
 
 std::uint64_t AttachedConnection::get_backlog() const {
-  return detach_ ? 0
-                 : estimate_wire_size(queue_.count_unsent(get_sendable_end()) +
-                                      repairs_.get_queued_bytes());
+  return !can_send() ? 0
+                     : estimate_wire_size(queue_.count_unsent(get_sendable_end()) +
+                                          repairs_.get_queued_bytes());
 }
 
 Limiter AttachedConnection::get_limiter(Limiter session_limiter) const {
@@ -135,7 +135,8 @@ Interval AttachedConnection::write_data_frames(Instant now, ByteWriter& writer,
   return positions;
 }
 
-ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter session_limiter) const {
+ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter session_limiter) {
+  has_requested_drain_ = is_draining();
   const std::uint64_t first_sequence = queue_.get_first_sequence();
   return {.connection_id = get_id(),
           .outcome_index = outcome_index_,
@@ -144,11 +145,12 @@ ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter sessi
           .oldest_age = first_sequence == queue_.get_next_sequence()
                             ? Duration()
                             : now - queue_.get_message(first_sequence).submit_time,
-          .limiter = get_limiter(session_limiter)};
+          .limiter = get_limiter(session_limiter),
+          .requests_drain = is_draining()};
 }
 
 bool AttachedConnection::is_waiting_list_due() const {
-  if (window_.is_open || detach_) {
+  if (window_.is_open || !can_send()) {
     return false;
   }
   const std::uint64_t first = std::max(window_.admitted_sequence, queue_.get_first_sequence());

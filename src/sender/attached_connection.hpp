@@ -8,6 +8,9 @@ namespace pullwire {
 /// Lives from an accepted attach to the detach. The queue outlives it.
 class AttachedConnection {
  public:
+  /// Only an active connection sends data. A draining one asks its receiver to drain.
+  enum class Mode : std::uint8_t { active, paused, draining };
+
   /// `is_open` is the first window, from the attach reply.
   AttachedConnection(ConnectionId id, SendQueue& queue, bool is_open)
       : queue_(queue), window_{.connection_id = id, .is_open = is_open} {}
@@ -17,6 +20,10 @@ class AttachedConnection {
   RepairQueue& get_repairs() { return repairs_; }
   const ConnectionWindowFrame& get_window() const { return window_; }
   std::uint64_t get_outcome_index() const { return outcome_index_; }
+  void set_mode(Mode mode) { mode_ = mode; }
+  bool is_draining() const { return mode_ == Mode::draining; }
+  /// Returns whether it has begun or ceased to drain since its last status.
+  bool is_status_due() const { return is_draining() != has_requested_drain_; }
   /// Returns the wire bytes that it could send if the session had credit.
   std::uint64_t get_backlog() const;
   /// `session_limiter` is no_path, link_budget or uplink: what limits data that may be sent.
@@ -44,7 +51,7 @@ class AttachedConnection {
   /// Fills `writer` with data frames and returns their positions. `is_congested` is the session's.
   Interval write_data_frames(Instant now, ByteWriter& writer, const RepairConditions& conditions,
                              bool is_congested);
-  ConnectionStatusFrame make_status(Instant now, Limiter session_limiter) const;
+  ConnectionStatusFrame make_status(Instant now, Limiter session_limiter);
   bool is_waiting_list_due() const;
   /// Writes as much of the list as fits.
   void write_waiting_list(ByteWriter& writer);
@@ -59,6 +66,7 @@ class AttachedConnection {
 
   /// Returns the end of the positions that the receiver lets the sender transmit.
   std::uint64_t get_sendable_end() const;
+  bool can_send() const { return mode_ == Mode::active && !detach_; }
 
   SendQueue& queue_;
   ConnectionWindowFrame window_;
@@ -70,6 +78,8 @@ class AttachedConnection {
   std::uint64_t listed_sequence_ = 0;
   RingBuffer<Announcement> announcements_;
   std::optional<DetachFrame> detach_;
+  Mode mode_ = Mode::active;
+  bool has_requested_drain_ = false;
 };
 
 }  // namespace pullwire

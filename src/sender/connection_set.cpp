@@ -95,8 +95,9 @@ void ConnectionSet::handle_packet_lost(const SentPacket& packet) {
 }
 
 bool ConnectionSet::is_waiting() const {
-  return !attaches_.empty() || std::ranges::any_of(connections_, &SendQueue::has_stored_messages,
-                                                   &AttachedConnection::get_queue);
+  return !attaches_.empty() || std::ranges::any_of(connections_, [](const auto& connection) {
+    return connection->get_queue().has_stored_messages() || connection->is_draining();
+  });
 }
 
 std::uint64_t ConnectionSet::get_backlog() const {
@@ -133,7 +134,9 @@ void ConnectionSet::write_statuses(Instant now, ByteWriter& writer, Limiter sess
 bool ConnectionSet::has_due_frames() const {
   return unreported_count_ != 0 || !due_detaches_.empty() ||
          std::ranges::any_of(attaches_, &AttachExchange::is_frame_due) ||
-         std::ranges::any_of(connections_, &AttachedConnection::is_waiting_list_due);
+         std::ranges::any_of(connections_, [](const auto& connection) {
+           return connection->is_waiting_list_due() || connection->is_status_due();
+         });
 }
 
 void ConnectionSet::write_due_frames(ByteWriter& writer) {

@@ -42,7 +42,7 @@ class ConnectionSet final : public PacketObserver {
   void handle_packet_acked(const SentPacket& packet) override;
   void handle_packet_lost(const SentPacket& packet) override;
 
-  /// Returns whether a connection expects an outcome or an attach reply.
+  /// Returns whether a connection expects an outcome, an attach reply or a drain.
   bool is_waiting() const;
   std::uint64_t get_backlog() const;
   /// Returns the next connection in the round robin that has a backlog, or null.

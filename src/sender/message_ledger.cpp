@@ -43,7 +43,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       recovered_state_{.last_stored_tag = recovered.last_stored_tag},
       reported_stored_sequence_(recovered.next_sequence) {
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
-  streams_.push_back({draw_stream_id(context.random, config.start_time), recovered.next_sequence});
+  streams_.push_back({draw_stream_id(context.random), recovered.next_sequence});
   auto pending = recovered.pending_messages.begin();
   while (queue_.get_next_sequence() < recovered.next_sequence) {
     OutgoingMessage message{.state = OutgoingMessage::State::completed};
@@ -271,12 +271,6 @@ void MessageLedger::flag_tags_through(std::optional<std::uint64_t> ceiling) {
   }
 }
 
-void MessageLedger::fill_positions(AttachRequest& request) const {
-  request.streams = list_streams();
-  request.confirmed = get_confirmed_sequences();
-  request.exposed_sequence = get_exposed_sequence();
-}
-
 void MessageLedger::flag_stored_messages(Instant time) {
   for (std::uint64_t sequence = queue_.get_first_sequence();
        sequence < queue_.get_next_sequence() &&
@@ -288,24 +282,11 @@ void MessageLedger::flag_stored_messages(Instant time) {
   }
 }
 
-void MessageLedger::apply_attach_reply(Instant now, const AttachReply& reply) {
-  const bool is_same_store = store_id_ == reply.store_id;
-  if (context_.is_durable) {
-    flag_stored_messages(now - reply.exclusive_time);
-  }
-  receiver_size_limit_ = reply.max_message_size;
-  store_id_ = reply.store_id;
-  if (!is_same_store && context_.is_durable) {
-    context_.outbox.add_record(now, connection_index_,
-                               {name_, StoredReceiptStoreId{reply.store_id}});
-  }
-  if (!reply.lost_ranges.empty()) {
-    context_.events.push_back(
-        {.kind = EventKind::receipts_lost, .peer_name = name_, .ranges = reply.lost_ranges});
-  }
-  if (!reply.settled_tags.empty()) {
-    context_.events.push_back(
-        {.kind = EventKind::outbox_behind, .peer_name = name_, .settled_tags = reply.settled_tags});
+void MessageLedger::set_receiver(Instant now, const UniqueId& store_id,
+                                 std::uint64_t max_message_size) {
+  receiver_size_limit_ = max_message_size;
+  if (std::exchange(store_id_, store_id) != store_id && context_.is_durable) {
+    context_.outbox.add_record(now, connection_index_, {name_, StoredReceiptStoreId{store_id}});
   }
 }
 

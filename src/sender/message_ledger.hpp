@@ -53,9 +53,8 @@ class MessageLedger {
   /// accepted until the next call. UINT64_MAX flags all, and an empty `ceiling` none.
   void flag_tags_through(std::optional<std::uint64_t> ceiling);
 
-  /// Sets the streams and confirmed sequences of `request`.
-  void fill_positions(AttachRequest& request) const;
-  void apply_attach_reply(Instant now, const AttachReply& reply);
+  /// Takes the properties of the receiver that has accepted an attach.
+  void set_receiver(Instant now, const UniqueId& store_id, std::uint64_t max_message_size);
   /// Gives an outcome to each message that a durable outbox does not keep.
   void close();
 

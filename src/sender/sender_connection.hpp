@@ -1,72 +1,91 @@
-// Keeps one connection attached: handshakes, reconnects and failover to standby receivers.
+// Keeps one connection attached: at its primary receiver if possible, and otherwise at a standby.
 #pragma once
 
-#include "sender/message_ledger.hpp"
-#include "sender/sender_session.hpp"
+#include "sender/attach_history.hpp"
+#include "sender/receiver_endpoint.hpp"
 
 namespace pullwire {
 
 class SenderConnection {
  public:
+  /// `endpoints` are those of `config.receivers`, and outlive the connection.
   SenderConnection(Instant now, SenderContext& context, std::uint32_t index,
-                   const ConnectionConfig& config, RecoveredConnection recovered);
+                   const ConnectionConfig& config, RecoveredConnection recovered,
+                   std::vector<ReceiverEndpoint*> endpoints);
 
-  const std::string& get_name() const { return receivers_[0].name; }
+  const std::string& get_name() const { return endpoints_[0]->get_receiver().name; }
   MessageLedger& get_ledger() { return ledger_; }
-  /// Null while disconnected.
-  SenderSession* get_session() { return session_.get(); }
+  AttachHistory& get_history() { return history_; }
+  ReceiverEndpoint& get_endpoint(std::size_t index) const { return *endpoints_.at(index); }
+  bool is_diagnostic() const { return is_diagnostic_; }
+  /// Null while it is not attached.
   AttachedConnection* find_attachment() const {
-    return session_ ? session_->get_connections().find_connection(0) : nullptr;
+    return attachment_ ? attachment_->connection : nullptr;
   }
 
-  void set_addresses(std::size_t receiver_index, std::vector<Address> addresses);
-  /// Follows a change of the uplinks or addresses.
-  void update_routes(Instant now);
-  void end_session(Instant now, const Error& error, bool was_drained = false);
-
-  /// Returns false if `datagram` is not a valid one of this connection.
-  bool handle_datagram(Instant now, const Datagram& datagram);
-  Instant poll_transmit(Instant now, TransmitQueue& output);
-  void close(Instant now, TransmitQueue& output);
-
+  /// Follows what has happened to its attachments, and runs its timers. Returns when it should next
+  /// be called.
+  Instant update_state(Instant now);
   ConnectionStatistics get_statistics(Instant now) const;
 
  private:
-  std::vector<Route> list_routes() const;
+  enum class State : std::uint8_t {
+    attaching,
+    /// It has the reply, but may not transmit yet.
+    paused,
+    connected,
+    /// The standby has been asked to drain, for a return to the primary.
+    draining,
+  };
+
   /// Returns whether the standbys or addresses may lead to more than one running receiver.
   bool has_alternatives() const;
-  bool trusts_reset_hint(const Address& address) const;
-  bool handle_protected_packet(Instant now, const Datagram& datagram);
-  /// These return when they should next be called.
-  Instant check_silence(Instant now);
-  Instant poll_handshake(Instant now, TransmitQueue& output);
-  void start_handshake(Instant now);
-  void finish_handshake(Instant now, Result<CompletedHandshake> result);
-  void fail_handshake(Instant now, const Error& error, bool was_refused);
+  void start_attachment(Instant now, std::optional<Attachment>& attachment, std::size_t index,
+                        bool is_diagnostic);
+  void handle_reply(Instant now);
+  void handle_failed_attach(Instant now, const Error& error, bool was_unanswered);
+  void handle_detach(Instant now, const Error& error);
+  /// Returns the index of the first other receiver whose session is open and not silent.
+  std::optional<std::size_t> find_open_alternative() const;
+  void detach_from_receiver(Instant now, const Error& error);
+  void postpone_return(Instant now);
   Duration draw_jitter(Duration maximum);
 
+  /// These return when they should next be called.
+  Instant resume_transmission(Instant now);
+  Instant check_silence(Instant now);
+  Instant check_return(Instant now);
+
   SenderContext& context_;
-  std::vector<ResolvedReceiver> receivers_;
-  /// The receiver of the session, or of the next handshake.
-  std::size_t receiver_index_ = 0;
+  std::vector<ReceiverEndpoint*> endpoints_;
+  bool is_diagnostic_;
   MessageLedger ledger_;
-  std::unique_ptr<SenderSession> session_;
-  /// The receiver's addresses that are known to lead to `session_`.
-  std::vector<Address> answering_addresses_;
-  /// May run beside a session that an unauthenticated reset hint has put in doubt.
-  std::unique_ptr<ClientHandshake> handshake_;
-  Instant handshake_start_time_;
-  /// When to start the next handshake; kNever if none is needed.
-  Instant connect_time_;
+  AttachHistory history_;
+
+  /// The receiver of the attachment, or of the next one.
+  std::size_t receiver_index_ = 0;
+  std::optional<Attachment> attachment_;
+  State state_ = State::attaching;
+  /// When to attach next, while there is no attachment.
+  Instant attach_time_;
   /// No receiver with another store may get a message before this.
   Instant failover_time_;
+  /// The end of the pause that `failover_time_` imposes on this attachment.
+  Instant resume_time_;
+  /// When the receiver's silence was noticed and an alternative was polled; else kNever.
+  Instant suspicion_time_ = kNever;
   Duration last_round_trip_time_{};
-  std::uint64_t attach_number_ = 0;
-  std::uint64_t session_count_ = 0;
+  std::uint64_t connect_count_ = 0;
   std::uint32_t failure_count_ = 0;
-  /// Counts the short sessions in a row that another receiver has fenced.
+  /// Counts the short attachments in a row that another receiver has fenced.
   std::uint32_t fenced_count_ = 0;
-  bool have_addresses_changed_ = false;
+
+  /// At a standby: the diagnostic attach that asks whether the primary can take the connection.
+  std::optional<Attachment> return_probe_;
+  /// When to start that probe; while draining, when to give up.
+  Instant return_time_;
+  /// Counts the returns in a row that have failed or have not lasted.
+  std::uint32_t return_failure_count_ = 0;
 };
 
 }  // namespace pullwire

@@ -29,7 +29,7 @@ struct SenderContext {
 
   /// By `Route::socket_index`; null where there is none.
   std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;
-  /// How many connections had data to send in the previous poll.
+  /// How many sessions had data to send in the previous poll.
   std::uint32_t backlogged_count = 0;
   OutboxWriter outbox;
   StorageHealth storage_health;

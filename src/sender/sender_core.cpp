@@ -34,16 +34,16 @@ Result<std::uint32_t> SenderCore::add_uplink(Instant now, const UplinkConfig& co
                  fmt::format("a sender has at most {} uplinks", kMaxPathCount)};
   }
   *slot = std::make_shared<UplinkState>(UplinkState{config});
-  for (const auto& connection : connections_) {
-    connection->update_routes(now);
+  for (const auto& endpoint : endpoints_) {
+    endpoint->update_routes(now);
   }
   return static_cast<std::uint32_t>(slot - context_->uplinks.begin());
 }
 
 void SenderCore::remove_uplink(Instant now, std::uint32_t uplink_index) {
   context_->uplinks.at(uplink_index).reset();
-  for (const auto& connection : connections_) {
-    connection->update_routes(now);
+  for (const auto& endpoint : endpoints_) {
+    endpoint->update_routes(now);
   }
 }
 
@@ -67,30 +67,44 @@ Result<std::uint32_t> SenderCore::add_connection(Instant now, const ConnectionCo
     recovered = std::exchange(found->second, {});
   }
   const auto index = static_cast<std::uint32_t>(connections_.size());
-  connections_.push_back(
-      std::make_unique<SenderConnection>(now, *context_, index, config, std::move(recovered)));
+  std::vector<ReceiverEndpoint*> endpoints;
+  for (const ResolvedReceiver& receiver : config.receivers) {
+    endpoints.push_back(&find_or_create_endpoint(receiver));
+  }
+  connections_.push_back(std::make_unique<SenderConnection>(
+      now, *context_, index, config, std::move(recovered), std::move(endpoints)));
   return index;
 }
 
+ReceiverEndpoint& SenderCore::find_or_create_endpoint(const ResolvedReceiver& receiver) {
+  const auto found = std::ranges::find(endpoints_, receiver, &ReceiverEndpoint::get_receiver);
+  return found != endpoints_.end()
+             ? **found
+             : *endpoints_.emplace_back(std::make_unique<ReceiverEndpoint>(*context_, receiver));
+}
+
 void SenderCore::set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
-                               std::vector<Address> addresses) {
-  connections_.at(connection_index)->set_addresses(receiver_index, std::move(addresses));
+                               const std::vector<Address>& addresses) {
+  connections_.at(connection_index)->get_endpoint(receiver_index).set_addresses(addresses);
 }
 
 void SenderCore::verify_peers(Instant now,
                               const std::function<Status(const PeerIdentity&)>& verify) {
-  for (const auto& connection : connections_) {
-    if (const SenderSession* session = connection->get_session()) {
+  for (const auto& endpoint : endpoints_) {
+    if (const SenderSession* session = endpoint->get_session()) {
       if (const Status status = verify(session->get_peer_identity()); !status) {
-        connection->end_session(now, status.error());
+        endpoint->close_session(now, status.error());
       }
     }
     // Restarts a handshake that began with the old credentials.
-    connection->update_routes(now);
+    endpoint->update_routes(now);
   }
 }
 
 Status SenderCore::check_capacity(std::uint32_t connection_index, std::uint64_t size) {
+  if (connections_.at(connection_index)->is_diagnostic()) {
+    return Error{ErrorCode::invalid_argument, "a diagnostic connection takes no messages"};
+  }
   return connections_.at(connection_index)->get_ledger().check_capacity(size);
 }
 
@@ -117,35 +131,49 @@ void SenderCore::acknowledge_outcome(Instant now, std::uint32_t connection_index
 }
 
 void SenderCore::handle_datagram(Instant now, const Datagram& datagram) {
-  const bool is_valid = std::ranges::any_of(connections_, [&](const auto& connection) {
-    return connection->handle_datagram(now, datagram);
-  });
+  const auto endpoint = std::ranges::find_if(
+      endpoints_, [&](const auto& other) { return other->handle_datagram(now, datagram); });
+  const bool is_valid = endpoint != endpoints_.end();
   ++(is_valid ? context_->statistics.packets_received : context_->statistics.invalid_packets);
+  if (is_valid && (*endpoint)->take_change_flag()) {
+    update_connections(now);
+  }
+}
+
+Instant SenderCore::update_connections(Instant now) {
+  Instant deadline = kNever;
+  for (const auto& connection : connections_) {
+    deadline = std::min(deadline, connection->update_state(now));
+  }
+  return deadline;
 }
 
 Instant SenderCore::poll_transmit(Instant now, TransmitQueue& output) {
   if (context_->is_closed) {
     return kNever;
   }
-  Instant deadline = context_->outbox.get_deadline(now);
+  Instant deadline = update_connections(now);
   std::uint32_t backlogged_count = 0;
-  const std::size_t first_index = next_connection_index_;
-  for (std::size_t offset = 0; offset < connections_.size(); ++offset) {
-    const std::size_t index = (first_index + offset) % connections_.size();
-    SenderConnection& connection = *connections_[index];
+  const std::size_t first_index = next_endpoint_index_;
+  for (std::size_t offset = 0; offset < endpoints_.size(); ++offset) {
+    const std::size_t index = (first_index + offset) % endpoints_.size();
+    ReceiverEndpoint& endpoint = *endpoints_[index];
     const std::size_t previous_byte_count = output.get_byte_count();
-    deadline = std::min(deadline, connection.poll_transmit(now, output));
-    if (connection.get_session() != nullptr && connection.get_session()->is_backlogged()) {
+    deadline = std::min(deadline, endpoint.poll_transmit(now, output));
+    if (endpoint.take_change_flag()) {
+      deadline = now;
+    }
+    if (endpoint.get_session() != nullptr && endpoint.get_session()->is_backlogged()) {
       ++backlogged_count;
-      // Round robin: a connection that got a burst out comes last for the next one.
+      // Round robin: a session that got a burst out comes last for the next one.
       if (output.get_byte_count() > previous_byte_count + kBaseDatagramSize / 2 &&
-          next_connection_index_ == first_index) {
-        next_connection_index_ = index + 1;
+          next_endpoint_index_ == first_index) {
+        next_endpoint_index_ = index + 1;
       }
     }
   }
   context_->backlogged_count = backlogged_count;
-  return std::max(deadline, now);
+  return std::max(std::min(deadline, context_->outbox.get_deadline(now)), now);
 }
 
 void SenderCore::take_completions(std::vector<Completion::Data>& output) {
@@ -154,6 +182,24 @@ void SenderCore::take_completions(std::vector<Completion::Data>& output) {
 
 void SenderCore::take_events(std::vector<Event>& output) {
   move_elements(context_->events, output);
+}
+
+void SenderCore::mark_reports_seen() {
+  // A report may be among the events that have not been taken.
+  if (!context_->events.empty()) {
+    return;
+  }
+  for (const auto& connection : connections_) {
+    connection->get_history().mark_reports_seen();
+  }
+}
+
+bool SenderCore::acknowledge_reports(Instant now) {
+  bool has_acknowledged = false;
+  for (const auto& connection : connections_) {
+    has_acknowledged |= connection->get_history().acknowledge_reports(now);
+  }
+  return has_acknowledged;
 }
 
 std::span<const OutboxRecord> SenderCore::take_outbox_batch(Instant now) {
@@ -205,8 +251,11 @@ void SenderCore::close(Instant now, TransmitQueue& output) {
   if (std::exchange(context_->is_closed, true)) {
     return;
   }
+  for (const auto& endpoint : endpoints_) {
+    endpoint->close(now, output);
+  }
   for (const auto& connection : connections_) {
-    connection->close(now, output);
+    connection->get_ledger().close();
   }
   context_->outbox.close();
 }

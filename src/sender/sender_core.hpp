@@ -11,6 +11,7 @@
 
 namespace pullwire {
 
+class ReceiverEndpoint;
 class SenderConnection;
 struct SenderContext;
 
@@ -34,14 +35,17 @@ struct ResolvedReceiver {
   std::string name;
   /// May be empty until `set_addresses`.
   std::vector<Address> addresses;
+  /// What the addresses are resolved from. Connections share a session to equal receivers.
+  std::vector<std::string> address_texts;
+  bool operator==(const ResolvedReceiver&) const = default;
 };
 
 struct ConnectionConfig {
   /// The primary, whose name is the connection's, then the standbys.
   std::vector<ResolvedReceiver> receivers;
   std::uint64_t send_buffer = 16_MiB;
-  /// Becomes part of the id of the connection's new stream.
-  WallTime start_time;
+  /// See ConnectOptions::diagnostic.
+  bool is_diagnostic = false;
 };
 
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect
@@ -59,8 +63,8 @@ class SenderCore {
   /// Returns the connection's index.
   Result<std::uint32_t> add_connection(Instant now, const ConnectionConfig& config);
   void set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
-                     std::vector<Address> addresses);
-  /// Ends each session for which `verify` fails; its connection starts a new handshake.
+                     const std::vector<Address>& addresses);
+  /// Ends each session for which `verify` fails; its connections start a new handshake.
   void verify_peers(Instant now, const std::function<Status(const PeerIdentity&)>& verify);
 
   /// Returns the error that `submit_message` would return for `size` bytes. After
@@ -80,6 +84,11 @@ class SenderCore {
   /// Appends to `output`.
   void take_completions(std::vector<Completion::Data>& output);
   void take_events(std::vector<Event>& output);
+  /// The application has received every event that `take_events` has returned.
+  void mark_reports_seen();
+  /// Acknowledges the `receipts_lost` and `outbox_behind` events that were marked as seen.
+  /// Returns whether there was one.
+  bool acknowledge_reports(Instant now);
 
   /// Returns the records to commit next; empty if none is due or a batch is still out.
   /// They stay valid and unchanged until `handle_outbox_result`. A failed batch comes again.
@@ -107,11 +116,17 @@ class SenderCore {
   void close(Instant now, TransmitQueue& output);
 
  private:
+  ReceiverEndpoint& find_or_create_endpoint(const ResolvedReceiver& receiver);
+  /// Returns when it should next be called.
+  Instant update_connections(Instant now);
+
   std::unique_ptr<SenderContext> context_;
   std::vector<std::unique_ptr<SenderConnection>> connections_;
+  /// Their sessions refer to the connections' queues, so they are destroyed first.
+  std::vector<std::unique_ptr<ReceiverEndpoint>> endpoints_;
   RecoveredOutbox recovered_outbox_;
   std::vector<std::string> recovered_names_;
-  std::size_t next_connection_index_ = 0;
+  std::size_t next_endpoint_index_ = 0;
 };
 
 }  // namespace pullwire

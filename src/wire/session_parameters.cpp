@@ -55,7 +55,7 @@ Result<HandshakeRequest> decode_handshake_request(std::span<const std::byte> byt
   return request;
 }
 
-std::vector<std::byte> encode_handshake_reply(const HandshakeReply& reply) {
+std::vector<std::byte> encode_handshake_reply(const HandshakeReplyBody& reply) {
   ParameterWriter<HandshakeType> writer;
   writer.add_parameter(HandshakeType::attach, reply.attach_reply);
   if (reply.session) {
@@ -66,9 +66,9 @@ std::vector<std::byte> encode_handshake_reply(const HandshakeReply& reply) {
   return writer.take_bytes();
 }
 
-Result<HandshakeReply> decode_handshake_reply(std::span<const std::byte> bytes) {
+Result<HandshakeReplyBody> decode_handshake_reply(std::span<const std::byte> bytes) {
   ByteReader reader(bytes);
-  HandshakeReply reply;
+  HandshakeReplyBody reply;
   SessionParameters session;
   bool has_session = false;
   read_parameters<HandshakeType>(reader, [&](HandshakeType type, ByteReader& value) {

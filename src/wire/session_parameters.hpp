@@ -38,7 +38,7 @@ struct SessionParameters {
   Capabilities capabilities;
 };
 
-struct HandshakeReply {
+struct HandshakeReplyBody {
   std::vector<std::byte> attach_reply;
   /// Absent if the receiver keeps no session, which requires that `attach_reply` is a refusal.
   std::optional<SessionParameters> session;
@@ -46,7 +46,7 @@ struct HandshakeReply {
 
 std::vector<std::byte> encode_handshake_request(const HandshakeRequest& request);
 Result<HandshakeRequest> decode_handshake_request(std::span<const std::byte> bytes);
-std::vector<std::byte> encode_handshake_reply(const HandshakeReply& reply);
-Result<HandshakeReply> decode_handshake_reply(std::span<const std::byte> bytes);
+std::vector<std::byte> encode_handshake_reply(const HandshakeReplyBody& reply);
+Result<HandshakeReplyBody> decode_handshake_reply(std::span<const std::byte> bytes);
 
 }  // namespace pullwire

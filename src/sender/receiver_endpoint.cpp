@@ -1,0 +1,327 @@
+#include "sender/receiver_endpoint.hpp"
+
+#include <fmt/core.h>
+
+#include "sender/message_ledger.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Silence after which a session ends. Connections with a standby have left it by then.
+constexpr Duration kDisconnectSilence = 15s;
+/// How long an attach may stay unanswered with nothing else to try, and how long it may take at
+/// all.
+constexpr Duration kResponseTimeout = 5s;
+constexpr Duration kAttachTimeout = 20s;
+/// The first resolution of a name may take this long before the lack of an address is an error.
+constexpr Duration kResolutionTimeout = 500ms;
+/// Covers the time between a connection's detach and its next attach.
+constexpr Duration kUnusedSessionTimeout = 5s;
+
+}  // namespace
+
+Error make_silence_error(Duration silence) {
+  return {ErrorCode::timeout, fmt::format("no path answered for {:.2f} s", to_seconds(silence))};
+}
+
+ReceiverEndpoint::ReceiverEndpoint(SenderContext& context, const ResolvedReceiver& receiver)
+    : context_(context), receiver_(receiver), addresses_(context) {
+  addresses_.set_addresses(receiver.addresses);
+}
+
+void ReceiverEndpoint::set_addresses(const std::vector<Address>& addresses) {
+  have_addresses_changed_ |= addresses_.set_addresses(addresses);
+}
+
+void ReceiverEndpoint::update_routes(Instant now) {
+  have_addresses_changed_ = false;
+  if (session_) {
+    session_->set_routes(now, addresses_.list_session_routes(session_address_));
+  }
+  if (handshake_) {
+    handshake_->attachment->id.reset();
+    handshake_->attachment->start_time = now;
+    handshake_.reset();
+  }
+}
+
+void ReceiverEndpoint::add_attachment(Attachment& attachment) {
+  attachments_.push_back(&attachment);
+}
+
+void ReceiverEndpoint::remove_attachment(Instant now, Attachment& attachment, const Error& error) {
+  if (!attachment.error) {
+    end_attachment(now, attachment, error);
+  }
+}
+
+void ReceiverEndpoint::end_attachment(Instant now, Attachment& attachment, const Error& error) {
+  if (handshake_ && handshake_->attachment == &attachment) {
+    handshake_.reset();
+  } else if (session_ && attachment.id) {
+    session_->get_connections().remove_connection(*attachment.id, error);
+  }
+  attachment.connection = nullptr;
+  attachment.error = error;
+  std::erase(attachments_, &attachment);
+  detach_time_ = now;
+  has_change_ = true;
+}
+
+bool ReceiverEndpoint::has_attached_connection() const {
+  return std::ranges::any_of(attachments_,
+                             [](const Attachment* attachment) { return attachment->connection; });
+}
+
+void ReceiverEndpoint::end_session(Instant now, const Error& error) {
+  session_.reset();
+  receive_time_ = Instant::min();
+  for (Attachment* attachment : std::vector(attachments_)) {
+    if (attachment->id) {
+      attachment->was_unanswered = error.code == ErrorCode::timeout;
+      end_attachment(now, *attachment, error);
+    }
+  }
+}
+
+void ReceiverEndpoint::close_session(Instant now, const Error& error) {
+  if (session_) {
+    session_->send_close(now, error, close_packets_);
+    end_session(now, error);
+  }
+}
+
+bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
+  const PacketKind kind = get_packet_kind(datagram.bytes);
+  if (kind == PacketKind::handshake) {
+    if (!handshake_ || !handshake_->client->handle_datagram(now, datagram)) {
+      return false;
+    }
+    if (!handshake_->responder && handshake_->client->has_response()) {
+      handshake_->responder = datagram.route.remote;
+      unanswered_time_ = kNever;
+    }
+    if (auto result = handshake_->client->take_result()) {
+      finish_handshake(now, std::move(*result), datagram.route.remote);
+    }
+    return true;
+  }
+  if (kind == PacketKind::invalid || !session_) {
+    return false;
+  }
+  const PacketHeader header = read_packet_header(datagram.bytes);
+  if (header.session_id != session_->get_id()) {
+    return false;
+  }
+  if (kind != PacketKind::protected_packet) {
+    reset_detector_.handle_reset(now, *session_, header.path_index, false);
+    return true;
+  }
+  const ReceiverPacket* packet = session_->handle_datagram(now, datagram);
+  if (packet != nullptr) {
+    receive_time_ = now;
+    reset_detector_.handle_valid_packet();
+    handle_packet(now, *packet);
+  }
+  return packet != nullptr;
+}
+
+void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) {
+  // Each attach has a new id, so the outcomes of an earlier one find no attachment.
+  for (const OutcomesFrame& frame : packet.outcomes) {
+    const auto found = std::ranges::find(attachments_, frame.connection_id, &Attachment::id);
+    if (found != attachments_.end() && (*found)->connection != nullptr) {
+      for (const OutcomeRun& run : frame.runs) {
+        (*found)->ledger->apply_outcomes(now, run);
+      }
+    }
+  }
+  if (packet.attach) {
+    const ConnectionId id = packet.attach->connection_id;
+    if (const auto reply = session_->get_connections().take_attach_reply(id)) {
+      handle_reply(now, **std::ranges::find(attachments_, id, &Attachment::id),
+                   decode_attach_reply(*reply));
+    }
+  }
+  for (std::size_t index = attachments_.size(); index-- != 0 && session_;) {
+    Attachment& attachment = *attachments_[index];
+    if (const DetachFrame* detach =
+            attachment.connection ? attachment.connection->find_final_detach() : nullptr) {
+      const Error error = detach->error;
+      handle_refusal(now, attachment, error, error.code == ErrorCode::store_unavailable);
+    }
+  }
+  if (packet.close && session_) {
+    end_session(now, packet.close->error);
+  }
+}
+
+void ReceiverEndpoint::handle_reply(Instant now, Attachment& attachment,
+                                    Result<AttachReply> reply) {
+  if (!reply) {
+    handle_refusal(now, attachment, reply.error(), true);
+    return;
+  }
+  addresses_.record_success(session_address_);
+  ConnectionSet& connections = session_->get_connections();
+  if (attachment.ledger != nullptr) {
+    attachment.connection =
+        &connections.add_connection(*attachment.id, attachment.ledger->get_queue(), reply->is_open);
+    attachment.connection->set_mode(AttachedConnection::Mode::paused);
+  } else {
+    connections.remove_connection(*attachment.id, {ErrorCode::closed, "the diagnostic has ended"});
+  }
+  attachment.reply = std::move(*reply);
+  has_change_ = true;
+}
+
+void ReceiverEndpoint::handle_refusal(Instant now, Attachment& attachment, const Error& error,
+                                      bool blames_address) {
+  end_attachment(now, attachment, error);
+  if (blames_address && !has_attached_connection()) {
+    addresses_.record_refusal(session_address_);
+    close_session(now, error);
+  }
+}
+
+void ReceiverEndpoint::start_handshake(Instant now) {
+  Attachment& attachment = *attachments_.front();
+  std::vector<Route> routes = addresses_.list_handshake_routes();
+  if (routes.empty()) {
+    return;
+  }
+  attachment.id = 0;
+  handshake_ = {context_.handshakes.start_handshake(
+                    now, receiver_.name, routes,
+                    encode_handshake_request({.attach_request = attachment.make_request()})),
+                &attachment, routes, addresses_.has_other_address(routes)};
+  unanswered_time_ = std::min(unanswered_time_, now);
+}
+
+void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> result,
+                                        const std::optional<Address>& source) {
+  Attachment& attachment = *handshake_->attachment;
+  const Result<HandshakeReplyBody> reply =
+      result ? decode_handshake_reply(result->reply) : result.error();
+  Result<AttachReply> attach_reply =
+      reply ? decode_attach_reply(reply->attach_reply) : reply.error();
+  if (attach_reply && !reply->session) {
+    attach_reply = Error{ErrorCode::protocol, "the handshake reply has no session id"};
+  }
+  if (!attach_reply) {
+    if (source) {
+      addresses_.record_refusal(*source);
+    }
+    end_attachment(now, attachment, attach_reply.error());
+    return;
+  }
+  handshake_.reset();
+  session_address_ = result->peer.route.remote;
+  capabilities_ = reply->session->capabilities;
+  expiry_time_ = now + result->peer.valid_for;
+  reset_detector_ = {};
+  session_ = std::make_unique<SenderSession>(now, context_, std::move(*result), *reply->session);
+  handle_reply(now, attachment, std::move(attach_reply));
+  update_routes(now);
+}
+
+Instant ReceiverEndpoint::check_session(Instant now) {
+  const Instant silence_start = session_->get_silence_start();
+  has_change_ |= std::exchange(is_silent_, silence_start != kNever) != (silence_start != kNever);
+  // A handshake finds a receiver that has restarted, which frames of a silent session cannot.
+  const Instant silence_deadline =
+      silence_start == kNever
+          ? kNever
+          : silence_start + (has_attached_connection() ? kDisconnectSilence : kFailoverSilence);
+  const Instant unused_deadline =
+      attachments_.empty() ? detach_time_ + kUnusedSessionTimeout : kNever;
+  if (reset_detector_.is_session_reset(*session_)) {
+    end_session(now, {ErrorCode::closed, "the receiver no longer knows the session"});
+  } else if (now >= silence_deadline) {
+    end_session(now, make_silence_error(now - silence_start));
+  } else if (session_->is_exhausted()) {
+    end_session(now, {ErrorCode::limit_exceeded, "the session keys reached their usage limit"});
+  } else if (now >= expiry_time_) {
+    close_session(now, make_session_expiry_error());
+  } else if (now >= unused_deadline) {
+    close_session(now, {ErrorCode::closed, "the sender no longer uses the session"});
+  }
+  return session_ ? std::min({silence_deadline, unused_deadline, expiry_time_}) : now;
+}
+
+Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
+  const bool has_route = session_ || handshake_;
+  const bool has_response = session_ || (handshake_ && handshake_->responder);
+  Instant deadline = kNever;
+  for (Attachment* attachment : attachments_) {
+    const bool has_alternative =
+        attachment->has_standbys || (handshake_ && handshake_->has_other_address);
+    const Duration timeout = has_response      ? kAttachTimeout
+                             : !has_route      ? kResolutionTimeout
+                             : has_alternative ? attachment->failover_timeout
+                                               : kResponseTimeout;
+    if (attachment->reply) {
+      continue;
+    }
+    if (now < attachment->start_time + timeout) {
+      deadline = std::min(deadline, attachment->start_time + timeout);
+      continue;
+    }
+    if (handshake_ && handshake_->attachment == attachment) {
+      handshake_->responder ? addresses_.record_refusal(*handshake_->responder)
+                            : addresses_.record_silence(handshake_->routes);
+    }
+    attachment->was_unanswered = has_route;
+    end_attachment(
+        now, *attachment,
+        has_route ? Error{ErrorCode::timeout,
+                          fmt::format("the {} with {} {} within {:.1f} s",
+                                      session_ ? "attach" : "handshake", receiver_.name,
+                                      has_response ? "did not finish" : "got no answer",
+                                      to_seconds(timeout))}
+                  : Error{ErrorCode::network,
+                          fmt::format("no uplink can reach an address of {}", receiver_.name)});
+    return now;
+  }
+  return deadline;
+}
+
+Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
+  if (have_addresses_changed_) {
+    update_routes(now);
+  }
+  Instant deadline = kNever;
+  if (session_) {
+    for (Attachment* attachment : attachments_) {
+      if (!attachment->id) {
+        attachment->id = session_->get_connections().start_attach(attachment->make_request());
+      }
+    }
+    deadline = session_->poll_transmit(now, output);
+    deadline = std::min(deadline, check_session(now));
+  } else if (!handshake_ && !attachments_.empty()) {
+    start_handshake(now);
+  }
+  if (handshake_) {
+    deadline = std::min(deadline, handshake_->client->poll_transmit(now, output));
+    if (auto result = handshake_->client->take_result()) {
+      finish_handshake(now, std::move(*result), std::optional(handshake_->responder));
+      return now;
+    }
+  }
+  if (close_packets_.get_byte_count() != 0) {
+    output.move_datagrams(close_packets_);
+  }
+  return deadline == now ? now : std::min(deadline, check_attach_timeouts(now));
+}
+
+void ReceiverEndpoint::close(Instant now, TransmitQueue& output) {
+  const Error error{ErrorCode::closed, "the sender closed"};
+  close_session(now, error);
+  while (!attachments_.empty()) {
+    end_attachment(now, *attachments_.back(), error);
+  }
+  output.move_datagrams(close_packets_);
+}
+
+}  // namespace pullwire

@@ -1,0 +1,100 @@
+// The session to one receiver, which all connections that use that receiver share.
+#pragma once
+
+#include "sender/address_table.hpp"
+#include "sender/attachment.hpp"
+#include "sender/reset_detector.hpp"
+
+namespace pullwire {
+
+/// Silence after which a connection that has a standby leaves its receiver.
+inline constexpr Duration kFailoverSilence = 500ms;
+
+Error make_silence_error(Duration silence);
+
+/// Opens a session when an attachment needs one, and closes it when none has for a while. The
+/// handshake carries the first attach, and frames carry the others.
+class ReceiverEndpoint {
+ public:
+  ReceiverEndpoint(SenderContext& context, const ResolvedReceiver& receiver);
+
+  /// Returns the configuration by which connections find it.
+  const ResolvedReceiver& get_receiver() const { return receiver_; }
+  bool has_several_hosts() const { return addresses_.has_several_hosts(); }
+  void set_addresses(const std::vector<Address>& addresses);
+  /// Follows a change of the uplinks, addresses or credentials.
+  void update_routes(Instant now);
+
+  /// Null while there is none.
+  SenderSession* get_session() const { return session_.get(); }
+  /// Returns when the session's latest protected packet arrived; Instant::min() before the first.
+  Instant get_receive_time() const { return receive_time_; }
+  bool has_capability(Capability capability) const { return capabilities_.contains(capability); }
+  /// Tells the receiver, and ends every attachment that has been requested.
+  void close_session(Instant now, const Error& error);
+
+  /// `attachment` must outlive `remove_attachment`, or its own end.
+  void add_attachment(Attachment& attachment);
+  /// Detaches it with `error`, unless it has ended.
+  void remove_attachment(Instant now, Attachment& attachment, const Error& error);
+  /// Returns, once, whether an attachment has got a reply or has ended, or the session has fallen
+  /// silent.
+  bool take_change_flag() { return std::exchange(has_change_, false); }
+
+  /// Returns false if `datagram` is not a valid one of this receiver.
+  bool handle_datagram(Instant now, const Datagram& datagram);
+  Instant poll_transmit(Instant now, TransmitQueue& output);
+  void close(Instant now, TransmitQueue& output);
+
+ private:
+  struct Handshake {
+    std::unique_ptr<ClientHandshake> client;
+    Attachment* attachment;
+    std::vector<Route> routes;
+    bool has_other_address;
+    /// The source of the first answer.
+    std::optional<Address> responder;
+  };
+
+  void handle_packet(Instant now, const ReceiverPacket& packet);
+  void handle_reply(Instant now, Attachment& attachment, Result<AttachReply> reply);
+  /// The receiver has refused or detached `attachment`. With `blames_address`, the next handshake
+  /// prefers another address.
+  void handle_refusal(Instant now, Attachment& attachment, const Error& error, bool blames_address);
+  void end_attachment(Instant now, Attachment& attachment, const Error& error);
+  void end_session(Instant now, const Error& error);
+  bool has_attached_connection() const;
+
+  void start_handshake(Instant now);
+  /// `source` sent the packet that has ended it.
+  void finish_handshake(Instant now, Result<CompletedHandshake> result,
+                        const std::optional<Address>& source);
+  /// These return when they should next be called.
+  Instant check_session(Instant now);
+  Instant check_attach_timeouts(Instant now);
+
+  SenderContext& context_;
+  ResolvedReceiver receiver_;
+  AddressTable addresses_;
+  bool have_addresses_changed_ = false;
+  std::vector<Attachment*> attachments_;
+  bool has_change_ = false;
+
+  /// At most one of the two exists.
+  std::optional<Handshake> handshake_;
+  std::unique_ptr<SenderSession> session_;
+  /// The start of the first handshake since the receiver last answered one.
+  Instant unanswered_time_ = kNever;
+  /// These describe `session_`.
+  Address session_address_;
+  Capabilities capabilities_;
+  Instant expiry_time_;
+  Instant receive_time_ = Instant::min();
+  Instant detach_time_;
+  bool is_silent_ = false;
+  ResetDetector reset_detector_;
+  /// Close frames that wait for the next `poll_transmit`.
+  TransmitQueue close_packets_;
+};
+
+}  // namespace pullwire
