@@ -53,6 +53,9 @@ struct SenderOptions {
   /// With true, EventKind::receipts_lost and EventKind::outbox_behind come again after each restart
   /// until `acknowledge_reports`. With false, the next `poll_events` acknowledges them.
   bool explicit_acknowledgement = false;
+  /// After EventKind::outbox_behind, a message is flagged as a possible repeat if its tag is at
+  /// most the highest that had taken effect. Set it to false if tags are hashes or start again.
+  bool increasing_tags = true;
 };
 
 struct ReceiverAddress {

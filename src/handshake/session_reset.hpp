@@ -10,9 +10,6 @@
 
 namespace pullwire {
 
-/// Goes to the sender inside the handshake, and appears in cleartext only once its session is gone.
-using ResetToken = std::array<std::byte, 16>;
-
 inline constexpr std::size_t kResetSize = kPacketHeaderSize + sizeof(ResetToken);
 
 /// A token depends only on the secret, the server id and the session id, so a restarted receiver

@@ -49,8 +49,9 @@ void ConnectionAcceptor::accept_handshake(Instant now, IncomingHandshake handsha
     send_reply({}, report_refusal(name, opened.error()));
     return;
   }
-  const SessionParameters parameters{.session_id = opened->session->get_id(),
-                                     .first_window = opened->first_window};
+  SessionParameters parameters{.session_id = opened->session->get_id(),
+                               .first_window = opened->first_window};
+  parameters.capabilities.insert(Capability::drain_on_request);
   start_attach(now, *opened->session, 0, request->attach_request,
                [this, send_reply, parameters](Instant time, ReceiverSession* session,
                                               const Result<AttachReply>& reply) {

@@ -57,7 +57,8 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
   const OutboxNames names{options.credentials.name(), outbox.name};
   SenderRuntime::Resources resources{.config = {.max_message_size = options.max_message_size,
                                                 .sender_name = names.sender_name,
-                                                .outbox_identity = {.names = names}},
+                                                .outbox_identity = {.names = names},
+                                                .has_increasing_tags = options.increasing_tags},
                                      .poller = std::move(*poller),
                                      .signal_descriptor = std::move(*descriptor)};
   if (outbox.directory) {

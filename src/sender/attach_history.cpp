@@ -51,7 +51,9 @@ AttachHistory::AttachHistory(SenderContext& context, MessageLedger& ledger,
                              std::string connection_name)
     : context_(context), ledger_(ledger), connection_name_(std::move(connection_name)) {
   load_state();
-  ledger_.flag_tags_through(state_.tag_ceiling);
+  if (context_.has_increasing_tags) {
+    ledger_.flag_tags_through(state_.tag_ceiling);
+  }
   if (state_.outbox_behind && !state_.is_report_acknowledged) {
     report_outbox_behind();
   }
@@ -190,7 +192,7 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
   // programs, whose tags have nothing in common.
   const bool has_identity =
       context_.is_durable || !context_.outbox_identity.names.outbox_name.empty();
-  if (has_identity && ceiling > 0U) {
+  if (context_.has_increasing_tags && has_identity && ceiling > 0U) {
     state_.tag_ceiling = std::max(state_.tag_ceiling, ceiling);
     ledger_.flag_tags_through(state_.tag_ceiling);
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "handshake/session_reset.hpp"
 #include "sender/message_ledger.hpp"
 
 namespace pullwire {
@@ -114,7 +115,9 @@ bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
     return false;
   }
   if (kind != PacketKind::protected_packet) {
-    reset_detector_.handle_reset(now, *session_, header.path_index, false);
+    const std::optional<ResetToken>& token = parameters_.reset_token;
+    reset_detector_.handle_reset(now, *session_, header.path_index,
+                                 token && has_reset_token(datagram.bytes, *token));
     return true;
   }
   const ReceiverPacket* packet = session_->handle_datagram(now, datagram);
@@ -217,7 +220,7 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
   }
   handshake_.reset();
   session_address_ = result->peer.route.remote;
-  capabilities_ = reply->session->capabilities;
+  parameters_ = *reply->session;
   expiry_time_ = now + result->peer.valid_for;
   reset_detector_ = {};
   session_ = std::make_unique<SenderSession>(now, context_, std::move(*result), *reply->session);

@@ -29,7 +29,9 @@ class ReceiverEndpoint {
   SenderSession* get_session() const { return session_.get(); }
   /// Returns when the session's latest protected packet arrived; Instant::min() before the first.
   Instant get_receive_time() const { return receive_time_; }
-  bool has_capability(Capability capability) const { return capabilities_.contains(capability); }
+  bool has_capability(Capability capability) const {
+    return parameters_.capabilities.contains(capability);
+  }
   /// Tells the receiver, and ends every attachment that has been requested.
   void close_session(Instant now, const Error& error);
 
@@ -87,7 +89,7 @@ class ReceiverEndpoint {
   Instant unanswered_time_ = kNever;
   /// These describe `session_`.
   Address session_address_;
-  Capabilities capabilities_;
+  SessionParameters parameters_;
   Instant expiry_time_;
   Instant receive_time_ = Instant::min();
   Instant detach_time_;

@@ -26,6 +26,7 @@ struct SenderContext {
   std::string sender_name;
   /// The `log_id` of an outbox in memory is `instance_id`.
   OutboxIdentity outbox_identity;
+  bool has_increasing_tags = true;
 
   /// By `Route::socket_index`; null where there is none.
   std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;

@@ -14,6 +14,7 @@ SenderCore::SenderCore(SenderConfig config, RandomSource& random,
                         config.recovered_outbox.has_value(), random.draw_value<UniqueId>(),
                         std::move(config.sender_name), std::move(config.outbox_identity)})),
       recovered_outbox_(std::move(config.recovered_outbox).value_or(RecoveredOutbox())) {
+  context_->has_increasing_tags = config.has_increasing_tags;
   if (!context_->is_durable) {
     context_->outbox_identity.log_id = context_->instance_id;
     context_->outbox_identity.names.sender_name = context_->sender_name;

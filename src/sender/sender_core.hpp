@@ -23,6 +23,8 @@ struct SenderConfig {
   std::string sender_name;
   /// What a durable outbox has stored. For an outbox in memory only `names.outbox_name` is read.
   OutboxIdentity outbox_identity;
+  /// See SenderOptions::increasing_tags.
+  bool has_increasing_tags = true;
 };
 
 struct UplinkConfig {

@@ -1,6 +1,7 @@
 // The cleartext start of every datagram. See docs/wire-protocol.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -67,6 +68,9 @@ inline SessionId read_session_id(ByteReader& reader) {
   const auto server_id = reader.read_fixed<std::uint8_t>();
   return {shard_index, reader.read_fixed<std::uint32_t>(), server_id};
 }
+
+/// Goes to the sender inside the handshake, and appears in cleartext only once its session is gone.
+using ResetToken = std::array<std::byte, 16>;
 
 /// The header of a protected packet, and of a reset.
 struct PacketHeader {

@@ -11,6 +11,7 @@ enum class HandshakeType : std::uint64_t {
   capabilities = 2,
   session_id = 3,
   first_window = 4,
+  reset_token = 5,
 };
 
 void add_capabilities(ParameterWriter<HandshakeType>& writer, Capabilities capabilities) {
@@ -19,15 +20,11 @@ void add_capabilities(ParameterWriter<HandshakeType>& writer, Capabilities capab
 }
 
 std::vector<std::byte> encode_session_id(const SessionId& id) {
-  std::vector<std::byte> bytes(sizeof(id.shard_index) + sizeof(id.number));
+  std::vector<std::byte> bytes(kPacketHeaderSize);
   ByteWriter writer(bytes);
-  writer.write_fixed(id.shard_index);
-  writer.write_fixed(id.number);
+  write_session_id(writer, id);
+  bytes.resize(writer.get_size());
   return bytes;
-}
-
-SessionId read_session_id(ByteReader& reader) {
-  return {reader.read_fixed<std::uint8_t>(), reader.read_fixed<std::uint32_t>()};
 }
 
 }  // namespace
@@ -61,6 +58,7 @@ std::vector<std::byte> encode_handshake_reply(const HandshakeReplyBody& reply) {
   if (reply.session) {
     writer.add_parameter(HandshakeType::session_id, encode_session_id(reply.session->session_id));
     writer.add_parameter(HandshakeType::first_window, reply.session->first_window);
+    writer.add_parameter(HandshakeType::reset_token, reply.session->reset_token);
     add_capabilities(writer, reply.session->capabilities);
   }
   return writer.take_bytes();
@@ -82,6 +80,9 @@ Result<HandshakeReplyBody> decode_handshake_reply(std::span<const std::byte> byt
       case HandshakeType::session_id:
         session.session_id = read_session_id(value);
         has_session = true;
+        break;
+      case HandshakeType::reset_token:
+        session.reset_token = value.read_fixed<ResetToken>();
         break;
       case HandshakeType::first_window:
         session.first_window = value.read_varint(kMaxCounter);

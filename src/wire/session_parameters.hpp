@@ -36,6 +36,8 @@ struct SessionParameters {
   /// The first standing credit, which may be 0.
   std::uint64_t first_window = 0;
   Capabilities capabilities;
+  /// Absent if the receiver's resets cannot be verified.
+  std::optional<ResetToken> reset_token;
 };
 
 struct HandshakeReplyBody {
