@@ -12,7 +12,6 @@ namespace pullwire {
 namespace {
 
 // A flight is two keys and a name, padded to about the size of its TLS counterpart.
-constexpr std::size_t kClientHelloSize = 280;
 constexpr std::size_t kServerFlightSize = 800;
 constexpr std::size_t kClientFlightSize = 600;
 
@@ -22,10 +21,11 @@ constexpr std::size_t kRecordOverhead = kPacketHeaderSize + kAuthenticationTagSi
 class FakeTlsSession final : public TlsSession {
  public:
   /// `server_name` is set at a client.
-  FakeTlsSession(std::string name, std::optional<std::string> server_name, std::uint64_t key)
+  FakeTlsSession(std::string name, std::optional<std::string> server_name, std::uint64_t key,
+                 std::size_t hello_size = 0)
       : name_(std::move(name)), server_name_(std::move(server_name)), key_(key) {
     if (server_name_) {
-      write_flight(kClientHelloSize);
+      write_flight(hello_size);
     }
   }
 
@@ -127,7 +127,8 @@ class FakeTlsSession final : public TlsSession {
 }  // namespace
 
 std::unique_ptr<TlsSession> FakeTlsEngine::create_client(const std::string& server_name) {
-  return std::make_unique<FakeTlsSession>(name_, server_name, random_->draw_value<std::uint64_t>());
+  return std::make_unique<FakeTlsSession>(name_, server_name, random_->draw_value<std::uint64_t>(),
+                                          hello_size_);
 }
 
 std::unique_ptr<TlsSession> FakeTlsEngine::create_server() {

@@ -12,8 +12,9 @@ namespace pullwire {
 /// checks the server's. Sessions yield a ChecksumProtector. As thread-safe as `random`.
 class FakeTlsEngine final : public TlsEngine {
  public:
-  FakeTlsEngine(std::string name, RandomSource& random)
-      : name_(std::move(name)), random_(&random) {}
+  /// The default `hello_size` is that of an X25519 key share.
+  FakeTlsEngine(std::string name, RandomSource& random, std::size_t hello_size = 280)
+      : name_(std::move(name)), random_(&random), hello_size_(hello_size) {}
 
   std::unique_ptr<TlsSession> create_client(const std::string& server_name) override;
   std::unique_ptr<TlsSession> create_server() override;
@@ -22,6 +23,7 @@ class FakeTlsEngine final : public TlsEngine {
  private:
   std::string name_;
   RandomSource* random_;
+  std::size_t hello_size_;
 };
 
 }  // namespace pullwire

@@ -12,6 +12,8 @@ namespace pullwire {
 
 /// The bound on unacknowledged fragments.
 inline constexpr std::uint16_t kFragmentWindowSize = 16;
+/// A ClientHello of this many fragments costs no more round trips than one of a single fragment.
+inline constexpr std::uint16_t kMaxHelloFragmentCount = 4;
 /// The bound on each stream: a payload, certificates and TLS framing.
 inline constexpr std::uint16_t kMaxFragmentCount = 224;
 static_assert(kMaxFragmentCount * kMaxFragmentSize > kMaxHandshakePayloadSize + 48_KiB);

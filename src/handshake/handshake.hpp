@@ -48,8 +48,8 @@ struct CompletedHandshake {
   Duration round_trip_time{};
 };
 
-/// One attempt by a sender. It tries all its routes, so a dead one does not stall it, and
-/// retransmits until it is destroyed.
+/// One attempt by a sender. It tries all its routes, so neither a dead one nor an address
+/// that fails stalls it, and retransmits until it is destroyed.
 class ClientHandshake {
  public:
   virtual ~ClientHandshake() = default;
@@ -60,8 +60,10 @@ class ClientHandshake {
   virtual Instant poll_transmit(Instant now, TransmitQueue& output) = 0;
   /// Whether the receiver has answered at all.
   virtual bool has_response() const = 0;
-  /// Returns the result once, when the handshake has ended.
+  /// Returns the result once, when the handshake has ended. Call it after `poll_transmit`.
   virtual std::optional<Result<CompletedHandshake>> take_result() = 0;
+  /// Says that the reply was a refusal, so that the next handshake prefers the other addresses.
+  virtual void report_refusal() {}
 };
 
 class ClientHandshakeFactory {

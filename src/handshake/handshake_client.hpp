@@ -3,10 +3,12 @@
 
 #include "base/random.hpp"
 #include "handshake/handshake.hpp"
+#include "handshake/route_schedule.hpp"
 #include "handshake/tls_engine.hpp"
 
 namespace pullwire {
 
+/// One per sender, as it remembers which addresses fail or are silent. Not thread-safe.
 /// `engine` and `random` outlive the factory and its handshakes.
 class TlsClientHandshakeFactory final : public ClientHandshakeFactory {
  public:
@@ -20,6 +22,7 @@ class TlsClientHandshakeFactory final : public ClientHandshakeFactory {
  private:
   TlsEngine* engine_;
   RandomSource* random_;
+  RouteHistory history_;
 };
 
 }  // namespace pullwire

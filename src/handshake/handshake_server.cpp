@@ -122,7 +122,8 @@ class HandshakeServer::Implementation {
     }
     const bool is_validated = tokens_.verify_token(now, packet.client_id, remote, packet.token);
     if (entry == entries_.end()) {
-      const bool is_hello = packet.fragment.index == 0 && !packet.fragment.bytes.empty() &&
+      const bool is_hello = packet.fragment.index < kMaxHelloFragmentCount &&
+                            !packet.fragment.bytes.empty() &&
                             datagram.bytes.size() >= kBaseDatagramSize;
       if (!is_hello || !reserve_entry(now, remote, is_validated)) {
         answer.type = HandshakePacketType::retry;

@@ -49,7 +49,8 @@ bool ServerHandshake::handle_packet(Instant now, const HandshakePacket& packet,
     route.next_fragment_index = 0;
   }
   if (!is_validated) {
-    return packet.fragment.index == 0 && channel_.handle_fragment(packet.fragment);
+    return packet.state_id == 0 && packet.fragment.index < kMaxHelloFragmentCount &&
+           channel_.handle_fragment(packet.fragment);
   }
   bool has_progress =
       packet.state_id == state_id_ && channel_.handle_acknowledgement(packet.acknowledgement);

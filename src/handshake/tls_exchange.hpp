@@ -6,11 +6,16 @@
 
 namespace pullwire {
 
+inline constexpr std::array<std::uint32_t, 1> kSupportedVersions = {kProtocolVersion};
+
 /// The channel outlives it, and keeps retransmitting the last flight or an alert.
 class TlsExchange {
  public:
-  TlsExchange(std::unique_ptr<TlsSession> session, FragmentChannel& channel)
-      : session_(std::move(session)), channel_(&channel) {}
+  /// Each end states its `versions` before its payload. The exchange fails unless kProtocolVersion
+  /// is the highest that both have, so a forged version_mismatch packet cannot force a downgrade.
+  TlsExchange(std::unique_ptr<TlsSession> session, FragmentChannel& channel,
+              std::span<const std::uint32_t> versions = kSupportedVersions)
+      : session_(std::move(session)), channel_(&channel), versions_(versions) {}
 
   /// Passes the channel's input to TLS, and TLS's output to the channel. Once the peer is
   /// authenticated, the payload from `set_payload` follows in the same flight.
@@ -27,10 +32,14 @@ class TlsExchange {
   std::size_t get_buffered_size() const { return plaintext_.size() + unsent_plaintext_.size(); }
 
  private:
-  std::optional<std::size_t> get_payload_size() const;
+  /// Moves the versions and the size out of `plaintext_`, once they have arrived.
+  Status read_preamble();
 
   std::unique_ptr<TlsSession> session_;
   FragmentChannel* channel_;
+  std::span<const std::uint32_t> versions_;
+  std::optional<std::size_t> payload_size_;
+  bool is_payload_taken_ = false;
   std::vector<std::byte> plaintext_;
   std::vector<std::byte> unsent_plaintext_;
 };

@@ -27,7 +27,9 @@ Result<std::vector<Address>> parse_listen_addresses(const std::vector<std::strin
     if (!address) {
       return Error{
           ErrorCode::invalid_argument,
-          fmt::format("listen address '{}' has a host name; expected an IP address", text)};
+          fmt::format(
+              "listen address '{}' has a host name or an unknown interface; expected an IP address",
+              text)};
     }
     addresses.push_back(*address);
   }

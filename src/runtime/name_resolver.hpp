@@ -1,11 +1,10 @@
 // Resolution of receivers' host names, off the I/O thread.
 #pragma once
 
-#include <deque>
-#include <mutex>
+#include <functional>
+#include <memory>
 
 #include "runtime/socket_address.hpp"
-#include "runtime/worker.hpp"
 #include "sender/sender_core.hpp"
 
 namespace pullwire {
@@ -21,7 +20,8 @@ struct ParsedConnection {
 
 Result<ParsedConnection> parse_connect_options(const ConnectOptions& options);
 
-/// Thread-safe. It starts a thread only for a connection that has a host name.
+/// Thread-safe. Each host name has its own thread while it needs a lookup, so one that the resolver
+/// does not answer delays no other.
 class NameResolver {
  public:
   struct Resolution {
@@ -32,35 +32,28 @@ class NameResolver {
     Status status;
   };
 
-  /// `callback` runs on the resolver's thread.
-  explicit NameResolver(std::function<void(Resolution)> callback)
-      : callback_(std::move(callback)) {}
+  using LookUp = std::function<Result<std::vector<Address>>(const HostAndPort&)>;
 
-  /// Registers the connection with the next index, and resolves its names until that succeeds.
+  /// `callback` runs on a lookup's thread, one call at a time.
+  explicit NameResolver(std::function<void(Resolution)> callback,
+                        LookUp look_up = resolve_addresses);
+  NameResolver(const NameResolver&) = delete;
+  NameResolver& operator=(const NameResolver&) = delete;
+  ~NameResolver() { stop(); }
+
+  /// Registers the connection with the next index, and resolves its names until that succeeds. An
+  /// address with a scope, such as "fe80::2%eth0", is resolved every second: the interface's index
+  /// changes when it is created again.
   void add_connection(const ReceiverEndpoints& endpoints);
   /// Resolves the connection's names again, at most once a second.
   void refresh_connection(std::uint32_t connection_index);
-  /// Waits for a running lookup.
-  void stop() { worker_.stop(); }
+  /// Waits for a running callback, but for no lookup. No callback follows.
+  void stop();
 
  private:
-  struct Lookup {
-    HostAndPort endpoint;
-    std::vector<Address> addresses;
-  };
-  struct Entry {
-    /// By receiver; used by the worker only. Empty if every address is numeric.
-    std::vector<std::vector<Lookup>> lookups;
-    bool is_queued = false;
-    Instant next_time;
-  };
-
-  void resolve_connection(std::uint32_t connection_index, Entry& entry);
-
-  const std::function<void(Resolution)> callback_;
-  std::mutex mutex_;
-  std::deque<Entry> entries_;
-  Worker worker_{"pullwire-dns"};
+  class State;
+  /// Shared with the threads, which may outlive this object.
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace pullwire

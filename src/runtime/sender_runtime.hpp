@@ -14,6 +14,7 @@
 #include "runtime/name_resolver.hpp"
 #include "runtime/payload_pool.hpp"
 #include "runtime/uplink_set.hpp"
+#include "runtime/worker.hpp"
 
 namespace pullwire {
 

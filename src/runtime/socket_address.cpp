@@ -8,6 +8,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "base/standard_descriptors.hpp"
 #include "crypto/peer_name.hpp"
 
 namespace pullwire {
@@ -18,6 +19,7 @@ constexpr std::size_t kIpv4Offset = 12;
 Result<std::vector<Address>> look_up_addresses(const HostAndPort& endpoint, int flags) {
   const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_DGRAM};
   addrinfo* entries = nullptr;
+  const StandardDescriptorGuard guard;
   if (const int code = getaddrinfo(endpoint.host.c_str(), nullptr, &hints, &entries); code != 0) {
     return Error{ErrorCode::network,
                  fmt::format("cannot resolve '{}': {}", endpoint.host, gai_strerror(code))};
@@ -91,8 +93,12 @@ Result<HostAndPort> parse_host_and_port(std::string_view text) {
     endpoint.host = endpoint.host.substr(1, endpoint.host.size() - 2);
   }
   const bool has_colon = endpoint.host.find(':') != std::string::npos;
-  if (has_brackets != has_colon ||
-      !(is_host_name(endpoint.host) || parse_numeric_address(endpoint))) {
+  // The interface of a scope may appear later.
+  const HostAndPort without_scope{
+      endpoint.host.substr(0, has_colon ? endpoint.host.find('%') : std::string::npos)};
+  if (has_brackets != has_colon || endpoint.host.ends_with('%') ||
+      endpoint.host.find('\0') != std::string::npos ||
+      !(is_host_name(endpoint.host) || parse_numeric_address(without_scope))) {
     return make_error("has an invalid host");
   }
   return endpoint;
@@ -117,7 +123,8 @@ Result<std::vector<Address>> resolve_addresses(const HostAndPort& endpoint) {
   if (const auto address = parse_numeric_address(endpoint)) {
     return std::vector{*address};
   }
-  return look_up_addresses(endpoint, 0);
+  return look_up_addresses(endpoint,
+                           endpoint.host.find(':') == std::string::npos ? 0 : AI_NUMERICHOST);
 }
 
 }  // namespace pullwire

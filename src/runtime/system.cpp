@@ -79,4 +79,13 @@ std::thread start_thread(const char* name, std::function<void()> function) {
   });
 }
 
+Result<std::thread> try_start_thread(const char* name, std::function<void()> function) {
+  try {
+    return start_thread(name, std::move(function));
+  } catch (const std::system_error& error) {
+    return Error{ErrorCode::limit_exceeded,
+                 fmt::format("cannot start the thread {}: {}", name, error.code().message())};
+  }
+}
+
 }  // namespace pullwire

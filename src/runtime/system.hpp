@@ -38,5 +38,7 @@ std::uint32_t count_available_cores();
 /// Starts a thread that blocks all signals, so that they reach the application's threads.
 /// Throws std::system_error, with no effect, if the thread cannot be created.
 std::thread start_thread(const char* name, std::function<void()> function);
+/// As `start_thread`, but returns the failure as ErrorCode::limit_exceeded.
+Result<std::thread> try_start_thread(const char* name, std::function<void()> function);
 
 }  // namespace pullwire

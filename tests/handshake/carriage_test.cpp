@@ -1,4 +1,5 @@
 #include "handshake/handshake_packet.hpp"
+#include "handshake/tls_exchange.hpp"
 #include "tests/handshake/handshake_fixture.hpp"
 
 namespace pullwire {
@@ -22,6 +23,45 @@ TEST_F(Carriage, CompletesInTwoRoundTripsAndLeavesNoState) {
   network.run_for(10ms);
   EXPECT_EQ(network.server->get_handshake_count(), 0);
   EXPECT_EQ(network.server->get_buffered_size(), 0);
+}
+
+TEST_F(Carriage, AHelloOfSeveralPacketsCostsNoRoundTripInAnyOrder) {
+  FakeTlsEngine engine("sender", random, 4000);
+  network.conditions.jitter = 1ms;
+  for (int index = 0; index < 50; ++index) {
+    network.add_client(engine, "receiver", {}, 1 + index % 2);
+  }
+  network.run_for(44ms);
+  for (const TestClient& client : network.clients) {
+    ASSERT_TRUE(has_succeeded(client));
+  }
+}
+
+TEST_F(Carriage, ADowngradeIsDetectedInsideTls) {
+  const auto exchange_payloads = [&](const std::vector<std::uint32_t>& client_versions,
+                                     const std::vector<std::uint32_t>& server_versions) {
+    std::array<FragmentChannel, 2> channels;
+    std::array exchanges = {
+        TlsExchange(client_engine.create_client("receiver"), channels[0], client_versions),
+        TlsExchange(server_engine.create_server(), channels[1], server_versions)};
+    exchanges[0].set_payload({});
+    exchanges[1].set_payload({});
+    std::array<Status, 2> statuses;
+    for (std::size_t step = 0; step < 5; ++step) {
+      FragmentChannel& channel = channels.at(step % 2);
+      FragmentChannel& peer_channel = channels.at(1 - step % 2);
+      statuses.at(step % 2) = exchanges.at(step % 2).process_input();
+      while (const auto fragment = channel.find_fragment(0)) {
+        peer_channel.handle_fragment(*fragment);
+        channel.handle_acknowledgement(peer_channel.get_acknowledgement());
+      }
+    }
+    return std::pair(statuses[0] && exchanges[0].take_payload(),
+                     statuses[1] && exchanges[1].take_payload());
+  };
+  EXPECT_EQ(exchange_payloads({4, 5}, {4}), std::pair(true, true));
+  EXPECT_EQ(exchange_payloads({4, 6}, {4, 5}), std::pair(true, true));
+  EXPECT_EQ(exchange_payloads({4, 5}, {4, 5}), std::pair(false, false));
 }
 
 TEST_F(Carriage, CarriesAnyPayloadThroughLossDuplicationAndReordering) {

@@ -123,8 +123,19 @@ class HandshakeNetwork {
     } else if (!packet.is_for_server) {
       client.received_size += packet.bytes.size();
       client.handshake->handle_datagram(now, {packet.route, packet.bytes, now});
-      client.poll_time = now;
+      // As in a sender, a handshake that yields its result here is not polled again.
+      client.poll_time = take_result(client) || client.result ? kNever : now;
     }
+  }
+
+  bool take_result(TestClient& client) const {
+    auto result = client.handshake->take_result();
+    if (!result) {
+      return false;
+    }
+    client.result = std::move(result);
+    client.end_time = now;
+    return true;
   }
 
   Instant poll_server() {
@@ -158,10 +169,7 @@ class HandshakeNetwork {
     TestClient& client = clients[index];
     TransmitQueue output;
     client.poll_time = client.handshake->poll_transmit(now, output);
-    if (auto result = client.handshake->take_result()) {
-      client.result = std::move(result);
-      client.end_time = now;
-    }
+    take_result(client);
     for (const Transmit& transmit : output.get_transmits()) {
       const auto bytes = output.get_bytes(transmit);
       const std::uint32_t uplink_index = transmit.route.socket_index;

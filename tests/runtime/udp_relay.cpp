@@ -1,15 +1,19 @@
 #include "tests/runtime/udp_relay.hpp"
 
+#include "handshake/session_reset.hpp"
 #include "runtime/datagram_reader.hpp"
 #include "runtime/datagram_writer.hpp"
 #include "tests/runtime/endpoints.hpp"
-#include "wire/packet_header.hpp"
 
 namespace pullwire {
 namespace {
 
 UdpSocket open_loopback_socket() {
   return unwrap_result(UdpSocket::open_uplink("", Address::from_ipv4(INADDR_LOOPBACK, 0)));
+}
+
+UdpSocket open_source_socket(const Address& target) {
+  return unwrap_result(UdpSocket::open_uplink("", Address{.ip = target.ip}));
 }
 
 void queue_forgeries(std::span<const std::byte> genuine, const Route& route,
@@ -22,7 +26,8 @@ void queue_forgeries(std::span<const std::byte> genuine, const Route& route,
   std::ranges::copy(genuine.first(kPacketHeaderSize), forged.begin());
   output.push_datagram(route, forged);
   forged[0] = static_cast<std::byte>(PacketKind::reset_hint);
-  output.push_datagram(route, std::span(forged).first(kPacketHeaderSize));
+  forged.resize(kResetSize);
+  output.push_datagram(route, forged);
 }
 
 }  // namespace
@@ -38,7 +43,7 @@ UdpRelay::~UdpRelay() {
 }
 
 void UdpRelay::run_loop() {
-  UdpSocket back = open_loopback_socket();
+  UdpSocket back = open_source_socket(target_);
   std::uint32_t rebind_count = 0;
   Address sender;
   std::mt19937 generator(1);
@@ -59,7 +64,7 @@ void UdpRelay::run_loop() {
   while (!is_stopping_) {
     if (const std::uint32_t count = faults_.rebind_count; count != rebind_count) {
       rebind_count = count;
-      back = open_loopback_socket();
+      back = open_source_socket(target_);
     }
     std::array<pollfd, 2> entries = {
         {{front_.get_descriptor(), POLLIN, 0}, {back.get_descriptor(), POLLIN, 0}}};
