@@ -246,5 +246,4 @@ class SenderNode(Node):
                 yield Observation("removed", self.waiting_files.pop(name))
 
     def has_file(self, name: str) -> bool:
-        names = os.listdir(self.source)
-        return any(item.removeprefix(".pullwire-removing.").split("~")[0] == name for item in names)
+        return not {name, f".pullwire-removing.{name}"}.isdisjoint(os.listdir(self.source))

@@ -35,6 +35,7 @@ class ConfigurationTest(CommandCase):
             "[receive]\nlink_rat = 1": "a.toml:2: receive.link_rat: unknown key",
             "[receive]\n\nlink_rate = 1000": 'a.toml:3: receive.link_rate: "1000" is not a rate',
             '[receive]\nlink_rate = "1 Mb"': "a.toml:2: receive.link_rate:",
+            "[receive]\nallow = []": "a.toml:2: receive.allow: the list is empty",
             "[receive]\njobs = -1": "a.toml:2: receive.jobs:",
             '[receive]\nmemory_budget = "1,5 GB"': "a.toml:2: receive.memory_budget:",
             '[receive]\noverwrite = "yes"': "a.toml:2: receive.overwrite: expected true or false",

@@ -146,6 +146,19 @@ class RemovalTest(CommandCase):
         wait_until(lambda: not os.listdir(self.directory / "source"))
         self.assertEqual(read_tree(self.inbox), {"x": b"x"})
 
+    def test_unfinished_removal_keeps_its_name_and_id_beside_a_newer_file(self) -> None:
+        self.receiver.stop()
+        receiver = self.start_receiver("--directory=inbox", "--overwrite")
+        self.write_file("source/x", b"old")
+        sender = self.start_sender("source", "--remove", prefix=inject_faults("unlink:1:kill"))
+        self.assertEqual(sender.wait_for_exit(), -signal.SIGKILL)
+        self.write_file("source/x", b"newer")
+        self.send_files("source", "--remove")
+        self.assertEqual(os.listdir(self.directory / "source"), [])
+        self.assertEqual(read_tree(self.inbox), {"x": b"newer"})
+        flags = [record["redelivered"] for record in receiver.find_records("file")]
+        self.assertEqual(flags, [False, True, False])
+
     def test_hard_links_are_each_sent_once_and_removed(self) -> None:
         for size in (1, 20 * MIB):
             path = self.write_file(f"source/{size}a", bytes(size))

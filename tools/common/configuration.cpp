@@ -101,6 +101,9 @@ class Configuration {
       return;
     }
     if (option.kind == OptionKind::list && node.is_array()) {
+      if (node.as_array()->empty() && !option.empty_list_advice.empty()) {
+        fail_at(node, key, "the list is empty; " + option.empty_list_advice);
+      }
       for (const toml::node& element : *node.as_array()) {
         apply_scalar(element, key, option);
       }

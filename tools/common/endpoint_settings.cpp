@@ -108,8 +108,10 @@ ConnectOptions SenderSettings::make_connect_options(const EndpointSettings& endp
 void ReceiverSettings::add_options(OptionSet& options) {
   options.add_list("listen", "ADDRESS:PORT", receiver.listen, parse_address,
                    "An address to receive on; repeatable");
-  options.add_list("allow", "PATTERN", allowed_patterns, std::identity(),
-                   "Admit only sender names that match a wildcard pattern; repeatable");
+  options
+      .add_list("allow", "PATTERN", allowed_patterns, std::identity(),
+                "Admit only sender names that match a wildcard pattern; repeatable")
+      .empty_list_advice = R"(remove the key to admit every name, or write [""] to admit none)";
   options.add_value("link_rate", "RATE", receiver.link_rate, parse_rate,
                     "This receiver's share of its ingress link (default 8 Gbit)");
   options.add_value("link_buffer", "SIZE", receiver.link_buffer, parse_size,

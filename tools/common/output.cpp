@@ -114,8 +114,10 @@ void Output::print_result(const Json& record, std::string_view text) const {
   }
   print_line(options, result_stream,
              options.is_json ? format_record(record) : escape_text(text) + '\n');
+}
+
+void Output::wait_for_results() {
   if (result_stream.writer != nullptr) {
-    // The caller acknowledges next what it has printed; a kill must not lose the line.
     result_stream.writer->wait_until_written(kPollInterval);
   }
 }

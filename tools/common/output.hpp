@@ -31,6 +31,9 @@ class Output {
 
   /// Prints `record` as one line with --json, and otherwise `text` unless it is empty.
   void print_result(const Json& record, std::string_view text) const;
+  /// Waits until the results are written, unless their reader has stopped. Call it before
+  /// acknowledging what they report, so that a kill cannot lose a line.
+  static void wait_for_results();
   /// Prints a line of text that has no JSON form.
   void print_text(std::string_view text) const { print_result(nullptr, text); }
   void print_diagnostic(LogLevel level, std::string_view text) const;

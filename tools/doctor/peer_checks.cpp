@@ -5,6 +5,7 @@
 #include "common/signals.hpp"
 #include "common/values.hpp"
 #include "crypto/openssl_support.hpp"
+#include "crypto/tls_context.hpp"
 #include "doctor/checks.hpp"
 #include "files/file_io.hpp"
 
@@ -40,26 +41,14 @@ Finding check_expiry(const std::filesystem::path& path) {
 }
 
 /// A peer may trust other authorities than this host does, so this is only a warning.
-Finding check_chain(const CredentialFiles& files) {
-  const auto chain =
-      get_value(parse_certificates(read_text_file(files.certificate), files.certificate.native()));
-  const std::unique_ptr<X509_STORE, void (*)(X509_STORE*)> store(X509_STORE_new(), X509_STORE_free);
-  for (const auto& root :
-       get_value(parse_certificates(read_text_file(files.authority), files.authority.native()))) {
-    X509_STORE_add_cert(store.get(), root.get());
-  }
-  const auto intermediates = adopt_object(sk_X509_new_null());
-  for (const auto& certificate : chain) {
-    X509_add_cert(intermediates.get(), certificate.get(), X509_ADD_FLAG_UP_REF);
-  }
-  const auto context = adopt_object(X509_STORE_CTX_new());
-  X509_STORE_CTX_init(context.get(), store.get(), chain.front().get(), intermediates.get());
-  X509_STORE_CTX_set_flags(context.get(), X509_V_FLAG_NO_CHECK_TIME | X509_V_FLAG_PARTIAL_CHAIN);
-  const bool is_trusted = X509_verify_cert(context.get()) == 1;
-  return {is_trusted ? Severity::ok : Severity::warning, "chain",
-          fmt::format("{} {} to {}", files.certificate.native(),
-                      is_trusted ? "chains" : "does not chain", files.authority.native()),
-          "append the intermediates to the certificate, or use the authority that issued it"};
+Finding check_chain(const CredentialFiles& files, const Credentials& credentials) {
+  const Status status = credentials.context()->verify_local_chain();
+  return {
+      status ? Severity::ok : Severity::warning, "chain",
+      fmt::format("{} {} to {}{}", files.certificate.native(), status ? "chains" : "does not chain",
+                  files.authority.native(), status ? "" : ": " + status.error().message),
+      "append the intermediates to the certificate, use the authority that issued it, or "
+      "replace a revoked one"};
 }
 
 }  // namespace
@@ -73,7 +62,7 @@ Findings check_certificates(const CredentialFiles& files) {
   const bool is_exposed =
       (permissions & std::filesystem::perms::others_read) != std::filesystem::perms::none;
   return {{Severity::ok, "credentials", fmt::format("the name is {}", credentials->name())},
-          check_chain(files),
+          check_chain(files, *credentials),
           check_expiry(files.certificate),
           check_expiry(files.authority),
           {is_exposed ? Severity::warning : Severity::ok, "private_key",

@@ -204,45 +204,44 @@ class Batch {
   }
 
   void settle_messages() {
+    for (std::size_t index = 0; index < entries_.size(); ++index) {
+      print_entry(entries_[index], messages_[index].sender_name());
+    }
+    Output::wait_for_results();
     for (const Entry& entry : entries_) {
       if (entry.ends_file()) {
         partial_files_.remove_file(entry.part);
       }
       if (entry.rejection) {
-        reject_message(messages_.front(), *entry.rejection);
+        messages_.front().reject(static_cast<std::uint32_t>(entry.rejection->code),
+                                 entry.rejection->what());
       } else {
-        consume_message(messages_.front(), entry);
+        messages_.front().consume();
       }
       messages_.pop_front();
     }
   }
 
-  void consume_message(Message& message, const Entry& entry) const {
+  void print_entry(const Entry& entry, const std::string& sender_name) const {
     const IncomingPart& part = entry.part;
-    if (part.is_last) {
+    if (entry.rejection) {
       context_.output.print_result(
-          {{"event", "file"},
-           {"sender", message.sender_name()},
-           {"name", part.name},
-           {"bytes", part.get_end()},
-           {"id", part.file_id},
-           {"redelivered", entry.is_repeat}},
-          fmt::format("received {}/{} ({}){}", message.sender_name(), part.name,
-                      format_size(static_cast<double>(part.get_end())),
-                      entry.is_repeat ? ", possibly again" : ""));
+          {{"event", "rejected"},
+           {"sender", sender_name},
+           {"rejection_code", static_cast<std::uint32_t>(entry.rejection->code)},
+           {"reason", entry.rejection->what()}},
+          fmt::format("rejected a message of {}: {}", sender_name, entry.rejection->what()));
+    } else if (part.is_last) {
+      context_.output.print_result({{"event", "file"},
+                                    {"sender", sender_name},
+                                    {"name", part.name},
+                                    {"bytes", part.get_end()},
+                                    {"id", part.file_id},
+                                    {"redelivered", entry.is_repeat}},
+                                   fmt::format("received {}/{} ({}){}", sender_name, part.name,
+                                               format_size(static_cast<double>(part.get_end())),
+                                               entry.is_repeat ? ", possibly again" : ""));
     }
-    message.consume();
-  }
-
-  void reject_message(Message& message, const Rejection& rejection) const {
-    const auto code = static_cast<std::uint32_t>(rejection.code);
-    context_.output.print_result(
-        {{"event", "rejected"},
-         {"sender", message.sender_name()},
-         {"rejection_code", code},
-         {"reason", rejection.what()}},
-        fmt::format("rejected a message of {}: {}", message.sender_name(), rejection.what()));
-    message.reject(code, rejection.what());
   }
 
   const BatchContext& context_;

@@ -22,14 +22,12 @@ void list_directory(const InputFile& directory, ListingOptions options,
     files.back().listing_error = "cannot list the directory: " + error.message();
   }
   for (const std::filesystem::directory_entry& entry : entries) {
-    InputFile input{.path = entry.path(), .is_listed = true};
-    try {
-      input.path = options.restores_removals ? restore_source(input.path) : input.path;
-    } catch (const std::system_error& restore_error) {
-      input.listing_error = restore_error.what();
-    }
-    input.name = std::filesystem::path(directory.name) / input.path.filename();
-    if (!options.skips_hidden || !input.path.filename().native().starts_with('.')) {
+    const std::filesystem::path& path = entry.path();
+    const auto name = (options.restores_removals ? get_original_path(path) : path).filename();
+    if (!options.skips_hidden || !name.native().starts_with('.')) {
+      InputFile input{.path = options.restores_removals ? restore_source(path) : path,
+                      .name = directory.name / name,
+                      .is_listed = true};
       const bool is_directory = !entry.is_symlink(error) && entry.is_directory(error);
       (is_directory ? directories : files).push_back(std::move(input));
     }
@@ -48,7 +46,11 @@ std::vector<InputFile> list_input_files(const std::filesystem::path& path, Listi
     directories.pop_back();
     list_directory(directory, options, files, directories);
   }
-  std::ranges::sort(files, {}, &InputFile::name);
+  // Of two files with one name, that of an unfinished removal is the older.
+  std::ranges::sort(files, {}, [](const InputFile& file) {
+    return std::pair<std::string_view, bool>(file.name,
+                                             file.name.ends_with(file.path.filename().native()));
+  });
   return files;
 }
 

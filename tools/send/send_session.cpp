@@ -229,10 +229,12 @@ void SendSession::handle_results() {
       may_drain_ = false;
     }
   }
-  for (Completion& completion : sender_.poll_completions({})) {
+  std::vector<Completion> completions = sender_.poll_completions({});
+  for (const Completion& completion : completions) {
     ledger_.handle_completion(completion);
-    completion.acknowledge();
   }
+  Output::wait_for_results();
+  std::ranges::for_each(completions, &Completion::acknowledge);
 }
 
 void SendSession::handle_reload_request(const ReloadFunction& reload_settings) {

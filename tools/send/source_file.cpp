@@ -29,6 +29,14 @@ void acquire_lease(const UniqueDescriptor& file) {
       std::generic_category().message(errno)));
 }
 
+bool try_rename(const std::filesystem::path& source, const std::filesystem::path& target) {
+  try {
+    return rename_without_replacing(AT_FDCWD, source, AT_FDCWD, target);
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 SourceState read_source_state(const UniqueDescriptor& file) {
@@ -77,7 +85,9 @@ bool remove_source(const std::filesystem::path& path, const SourceState& state,
   // An unlink of `path` could hit a file that has just been renamed to it, or just been opened.
   // So the last check is made under a name that no writer uses, if there is room for one.
   auto target = path.parent_path() / (std::string(kRemovalPrefix) + path.filename().native());
-  if (rename(path.c_str(), target.c_str()) != 0) {
+  // A plain rename, because the link and unlink that replace RENAME_NOREPLACE are not atomic.
+  if (get_original_path(path) != path || FileVersion::read_version(AT_FDCWD, target) ||
+      rename(path.c_str(), target.c_str()) != 0) {
     target = path;
   }
   const auto version = FileVersion::read_version(AT_FDCWD, target);
@@ -94,17 +104,15 @@ bool remove_source(const std::filesystem::path& path, const SourceState& state,
   return false;
 }
 
-std::filesystem::path restore_source(const std::filesystem::path& path) {
+std::filesystem::path get_original_path(const std::filesystem::path& path) {
   const std::string name = path.filename();
-  if (!name.starts_with(kRemovalPrefix)) {
-    return path;
-  }
-  const std::string original = path.parent_path() / name.substr(kRemovalPrefix.size());
-  std::string target = original;
-  for (int index = 1; !rename_without_replacing(AT_FDCWD, path, AT_FDCWD, target); ++index) {
-    target = fmt::format("{}~{}", original, index);
-  }
-  return target;
+  return name.starts_with(kRemovalPrefix) ? path.parent_path() / name.substr(kRemovalPrefix.size())
+                                          : path;
+}
+
+std::filesystem::path restore_source(const std::filesystem::path& path) {
+  const std::filesystem::path original = get_original_path(path);
+  return original != path && try_rename(path, original) ? original : path;
 }
 
 }  // namespace pullwire::tool

@@ -32,8 +32,10 @@ void check_closed(const UniqueDescriptor& file);
 bool remove_source(const std::filesystem::path& path, const SourceState& state,
                    bool assumes_closed);
 
-/// If a run was killed inside `remove_source` and left `path`, gives that file its name back.
-/// Returns the file's path.
+/// `remove_source` gives a file a hidden name first, and a kill can leave it there.
+/// Returns the path that such a file had, and any other `path` unchanged.
+std::filesystem::path get_original_path(const std::filesystem::path& path);
+/// Moves a file back to its original path, if that is free. Returns where it is now.
 std::filesystem::path restore_source(const std::filesystem::path& path);
 
 }  // namespace pullwire::tool
