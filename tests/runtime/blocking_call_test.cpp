@@ -3,54 +3,29 @@
 #include <future>
 
 #include "tests/runtime/endpoints.hpp"
+#include "tests/runtime/faulty_store.hpp"
 
 namespace pullwire {
 namespace {
-
-/// A shared store whose reads block while `is_blocked` is set.
-class BlockingStore final : public ReceiptStore {
- public:
-  UniqueId get_id() const override { return inner_->get_id(); }
-  bool is_durable() const override { return true; }
-  Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override {
-    if (kind == TransactionKind::read) {
-      is_blocked.wait(true);
-    }
-    if (is_failing) {
-      return Error{ErrorCode::storage, "host=ledger.internal user=secret"};
-    }
-    return inner_->begin_transaction(kind);
-  }
-  void unblock_reads() {
-    is_blocked = false;
-    is_blocked.notify_all();
-  }
-
-  std::atomic<bool> is_blocked = false;
-  std::atomic<bool> is_failing = false;
-
- private:
-  std::shared_ptr<ReceiptStore> inner_ = ReceiptStore::in_memory();
-};
 
 void wait_for_queued(Receiver& receiver, std::uint64_t count) {
   wait_until([&] { return receiver.get_statistics().unconsumed_bytes == count * 512; });
 }
 
 TEST(BlockingCall, ReceiveAndCloseReturnWhileAStoreReadBlocks) {
-  const auto store = std::make_shared<BlockingStore>();
+  const auto store = std::make_shared<FaultyStore>();
   EndpointPair pair({.receipts = store});
   send_message(pair.connection, 0);
   wait_for_queued(pair.receiver, 1);
-  store->is_blocked = true;
+  store->set_blocking_reads(true);
   EXPECT_TRUE(pair.receiver.receive_batch(0s).empty());
   EXPECT_FALSE(pair.receiver.receive(20ms));
   EXPECT_THAT(pair.receiver.close(kTestTimeout), IsOk());
-  store->unblock_reads();
+  store->set_blocking_reads(false);
 }
 
 TEST(BlockingCall, EventLoopGetsMessagesOfASharedStoreWithoutWaiting) {
-  EndpointPair pair({.receipts = std::make_shared<BlockingStore>()});
+  EndpointPair pair({.receipts = std::make_shared<FaultyStore>()});
   for (std::uint64_t tag = 0; tag < 50; ++tag) {
     send_message(pair.connection, tag);
   }
@@ -66,8 +41,8 @@ TEST(BlockingCall, EventLoopGetsMessagesOfASharedStoreWithoutWaiting) {
 }
 
 TEST(BlockingCall, StoreErrorTextStaysAtTheReceiver) {
-  const auto store = std::make_shared<BlockingStore>();
-  store->is_failing = true;
+  const auto store = std::make_shared<FaultyStore>();
+  store->set_failing(true);
   EndpointPair pair({.receipts = store});
   const Error error = wait_for_event(pair.sender, EventKind::connect_failed).error.value();
   EXPECT_EQ(error.code, ErrorCode::store_unavailable);

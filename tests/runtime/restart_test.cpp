@@ -1,51 +1,13 @@
 // Durable stores, restarts and standby receivers.
 #include "tests/runtime/endpoints.hpp"
+#include "tests/runtime/faulty_store.hpp"
 #include "tests/runtime/udp_relay.hpp"
 #include "tests/support/temporary_directory.hpp"
-#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
 
 using testing::ElementsAre;
-
-/// A durable store whose calls can be made to fail.
-class FaultyStore final : public ReceiptStore {
- public:
-  UniqueId get_id() const override { return inner_->get_id(); }
-  bool is_durable() const override { return true; }
-  Result<SenderReceipts> attach_sender(const std::string& name, const UniqueId& id) override {
-    return is_failing_ ? make_error() : inner_->attach_sender(name, id);
-  }
-  Result<SenderReceipts> load_sender(const std::string& name) override {
-    Result<SenderReceipts> receipts = is_failing_ ? make_error() : inner_->load_sender(name);
-    if (has_load_hook_.exchange(false)) {
-      load_hook_();
-    }
-    return receipts;
-  }
-  Result<std::optional<std::uint64_t>> count_takeovers(const UniqueId& id) override {
-    return is_failing_ ? make_error() : inner_->count_takeovers(id);
-  }
-  Status commit_receipts(std::span<const Receipt> receipts,
-                         std::span<const ReceiptCompaction> compactions) override {
-    return is_failing_ ? make_error() : inner_->commit_receipts(receipts, compactions);
-  }
-  void set_failing(bool is_failing) { is_failing_ = is_failing; }
-  /// The next `load_sender` calls `hook` between its read and its return.
-  void set_load_hook(std::function<void()> hook) {
-    load_hook_ = std::move(hook);
-    has_load_hook_ = true;
-  }
-
- private:
-  static Error make_error() { return {ErrorCode::storage, "injected fault"}; }
-
-  std::shared_ptr<ReceiptStore> inner_ = ReceiptStore::in_memory();
-  std::atomic<bool> is_failing_ = false;
-  std::function<void()> load_hook_;
-  std::atomic<bool> has_load_hook_ = false;
-};
 
 class RestartTest : public testing::Test {
  protected:
@@ -64,12 +26,12 @@ class RestartTest : public testing::Test {
   }
 
   /// Expects each of 30 messages once and in order, from three receivers in turn.
-  void consume_across_drains(bool may_be_flagged) {
+  void consume_across_drains() {
     for (std::uint64_t tag = 0; tag < 30; ++tag) {
       send_message(*connection_, tag, 20_KiB);
     }
     for (std::uint64_t tag = 0; tag < 30; tag += 10) {
-      consume_messages(*receiver_, tag, tag + 10, may_be_flagged && tag != 0);
+      consume_messages(*receiver_, tag, tag + 10);
       ASSERT_THAT(receiver_->close(kTestTimeout), IsOk());
       start_receiver();
     }
@@ -120,22 +82,19 @@ TEST_F(RestartTest, SenderRecoversMessagesAndUnacknowledgedOutcomes) {
   EXPECT_TRUE(recovered.redelivered());
   EXPECT_TRUE(has_expected_payload(recovered));
   recovered.consume();
-  // It was on the disk before this receiver started, so a copy could have sent it to another.
-  Message early = receive_message(*receiver_);
-  EXPECT_EQ(early.tag(), 3);
-  EXPECT_TRUE(early.redelivered());
-  early.consume();
+  // The outbox has the token of the receiver that drained, so no copy can have sent it elsewhere.
+  consume_messages(*receiver_, 3, 4);
   expect_delivered(*sender_, 2);
 }
 
-TEST_F(RestartTest, DrainedReceiverRestartsWithoutARepeat) {
-  consume_across_drains(true);
+TEST_F(RestartTest, DrainedReceiverRestartsWithoutARepeatOrAFlag) {
+  consume_across_drains();
 }
 
 TEST_F(RestartTest, DrainedReceiverFlagsNothingOfAnOutboxInMemory) {
   sender_ = open_sender({.outbox = Outbox::in_memory()});
   connection_ = connect_sender(*sender_, addresses_);
-  consume_across_drains(false);
+  consume_across_drains();
 }
 
 TEST_F(RestartTest, HeldMessageIsFlaggedAfterARestart) {
@@ -179,7 +138,7 @@ TEST(StoreFaultTest, NothingIsConfirmedWhileCommitsFail) {
   store->set_failing(true);
   message.consume();
   EXPECT_EQ(wait_for_event(pair.receiver, EventKind::storage_failed).error->message,
-            "injected fault");
+            FaultyStore::kErrorText);
   EXPECT_THAT(pair.sender.flush(100ms), IsError(ErrorCode::timeout, ""));
   store->set_failing(false);
   wait_for_event(pair.receiver, EventKind::storage_recovered);
@@ -199,11 +158,15 @@ TEST(StoreFaultTest, RepeatWaitsForAReadableStore) {
   EXPECT_TRUE(receive_message(pair.receiver).redelivered());
 }
 
-TEST(StoreFaultTest, ReadThatOutlastsTheLeaseFlagsNothing) {
+TEST(StoreFaultTest, SlowOwnershipCheckFlagsNothing) {
   const auto store = std::make_shared<FaultyStore>();
   EndpointPair pair({.receipts = store});
-  store->set_load_hook([] { std::this_thread::sleep_for(2 * kOwnerLease); });
+  store->set_blocking_reads(true);
   send_message(pair.connection, 0);
+  const std::jthread unblock([&] {
+    std::this_thread::sleep_for(500ms);
+    store->set_blocking_reads(false);
+  });
   consume_messages(pair.receiver, 0, 1);
 }
 
@@ -214,13 +177,18 @@ TEST(ApplicationStoreTest, CommittedReceiptSettlesAMessage) {
   send_message(pair.connection, 1);
   Message settled = receive_message(pair.receiver);
   Message released = receive_message(pair.receiver);
-  EXPECT_EQ(settled.epoch(), unwrap_result(store->load_sender(kSenderName)).epoch);
+  EXPECT_EQ(settled.epoch(), 1U);
   const std::array receipts = {settled.make_receipt(), released.make_rejection_receipt(5, "no")};
-  ASSERT_THAT(store->commit_receipts(receipts, {}), IsOk());
+  {
+    const auto transaction = unwrap_result(store->begin_transaction(TransactionKind::write));
+    EXPECT_THAT(unwrap_result(claim_receipts(*transaction, receipts)),
+                testing::Each(ClaimResult::granted));
+    ASSERT_THAT(transaction->commit(), IsOk());
+  }
   settled.settle_committed(receipts[0]);
   // As after a commit whose result the application did not learn.
   released.release();
-  EXPECT_FALSE(pair.receiver.receive(0s));
+  EXPECT_FALSE(pair.receiver.receive(50ms));
   const auto completions = collect_completions(pair.sender, 2);
   EXPECT_EQ(completions[0].outcome(), Outcome::delivered);
   EXPECT_EQ(completions[1].rejection_code(), 5);
@@ -252,24 +220,28 @@ TEST_F(StandbyTest, StandbyTakesOverFromASilentPrimary) {
   expect_delivered(sender_, 1);
 }
 
-TEST_F(StandbyTest, TakeoverDuringAStoreReadFlagsTheWholeBatch) {
+TEST_F(StandbyTest, FencedPrimaryHandsNothingOverAndConfirmsNothing) {
   send_message(connection_, 0);
-  Message first = receive_message(primary_);
+  Message held = receive_message(primary_);
   primary_.poll_events();
   send_message(connection_, 1);
   ASSERT_TRUE(is_readable(primary_.get_descriptor(), 60s));
-  first.release();
-  std::vector<Message> taken_over;
-  store_->set_load_hook([&] {
-    relay_.set_cut(true);
-    taken_over.push_back(receive_message(standby_));
-    taken_over.push_back(receive_message(standby_));
-  });
-  const std::vector<Message> batch = primary_.receive_batch(kTestTimeout);
-  ASSERT_EQ(taken_over.size(), 2U);
-  ASSERT_EQ(batch.size(), 2U);
-  EXPECT_TRUE(batch[0].redelivered());
-  EXPECT_TRUE(batch[1].redelivered());
+  // Neither receiver can learn of the other until both have the messages.
+  store_->set_blocking_reads(true);
+  relay_.set_cut(true);
+  wait_until([&] { return standby_.get_statistics().unconsumed_bytes == 2 * 512; });
+  held.consume();
+  store_->set_blocking_reads(false);
+
+  EXPECT_FALSE(primary_.receive(100ms));
+  for (std::uint64_t tag = 0; tag < 2; ++tag) {
+    Message message = receive_message(standby_);
+    EXPECT_EQ(message.tag(), tag);
+    EXPECT_TRUE(message.redelivered());
+    message.reject(1, "refused by the standby");
+  }
+  EXPECT_THAT(collect_completions(sender_, 2),
+              testing::Each(testing::Property(&Completion::outcome, Outcome::rejected)));
 }
 
 }  // namespace
