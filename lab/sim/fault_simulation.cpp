@@ -35,6 +35,7 @@ PlannedMessage draw_message(SeededSource& random, const WorldConfig& config,
 void schedule_load(SeededSource& random, World& world, ObservedSender& sender) {
   const double unordered_fraction = random.draw_choice({0.0, 0.0, 0.3, 1.0});
   sender.set_acknowledgement_delay(random.draw_choice<Duration>({0ms, 0ms, 20ms, 1s}));
+  sender.set_report_delay(random.draw_choice<Duration>({0ms, 20ms, 1s}));
   std::uint64_t byte_count = 0;
   Duration time{};
   for (std::uint32_t count = random.draw_choice({3U, 3U, 30U, 30U, 100U, 300U, 1000U});

@@ -122,6 +122,10 @@ void ObservedSender::handle_event(const Event& event) {
       continue;
     }
     oracle_.record_sender_event(get_index(), index, event);
+    if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
+      host_.get_process().post(report_delay_,
+                               [this] { host_.access_core().acknowledge_reports(host_.read_clock()); });
+    }
     if (event.kind == EventKind::writable) {
       // The completions of the same iteration come first.
       host_.get_process().post({}, [this, &connection = connections_[index]] {

@@ -158,6 +158,7 @@ void SenderHost::notify_application() {
     return;
   }
   instance_->core.take_events(events_);
+  instance_->core.mark_reports_seen();
   instance_->core.take_completions(completions_);
   for (const Event& event : events_) {
     application_.handle_event(event);
