@@ -17,7 +17,9 @@ TEST(StreamReceiptsTest, TrimmingNeverTurnsARejectionIntoAConsumption) {
   for (std::uint64_t sequence = 0; sequence < kMessageCount; ++sequence) {
     add_receipt(receipts, sequence, sequence % 3 == 1 ? Verdict::rejected : Verdict::consumed);
   }
-  receipts.trim_history(kMessageCount);
+  IntervalSet confirmed;
+  confirmed.insert({0, kMessageCount});
+  EXPECT_TRUE(receipts.trim_rejections(confirmed));
   EXPECT_LT(receipts.runs.size(), 300U);
   for (std::uint64_t sequence = 0; sequence < kMessageCount; ++sequence) {
     std::vector<OutcomeRun> outcomes;
