@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Check the `ledger` table against the outcomes that each durable_gateway printed.
 
-Each of batches 1 to BATCH_COUNT must have been applied once, with the right payload and only `delivered`
-outcomes. Rows of other senders are ignored, so each machine can check its own gateways.
+Each of batches 1 to BATCH_COUNT must have been applied once, with the right payload, and have only
+`delivered` outcomes. Rows of other senders are ignored, so each machine can check its own gateways.
 Exits with 1 after a violation, and with 2 if an input cannot be read.
 """
 
