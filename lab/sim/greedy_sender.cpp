@@ -76,6 +76,7 @@ class GreedyHandshake final : public ClientHandshake {
   Instant poll_transmit(Instant now, TransmitQueue& output) override {
     return inner_->poll_transmit(now, output);
   }
+  void report_refusal() override { inner_->report_refusal(); }
   bool has_response() const override { return inner_->has_response(); }
   std::optional<Result<CompletedHandshake>> take_result() override {
     std::optional<Result<CompletedHandshake>> result = inner_->take_result();

@@ -17,9 +17,8 @@ struct Attachment {
   /// Takes the outcomes. Null for a diagnostic attach.
   MessageLedger* ledger = nullptr;
   Instant start_time;
-  /// How long the receiver may stay silent if there is a standby or another address to try.
-  Duration failover_timeout{};
-  bool has_standbys = false;
+  /// How long its handshake may stay unanswered.
+  Duration response_timeout{};
 
   /// Set when the request is sent.
   std::optional<ConnectionId> id;

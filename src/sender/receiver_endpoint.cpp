@@ -10,9 +10,7 @@ namespace {
 
 /// Silence after which a session ends. Connections with a standby have left it by then.
 constexpr Duration kDisconnectSilence = 15s;
-/// How long an attach may stay unanswered with nothing else to try, and how long it may take at
-/// all.
-constexpr Duration kResponseTimeout = 5s;
+/// How long an attach may take at a receiver that answers.
 constexpr Duration kAttachTimeout = 20s;
 /// The first resolution of a name may take this long before the lack of an address is an error.
 constexpr Duration kResolutionTimeout = 500ms;
@@ -26,18 +24,45 @@ Error make_silence_error(Duration silence) {
 }
 
 ReceiverEndpoint::ReceiverEndpoint(SenderContext& context, const ResolvedReceiver& receiver)
-    : context_(context), receiver_(receiver), addresses_(context) {
-  addresses_.set_addresses(receiver.addresses);
+    : context_(context), receiver_(receiver), addresses_(receiver.addresses) {}
+
+bool ReceiverEndpoint::has_several_hosts() const {
+  // One address of each family is taken for one dual-stack host.
+  const std::ptrdiff_t ipv4_count = std::ranges::count_if(addresses_, &Address::is_ipv4);
+  return ipv4_count > 1 || std::ssize(addresses_) - ipv4_count > 1;
+}
+
+std::vector<Route> ReceiverEndpoint::list_routes(std::size_t max_count) const {
+  std::vector<Address> addresses = addresses_;
+  std::ranges::stable_partition(
+      addresses, [&](const Address& address) { return session_ && address == session_address_; });
+  // Every uplink gets one address before any gets a second, and backup uplinks come last.
+  std::vector<Route> routes;
+  for (const Address& address : addresses) {
+    for (std::uint32_t index = 0; index < kMaxPathCount; ++index) {
+      const auto& uplink = context_.uplinks[index];
+      const Route route{.socket_index = index, .remote = address};
+      if (uplink && routes.size() < max_count &&
+          (address.is_ipv4() ? uplink->config.supports_ipv4 : uplink->config.supports_ipv6) &&
+          std::ranges::find(routes, route) == routes.end()) {
+        routes.push_back(route);
+      }
+    }
+  }
+  std::ranges::stable_partition(routes, [&](const Route& route) {
+    return !context_.uplinks[route.socket_index]->config.is_backup;
+  });
+  return routes;
 }
 
 void ReceiverEndpoint::set_addresses(const std::vector<Address>& addresses) {
-  have_addresses_changed_ |= addresses_.set_addresses(addresses);
+  have_addresses_changed_ |= std::exchange(addresses_, addresses) != addresses;
 }
 
 void ReceiverEndpoint::update_routes(Instant now) {
   have_addresses_changed_ = false;
   if (session_) {
-    session_->set_routes(now, addresses_.list_session_routes(session_address_));
+    session_->set_routes(now, list_routes(kMaxPathCount));
   }
   if (handshake_) {
     handshake_->attachment->id.reset();
@@ -95,17 +120,7 @@ void ReceiverEndpoint::close_session(Instant now, const Error& error) {
 bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
   const PacketKind kind = get_packet_kind(datagram.bytes);
   if (kind == PacketKind::handshake) {
-    if (!handshake_ || !handshake_->client->handle_datagram(now, datagram)) {
-      return false;
-    }
-    if (!handshake_->responder && handshake_->client->has_response()) {
-      handshake_->responder = datagram.route.remote;
-      unanswered_time_ = kNever;
-    }
-    if (auto result = handshake_->client->take_result()) {
-      finish_handshake(now, std::move(*result), datagram.route.remote);
-    }
-    return true;
+    return handshake_ && handshake_->client->handle_datagram(now, datagram);
   }
   if (kind == PacketKind::invalid || !session_) {
     return false;
@@ -165,7 +180,6 @@ void ReceiverEndpoint::handle_reply(Instant now, Attachment& attachment,
     handle_refusal(now, attachment, reply.error(), true);
     return;
   }
-  addresses_.record_success(session_address_);
   ConnectionSet& connections = session_->get_connections();
   if (attachment.ledger != nullptr) {
     attachment.connection =
@@ -179,30 +193,27 @@ void ReceiverEndpoint::handle_reply(Instant now, Attachment& attachment,
 }
 
 void ReceiverEndpoint::handle_refusal(Instant now, Attachment& attachment, const Error& error,
-                                      bool blames_address) {
+                                      bool needs_other_host) {
   end_attachment(now, attachment, error);
-  if (blames_address && !has_attached_connection()) {
-    addresses_.record_refusal(session_address_);
+  if (needs_other_host && !has_attached_connection()) {
     close_session(now, error);
   }
 }
 
 void ReceiverEndpoint::start_handshake(Instant now) {
   Attachment& attachment = *attachments_.front();
-  std::vector<Route> routes = addresses_.list_handshake_routes();
+  std::vector<Route> routes = list_routes(SIZE_MAX);
   if (routes.empty()) {
     return;
   }
   attachment.id = 0;
   handshake_ = {context_.handshakes.start_handshake(
-                    now, receiver_.name, routes,
+                    now, receiver_.name, std::move(routes),
                     encode_handshake_request({.attach_request = attachment.make_request()})),
-                &attachment, routes, addresses_.has_other_address(routes)};
-  unanswered_time_ = std::min(unanswered_time_, now);
+                &attachment};
 }
 
-void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> result,
-                                        const std::optional<Address>& source) {
+void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> result) {
   Attachment& attachment = *handshake_->attachment;
   const Result<HandshakeReplyBody> reply =
       result ? decode_handshake_reply(result->reply) : result.error();
@@ -212,8 +223,8 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
     attach_reply = Error{ErrorCode::protocol, "the handshake reply has no session id"};
   }
   if (!attach_reply) {
-    if (source) {
-      addresses_.record_refusal(*source);
+    if (result) {
+      handshake_->client->report_refusal();
     }
     end_attachment(now, attachment, attach_reply.error());
     return;
@@ -254,25 +265,18 @@ Instant ReceiverEndpoint::check_session(Instant now) {
 
 Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
   const bool has_route = session_ || handshake_;
-  const bool has_response = session_ || (handshake_ && handshake_->responder);
+  const bool has_response = session_ || (handshake_ && handshake_->client->has_response());
   Instant deadline = kNever;
   for (Attachment* attachment : attachments_) {
-    const bool has_alternative =
-        attachment->has_standbys || (handshake_ && handshake_->has_other_address);
-    const Duration timeout = has_response      ? kAttachTimeout
-                             : !has_route      ? kResolutionTimeout
-                             : has_alternative ? attachment->failover_timeout
-                                               : kResponseTimeout;
+    const Duration timeout = has_response ? kAttachTimeout
+                             : has_route  ? attachment->response_timeout
+                                          : kResolutionTimeout;
     if (attachment->reply) {
       continue;
     }
     if (now < attachment->start_time + timeout) {
       deadline = std::min(deadline, attachment->start_time + timeout);
       continue;
-    }
-    if (handshake_ && handshake_->attachment == attachment) {
-      handshake_->responder ? addresses_.record_refusal(*handshake_->responder)
-                            : addresses_.record_silence(handshake_->routes);
     }
     attachment->was_unanswered = has_route;
     end_attachment(
@@ -308,7 +312,7 @@ Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
   if (handshake_) {
     deadline = std::min(deadline, handshake_->client->poll_transmit(now, output));
     if (auto result = handshake_->client->take_result()) {
-      finish_handshake(now, std::move(*result), std::optional(handshake_->responder));
+      finish_handshake(now, std::move(*result));
       return now;
     }
   }

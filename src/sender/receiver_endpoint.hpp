@@ -1,7 +1,6 @@
 // The session to one receiver, which all connections that use that receiver share.
 #pragma once
 
-#include "sender/address_table.hpp"
 #include "sender/attachment.hpp"
 #include "sender/reset_detector.hpp"
 
@@ -20,7 +19,8 @@ class ReceiverEndpoint {
 
   /// Returns the configuration by which connections find it.
   const ResolvedReceiver& get_receiver() const { return receiver_; }
-  bool has_several_hosts() const { return addresses_.has_several_hosts(); }
+  /// Returns whether the addresses may lead to more than one running receiver.
+  bool has_several_hosts() const;
   void set_addresses(const std::vector<Address>& addresses);
   /// Follows a change of the uplinks, addresses or credentials.
   void update_routes(Instant now);
@@ -52,32 +52,29 @@ class ReceiverEndpoint {
   struct Handshake {
     std::unique_ptr<ClientHandshake> client;
     Attachment* attachment;
-    std::vector<Route> routes;
-    bool has_other_address;
-    /// The source of the first answer.
-    std::optional<Address> responder;
   };
 
+  /// Returns up to `max_count` routes, those to the session's address first.
+  std::vector<Route> list_routes(std::size_t max_count) const;
   void handle_packet(Instant now, const ReceiverPacket& packet);
   void handle_reply(Instant now, Attachment& attachment, Result<AttachReply> reply);
-  /// The receiver has refused or detached `attachment`. With `blames_address`, the next handshake
-  /// prefers another address.
-  void handle_refusal(Instant now, Attachment& attachment, const Error& error, bool blames_address);
+  /// The receiver has refused or detached `attachment`. With `needs_other_host`, a session that
+  /// no other connection uses ends, so that a handshake can find another address.
+  void handle_refusal(Instant now, Attachment& attachment, const Error& error,
+                      bool needs_other_host);
   void end_attachment(Instant now, Attachment& attachment, const Error& error);
   void end_session(Instant now, const Error& error);
   bool has_attached_connection() const;
 
   void start_handshake(Instant now);
-  /// `source` sent the packet that has ended it.
-  void finish_handshake(Instant now, Result<CompletedHandshake> result,
-                        const std::optional<Address>& source);
+  void finish_handshake(Instant now, Result<CompletedHandshake> result);
   /// These return when they should next be called.
   Instant check_session(Instant now);
   Instant check_attach_timeouts(Instant now);
 
   SenderContext& context_;
   ResolvedReceiver receiver_;
-  AddressTable addresses_;
+  std::vector<Address> addresses_;
   bool have_addresses_changed_ = false;
   std::vector<Attachment*> attachments_;
   bool has_change_ = false;
@@ -85,8 +82,6 @@ class ReceiverEndpoint {
   /// At most one of the two exists.
   std::optional<Handshake> handshake_;
   std::unique_ptr<SenderSession> session_;
-  /// The start of the first handshake since the receiver last answered one.
-  Instant unanswered_time_ = kNever;
   /// These describe `session_`.
   Address session_address_;
   SessionParameters parameters_;

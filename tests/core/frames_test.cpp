@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "wire/attach.hpp"
-
 namespace pullwire {
 namespace {
 
@@ -164,27 +162,6 @@ TEST(PacketHeaderTest, TruncatedNumbersExpandAcrossTheWrap) {
   EXPECT_EQ(expand_truncated(3, kWrap - 2), kWrap + 3);
   EXPECT_EQ(expand_truncated(UINT32_MAX, kWrap + 5), kWrap - 1);
   EXPECT_EQ(expand_truncated(UINT32_MAX, 5), kWrap - 1);
-}
-
-TEST(AttachTest, RequestRoundTripsAndItsStreamsMustBeContiguous) {
-  AttachRequest request{.attach_number = 4,
-                        .streams = {{{{1}}, {0, 10}}, {{{2}}, {10, kMaxCounter}}}};
-  request.confirmed.insert({0, 3});
-  request.confirmed.insert({5, 6});
-  const Result<AttachRequest> decoded = decode_attach_request(encode_attach_request(request));
-  ASSERT_TRUE(decoded);
-  EXPECT_EQ(decoded->confirmed, request.confirmed);
-  EXPECT_EQ(decoded->streams.at(1).stream_id, request.streams[1].stream_id);
-  request.streams[1].sequences.begin = 11;
-  EXPECT_FALSE(decode_attach_request(encode_attach_request(request)));
-}
-
-TEST(AttachTest, RefusalCarriesItsCause) {
-  const Result<AttachReply> reply =
-      decode_attach_reply(encode_attach_reply(Error{ErrorCode::unauthorized, "not listed"}));
-  ASSERT_FALSE(reply);
-  EXPECT_EQ(reply.error().code, ErrorCode::unauthorized);
-  EXPECT_EQ(reply.error().message, "not listed");
 }
 
 }  // namespace

@@ -2,34 +2,19 @@
 
 #include <gtest/gtest.h>
 
-#include "lab/sim/random_source.hpp"
+#include "lab/fake_crypto/fake_random.hpp"
 
-namespace pullwire::sim {
+namespace pullwire {
 namespace {
 
-TEST(StreamIdTest, HoldsItsStartTime) {
-  SeededSource random(1, {});
-  const StreamId id = draw_stream_id(random, WallTime(0x0102030405 * 10ms + 9ms));
-  EXPECT_EQ(to_string(id).substr(16), "7077740102030405");
-  EXPECT_EQ(get_start_tick(id), 0x0102030405U);
-}
-
-TEST(StreamIdTest, IdsOfOneInstantDiffer) {
-  SeededSource random(2, {});
-  EXPECT_NE(draw_stream_id(random, {}), draw_stream_id(random, {}));
-}
-
-TEST(StreamIdTest, TimeBefore1970IsTheFirstTick) {
-  SeededSource random(3, {});
-  EXPECT_EQ(to_string(draw_stream_id(random, WallTime(-1h))).substr(16), "7077740000000001");
-}
-
-TEST(StreamIdTest, EntirelyRandomIdHasNoStartTime) {
-  SeededSource random(4, {});
-  for (int draw = 0; draw < 1000; ++draw) {
-    EXPECT_EQ(get_start_tick(random.draw_value<StreamId>()), 0U);
-  }
+TEST(StreamIdTest, IsRandomAroundItsMarker) {
+  FakeRandom random(1);
+  const std::string first = to_string(draw_stream_id(random));
+  const std::string second = to_string(draw_stream_id(random));
+  EXPECT_EQ(first.substr(16, 8), "70777500");
+  EXPECT_NE(first.substr(0, 16), second.substr(0, 16));
+  EXPECT_NE(first.substr(24), second.substr(24));
 }
 
 }  // namespace
-}  // namespace pullwire::sim
+}  // namespace pullwire
