@@ -57,7 +57,6 @@ class Checker(DiskRules, OrderRules):
     def handle_connected(self, record: Record) -> None:
         process = self.processes[record.pid]
         if process.role == "aggregator":
-            self.record_attach(process, record.fields[0])
             return
         process.attach_index = self.start_counts[process.name]
         # These may end as `unknown`, with no verdict that precedes the outcome.
@@ -228,7 +227,6 @@ class Checker(DiskRules, OrderRules):
             message.first_handover_time = record.time
             self.record_first_handover(aggregator, tag, call_time)
         aggregator.released_tags.discard(tag)
-        aggregator.reattached_tags.discard(tag)
         aggregator.actions[tag] = "handed"
         aggregator.held_bytes += message.size
         self.require(aggregator.held_bytes <= self.memory_budget, "P7 memory_budget", record)

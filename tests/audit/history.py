@@ -81,8 +81,6 @@ class Process:
     # Aggregator: the last action on each tag, and the released tags that have not come again.
     actions: dict[int, str] = field(default_factory=dict)
     released_tags: set[int] = field(default_factory=set)
-    # Aggregator: those of `released_tags` whose sender's name has attached since the release.
-    reattached_tags: set[int] = field(default_factory=set)
     # The `settled_tags` being journaled, by stream: `through_tag`, and `later_tags`.
     through_tags: dict[str, int] = field(default_factory=dict)
     later_tags: defaultdict[str, list[int]] = field(default_factory=lambda: defaultdict(list))

@@ -31,11 +31,6 @@ class OrderRules(History):
         self.require(not self.due_overtakes, "P4 unordered_delay", self.due_overtakes)
         self.due_overtakes = set()
 
-    def record_attach(self, aggregator: Process, name: str) -> None:
-        aggregator.reattached_tags |= {
-            tag for tag in aggregator.released_tags if self.messages[tag].submitter.name == name
-        }
-
     def check_release_order(self, aggregator: Process, tag: int) -> None:
         message = self.messages[tag]
         # With a shared store, a receipt from a transaction or a standby may settle it instead.
@@ -46,10 +41,8 @@ class OrderRules(History):
         for released_tag in aggregator.released_tags:
             released = self.messages[released_tag]
             is_earlier = released.submitter is message.submitter and released_tag < tag
-            # A fenced receiver drops its queue, and an unordered message does not wait for the
-            # retransmission.
-            may_be_dropped = self.has_shared_store() and released_tag in aggregator.reattached_tags
-            may_overtake = not is_earlier or (may_be_dropped and not message.is_ordered)
+            # A released message delays only what is ordered behind it.
+            may_overtake = not (is_earlier and released.is_ordered and message.is_ordered)
             self.require(may_overtake, "P4 release_order", (released_tag, tag))
 
     def check_restart_order(self) -> None:

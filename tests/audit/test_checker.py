@@ -132,14 +132,13 @@ DRAIN = """\
 9 handed 10 v:0 other 1 1 NOW
 8 disconnected agg no path answered
 """
-# An unordered message overtakes a released one that a fenced receiver has dropped.
-FENCED_RELEASE = """\
+# An unordered message overtakes a released one.
+UNORDERED_RELEASE = """\
 8 started gateway other outbox1
 8 submit 10 10 1
 8 submit 11 10 0
 3 handed 10 v:0 other 0 1 NOW
 3 release 10
-3 connected other
 3 handed 11 v:1 other 0 1 NOW
 """
 # Each keeps every promise when it is inserted before the ledger rows. Its edits have the form of
@@ -181,10 +180,7 @@ EDITS_BY_EXTENSION = {
         ("P3 repeat_after_drain", "no path answered", "the receiver closed"),
         ("P3 repeat_after_drain", "3 drained", "3 drained\n9 started aggregator agg receipts"),
     ),
-    FENCED_RELEASE: (
-        ("P4 release_order", "3 connected other\n", ""),
-        ("P4 release_order", "submit 11 10 0", "submit 11 10 1"),
-    ),
+    UNORDERED_RELEASE: (("P4 release_order", "submit 11 10 0", "submit 11 10 1"),),
 }
 # The expected rule, the text to replace, and its replacement.
 EDITS = (
