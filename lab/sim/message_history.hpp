@@ -48,6 +48,8 @@ struct MessageHistory {
   Duration stored_time{};
   std::set<Verdict> stored_verdicts;
   bool was_receipt_lost = false;
+  /// Whether the store has lost its verdict, and has had none but `forgotten` since.
+  bool is_receipt_lost = false;
 
   /// The first outcome.
   std::optional<Outcome> outcome;

@@ -177,8 +177,7 @@ std::optional<std::string> ReportOracle::find_missing_report(std::uint32_t sende
   const std::uint32_t name_index = state.description.name_index;
   for (const auto& [tag, entry] : state.outbox.messages) {
     const MessageHistory& message = log_.messages[tag];
-    if (message.was_receipt_lost && entry.has_outcome && is_listed(state.outbox, entry) &&
-        !is_settled(message) &&
+    if (message.is_receipt_lost && entry.has_outcome && is_listed(state.outbox, entry) &&
         !(lost_at_sender_.contains(tag) && lost_at_receiver_.contains(tag))) {
       return fmt::format("P5: the {} was not told of a lost receipt (tag {})",
                          lost_at_sender_.contains(tag) ? "receiver" : "sender", tag);

@@ -86,10 +86,12 @@ void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
                      verdict ? static_cast<int>(*verdict) : -1, tag);
   if (is_rollback_due_) {
     message.was_receipt_lost |= message.stored_verdict.has_value();
+    message.is_receipt_lost |= message.stored_verdict.has_value() && !verdict;
   } else if (const char* problem = find_invalid_change(message, verdict)) {
     environment_.report_violation(fmt::format("{} (tag {})", problem, tag));
   }
   message.stored_verdict = verdict;
+  message.is_receipt_lost &= verdict.value_or(Verdict::forgotten) == Verdict::forgotten;
   message.stored_time = environment_.get_elapsed();
   if (verdict) {
     message.stored_verdicts.insert(*verdict);

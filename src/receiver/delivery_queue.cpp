@@ -275,7 +275,9 @@ void DeliveryQueue::remove_sources(const SourceSet& sources, DeliveryList& remov
 }
 
 bool DeliveryQueue::needs_eviction() const {
-  return delayed_bytes_ > memory_.get_budget() / 4;
+  // In a small budget, less than a quarter can leave no room for another sender's largest message.
+  const std::uint64_t budget = memory_.get_budget();
+  return delayed_bytes_ > std::min(budget / 4, budget - memory_.get_incomplete_limit());
 }
 
 void DeliveryQueue::evict_deliveries(std::uint32_t shard_index, DeliveryList& removed) {

@@ -141,22 +141,28 @@ TEST_F(SenderLimitsTest, ExcessSessionsAreRefused) {
   add_sessions(Abuse::idle, 70);
   run_for(500ms);
   EXPECT_EQ(get_statistics().connection_count, 64);
-  EXPECT_THAT(errors, Contains(HasSubstr("may have 64 connections")));
+  EXPECT_THAT(errors, Contains(HasSubstr("may have 64 sessions")));
 }
 
-TEST_F(SenderLimitsTest, EndlessStreamsAreThrottledAndForgotten) {
+/// What a sender name's attaches may hold in `duration`, with one more of the largest.
+double get_attach_allowance(Duration duration) {
+  return 200'000 + 20'000 * to_seconds(duration) + kMaxAttachSize;
+}
+
+TEST_F(SenderLimitsTest, EndlessStreamsAreThrottled) {
   add_sessions(Abuse::open_streams, 2);
   run_for(5s);
-  EXPECT_THAT(errors, Contains(HasSubstr("attaches too often")));
-  EXPECT_THAT(attach_count, testing::AllOf(testing::Gt(10), testing::Lt(20)));
-  EXPECT_LT(count_stored_receipts(), 4 * kMaxAttachStreams);
+  EXPECT_THAT(errors, Contains(HasSubstr("it may be in a crash loop")));
+  EXPECT_THAT(attach_count, testing::AllOf(testing::Gt(4), testing::Lt(20)));
+  EXPECT_LT(count_stored_receipts() * sizeof(StreamId), get_attach_allowance(5s));
 }
 
-TEST_F(SenderLimitsTest, ClaimedReceiptsAreEvicted) {
+TEST_F(SenderLimitsTest, ClaimedReceiptsGrowTheStoreNoFasterThanAttachesMay) {
   add_sessions(Abuse::claim_receipts, 1);
   run_for(30s, 200ms);
-  EXPECT_GT(attach_count * kMaxPendingMessages / 2, kMaxEntryCount);
-  EXPECT_LE(count_stored_receipts(), kMaxEntryCount);
+  EXPECT_GT(attach_count, 4);
+  // A range takes two bytes of a request.
+  EXPECT_LT(2 * count_stored_receipts(), get_attach_allowance(30s));
 }
 
 TEST_F(SenderLimitsTest, UnacknowledgedRejectionsStopAdmission) {

@@ -103,7 +103,10 @@ TEST_P(DrainTest, PlannedRestartUnderLoadRepeatsNothing) {
   world_->start_receiver(0);
   run_steady_load(500ms, 16_KiB);
   expect_all_delivered_once(2s);
-  EXPECT_EQ(std::ranges::count(get_messages(), 1U, &MessageHistory::flagged_count), 0);
+  // Only a drain record proves what was not handed over, and a store in memory keeps none.
+  if (GetParam() != ReceiptMode::memory) {
+    EXPECT_EQ(std::ranges::count(get_messages(), 1U, &MessageHistory::flagged_count), 0);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Stores, DrainTest,
@@ -125,7 +128,7 @@ TEST_F(OutcomeTest, StandbyTakesOverAndFencesAPausedPrimary) {
   EXPECT_GT(get_receiver().get_fenced_count(), 0U);
 }
 
-TEST_F(OutcomeTest, RestartedSenderWaitsForTheLeaseOfTheStandby) {
+TEST_F(OutcomeTest, RestartedSenderFencesTheQueueOfTheStandby) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.receipt_mode = ReceiptMode::transaction;
   config_.scenario.durable = true;

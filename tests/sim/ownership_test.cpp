@@ -63,19 +63,17 @@ INSTANTIATE_TEST_SUITE_P(Stores, OwnershipStoreTest,
                                          ReceiptMode::transaction));
 
 TEST_F(OwnershipTest, CloneBetweenADrainAndARestoreCausesAFlag) {
-  config_.receipt_mode = ReceiptMode::directory;
   start_world();
   get_receiver().get_host().begin_drain(10s);
   world_->run_for(1s);
-  const DiskSnapshot backup = world_->take_snapshot(get_receiver().get_host().get_disk());
+  RowMap backup = get_database().take_backup();
   isolate_pairs({{kOriginal, kPrimary}});
   world_->start_receiver(kPrimary);
   send_messages(kOriginal, 1, 2_KiB);
   start_clone();
   world_->run_for(2s);
   world_->kill_sender(kClone);
-  world_->restore_receipts(kPrimary, backup);
-  world_->start_receiver(kPrimary);
+  world_->restore_database(0, std::move(backup));
   isolate_pairs({});
   world_->finish_work(10s);
   EXPECT_EQ(get_messages().back().flagged_count, 2U);
@@ -86,35 +84,31 @@ TEST_F(OwnershipTest, PrimaryDropsWhatACloneGaveToTheStandby) {
   start_world();
   get_receiver(kPrimary).access_behavior().is_receiving = false;
   get_receiver(kStandby).access_behavior().is_settling = false;
-  isolate_pairs({{kClone, kPrimary}});
-  send_messages(kOriginal, 1, 2_KiB);
+  send_and_wait();
+  isolate_pairs({{kClone, kPrimary}, {kOriginal, kPrimary}, {kOriginal, kStandby}});
   start_clone();
-  world_->run_for(2s);
-  ASSERT_EQ(get_messages().at(0).handed_count, 1U);
+  run_until([&] { return get_messages().at(0).handed_count == 1; });
   world_->kill_sender(kClone);
+  isolate_pairs({{kOriginal, kStandby}});
   get_receiver(kPrimary).access_behavior().is_receiving = true;
   world_->finish_work(5s);
   EXPECT_EQ(get_messages().at(0).flagged_count, 2U);
   get_receiver(kStandby).access_behavior().is_settling = true;
 }
 
-TEST_F(OwnershipTest, StandbyWaitsForTheLeaseOfABusyPrimary) {
-  // A transaction's epoch check would stop the primary before its lease ends.
+TEST_F(OwnershipTest, BusyPrimaryStopsWhenAStandbyTakesOver) {
+  // A claim would stop the primary before its ownership check does.
   config_.receipt_mode = ReceiptMode::database;
   config_.scenario.aggregators.standby = true;
   start_world();
   // The primary takes its queue slowly, and the standby takes all of it at once.
   get_receiver(kPrimary).access_behavior() = {.batch_size = 1, .batch_interval = 10ms};
-  isolate_pairs({{kClone, kPrimary}});
   send_messages(kOriginal, 200, 100);
-  start_clone();
-  // Without packets from the original, the primary would flag every message.
-  for (int count = 0; count < 20; ++count) {
-    send_messages(kOriginal, 1, 100);
-    world_->run_for(50ms);
-  }
+  world_->run_for(200ms);
+  move_original(kStandby);
   world_->finish_work(20s);
-  EXPECT_EQ(count_delivered(), 220U);
+  EXPECT_EQ(count_delivered(), 200U);
+  EXPECT_LE(std::ranges::count(get_messages(), 2U, &MessageHistory::handed_count), 1);
 }
 
 TEST_F(OwnershipTest, PausedReceiverBehindTheAddressesRepeatsNothing) {
@@ -162,18 +156,21 @@ TEST_F(OwnershipTest, OtherReceiverBehindTheAddressesEndsNoSession) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::connected), 1U);
 }
 
-TEST_F(OwnershipTest, SendersOfOneNameAtTwoReceiversBothProgress) {
+TEST_F(OwnershipTest, TwoOutboxesOfOneNameAtTwoReceiversBothProgress) {
+  config_.deployment.outbox_name.clear();
   config_.scenario.aggregators.standby = true;
   start_world();
   isolate_pairs({{kOriginal, kStandby}, {kClone, kPrimary}});
   world_->clone_outbox({});
   world_->start_sender(kClone);
   run_steady_load(30s, 100);
-  EXPECT_GT(count_delivered(kOriginal), 1500U);
-  EXPECT_GT(count_delivered(kClone), 1500U);
+  EXPECT_GT(count_delivered(kOriginal), 2990U);
+  EXPECT_GT(count_delivered(kClone), 2990U);
+  expect_no_reconnect();
 }
 
 TEST_F(OwnershipTest, AttachOfAnotherSenderOfTheNameLosesNoOutcome) {
+  config_.deployment.outbox_name.clear();
   start_world();
   // The application commits, releases the message, and does not ask for it again yet.
   get_receiver().access_behavior() = {.batch_interval = 1s, .release_after_commit_probability = 1};
@@ -185,6 +182,7 @@ TEST_F(OwnershipTest, AttachOfAnotherSenderOfTheNameLosesNoOutcome) {
 }
 
 TEST_F(OwnershipTest, DeadSessionDoesNotKeepTheMemoryOfItsName) {
+  config_.deployment.outbox_name.clear();
   config_.deployment.max_message_size = 256_KiB;
   config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
   start_world();

@@ -83,9 +83,9 @@ TEST_F(RestoreTest, SenderThatMissedTheReplyStillHearsThatItsOutboxIsBehind) {
   world_->restore_receipts(0, backup);
   world_->start_receiver(0);
   const std::size_t sender_count = get_sender().get_event_count(EventKind::outbox_behind);
-  const std::size_t receiver_count = get_receiver().get_event_count(EventKind::outbox_behind);
+  const std::size_t attach_count = get_receiver().get_event_count(EventKind::connected);
   world_->start_sender(0);
-  while (get_receiver().get_event_count(EventKind::outbox_behind) == receiver_count) {
+  while (get_receiver().get_event_count(EventKind::connected) == attach_count) {
     world_->run_for(10us);
   }
   restart_sender_and_deliver(1);

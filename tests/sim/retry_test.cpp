@@ -66,6 +66,19 @@ TEST_P(RetryTest, StuckSendersLeaveMemoryForAHealthyOne) {
   EXPECT_LT(get_max_latency(kStuckCount), 500ms);
 }
 
+TEST_P(RetryTest, SmallFailingMessageLeavesRoomForALargestOne) {
+  add_gateways(2, {make_path(20ms, 100)});
+  config_.deployment.max_message_size = 64_KiB;
+  config_.scenario.aggregators.memory_budget_bytes = 64_KiB;
+  start_world();
+  fail_messages(0);
+  send_messages(0, 1, 100);
+  world_->run_for(100ms);
+  send_messages(1, 1, 64_KiB);
+  world_->run_for(1s);
+  EXPECT_EQ(count_delivered(1), 1U);
+}
+
 TEST_P(RetryTest, DeliveryLimitEndsInARejection) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.deployment.max_delivery_count = 5;
