@@ -86,10 +86,6 @@ void AttachHistory::load_state() {
 }
 
 void AttachHistory::store_state(Instant now) {
-  if (state_.is_report_stored && state_.is_report_acknowledged) {
-    state_.outbox_behind.reset();
-    state_.is_report_stored = state_.is_report_acknowledged = false;
-  }
   ParameterWriter<StateType> writer;
   writer.add_parameter(StateType::owner_token, state_.owner_token);
   writer.add_parameter(StateType::acknowledged_loss_id, state_.acknowledged_loss_id);
@@ -154,7 +150,6 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   if (!std::exchange(has_reply_, true) &&
       is_outbox_behind(std::exchange(listed_streams_, {}), reply)) {
     record_outbox_behind(reply);
-    report_outbox_behind();
   }
   if (const auto& loss = reply.receipts_lost;
       loss && loss->id != state_.acknowledged_loss_id && loss->id != reported_loss_id_) {
@@ -167,10 +162,8 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
 }
 
 void AttachHistory::record_outbox_behind(const AttachReply& reply) {
-  std::vector<SettledTags> tags;
-  if (state_.outbox_behind && !state_.is_report_acknowledged) {
-    tags = std::move(state_.outbox_behind->settled_tags);
-  }
+  RollbackReport report = state_.outbox_behind.value_or(RollbackReport());
+  std::vector<SettledTags>& tags = report.settled_tags;
   std::optional<std::uint64_t> ceiling = reply.unlisted_tag;
   for (const StreamPosition& position : reply.positions) {
     if (position.settled_end != 0) {
@@ -183,10 +176,16 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
   }
   tags.erase(tags.begin(),
              tags.end() - std::min<std::ptrdiff_t>(std::ssize(tags), kLatestStreamCount));
-  state_.outbox_behind = {.id = context_.random.draw_value<UniqueId>(), .settled_tags = tags};
-  // An outbox in memory is behind after every restart, which does not concern the receiver.
-  state_.is_report_stored = !context_.is_durable;
-  state_.is_report_acknowledged = false;
+  // The outbox stays behind until one of its new messages is settled, which is no further news.
+  if (!state_.outbox_behind || reply.unlisted_tag ||
+      encode_rollback_report(report) != encode_rollback_report(*state_.outbox_behind)) {
+    report.id = context_.random.draw_value<UniqueId>();
+    state_.outbox_behind = std::move(report);
+    // An outbox in memory is behind after every restart, which does not concern the receiver.
+    state_.is_report_stored = !context_.is_durable;
+    state_.is_report_acknowledged = false;
+    report_outbox_behind();
+  }
 
   // An application that uses no tags has 0 in all. Unnamed outboxes in memory may be unrelated
   // programs, whose tags have nothing in common.

@@ -34,7 +34,7 @@ class AttachHistory {
   struct State {
     std::optional<UniqueId> owner_token;
     std::optional<UniqueId> acknowledged_loss_id;
-    /// Kept until the receipt store has it and the application has acknowledged it.
+    /// The latest one, whether the receipt store has it, and whether it was acknowledged.
     std::optional<RollbackReport> outbox_behind;
     bool is_report_stored = false;
     bool is_report_acknowledged = false;
