@@ -32,11 +32,11 @@ foreach(kind shared static)
   set_target_properties(pullwire_${kind} PROPERTIES OUTPUT_NAME pullwire)
 endforeach()
 
-# Before version 1.0, a minor release may change the ABI.
+# SOVERSION names the first minor release with this ABI.
 set_target_properties(pullwire_shared PROPERTIES
   EXPORT_NAME pullwire
   VERSION ${PROJECT_VERSION}
-  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+  SOVERSION 0.2
   LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_link_options(pullwire_shared PRIVATE
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -6,6 +6,8 @@ namespace pullwire {
 namespace {
 
 constexpr Duration kEntryCountInterval = 50ms;
+/// Each write of a stream rewrites its unconfirmed rejections, so those count by their size.
+constexpr std::size_t kBytesPerEntry = 8;
 constexpr std::size_t kFramesPerEntryCount = 8192;
 
 }  // namespace
@@ -63,8 +65,7 @@ void ReceiverConnection::count_sender_entries(Instant now, std::size_t frame_cou
   sender_.entry_count_time = now + kEntryCountInterval;
   std::uint64_t count = 0;
   for (const ReceiverConnection* connection : sender_.connections) {
-    count +=
-        std::max<std::uint64_t>(connection->reported_.size(), connection->rejected_.count_values());
+    count += std::max(connection->reported_.size(), connection->rejection_bytes_ / kBytesPerEntry);
   }
   std::size_t outcome_count = 0;
   for (const ReceiverSession* session : sender_.sessions) {
@@ -85,7 +86,9 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
   completed_sequence_ =
       std::clamp(status.completed_sequence, completed_sequence_, reported_.find_absent(0));
   record_->set_completed_sequence(completed_sequence_);
-  rejected_.erase({0, completed_sequence_});
+  while (!rejection_sizes_.empty() && rejection_sizes_.begin()->first < completed_sequence_) {
+    rejection_bytes_ -= rejection_sizes_.extract(rejection_sizes_.begin()).mapped();
+  }
   admission_.handle_status(session_status, status.window_epoch);
   outcome_log_.handle_acknowledgement(now, status.outcome_index,
                                       get_outcome_timeout(session_status.round_trip_time));
@@ -139,7 +142,8 @@ void ReceiverConnection::append_outcome(OutcomeRun run) {
   }
   reported_count_ += new_count;
   if (run.verdict == Verdict::rejected) {
-    rejected_.insert(run.sequences);
+    rejection_bytes_ += rejection_sizes_[run.sequences.begin] =
+        kBytesPerEntry + run.rejection_reason.size();
   }
   outcome_log_.append_run(std::move(run));
 }

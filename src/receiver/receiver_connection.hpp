@@ -62,8 +62,9 @@ class ReceiverConnection {
   /// The sequences that the sender has confirmed or that are in the outcome log.
   IntervalSet reported_;
   std::uint64_t reported_count_;
-  /// Those from `completed_sequence_` on that are rejected, each of which the store keeps.
-  IntervalSet rejected_;
+  /// The stored size of each rejection from `completed_sequence_` on, and their sum.
+  std::map<std::uint64_t, std::size_t> rejection_sizes_;
+  std::size_t rejection_bytes_ = 0;
   Reassembly reassembly_;
   Admission admission_;
   OutcomeLog outcome_log_;

@@ -168,8 +168,9 @@ TEST_F(SenderLimitsTest, ClaimedReceiptsGrowTheStoreNoFasterThanAttachesMay) {
 TEST_F(SenderLimitsTest, UnacknowledgedRejectionsStopAdmission) {
   add_sessions(Abuse::list_oversized, 8);
   run_for(2s);
+  // With its reason, each of these rejections counts as about 12 entries.
   EXPECT_THAT(count_stored_receipts(),
-              testing::AllOf(testing::Gt(kMaxEntryCount), testing::Lt(kMaxEntryCount * 9 / 8)));
+              testing::AllOf(testing::Gt(kMaxEntryCount / 16), testing::Lt(kMaxEntryCount / 8)));
   const ReceiverStatistics previous = get_statistics();
   run_for(1s);
   const ReceiverStatistics current = get_statistics();
