@@ -190,7 +190,7 @@ void HostileSession::send_packet(Instant now, const SenderPacket& packet, Transm
     // Padding earns a sender that feigns loss the credit of real data.
     const std::size_t padding_size = packet.data.empty() ? kPayload.size() : 0;
     const std::uint64_t wire_size =
-        builder.get_size() + kSpendFrameSize + padding_size + route_.remote.get_header_size();
+        builder.get_size() + kSpendFrameSize + padding_size + kPacketCreditOverhead;
     state.status.spent += wire_size;
     state.path_spend += wire_size;
     write_spend_frame(writer, static_cast<std::uint32_t>(state.path_spend));

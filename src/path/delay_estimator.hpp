@@ -9,15 +9,20 @@ namespace pullwire {
 /// so it cancels in a comparison of paths and in the sum of both directions.
 class DelayEstimator {
  public:
-  /// A sample after an idle period counts for more, as the earlier ones are stale.
-  void add_sample(Instant now, Duration sample) {
-    if (sample_count_++ == 0) {
+  /// A sample after an idle period counts for more, as the earlier ones are stale. So does one that
+  /// differs from the mean by more than `step_threshold`. A delay cannot be low by accident, so a
+  /// fall by that much discards the history.
+  void add_sample(Instant now, Duration sample, Duration step_threshold = Duration::max()) {
+    if (sample_count_ == 0 || mean_ - sample > step_threshold) {
+      *this = {};
       mean_ = sample;
     } else {
-      const int divisor = sample_count_ < 4 || now - sample_time_ > 200ms ? 2 : 8;
-      deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / (sample_count_ < 8 ? 2 : 8);
-      mean_ += (sample - mean_) / divisor;
+      const bool is_stale =
+          sample_count_ < 3 || now - sample_time_ > 200ms || sample - mean_ > step_threshold;
+      deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / (sample_count_ < 7 ? 2 : 8);
+      mean_ += (sample - mean_) / (is_stale ? 2 : 8);
     }
+    ++sample_count_;
     sample_time_ = now;
   }
 

@@ -6,11 +6,23 @@ namespace {
 /// Bounds the history of a path whose receiver never answers.
 constexpr std::size_t kMaxResolvedPackets = 8192;
 
-void mark_lost(SentPacket& packet, PacketObserver& observer) {
+void mark_overdue(SentPacket& packet, PacketObserver& observer) {
   if (packet.state == SentPacket::State::in_flight) {
     observer.handle_packet_lost(packet);
+    packet.state = SentPacket::State::overdue;
+  }
+}
+
+void confirm_loss(SentPacket& packet, PacketObserver& observer) {
+  if (packet.state == SentPacket::State::overdue) {
+    observer.handle_loss_confirmed(packet);
     packet.state = SentPacket::State::lost;
   }
+}
+
+void mark_lost(SentPacket& packet, PacketObserver& observer) {
+  mark_overdue(packet, observer);
+  confirm_loss(packet, observer);
 }
 
 }  // namespace
@@ -50,7 +62,11 @@ std::optional<SentPacket> SentPackets::handle_ack(Instant now, const AckFrame& f
   }
   if (highest_end > acked_end_) {
     acked_end_ = highest_end;
-    overtakings_.push_back({highest_end, now});
+    gaps_.push_back({highest_end, now});
+  }
+  for (confirmed_end_ = std::max(confirmed_end_, first_number_);
+       confirmed_end_ < std::min(acked_end_, resolved_end_); ++confirmed_end_) {
+    confirm_loss(get_packet(confirmed_end_), observer);
   }
   detect_losses(now, observer);
   drop_resolved_packets(now, round_trip_time);
@@ -58,22 +74,24 @@ std::optional<SentPacket> SentPackets::handle_ack(Instant now, const AckFrame& f
 }
 
 void SentPackets::detect_losses(Instant now, PacketObserver& observer) {
-  for (; !overtakings_.empty(); overtakings_.pop_front()) {
-    const Overtaking& overtaking = overtakings_.front();
-    if (unacked_numbers_.find_first({resolved_end_, overtaking.end_number})) {
-      if (now < overtaking.time + reordering_window_) {
+  for (; !gaps_.empty(); gaps_.pop_front()) {
+    const AckGap& gap = gaps_.front();
+    if (unacked_numbers_.find_first({resolved_end_, gap.end_number})) {
+      if (now < gap.time + reordering_window_) {
         return;
       }
       // Real losses shrink the window, so that a past episode of reordering stops costing time.
       reordering_window_ -= reordering_window_ / 32;
-      declare_lost_below(overtaking.end_number, observer);
+      for (; resolved_end_ < gap.end_number; ++resolved_end_) {
+        mark_lost(get_packet(resolved_end_), observer);
+      }
     }
-    resolved_end_ = std::max(resolved_end_, overtaking.end_number);
+    resolved_end_ = std::max(resolved_end_, gap.end_number);
   }
 }
 
 Instant SentPackets::get_loss_deadline() const {
-  return overtakings_.empty() ? kNever : overtakings_.front().time + reordering_window_;
+  return gaps_.empty() ? kNever : gaps_.front().time + reordering_window_;
 }
 
 void SentPackets::declare_lost(std::uint32_t truncated_number, PacketObserver& observer) {
@@ -85,9 +103,11 @@ void SentPackets::declare_lost(std::uint32_t truncated_number, PacketObserver& o
   }
 }
 
-void SentPackets::declare_all_lost(PacketObserver& observer) {
-  declare_lost_below(get_next_number(), observer);
-  overtakings_.clear();
+void SentPackets::declare_all_overdue(PacketObserver& observer) {
+  for (; resolved_end_ < get_next_number(); ++resolved_end_) {
+    mark_overdue(get_packet(resolved_end_), observer);
+  }
+  gaps_.clear();
   for (; packets_.size() > kMaxResolvedPackets; ++first_number_) {
     packets_.pop_front();
   }
@@ -113,17 +133,11 @@ void SentPackets::clip_positions(ConnectionId connection_id, std::uint64_t posit
   }
 }
 
-void SentPackets::declare_lost_below(std::uint64_t end_number, PacketObserver& observer) {
-  for (; resolved_end_ < end_number; ++resolved_end_) {
-    mark_lost(get_packet(resolved_end_), observer);
-  }
-}
-
 void SentPackets::drop_resolved_packets(Instant now, Duration round_trip_time) {
   // A lost packet stays for a while, so that a late ack can cancel its retransmission.
   for (; first_number_ < resolved_end_; ++first_number_) {
     const SentPacket& packet = packets_.front();
-    if (packet.state == SentPacket::State::lost &&
+    if (packet.state != SentPacket::State::acked &&
         (first_number_ >= acked_end_ || now < packet.send_time + 3 * round_trip_time)) {
       break;
     }

@@ -26,6 +26,10 @@ class AttachedConnection {
   bool is_status_due() const { return is_draining() != has_requested_drain_; }
   /// Returns the wire bytes that it could send if the session had credit.
   std::uint64_t get_backlog() const;
+  /// Returns when the oldest byte of that backlog was submitted, or kNever.
+  Instant find_oldest_unsent_time() const {
+    return queue_.find_oldest_unsent_time(get_sendable_end());
+  }
   /// `session_limiter` is no_path, link_budget or uplink: what limits data that may be sent.
   Limiter get_limiter(Limiter session_limiter) const;
 

@@ -108,6 +108,14 @@ std::uint64_t ConnectionSet::get_backlog() const {
   return backlog;
 }
 
+Duration ConnectionSet::get_unsent_age(Instant now) const {
+  Instant oldest_time = now;
+  for (const auto& connection : connections_) {
+    oldest_time = std::min(oldest_time, connection->find_oldest_unsent_time());
+  }
+  return now - oldest_time;
+}
+
 AttachedConnection* ConnectionSet::find_backlogged_connection() {
   for (std::size_t count = 0; count < connections_.size(); ++count, ++next_data_index_) {
     if (next_data_index_ >= connections_.size()) {

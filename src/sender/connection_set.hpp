@@ -45,6 +45,8 @@ class ConnectionSet final : public PacketObserver {
   /// Returns whether a connection expects an outcome, an attach reply or a drain.
   bool is_waiting() const;
   std::uint64_t get_backlog() const;
+  /// Returns the age of the oldest byte of the backlog, or 0.
+  Duration get_unsent_age(Instant now) const;
   /// Returns the next connection in the round robin that has a backlog, or null.
   AttachedConnection* find_backlogged_connection();
   /// Moves the round robin past that connection.

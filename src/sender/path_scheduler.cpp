@@ -10,14 +10,15 @@ constexpr double kMinShareBytes = 6'000;
 
 }  // namespace
 
-void split_backlog(std::span<PathShare> shares, std::uint64_t backlog) {
+std::span<PathShare> split_backlog(std::span<PathShare> shares, std::uint64_t backlog,
+                                   double max_rate) {
   std::ranges::sort(shares, {}, &PathShare::arrival_delay);
   // Water-filling: every path in use finishes at `finish_time`.
   double total_rate = shares[0].rate;
   double finish_time =
       to_seconds(shares[0].arrival_delay) + static_cast<double>(backlog) / total_rate;
   std::size_t used_count = 1;
-  for (; used_count < shares.size(); ++used_count) {
+  for (; used_count < shares.size() && total_rate < max_rate; ++used_count) {
     const PathShare& share = shares[used_count];
     const double start_time = to_seconds(share.arrival_delay);
     const double new_finish_time =
@@ -34,6 +35,7 @@ void split_backlog(std::span<PathShare> shares, std::uint64_t backlog) {
     share.bytes =
         static_cast<std::uint64_t>((finish_time - to_seconds(share.arrival_delay)) * share.rate);
   }
+  return shares.first(used_count);
 }
 
 }  // namespace pullwire

@@ -21,7 +21,9 @@ struct PathShare {
   std::uint64_t bytes = 0;
 };
 
-/// Sorts `shares` by `arrival_delay` and sets their `bytes`. `shares` is not empty.
-void split_backlog(std::span<PathShare> shares, std::uint64_t backlog);
+/// Sorts `shares` by `arrival_delay`, and returns those whose `bytes` it has set. `shares` is not
+/// empty. A path is not used if the earlier ones already reach `max_rate`.
+std::span<PathShare> split_backlog(std::span<PathShare> shares, std::uint64_t backlog,
+                                   double max_rate);
 
 }  // namespace pullwire

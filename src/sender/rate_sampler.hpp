@@ -39,6 +39,8 @@ struct UplinkFeedback {
 /// path passed it between their arrivals, whichever connection it belonged to.
 class RateSampler {
  public:
+  /// Returns Duration::max() before the first arrival.
+  Duration get_minimum_round_trip_time() const { return minimum_round_trip_.get_minimum(); }
   void count_acked_packet() { ++acked_count_; }
   /// Call for each ack that has a new highest packet, after counting its packets.
   /// `one_way_delay` is that of `packet`, clock offset included.

@@ -79,6 +79,12 @@ std::uint64_t SendQueue::count_unsent(std::uint64_t end_position) const {
   return count_below(urgent_, end_position) + count_below(unsent_, end_position);
 }
 
+Instant SendQueue::find_oldest_unsent_time(std::uint64_t end_position) {
+  const std::uint64_t position = std::min(urgent_.empty() ? end_position : urgent_.front().begin,
+                                          unsent_.empty() ? end_position : unsent_.front().begin);
+  return position < end_position ? get_message(find_sequence(position)).submit_time : kNever;
+}
+
 std::uint64_t SendQueue::find_sequence(std::uint64_t position) {
   if (cursor_sequence_ < first_sequence_ || cursor_sequence_ >= get_next_sequence() ||
       position < get_positions(cursor_sequence_).begin ||

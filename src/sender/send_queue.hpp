@@ -66,6 +66,8 @@ class SendQueue {
 
   /// Returns how many positions below `end_position` wait to be sent.
   std::uint64_t count_unsent(std::uint64_t end_position) const;
+  /// Returns when the oldest message with such a position was submitted, or kNever.
+  Instant find_oldest_unsent_time(std::uint64_t end_position);
   /// Returns the header fields of the frame at `offset` of the message.
   DataFrame make_frame(std::uint64_t sequence, std::uint32_t offset) const;
   /// Fills `writer` with data frames from below `end_position`, and returns their positions.

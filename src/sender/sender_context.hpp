@@ -35,6 +35,8 @@ struct SenderContext {
   OutboxWriter outbox;
   StorageHealth storage_health;
   bool is_closed = false;
+  /// Whether a connection is diagnostic. Paths then search for their MTU without carrying data.
+  bool is_diagnostic = false;
 
   std::vector<Completion::Data> completions;
   std::vector<Event> events;

@@ -40,6 +40,8 @@ class SenderCredit {
   /// Returns 0 if the backlog needs no early credit, or may have none.
   std::uint64_t get_early_step() const;
   Instant get_early_step_time() const;
+  /// Returns whether the credit is too small for a packet of a backlog that waits for more.
+  bool is_remainder_needed() const;
   bool needs_forfeit_report() const;
 
   std::uint64_t limit_;

@@ -28,13 +28,20 @@ class UplinkController {
   virtual void mark_limited() = 0;
 
   virtual UplinkMark add_packet(Instant now, std::uint32_t wire_size) = 0;
+  /// The packet was acked, lost or timed out.
+  virtual void remove_from_flight(const SentPacket& packet) = 0;
   /// `packet.state` is the one before the ack.
   virtual void handle_acked(const SentPacket& packet) = 0;
-  /// `is_timeout` is whether no later packet arrived, so that the path may be cut.
-  virtual void handle_lost(const SentPacket& packet, bool is_timeout) = 0;
+  /// The packet was lost on a path that works.
+  virtual void handle_lost(const SentPacket& packet) = 0;
   /// Call once per ack that has a new highest packet, after its other calls.
   virtual void add_feedback(Instant now, UplinkFeedback feedback) = 0;
 };
+
+/// Longer bursts mean fewer wake-ups, and a longer queue at the bottleneck.
+constexpr Duration get_burst_time(Duration round_trip_time) {
+  return std::clamp<Duration>(round_trip_time / 6, 1ms, 10ms);
+}
 
 std::unique_ptr<UplinkController> make_uplink_controller();
 

@@ -20,7 +20,6 @@ constexpr double kAccelerationThreshold = 1.4;
 /// The weight of a saturated sample.
 constexpr double kSampleGain = 0.35;
 constexpr double kMinWindow = 6'000;
-constexpr std::uint32_t kMaxTruncatedRuns = 4;
 constexpr Duration kMinTargetDelay = 2ms;
 constexpr double kMinTargetBytes = 1'500;
 /// The bounds on the factor by which an overflow lowers a measured rate.
@@ -44,6 +43,10 @@ Duration scale_duration(Duration duration, double factor) {
 }
 
 }  // namespace
+
+std::unique_ptr<UplinkController> make_uplink_controller() {
+  return std::make_unique<UplinkModel>();
+}
 
 bool UplinkModel::is_accelerating() const {
   return rate_ > kAccelerationThreshold * saturated_rate_;
@@ -134,38 +137,21 @@ UplinkMark UplinkModel::add_packet(Instant now, std::uint32_t wire_size) {
 }
 
 void UplinkModel::handle_acked(const SentPacket& packet) {
-  const bool was_in_flight = packet.state == SentPacket::State::in_flight;
-  bytes_in_flight_ -= was_in_flight ? packet.wire_size : 0;
+  const bool was_lost = packet.state == SentPacket::State::lost;
   ++round_.acked_count;
   round_.acked_bytes += packet.wire_size;
-  round_.lost_count -= !was_in_flight && round_.lost_count != 0 ? 1 : 0;
-  acked_busy_start_time_ = packet.uplink_mark.busy_start_time;
-  if (packet.uplink_mark.sent_bytes > packet.uplink_mark.busy_start_bytes + kMinWindow) {
-    truncated_run_count_ = 0;
-  }
+  round_.lost_count -= was_lost && round_.lost_count != 0 ? 1 : 0;
   if (packet.uplink_mark.sent_bytes > backoff_bytes_) {
     losses_.count_packets(1, 0);
-    if (!was_in_flight) {
+    if (was_lost) {
       losses_.retract_loss();
     }
   }
 }
 
-void UplinkModel::handle_lost(const SentPacket& packet, bool is_timeout) {
-  bytes_in_flight_ -= packet.wire_size;
-  // A guessed rate overflows a small buffer so that a run's head arrives and its tail times out.
-  // So does a wrong measurement, which shows when it happens to one run after another.
-  const Instant run = packet.uplink_mark.busy_start_time;
-  const bool is_truncated = run == acked_busy_start_time_;
-  if (is_timeout && is_truncated && std::exchange(truncated_run_, run) != run) {
-    ++truncated_run_count_;
-  }
-  const bool is_overflow_plausible =
-      is_truncated && (saturated_rate_ == 0 || truncated_run_count_ >= kMaxTruncatedRuns);
-  if (!is_timeout || is_overflow_plausible) {
-    ++round_.lost_count;
-    losses_.count_packets(0, packet.uplink_mark.sent_bytes > backoff_bytes_ ? 1 : 0);
-  }
+void UplinkModel::handle_lost(const SentPacket& packet) {
+  ++round_.lost_count;
+  losses_.count_packets(0, packet.uplink_mark.sent_bytes > backoff_bytes_ ? 1 : 0);
 }
 
 void UplinkModel::add_feedback(Instant now, UplinkFeedback feedback) {

@@ -27,7 +27,10 @@ class UplinkModel final : public UplinkController {
   void mark_limited() override { round_.was_limited = true; }
   UplinkMark add_packet(Instant now, std::uint32_t wire_size) override;
   void handle_acked(const SentPacket& packet) override;
-  void handle_lost(const SentPacket& packet, bool is_timeout) override;
+  void handle_lost(const SentPacket& packet) override;
+  void remove_from_flight(const SentPacket& packet) override {
+    bytes_in_flight_ -= packet.wire_size;
+  }
   void add_feedback(Instant now, UplinkFeedback feedback) override;
 
  private:
@@ -65,10 +68,6 @@ class UplinkModel final : public UplinkController {
   /// If not 0, one packet follows the emptying, and then a pause this long. That packet then has an
   /// ack of its own, which reports a delay without any of the sender's queue.
   Duration probe_gap_{};
-  Instant acked_busy_start_time_ = Instant::min();
-  /// The latest run whose tail timed out, and how many did since a long run last got through.
-  Instant truncated_run_;
-  std::uint32_t truncated_run_count_ = 0;
   /// Positions in the cumulative count of `sent_bytes_`.
   std::uint64_t busy_start_bytes_ = 0;
   std::uint64_t corrected_bytes_ = 0;

@@ -129,6 +129,8 @@ void read_window(ByteReader& reader, WindowFrame& frame) {
   frame.latency_target = read_duration(reader, to_microseconds(4 * kMaxRoundTripTime));
   frame.output_delay = read_duration(reader, to_microseconds(kMaxRoundTripTime));
   frame.control_interval = read_duration(reader, to_microseconds(kMaxRoundTripTime));
+  frame.max_rate = read_field(reader, kMaxCounter);
+  frame.max_burst = read_field(reader, kMaxCounter);
 }
 
 void read_connection_window(ByteReader& reader, ConnectionWindowFrame& frame) {

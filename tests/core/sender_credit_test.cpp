@@ -30,6 +30,15 @@ TEST(SenderCreditTest, SmallForfeitIsReportedOnlyAfterAReduction) {
   EXPECT_TRUE(credit.forfeit_expired(kStart));
 }
 
+TEST(SenderCreditTest, RemainderOfAGrantLastsWhileTheBacklogWaits) {
+  SenderCredit credit(0);
+  credit.apply_window({.credit_limit = 1000}, kStart);
+  credit.set_backlog(kStart, 5000);
+  EXPECT_FALSE(credit.forfeit_expired(kStart + 10s));
+  EXPECT_EQ(credit.get_available(), 1000U);
+  EXPECT_EQ(credit.get_deadline(5000), kNever);
+}
+
 TEST(SenderCreditTest, EachByteWaitsForConditionalCreditByItself) {
   SenderCredit credit(10'000);
   credit.apply_window(kOffer, kNever);

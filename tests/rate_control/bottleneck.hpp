@@ -94,7 +94,7 @@ class PullwireFlow final : public BulkFlow {
       }
       return;
     }
-    const Duration burst_time = std::clamp<Duration>(round_trip_time / 6, 1ms, 10ms);
+    const Duration burst_time = get_burst_time(round_trip_time);
     const std::uint64_t allowance = controller_->get_allowance(now, burst_time, round_trip_time);
     for (std::uint64_t bytes = 0; bytes < allowance; bytes += kPacketSize) {
       send_packet(now, link, kPacketSize);
@@ -117,13 +117,14 @@ class PullwireFlow final : public BulkFlow {
     std::optional<Outcome> highest;
     std::uint64_t highest_number = 0;
     for (std::optional<Outcome> outcome; (outcome = take_outcome(now, ack_delay)); ++number_) {
+      controller_->remove_from_flight(outcome->packet);
       if (outcome->one_way_delay) {
         controller_->handle_acked(outcome->packet);
         sampler_.count_acked_packet();
         highest = outcome;
         highest_number = number_;
       } else {
-        controller_->handle_lost(outcome->packet, false);
+        controller_->handle_lost(outcome->packet);
       }
     }
     if (highest) {

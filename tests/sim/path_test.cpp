@@ -136,6 +136,70 @@ TEST_F(PathTest, MtuBlackHoleIsDetected) {
   expect_no_reconnect();
 }
 
+TEST_F(PathTest, PathThatDropsEvenBasePacketsIsAvoidedUntilItPassesThem) {
+  add_gateways(1, {make_path(10ms, 100), make_path(40ms, 50)});
+  add_event(lab::EventKind::set_path, 500ms, 5s).path_changes = {{.mtu = 1128}};
+  start_world();
+  run_steady_load(1s, 16_KiB);
+  const std::uint64_t bytes_after_detection = get_offered_bytes(0);
+  run_steady_load(3s, 16_KiB);
+  EXPECT_LT(get_offered_bytes(0) - bytes_after_detection, 64_KiB);
+  run_steady_load(5s, 16_KiB);
+  EXPECT_GT(get_offered_bytes(0), 2_MiB);
+  expect_all_delivered_once(1s);
+  EXPECT_LT(get_max_latency(), 300ms);
+}
+
+TEST_F(PathTest, OverdueDataLeavesAPathThatSlowsDown) {
+  add_gateways(1, {make_path(20ms, 50), make_path(40ms, 20)});
+  add_event(lab::EventKind::set_path, 2s, std::nullopt).path_changes = {
+      {.up_bits_per_second = 300'000, .buffer = 10s}};
+  start_world();
+  for (int count = 0; count < 16; ++count) {
+    send_messages(0, 1, 244_KiB);
+    world_->run_for(250ms);
+  }
+  expect_all_delivered_once(1s);
+  EXPECT_LT(get_max_latency(), 600ms);
+}
+
+TEST_F(PathTest, NewDataAvoidsALossyPathUntilItRecovers) {
+  add_gateways(1, {make_path(20ms, 100), make_path(45ms, 50)});
+  add_event(lab::EventKind::set_path, 2s, 4s).path_changes = {{.loss = 0.4}};
+  start_world();
+  run_steady_load(2s, 16_KiB);
+  const std::uint64_t bytes_after_detection = get_offered_bytes(0);
+  run_steady_load(3s, 16_KiB);
+  EXPECT_LT(get_offered_bytes(0) - bytes_after_detection, 512_KiB);
+  run_steady_load(4s, 16_KiB);
+  const std::uint64_t bytes_after_recovery = get_offered_bytes(0);
+  run_steady_load(1s, 16_KiB);
+  EXPECT_GT(get_offered_bytes(0) - bytes_after_recovery, 1_MiB);
+  expect_all_delivered_once(1s);
+}
+
+TEST_F(PathTest, IdleSessionsSendNoMtuProbes) {
+  add_gateways(1, {make_path(20ms, 100)});
+  start_world();
+  const std::uint64_t handshake_bytes = get_offered_bytes(0);
+  world_->run_for(130s);
+  EXPECT_LT(get_offered_bytes(0) - handshake_bytes, 4000);
+  expect_no_reconnect();
+}
+
+TEST_F(PathTest, SmallMessagesSharePackets) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.host_model.sender_tick = 1us;
+  start_world();
+  const std::uint64_t previous_count = get_path(0).packets;
+  for (int count = 0; count < 2000; ++count) {
+    send_messages(0, 1, 8);
+    world_->run_for(5us);
+  }
+  expect_all_delivered_once(1s);
+  EXPECT_LT(get_path(0).packets - previous_count, 200);
+}
+
 TEST_F(PathTest, Ipv6WorksAtItsMinimumMtu) {
   lab::PathSpec path = make_path(20ms, 100);
   path.mtu = 1280;

@@ -38,7 +38,7 @@ EXPECTED_FRAMES = [
     "detach connection=6 error=2 message_size=3 message=why final_outcome_index=9",
     "window flags=65 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
     " standing_credit=4 conditional_credit=5 conditional_delay_us=6 early_rate=77"
-    " latency_target_us=10 output_delay_us=11 control_interval_us=12",
+    " latency_target_us=10 output_delay_us=11 control_interval_us=12 max_rate=13 max_burst=14",
     "connection_window connection=2 flags=65 open=1 admitted_sequence=7 window_epoch=8"
     " revoked_sequence=9",
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",

@@ -94,7 +94,9 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .latency_target = microseconds(10),
                                   .output_delay = microseconds(11),
                                   .is_congested = true,
-                                  .control_interval = microseconds(12)});
+                                  .control_interval = microseconds(12),
+                                  .max_rate = 13,
+                                  .max_burst = 14});
   printer.print_frame(ConnectionWindowFrame{.connection_id = 2,
                                             .admitted_sequence = 7,
                                             .is_open = true,

@@ -76,7 +76,8 @@ local FRAMES = {
   [0x08] = {name = "window",
             fields = "flags congested:flag timestamp_us echoed_timestamp_us credit_limit "
                      .. "standing_credit conditional_credit conditional_delay_us early_rate "
-                     .. "latency_target_us output_delay_us control_interval_us"},
+                     .. "latency_target_us output_delay_us control_interval_us max_rate "
+                     .. "max_burst"},
   [0x09] = {name = "ack", fields = "path delay_us further_range_count end gap length",
             read = read_ack},
   [0x0a] = {name = "outcomes", value_names = {verdict = VERDICTS}, read = read_outcomes,
