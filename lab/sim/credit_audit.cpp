@@ -21,7 +21,7 @@ std::string describe_credit(const CreditStatistics& credit) {
 
 void CreditAudit::record_arrival(Packet& packet) {
   if (parse_packet(get_packet_body(packet.bytes), frames_) && frames_.truncated_spend) {
-    crossed_bytes_ += get_ip_size(packet.flow, packet.bytes.size());
+    crossed_bytes_ += packet.bytes.size() + kPacketCreditOverhead;
   }
 }
 

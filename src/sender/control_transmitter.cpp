@@ -111,7 +111,8 @@ ControlTransmitter::Task ControlTransmitter::find_next_task(Instant now) const {
               Task::Kind::probe, path.get()});
     if (const bool is_diagnostic = state_.context.is_diagnostic;
         path->is_usable() && (is_active || is_diagnostic)) {
-      add_task({path->get_mtu_search().get_probe_time(!is_diagnostic), Task::Kind::mtu_probe, path.get()});
+      add_task({path->get_mtu_search().get_probe_time(!is_diagnostic), Task::Kind::mtu_probe,
+                path.get()});
     }
   }
   return next;

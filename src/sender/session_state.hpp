@@ -10,7 +10,8 @@ namespace pullwire {
 struct SessionState {
   SessionState(SenderContext& sender_context, const Route& first_route, Duration round_trip_time,
                std::uint64_t first_window)
-      : context(sender_context), connections(sender_context.statistics),
+      : context(sender_context),
+        connections(sender_context.statistics),
         paths(sender_context, connections, first_route, round_trip_time),
         credit(first_window) {}
 

@@ -9,9 +9,8 @@ namespace pullwire {
 class SessionWriter {
  public:
   /// `start_time` is the zero of the session clock.
-  SessionWriter(Instant start_time, SessionId id, PacketProtector& protector, 
-                SessionState& state)
-      : start_time_(start_time), id_(id), protector_(protector),  state_(state) {}
+  SessionWriter(Instant start_time, SessionId id, PacketProtector& protector, SessionState& state)
+      : start_time_(start_time), id_(id), protector_(protector), state_(state) {}
 
   PacketBuilder start_packet(const SenderPath& path, std::size_t max_size,
                              TransmitQueue& output) const;

@@ -131,6 +131,15 @@ TEST_F(RelayTest, EitherPathCarriesEverything) {
   EXPECT_EQ(get_statistics().reconnects, 0);
 }
 
+TEST_F(RelayTest, AnIpv4SenderReachesAnIpv6Receiver) {
+  receiver_ = open_receiver({.listen = {"[::1]:0"}});
+  const UdpRelay relay(receiver_.get_addresses()[0]);
+  connection_ = connect_sender(sender_, {relay.get_address()});
+  transfer_batch();
+  transfer_batch();
+  EXPECT_EQ(get_statistics().reconnects, 0);
+}
+
 TEST_F(RelayTest, RebindingKeepsTheSession) {
   connection_ = connect_sender(sender_, {first_.get_address()});
   transfer_batch();
