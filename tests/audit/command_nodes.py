@@ -123,7 +123,8 @@ class ReceiverNode(Node):
 
     def collect_observations(self) -> Iterator[Observation]:
         for kind, name, digest, *rest in map(str.split, self.program_log.read_lines()):
-            yield Observation(kind, Version(name, digest), *rest[:1], is_flagged=rest[1:] == ["1"])
+            file_id, flag = rest or ("", "0")
+            yield Observation(kind, Version(name, digest), file_id, flag == "1")
         if self.runs_program:
             return
         for record in self.output.read_records():

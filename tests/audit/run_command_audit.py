@@ -46,7 +46,7 @@ class Audit:
             subprocess.run(
                 ["mount", "-t", "tmpfs", "-osize=48m", name, directory / name], check=True
             )
-            stack.callback(subprocess.run, ["umount", "--lazy", directory / name], check=True)
+            stack.callback(subprocess.check_call, ["umount", "--lazy", directory / name])
         self.receiver = ReceiverNode(directory, self.generator, runs_program=seed % 2 == 1)
         self.senders = [
             SenderNode(self.receiver, name, mode, self.generator)

@@ -70,8 +70,9 @@ class EnvironmentTest(CommandCase):
         self.start_receiver("--directory=full").stop()
         (self.directory / "inbox").mkdir()
         script = (
-            "mount -t tmpfs -osize=16m none inbox && cp -a full/. inbox && mkdir -p inbox/.partial/gw2"
-            ' && { cat /dev/zero > inbox/.partial/gw2/abandoned; exec "$@"; }'
+            "mount -t tmpfs -osize=16m none inbox && cp -a full/. inbox &&"
+            " mkdir -p inbox/.partial/gw2 &&"
+            ' { cat /dev/zero > inbox/.partial/gw2/abandoned; exec "$@"; }'
         )
         prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
         self.start_receiver("--directory=inbox", "--partial-timeout=2s", prefix=prefix)

@@ -86,9 +86,9 @@ class RemovalTest(CommandCase):
         self.assertFalse(source.exists())
 
     def test_receivers_own_copy_is_not_removed(self) -> None:
-        for options in ([], ["--overwrite"]):
+        for option in ("--overwrite=false", "--overwrite"):
             self.receiver.stop()
-            self.receiver = self.start_receiver("--directory=inbox", *options)
+            self.receiver = self.start_receiver("--directory=inbox", option)
             path = self.write_file("inbox/gw1/x", b"x")
             self.assertEqual(
                 self.send_files(path, "--remove", status=1)[0]["rejection_code"], SAME_FILE
