@@ -146,7 +146,9 @@ class RepeatTest(CommandCase):
         assert sender.child.stdin
         sender.child.stdin.close()
         receiver.child.wait(TIMEOUT)
+        [abandoned_spool] = self.directory.glob(".pullwire*")
         self.start_receiver("--", "cat", prefix=temporary)
+        self.assertFalse(abandoned_spool.exists())
         self.assertEqual(sender.wait_for_exit(), 1)
         self.assertEqual(sender.find_records("file")[0]["outcome"], "unknown")
 

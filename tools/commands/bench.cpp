@@ -88,6 +88,7 @@ class BenchCommand final : public Command {
       throw UsageError("pass --listen on one host and --to on the other, or neither for loopback");
     }
     install_signal_handlers();
+    Output::start_writer_threads(false);
     endpoint_.max_message_size = std::max(endpoint_.max_message_size, size_);
     if (is_client) {
       return run_client(endpoint_.load_credentials(), output);

@@ -15,6 +15,7 @@
 #include "files/file_io.hpp"
 #include "receive/dispatcher.hpp"
 #include "receive/expiry_thread.hpp"
+#include "receive/temporary_spool.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -73,10 +74,10 @@ class ReceiveCommand final : public Command {
 
   int run(const Output& output) override {
     install_signal_handlers();
-    check_options();
     Output::start_writer_threads(true);
+    check_options();
     credentials_ = endpoint_.load_credentials();
-    std::optional<TemporaryDirectory> spool;
+    std::optional<TemporarySpool> spool;
     if (directory_.empty()) {
       spool.emplace(std::filesystem::temp_directory_path());
     }

@@ -44,9 +44,9 @@ class SendCommand final : public Command {
 
   int run(const Output& output) override {
     install_signal_handlers();
+    Output::start_writer_threads(settings_.is_watching);
     check_paths();
     settings_.sender.uplinks = list_uplinks(settings_.sender);
-    Output::start_writer_threads(settings_.is_watching);
     std::deque<InputFile> inputs;
     for (const std::filesystem::path& path : settings_.paths) {
       if (path == "-") {

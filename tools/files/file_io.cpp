@@ -106,8 +106,9 @@ void write_new_file(const std::filesystem::path& path, std::string_view text, mo
   sync_file(file);
 }
 
-TemporaryDirectory::TemporaryDirectory(const std::filesystem::path& parent) {
-  std::string pattern = parent / ".pullwire-XXXXXX";
+TemporaryDirectory::TemporaryDirectory(const std::filesystem::path& parent,
+                                       const std::string& prefix) {
+  std::string pattern = parent / (prefix + "XXXXXX");
   check_call(mkdtemp(pattern.data()) == nullptr ? -1 : 0, "create a directory in", parent.native());
   path_ = pattern;
 }

@@ -37,7 +37,8 @@ void write_new_file(const std::filesystem::path& path, std::string_view text, mo
 /// A directory with mode 0700 that is removed, with its contents, by the destructor.
 class TemporaryDirectory {
  public:
-  explicit TemporaryDirectory(const std::filesystem::path& parent);
+  explicit TemporaryDirectory(const std::filesystem::path& parent,
+                              const std::string& prefix = ".pullwire-");
   TemporaryDirectory(const TemporaryDirectory&) = delete;
   TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
   ~TemporaryDirectory();

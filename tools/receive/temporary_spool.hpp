@@ -1,0 +1,20 @@
+// The spool of a receiver that has no --directory.
+#pragma once
+
+#include "files/file_io.hpp"
+
+namespace pullwire::tool {
+
+/// A temporary directory that, if this process is killed, the next such receiver removes.
+class TemporarySpool {
+ public:
+  explicit TemporarySpool(const std::filesystem::path& parent);
+
+  const std::filesystem::path& get_path() const { return directory_.get_path(); }
+
+ private:
+  TemporaryDirectory directory_;
+  UniqueDescriptor lock_;
+};
+
+}  // namespace pullwire::tool
