@@ -1,8 +1,11 @@
 """`top`, `doctor`, `bench`, the metrics endpoint and the example alerts."""
 
+import contextlib
 import http.client
 import re
 import socket
+import threading
+from collections.abc import Callable
 
 from command_case import (
     COMMAND,
@@ -70,7 +73,7 @@ class DoctorTest(CommandCase):
     def test_working_path_passes(self) -> None:
         self.start_receiver("--directory=inbox")
         findings = self.run_doctor(*self.list_sender_options(), "--uplink=127.0.0.2", status=0)
-        for check in ("credentials", "chain", "expiry", "route", "mtu", "handshake"):
+        for check in ("credentials", "chain", "expiry", "route", "mtu", "handshake", "data"):
             self.assertEqual(findings[check]["status"], "ok", findings[check])
         self.assertIn("from 127.0.0.2 through lo", findings["route"]["detail"])
 
@@ -82,6 +85,46 @@ class DoctorTest(CommandCase):
             self.assertIn("blocked", self.run_doctor(*options, status=1)["handshake"]["advice"])
             findings = self.run_doctor(*options, "--uplink=absent0", status=1)
             self.assertIn("absent0", findings["route"]["detail"])
+
+    def start_firewall(self, passes_packet: Callable[[bytes], bool]) -> None:
+        """Relays what `passes_packet` accepts from the doctor, and every reply."""
+        host, port = self.address.split(":")
+        receiver_address = (host, int(port))
+        relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        relay.bind(("127.0.0.1", 0))
+        relay.settimeout(0.05)
+        self.address = f"127.0.0.1:{relay.getsockname()[1]}"
+        is_stopped = threading.Event()
+
+        def relay_packets() -> None:
+            doctor_address = None
+            while not is_stopped.is_set():
+                with contextlib.suppress(TimeoutError):
+                    packet, source = relay.recvfrom(65536)
+                    if source != receiver_address:
+                        doctor_address = source
+                        if passes_packet(packet):
+                            relay.sendto(packet, receiver_address)
+                    elif doctor_address:
+                        relay.sendto(packet, doctor_address)
+
+        thread = threading.Thread(target=relay_packets)
+        thread.start()
+        self.addCleanup(thread.join)
+        self.addCleanup(is_stopped.set)
+
+    def test_firewall_that_drops_data_is_reported(self) -> None:
+        self.start_receiver("--directory=inbox")
+        self.start_firewall(lambda packet: len(packet) <= 1200)
+        findings = self.run_doctor(*self.list_sender_options(), status=1)
+        statuses = (findings["handshake"]["status"], findings["data"]["status"])
+        self.assertEqual(statuses, ("ok", "failure"))
+
+    def test_path_with_a_small_mtu_passes(self) -> None:
+        self.start_receiver("--directory=inbox")
+        self.start_firewall(lambda packet: len(packet) <= 1400)
+        findings = self.run_doctor(*self.list_sender_options(), status=0)
+        self.assertRegex(findings["data"]["detail"], r"a packet of 1[34]\d\d bytes")
 
     def test_wrong_receiver_name_is_reported(self) -> None:
         self.start_receiver("--directory=inbox")

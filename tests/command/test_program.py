@@ -1,6 +1,6 @@
 """`receive -- PROGRAM`."""
 
-from command_case import TIMEOUT, CommandCase
+from command_case import TIMEOUT, CommandCase, wait_until
 
 
 class ProgramTest(CommandCase):
@@ -29,6 +29,33 @@ class ProgramTest(CommandCase):
         self.assertIsNone(sender.child.poll())
         self.write_file("ready", b"")
         self.assertEqual(sender.child.wait(TIMEOUT), 0)
+
+    def test_failing_file_does_not_delay_another_send_of_the_same_name(self) -> None:
+        script = 'test "$PULLWIRE_FILE_NAME" = good || exit 75'
+        receiver = self.start_receiver("--", "sh", "-c", script)
+        self.start_sender(self.write_file("bad", b"x"))
+        receiver.wait_for_error("retrying")
+        self.send_files(self.write_file("good", b"x"), "--timeout=20s")
+
+    def test_files_behind_a_failed_one_keep_their_order(self) -> None:
+        script = "echo >> runs; test $(($(wc -l < runs) % 7)) != 0 || exit 75; "
+        script += "echo $PULLWIRE_FILE_NAME >> taken"
+        self.start_receiver("--", "sh", "-c", script)
+        names = [self.write_file(f"source/{index:03}", b"x").name for index in range(200)]
+        self.send_files("source")
+        self.assertEqual((self.directory / "taken").read_text().split(), names)
+
+    def test_stuck_senders_leave_memory_for_a_healthy_one(self) -> None:
+        names = [f"stuck{index}" for index in range(6)]
+        self.run_command("cert", "issue", *names)
+        script = 'test "$PULLWIRE_SENDER" = gw1 || exit 75'
+        receiver = self.start_receiver("--memory-budget=16MiB", "--", "sh", "-c", script)
+        for index in range(16):
+            self.write_file(f"source/{index}", bytes(1_000_000))
+        for name in names:
+            self.start_sender("source", name=name)
+        wait_until(lambda: receiver.read_errors().count("retrying") >= 20)
+        self.send_files("source", "--timeout=50s")
 
     def test_missing_program_confirms_nothing(self) -> None:
         receiver = self.start_receiver("--", "./absent")

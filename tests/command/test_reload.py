@@ -25,6 +25,19 @@ class ReloadTest(CommandCase):
         self.send_files("x", name="gw2")
         self.send_files("x", status=1)
 
+    def test_sender_that_is_no_longer_allowed_gets_no_further_file_taken(self) -> None:
+        self.receiver.stop()
+        script = "echo >> runs; until test -e ready; do sleep 0.02; done"
+        self.receiver = self.start_receiver("--config=a.toml", "--", "sh", "-c", script)
+        self.addCleanup(self.write_file, "ready", b"")
+        sender = self.start_sender(*(self.write_file(str(index), b"x") for index in range(20)))
+        wait_until((self.directory / "runs").exists)
+        self.reload_with('[receive]\nallow = ["gw2"]')
+        self.write_file("ready", b"")
+        self.assertEqual(sender.wait_for_exit(), 1)
+        self.assertEqual(self.receiver.stop(), 0)
+        self.assertEqual((self.directory / "runs").read_text(), "\n")
+
     def test_policy_is_applied_and_removed(self) -> None:
         self.reload_with("[receive.senders.gw1]\npaused = true")
         self.send_files("x", "--timeout=500ms", status=1)

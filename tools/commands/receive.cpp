@@ -202,17 +202,12 @@ class ReceiveCommand final : public Command {
   void apply_settings(ReceiveCommand& next, Receiver& receiver) {
     next.check_options();
     const Credentials credentials = next.endpoint_.load_credentials();
-    const std::vector<std::string> previous_patterns = settings_.allowed_patterns;
     try {
       check_status(receiver.set_link_rate(next.settings_.receiver.link_rate));
       check_status(receiver.set_memory_budget(next.settings_.receiver.memory_budget));
       set_policies(policies_, next.policies_, receiver);
-      settings_.allowed_patterns = next.settings_.allowed_patterns;
-      settings_.apply_allowed_patterns();
       check_status(receiver.set_credentials(credentials));
     } catch (const std::runtime_error&) {
-      settings_.allowed_patterns = previous_patterns;
-      settings_.apply_allowed_patterns();
       check_status(receiver.set_link_rate(settings_.receiver.link_rate));
       check_status(receiver.set_memory_budget(settings_.receiver.memory_budget));
       for (const auto& [name, policy] : next.policies_) {
@@ -225,6 +220,10 @@ class ReceiveCommand final : public Command {
       throw;
     }
     credentials_ = credentials;
+    settings_.allowed_patterns = next.settings_.allowed_patterns;
+    for (const std::string& name : settings_.allow_list->set_patterns(settings_.allowed_patterns)) {
+      receiver.disconnect_sender(name);
+    }
     settings_.receiver.link_rate = next.settings_.receiver.link_rate;
     settings_.receiver.memory_budget = next.settings_.receiver.memory_budget;
     policies_ = next.policies_;

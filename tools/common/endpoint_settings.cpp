@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fnmatch.h>
 #include <unistd.h>
 
 #include "common/errors.hpp"
@@ -82,7 +81,8 @@ Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Crede
                     .outbox = outbox.empty() ? Outbox::in_memory() : Outbox::in_directory(outbox),
                     .max_message_size = endpoint.max_message_size,
                     .log = output.make_log_callback(),
-                    .key_log = endpoint.open_key_log(output)}));
+                    .key_log = endpoint.open_key_log(output),
+                    .increasing_tags = false}));
 }
 
 ConnectOptions SenderSettings::make_connect_options(const EndpointSettings& endpoint) const {
@@ -136,20 +136,9 @@ Receiver ReceiverSettings::open_receiver(const EndpointSettings& endpoint,
   options.max_message_size = endpoint.max_message_size;
   options.log = output.make_log_callback();
   options.key_log = endpoint.open_key_log(output);
-  options.authorize = [patterns = allowed_patterns_in_use_](std::string_view name) {
-    const std::lock_guard lock(patterns->mutex);
-    return patterns->values.empty() ||
-           std::ranges::any_of(patterns->values, [&](const std::string& pattern) {
-             return fnmatch(pattern.c_str(), std::string(name).c_str(), FNM_CASEFOLD) == 0;
-           });
-  };
-  apply_allowed_patterns();
+  options.authorize = std::bind_front(&AllowList::admit_name, allow_list);
+  allow_list->set_patterns(allowed_patterns);
   return get_value(Receiver::open(std::move(options)));
-}
-
-void ReceiverSettings::apply_allowed_patterns() const {
-  const std::lock_guard lock(allowed_patterns_in_use_->mutex);
-  allowed_patterns_in_use_->values = allowed_patterns;
 }
 
 void print_addresses(const Receiver& receiver, const Credentials& credentials,

@@ -1,8 +1,7 @@
 // The options that several commands share, and the endpoints that they describe.
 #pragma once
 
-#include <mutex>
-
+#include "common/allow_list.hpp"
 #include "common/options.hpp"
 #include "pullwire/pullwire.hpp"
 
@@ -44,24 +43,15 @@ struct SenderSettings {
   std::filesystem::path outbox;
 };
 
-class ReceiverSettings {
- public:
+struct ReceiverSettings {
   void add_options(OptionSet& options);
   Receiver open_receiver(const EndpointSettings& endpoint, const Credentials& credentials,
                          std::shared_ptr<ReceiptStore> receipts, const Output& output) const;
-  /// Makes the open receiver use `allowed_patterns` from now on.
-  void apply_allowed_patterns() const;
 
   ReceiverOptions receiver;
   std::vector<std::string> allowed_patterns;
-
- private:
-  struct SharedPatterns {
-    std::mutex mutex;
-    std::vector<std::string> values;
-  };
-
-  std::shared_ptr<SharedPatterns> allowed_patterns_in_use_ = std::make_shared<SharedPatterns>();
+  /// What the open receiver uses.
+  std::shared_ptr<AllowList> allow_list = std::make_shared<AllowList>();
 };
 
 void print_addresses(const Receiver& receiver, const Credentials& credentials,

@@ -26,8 +26,8 @@ Findings check_listen_address(const std::string& address);
 /// Checks the route from `uplink` to `destination`: its interface, its MTU and its return path.
 Findings check_route(const Uplink& uplink, const Address& destination);
 Findings check_certificates(const CredentialFiles& files);
-/// Completes a handshake over `uplink` alone, and sends no message.
-Finding check_handshake(const Credentials& credentials, const Uplink& uplink,
-                        const ReceiverAddress& receiver, Duration timeout);
+/// Over `uplink` alone, makes a diagnostic attach and sends full-size packets on each path.
+Findings check_connection(const Credentials& credentials, const Uplink& uplink,
+                          const ReceiverAddress& receiver, Duration timeout);
 
 }  // namespace pullwire::tool

@@ -177,7 +177,7 @@ Findings check_offloads() {
         setsockopt(socket.get_descriptor(), SOL_UDP, name, &value, sizeof value) == 0;
     findings.push_back({is_supported ? Severity::ok : Severity::warning, check,
                         is_supported ? "the kernel supports it" : "the kernel does not support it",
-                        "use Linux 5.0 or later"});
+                        "it works without, with more CPU per packet; Linux 5.0 and later have it"});
   }
   return findings;
 }

@@ -1,6 +1,7 @@
 // Checks of the certificates and of the way to a receiver.
 #include <fmt/format.h>
 
+#include "base/datagram.hpp"
 #include "common/errors.hpp"
 #include "common/signals.hpp"
 #include "common/values.hpp"
@@ -8,11 +9,15 @@
 #include "crypto/tls_context.hpp"
 #include "doctor/checks.hpp"
 #include "files/file_io.hpp"
+#include "runtime/socket_address.hpp"
 
 namespace pullwire::tool {
 namespace {
 
 constexpr int kExpiryWarningDays = 30;
+constexpr std::uint32_t kEthernetMtu = 1500;
+/// Enough for several sizes to fail repeatedly.
+constexpr int kMtuSearchRoundTrips = 30;
 
 /// Returns the days from now to `time`, rounded down.
 int count_days_until(const ASN1_TIME* time) {
@@ -51,6 +56,61 @@ Finding check_chain(const CredentialFiles& files, const Credentials& credentials
       "replace a revoked one"};
 }
 
+Finding wait_for_connection(Sender& sender, const std::string& label, const std::string& name,
+                            Duration timeout) {
+  const Instant start = read_clock();
+  while (read_clock() - start < timeout) {
+    sender.poll_completions(kPollInterval);
+    for (const Event& event : sender.poll_events()) {
+      if (event.kind == EventKind::connected) {
+        return {Severity::ok, "handshake",
+                fmt::format("{}: {} answered in {}", label, name,
+                            format_seconds(to_seconds(read_clock() - start)))};
+      }
+      if (event.error && event.error->code != ErrorCode::timeout) {
+        return {Severity::failure, "handshake", fmt::format("{}: {}", label, event.error->message)};
+      }
+    }
+  }
+  return {Severity::failure, "handshake",
+          fmt::format("{}: no answer in {}", label, format_seconds(to_seconds(timeout))),
+          "the receiver is not running, UDP to this port is blocked, the path drops datagrams of "
+          "1,200 bytes, or a firewall passes only the handshake"};
+}
+
+/// A path's MTU rises only when the receiver acknowledges an encrypted packet of that size.
+std::vector<PathStatistics> wait_for_mtu_search(Sender& sender, Duration timeout) {
+  const Instant start = read_clock();
+  while (true) {
+    std::vector<PathStatistics> paths = sender.get_statistics().connections.at(0).paths;
+    const Duration elapsed = read_clock() - start;
+    if (std::ranges::all_of(paths, [&](const PathStatistics& path) {
+          return path.mtu >= kEthernetMtu ||
+                 elapsed > std::max(timeout, kMtuSearchRoundTrips * path.round_trip_time);
+        })) {
+      return paths;
+    }
+    sender.poll_completions(10ms);
+    sender.poll_events();
+  }
+}
+
+Finding judge_path(const Uplink& uplink, const PathStatistics& path) {
+  const std::string label = fmt::format("{} to {}", format_uplink(uplink), path.remote_address);
+  const Address remote =
+      parse_numeric_address(get_value(parse_host_and_port(path.remote_address))).value();
+  if (path.mtu > kBaseDatagramSize + remote.get_header_size()) {
+    return {Severity::ok, "data",
+            fmt::format("{}: a packet of {} bytes was acknowledged", label, path.mtu)};
+  }
+  if (!path.usable) {
+    // Another address of the same host name has answered.
+    return {Severity::warning, "data", label + ": no answer", "check this address's DNS record"};
+  }
+  return {Severity::failure, "data", label + ": no full-size packet was acknowledged",
+          "a firewall or a tunnel passes the handshake and small packets, and drops data"};
+}
+
 }  // namespace
 
 Findings check_certificates(const CredentialFiles& files) {
@@ -71,32 +131,25 @@ Findings check_certificates(const CredentialFiles& files) {
            "every user can read it: chmod o-r"}};
 }
 
-Finding check_handshake(const Credentials& credentials, const Uplink& uplink,
-                        const ReceiverAddress& receiver, Duration timeout) {
+Findings check_connection(const Credentials& credentials, const Uplink& uplink,
+                          const ReceiverAddress& receiver, Duration timeout) {
   const std::string label =
       fmt::format("{} to {}", format_uplink(uplink), fmt::join(receiver.addresses, ", "));
   Sender sender = get_value(Sender::open({.credentials = credentials,
                                           .uplinks = {{uplink.interface, uplink.local_address}},
                                           .outbox = Outbox::in_memory()}));
-  get_value(sender.connect({.name = receiver.name, .addresses = receiver.addresses}));
-  const Instant start = read_clock();
-  while (read_clock() - start < timeout) {
-    sender.poll_completions(kPollInterval);
-    for (const Event& event : sender.poll_events()) {
-      if (event.kind == EventKind::connected) {
-        return {Severity::ok, "handshake",
-                fmt::format("{}: {} answered in {}", label, receiver.name,
-                            format_seconds(to_seconds(read_clock() - start)))};
-      }
-      if (event.error && event.error->code != ErrorCode::timeout) {
-        return {Severity::failure, "handshake", fmt::format("{}: {}", label, event.error->message)};
-      }
+  get_value(
+      sender.connect({.name = receiver.name, .addresses = receiver.addresses, .diagnostic = true}));
+  Findings findings = {wait_for_connection(sender, label, receiver.name, timeout)};
+  if (findings.front().severity == Severity::ok) {
+    for (const PathStatistics& path : wait_for_mtu_search(sender, timeout)) {
+      findings.push_back(judge_path(uplink, path));
+    }
+    if (findings.size() == 1) {
+      findings.push_back({Severity::failure, "data", label + ": the session ended at once"});
     }
   }
-  return {Severity::failure, "handshake",
-          fmt::format("{}: no answer in {}", label, format_seconds(to_seconds(timeout))),
-          "the receiver is not running, UDP to this port is blocked, or the path drops datagrams "
-          "of 1,200 bytes"};
+  return findings;
 }
 
 }  // namespace pullwire::tool

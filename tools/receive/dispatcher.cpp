@@ -9,6 +9,14 @@ namespace {
 
 constexpr Duration kStallReportInterval = 30s;
 
+/// Counts no failure. The library keeps back those that are ordered behind a failed message.
+void release_without_delay(std::deque<Message>& messages) {
+  for (Message& message : messages) {
+    message.release(0s);
+  }
+  messages.clear();
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(Receiver& receiver, const BatchContext& context, std::uint32_t worker_count)
@@ -48,7 +56,7 @@ void Dispatcher::collect_messages() {
 void Dispatcher::release_queues() {
   const std::lock_guard lock(mutex_);
   for (const std::string& sender_name : std::exchange(ready_senders_, {})) {
-    queues_.erase(sender_name);
+    release_without_delay(queues_.extract(sender_name).mapped().messages);
   }
   for (auto& [sender_name, queue] : queues_) {
     queue.must_release = true;
@@ -89,7 +97,14 @@ void Dispatcher::run_worker() {
     queue.next_stall_report.reset();
     std::ranges::move(queue.messages, std::back_inserter(messages));
     queue.messages = std::move(messages);
-    if (!has_succeeded || queue.must_release || queue.messages.empty()) {
+    if (!has_succeeded) {
+      queue.messages.front().release();
+      queue.messages.pop_front();
+    }
+    if (!has_succeeded || queue.must_release) {
+      release_without_delay(queue.messages);
+    }
+    if (queue.messages.empty()) {
       queues_.erase(sender_name);
     } else {
       ready_senders_.push_back(sender_name);
