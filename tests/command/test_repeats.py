@@ -1,6 +1,7 @@
 """A file keeps its identity across restarts of either end, and a repeat is flagged."""
 
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -72,6 +73,19 @@ class RepeatTest(CommandCase):
         os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
         self.send_files("x")
         self.assertEqual(len({file_id for _, file_id, _ in self.read_runs()}), 4)
+
+    def test_wiped_outbox_does_not_flag_later_files(self) -> None:
+        self.start_logger()
+        for index in range(20):
+            self.write_file(f"source/early{index}", b"x")
+        self.send_files("source", "--remove", "--outbox=out")
+        shutil.rmtree(self.directory / "out")
+        self.write_file("source/first", b"x")
+        self.start_sender("--watch", "--remove", "source", "--outbox=out").wait_for_record("file")
+        for index in range(20):
+            self.write_file("next", b"x").rename(self.directory / f"source/late{index}")
+        wait_until(lambda: len(self.read_runs()) == 41)
+        self.assertEqual({flag for _, _, flag in self.read_runs()[21:]}, {"0"})
 
     def test_directory_reports_a_repeat_that_was_moved_away(self) -> None:
         receiver = self.start_receiver("--directory=inbox")
