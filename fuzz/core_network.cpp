@@ -1,7 +1,9 @@
 #include "fuzz/core_network.hpp"
 
 #include "lab/fake_crypto/checksum_protector.hpp"
+#include "lab/fake_disk/fake_disk.hpp"
 #include "path/packet_builder.hpp"
+#include "store/directory_outbox.hpp"
 #include "store/memory_receipts.hpp"
 
 namespace pullwire {
@@ -108,6 +110,9 @@ struct CoreNetwork::SenderHost final : ClientHandshakeFactory {
   CoreNetwork& network;
   std::size_t index;
   std::string name;
+  lab::FakeDisk disk{1};
+  OpenedOutbox outbox =
+      *open_directory_outbox(disk, network.random_, "outbox", {.min_checkpoint_offset = 0}, 64_KiB);
   SenderCore core;
   std::set<MessageId> pending_ids;
   std::size_t delivered_count = 0;
@@ -275,8 +280,10 @@ Instant CoreNetwork::poll_sender(SenderHost& sender) {
   TransmitQueue output;
   Instant next_time = sender.core.poll_transmit(now_, output);
   send_packets(output, &sender);
-  if (!sender.core.take_outbox_batch(now_).empty()) {
-    sender.core.handle_outbox_result(now_, make_storage_status(is_storage_failing_));
+  if (const OutboxRequest* request = sender.core.take_outbox_request(now_)) {
+    sender.core.handle_outbox_response(now_, is_storage_failing_
+                                                 ? OutboxResponse{make_storage_status(true)}
+                                                 : execute_request(*sender.outbox.store, *request));
     next_time = now_;
   }
   std::vector<Completion::Data> completions;

@@ -73,7 +73,8 @@ typedef enum pullwire_event_kind {
   PULLWIRE_EVENT_STORAGE_RECOVERED,
   PULLWIRE_EVENT_RECEIPTS_LOST,
   PULLWIRE_EVENT_OUTBOX_BEHIND,
-  PULLWIRE_EVENT_DELIVERY_FAILING
+  PULLWIRE_EVENT_DELIVERY_FAILING,
+  PULLWIRE_EVENT_STORAGE_DAMAGED
 } pullwire_event_kind;
 
 typedef enum pullwire_limiter {
@@ -343,7 +344,7 @@ pullwire_status pullwire_connection_announce(pullwire_connection* connection, ui
                                              int64_t delay);
 pullwire_status pullwire_connection_flush(pullwire_connection* connection, int64_t timeout);
 uint32_t pullwire_connection_get_index(const pullwire_connection* connection);
-/* The connection owns the result. */
+/* The connection owns the result. NULL if the tags of a long backlog could not be read. */
 const pullwire_recovered_state* pullwire_connection_get_recovered_state(
     const pullwire_connection* connection);
 

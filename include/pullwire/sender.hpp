@@ -1,7 +1,6 @@
 // The sending end. Every method is thread-safe.
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <optional>
 #include <span>
@@ -9,28 +8,13 @@
 #include <vector>
 
 #include "pullwire/credentials.hpp"
+#include "pullwire/outbox.hpp"
 #include "pullwire/statistics.hpp"
 #include "pullwire/types.hpp"
 
 namespace pullwire {
 
 class SenderRuntime;
-
-/// Where a sender keeps messages until their outcomes are acknowledged.
-struct Outbox {
-  /// Messages end with the process.
-  static Outbox in_memory(std::string name = {}) { return {std::nullopt, std::move(name)}; }
-  /// Messages survive kills and power loss. One process at a time can open `path`, and only
-  /// with the sender name that it was first opened with.
-  static Outbox in_directory(std::filesystem::path path, std::string name = {}) {
-    return {std::move(path), std::move(name)};
-  }
-
-  std::optional<std::filesystem::path> directory;
-  /// Optional, up to 253 bytes. Tells this outbox from the others of the same sender name, also
-  /// after its disk was wiped. A directory keeps its name, and opens under no other.
-  std::string name;
-};
 
 /// One way out of this host. With both fields empty, the routing table decides.
 struct Uplink {
@@ -73,7 +57,8 @@ struct ConnectOptions {
   /// returns to the primary by itself.
   std::vector<ReceiverAddress> standbys;
   /// Bound on messages without an acknowledged outcome; each counts as at least 256 bytes.
-  /// At least `max_message_size`.
+  /// At least `max_message_size`. With a directory outbox it bounds those that are being sent, and
+  /// again those that wait for their sync; the others are only on the disk.
   std::uint64_t send_buffer = 16_MiB;
   /// Only checks that the receiver would accept the connection and answers protected packets, which
   /// EventKind::connected then reports. It takes over from nobody, and takes no messages.
@@ -85,14 +70,19 @@ struct SendOptions {
   std::uint64_t tag = 0;
   /// With false, the message is handed over as soon as it is complete and delays no other.
   bool ordered = true;
+  /// Replaces the `timeout` of `send` for the wait until a durable outbox has synced the message.
+  std::optional<Duration> sync_timeout;
 };
 
 /// What a durable outbox held for one connection when the sender was opened.
 /// Its unacknowledged outcomes come again through `poll_completions`.
 struct RecoveredState {
-  /// Tags of messages without an outcome, in send order.
+  /// Tags of messages without an outcome, in send order. For a backlog above 64 MiB they are read
+  /// from the disk by each call, and lack those whose outcomes have been acknowledged since.
   std::vector<std::uint64_t> pending_tags;
   std::optional<std::uint64_t> last_stored_tag;
+  /// Set if that read failed; `pending_tags` is then empty.
+  std::optional<Error> error;
 };
 
 /// The outcome of one message. Move-only; may outlive its Sender.
@@ -136,12 +126,14 @@ class PULLWIRE_API Connection {
   /// Counts the sender's connections from 0, in the order of `connect` calls.
   std::uint32_t index() const { return index_; }
 
-  /// Copies `payload`, waiting up to `timeout` for buffer space. With a durable outbox it returns
-  /// once the message is synced. An error means that the message was not accepted, except for
-  /// `closed` during the wait for that sync: the message then gets a completion.
+  /// Copies `payload`, and waits up to `timeout` for space and, with a durable outbox, for the
+  /// sync. A disk that has not failed gets at least 250 ms for that. An error means that the
+  /// message was not accepted and is never sent, except for `closed` during the wait for the sync:
+  /// the message then gets a completion. As after any crash, `get_recovered_state` tells what the
+  /// disk kept.
   Result<MessageId> send(std::span<const std::byte> payload, const SendOptions& options = {},
                          Duration timeout = kNoTimeout);
-  /// As above, without a copy: the sender holds `payload.owner` until the outcome.
+  /// As above, without a copy: the sender holds `payload.owner` at most until the outcome.
   Result<MessageId> send(SharedPayload payload, const SendOptions& options = {},
                          Duration timeout = kNoTimeout);
 
@@ -178,6 +170,15 @@ class PULLWIRE_API Sender {
   Result<Connection> connect(const ConnectOptions& options);
   /// Returns the connection names that the outbox holds messages or outcomes for.
   std::vector<std::string> get_recovered_names() const;
+  /// Returns the next few MiB of what a directory outbox holds for the connection `name`, oldest
+  /// first, from `first_sequence` on. The result is empty at the end. Blocks on the disk.
+  Result<std::vector<OutboxEntry>> read_outbox(const std::string& name,
+                                               std::uint64_t first_sequence = 0) const;
+  /// Deletes the entries of `name` below `end_sequence`, and returns once that is synced. `name`
+  /// must not be connected. The entries have stated their outcomes; no completion follows, also if
+  /// `name` is connected later. After `timeout` the deletion is still retried.
+  Status remove_from_outbox(const std::string& name, std::uint64_t end_sequence,
+                            Duration timeout = kNoTimeout);
 
   /// Returns the available outcomes, waiting up to `timeout` for one.
   /// Returns early, possibly empty, when an event arrives or the sender closes.
@@ -198,12 +199,18 @@ class PULLWIRE_API Sender {
 
   SenderStatistics get_statistics() const;
 
-  /// Waits until every message accepted before the call has an outcome.
+  /// Waits until every message accepted before the call has an outcome. Then returns
+  /// `invalid_argument` if the outbox holds messages for a name that is not connected.
   Status flush(Duration timeout);
   /// Refuses new messages, drains for up to `timeout` and stops. What is left stays in a durable
   /// outbox, or gets `not_delivered` or `unknown`; `poll_completions` and `acknowledge` still
-  /// work afterwards. Returns `timeout` if anything was left.
+  /// work afterwards. Returns `timeout` if anything was left, also for a name that is not
+  /// connected. It waits at most 1 s more for a disk that hangs; the destructor waits for it.
+  /// The outbox directory is unlocked once every outcome has been acknowledged.
   Status close(Duration timeout);
+  /// Closes with no time to drain, and unlocks the outbox directory at once. Outcomes that are
+  /// acknowledged later come again at the next start.
+  void release_outbox();
 
  private:
   explicit Sender(std::shared_ptr<SenderRuntime> runtime);

@@ -85,7 +85,7 @@ class Checker {
                      fmt::format("a totals record names gateway {}, which the scenario lacks",
                                  totals.gateway)};
       }
-      if (totals.max_send_buffer_bytes > scenario_.gateways[totals.gateway].send_buffer_bytes) {
+      if (totals.max_send_buffer_bytes > get_max_pending_bytes(scenario_, totals.gateway)) {
         add_violations(ViolationKind::memory_bound_exceeded, 1,
                        fmt::format("gateway {} had {} bytes in one send buffer", totals.gateway,
                                    totals.max_send_buffer_bytes));

@@ -134,6 +134,7 @@ Result<std::unique_ptr<GatewayTransport>> open_pullwire_gateway(const RunContext
       return created.error();
     }
     options.outbox = Outbox::in_directory(directory);
+    options.outbox->max_size = get_max_pending_bytes(scenario, endpoints.gateway);
   }
   auto sender = Sender::open(std::move(options));
   if (!sender) {

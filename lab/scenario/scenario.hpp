@@ -188,6 +188,13 @@ struct Scenario {
   bool has_outage() const;
 };
 
+/// Returns the bound on the bytes that a gateway holds for one aggregator: its send buffer, or the
+/// size of its durable outbox, which has room for a backlog behind each send buffer.
+inline std::uint64_t get_max_pending_bytes(const Scenario& scenario, std::uint32_t gateway) {
+  return scenario.gateways[gateway].send_buffer_bytes *
+         (scenario.durable ? 2 * scenario.aggregators.count : 1);
+}
+
 /// Parses TOML text. Each of `overrides` is KEY=VALUE with a dotted key, such as
 /// "load.ordered=false" or "gateways.0.paths.1.loss=0.02". Errors name `file_name`, line and key.
 Result<Scenario> parse_scenario(std::string_view text, std::string_view file_name,

@@ -34,7 +34,8 @@ Status SenderHost::start_process() {
   std::unique_ptr<OutboxStore> outbox;
   if (config_.is_durable) {
     Result<OpenedOutbox> opened =
-        open_directory_outbox(disk_, random_, "outbox", environment_.get_host_model().log_options);
+        open_directory_outbox(disk_, random_, "outbox", environment_.get_host_model().log_options,
+                              choose_segment_charge(config_.max_outbox_size));
     if (!opened) {
       return opened.error();
     }
@@ -42,7 +43,15 @@ Status SenderHost::start_process() {
       return status;
     }
     core_config.outbox_identity = std::move(opened->identity);
+    for (auto& [name, connection] : opened->recovered.connections) {
+      auto tags = opened->store->read_tags(name, connection.pending_messages);
+      if (!tags) {
+        return tags.error();
+      }
+      connection.pending_tags = std::move(*tags);
+    }
     core_config.recovered_outbox = std::move(opened->recovered);
+    core_config.max_outbox_size = config_.max_outbox_size;
     outbox = std::move(opened->store);
   }
   instance_ = std::make_unique<Instance>(std::move(core_config), random_, handshakes_);
@@ -124,7 +133,7 @@ Instant SenderHost::run_iteration() {
 Instant SenderHost::transmit_packets(Instant now) {
   Fabric& fabric = environment_.get_fabric();
   TransmitQueue& queue = fabric.get_transmit_queue();
-  if (instance_->is_closing && !instance_->is_closed && !instance_->is_batch_out) {
+  if (instance_->is_closing && !instance_->is_closed) {
     instance_->core.close(now, queue);
     instance_->is_closed = true;
   }
@@ -137,17 +146,15 @@ Instant SenderHost::transmit_packets(Instant now) {
 }
 
 void SenderHost::start_outbox_commit() {
-  const std::span<const OutboxRecord> records = instance_->core.take_outbox_batch(read_clock());
-  if (records.empty()) {
+  const OutboxRequest* request = instance_->core.take_outbox_request(read_clock());
+  if (request == nullptr) {
     return;
   }
-  instance_->is_batch_out = true;
   const auto [low, high] = environment_.get_host_model().disk_delay;
   const Duration return_delay = random_.draw_duration(low, high);
-  process_.post(random_.draw_duration(low, high), [this, records, return_delay] {
-    process_.post(return_delay, [this, status = instance_->outbox->commit_records(records)] {
-      instance_->is_batch_out = false;
-      access_core().handle_outbox_result(read_clock(), status);
+  process_.post(random_.draw_duration(low, high), [this, request, return_delay] {
+    process_.post(return_delay, [this, response = execute_request(*instance_->outbox, *request)] {
+      access_core().handle_outbox_response(read_clock(), response);
       notify_application();
     });
   });

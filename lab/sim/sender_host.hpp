@@ -20,6 +20,7 @@ struct SenderHostConfig {
   std::vector<ConnectionConfig> connections;
   std::uint64_t max_message_size = 4_MiB;
   bool is_durable = false;
+  std::uint64_t max_outbox_size = Outbox().max_size;
 };
 
 /// Called only while the process runs. Each method may call the host.
@@ -40,7 +41,7 @@ class SenderHost final : public Host {
   Status start_process();
   /// Ends the process at once. Its unsynced writes stay in the page cache.
   void kill_process();
-  /// Calls SenderCore::close as soon as no outbox batch is out.
+  /// Calls SenderCore::close in the next iteration.
   void begin_close();
   void set_greed(const Greed& greed) { greed_ = greed; }
   /// Whether the core is closed and its last outbox records are stored.
@@ -63,7 +64,6 @@ class SenderHost final : public Host {
     SenderCore core;
     std::unique_ptr<OutboxStore> outbox;
     bool has_application_started = false;
-    bool is_batch_out = false;
     bool is_closing = false;
     bool is_closed = false;
   };

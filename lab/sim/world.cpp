@@ -22,8 +22,7 @@ std::vector<SenderDescription> describe_senders(const WorldConfig& config) {
   std::vector<SenderDescription> senders;
   for (std::uint32_t gateway = 0; gateway < config.scenario.gateways.size(); ++gateway) {
     senders.push_back({get_name_index(config, gateway),
-                       config.scenario.gateways[gateway].send_buffer_bytes,
-                       config.scenario.durable});
+                       get_max_pending_bytes(config.scenario, gateway), config.scenario.durable});
   }
   return senders;
 }

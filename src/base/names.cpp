@@ -21,9 +21,10 @@ std::string_view to_string(Outcome outcome) {
 }
 
 std::string_view to_string(EventKind kind) {
-  static constexpr std::array kNames = {
-      "connected",      "disconnected",      "connect_failed", "writable",      "stored",
-      "storage_failed", "storage_recovered", "receipts_lost",  "outbox_behind", "delivery_failing"};
+  static constexpr std::array kNames = {"connected",         "disconnected",   "connect_failed",
+                                        "writable",          "stored",         "storage_failed",
+                                        "storage_recovered", "receipts_lost",  "outbox_behind",
+                                        "delivery_failing",  "storage_damaged"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

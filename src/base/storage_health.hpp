@@ -21,6 +21,7 @@ class StorageHealth {
     events.push_back(status ? Event{.kind = EventKind::storage_recovered}
                             : Event{.kind = EventKind::storage_failed, .error = status.error()});
   }
+  bool has_failed() const { return has_failed_; }
 
  private:
   bool has_failed_ = false;

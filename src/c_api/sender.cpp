@@ -6,9 +6,13 @@
 
 // NOLINTBEGIN(readability-identifier-naming): the C header names these types.
 struct pullwire_connection {
+  explicit pullwire_connection(pullwire::Connection source) : connection(std::move(source)) {}
+
   pullwire::Connection connection;
-  pullwire::RecoveredState recovered;
-  pullwire_recovered_state exported_state;
+  /// Filled by the first successful request, which may read a long backlog's tags.
+  mutable std::mutex mutex;
+  mutable std::optional<pullwire::RecoveredState> recovered;
+  mutable pullwire_recovered_state exported_state{};
 };
 
 struct pullwire_sender {
@@ -36,6 +40,11 @@ struct CompletionHandle : pullwire_completion {
 
   Completion completion;
 };
+
+/// A failed allocation ends the process: the completion has left the sender.
+pullwire_completion* wrap_completion(Completion completion) noexcept {
+  return std::make_unique<CompletionHandle>(std::move(completion)).release();
+}
 
 Uplink read_uplink(const pullwire_uplink* uplink) {
   check_not_null(uplink, "uplink");
@@ -126,13 +135,11 @@ pullwire_status pullwire_sender_connect(pullwire_sender* sender,
     if (!result) {
       return result.error();
     }
-    const std::lock_guard lock(sender->mutex);
-    sender->connections.push_back({*result, result->get_recovered_state()});
-    pullwire_connection& handle = sender->connections.back();
-    const RecoveredState& state = handle.recovered;
-    handle.exported_state = {state.pending_tags.data(), state.pending_tags.size(),
-                             state.last_stored_tag.has_value(), state.last_stored_tag.value_or(0)};
-    *connection = &handle;
+    // The connection exists, so a failed allocation cannot be reported as a failed call.
+    [&]() noexcept {
+      const std::lock_guard lock(sender->mutex);
+      *connection = &sender->connections.emplace_back(*result);
+    }();
     return {};
   });
 }
@@ -147,7 +154,7 @@ pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_
   return call_guarded([&] {
     check_not_null(reinterpret_cast<const void*>(callback), "callback");
     for (Completion& completion : sender->sender.poll_completions(read_timeout(timeout))) {
-      callback(context, new CompletionHandle(std::move(completion)));
+      callback(context, wrap_completion(std::move(completion)));
     }
   });
 }
@@ -224,7 +231,21 @@ uint32_t pullwire_connection_get_index(const pullwire_connection* connection) {
 
 const pullwire_recovered_state* pullwire_connection_get_recovered_state(
     const pullwire_connection* connection) {
-  return &connection->exported_state;
+  const pullwire_status status = call_guarded([&]() -> Status {
+    const std::lock_guard lock(connection->mutex);
+    if (!connection->recovered) {
+      RecoveredState read = connection->connection.get_recovered_state();
+      if (read.error) {
+        return *read.error;
+      }
+      const RecoveredState& state = connection->recovered.emplace(std::move(read));
+      connection->exported_state = {state.pending_tags.data(), state.pending_tags.size(),
+                                    state.last_stored_tag.has_value(),
+                                    state.last_stored_tag.value_or(0)};
+    }
+    return {};
+  });
+  return status == PULLWIRE_OK ? &connection->exported_state : nullptr;
 }
 
 pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion) {

@@ -23,6 +23,7 @@ LogLevel select_level(const Event& event) {
     case EventKind::delivery_failing:
       return LogLevel::warning;
     case EventKind::storage_failed:
+    case EventKind::storage_damaged:
     case EventKind::receipts_lost:
       break;
   }

@@ -44,8 +44,7 @@ Status Connection::flush(Duration timeout) {
 }
 
 RecoveredState Connection::get_recovered_state() const {
-  return runtime_->inspect_core(
-      [this](const SenderCore& core) { return core.get_recovered_state(index_); });
+  return runtime_->get_recovered_state(index_);
 }
 
 Result<Sender> Sender::open(SenderOptions options) {
@@ -80,17 +79,22 @@ Result<Connection> Sender::connect(const ConnectOptions& options) {
 }
 
 std::vector<std::string> Sender::get_recovered_names() const {
-  return runtime_->inspect_core([](const SenderCore& core) { return core.get_recovered_names(); });
+  return runtime_->inspect_core(
+      [](const SenderCore& core) { return core.get_outbox().get_recovered_names(); });
+}
+
+Result<std::vector<OutboxEntry>> Sender::read_outbox(const std::string& name,
+                                                     std::uint64_t first_sequence) const {
+  return runtime_->read_outbox(name, first_sequence);
+}
+
+Status Sender::remove_from_outbox(const std::string& name, std::uint64_t end_sequence,
+                                  Duration timeout) {
+  return runtime_->remove_from_outbox(name, end_sequence, timeout);
 }
 
 std::vector<Completion> Sender::poll_completions(Duration timeout) {
-  std::vector<Completion::Data> outcomes = runtime_->wait_for_completions(timeout);
-  std::vector<Completion> completions;
-  completions.reserve(outcomes.size());
-  for (Completion::Data& outcome : outcomes) {
-    completions.emplace_back(std::move(outcome), runtime_);
-  }
-  return completions;
+  return runtime_->wait_for_completions(timeout, runtime_);
 }
 
 std::vector<Event> Sender::poll_events() {
@@ -124,6 +128,10 @@ SenderStatistics Sender::get_statistics() const {
 
 Status Sender::flush(Duration timeout) {
   return runtime_->flush(std::nullopt, timeout);
+}
+
+void Sender::release_outbox() {
+  runtime_->shut_down();
 }
 
 Status Sender::close(Duration timeout) {

@@ -7,13 +7,16 @@
 namespace pullwire {
 namespace {
 
+/// `send` waits this long for the sync of a disk that has not failed, even beyond its timeout.
+constexpr Duration kMinSyncTimeout = 250ms;
+
 Error make_closed_error() {
   return {ErrorCode::closed, "the sender is closed"};
 }
 
 }  // namespace
 
-Status SenderRuntime::update_if_open(const std::function<Status(Instant)>& change) {
+Status SenderRuntime::update_if_open(const std::function<Status(Instant)>& change) noexcept {
   Lock lock(mutex_);
   if (state_ != State::open) {
     return make_closed_error();
@@ -23,7 +26,7 @@ Status SenderRuntime::update_if_open(const std::function<Status(Instant)>& chang
   return status;
 }
 
-Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) {
+Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) noexcept {
   auto parsed = parse_connect_options(options);
   if (!parsed) {
     return parsed.error();
@@ -49,26 +52,36 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
                                               const SendOptions& options,
                                               std::optional<Duration> timeout) {
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
-  Lock lock(mutex_);
+  const Instant sync_deadline =
+      options.sync_timeout ? make_deadline(*options.sync_timeout) : deadline.value_or(kNever);
   if (const auto* bytes = std::get_if<std::span<const std::byte>>(&payload)) {
+    Lock lock(mutex_);
     if (const Status status = wait_for_capacity(lock, connection_index, bytes->size(), deadline);
         !status) {
       return status.error();
     }
     lock.unlock();
     payload = payload_pool_.copy_payload(*bytes);
-    lock.lock();
   }
-  auto& shared = std::get<SharedPayload>(payload);
+  return submit_message(connection_index, std::get<SharedPayload>(std::move(payload)), options,
+                        deadline, sync_deadline);
+}
+
+Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index,
+                                                SharedPayload payload, const SendOptions& options,
+                                                std::optional<Instant> deadline,
+                                                Instant sync_deadline) noexcept {
+  Lock lock(mutex_);
   if (const Status status =
-          wait_for_capacity(lock, connection_index, shared.bytes.size(), deadline);
+          wait_for_capacity(lock, connection_index, payload.bytes.size(), deadline);
       !status) {
     return status.error();
   }
-  auto id = core_.submit_message(read_clock(), connection_index, std::move(shared), options);
+  auto id = core_.submit_message(read_clock(), connection_index, std::move(payload), options);
   finish_update(lock);
-  if (id && is_durable_ && timeout) {
-    if (const Status status = wait_until_stored(connection_index, id->sequence); !status) {
+  if (id && is_durable_ && deadline) {
+    if (const Status status = wait_until_stored(connection_index, id->sequence, sync_deadline);
+        !status) {
       return status.error();
     }
   }
@@ -94,14 +107,26 @@ Status SenderRuntime::wait_for_capacity(Lock& lock, std::uint32_t connection_ind
   return make_closed_error();
 }
 
-Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence) {
-  const auto is_stored = [&] {
-    return core_.get_progress(connection_index).stored_sequence > sequence;
-  };
+Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence,
+                                        Instant deadline) {
+  const Instant healthy_deadline = std::max(deadline, make_deadline(kMinSyncTimeout));
   Lock lock(mutex_);
-  progress_condition_.wait(lock, [&] { return is_stored() || state_ >= State::closed; });
-  if (!is_stored()) {
-    return Error{ErrorCode::closed, "the sender was closed before the outbox stored the message"};
+  OutboxScheduler& outbox = core_.get_outbox();
+  while (core_.get_progress(connection_index).stored_sequence <= sequence) {
+    if (has_closed_) {
+      return Error{ErrorCode::closed, "the sender was closed before the outbox stored the message"};
+    }
+    const Instant limit = state_ >= State::closed ? kNever
+                          : outbox.has_failed()   ? deadline
+                                                  : healthy_deadline;
+    if (read_clock() >= limit) {
+      outbox.get_ledger(connection_index).withdraw_message(sequence);
+      const std::string cause = commit_status_ ? "" : ": " + commit_status_.error().message;
+      has_progress_ = true;
+      finish_update(lock);
+      return Error{ErrorCode::timeout, "timed out: the outbox has not stored the message" + cause};
+    }
+    progress_condition_.wait_until(lock, limit);
   }
   return {};
 }
@@ -115,7 +140,8 @@ void SenderRuntime::announce_message(std::uint32_t connection_index, std::uint64
   }));
 }
 
-void SenderRuntime::acknowledge_outcome(std::uint32_t connection_index, std::uint64_t sequence) {
+void SenderRuntime::acknowledge_outcome(std::uint32_t connection_index,
+                                        std::uint64_t sequence) noexcept {
   Lock lock(mutex_);
   if (state_ == State::shut_down) {
     return;
@@ -124,7 +150,11 @@ void SenderRuntime::acknowledge_outcome(std::uint32_t connection_index, std::uin
   core_.acknowledge_outcome(now, connection_index, sequence);
   has_progress_ = true;
   if (is_durable_) {
+    const bool has_closed = has_closed_;
     finish_update(lock);
+    if (has_closed) {
+      release_finished_outbox();
+    }
   } else {
     // Without an outbox record to schedule, nothing but a `writable` event can follow.
     collect_output(now);
@@ -155,10 +185,75 @@ Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Durat
       progress_condition_.wait_until(lock, limit);
     }
   }
-  return {};
+  lock.unlock();
+  return connection_index ? Status()
+                          : check_unconnected_names(is_closing ? ErrorCode::timeout
+                                                               : ErrorCode::invalid_argument);
 }
 
-std::vector<Completion::Data> SenderRuntime::wait_for_completions(Duration timeout) {
+Status SenderRuntime::check_unconnected_names(ErrorCode code) {
+  const std::lock_guard lock(mutex_);
+  std::string list;
+  for (const ConnectionStatistics& entry : core_.get_outbox().list_unconnected_names()) {
+    list += fmt::format("{}{} for '{}'", list.empty() ? "" : ", ", entry.pending_messages,
+                        entry.peer_name);
+  }
+  if (list.empty()) {
+    return {};
+  }
+  return Error{code, fmt::format("the outbox holds messages for names that are not connected: {}; "
+                                 "connect them, or use read_outbox and remove_from_outbox",
+                                 list)};
+}
+
+RecoveredState SenderRuntime::get_recovered_state(std::uint32_t connection_index) {
+  Lock lock(mutex_);
+  const MessageLedger& ledger = core_.get_outbox().get_ledger(connection_index);
+  lock.unlock();
+  // What this reads of the ledger is constant.
+  RecoveredState state = ledger.get_recovered_state();
+  if (const IntervalSet& sequences = ledger.get_unlisted_sequences(); !sequences.empty()) {
+    const std::lock_guard outbox_lock(outbox_mutex_);
+    if (auto tags =
+            outbox_ ? outbox_->read_tags(ledger.get_name(), sequences) : make_closed_error()) {
+      state.pending_tags = std::move(*tags);
+    } else {
+      state.error = tags.error();
+    }
+  }
+  return state;
+}
+
+Result<std::vector<OutboxEntry>> SenderRuntime::read_outbox(const std::string& name,
+                                                            std::uint64_t first_sequence) {
+  const std::lock_guard outbox_lock(outbox_mutex_);
+  if (!outbox_) {
+    return is_durable_
+               ? make_closed_error()
+               : Error{ErrorCode::invalid_argument, "read_outbox needs an outbox in a directory"};
+  }
+  return outbox_->read_entries(name, first_sequence);
+}
+
+Status SenderRuntime::remove_from_outbox(const std::string& name, std::uint64_t end_sequence,
+                                         Duration timeout) {
+  const Instant deadline = make_deadline(timeout);
+  OutboxScheduler& outbox = core_.get_outbox();
+  Status status =
+      update_if_open([&](Instant now) { return outbox.remove_entries(now, name, end_sequence); });
+  Lock lock(mutex_);
+  while (status && outbox.has_unsynced_removal()) {
+    if (has_closed_ || read_clock() >= deadline) {
+      return Error{has_closed_ ? ErrorCode::closed : ErrorCode::timeout,
+                   fmt::format("the outbox has not synced the removal from '{}'", name)};
+    }
+    progress_condition_.wait_until(lock, deadline);
+  }
+  return status;
+}
+
+std::vector<Completion> SenderRuntime::wait_for_completions(
+    Duration timeout, const std::shared_ptr<SenderRuntime>& self) noexcept {
   const Instant deadline = make_deadline(timeout);
   Lock lock(mutex_);
   while (!has_output() && read_clock() < deadline) {
@@ -173,23 +268,34 @@ std::vector<Completion::Data> SenderRuntime::wait_for_completions(Duration timeo
   }
   events_.mark_seen();
   signal_.set_level(!events_.empty());
-  return std::exchange(completions_, {});
+  std::vector<Completion::Data> outcomes = std::exchange(completions_, {});
+  lock.unlock();
+  std::vector<Completion> completions;
+  completions.reserve(outcomes.size());
+  for (Completion::Data& outcome : outcomes) {
+    completions.emplace_back(std::move(outcome), self);
+  }
+  return completions;
 }
 
-std::vector<Event> SenderRuntime::take_events() {
+std::vector<Event> SenderRuntime::take_events() noexcept {
   Lock lock(mutex_);
   const bool has_acknowledged = !has_explicit_acknowledgement_ && state_ != State::shut_down &&
                                 core_.acknowledge_reports(read_clock());
   core_.mark_reports_seen();
   signal_.set_level(!completions_.empty());
   std::vector<Event> events = events_.take_events();
-  if (has_acknowledged) {
+  const bool has_damage = std::ranges::count(events, EventKind::storage_damaged, &Event::kind) != 0;
+  if (has_damage) {
+    core_.get_outbox().acknowledge_damage_report(read_clock());
+  }
+  if (has_acknowledged || has_damage) {
     finish_update(lock);
   }
   return events;
 }
 
-void SenderRuntime::acknowledge_reports() {
+void SenderRuntime::acknowledge_reports() noexcept {
   Lock lock(mutex_);
   if (state_ != State::shut_down && core_.acknowledge_reports(read_clock())) {
     finish_update(lock);

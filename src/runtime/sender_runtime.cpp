@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "runtime/options.hpp"
 #include "store/directory_outbox.hpp"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr std::size_t kReadBufferCount = 32;
 constexpr std::size_t kMaxOutboxNameSize = 253;
+/// How long `close` waits for the disk beyond its timeout.
+constexpr Duration kCloseSyncTime = 1s;
 
 Status validate_options(const SenderOptions& options) {
   if (!options.outbox) {
@@ -39,6 +42,11 @@ Status validate_options(const SenderOptions& options) {
                  fmt::format("max_message_size is {}; expected 1 to {}", options.max_message_size,
                              kMessageSizeLimit)};
   }
+  if (options.outbox->directory && options.outbox->max_size < options.max_message_size) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("the outbox's max_size is {}, which is less than max_message_size {}",
+                             options.outbox->max_size, options.max_message_size)};
+  }
   if (options.uplinks.size() > kMaxPathCount) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("uplinks has {} entries; expected at most {}", options.uplinks.size(),
@@ -58,12 +66,14 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
   SenderRuntime::Resources resources{.config = {.max_message_size = options.max_message_size,
                                                 .sender_name = names.sender_name,
                                                 .outbox_identity = {.names = names},
-                                                .has_increasing_tags = options.increasing_tags},
+                                                .has_increasing_tags = options.increasing_tags,
+                                                .max_outbox_size = outbox.max_size},
                                      .poller = std::move(*poller),
                                      .signal_descriptor = std::move(*descriptor)};
   if (outbox.directory) {
     static SystemRandom random;
-    auto opened = open_directory_outbox(get_posix_file_system(), random, *outbox.directory);
+    auto opened = open_directory_outbox(get_posix_file_system(), random, *outbox.directory, {},
+                                        choose_segment_charge(outbox.max_size));
     if (!opened) {
       return opened.error();
     }
@@ -96,8 +106,23 @@ Result<std::shared_ptr<SenderRuntime>> SenderRuntime::open(SenderOptions options
       return status.error();
     }
   }
-  runtime->thread_ = start_thread("pullwire-sender", [self = runtime.get()] { self->run_loop(); });
+  if (const Status status = runtime->start_threads(); !status) {
+    return status.error();
+  }
   return runtime;
+}
+
+Status SenderRuntime::start_threads() {
+  try {
+    if (is_durable_) {
+      // A Worker starts its thread with its first task.
+      outbox_worker_.post_task([] {});
+    }
+    thread_ = start_thread("pullwire-sender", [this] { run_loop(); });
+    return {};
+  } catch (const std::system_error& error) {
+    return Error{ErrorCode::limit_exceeded, fmt::format("cannot start a thread: {}", error.what())};
+  }
 }
 
 SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
@@ -188,15 +213,16 @@ void SenderRuntime::collect_output(Instant now) {
   core_.take_completions(completions_);
   has_progress_ |= completions_.size() > previous_count;
   core_.take_events(new_events_);
+  has_progress_ |= !new_events_.empty();
   for (Event& event : new_events_) {
     publish_event(std::move(event));
   }
   new_events_.clear();
   // A closed core has no timer for retries, so after a failure only the application causes one.
-  if (is_durable_ && !is_batch_out_ && (state_ < State::closed || commit_status_)) {
-    if (const auto records = core_.take_outbox_batch(now); !records.empty()) {
-      is_batch_out_ = true;
-      outbox_worker_.post_task([this, records] { commit_batch(records); });
+  if (state_ < State::closed || (state_ == State::closed && commit_status_)) {
+    if (const OutboxRequest* request = core_.take_outbox_request(now)) {
+      is_request_out_ = true;
+      outbox_worker_.post_task([this, request] { execute_outbox_request(*request); });
     }
   }
 }
@@ -245,23 +271,38 @@ void SenderRuntime::notify_application(Lock& lock) {
   }
 }
 
-void SenderRuntime::commit_batch(std::span<const OutboxRecord> records) {
-  Status status = outbox_->commit_records(records);
+void SenderRuntime::execute_outbox_request(const OutboxRequest& request) {
+  Lock outbox_lock(outbox_mutex_);
+  const OutboxResponse response = execute_request(*outbox_, request);
+  outbox_lock.unlock();
   Lock lock(mutex_);
-  core_.handle_outbox_result(read_clock(), status);
-  commit_status_ = std::move(status);
-  is_batch_out_ = false;
+  commit_status_ = request.read ? commit_status_ : response.status;
+  core_.handle_outbox_response(read_clock(), response);
+  is_request_out_ = false;
   has_progress_ = true;
+  const bool has_closed = has_closed_;
   finish_update(lock);
+  if (has_closed) {
+    release_finished_outbox();
+  }
 }
 
-Status SenderRuntime::commit_remaining_records(Lock& lock) {
+void SenderRuntime::release_finished_outbox() {
+  Lock lock(mutex_);
+  if (!core_.get_outbox().is_finished()) {
+    return;
+  }
+  state_ = State::shut_down;
+  lock.unlock();
+  const std::lock_guard outbox_lock(outbox_mutex_);
+  outbox_.reset();
+}
+
+void SenderRuntime::commit_remaining_records(Lock& lock) {
   commit_status_ = {};
   has_progress_ = true;
   finish_update(lock);
   lock.lock();
-  progress_condition_.wait(lock, [this] { return !is_batch_out_; });
-  return commit_status_;
 }
 
 void SenderRuntime::apply_resolution(NameResolver::Resolution resolution) {
@@ -278,7 +319,7 @@ void SenderRuntime::apply_resolution(NameResolver::Resolution resolution) {
   finish_update(lock);
 }
 
-Status SenderRuntime::close(Duration timeout) {
+Status SenderRuntime::close(Duration timeout) noexcept {
   {
     const std::lock_guard lock(mutex_);
     drain_deadline_ = std::min(drain_deadline_, make_deadline(timeout));
@@ -295,17 +336,30 @@ Status SenderRuntime::close(Duration timeout) {
   const Status drain_status = flush(std::nullopt, timeout, true);
 
   lock.lock();
-  progress_condition_.wait(lock, [this] { return !is_batch_out_; });
+  const Instant disk_deadline = std::max(drain_deadline_, make_deadline(kCloseSyncTime));
+  const OutboxScheduler& outbox = core_.get_outbox();
+  progress_condition_.wait_until(
+      lock, disk_deadline, [&] { return !outbox.has_unstored_messages() || outbox.has_failed(); });
   state_ = State::closed;
   const Instant now = read_clock();
   core_.close(now, output_);
   uplinks_.write_datagrams(now, output_);
   uplinks_.close_sockets();
   poller_.set_timer(now);
-  const Status commit_status = commit_remaining_records(lock);
+  commit_remaining_records(lock);
+  const Status commit_status =
+      progress_condition_.wait_until(lock, disk_deadline, [this] { return !is_request_out_; })
+          ? commit_status_
+          : Error{ErrorCode::timeout, "a write or read of the outbox has not finished"};
+  has_closed_ = true;
+  progress_condition_.notify_all();
   lock.unlock();
+  if (const Status status = check_unconnected_names(ErrorCode::timeout); !status) {
+    logger_.write_line(LogLevel::warning, status.error().message);
+  }
   thread_.join();
   resolver_.stop();
+  release_finished_outbox();
   close_status_ = commit_status ? drain_status : commit_status;
   return *close_status_;
 }
@@ -314,10 +368,13 @@ void SenderRuntime::shut_down() {
   static_cast<void>(close(Duration::zero()));
   Lock lock(mutex_);
   // After a failure the outcomes come again at the next start, which is safe.
-  static_cast<void>(commit_remaining_records(lock));
+  progress_condition_.wait(lock, [this] { return !is_request_out_; });
+  commit_remaining_records(lock);
+  progress_condition_.wait(lock, [this] { return !is_request_out_; });
   state_ = State::shut_down;
   lock.unlock();
   outbox_worker_.stop();
+  const std::lock_guard outbox_lock(outbox_mutex_);
   outbox_.reset();
 }
 

@@ -15,11 +15,13 @@
 #include "runtime/payload_pool.hpp"
 #include "runtime/uplink_set.hpp"
 #include "runtime/worker.hpp"
+#include "sender/outbox_scheduler.hpp"
 
 namespace pullwire {
 
 /// Implements Sender, Connection and Completion. Thread-safe: one lock guards the core, and
-/// whichever thread changes the core also transmits the result.
+/// whichever thread changes the core also transmits the result. The methods that change it are
+/// `noexcept`: after a failed allocation in the middle of a change, the process must end.
 class SenderRuntime {
  public:
   struct Resources {
@@ -36,19 +38,26 @@ class SenderRuntime {
   static Result<std::shared_ptr<SenderRuntime>> open(SenderOptions options);
   SenderRuntime(SenderOptions& options, Resources resources);
 
-  Result<std::uint32_t> connect(const ConnectOptions& options);
-  /// Never blocks without a `timeout`.
+  Result<std::uint32_t> connect(const ConnectOptions& options) noexcept;
+  /// Never blocks without a `timeout`. If the copy of `payload` throws, the call had no effect.
   Result<MessageId> send_message(std::uint32_t connection_index, Payload payload,
                                  const SendOptions& options, std::optional<Duration> timeout);
   void announce_message(std::uint32_t connection_index, std::uint64_t size, Duration delay);
-  void acknowledge_outcome(std::uint32_t connection_index, std::uint64_t sequence);
+  void acknowledge_outcome(std::uint32_t connection_index, std::uint64_t sequence) noexcept;
   /// Covers every connection if `connection_index` is empty.
   Status flush(std::optional<std::uint32_t> connection_index, Duration timeout,
                bool is_closing = false);
 
-  std::vector<Completion::Data> wait_for_completions(Duration timeout);
-  std::vector<Event> take_events();
-  void acknowledge_reports();
+  RecoveredState get_recovered_state(std::uint32_t connection_index);
+  Result<std::vector<OutboxEntry>> read_outbox(const std::string& name,
+                                               std::uint64_t first_sequence);
+  Status remove_from_outbox(const std::string& name, std::uint64_t end_sequence, Duration timeout);
+
+  /// `self` points to this object.
+  std::vector<Completion> wait_for_completions(Duration timeout,
+                                               const std::shared_ptr<SenderRuntime>& self) noexcept;
+  std::vector<Event> take_events() noexcept;
+  void acknowledge_reports() noexcept;
   int observe_descriptor();
 
   Status add_uplink(const Uplink& uplink);
@@ -62,7 +71,7 @@ class SenderRuntime {
     return function(std::as_const(core_));
   }
 
-  Status close(Duration timeout);
+  Status close(Duration timeout) noexcept;
   /// Closes, then releases the outbox and ends the last thread. No callback runs afterwards.
   void shut_down();
 
@@ -76,6 +85,7 @@ class SenderRuntime {
     bool expects_writable = false;
   };
 
+  Status start_threads();
   void run_loop();
   /// Does the I/O thread's work on the calling thread until the first input or `deadline`.
   void run_io_once(Lock& lock, Instant deadline);
@@ -95,14 +105,23 @@ class SenderRuntime {
   /// Releases `lock` and wakes the application threads whose wait may be over.
   void notify_application(Lock& lock);
   /// Runs `change(now)` and `finish_update` unless the sender is closing.
-  Status update_if_open(const std::function<Status(Instant)>& change);
+  Status update_if_open(const std::function<Status(Instant)>& change) noexcept;
 
   Status wait_for_capacity(Lock& lock, std::uint32_t connection_index, std::uint64_t size,
                            std::optional<Instant> deadline);
-  Status wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence);
-  void commit_batch(std::span<const OutboxRecord> records);
-  /// Requires a closed core. Returns the result of one more commit of what is due.
-  Status commit_remaining_records(Lock& lock);
+  Result<MessageId> submit_message(std::uint32_t connection_index, SharedPayload payload,
+                                   const SendOptions& options, std::optional<Instant> deadline,
+                                   Instant sync_deadline) noexcept;
+  /// Withdraws the message if it is not stored by `deadline`.
+  Status wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence,
+                           Instant deadline);
+  /// Fails with `code` if the outbox has messages that no connection sends. Takes the lock.
+  Status check_unconnected_names(ErrorCode code);
+  /// Unlocks the directory of a closed sender that has nothing more to write. Takes the lock.
+  void release_finished_outbox();
+  void execute_outbox_request(const OutboxRequest& request);
+  /// Requires a closed core. Starts to commit what is due, until the first failure.
+  void commit_remaining_records(Lock& lock);
   void apply_resolution(NameResolver::Resolution resolution);
 
   const Logger logger_;
@@ -112,7 +131,8 @@ class SenderRuntime {
   PayloadPool payload_pool_;
   const bool is_durable_;
   const bool has_explicit_acknowledgement_;
-  /// Used by `outbox_worker_` only.
+  /// Guards `outbox_`, and is never taken under `mutex_`.
+  FairMutex outbox_mutex_;
   std::unique_ptr<OutboxStore> outbox_;
 
   FairMutex mutex_;
@@ -135,8 +155,10 @@ class SenderRuntime {
   Instant drain_deadline_ = kNever;
   /// A connection was added, and `poll_core` has not started its handshake yet.
   bool has_new_connection_ = false;
-  bool is_batch_out_ = false;
+  bool is_request_out_ = false;
   Status commit_status_;
+  /// `close` no longer waits for the outbox.
+  bool has_closed_ = false;
 
   std::vector<Completion::Data> completions_;
   std::vector<Event> new_events_;

@@ -9,12 +9,8 @@
 namespace pullwire {
 namespace {
 
-/// The least that a message counts against the send buffer, and what its outcome counts.
-constexpr std::uint64_t kMinCharge = 256;
-
-constexpr std::uint64_t get_charge(std::uint64_t size) {
-  return std::max(size, kMinCharge);
-}
+/// A longer read would delay the commits that wait for it.
+constexpr std::uint64_t kMaxReadCharge = 2_MiB;
 
 Outcome to_outcome(Verdict verdict) {
   switch (verdict) {
@@ -34,9 +30,12 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
     : context_(context),
       connection_index_(connection_index),
       name_(config.receivers[0].name),
-      send_buffer_(std::max(config.send_buffer, kMinCharge)),
-      queue_(recovered.pending_messages.empty() ? recovered.next_sequence
-                                                : recovered.pending_messages.front().sequence),
+      send_buffer_(std::max(config.send_buffer, kMinMessageCharge)),
+      backlog_(now, recovered),
+      queue_(backlog_.empty() ? recovered.next_sequence : backlog_.get_first_sequence()),
+      next_sequence_(recovered.next_sequence),
+      stored_sequence_(recovered.next_sequence),
+      last_stored_tag_(recovered.last_stored_tag),
       streams_(std::move(recovered.streams)),
       store_id_(recovered.receipt_store_id),
       attach_state_(std::move(recovered.attach_state)),
@@ -44,19 +43,11 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       reported_stored_sequence_(recovered.next_sequence) {
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
   streams_.push_back({draw_stream_id(context.random), recovered.next_sequence});
-  auto pending = recovered.pending_messages.begin();
-  while (queue_.get_next_sequence() < recovered.next_sequence) {
-    OutgoingMessage message{.state = OutgoingMessage::State::completed};
-    if (pending != recovered.pending_messages.end() &&
-        pending->sequence == queue_.get_next_sequence()) {
-      buffered_bytes_ += get_charge(pending->payload.bytes.size());
-      recovered_state_.pending_tags.push_back(pending->tag);
-      ++statistics_.pending_messages;
-      message = {std::move(pending->payload), pending->tag, now, pending->is_ordered, true};
-      ++pending;
-    }
-    queue_.push_message(std::move(message));
-    queue_.mark_next_stored();
+  statistics_.pending_messages = recovered.pending_messages.count_values();
+  if (recovered.pending_tags) {
+    recovered_state_.pending_tags = std::move(*recovered.pending_tags);
+  } else {
+    unlisted_sequences_ = std::move(recovered.pending_messages);
   }
   for (const StoredOutcome& outcome : recovered.outcomes) {
     report_outcome(outcome);
@@ -69,9 +60,38 @@ MessageId MessageLedger::get_message_id(std::uint64_t sequence) const {
   return {std::prev(next)->stream_id, sequence};
 }
 
-bool MessageLedger::has_room_for(std::uint64_t size) const {
-  return buffered_bytes_ + get_charge(size) <= send_buffer_ &&
-         queue_.get_next_sequence() - queue_.get_first_sequence() < kMaxPendingMessages;
+std::uint64_t MessageLedger::get_window_capacity() const {
+  return kMaxPendingMessages - queue_.get_message_count();
+}
+
+bool MessageLedger::has_window_room(std::uint64_t charge) const {
+  // A recovered message may be larger than `send_buffer`.
+  const std::uint64_t used_charge = window_charge_ + outcome_charge_;
+  return (used_charge + charge <= send_buffer_ || used_charge == 0) && get_window_capacity() != 0;
+}
+
+MessageLedger::Limit MessageLedger::find_exceeded_limit(std::uint64_t size) const {
+  const std::uint64_t charge = get_message_charge(size);
+  if (!context_.is_durable) {
+    return has_window_room(charge)      ? Limit::none
+           : get_window_capacity() == 0 ? Limit::message_count
+                                        : Limit::send_buffer;
+  }
+  const std::uint64_t unstored_charge =
+      context_.outbox.get_progress(connection_index_).unstored_charge;
+  if (unstored_charge + outcome_charge_ + charge > send_buffer_) {
+    return Limit::send_buffer;
+  }
+  // The backlog of one connection leaves a share to each of the others.
+  const OutboxSpace& space = context_.outbox_space;
+  const std::uint64_t share = std::min(send_buffer_, space.max_size / (2 * space.connection_count));
+  const std::uint64_t own_usage = outbox_usage_ + unstored_charge;
+  const std::uint64_t reserved_size =
+      own_usage == 0 || own_usage + charge <= share ? 0 : share * (space.connection_count - 1);
+  return space.usage + context_.outbox.get_unstored_charge() + charge + reserved_size <=
+                 std::max(space.max_size, kMinMessageCharge)
+             ? Limit::none
+             : Limit::outbox_size;
 }
 
 Status MessageLedger::check_capacity(std::uint64_t size) {
@@ -90,12 +110,28 @@ Status MessageLedger::check_capacity(std::uint64_t size) {
                              "open the sender again",
                              kMaxAttachStreams)};
   }
-  if (!has_room_for(size)) {
-    blocked_size_ = std::min(size, blocked_size_.value_or(size));
-    return Error{ErrorCode::would_block, fmt::format("the send buffer holds {} of {} bytes",
-                                                     buffered_bytes_, send_buffer_)};
+  const Limit limit = find_exceeded_limit(size);
+  if (limit == Limit::none) {
+    return {};
   }
-  return {};
+  blocked_size_ = std::min(size, blocked_size_.value_or(size));
+  if (limit == Limit::message_count) {
+    return Error{
+        ErrorCode::would_block,
+        fmt::format("the connection has reached its limit of {} messages without an outcome",
+                    kMaxPendingMessages)};
+  }
+  if (limit == Limit::outbox_size) {
+    return Error{ErrorCode::would_block,
+                 fmt::format("the outbox holds {} bytes, and its max_size is {}",
+                             context_.outbox_space.usage + context_.outbox.get_unstored_charge(),
+                             context_.outbox_space.max_size)};
+  }
+  const std::uint64_t message_charge =
+      context_.is_durable ? context_.outbox.get_progress(connection_index_).unstored_charge
+                          : window_charge_;
+  return Error{ErrorCode::would_block, fmt::format("the send buffer holds {} of {} bytes",
+                                                   message_charge + outcome_charge_, send_buffer_)};
 }
 
 Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload payload,
@@ -103,8 +139,8 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   if (const Status status = check_capacity(payload.bytes.size()); !status) {
     return status.error();
   }
-  const std::uint64_t sequence = queue_.get_next_sequence();
-  buffered_bytes_ += get_charge(payload.bytes.size());
+  const std::uint64_t sequence = next_sequence_++;
+  const std::uint64_t charge = get_message_charge(payload.bytes.size());
   ++statistics_.pending_messages;
   if (context_.is_durable) {
     if (sequence == streams_.back().first_sequence) {
@@ -114,36 +150,126 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
         now, connection_index_,
         {name_, StoredMessage{sequence, options.tag, options.ordered, payload}});
   }
-  queue_.push_message({std::move(payload), options.tag, now, options.ordered,
-                       flagged_tag_ceiling_ && options.tag <= *flagged_tag_ceiling_});
+  if (backlog_.empty() && has_window_room(charge)) {
+    window_charge_ += charge;
+    queue_.push_message({std::move(payload), options.tag, now, options.ordered,
+                         flagged_tag_ceiling_ && options.tag <= *flagged_tag_ceiling_});
+  } else {
+    backlog_.add_message(now, sequence);
+  }
   if (!context_.is_durable) {
-    queue_.mark_next_stored();
+    handle_stored_sequence(now, nullptr);
   }
   return MessageId{streams_.back().stream_id, sequence};
 }
 
+void MessageLedger::withdraw_message(std::uint64_t sequence) {
+  PW_CHECK(sequence >= stored_sequence_);
+  --statistics_.pending_messages;
+  if (sequence < queue_.get_next_sequence()) {
+    window_charge_ -= get_message_charge(queue_.get_message(sequence).size) - kMinMessageCharge;
+    queue_.cancel_message(sequence);
+  } else {
+    backlog_.cancel_message(sequence);
+  }
+  if (!context_.outbox.cancel_message(connection_index_, sequence)) {
+    withdrawn_.insert_value(sequence);
+  }
+  signal_writable();
+}
+
+std::optional<OutboxRead> MessageLedger::plan_read() const {
+  const std::uint64_t begin = queue_.get_next_sequence();
+  if (begin >= stored_sequence_ || !has_window_room(get_message_charge(next_read_charge_))) {
+    return std::nullopt;
+  }
+  const std::uint64_t used_charge = window_charge_ + outcome_charge_;
+  return OutboxRead{.connection_name = name_,
+                    .sequences = {begin, std::min(stored_sequence_, begin + get_window_capacity())},
+                    .max_charge = std::min(kMaxReadCharge, send_buffer_ - used_charge),
+                    .may_first_exceed_bound = next_read_charge_ != 0};
+}
+
+void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
+  Event event{.kind = EventKind::storage_damaged, .peer_name = name_};
+  auto next = result.messages.begin();
+  next_read_charge_ = result.next_charge;
+  while (!backlog_.empty() && backlog_.get_first_sequence() < result.end_sequence) {
+    const std::uint64_t sequence = backlog_.get_first_sequence();
+    next = std::find_if(next, result.messages.end(),
+                        [&](const StoredMessage& message) { return message.sequence >= sequence; });
+    const bool is_cancelled = backlog_.is_first_cancelled();
+    const StoredMessage* stored =
+        !is_cancelled && next != result.messages.end() && next->sequence == sequence ? &*next
+                                                                                     : nullptr;
+    if (const std::uint64_t charge =
+            get_message_charge(stored != nullptr ? stored->payload.bytes.size() : 0);
+        !has_window_room(charge)) {
+      next_read_charge_ = charge;
+      break;
+    }
+    if (!is_cancelled && (stored == nullptr || stored->is_damaged)) {
+      statistics_.pending_messages -= stored == nullptr ? 1 : 0;
+      const StreamId stream_id = get_message_id(sequence).stream_id;
+      if (event.ranges.empty() || event.ranges.back().stream_id != stream_id ||
+          event.ranges.back().sequences.end != sequence) {
+        event.ranges.push_back({stream_id, {sequence, sequence}});
+      }
+      ++event.ranges.back().sequences.end;
+    }
+    load_message(now, stored);
+  }
+  if (!event.ranges.empty()) {
+    event.error = Error{ErrorCode::corrupt_storage, "these messages are damaged in the outbox"};
+    context_.events.push_back(std::move(event));
+  }
+}
+
+void MessageLedger::load_message(Instant now, const StoredMessage* stored) {
+  OutgoingMessage message{.is_cancelled = true, .is_silent = true};
+  if (stored != nullptr) {
+    message = {.payload = stored->payload,
+               .tag = stored->tag,
+               .is_ordered = stored->is_ordered,
+               .may_repeat = flagged_tag_ceiling_ && stored->tag <= *flagged_tag_ceiling_,
+               .is_cancelled = stored->is_damaged};
+  }
+  const std::uint64_t sequence = backlog_.get_first_sequence();
+  const std::optional<OutcomeRun> outcome = backlog_.take_first_message(message);
+  window_charge_ += get_message_charge(message.payload.bytes.size());
+  queue_.push_message(std::move(message));
+  queue_.mark_next_stored();
+  queue_.skip_to(backlog_.empty() ? next_sequence_ : backlog_.get_first_sequence());
+  if (outcome) {
+    answer_message(now, queue_.get_message(sequence), *outcome);
+  }
+}
+
 void MessageLedger::apply_outcomes(Instant now, const OutcomeRun& run) {
-  const std::uint64_t end = std::min(run.sequences.end, queue_.get_stored_sequence());
-  for (std::uint64_t sequence = std::max(run.sequences.begin, queue_.get_first_sequence());
-       sequence < end; sequence = std::max(sequence + 1, queue_.get_first_sequence())) {
-    const OutgoingMessage& message = queue_.get_message(sequence);
-    if (message.state != OutgoingMessage::State::pending) {
-      continue;
-    }
-    StoredOutcome outcome{sequence, message.tag, to_outcome(run.verdict), run.rejection_code,
-                          run.rejection_reason};
-    queue_.mark_answered(sequence);
-    if (context_.is_durable) {
-      context_.outbox.add_record(now, connection_index_, {name_, std::move(outcome)});
-    } else {
-      complete_message(outcome);
-    }
+  Interval sequences{run.sequences.begin,
+                     std::min(run.sequences.end, queue_.get_stored_sequence())};
+  while (const OutgoingMessage* message = queue_.find_pending_message(sequences)) {
+    sequences.begin = message->sequence + 1;
+    answer_message(now, *message, run);
+  }
+  backlog_.add_outcomes(run, stored_sequence_);
+}
+
+void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
+                                   const OutcomeRun& run) {
+  StoredOutcome outcome{message.sequence,   message.tag,          to_outcome(run.verdict),
+                        run.rejection_code, run.rejection_reason, message.is_silent};
+  queue_.mark_answered(outcome.sequence);
+  if (context_.is_durable) {
+    context_.outbox.add_record(now, connection_index_, {name_, std::move(outcome)});
+  } else {
+    complete_message(outcome);
   }
 }
 
 void MessageLedger::report_outcome(const StoredOutcome& outcome) {
   unacknowledged_.insert_value(outcome.sequence);
-  buffered_bytes_ += kMinCharge;
+  outcome_charge_ += kMinMessageCharge;
   context_.completions.push_back({get_message_id(outcome.sequence), outcome.tag, outcome.outcome,
                                   outcome.rejection_code, outcome.rejection_reason,
                                   connection_index_});
@@ -151,15 +277,19 @@ void MessageLedger::report_outcome(const StoredOutcome& outcome) {
 
 void MessageLedger::complete_message(const StoredOutcome& outcome) {
   const std::uint64_t size = queue_.get_message(outcome.sequence).size;
-  buffered_bytes_ -= get_charge(size);
-  --statistics_.pending_messages;
-  if (outcome.outcome == Outcome::delivered) {
-    ++statistics_.delivered_messages;
-    statistics_.delivered_bytes += size;
+  if (outcome.sequence < queue_.get_next_sequence()) {
+    window_charge_ -= get_message_charge(size);
+    queue_.mark_completed(outcome.sequence);
+  } else {
+    backlog_.erase_message(outcome.sequence);
   }
-  statistics_.rejected_messages += outcome.outcome == Outcome::rejected ? 1 : 0;
-  queue_.mark_completed(outcome.sequence);
-  report_outcome(outcome);
+  if (!outcome.is_silent) {
+    --statistics_.pending_messages;
+    statistics_.delivered_messages += outcome.outcome == Outcome::delivered ? 1 : 0;
+    statistics_.delivered_bytes += outcome.outcome == Outcome::delivered ? size : 0;
+    statistics_.rejected_messages += outcome.outcome == Outcome::rejected ? 1 : 0;
+    report_outcome(outcome);
+  }
   signal_writable();
 }
 
@@ -168,23 +298,34 @@ void MessageLedger::acknowledge_outcome(Instant now, std::uint64_t sequence) {
     return;
   }
   unacknowledged_.erase({sequence, sequence + 1});
-  buffered_bytes_ -= kMinCharge;
-  if (context_.is_durable && sequence < queue_.get_stored_sequence()) {
+  outcome_charge_ -= kMinMessageCharge;
+  if (context_.is_durable && sequence < stored_sequence_) {
     context_.outbox.add_record(now, connection_index_, {name_, StoredAcknowledgement{sequence}});
   }
   signal_writable();
 }
 
 void MessageLedger::signal_writable() {
-  if (blocked_size_ && has_room_for(*blocked_size_)) {
+  if (blocked_size_ && find_exceeded_limit(*blocked_size_) == Limit::none) {
     blocked_size_.reset();
     context_.events.push_back({.kind = EventKind::writable, .peer_name = name_});
   }
 }
 
-void MessageLedger::handle_committed_record(const OutboxRecord& record) {
-  if (std::holds_alternative<StoredMessage>(record.change) && !context_.is_closed) {
-    queue_.mark_next_stored();
+void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& record) {
+  const auto* cancellation = std::get_if<StoredCancellation>(&record.change);
+  if (const auto* message = std::get_if<StoredMessage>(&record.change)) {
+    const SequenceRange sequences{message->sequence, message->sequence + 1};
+    is_last_stored_tag_withdrawn_ = withdrawn_.contains(message->sequence);
+    if (is_last_stored_tag_withdrawn_) {
+      withdrawn_.erase(sequences);
+      context_.outbox.add_record(now, connection_index_, {name_, StoredCancellation{sequences}});
+    } else {
+      last_stored_tag_ = message->tag;
+    }
+    handle_stored_sequence(now, is_last_stored_tag_withdrawn_ ? nullptr : message);
+  } else if (cancellation != nullptr && cancellation->sequences.begin == stored_sequence_) {
+    handle_stored_sequence(now, nullptr);
   } else if (const auto* outcome = std::get_if<StoredOutcome>(&record.change)) {
     complete_message(*outcome);
   } else if (std::holds_alternative<StoredAttachState>(record.change)) {
@@ -192,14 +333,44 @@ void MessageLedger::handle_committed_record(const OutboxRecord& record) {
   }
 }
 
-void MessageLedger::report_stored_messages() {
-  const SequenceRange stored{reported_stored_sequence_, queue_.get_stored_sequence()};
-  if (stored.begin != stored.end) {
+void MessageLedger::handle_stored_sequence(Instant now, const StoredMessage* message) {
+  const std::uint64_t sequence = stored_sequence_++;
+  if (sequence < queue_.get_next_sequence()) {
+    queue_.mark_next_stored();
+  } else if (sequence == queue_.get_next_sequence() && message != nullptr && !context_.is_closed &&
+             has_window_room(get_message_charge(message->payload.bytes.size()))) {
+    load_message(now, message);
+  }
+}
+
+void MessageLedger::finish_commit(Instant now) {
+  // A commit that succeeded has left none.
+  for (const Interval& sequences : std::exchange(withdrawn_, {})) {
+    for (std::uint64_t sequence = sequences.begin; sequence < sequences.end; ++sequence) {
+      context_.outbox.cancel_message(connection_index_, sequence);
+    }
+  }
+  if (std::exchange(is_last_stored_tag_withdrawn_, false)) {
+    context_.outbox.add_record(now, connection_index_, {name_, StoredLastTag{last_stored_tag_}});
+  }
+  if (const SequenceRange stored{reported_stored_sequence_, stored_sequence_};
+      stored.begin != stored.end) {
     reported_stored_sequence_ = stored.end;
     context_.events.push_back({.kind = EventKind::stored,
                                .peer_name = name_,
                                .ranges = {{streams_.back().stream_id, stored}}});
   }
+  signal_writable();
+}
+
+void MessageLedger::drop_unstored_message(const StoredMessage& message) {
+  const bool may_be_stored =
+      message.sequence < context_.outbox.get_progress(connection_index_).doubtful_sequence;
+  if (message.sequence < queue_.get_next_sequence()) {
+    queue_.mark_answered(message.sequence);
+  }
+  complete_message(
+      {message.sequence, message.tag, may_be_stored ? Outcome::unknown : Outcome::not_delivered});
 }
 
 void MessageLedger::store_attach_state(Instant now, std::vector<std::byte> state) {
@@ -233,53 +404,54 @@ std::vector<StreamRange> MessageLedger::list_streams() const {
 }
 
 IntervalSet MessageLedger::get_confirmed_sequences() const {
-  IntervalSet confirmed;
-  confirmed.insert({0, queue_.get_first_sequence()});
-  for (std::uint64_t sequence = queue_.get_first_sequence();
-       sequence < queue_.get_stored_sequence(); ++sequence) {
-    if (queue_.get_message(sequence).state != OutgoingMessage::State::pending) {
-      confirmed.insert_value(sequence);
-    }
+  IntervalSet unconfirmed = queue_.get_pending_sequences();
+  for (const Interval& sequences : backlog_.get_unanswered_sequences()) {
+    unconfirmed.insert(sequences);
   }
-  return confirmed;
+  IntervalSet stored;
+  stored.insert({0, stored_sequence_});
+  return stored.subtract(unconfirmed);
 }
 
 std::uint64_t MessageLedger::get_exposed_sequence() const {
-  std::uint64_t end = queue_.get_stored_sequence();
-  while (!context_.is_durable && end > queue_.get_first_sequence() &&
-         !queue_.get_message(end - 1).may_repeat && !queue_.get_message(end - 1).was_transmitted) {
-    --end;
+  std::uint64_t end = stored_sequence_;
+  for (; !context_.is_durable && end > queue_.get_first_sequence(); --end) {
+    const OutgoingMessage& message = queue_.get_message(end - 1);
+    if (message.may_repeat || message.was_transmitted ||
+        message.state != OutgoingMessage::State::pending) {
+      break;
+    }
   }
   return end;
 }
 
 void MessageLedger::flag_sequences(const IntervalSet& sequences) {
-  for (const Interval& range :
-       sequences.intersect({queue_.get_first_sequence(), queue_.get_next_sequence()})) {
-    for (std::uint64_t sequence = range.begin; sequence < range.end; ++sequence) {
-      queue_.get_message(sequence).may_repeat = true;
-    }
+  for (const Interval& range : sequences) {
+    queue_.visit_pending_messages(range,
+                                  [](OutgoingMessage& message) { message.may_repeat = true; });
+    backlog_.flag_sequences(range);
   }
 }
 
 void MessageLedger::flag_tags_through(std::optional<std::uint64_t> ceiling) {
-  flagged_tag_ceiling_ = ceiling;
-  for (std::uint64_t sequence = queue_.get_first_sequence();
-       ceiling && sequence < queue_.get_next_sequence(); ++sequence) {
-    OutgoingMessage& message = queue_.get_message(sequence);
-    message.may_repeat |= message.tag <= *ceiling;
+  // The backlog gets the present ceiling while it is loaded.
+  if (const auto previous_ceiling = std::exchange(flagged_tag_ceiling_, ceiling)) {
+    backlog_.flag_tags_through(*previous_ceiling);
+  }
+  if (ceiling) {
+    queue_.visit_pending_messages({0, next_sequence_}, [&](OutgoingMessage& message) {
+      message.may_repeat |= message.tag <= *ceiling;
+    });
   }
 }
 
 void MessageLedger::flag_stored_messages(Instant time) {
-  for (std::uint64_t sequence = queue_.get_first_sequence();
-       sequence < queue_.get_next_sequence() &&
-       (sequence < queue_.get_stored_sequence() ||
-        context_.outbox.was_attempted(connection_index_, sequence));
-       ++sequence) {
-    OutgoingMessage& message = queue_.get_message(sequence);
+  const std::uint64_t end =
+      std::max(stored_sequence_, context_.outbox.get_progress(connection_index_).written_sequence);
+  queue_.visit_pending_messages({0, end}, [&](OutgoingMessage& message) {
     message.may_repeat |= message.submit_time <= time;
-  }
+  });
+  backlog_.flag_submitted_messages(time, end);
 }
 
 void MessageLedger::set_receiver(Instant now, const UniqueId& store_id,
@@ -291,27 +463,25 @@ void MessageLedger::set_receiver(Instant now, const UniqueId& store_id,
 }
 
 void MessageLedger::close() {
-  const std::uint64_t end = queue_.get_next_sequence();
-  for (std::uint64_t sequence = context_.is_durable ? queue_.get_stored_sequence() : 0;
-       (sequence = std::max(sequence, queue_.get_first_sequence())) < end; ++sequence) {
-    const OutgoingMessage& message = queue_.get_message(sequence);
-    if (message.state == OutgoingMessage::State::pending) {
-      const bool may_arrive = message.may_repeat || message.was_transmitted ||
-                              context_.outbox.was_attempted(connection_index_, sequence);
-      queue_.mark_answered(sequence);
-      complete_message(
-          {sequence, message.tag, may_arrive ? Outcome::unknown : Outcome::not_delivered});
-    }
+  Interval sequences{0, context_.is_durable ? 0 : next_sequence_};
+  while (const OutgoingMessage* message = queue_.find_pending_message(sequences)) {
+    sequences.begin = message->sequence + 1;
+    const bool may_arrive = message->may_repeat || message->was_transmitted;
+    queue_.mark_answered(message->sequence);
+    complete_message(
+        {message->sequence, message->tag, may_arrive ? Outcome::unknown : Outcome::not_delivered});
   }
 }
 
 ConnectionStatistics MessageLedger::get_statistics(Instant now) const {
   ConnectionStatistics statistics = statistics_;
   statistics.peer_name = name_;
-  statistics.buffered_bytes = buffered_bytes_;
+  statistics.buffered_bytes = window_charge_ + outcome_charge_;
   if (queue_.get_first_sequence() != queue_.get_next_sequence()) {
     statistics.oldest_unconfirmed_age =
         now - queue_.get_message(queue_.get_first_sequence()).submit_time;
+  } else if (!backlog_.empty()) {
+    statistics.oldest_unconfirmed_age = now - backlog_.get_first_submit_time();
   }
   return statistics;
 }

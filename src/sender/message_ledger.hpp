@@ -1,31 +1,49 @@
 // The life of one connection's messages: acceptance, storage, outcome and acknowledgement.
 #pragma once
 
-#include "sender/send_queue.hpp"
+#include "sender/message_backlog.hpp"
 #include "sender/sender_context.hpp"
 #include "wire/attach.hpp"
 
 namespace pullwire {
 
 /// With a durable outbox, a message is synced before it is sent and an outcome before it is
-/// reported, so that no restart can give a message a second outcome.
+/// reported, so that no restart can give a message a second outcome. Its SendQueue is then a
+/// window of `send_buffer` bytes, and later messages wait on the disk.
 class MessageLedger {
  public:
   MessageLedger(Instant now, SenderContext& context, std::uint32_t connection_index,
                 const ConnectionConfig& config, RecoveredConnection recovered);
 
+  const std::string& get_name() const { return name_; }
   SendQueue& get_queue() { return queue_; }
   const SendQueue& get_queue() const { return queue_; }
   const RecoveredState& get_recovered_state() const { return recovered_state_; }
+  /// Returns the recovered messages whose tags `get_recovered_state` lacks.
+  const IntervalSet& get_unlisted_sequences() const { return unlisted_sequences_; }
+  SenderCore::Progress get_progress() const {
+    return {next_sequence_, stored_sequence_, queue_.get_first_sequence()};
+  }
   const std::optional<UniqueId>& get_store_id() const { return store_id_; }
 
   Status check_capacity(std::uint64_t size);
   Result<MessageId> submit_message(Instant now, SharedPayload payload, const SendOptions& options);
   void apply_outcomes(Instant now, const OutcomeRun& run);
   void acknowledge_outcome(Instant now, std::uint64_t sequence);
-  void handle_committed_record(const OutboxRecord& record);
-  /// Reports the messages that `handle_committed_record` found stored since the last call.
-  void report_stored_messages();
+  bool has_unacknowledged_outcomes() const { return !unacknowledged_.empty(); }
+  /// Takes back a message that is not stored yet. It is never sent, and gets no completion.
+  void withdraw_message(std::uint64_t sequence);
+
+  // For the OutboxScheduler.
+  void handle_committed_record(Instant now, const OutboxRecord& record);
+  /// Follows each commit, also a failed one.
+  void finish_commit(Instant now);
+  void set_outbox_usage(std::uint64_t usage) { outbox_usage_ = usage; }
+  /// Returns the read that would refill the window, if any.
+  std::optional<OutboxRead> plan_read() const;
+  void handle_read(Instant now, const OutboxReadResult& result);
+  /// Gives an outcome to a message that a closed sender will not store.
+  void drop_unstored_message(const StoredMessage& message);
 
   /// Returns the last value of `store_attach_state`, from this run or an earlier one.
   const std::vector<std::byte>& get_attach_state() const { return attach_state_; }
@@ -55,14 +73,24 @@ class MessageLedger {
 
   /// Takes the properties of the receiver that has accepted an attach.
   void set_receiver(Instant now, const UniqueId& store_id, std::uint64_t max_message_size);
-  /// Gives an outcome to each message that a durable outbox does not keep.
+  /// Gives an outcome to each message of an outbox in memory.
   void close();
 
   ConnectionStatistics get_statistics(Instant now) const;
 
  private:
   MessageId get_message_id(std::uint64_t sequence) const;
-  bool has_room_for(std::uint64_t size) const;
+  /// Returns how many more messages the window takes, whatever their size.
+  std::uint64_t get_window_capacity() const;
+  bool has_window_room(std::uint64_t charge) const;
+  enum class Limit : std::uint8_t { none, send_buffer, message_count, outbox_size };
+  /// Returns what keeps a message of `size` bytes from being accepted.
+  Limit find_exceeded_limit(std::uint64_t size) const;
+  /// Moves the first message of the backlog to the window, as a cancellation unless `stored` has
+  /// its payload.
+  void load_message(Instant now, const StoredMessage* stored);
+  void answer_message(Instant now, const OutgoingMessage& message, const OutcomeRun& run);
+  void handle_stored_sequence(Instant now, const StoredMessage* message);
   void report_outcome(const StoredOutcome& outcome);
   void complete_message(const StoredOutcome& outcome);
   void signal_writable();
@@ -72,7 +100,18 @@ class MessageLedger {
   std::string name_;
   std::uint64_t send_buffer_;
   std::uint64_t receiver_size_limit_ = kMessageSizeLimit;
+  /// The backlog starts at the queue's next sequence.
+  MessageBacklog backlog_;
   SendQueue queue_;
+  std::uint64_t next_sequence_;
+  std::uint64_t stored_sequence_;
+  std::optional<std::uint64_t> last_stored_tag_;
+  /// Withdrawn messages that are in the commit that is out.
+  IntervalSet withdrawn_;
+  bool is_last_stored_tag_withdrawn_ = false;
+  std::uint64_t outbox_usage_ = 0;
+  /// The charge of the backlog's first message, if a read has shown it.
+  std::uint64_t next_read_charge_ = 0;
   /// Oldest first; the last takes new messages.
   std::vector<StreamStart> streams_;
   std::optional<UniqueId> store_id_;
@@ -80,8 +119,11 @@ class MessageLedger {
   std::uint32_t unsynced_attach_state_count_ = 0;
   std::optional<std::uint64_t> flagged_tag_ceiling_;
   RecoveredState recovered_state_;
+  IntervalSet unlisted_sequences_;
   IntervalSet unacknowledged_;
-  std::uint64_t buffered_bytes_ = 0;
+  /// What the messages in the window, and the unacknowledged outcomes, count against `send_buffer`.
+  std::uint64_t window_charge_ = 0;
+  std::uint64_t outcome_charge_ = 0;
   /// The size of the smallest message refused since the last `writable` event.
   std::optional<std::uint64_t> blocked_size_;
   std::uint64_t reported_stored_sequence_ = 0;

@@ -1,6 +1,7 @@
 #include "sender/outbox_writer.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/storage_health.hpp"
@@ -10,63 +11,146 @@ namespace {
 
 constexpr Duration kAcknowledgementDelay = 200ms;
 
+const StoredMessage* find_message(const OutboxRecord& record) {
+  return std::get_if<StoredMessage>(&record.change);
+}
+
 }  // namespace
 
 void OutboxWriter::add_record(Instant now, std::uint32_t connection_index, OutboxRecord record) {
+  const StoredMessage* message = find_message(record);
+  if (message != nullptr) {
+    progress_.resize(std::max<std::size_t>(progress_.size(), connection_index + 1));
+    const std::uint64_t charge = get_message_charge(message->payload.bytes.size());
+    progress_[connection_index].unstored_charge += charge;
+    unstored_charge_ += charge;
+  }
+  const bool is_ordered_with_messages =
+      message != nullptr || std::holds_alternative<StreamStart>(record.change);
+  Queue& queue = queues_[is_ordered_with_messages                               ? message_queue
+                         : std::holds_alternative<StoredOutcome>(record.change) ? outcome_queue
+                                                                                : other_queue];
   const bool may_wait = std::holds_alternative<StoredAcknowledgement>(record.change);
-  due_time_ = std::min(due_time_, may_wait ? now + kAcknowledgementDelay : now);
-  next_.records.push_back(std::move(record));
-  next_.connection_indexes.push_back(connection_index);
+  queue.due_time = std::min(queue.due_time, may_wait ? now + kAcknowledgementDelay : now);
+  queue.entries.push_back({std::move(record), connection_index});
 }
 
-std::span<const OutboxRecord> OutboxWriter::take_batch(Instant now) {
-  if (is_batch_out_ ||
-      (!is_closed_ && now < (current_.records.empty() ? due_time_ : retry_time_))) {
-    return {};
+void OutboxWriter::release_charge(const Entry& entry) {
+  if (const StoredMessage* message = find_message(entry.record)) {
+    const std::uint64_t charge = get_message_charge(message->payload.bytes.size());
+    progress_[entry.connection_index].unstored_charge -= charge;
+    unstored_charge_ -= charge;
   }
-  if (current_.records.empty()) {
-    std::swap(current_, next_);
-    due_time_ = kNever;
-  }
-  is_batch_out_ = !current_.records.empty();
-  return current_.records;
 }
 
-OutboxWriter::Batch OutboxWriter::finish_batch() {
-  is_batch_out_ = false;
-  return std::exchange(current_, {});
-}
-
-void OutboxWriter::fail_batch(Instant now) {
-  is_batch_out_ = false;
-  retry_time_ = now + kStorageRetryInterval;
-}
-
-Instant OutboxWriter::get_deadline(Instant now) const {
-  const Instant deadline = current_.records.empty() ? due_time_ : retry_time_;
-  return is_batch_out_ || deadline <= now ? kNever : deadline;
-}
-
-bool OutboxWriter::was_attempted(std::uint32_t connection_index, std::uint64_t sequence) const {
-  for (std::size_t index = current_.records.size(); index-- != 0;) {
-    const auto* message = std::get_if<StoredMessage>(&current_.records[index].change);
-    if (message != nullptr && current_.connection_indexes[index] == connection_index) {
-      return sequence <= message->sequence;
+bool OutboxWriter::cancel_message(std::uint32_t connection_index, std::uint64_t sequence) {
+  for (Entry& entry : std::views::reverse(queues_[message_queue].entries)) {
+    const StoredMessage* message = find_message(entry.record);
+    if (message != nullptr && entry.connection_index == connection_index &&
+        message->sequence == sequence) {
+      release_charge(entry);
+      entry.record.change = StoredCancellation{{sequence, sequence + 1}};
+      return true;
     }
   }
   return false;
 }
 
-void OutboxWriter::close() {
-  is_closed_ = true;
-  Batch batch = std::exchange(next_, {});
-  for (std::size_t index = 0; index < batch.records.size(); ++index) {
-    OutboxRecord& record = batch.records[index];
-    if (!std::holds_alternative<StoredMessage>(record.change) &&
-        !std::holds_alternative<StreamStart>(record.change)) {
-      add_record({}, batch.connection_indexes[index], std::move(record));
+Instant OutboxWriter::get_due_time() const {
+  // A message that got an outcome at `close` must not be recovered from a failed batch.
+  Instant due_time = is_closed_ && has_doubtful_batch_ ? Instant() : kNever;
+  for (const Queue& queue : queues_) {
+    if (!queue.entries.empty()) {
+      due_time = std::min(due_time, is_closed_ ? Instant()
+                                               : std::max({queue.due_time, queue.retry_time,
+                                                           queues_[other_queue].retry_time}));
     }
   }
+  return due_time;
+}
+
+std::span<const OutboxRecord> OutboxWriter::take_batch(Instant now) {
+  for (Queue& queue : queues_) {
+    const bool may_draw = (is_closed_ || now >= queue.retry_time) &&
+                          (&queue == &queues_[other_queue] || queues_[other_queue].entries.empty());
+    queue.batch_count = may_draw ? std::min(queue.entries.size(), queue.max_count) : 0;
+    for (std::size_t count = 0; count < queue.batch_count; ++count, queue.entries.pop_front()) {
+      Entry& entry = queue.entries.front();
+      if (const StoredMessage* message = find_message(entry.record)) {
+        std::uint64_t& written_sequence = progress_[entry.connection_index].written_sequence;
+        written_sequence = std::max(written_sequence, message->sequence + 1);
+      }
+      batch_.push_back(std::move(entry.record));
+      batch_indexes_.push_back(entry.connection_index);
+    }
+    queue.was_truncated = !queue.entries.empty();
+    queue.due_time = queue.was_truncated ? now : kNever;
+  }
+  return batch_;
+}
+
+std::vector<OutboxWriter::Entry> OutboxWriter::finish_batch() {
+  for (Queue& queue : queues_) {
+    if (queue.batch_count != 0) {
+      queue.has_failed &= queue.was_truncated;
+      queue.max_count = queue.has_failed ? 2 * queue.batch_count : SIZE_MAX;
+    }
+  }
+  has_doubtful_batch_ = false;
+  std::vector<Entry> entries;
+  entries.reserve(batch_.size());
+  for (std::size_t index = 0; index < batch_.size(); ++index) {
+    release_charge(entries.emplace_back(Entry{std::move(batch_[index]), batch_indexes_[index]}));
+  }
+  batch_.clear();
+  batch_indexes_.clear();
+  return entries;
+}
+
+void OutboxWriter::fail_batch(Instant now, bool may_be_stored) {
+  has_doubtful_batch_ |= may_be_stored;
+  bool is_attributed = false;
+  for (Queue& queue : std::views::reverse(queues_)) {
+    if (queue.batch_count == 0) {
+      continue;
+    }
+    queue.due_time = now;
+    if (!std::exchange(is_attributed, true)) {
+      queue.retry_time = now + kStorageRetryInterval;
+      queue.max_count = (queue.batch_count + 1) / 2;
+      queue.has_failed = true;
+    }
+    for (std::size_t count = 0; count < queue.batch_count; ++count) {
+      if (const StoredMessage* message = find_message(batch_.back());
+          message != nullptr && may_be_stored) {
+        std::uint64_t& doubtful_sequence = progress_[batch_indexes_.back()].doubtful_sequence;
+        doubtful_sequence = std::max(doubtful_sequence, message->sequence + 1);
+      }
+      queue.entries.push_front({std::move(batch_.back()), batch_indexes_.back()});
+      batch_.pop_back();
+      batch_indexes_.pop_back();
+    }
+  }
+}
+
+bool OutboxWriter::has_failed() const {
+  return std::ranges::any_of(queues_, &Queue::has_failed);
+}
+
+OutboxWriter::Progress OutboxWriter::get_progress(std::uint32_t connection_index) const {
+  return connection_index < progress_.size() ? progress_[connection_index] : Progress();
+}
+
+std::vector<OutboxWriter::Entry> OutboxWriter::close() {
+  is_closed_ = true;
+  std::vector<Entry> messages;
+  for (Entry& entry : std::exchange(queues_[message_queue].entries, {})) {
+    if (find_message(entry.record) != nullptr) {
+      release_charge(entry);
+      messages.push_back(std::move(entry));
+    }
+  }
+  return messages;
 }
 
 }  // namespace pullwire

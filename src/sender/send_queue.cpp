@@ -9,28 +9,122 @@ namespace {
 
 /// Overtaking a shorter backlog only spends the credit that was granted for that backlog.
 constexpr std::uint64_t kMinOvertakenBytes = 64_KiB;
+/// Each overtaking message splits the backlog's intervals, whose number every packet pays for.
+constexpr std::size_t kMaxOvertakenIntervalCount = 1024;
+constexpr std::size_t kMinCompactedCount = 64;
 
-std::uint64_t count_below(const IntervalSet& set, std::uint64_t end) {
-  std::uint64_t count = 0;
-  for (const Interval& interval : set) {
-    count += std::min(interval.end, end) - std::min(interval.begin, end);
-  }
-  return count;
+Interval get_positions(const OutgoingMessage& message) {
+  return {message.position, message.position + SendQueue::kHeaderPositions + message.size};
+}
+
+DataFrame make_message_frame(const OutgoingMessage& message, std::uint32_t offset) {
+  return {.sequence = message.sequence,
+          .message_size = message.size,
+          .offset = offset,
+          .tag = message.tag,
+          .unordered_run = message.unordered_run,
+          .is_ordered = message.is_ordered,
+          .may_repeat = message.may_repeat,
+          .is_cancelled = message.is_cancelled};
+}
+
+/// Returns the first index below `count` for which `is_before` is false, or `count`.
+template <typename Predicate>
+std::size_t find_partition_index(std::size_t count, const Predicate& is_before) {
+  const auto indexes = std::views::iota(std::size_t{0}, count);
+  return static_cast<std::size_t>(std::ranges::partition_point(indexes, is_before) -
+                                  indexes.begin());
 }
 
 }  // namespace
 
-std::uint64_t SendQueue::get_position(std::uint64_t sequence) const {
-  sequence = std::max(sequence, first_sequence_);
-  return sequence < get_next_sequence() ? get_message(sequence).position : end_position_;
+std::uint64_t SendQueue::PositionSet::count_within(Interval positions) const {
+  if (intervals_.empty() ||
+      (positions.begin <= intervals_.front().begin && positions.end >= intervals_.back().end)) {
+    return count_;
+  }
+  std::uint64_t count = 0;
+  for (auto part = std::ranges::upper_bound(intervals_, positions.begin, {}, &Interval::end);
+       part != intervals_.end() && part->begin < positions.end; ++part) {
+    count += std::min(part->end, positions.end) - std::max(part->begin, positions.begin);
+  }
+  return count;
 }
 
-Interval SendQueue::get_positions(std::uint64_t sequence) const {
-  const OutgoingMessage& message = get_message(sequence);
-  return {message.position, message.position + kHeaderPositions + message.size};
+std::uint64_t SendQueue::PositionSet::insert(Interval positions) {
+  const std::uint64_t added_count = intervals_.insert(positions);
+  count_ += added_count;
+  return added_count;
+}
+
+void SendQueue::PositionSet::erase(Interval positions) {
+  if (const std::uint64_t erased_count = count_within(positions); erased_count != 0) {
+    count_ -= erased_count;
+    intervals_.erase(positions);
+  }
+}
+
+std::size_t SendQueue::find_index(std::uint64_t sequence) const {
+  // Unless there is a gap after the message, its distance from the end gives its index.
+  const std::uint64_t distance = next_sequence_ - std::min(sequence, next_sequence_);
+  const std::size_t index = messages_.size() - std::min<std::uint64_t>(distance, messages_.size());
+  if (index == messages_.size() || messages_[index].sequence >= sequence) {
+    return index;
+  }
+  return find_partition_index(
+      messages_.size(), [&](std::size_t other) { return messages_[other].sequence < sequence; });
+}
+
+std::size_t SendQueue::find_index_at_position(std::uint64_t position) const {
+  const std::size_t index = find_index(cursor_sequence_);
+  if (index < messages_.size() && position >= messages_[index].position &&
+      position < get_positions(messages_[index]).end) {
+    return index;
+  }
+  return find_partition_index(messages_.size(), [&](std::size_t other) {
+    return get_positions(messages_[other]).end <= position;
+  });
+}
+
+const OutgoingMessage& SendQueue::get_message(std::uint64_t sequence) const {
+  const std::size_t index = find_index(sequence);
+  return index < messages_.size() && messages_[index].sequence == sequence ? messages_[index]
+                                                                           : absent_message_;
+}
+
+OutgoingMessage& SendQueue::access_message(std::uint64_t sequence) {
+  const std::size_t index = find_index(sequence);
+  PW_CHECK(index < messages_.size() && messages_[index].sequence == sequence);
+  return messages_[index];
+}
+
+OutgoingMessage* SendQueue::find_pending_message(Interval sequences) {
+  for (std::size_t index = find_index(sequences.begin);
+       index < messages_.size() && messages_[index].sequence < sequences.end; ++index) {
+    if (messages_[index].state == OutgoingMessage::State::pending) {
+      return &messages_[index];
+    }
+  }
+  return nullptr;
+}
+
+IntervalSet SendQueue::get_pending_sequences() const {
+  IntervalSet sequences;
+  for (std::size_t index = 0; index < messages_.size(); ++index) {
+    if (messages_[index].state == OutgoingMessage::State::pending) {
+      sequences.insert_value(messages_[index].sequence);
+    }
+  }
+  return sequences;
+}
+
+std::uint64_t SendQueue::get_position(std::uint64_t sequence) const {
+  const std::size_t index = find_index(sequence);
+  return index < messages_.size() ? messages_[index].position : end_position_;
 }
 
 void SendQueue::push_message(OutgoingMessage message) {
+  message.sequence = next_sequence_++;
   message.size = static_cast<std::uint32_t>(message.payload.bytes.size());
   message.position = end_position_;
   end_position_ += kHeaderPositions + message.size;
@@ -42,18 +136,32 @@ void SendQueue::push_message(OutgoingMessage message) {
   messages_.push_back(std::move(message));
 }
 
-void SendQueue::mark_next_stored() {
-  const OutgoingMessage& message = get_message(stored_sequence_);
-  const Interval positions = get_positions(stored_sequence_++);
-  if (message.state != OutgoingMessage::State::pending) {
-    acked_.insert(positions);
-    return;
+void SendQueue::skip_to(std::uint64_t sequence) {
+  if (sequence > next_sequence_) {
+    PW_CHECK(stored_sequence_ == next_sequence_);
+    stored_sequence_ = next_sequence_ = sequence;
+    unordered_run_ = 0;
   }
-  const bool may_overtake = !message.is_ordered || !unsent_.find_first({0, ordered_end_position_});
+}
+
+void SendQueue::cancel_message(std::uint64_t sequence) {
+  OutgoingMessage& message = access_message(sequence);
+  acked_.insert({message.position + kHeaderPositions, get_positions(message).end});
+  message.payload = {};
+  message.size = 0;
+  message.is_cancelled = message.is_silent = true;
+}
+
+void SendQueue::mark_next_stored() {
+  const OutgoingMessage& message = access_message(stored_sequence_++);
+  const Interval positions = get_positions(message);
+  const bool may_overtake =
+      !message.is_ordered || !unsent_.get_intervals().find_first({0, ordered_end_position_});
   const bool overtakes =
       may_overtake &&
-      unsent_.count_values() > std::max<std::uint64_t>(kMinOvertakenBytes, 4ULL * message.size) &&
-      urgent_.count_values() < unsent_.count_values();
+      unsent_.get_count() > std::max<std::uint64_t>(kMinOvertakenBytes, 4ULL * message.size) &&
+      urgent_.get_count() < unsent_.get_count() &&
+      unsent_.get_intervals().size() < kMaxOvertakenIntervalCount;
   (overtakes ? urgent_ : unsent_).insert(positions);
   if (message.is_ordered) {
     ordered_end_position_ = positions.end;
@@ -61,68 +169,64 @@ void SendQueue::mark_next_stored() {
 }
 
 void SendQueue::mark_answered(std::uint64_t sequence) {
-  OutgoingMessage& message = get_message(sequence);
+  OutgoingMessage& message = access_message(sequence);
   message.state = OutgoingMessage::State::answered;
   message.payload = {};
-  mark_acked(get_positions(sequence));
+  mark_acked(get_positions(message));
 }
 
 void SendQueue::mark_completed(std::uint64_t sequence) {
-  get_message(sequence).state = OutgoingMessage::State::completed;
+  access_message(sequence).state = OutgoingMessage::State::completed;
+  ++completed_count_;
   while (!messages_.empty() && messages_.front().state == OutgoingMessage::State::completed) {
     messages_.pop_front();
-    ++first_sequence_;
+    --completed_count_;
+  }
+  if (completed_count_ > std::max(kMinCompactedCount, messages_.size() / 2)) {
+    for (std::size_t count = messages_.size(); count != 0; --count) {
+      OutgoingMessage message = std::move(messages_.front());
+      messages_.pop_front();
+      if (message.state != OutgoingMessage::State::completed) {
+        messages_.push_back(std::move(message));
+      }
+    }
+    completed_count_ = 0;
   }
 }
 
 std::uint64_t SendQueue::count_unsent(std::uint64_t end_position) const {
-  return count_below(urgent_, end_position) + count_below(unsent_, end_position);
+  return urgent_.count_within({0, end_position}) + unsent_.count_within({0, end_position});
 }
 
-Instant SendQueue::find_oldest_unsent_time(std::uint64_t end_position) {
-  const std::uint64_t position = std::min(urgent_.empty() ? end_position : urgent_.front().begin,
-                                          unsent_.empty() ? end_position : unsent_.front().begin);
-  return position < end_position ? get_message(find_sequence(position)).submit_time : kNever;
-}
-
-std::uint64_t SendQueue::find_sequence(std::uint64_t position) {
-  if (cursor_sequence_ < first_sequence_ || cursor_sequence_ >= get_next_sequence() ||
-      position < get_positions(cursor_sequence_).begin ||
-      position >= get_positions(cursor_sequence_).end) {
-    const auto sequences = std::views::iota(first_sequence_, get_next_sequence());
-    cursor_sequence_ = *std::ranges::partition_point(
-        sequences, [&](std::uint64_t sequence) { return get_positions(sequence).end <= position; });
+Instant SendQueue::find_oldest_unsent_time(std::uint64_t end_position) const {
+  std::uint64_t position = end_position;
+  for (const PositionSet* set : {&urgent_, &unsent_}) {
+    position =
+        set->get_count() == 0 ? position : std::min(position, set->get_intervals().front().begin);
   }
-  return cursor_sequence_;
+  return position < end_position ? messages_[find_index_at_position(position)].submit_time : kNever;
 }
 
 DataFrame SendQueue::make_frame(std::uint64_t sequence, std::uint32_t offset) const {
-  const OutgoingMessage& message = get_message(sequence);
-  return {.sequence = sequence,
-          .message_size = message.size,
-          .offset = offset,
-          .tag = message.tag,
-          .unordered_run = message.unordered_run,
-          .is_ordered = message.is_ordered,
-          .may_repeat = message.may_repeat};
+  return make_message_frame(get_message(sequence), offset);
 }
 
 Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_position,
                                       std::vector<std::uint64_t>& finished_sequences) {
-  IntervalSet& source =
-      !urgent_.empty() && urgent_.front().begin < end_position ? urgent_ : unsent_;
-  const std::optional<Interval> available = source.find_first({0, end_position});
+  PositionSet& source = urgent_.get_intervals().find_first({0, end_position}) ? urgent_ : unsent_;
+  const std::optional<Interval> available = source.get_intervals().find_first({0, end_position});
   if (!available) {
     return {};
   }
   std::uint64_t position = available->begin;
-  for (std::uint64_t sequence = find_sequence(position); position < available->end; ++sequence) {
-    cursor_sequence_ = sequence;
-    OutgoingMessage& message = get_message(sequence);
-    const Interval positions = get_positions(sequence);
+  for (std::size_t index = find_index_at_position(position); position < available->end; ++index) {
+    OutgoingMessage& message = messages_[index];
+    cursor_sequence_ = message.sequence;
+    const Interval positions = get_positions(message);
     const std::uint64_t payload_position = positions.begin + kHeaderPositions;
     const std::uint64_t begin = std::max(position, payload_position);
-    DataFrame frame = make_frame(sequence, static_cast<std::uint32_t>(begin - payload_position));
+    DataFrame frame =
+        make_message_frame(message, static_cast<std::uint32_t>(begin - payload_position));
     const std::size_t header_size = get_header_size(frame);
     if (writer.get_remaining() <= header_size) {
       break;
@@ -139,7 +243,7 @@ Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_posi
       break;
     }
     if (!std::exchange(message.was_transmitted, true)) {
-      finished_sequences.push_back(sequence);
+      finished_sequences.push_back(message.sequence);
     }
   }
   source.erase({available->begin, position});
@@ -165,14 +269,12 @@ std::uint64_t SendQueue::mark_lost(Interval positions) {
 }
 
 void SendQueue::rewind_to(std::uint64_t sequence) {
-  for (sequence = std::max(sequence, first_sequence_); sequence < stored_sequence_; ++sequence) {
-    if (get_message(sequence).state == OutgoingMessage::State::pending) {
-      const Interval positions = get_positions(sequence);
-      acked_.erase(positions);
-      urgent_.erase(positions);
-      unsent_.insert(positions);
-    }
-  }
+  visit_pending_messages({sequence, stored_sequence_}, [this](const OutgoingMessage& message) {
+    const Interval positions = get_positions(message);
+    acked_.erase(positions);
+    urgent_.erase(positions);
+    unsent_.insert(positions);
+  });
 }
 
 void SendQueue::end_session(bool was_drained) {
@@ -180,15 +282,13 @@ void SendQueue::end_session(bool was_drained) {
     OutgoingMessage& message = messages_[index];
     message.may_repeat |= std::exchange(message.was_transmitted, false) && !was_drained;
   }
-  rewind_to(first_sequence_);
+  rewind_to(0);
 }
 
 bool SendQueue::is_acked(std::uint64_t sequence) const {
-  if (sequence < first_sequence_) {
-    return true;
-  }
-  const Interval positions = get_positions(sequence);
-  return acked_.find_absent(positions.begin) >= positions.end;
+  const OutgoingMessage& message = get_message(sequence);
+  return message.state != OutgoingMessage::State::pending ||
+         acked_.find_absent(message.position) >= get_positions(message).end;
 }
 
 }  // namespace pullwire

@@ -23,6 +23,10 @@ struct OutgoingMessage {
   /// Whether a receiver may have handed it over in an earlier session or run.
   bool may_repeat = false;
   State state = State::pending;
+  /// Tells the receiver to skip the sequence, and has no payload.
+  bool is_cancelled = false;
+  /// Its outcome is not reported to the application.
+  bool is_silent = false;
 
   /// Whether its last byte was transmitted in the current session.
   bool was_transmitted = false;
@@ -30,34 +34,54 @@ struct OutgoingMessage {
   std::uint32_t unordered_run = 0;
   /// The most payload bytes that one of its frames has carried.
   std::uint32_t max_fragment_size = 0;
+  std::uint64_t sequence = 0;
   std::uint64_t position = 0;
 };
 
 /// Messages are laid end to end in a space of positions: kHeaderPositions for the frame header,
 /// then one per payload byte. A packet carries one interval of positions, on any path.
+/// Its memory follows the number of messages without an outcome, however old the first one is.
 class SendQueue {
  public:
   static constexpr std::uint64_t kHeaderPositions = 16;
 
   explicit SendQueue(std::uint64_t first_sequence)
-      : first_sequence_(first_sequence), stored_sequence_(first_sequence) {}
+      : stored_sequence_(first_sequence), next_sequence_(first_sequence) {}
 
   /// Returns the sequence of the oldest message that is not completed.
-  std::uint64_t get_first_sequence() const { return first_sequence_; }
+  std::uint64_t get_first_sequence() const {
+    return messages_.empty() ? next_sequence_ : messages_.front().sequence;
+  }
   std::uint64_t get_stored_sequence() const { return stored_sequence_; }
-  std::uint64_t get_next_sequence() const { return first_sequence_ + messages_.size(); }
+  std::uint64_t get_next_sequence() const { return next_sequence_; }
+  /// Returns how many messages are not completed.
+  std::uint64_t get_message_count() const { return messages_.size() - completed_count_; }
   /// Returns whether a stored message is not completed.
-  bool has_stored_messages() const { return first_sequence_ < stored_sequence_; }
-  OutgoingMessage& get_message(std::uint64_t sequence) {
-    return messages_[sequence - first_sequence_];
+  bool has_stored_messages() const { return get_first_sequence() < stored_sequence_; }
+  /// A sequence that the queue does not hold reads as a completed message of size 0.
+  const OutgoingMessage& get_message(std::uint64_t sequence) const;
+  /// Returns the first message in `sequences` that is pending, or null. Any change of the queue
+  /// invalidates it.
+  OutgoingMessage* find_pending_message(Interval sequences);
+  /// Calls `visit` for each pending message in `sequences`. It must not change the queue.
+  template <typename Visit>
+  void visit_pending_messages(Interval sequences, const Visit& visit) {
+    for (std::size_t index = find_index(sequences.begin);
+         index < messages_.size() && messages_[index].sequence < sequences.end; ++index) {
+      if (messages_[index].state == OutgoingMessage::State::pending) {
+        visit(messages_[index]);
+      }
+    }
   }
-  const OutgoingMessage& get_message(std::uint64_t sequence) const {
-    return messages_[sequence - first_sequence_];
-  }
+  IntervalSet get_pending_sequences() const;
   /// Returns where `sequence` starts; sequences outside the queue map to its ends.
   std::uint64_t get_position(std::uint64_t sequence) const;
 
   void push_message(OutgoingMessage message);
+  /// Counts the sequences up to `sequence` as completed. All messages must be stored.
+  void skip_to(std::uint64_t sequence);
+  /// Turns a message that is not yet stored into a silent cancellation.
+  void cancel_message(std::uint64_t sequence);
   /// Makes the oldest message that is not yet stored sendable.
   void mark_next_stored();
   /// Stops sending the message and frees its payload.
@@ -67,7 +91,7 @@ class SendQueue {
   /// Returns how many positions below `end_position` wait to be sent.
   std::uint64_t count_unsent(std::uint64_t end_position) const;
   /// Returns when the oldest message with such a position was submitted, or kNever.
-  Instant find_oldest_unsent_time(std::uint64_t end_position);
+  Instant find_oldest_unsent_time(std::uint64_t end_position) const;
   /// Returns the header fields of the frame at `offset` of the message.
   DataFrame make_frame(std::uint64_t sequence, std::uint32_t offset) const;
   /// Fills `writer` with data frames from below `end_position`, and returns their positions.
@@ -86,21 +110,40 @@ class SendQueue {
   bool is_acked(std::uint64_t sequence) const;
 
  private:
-  Interval get_positions(std::uint64_t sequence) const;
-  std::uint64_t find_sequence(std::uint64_t position);
+  /// Knows the number of its values, which every send and every packet asks for.
+  class PositionSet {
+   public:
+    const IntervalSet& get_intervals() const { return intervals_; }
+    std::uint64_t get_count() const { return count_; }
+    std::uint64_t count_within(Interval positions) const;
+    std::uint64_t insert(Interval positions);
+    void erase(Interval positions);
 
+   private:
+    IntervalSet intervals_;
+    std::uint64_t count_ = 0;
+  };
+
+  /// Returns the index of the first message whose sequence is at least `sequence`.
+  std::size_t find_index(std::uint64_t sequence) const;
+  std::size_t find_index_at_position(std::uint64_t position) const;
+  OutgoingMessage& access_message(std::uint64_t sequence);
+
+  /// In sequence order. Completed ones are removed from the front at once, and otherwise in bulk.
   RingBuffer<OutgoingMessage> messages_;
-  std::uint64_t first_sequence_;
+  std::size_t completed_count_ = 0;
+  OutgoingMessage absent_message_{.state = OutgoingMessage::State::completed};
   std::uint64_t stored_sequence_;
+  std::uint64_t next_sequence_;
   std::uint64_t end_position_ = 0;
   std::uint32_t unordered_run_ = 0;
   /// The end of the last stored ordered message.
   std::uint64_t ordered_end_position_ = 0;
-  /// Caches the result of `find_sequence`.
+  /// The message of the last data frame.
   std::uint64_t cursor_sequence_ = 0;
   /// Retransmissions, and short messages that overtake a long one.
-  IntervalSet urgent_;
-  IntervalSet unsent_;
+  PositionSet urgent_;
+  PositionSet unsent_;
   IntervalSet acked_;
 };
 

@@ -16,6 +16,14 @@ struct UplinkState {
   std::unique_ptr<UplinkController> controller = make_uplink_controller();
 };
 
+/// The terms of `Outbox::max_size`.
+struct OutboxSpace {
+  std::uint64_t max_size = 0;
+  /// Of all names in the outbox, without the messages that are not stored yet.
+  std::uint64_t usage = 0;
+  std::uint64_t connection_count = 0;
+};
+
 struct SenderContext {
   RandomSource& random;
   ClientHandshakeFactory& handshakes;
@@ -33,6 +41,7 @@ struct SenderContext {
   /// How many sessions had data to send in the previous poll.
   std::uint32_t backlogged_count = 0;
   OutboxWriter outbox;
+  OutboxSpace outbox_space;
   StorageHealth storage_health;
   bool is_closed = false;
   /// Whether a connection is diagnostic. Paths then search for their MTU without carrying data.

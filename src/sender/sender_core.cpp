@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/containers.hpp"
+#include "sender/outbox_scheduler.hpp"
 #include "sender/sender_connection.hpp"
 
 namespace pullwire {
@@ -13,16 +14,13 @@ SenderCore::SenderCore(SenderConfig config, RandomSource& random,
           SenderContext{random, handshakes, config.max_message_size,
                         config.recovered_outbox.has_value(), random.draw_value<UniqueId>(),
                         std::move(config.sender_name), std::move(config.outbox_identity)})),
-      recovered_outbox_(std::move(config.recovered_outbox).value_or(RecoveredOutbox())) {
+      outbox_(std::make_unique<OutboxScheduler>(
+          *context_, std::move(config.recovered_outbox).value_or(RecoveredOutbox()))) {
+  context_->outbox_space.max_size = config.max_outbox_size;
   context_->has_increasing_tags = config.has_increasing_tags;
   if (!context_->is_durable) {
     context_->outbox_identity.log_id = context_->instance_id;
     context_->outbox_identity.names.sender_name = context_->sender_name;
-  }
-  for (const auto& [name, recovered] : recovered_outbox_) {
-    if (!recovered.pending_messages.empty() || !recovered.outcomes.empty()) {
-      recovered_names_.push_back(name);
-    }
   }
 }
 
@@ -63,10 +61,7 @@ Result<std::uint32_t> SenderCore::add_connection(Instant now, const ConnectionCo
     return Error{ErrorCode::invalid_argument,
                  fmt::format("a connection named \"{}\" already exists", name)};
   }
-  RecoveredConnection recovered;
-  if (const auto found = recovered_outbox_.find(name); found != recovered_outbox_.end()) {
-    recovered = std::exchange(found->second, {});
-  }
+  RecoveredConnection recovered = outbox_->take_recovered_connection(name);
   const auto index = static_cast<std::uint32_t>(connections_.size());
   std::vector<ReceiverEndpoint*> endpoints;
   for (const ResolvedReceiver& receiver : config.receivers) {
@@ -74,6 +69,7 @@ Result<std::uint32_t> SenderCore::add_connection(Instant now, const ConnectionCo
   }
   connections_.push_back(std::make_unique<SenderConnection>(
       now, *context_, index, config, std::move(recovered), std::move(endpoints)));
+  outbox_->add_ledger(connections_.back()->get_ledger());
   return index;
 }
 
@@ -174,7 +170,7 @@ Instant SenderCore::poll_transmit(Instant now, TransmitQueue& output) {
     }
   }
   context_->backlogged_count = backlogged_count;
-  return std::max(std::min(deadline, context_->outbox.get_deadline(now)), now);
+  return std::max(std::min(deadline, outbox_->run_timers(now)), now);
 }
 
 void SenderCore::take_completions(std::vector<Completion::Data>& output) {
@@ -203,41 +199,24 @@ bool SenderCore::acknowledge_reports(Instant now) {
   return has_acknowledged;
 }
 
-std::span<const OutboxRecord> SenderCore::take_outbox_batch(Instant now) {
-  return context_->outbox.take_batch(now);
+const OutboxRequest* SenderCore::take_outbox_request(Instant now) {
+  return outbox_->take_request(now);
 }
 
-void SenderCore::handle_outbox_result(Instant now, const Status& status) {
-  context_->storage_health.report_result(status, context_->events);
-  if (!status) {
-    context_->outbox.fail_batch(now);
-    return;
-  }
-  const OutboxWriter::Batch batch = context_->outbox.finish_batch();
-  for (std::size_t index = 0; index < batch.records.size(); ++index) {
-    connections_[batch.connection_indexes[index]]->get_ledger().handle_committed_record(
-        batch.records[index]);
-  }
-  for (const auto& connection : connections_) {
-    connection->get_ledger().report_stored_messages();
-  }
+void SenderCore::handle_outbox_response(Instant now, const OutboxResponse& response) {
+  outbox_->handle_response(now, response);
 }
 
 bool SenderCore::has_outbox_records() const {
-  return context_->outbox.has_records();
+  return outbox_->has_records();
 }
 
 SenderCore::Progress SenderCore::get_progress(std::uint32_t connection_index) const {
-  const SendQueue& queue = connections_.at(connection_index)->get_ledger().get_queue();
-  return {queue.get_next_sequence(), queue.get_stored_sequence(), queue.get_first_sequence()};
+  return connections_.at(connection_index)->get_ledger().get_progress();
 }
 
 RecoveredState SenderCore::get_recovered_state(std::uint32_t connection_index) const {
   return connections_.at(connection_index)->get_ledger().get_recovered_state();
-}
-
-std::vector<std::string> SenderCore::get_recovered_names() const {
-  return recovered_names_;
 }
 
 SenderStatistics SenderCore::get_statistics(Instant now) const {
@@ -245,6 +224,7 @@ SenderStatistics SenderCore::get_statistics(Instant now) const {
   for (const auto& connection : connections_) {
     statistics.connections.push_back(connection->get_statistics(now));
   }
+  std::ranges::move(outbox_->list_unconnected_names(), std::back_inserter(statistics.connections));
   return statistics;
 }
 
@@ -258,7 +238,7 @@ void SenderCore::close(Instant now, TransmitQueue& output) {
   for (const auto& connection : connections_) {
     connection->get_ledger().close();
   }
-  context_->outbox.close();
+  outbox_->close();
 }
 
 }  // namespace pullwire

@@ -7,11 +7,12 @@
 #include "base/random.hpp"
 #include "handshake/handshake.hpp"
 #include "pullwire/sender.hpp"
-#include "store/outbox_store.hpp"
+#include "sender/outbox_request.hpp"
 
 namespace pullwire {
 
 class ReceiverEndpoint;
+class OutboxScheduler;
 class SenderConnection;
 struct SenderContext;
 
@@ -25,6 +26,7 @@ struct SenderConfig {
   OutboxIdentity outbox_identity;
   /// See SenderOptions::increasing_tags.
   bool has_increasing_tags = true;
+  std::uint64_t max_outbox_size = Outbox().max_size;
 };
 
 struct UplinkConfig {
@@ -51,7 +53,7 @@ struct ConnectionConfig {
 };
 
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect
-/// completions, events and outbox records.
+/// completions, events and outbox requests.
 class SenderCore {
  public:
   SenderCore(SenderConfig config, RandomSource& random, ClientHandshakeFactory& handshakes);
@@ -92,10 +94,11 @@ class SenderCore {
   /// Returns whether there was one.
   bool acknowledge_reports(Instant now);
 
-  /// Returns the records to commit next; empty if none is due or a batch is still out.
-  /// They stay valid and unchanged until `handle_outbox_result`. A failed batch comes again.
-  std::span<const OutboxRecord> take_outbox_batch(Instant now);
-  void handle_outbox_result(Instant now, const Status& status);
+  /// Returns the commit or read to execute next; null if none is due or one is still out.
+  /// It stays valid and unchanged until `handle_outbox_response`. What has failed comes again.
+  const OutboxRequest* take_outbox_request(Instant now);
+  void handle_outbox_response(Instant now, const OutboxResponse& response);
+  OutboxScheduler& get_outbox() const { return *outbox_; }
   /// Whether records are waiting for, or in, a batch.
   bool has_outbox_records() const;
 
@@ -109,12 +112,12 @@ class SenderCore {
   };
   Progress get_progress(std::uint32_t connection_index) const;
   RecoveredState get_recovered_state(std::uint32_t connection_index) const;
-  std::vector<std::string> get_recovered_names() const;
   SenderStatistics get_statistics(Instant now) const;
 
-  /// Tells the receivers, and gives each message that is not stored its final outcome. Call it
-  /// while no batch is out. Afterwards only `acknowledge_outcome`, the `take_` methods and
-  /// `handle_outbox_result` have any effect, and every outbox record is due at once.
+  /// Tells the receivers, and gives each message that is not stored its final outcome. Those of
+  /// a request that is out get theirs if it fails. Afterwards only `acknowledge_outcome`, the
+  /// `take_` methods and `handle_outbox_response` have any effect, and every outbox record is due
+  /// at once.
   void close(Instant now, TransmitQueue& output);
 
  private:
@@ -126,8 +129,7 @@ class SenderCore {
   std::vector<std::unique_ptr<SenderConnection>> connections_;
   /// Their sessions refer to the connections' queues, so they are destroyed first.
   std::vector<std::unique_ptr<ReceiverEndpoint>> endpoints_;
-  RecoveredOutbox recovered_outbox_;
-  std::vector<std::string> recovered_names_;
+  std::unique_ptr<OutboxScheduler> outbox_;
   std::size_t next_endpoint_index_ = 0;
 };
 

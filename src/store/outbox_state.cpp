@@ -1,292 +1,252 @@
 #include "store/outbox_state.hpp"
 
-#include <algorithm>
 #include <ranges>
+
+#include "base/containers.hpp"
 
 namespace pullwire {
 namespace {
 
-/// The values are stored and must not change.
-enum class RecordType : std::uint8_t {
-  /// Names the connection of the records that follow in the frame.
-  connection = 1,
-  stream_start = 2,
-  message = 3,
-  outcome = 4,
-  acknowledgement = 5,
-  receipt_store_id = 6,
-  /// The next sequence and the last stored tag, which outlive their message.
-  position = 7,
-  attach_state = 8,
-  names = 9,
-};
-
-static_assert(static_cast<int>(Outcome::delivered) == 0 &&
-                  static_cast<int>(Outcome::rejected) == 1 &&
-                  static_cast<int>(Outcome::not_delivered) == 2 &&
-                  static_cast<int>(Outcome::unknown) == 3,
-              "Outcome values are stored");
-
-constexpr std::uint64_t kRecordOverhead = 24;
-constexpr std::uint64_t kConnectionOverhead = 512;
-
-std::uint64_t estimate_size(const StoredMessage& message) {
-  return kRecordOverhead + message.payload.bytes.size();
-}
-
-std::uint64_t estimate_size(const StoredOutcome& outcome) {
-  return kRecordOverhead + outcome.rejection_reason.size();
-}
-
-void encode_connection_name(std::string_view name, FrameBody& body) {
-  body.write_fixed(RecordType::connection);
-  body.write_string(name);
-}
-
-void encode_change(const StreamStart& start, FrameBody& body) {
-  body.write_fixed(RecordType::stream_start);
-  body.write_fixed(start.stream_id);
-  body.write_varint(start.first_sequence);
-}
-
-void encode_change(const StoredMessage& message, FrameBody& body) {
-  body.write_fixed(RecordType::message);
-  body.write_varint(message.sequence);
-  body.write_varint(message.tag);
-  body.write_varint(message.is_ordered ? 1 : 0);
-  body.write_payload(message.payload.bytes);
-}
-
-void encode_change(const StoredOutcome& outcome, FrameBody& body) {
-  body.write_fixed(RecordType::outcome);
-  body.write_varint(outcome.sequence);
-  body.write_varint(outcome.tag);
-  body.write_fixed(outcome.outcome);
-  body.write_varint(outcome.rejection_code);
-  body.write_string(outcome.rejection_reason);
-}
-
-void encode_change(const StoredAcknowledgement& acknowledgement, FrameBody& body) {
-  body.write_fixed(RecordType::acknowledgement);
-  body.write_varint(acknowledgement.sequence);
-}
-
-void encode_change(const StoredReceiptStoreId& store, FrameBody& body) {
-  body.write_fixed(RecordType::receipt_store_id);
-  body.write_fixed(store.id);
-}
-
-void encode_change(const StoredAttachState& state, FrameBody& body) {
-  body.write_fixed(RecordType::attach_state);
-  body.write_payload(state.bytes);
-}
-
-void encode_change(const OutboxNames& names, FrameBody& body) {
-  body.write_fixed(RecordType::names);
-  body.write_string(names.sender_name);
-  body.write_string(names.outbox_name);
-}
-
-StoredMessage decode_message(ByteReader& body) {
-  StoredMessage message{.sequence = body.read_varint(UINT64_MAX - 1),
-                        .tag = body.read_varint(),
-                        .is_ordered = body.read_varint(1) == 1};
-  const ByteSpan bytes = body.read_bytes(body.read_varint());
-  auto copy = std::make_shared<const std::vector<std::byte>>(bytes.begin(), bytes.end());
-  message.payload = {*copy, copy};
-  return message;
-}
-
-StoredOutcome decode_outcome(ByteReader& body) {
-  return {.sequence = body.read_varint(),
-          .tag = body.read_varint(),
-          .outcome = static_cast<Outcome>(body.read_varint(static_cast<int>(Outcome::unknown))),
-          .rejection_code = static_cast<std::uint32_t>(body.read_varint(UINT32_MAX)),
-          .rejection_reason = std::string(body.read_string(SIZE_MAX))};
-}
+/// Upper bounds on the encoded size of one record without its strings, and of the records that a
+/// connection or an outbox has once.
+constexpr std::uint64_t kRecordSize = 50;
+constexpr std::uint64_t kFixedRecordsSize = 600;
 
 }  // namespace
 
-void encode_outbox_records(std::span<const OutboxRecord> records, FrameBody& body) {
-  const std::string* current_name = nullptr;
-  for (const OutboxRecord& record : records) {
-    if (current_name == nullptr || *current_name != record.connection_name) {
-      current_name = &record.connection_name;
-      encode_connection_name(*current_name, body);
-    }
-    std::visit([&](const auto& change) { encode_change(change, body); }, record.change);
+void ConnectionState::apply_record(const StreamStart& start) {
+  while (!streams_.empty() && streams_.back().first_sequence >= start.first_sequence) {
+    streams_.pop_back();
+  }
+  streams_.push_back(start);
+  next_sequence_ = std::max(next_sequence_, start.first_sequence);
+}
+
+void ConnectionState::apply_record(const StoredMessage& message) {
+  const std::uint64_t sequence = message.sequence;
+  next_sequence_ = std::max(next_sequence_, sequence + 1);
+  last_stored_tag_ = message.tag;
+  if (find_live_sequence(sequence) == sequence &&
+      segments_.upper_bound(sequence) == segments_.end() &&
+      residents_.try_emplace(sequence, message).second) {
+    resident_charge_ += get_message_charge(message.payload.bytes.size());
   }
 }
 
-void OutboxState::apply_record(const OutboxRecord& record) {
-  Connection& connection = get_connection(record.connection_name);
-  std::visit([&](const auto& change) { this->apply_change(connection, change); }, record.change);
-}
-
-void OutboxState::replay_frame(FrameKind kind, ByteReader& body) {
-  if (kind == FrameKind::checkpoint) {
-    *this = {};
-  }
-  Connection* connection = nullptr;
-  while (body.get_remaining() > 0) {
-    const auto type = body.read_fixed<RecordType>();
-    if (connection == nullptr && type != RecordType::connection) {
-      body.mark_invalid();
-      return;
-    }
-    switch (type) {
-      case RecordType::connection:
-        connection = &get_connection(std::string(body.read_string(SIZE_MAX)));
-        break;
-      case RecordType::stream_start:
-        apply_change(*connection, StreamStart{body.read_fixed<StreamId>(), body.read_varint()});
-        break;
-      case RecordType::message:
-        apply_change(*connection, decode_message(body));
-        break;
-      case RecordType::outcome:
-        apply_change(*connection, decode_outcome(body));
-        break;
-      case RecordType::acknowledgement:
-        apply_change(*connection, StoredAcknowledgement{body.read_varint()});
-        break;
-      case RecordType::receipt_store_id:
-        apply_change(*connection, StoredReceiptStoreId{body.read_fixed<UniqueId>()});
-        break;
-      case RecordType::attach_state: {
-        const ByteSpan bytes = body.read_bytes(body.read_varint());
-        connection->attach_state.assign(bytes.begin(), bytes.end());
-        break;
-      }
-      case RecordType::names:
-        names_ = {std::string(body.read_string(SIZE_MAX)), std::string(body.read_string(SIZE_MAX))};
-        break;
-      case RecordType::position:
-        connection->next_sequence = body.read_varint();
-        connection->last_stored_tag = read_optional(body);
-        break;
-      default:
-        body.mark_invalid();
-    }
+void ConnectionState::apply_record(const StoredOutcome& outcome) {
+  apply_record(StoredAcknowledgement{outcome.sequence});
+  if (!outcome.is_silent) {
+    outcomes_.emplace_hint(outcomes_.end(), outcome.sequence, outcome);
+    reason_bytes_ += outcome.rejection_reason.size();
   }
 }
 
-void OutboxState::encode_state(FrameBody& body) const {
-  encode_connection_name({}, body);
-  encode_change(names_, body);
-  for (const auto& [name, connection] : connections_) {
-    encode_connection_name(name, body);
-    if (connection.receipt_store_id) {
-      encode_change(StoredReceiptStoreId{*connection.receipt_store_id}, body);
-    }
-    body.write_fixed(RecordType::attach_state);
-    body.write_payload(connection.attach_state);
-    for (const auto& [sequence, message] : connection.messages) {
-      encode_change(message, body);
-    }
-    for (const auto& [sequence, outcome] : connection.outcomes) {
-      encode_change(outcome, body);
-    }
-    body.write_fixed(RecordType::position);
-    body.write_varint(connection.next_sequence);
-    body.write_optional(connection.last_stored_tag);
-    // Last, because replaying a StreamStart drops the streams that nothing refers to.
-    for (const StreamStart& start : connection.streams) {
-      encode_change(start, body);
+void ConnectionState::apply_record(const StoredAcknowledgement& acknowledgement) {
+  erase_outcome(acknowledgement.sequence);
+  if (!settled_.contains(acknowledgement.sequence)) {
+    apply_record(StoredSettlement{{acknowledgement.sequence, acknowledgement.sequence + 1}});
+  }
+}
+
+void ConnectionState::apply_record(const StoredCancellation& cancellation) {
+  IntervalSet sequences;
+  sequences.insert(cancellation.sequences);
+  for (const Interval& pending : sequences.subtract(settled_)) {
+    cancelled_.insert(pending);
+  }
+  release_messages(cancellation.sequences);
+}
+
+void ConnectionState::apply_record(const StoredSettlement& settlement) {
+  settled_.insert(settlement.sequences);
+  cancelled_.erase(settlement.sequences);
+  release_messages(settlement.sequences);
+}
+
+void ConnectionState::apply_record(const StoredSegment& segment) {
+  const auto [begin, end] = segment.sequences;
+  next_sequence_ = std::max(next_sequence_, end);
+  last_stored_tag_ = segment.last_tag;
+  const auto next = segments_.upper_bound(begin);
+  if (find_live_sequence(begin) >= end ||
+      (next != segments_.end() && next->second.sequences.begin < end)) {
+    dead_segment_ids_.push_back(segment.id);
+    return;
+  }
+  erase_residents({0, end});
+  segments_[end] = segment;
+  segment_charge_ += segment.charge;
+}
+
+void ConnectionState::apply_record(const LegacyPosition& position) {
+  std::uint64_t begin = 0;
+  for (const auto& [sequence, message] : residents_) {
+    settled_.insert({std::exchange(begin, sequence + 1), sequence});
+  }
+  settled_.insert({begin, position.next_sequence});
+  next_sequence_ = std::max(next_sequence_, position.next_sequence);
+  last_stored_tag_ = position.last_stored_tag;
+}
+
+void ConnectionState::adopt_segment(const StoredSegment& segment,
+                                    std::span<const StreamStart> streams) {
+  const std::optional<std::uint64_t> last_tag =
+      segment.sequences.end > next_sequence_ ? segment.last_tag : last_stored_tag_;
+  apply_record(segment);
+  last_stored_tag_ = last_tag;
+  for (const StreamStart& start : streams) {
+    const auto next =
+        std::ranges::lower_bound(streams_, start.first_sequence, {}, &StreamStart::first_sequence);
+    if (next == streams_.end() || next->first_sequence != start.first_sequence) {
+      streams_.insert(next, start);
     }
   }
 }
 
-RecoveredOutbox OutboxState::export_connections() const {
-  RecoveredOutbox outbox;
-  for (const auto& [name, connection] : connections_) {
-    if (name.empty()) {
+void ConnectionState::settle_unknown_history() {
+  const std::uint64_t first_stream = streams_.empty() ? next_sequence_ : streams_[0].first_sequence;
+  const std::uint64_t first_message = !segments_.empty() ? segments_.begin()->second.sequences.begin
+                                      : !residents_.empty() ? residents_.begin()->first
+                                                            : next_sequence_;
+  apply_record(StoredSettlement{{0, std::max(first_stream, first_message)}});
+  // These have lost their identity.
+  while (!outcomes_.empty() && outcomes_.begin()->first < first_stream) {
+    erase_outcome(outcomes_.begin()->first);
+  }
+}
+
+void ConnectionState::erase_residents(SequenceRange sequences) {
+  for (auto entry = residents_.lower_bound(sequences.begin);
+       entry != residents_.end() && entry->first < sequences.end; entry = residents_.erase(entry)) {
+    resident_charge_ -= get_message_charge(entry->second.payload.bytes.size());
+  }
+}
+
+void ConnectionState::erase_outcome(std::uint64_t sequence) {
+  if (const auto entry = outcomes_.find(sequence); entry != outcomes_.end()) {
+    reason_bytes_ -= entry->second.rejection_reason.size();
+    outcomes_.erase(entry);
+  }
+}
+
+void ConnectionState::release_messages(SequenceRange sequences) {
+  next_sequence_ = std::max(next_sequence_, sequences.end);
+  erase_residents(sequences);
+  for (auto entry = segments_.upper_bound(sequences.begin);
+       entry != segments_.end() && entry->second.sequences.begin < sequences.end;) {
+    const StoredSegment& segment = entry->second;
+    if (find_live_sequence(segment.sequences.begin) < segment.sequences.end) {
+      ++entry;
       continue;
     }
-    RecoveredConnection& recovered = outbox[name];
-    recovered = {.streams = connection.get_retained_streams(),
-                 .next_sequence = connection.next_sequence,
-                 .last_stored_tag = connection.last_stored_tag,
-                 .receipt_store_id = connection.receipt_store_id,
-                 .attach_state = connection.attach_state};
-    for (const auto& [sequence, message] : connection.messages) {
-      recovered.pending_messages.push_back(message);
-    }
-    for (const auto& [sequence, outcome] : connection.outcomes) {
-      recovered.outcomes.push_back(outcome);
-    }
+    dead_segment_ids_.push_back(segment.id);
+    segment_charge_ -= segment.charge;
+    entry = segments_.erase(entry);
   }
-  return outbox;
 }
 
-std::vector<StreamStart> OutboxState::Connection::get_retained_streams() const {
-  const std::uint64_t oldest_live =
-      std::min(messages.empty() ? next_sequence : messages.begin()->first,
-               outcomes.empty() ? next_sequence : outcomes.begin()->first);
-  std::vector<StreamStart> retained;
+void ConnectionState::collect_garbage(std::vector<std::uint64_t>& segment_ids) {
+  move_elements(dead_segment_ids_, segment_ids);
+  const std::uint64_t oldest_sequence = std::min(
+      settled_.find_absent(0), outcomes_.empty() ? next_sequence_ : outcomes_.begin()->first);
+  // A stream is finished if its successor, or the next message, starts at or before that sequence.
   std::size_t finished_count = 0;
-  std::uint64_t end = next_sequence;
-  for (const StreamStart& stream : std::views::reverse(streams)) {
-    if (stream.first_sequence >= end) {
-      continue;
-    }
-    if (end <= oldest_live && ++finished_count > kFinishedStreamCount) {
-      break;
-    }
-    retained.push_back(stream);
-    end = stream.first_sequence;
+  while (finished_count < streams_.size() &&
+         streams_[finished_count].first_sequence < next_sequence_ &&
+         (finished_count + 1 < streams_.size() ? streams_[finished_count + 1].first_sequence
+                                               : next_sequence_) <= oldest_sequence) {
+    ++finished_count;
   }
-  std::reverse(retained.begin(), retained.end());
-  return retained;
+  const std::size_t excess = finished_count - std::min(finished_count, kFinishedStreamCount);
+  streams_.erase(streams_.begin(), streams_.begin() + static_cast<std::ptrdiff_t>(excess));
 }
 
-OutboxState::Connection& OutboxState::get_connection(const std::string& name) {
-  const auto [entry, is_new] = connections_.try_emplace(name);
-  encoded_size_ += is_new ? kConnectionOverhead : 0;
-  return entry->second;
+std::uint64_t ConnectionState::find_live_sequence(std::uint64_t sequence) const {
+  do {
+    sequence = cancelled_.find_absent(settled_.find_absent(sequence));
+  } while (!cancelled_.empty() && settled_.contains(sequence));
+  return sequence;
 }
 
-void OutboxState::apply_change(Connection& connection, const StreamStart& start) {
-  encoded_size_ -= kRecordOverhead * connection.streams.size();
-  connection.streams = connection.get_retained_streams();
-  connection.streams.push_back(start);
-  encoded_size_ += kRecordOverhead * connection.streams.size();
+MessageId ConnectionState::get_message_id(std::uint64_t sequence) const {
+  const auto next = std::ranges::upper_bound(streams_, sequence, {}, &StreamStart::first_sequence);
+  return {next == streams_.begin() ? StreamId() : std::prev(next)->stream_id, sequence};
 }
 
-void OutboxState::apply_change(Connection& connection, const StoredMessage& message) {
-  erase_entry(connection.messages, message.sequence);
-  connection.messages.emplace_hint(connection.messages.end(), message.sequence, message);
-  encoded_size_ += estimate_size(message);
-  connection.next_sequence = message.sequence + 1;
-  connection.last_stored_tag = message.tag;
-}
-
-void OutboxState::apply_change(Connection& connection, const StoredOutcome& outcome) {
-  erase_entry(connection.messages, outcome.sequence);
-  erase_entry(connection.outcomes, outcome.sequence);
-  connection.outcomes.emplace(outcome.sequence, outcome);
-  encoded_size_ += estimate_size(outcome);
-}
-
-void OutboxState::apply_change(Connection& connection,
-                               const StoredAcknowledgement& acknowledgement) {
-  erase_entry(connection.outcomes, acknowledgement.sequence);
-}
-
-void OutboxState::apply_change(Connection& connection, const StoredReceiptStoreId& store) {
-  connection.receipt_store_id = store.id;
-}
-
-void OutboxState::apply_change(Connection& connection, const StoredAttachState& state) {
-  connection.attach_state = state.bytes;
-}
-
-template <typename Entry>
-void OutboxState::erase_entry(std::map<std::uint64_t, Entry>& entries, std::uint64_t sequence) {
-  if (const auto entry = entries.find(sequence); entry != entries.end()) {
-    encoded_size_ -= estimate_size(entry->second);
-    entries.erase(entry);
+void ConnectionState::encode_state(RecordEncoder& encoder) const {
+  if (receipt_store_id_) {
+    encoder.add_record(StoredReceiptStoreId{*receipt_store_id_});
   }
+  encoder.add_record(StoredAttachState{attach_state_});
+  const auto add_record = [&](const auto& record) { encoder.add_record(record); };
+  std::ranges::for_each(streams_, add_record);
+  for (const Interval& sequences : settled_) {
+    encoder.add_record(StoredSettlement{sequences});
+  }
+  for (const Interval& sequences : cancelled_) {
+    encoder.add_record(StoredCancellation{sequences});
+  }
+  std::ranges::for_each(std::views::values(outcomes_), add_record);
+  std::ranges::for_each(std::views::values(segments_), add_record);
+  std::ranges::for_each(std::views::values(residents_), add_record);
+  // The empty range keeps `next_sequence_` if the last messages are lost.
+  encoder.add_record(StoredSettlement{{next_sequence_, next_sequence_}});
+  encoder.add_record(StoredLastTag{last_stored_tag_});
+}
+
+std::uint64_t ConnectionState::estimate_encoded_size() const {
+  const std::uint64_t record_count = streams_.size() + settled_.size() + cancelled_.size() +
+                                     outcomes_.size() + segments_.size() + residents_.size();
+  return resident_charge_ + 2 * (kFixedRecordsSize + kRecordSize * record_count + reason_bytes_ +
+                                 attach_state_.size());
+}
+
+RecoveredConnection ConnectionState::export_connection() const {
+  IntervalSet stored;
+  stored.insert({0, next_sequence_});
+  RecoveredConnection recovered{.streams = streams_,
+                                .next_sequence = next_sequence_,
+                                .last_stored_tag = last_stored_tag_,
+                                .receipt_store_id = receipt_store_id_,
+                                .attach_state = attach_state_,
+                                .pending_messages = stored.subtract(settled_).subtract(cancelled_),
+                                .cancellations = cancelled_};
+  std::erase_if(recovered.streams,
+                [&](const StreamStart& start) { return start.first_sequence >= next_sequence_; });
+  std::ranges::copy(std::views::values(outcomes_), std::back_inserter(recovered.outcomes));
+  return recovered;
+}
+
+const ConnectionState& OutboxState::get_connection(const std::string& name) const {
+  // Never destroyed: an outbox thread may run during `exit`.
+  static const ConnectionState& empty_state = *new ConnectionState();
+  const auto entry = connections.find(name);
+  return entry == connections.end() ? empty_state : entry->second;
+}
+
+OutboxUsage OutboxState::get_usage() const {
+  OutboxUsage usage;
+  for (const auto& [name, connection] : connections) {
+    usage.emplace_hint(usage.end(), name, connection.get_usage());
+  }
+  return usage;
+}
+
+void OutboxState::encode_state(RecordEncoder& encoder) const {
+  encoder.add_record(names);
+  encoder.add_record(damage_report);
+  for (const auto& [name, connection] : connections) {
+    encoder.set_connection(name);
+    connection.encode_state(encoder);
+  }
+}
+
+std::uint64_t OutboxState::estimate_encoded_size() const {
+  std::uint64_t size = kFileBlockSize + 2 * (kFixedRecordsSize + damage_report.text.size());
+  for (const auto& [name, connection] : connections) {
+    size += connection.estimate_encoded_size();
+  }
+  return size;
 }
 
 }  // namespace pullwire

@@ -1,54 +1,98 @@
-// What an outbox holds, and its encoding in log frames.
+// What an outbox's journal says. Its size follows the number of segments, not of messages.
 #pragma once
 
-#include "store/log_frame.hpp"
-#include "store/outbox_store.hpp"
+#include "store/outbox_records.hpp"
 
 namespace pullwire {
 
-void encode_outbox_records(std::span<const OutboxRecord> records, FrameBody& body);
-
-class OutboxState {
+/// A sequence below `next_sequence` is settled, cancelled or *live*. A live message is in a segment
+/// or, after all segments, resident in the journal; if it is in neither, damage has destroyed it.
+/// The result of the records does not depend on earlier ones that damage may have destroyed.
+class ConnectionState {
  public:
-  void apply_record(const OutboxRecord& record);
-  /// A ReplayCallback.
-  void replay_frame(FrameKind kind, ByteReader& body);
+  void apply_record(const StreamStart& start);
+  void apply_record(const StoredMessage& message);
+  void apply_record(const StoredOutcome& outcome);
+  void apply_record(const StoredAcknowledgement& acknowledgement);
+  void apply_record(const StoredCancellation& cancellation);
+  void apply_record(const StoredLastTag& last_tag) { last_stored_tag_ = last_tag.tag; }
+  void apply_record(const StoredReceiptStoreId& store) { receipt_store_id_ = store.id; }
+  void apply_record(const StoredAttachState& state) { attach_state_ = state.bytes; }
+  void apply_record(const StoredSegment& segment);
+  void apply_record(const StoredSettlement& settlement);
+  void apply_record(const LegacyPosition& position);
 
-  /// Writes records that rebuild this state. `body` refers to the state's payloads.
-  void encode_state(FrameBody& body) const;
-  /// Returns about how many bytes `encode_state` writes.
-  std::uint64_t estimate_encoded_size() const { return encoded_size_; }
-  RecoveredOutbox export_connections() const;
-  const OutboxNames& get_names() const { return names_; }
+  /// Adds a segment whose record damage has destroyed, unless it overlaps another.
+  void adopt_segment(const StoredSegment& segment, std::span<const StreamStart> streams);
+  /// After the loss of a checkpoint, counts all that precedes the oldest known message as settled.
+  void settle_unknown_history();
+  /// Forgets old streams, and appends the ids of the segments that have no live message left.
+  void collect_garbage(std::vector<std::uint64_t>& segment_ids);
+
+  /// Returns the first live sequence from `sequence` on, or one from `get_next_sequence` on.
+  std::uint64_t find_live_sequence(std::uint64_t sequence) const;
+  MessageId get_message_id(std::uint64_t sequence) const;
+  std::uint64_t get_next_sequence() const { return next_sequence_; }
+  const std::vector<StreamStart>& get_streams() const { return streams_; }
+  /// By the end of their sequences.
+  const std::map<std::uint64_t, StoredSegment>& get_segments() const { return segments_; }
+  const std::map<std::uint64_t, StoredMessage>& get_residents() const { return residents_; }
+  const std::map<std::uint64_t, StoredOutcome>& get_outcomes() const { return outcomes_; }
+  std::uint64_t get_resident_charge() const { return resident_charge_; }
+  std::uint64_t get_usage() const { return resident_charge_ + segment_charge_; }
+
+  void encode_state(RecordEncoder& encoder) const;
+  /// Returns an upper bound on what `encode_state` adds to a block.
+  std::uint64_t estimate_encoded_size() const;
+  RecoveredConnection export_connection() const;
 
  private:
-  struct Connection {
-    std::vector<StreamStart> streams;
-    std::uint64_t next_sequence = 0;
-    std::optional<std::uint64_t> last_stored_tag;
-    std::optional<UniqueId> receipt_store_id;
-    std::vector<std::byte> attach_state;
-    std::map<std::uint64_t, StoredMessage> messages;
-    std::map<std::uint64_t, StoredOutcome> outcomes;
+  void erase_residents(SequenceRange sequences);
+  void erase_outcome(std::uint64_t sequence);
+  /// Frees what held `sequences`, which are no longer live.
+  void release_messages(SequenceRange sequences);
 
-    /// Returns the streams that RecoveredConnection::streams describes.
-    std::vector<StreamStart> get_retained_streams() const;
-  };
+  std::vector<StreamStart> streams_;
+  std::uint64_t next_sequence_ = 0;
+  std::optional<std::uint64_t> last_stored_tag_;
+  std::optional<UniqueId> receipt_store_id_;
+  std::vector<std::byte> attach_state_;
+  IntervalSet settled_;
+  IntervalSet cancelled_;
+  std::map<std::uint64_t, StoredSegment> segments_;
+  std::map<std::uint64_t, StoredMessage> residents_;
+  std::map<std::uint64_t, StoredOutcome> outcomes_;
+  std::vector<std::uint64_t> dead_segment_ids_;
+  std::uint64_t segment_charge_ = 0;
+  std::uint64_t resident_charge_ = 0;
+  std::uint64_t reason_bytes_ = 0;
+};
 
-  Connection& get_connection(const std::string& name);
-  void apply_change(Connection& connection, const StreamStart& start);
-  void apply_change(Connection& connection, const StoredMessage& message);
-  void apply_change(Connection& connection, const StoredOutcome& outcome);
-  void apply_change(Connection& connection, const StoredAcknowledgement& acknowledgement);
-  static void apply_change(Connection& connection, const StoredReceiptStoreId& store);
-  static void apply_change(Connection& connection, const StoredAttachState& state);
-  void apply_change(Connection& /*connection*/, const OutboxNames& names) { names_ = names; }
-  template <typename Entry>
-  void erase_entry(std::map<std::uint64_t, Entry>& entries, std::uint64_t sequence);
+struct OutboxState {
+  template <typename Record>
+  void apply_record(const std::string& connection_name, const Record& record) {
+    if constexpr (std::is_same_v<Record, OutboxNames>) {
+      names = record;
+    } else if constexpr (std::is_same_v<Record, StoredDamageReport>) {
+      damage_report = record;
+    } else {
+      connections[connection_name].apply_record(record);
+    }
+  }
 
-  std::map<std::string, Connection> connections_;
-  OutboxNames names_;
-  std::uint64_t encoded_size_ = 0;
+  /// Returns an empty state for an unknown name.
+  const ConnectionState& get_connection(const std::string& name) const;
+  OutboxUsage get_usage() const;
+  /// Adds records that rebuild this state. `encoder` refers to the state's payloads.
+  void encode_state(RecordEncoder& encoder) const;
+  /// Returns an upper bound on the size of a block with those records.
+  std::uint64_t estimate_encoded_size() const;
+
+  std::map<std::string, ConnectionState> connections;
+  OutboxNames names;
+  StoredDamageReport damage_report;
+  /// Of the last commit.
+  std::uint64_t commit_number = 0;
 };
 
 }  // namespace pullwire

@@ -1,6 +1,7 @@
 // The interface between the sender's protocol core and a durable outbox.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <span>
@@ -8,9 +9,18 @@
 #include <variant>
 #include <vector>
 
-#include "pullwire/types.hpp"
+#include "base/interval_set.hpp"
+#include "pullwire/outbox.hpp"
 
 namespace pullwire {
+
+/// The least that a message counts against `send_buffer` and `Outbox::max_size`, and what its
+/// outcome counts against `send_buffer`.
+inline constexpr std::uint64_t kMinMessageCharge = 256;
+
+constexpr std::uint64_t get_message_charge(std::uint64_t size) {
+  return std::max(size, kMinMessageCharge);
+}
 
 /// Sequence numbers of one connection continue across its streams: a stream covers those from
 /// its `first_sequence` up to the next stream's.
@@ -25,6 +35,8 @@ struct StoredMessage {
   std::uint64_t tag = 0;
   bool is_ordered = true;
   SharedPayload payload;
+  /// The stored payload failed its checksum, and `payload` is empty.
+  bool is_damaged = false;
 };
 
 /// Replaces the StoredMessage with the same sequence.
@@ -34,11 +46,24 @@ struct StoredOutcome {
   Outcome outcome = Outcome::unknown;
   std::uint32_t rejection_code = 0;
   std::string rejection_reason;
+  /// The application does not get this outcome, so it counts as acknowledged.
+  bool is_silent = false;
 };
 
 /// Deletes the StoredOutcome with the same sequence.
 struct StoredAcknowledgement {
   std::uint64_t sequence = 0;
+};
+
+/// Deletes the pending messages among `sequences`. Each stays pending as a cancellation, because
+/// its receiver must be told to skip it. It may take the place of a message that was never stored.
+struct StoredCancellation {
+  SequenceRange sequences;
+};
+
+/// Replaces the tag of the last stored message, which has been cancelled.
+struct StoredLastTag {
+  std::optional<std::uint64_t> tag;
 };
 
 /// The receipt store that the connection last attached to.
@@ -60,6 +85,12 @@ struct OutboxNames {
   bool operator==(const OutboxNames&) const = default;
 };
 
+/// Describes damage that the application has not heard of; empty if there is none. Its record
+/// belongs to no connection.
+struct StoredDamageReport {
+  std::string text;
+};
+
 struct OutboxIdentity {
   /// Drawn when the outbox was created; copies of it have the same.
   UniqueId log_id;
@@ -69,8 +100,9 @@ struct OutboxIdentity {
 /// A StreamStart precedes its stream's first message, and messages come in sequence order.
 struct OutboxRecord {
   std::string connection_name;
-  std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement,
-               StoredReceiptStoreId, StoredAttachState, OutboxNames>
+  std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement, StoredCancellation,
+               StoredLastTag, StoredReceiptStoreId, StoredAttachState, OutboxNames,
+               StoredDamageReport>
       change;
 };
 
@@ -86,21 +118,62 @@ struct RecoveredConnection {
   std::optional<std::uint64_t> last_stored_tag;
   std::optional<UniqueId> receipt_store_id;
   std::vector<std::byte> attach_state;
-  /// Both in sequence order.
-  std::vector<StoredMessage> pending_messages;
+  /// The sequences without an outcome: messages, which stay on the disk, and cancellations.
+  IntervalSet pending_messages;
+  IntervalSet cancellations;
+  /// The tags of `pending_messages`, unless they are too many to be read while opening.
+  std::optional<std::vector<std::uint64_t>> pending_tags;
+  /// In sequence order.
   std::vector<StoredOutcome> outcomes;
 };
 
-/// By connection name.
-using RecoveredOutbox = std::map<std::string, RecoveredConnection>;
+/// By connection name, what counts against `Outbox::max_size`: the charges of the pending messages
+/// and of all others that share a segment file with one.
+using OutboxUsage = std::map<std::string, std::uint64_t>;
 
-/// Not thread-safe.
+struct RecoveredOutbox {
+  /// By connection name.
+  std::map<std::string, RecoveredConnection> connections;
+  OutboxUsage usage;
+  StoredDamageReport damage_report;
+};
+
+/// Asks for the pending messages among `sequences`, oldest first.
+struct OutboxRead {
+  std::string connection_name;
+  SequenceRange sequences;
+  /// Bounds the sum of their charges.
+  std::uint64_t max_charge = 0;
+  bool may_first_exceed_bound = false;
+};
+
+struct OutboxReadResult {
+  std::vector<StoredMessage> messages;
+  /// A pending message below this that `messages` lacks is lost, together with its tag.
+  std::uint64_t end_sequence = 0;
+  /// The charge of the message at `end_sequence` if it exceeded the bound, and otherwise 0.
+  std::uint64_t next_charge = 0;
+};
+
+/// Not thread-safe. Its reads see the last successful commit, and fail only with `storage`.
 class OutboxStore {
  public:
   virtual ~OutboxStore() = default;
-  /// Blocks until `records` are durable. A crash keeps a prefix of them. After a failure the
-  /// next call must begin with the same records.
+
+  /// Blocks until `records` are durable, atomically. Records without a message need no free space.
   virtual Status commit_records(std::span<const OutboxRecord> records) = 0;
+  /// Returns whether the last commit, which failed, can still be recovered after a crash. The next
+  /// successful commit, even one without records, ends that.
+  virtual bool may_hold_failed_commit() const = 0;
+  virtual OutboxUsage get_usage() const = 0;
+
+  virtual Result<OutboxReadResult> read_messages(const OutboxRead& read) = 0;
+  /// Implements `Sender::read_outbox`.
+  virtual Result<std::vector<OutboxEntry>> read_entries(const std::string& connection_name,
+                                                        std::uint64_t first_sequence) = 0;
+  /// Returns the tags of the messages and unacknowledged outcomes among `sequences`, in order.
+  virtual Result<std::vector<std::uint64_t>> read_tags(const std::string& connection_name,
+                                                       const IntervalSet& sequences) = 0;
 };
 
 }  // namespace pullwire

@@ -127,10 +127,12 @@ int main(int argc, char** argv) {
     options.standbys.push_back(
         {arguments.at(index), {arguments.at(index + 1), arguments.at(index + 2)}});
   }
-  const SenderOptions sender_options{
-      .credentials = load_credentials(arguments[1]),
-      .outbox = arguments[2] == "memory" ? Outbox::in_memory() : Outbox::in_directory(arguments[2]),
-      .max_message_size = kMaxMessageSize};
+  Outbox outbox =
+      arguments[2] == "memory" ? Outbox::in_memory() : Outbox::in_directory(arguments[2]);
+  outbox.max_size = options.send_buffer;
+  const SenderOptions sender_options{.credentials = load_credentials(arguments[1]),
+                                     .outbox = outbox,
+                                     .max_message_size = kMaxMessageSize};
   std::uint64_t next_tag = std::stoull(arguments[0]);
   for (std::uint64_t count = std::stoull(arguments[4]); count != 0; --count) {
     // A name's attaches are rate-limited, so only every tenth start waits for one.

@@ -41,7 +41,7 @@ class CrashSchedule {
       crash_store();
       draw_faults();
       auto store = open_store();
-      if (store || store.error().code != ErrorCode::storage) {
+      if (store ? !disk.has_crashed() : store.error().code != ErrorCode::storage) {
         return require_value(std::move(store));
       }
     }

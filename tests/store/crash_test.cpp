@@ -7,16 +7,17 @@
 #include "lab/scenario/seeded_random.hpp"
 #include "store/directory_outbox.hpp"
 #include "tests/store/crash_schedule.hpp"
+#include "tests/store/outbox_helpers.hpp"
 
 namespace pullwire {
 namespace {
 
 /// Appends one valid record, and applies it to `model`.
-void add_random_record(lab::SeededRandom& random, RecoveredOutbox& model,
+void add_random_record(lab::SeededRandom& random, OutboxContents& model,
                        std::vector<OutboxRecord>& records) {
   const std::string name = random.draw_chance(0.5) ? "first" : "second";
-  RecoveredConnection& connection = model[name];
-  std::vector<StoredMessage>& messages = connection.pending_messages;
+  ConnectionContents& connection = model[name];
+  std::vector<StoredMessage>& messages = connection.messages;
   std::vector<StoredOutcome>& outcomes = connection.outcomes;
   if (!messages.empty() && random.draw_chance(0.6)) {
     const auto message = messages.begin() + static_cast<int>(random.draw_below(messages.size()));
@@ -29,6 +30,11 @@ void add_random_record(lab::SeededRandom& random, RecoveredOutbox& model,
   } else if (!outcomes.empty() && random.draw_chance(0.5)) {
     records.push_back({name, StoredAcknowledgement{outcomes.back().sequence}});
     outcomes.pop_back();
+  } else if (!messages.empty() && random.draw_chance(0.1)) {
+    const SequenceRange sequences{messages.back().sequence, messages.back().sequence + 1};
+    connection.cancellations.insert(sequences);
+    messages.pop_back();
+    records.push_back({name, StoredCancellation{sequences}});
   } else if (random.draw_chance(0.1)) {
     connection.receipt_store_id = make_id(random.draw_below(256));
     records.push_back({name, StoredReceiptStoreId{*connection.receipt_store_id}});
@@ -53,10 +59,11 @@ void run_outbox_crashes(const lab::DiskImage& initial_image, std::uint64_t seed)
   CrashSchedule schedule(seed);
   schedule.disk.restore_snapshot(initial_image);
   const auto open_outbox = [&] {
-    return open_directory_outbox(schedule.disk, schedule.id_source, "/outbox", kSmallLog);
+    return open_directory_outbox(schedule.disk, schedule.id_source, "/outbox", kSmallLog,
+                                 seed % 2 == 0 ? 4_KiB : kMaxSegmentCharge);
   };
   OpenedOutbox outbox = schedule.reopen_store(open_outbox);
-  RecoveredOutbox model = outbox.recovered;
+  OutboxContents model = read_contents(outbox);
   ASSERT_EQ(model.empty(), initial_image.empty());
   std::vector<OutboxRecord> records;
   // The last confirmed state, and the states that failed commits would have produced.
@@ -66,14 +73,18 @@ void run_outbox_crashes(const lab::DiskImage& initial_image, std::uint64_t seed)
       add_random_record(schedule.random, model, records);
     }
     schedule.draw_faults();
-    if (outbox.store->commit_records(records)) {
+    const bool is_committed = static_cast<bool>(outbox.store->commit_records(records));
+    if (is_committed) {
       records.clear();
       allowed.clear();
     }
-    allowed.insert(describe_outbox(model));
+    if (is_committed || outbox.store->may_hold_failed_commit()) {
+      allowed.insert(describe_outbox(model));
+    }
     while (schedule.draw_crash()) {
       outbox = schedule.reopen_store(open_outbox);
-      model = outbox.recovered;
+      ASSERT_EQ(outbox.recovered.damage_report.text, "") << "step " << step;
+      model = read_contents(outbox);
       ASSERT_THAT(allowed, ::testing::Contains(describe_outbox(model))) << "step " << step;
       records.clear();
       allowed = {describe_outbox(model)};

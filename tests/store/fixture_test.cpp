@@ -2,7 +2,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "store/directory_outbox.hpp"
+#include "tests/store/outbox_helpers.hpp"
 #include "tests/store/store_backends.hpp"
 
 namespace pullwire {
@@ -31,7 +31,7 @@ INSTANTIATE_TEST_SUITE_P(Versions, LogFixture, ::testing::Values(1, 2));
 TEST_P(LogFixture, OutboxOpens) {
   copy_fixture("outbox");
   EXPECT_EQ(describe_log().format_version, GetParam());
-  EXPECT_EQ(describe_outbox(require_value(open_outbox()).recovered),
+  EXPECT_EQ(describe_outbox(require_value(open_outbox())),
             "agg: next 4, tag 103, store 9\n"
             "stream 1 from 0\n"
             "stream 2 from 3\n"
@@ -44,18 +44,17 @@ TEST_P(LogFixture, OutboxMovesToTheCurrentVersionAtItsNextCheckpoint) {
   copy_fixture("outbox");
   constexpr LogOptions kOptions{.min_checkpoint_offset = 32_KiB};
   const std::uint64_t first_generation = describe_log().generation;
-  RecoveredOutbox expected = require_value(open_outbox(kOptions)).recovered;
-  RecoveredConnection& connection = expected["agg"];
+  OutboxContents expected = read_contents(require_value(open_outbox(kOptions)));
+  ConnectionContents& connection = expected["agg"];
   while (describe_log().generation < first_generation + 2) {
     const StoredMessage message = make_message(connection.next_sequence++, 10);
     const OutboxRecord record{"agg", message};
     require_success(require_value(open_outbox(kOptions)).store->commit_records({&record, 1}));
-    connection.pending_messages.push_back(message);
+    connection.messages.push_back(message);
     connection.last_stored_tag = message.tag;
-    ASSERT_EQ(describe_outbox(require_value(open_outbox(kOptions)).recovered),
-              describe_outbox(expected));
+    ASSERT_EQ(describe_outbox(require_value(open_outbox(kOptions))), describe_outbox(expected));
     const LogDescription log = describe_log();
-    ASSERT_EQ(log.format_version, log.generation == first_generation ? GetParam() : 2);
+    ASSERT_EQ(log.format_version, log.generation == first_generation ? GetParam() : 3);
   }
 }
 
@@ -63,7 +62,9 @@ TEST_P(LogFixture, OutboxReportsDamageToItsLastCommit) {
   copy_fixture("outbox");
   // The commit follows a checkpoint of one block, and in version 2 the seal.
   std::fstream(path_ / "outbox.1.log").seekp(std::streamoff{GetParam()} * 4096).put('x');
-  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "outbox.1.log is damaged"));
+  EXPECT_THAT(
+      require_value(inspect_outbox(get_posix_file_system(), path_)).recovered.damage_report.text,
+      ::testing::HasSubstr("outbox.1.log is damaged"));
 }
 
 }  // namespace

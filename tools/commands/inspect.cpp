@@ -5,6 +5,7 @@
 #include "common/errors.hpp"
 #include "store/directory_outbox.hpp"
 #include "store/directory_receipts.hpp"
+#include "store/outbox_reader.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -51,25 +52,19 @@ void print_row(const ExportRow& row, const Output& output) {
                                   row.rejection_code, quote_csv(row.rejection_reason)));
 }
 
-StreamId find_stream(const RecoveredConnection& connection, std::uint64_t sequence) {
-  const auto next =
-      std::ranges::upper_bound(connection.streams, sequence, {}, &StreamStart::first_sequence);
-  return next == connection.streams.begin() ? StreamId{} : std::prev(next)->stream_id;
-}
-
 void export_rows(const OutboxInspection& outbox, const Output& output) {
-  for (const auto& [name, connection] : outbox.connections) {
-    for (const StoredOutcome& outcome : connection.outcomes) {
-      print_row({name, find_stream(connection, outcome.sequence),
-                 SequenceRange{outcome.sequence, outcome.sequence + 1}, to_string(outcome.outcome),
-                 outcome.tag, outcome.rejection_code, outcome.rejection_reason},
+  for (const auto& connection : outbox.recovered.connections) {
+    const std::string& name = connection.first;
+    check_status(outbox.reader->visit_entries(name, [&](const OutboxEntry& entry) {
+      const std::string_view pending_state = entry.payload ? "pending" : "damaged";
+      print_row({name, entry.id.stream_id, SequenceRange{entry.id.sequence, entry.id.sequence + 1},
+                 entry.pending ? pending_state : to_string(entry.outcome), entry.tag,
+                 entry.rejection_code, entry.rejection_reason},
                 output);
-    }
-    for (const StoredMessage& message : connection.pending_messages) {
-      print_row({name, find_stream(connection, message.sequence),
-                 SequenceRange{message.sequence, message.sequence + 1}, "pending", message.tag},
-                output);
-    }
+    }));
+  }
+  if (const std::string& damage = outbox.recovered.damage_report.text; !damage.empty()) {
+    output.print_diagnostic(LogLevel::error, damage);
   }
 }
 
@@ -104,19 +99,22 @@ Json describe_log(std::string_view kind, const LogDescription& log, const Output
 
 void print_summary(const OutboxInspection& outbox, const Output& output) {
   Json record = describe_log("outbox", outbox.log, output);
-  for (const auto& [name, connection] : outbox.connections) {
-    std::uint64_t pending_bytes = 0;
-    for (const StoredMessage& message : connection.pending_messages) {
-      pending_bytes += message.payload.bytes.size();
-    }
+  record["sender_name"] = outbox.names.sender_name;
+  record["outbox_name"] = outbox.names.outbox_name;
+  record["damage"] = outbox.recovered.damage_report.text;
+  if (const std::string& damage = outbox.recovered.damage_report.text; !damage.empty()) {
+    output.print_text("  damage: " + damage);
+  }
+  for (const auto& [name, connection] : outbox.recovered.connections) {
+    const std::uint64_t pending_bytes = get_value(outbox.reader->count_pending_bytes(name));
     record["peers"].push_back({{"peer", name},
-                               {"pending_messages", connection.pending_messages.size()},
+                               {"pending_messages", connection.pending_messages.count_values()},
                                {"pending_bytes", pending_bytes},
                                {"unacknowledged_outcomes", connection.outcomes.size()},
                                {"last_stored_tag", convert_tag(connection.last_stored_tag)}});
     output.print_text(fmt::format(
         "  {}: {} pending ({}), {} unacknowledged outcomes, last tag {}", name,
-        connection.pending_messages.size(), format_size(static_cast<double>(pending_bytes)),
+        connection.pending_messages.count_values(), format_size(static_cast<double>(pending_bytes)),
         connection.outcomes.size(), convert_tag(connection.last_stored_tag).dump()));
   }
   output.print_result(record, "");

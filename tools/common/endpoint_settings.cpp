@@ -75,14 +75,17 @@ void SenderSettings::add_options(OptionSet& options) {
 
 Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Credentials& credentials,
                                    const Output& output) const {
-  return get_value(
-      Sender::open({.credentials = credentials,
-                    .uplinks = uplinks,
-                    .outbox = outbox.empty() ? Outbox::in_memory() : Outbox::in_directory(outbox),
-                    .max_message_size = endpoint.max_message_size,
-                    .log = output.make_log_callback(),
-                    .key_log = endpoint.open_key_log(output),
-                    .increasing_tags = false}));
+  Outbox storage = outbox.empty() ? Outbox::in_memory() : Outbox::in_directory(outbox);
+  // Files wait where they are, so the outbox needs little more than what is being sent.
+  storage.max_size = 4 * std::max({connection.send_buffer, ConnectOptions().send_buffer,
+                                   endpoint.max_message_size});
+  return get_value(Sender::open({.credentials = credentials,
+                                 .uplinks = uplinks,
+                                 .outbox = std::move(storage),
+                                 .max_message_size = endpoint.max_message_size,
+                                 .log = output.make_log_callback(),
+                                 .key_log = endpoint.open_key_log(output),
+                                 .increasing_tags = false}));
 }
 
 ConnectOptions SenderSettings::make_connect_options(const EndpointSettings& endpoint) const {

@@ -2,6 +2,7 @@
 
 #include "common/errors.hpp"
 #include "store/directory_outbox.hpp"
+#include "store/outbox_reader.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -13,14 +14,15 @@ struct RecoveredMessage {
   bool has_completion = true;
 };
 
-RecoveredMessage describe_message(const StoredMessage& message) {
-  RecoveredMessage result{PartTag::parse_value(message.tag)};
+RecoveredMessage describe_message(std::uint64_t tag, const SharedPayload& payload) {
+  RecoveredMessage result{PartTag::parse_value(tag)};
   try {
-    result.header = parse_file_part(message.payload.bytes);
+    result.header = parse_file_part(payload.bytes);
   } catch (const Rejection&) {
     // A raw file may begin with the magic number.
+    result.header.reset();
   }
-  result.data_size = result.header ? result.header->data.size() : message.payload.bytes.size();
+  result.data_size = result.header ? result.header->data.size() : payload.bytes.size();
   if (!result.tag && result.header) {
     // Release 0.1.0 set no tags.
     result.tag = PartTag::from_part(*result.header);
@@ -28,14 +30,18 @@ RecoveredMessage describe_message(const StoredMessage& message) {
   return result;
 }
 
-std::map<std::uint64_t, RecoveredMessage> list_messages(const RecoveredConnection& connection) {
+std::map<std::uint64_t, RecoveredMessage> list_messages(OutboxReader& reader,
+                                                        const std::string& name,
+                                                        const RecoveredConnection& connection) {
   std::map<std::uint64_t, RecoveredMessage> messages;
-  for (const StoredMessage& message : connection.pending_messages) {
-    messages[message.sequence] = describe_message(message);
-  }
-  for (const StoredOutcome& outcome : connection.outcomes) {
-    messages[outcome.sequence] = {PartTag::parse_value(outcome.tag)};
-  }
+  check_status(reader.visit_entries(name, [&](const OutboxEntry& entry) {
+    // A message that has lost its tag gets no completion.
+    if (entry.tag) {
+      messages[entry.id.sequence] = entry.payload
+                                        ? describe_message(*entry.tag, *entry.payload)
+                                        : RecoveredMessage{PartTag::parse_value(*entry.tag)};
+    }
+  }));
   if (const auto tag = PartTag::parse_value(connection.last_stored_tag.value_or(0))) {
     messages.try_emplace(connection.next_sequence - 1,
                          RecoveredMessage{.tag = tag, .has_completion = false});
@@ -70,12 +76,13 @@ RecoveredFiles read_recovered_files(const std::filesystem::path& outbox,
                                     const std::string& receiver_name) {
   RecoveredFiles result;
   const OutboxInspection inspection = get_value(inspect_outbox(get_posix_file_system(), outbox));
-  for (const auto& [name, connection] : inspection.connections) {
+  for (const auto& [name, connection] : inspection.recovered.connections) {
     if (name == receiver_name) {
-      for (const auto& [sequence, message] : list_messages(connection)) {
+      for (const auto& [sequence, message] : list_messages(*inspection.reader, name, connection)) {
         add_message(result.files, sequence, message);
       }
-    } else if (const auto count = connection.pending_messages.size() + connection.outcomes.size()) {
+    } else if (const auto count =
+                   connection.pending_messages.count_values() + connection.outcomes.size()) {
       result.foreign_message_counts[name] = count;
     }
   }

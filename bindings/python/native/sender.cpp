@@ -62,12 +62,18 @@ Connection connect_sender(Sender& sender, const std::string& name,
 py::object send_payload(Connection& connection, const py::buffer& payload, std::uint64_t tag,
                         bool ordered, Timeout timeout) {
   const BufferView view(payload);
+  const Duration limit = convert_timeout(timeout);
+  const auto start = std::chrono::steady_clock::now();
+  const auto get_remaining = [&] { return limit - (std::chrono::steady_clock::now() - start); };
+  // Only the wait for space is split into intervals: a timeout of the sync withdraws the message.
   return convert_id(get_value(wait_interruptibly(
       timeout,
       [&](Duration interval) {
-        return connection.send(view.get_bytes(), {tag, ordered}, interval);
+        return connection.send(view.get_bytes(), {tag, ordered, get_remaining()}, interval);
       },
-      [](const Result<MessageId>& id) { return id || id.error().code != ErrorCode::timeout; })));
+      [&](const Result<MessageId>& id) {
+        return id || id.error().code != ErrorCode::timeout || get_remaining() <= Duration();
+      })));
 }
 
 py::object try_send_payload(Connection& connection, const py::buffer& payload, std::uint64_t tag,
@@ -116,7 +122,8 @@ void bind_connection(py::module_& module) {
           },
           "timeout"_a = py::none())
       .def("get_recovered_state", [](const Connection& self) {
-        const RecoveredState state = self.get_recovered_state();
+        const RecoveredState state = call_without_gil([&] { return self.get_recovered_state(); });
+        check_status(state.error ? *state.error : Status());
         return get_type("RecoveredState")(state.pending_tags, state.last_stored_tag);
       });
 }

@@ -60,6 +60,7 @@ class EventKind(enum.StrEnum):
     RECEIPTS_LOST = enum.auto()
     OUTBOX_BEHIND = enum.auto()
     DELIVERY_FAILING = enum.auto()
+    STORAGE_DAMAGED = enum.auto()
 
 
 class Limiter(enum.StrEnum):

@@ -1,11 +1,12 @@
+#include "store/directory_outbox.hpp"
+
 #include <atomic>
 #include <thread>
 
 #include "lab/fake_disk/fake_disk.hpp"
 #include "store/crc32c.hpp"
-#include "store/directory_outbox.hpp"
 #include "store/log_frame.hpp"
-#include "tests/store/store_helpers.hpp"
+#include "tests/store/outbox_helpers.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pullwire {
@@ -13,8 +14,6 @@ namespace {
 
 constexpr const char* kFirstFile = "/outbox/outbox.0.log";
 constexpr const char* kSecondFile = "/outbox/outbox.1.log";
-
-using Records = std::vector<OutboxRecord>;
 
 Records make_finished_message(std::uint64_t sequence, std::size_t size) {
   return {{"agg", make_message(sequence, size)},
@@ -50,7 +49,9 @@ class OutboxTest : public ::testing::Test {
     disk_.restore_snapshot(image);
   }
 
-  RecoveredConnection recover_connection() { return require_value(open_outbox()).recovered["agg"]; }
+  ConnectionContents recover_connection() {
+    return read_contents(require_value(open_outbox()))["agg"];
+  }
 
   lab::FakeDisk disk_{1};
   SystemRandom random_;
@@ -107,42 +108,7 @@ TEST_F(OutboxTest, DropsATornTailAndContinues) {
   EXPECT_EQ(recover_connection().next_sequence, 2U);
   require_success(
       require_value(open_outbox()).store->commit_records(Records{{"agg", make_message(2, 10)}}));
-  EXPECT_EQ(recover_connection().pending_messages.size(), 3U);
-}
-
-TEST_F(OutboxTest, NoFlippedByteChangesTheContentsSilently) {
-  force_checkpoint();
-  require_success(
-      require_value(open_outbox()).store->commit_records(Records{{"agg", make_message(2, 200)}}));
-  const lab::DiskImage original = disk_.take_snapshot();
-  const std::string expected = describe_outbox(require_value(open_outbox()).recovered);
-  std::size_t error_count = 0;
-  for (const char* file : {kFirstFile, kSecondFile}) {
-    for (std::size_t block = 0; block < 3; ++block) {
-      for (std::size_t offset = 0; offset < 300; ++offset) {
-        lab::DiskImage image = original;
-        image[file].at(block * kLogBlockSize + offset) ^= std::byte{0x10};
-        disk_.restore_snapshot(image);
-        if (const auto outbox = open_outbox()) {
-          ASSERT_EQ(describe_outbox(outbox->recovered), expected) << file << block << offset;
-        } else {
-          ASSERT_THAT(outbox, fails_with(ErrorCode::corrupt_storage, "/outbox/outbox."));
-          ASSERT_EQ(disk_.take_snapshot(), image);
-          ++error_count;
-        }
-      }
-    }
-  }
-  EXPECT_GT(error_count, 400U);
-}
-
-TEST_F(OutboxTest, NamesTheOffsetOfAZeroedBlock) {
-  store_messages(3);
-  edit_image([](lab::DiskImage& image) {
-    std::fill_n(&image[kFirstFile][4 * kLogBlockSize], kLogBlockSize, std::byte{0});
-  });
-  EXPECT_THAT(open_outbox(),
-              fails_with(ErrorCode::corrupt_storage, "outbox.0.log is damaged at offset 16384"));
+  EXPECT_EQ(recover_connection().messages.size(), 3U);
 }
 
 TEST_F(OutboxTest, KeepsCommitsToABackupThatWasRestoredWithoutASync) {
@@ -160,7 +126,7 @@ TEST_F(OutboxTest, KeepsCommitsToABackupThatWasRestoredWithoutASync) {
     require_success(
         require_value(open_outbox()).store->commit_records(Records{{"agg", make_message(2, 10)}}));
     disk_.lose_power();
-    ASSERT_EQ(recover_connection().pending_messages.size(), 3U) << "attempt " << attempt;
+    ASSERT_EQ(recover_connection().messages.size(), 3U) << "attempt " << attempt;
   }
 }
 
@@ -199,18 +165,9 @@ TEST_F(OutboxTest, SmallCommitsNeedOneSyncAndNoNewSpace) {
 TEST_F(OutboxTest, DoesNotFallBackToTheOlderFile) {
   force_checkpoint();
   edit_image([](lab::DiskImage& image) { image[kSecondFile].clear(); });
-  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "no intact checkpoint"));
-}
-
-TEST_F(OutboxTest, ReportsAMissingFile) {
-  store_messages(1);
-  const lab::DiskImage original = disk_.take_snapshot();
-  for (const char* file : {kFirstFile, kSecondFile}) {
-    disk_.restore_snapshot(original);
-    edit_image([file](lab::DiskImage& image) { image.erase(file); });
-    EXPECT_THAT(open_outbox(),
-                fails_with(ErrorCode::corrupt_storage, fmt::format("{} is missing", file)));
-  }
+  const RecoveredOutbox recovered = require_value(open_outbox()).recovered;
+  EXPECT_THAT(recovered.damage_report.text, ::testing::HasSubstr("has lost its checkpoint"));
+  EXPECT_TRUE(recovered.connections.empty());
 }
 
 TEST_F(OutboxTest, RefusesAFileOfAnotherOutbox) {
@@ -241,7 +198,7 @@ TEST_F(OutboxTest, OpensOnAFullDiskAndResumesWhenSpaceReturns) {
   disk_.set_faults({});
   require_success(outbox.store->commit_records(records));
   disk_.lose_power();
-  EXPECT_EQ(recover_connection().pending_messages.size(), 3U);
+  EXPECT_EQ(recover_connection().messages.size(), 3U);
 }
 
 TEST(PosixOutbox, IsLockedWhileOpenAndCreatesParentDirectories) {
@@ -259,7 +216,9 @@ TEST(PosixOutbox, IsLockedWhileOpenAndCreatesParentDirectories) {
   require_success(first.store->commit_records(records));
   EXPECT_THAT(open_outbox(), fails_with(ErrorCode::storage_locked, path.string()));
   first.store.reset();
-  EXPECT_EQ(require_value(open_outbox()).recovered["agg"].pending_messages.size(), 2000U);
+  EXPECT_EQ(
+      require_value(open_outbox()).recovered.connections["agg"].pending_messages.count_values(),
+      2000U);
 }
 
 // The temporary directory normally supports direct I/O, and /dev/shm does not.
@@ -270,15 +229,15 @@ TEST(PosixOutbox, KeepsCommitsOfEverySizeOnADiskAndOnTmpfs) {
     const auto open_outbox = [&] {
       return require_value(open_directory_outbox(get_posix_file_system(), random, root.get_path()));
     };
-    RecoveredOutbox expected;
-    RecoveredConnection& connection = expected["agg"];
-    for (const std::size_t size : {1_KiB, 3_MiB, 4_KiB, 1_MiB - 100, 1_MiB, 1_KiB}) {
+    OutboxContents expected;
+    ConnectionContents& connection = expected["agg"];
+    for (const std::size_t size : {1_KiB, 3_MiB, 9_MiB, 4_KiB, 1_MiB - 100, 1_MiB, 1_KiB}) {
       const StoredMessage message = make_message(connection.next_sequence++, size);
       require_success(open_outbox().store->commit_records(Records{{"agg", message}}));
-      connection.pending_messages.push_back(message);
+      connection.messages.push_back(message);
       connection.last_stored_tag = message.tag;
     }
-    EXPECT_EQ(describe_outbox(open_outbox().recovered), describe_outbox(expected)) << parent;
+    EXPECT_EQ(describe_outbox(open_outbox()), describe_outbox(expected)) << parent;
   }
 }
 
@@ -307,7 +266,7 @@ TEST(PosixOutbox, CanBeInspectedWhileInUse) {
   });
   for (std::uint64_t confirmed = 0; confirmed < 300; confirmed = stored_count) {
     auto inspection = require_value(inspect_outbox(get_posix_file_system(), root.get_path()));
-    ASSERT_GE(inspection.connections["agg"].next_sequence, confirmed);
+    ASSERT_GE(inspection.recovered.connections["agg"].next_sequence, confirmed);
   }
 }
 

@@ -1,0 +1,35 @@
+// What the sender's core asks of its outbox, and the thread that owns the disk answers.
+#pragma once
+
+#include "store/outbox_store.hpp"
+
+namespace pullwire {
+
+/// A read if `read` is set, and otherwise a commit.
+struct OutboxRequest {
+  std::span<const OutboxRecord> records;
+  std::optional<OutboxRead> read;
+};
+
+struct OutboxResponse {
+  Status status;
+  OutboxReadResult read_result;
+  /// After a commit that succeeded.
+  OutboxUsage usage;
+  /// After a commit that failed: whether a crash may leave it on the disk.
+  bool may_be_stored = false;
+};
+
+/// Blocks on the disk.
+inline OutboxResponse execute_request(OutboxStore& store, const OutboxRequest& request) {
+  if (request.read) {
+    Result<OutboxReadResult> result = store.read_messages(*request.read);
+    return result ? OutboxResponse{.read_result = std::move(*result)}
+                  : OutboxResponse{result.error()};
+  }
+  return {.status = store.commit_records(request.records),
+          .usage = store.get_usage(),
+          .may_be_stored = store.may_hold_failed_commit()};
+}
+
+}  // namespace pullwire

@@ -1,0 +1,180 @@
+#include "store/outbox_reader.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Bounds on one page of entries.
+constexpr std::uint64_t kPageCharge = 4_MiB;
+constexpr std::uint64_t kPageSequenceCount = kPageCharge / kMinMessageCharge;
+
+}  // namespace
+
+void OutboxReader::prefetch_segment(std::uint64_t id) {
+  if (const auto file = directory_.open_file(get_segment_name(id)); file && *file) {
+    (*file)->prefetch_contents();
+  }
+}
+
+Status OutboxReader::visit_messages(const std::string& connection_name, SequenceRange sequences,
+                                    Access access, const Visitor& visit) {
+  const ConnectionState& connection = state_.get_connection(connection_name);
+  const auto& segments = connection.get_segments();
+  for (auto entry = segments.upper_bound(sequences.begin);
+       entry != segments.end() && entry->second.sequences.begin < sequences.end; ++entry) {
+    SegmentReader& segment = open_segments_[connection_name];
+    if (segment.get_id() != entry->second.id) {
+      auto opened = SegmentReader::open(directory_, log_id_, entry->second.id);
+      if (!opened) {
+        return opened.error();
+      }
+      segment = std::move(*opened);
+      // The disk reads the next segment while this one is sent.
+      if (const auto next = std::next(entry);
+          access == Access::payloads && next != segments.end()) {
+        prefetch_segment(next->second.id);
+      }
+    }
+    const std::vector<MessageHeader>& headers = segment.get_headers();
+    const std::uint64_t begin = std::max(sequences.begin, entry->second.sequences.begin);
+    for (auto header = std::ranges::lower_bound(headers, begin, {}, &MessageHeader::sequence);
+         header != headers.end() && header->sequence < std::min(sequences.end, entry->first);
+         ++header) {
+      if (connection.find_live_sequence(header->sequence) == header->sequence &&
+          !visit(*header, &segment)) {
+        return {};
+      }
+    }
+  }
+  const auto& residents = connection.get_residents();
+  for (auto entry = residents.lower_bound(sequences.begin);
+       entry != residents.end() && entry->first < sequences.end; ++entry) {
+    const auto size = static_cast<std::uint32_t>(entry->second.payload.bytes.size());
+    if (!visit({.sequence = entry->first, .tag = entry->second.tag, .size = size}, nullptr)) {
+      break;
+    }
+  }
+  return {};
+}
+
+Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
+  const auto& residents = state_.get_connection(read.connection_name).get_residents();
+  OutboxReadResult result{.end_sequence = read.sequences.end};
+  std::uint64_t total_charge = 0;
+  Status read_status;
+  const auto add_message = [&](const MessageHeader& header, const SegmentReader* segment) {
+    total_charge += get_message_charge(header.size);
+    if (total_charge > read.max_charge &&
+        !(read.may_first_exceed_bound && result.messages.empty())) {
+      result.end_sequence = header.sequence;
+      result.next_charge = get_message_charge(header.size);
+      return false;
+    }
+    Result<StoredMessage> message =
+        segment != nullptr ? segment->read_message(header) : residents.at(header.sequence);
+    if (!message) {
+      read_status = message.error();
+      return false;
+    }
+    result.messages.push_back(std::move(*message));
+    return true;
+  };
+  const Status status =
+      visit_messages(read.connection_name, read.sequences, Access::payloads, add_message);
+  if (!status || !read_status) {
+    // The next attempt opens the file again, and so notices if it was truncated or replaced.
+    open_segments_.erase(read.connection_name);
+    return status ? read_status.error() : status.error();
+  }
+  return result;
+}
+
+Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& connection_name,
+                                                            std::uint64_t first_sequence) {
+  const ConnectionState& connection = state_.get_connection(connection_name);
+  const auto& outcomes = connection.get_outcomes();
+  const auto first_outcome = outcomes.lower_bound(first_sequence);
+  const std::uint64_t begin =
+      std::min({connection.find_live_sequence(first_sequence), connection.get_next_sequence(),
+                first_outcome == outcomes.end() ? UINT64_MAX : first_outcome->first});
+  const std::uint64_t end = std::min(connection.get_next_sequence(), begin + kPageSequenceCount);
+  auto page = read_messages({connection_name, {begin, end}, kPageCharge, true});
+  if (!page) {
+    return page.error();
+  }
+  std::vector<OutboxEntry> entries;
+  auto message = page->messages.begin();
+  for (std::uint64_t sequence = begin; sequence < page->end_sequence; ++sequence) {
+    OutboxEntry entry{.id = connection.get_message_id(sequence)};
+    if (const auto found = outcomes.find(sequence); found != outcomes.end()) {
+      const StoredOutcome& outcome = found->second;
+      entry.tag = outcome.tag;
+      entry.pending = false;
+      entry.outcome = outcome.outcome;
+      entry.rejection_code = outcome.rejection_code;
+      entry.rejection_reason = outcome.rejection_reason;
+    } else if (message != page->messages.end() && message->sequence == sequence) {
+      entry.tag = message->tag;
+      entry.ordered = message->is_ordered;
+      entry.payload = message->is_damaged ? std::nullopt : std::optional(message->payload);
+      ++message;
+    } else if (connection.find_live_sequence(sequence) != sequence) {
+      continue;
+    }
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
+Status OutboxReader::visit_entries(const std::string& connection_name,
+                                   const std::function<void(const OutboxEntry&)>& visit) {
+  for (std::uint64_t sequence = 0;;) {
+    const auto entries = read_entries(connection_name, sequence);
+    if (!entries || entries->empty()) {
+      return entries ? Status() : entries.error();
+    }
+    std::ranges::for_each(*entries, visit);
+    sequence = entries->back().id.sequence + 1;
+  }
+}
+
+Result<std::vector<std::uint64_t>> OutboxReader::read_tags(const std::string& connection_name,
+                                                           const IntervalSet& sequences) {
+  std::vector<std::uint64_t> tags;
+  const auto& outcomes = state_.get_connection(connection_name).get_outcomes();
+  for (const Interval& range : sequences) {
+    auto outcome = outcomes.lower_bound(range.begin);
+    const auto add_outcomes_below = [&](std::uint64_t end) {
+      for (; outcome != outcomes.end() && outcome->first < end; ++outcome) {
+        tags.push_back(outcome->second.tag);
+      }
+    };
+    const auto add_message = [&](const MessageHeader& header, const SegmentReader* /*segment*/) {
+      add_outcomes_below(header.sequence);
+      tags.push_back(header.tag);
+      return true;
+    };
+    if (Status status = visit_messages(connection_name, range, Access::headers, add_message);
+        !status) {
+      return status.error();
+    }
+    add_outcomes_below(range.end);
+  }
+  return tags;
+}
+
+Result<std::uint64_t> OutboxReader::count_pending_bytes(const std::string& connection_name) {
+  std::uint64_t size = 0;
+  const auto add_message = [&](const MessageHeader& header, const SegmentReader* /*segment*/) {
+    size += header.size;
+    return true;
+  };
+  const Status status =
+      visit_messages(connection_name, {0, UINT64_MAX}, Access::headers, add_message);
+  return status ? Result<std::uint64_t>(size) : status.error();
+}
+
+void OutboxReader::close_segment(std::uint64_t id) {
+  std::erase_if(open_segments_, [id](const auto& entry) { return entry.second.get_id() == id; });
+}
+
+}  // namespace pullwire

@@ -1,0 +1,45 @@
+// Reads the messages of an outbox from its segments and its journal's state.
+#pragma once
+
+#include "store/outbox_segment.hpp"
+#include "store/outbox_state.hpp"
+
+namespace pullwire {
+
+/// The methods are those of OutboxStore. `state` and `directory` must outlive it.
+class OutboxReader {
+ public:
+  OutboxReader(const OutboxState& state, Directory& directory, const UniqueId& log_id)
+      : state_(state), directory_(directory), log_id_(log_id) {}
+
+  Result<OutboxReadResult> read_messages(const OutboxRead& read);
+  Result<std::vector<OutboxEntry>> read_entries(const std::string& connection_name,
+                                                std::uint64_t first_sequence);
+  Result<std::vector<std::uint64_t>> read_tags(const std::string& connection_name,
+                                               const IntervalSet& sequences);
+  /// Calls `visit` for each entry of the connection, oldest first.
+  Status visit_entries(const std::string& connection_name,
+                       const std::function<void(const OutboxEntry&)>& visit);
+  /// Returns the sum of the payload sizes of the connection's pending messages.
+  Result<std::uint64_t> count_pending_bytes(const std::string& connection_name);
+
+  /// Closes the segment's file, whose space is otherwise not freed by its removal.
+  void close_segment(std::uint64_t id);
+
+ private:
+  /// Gets a live message, and its segment unless it is resident. Returns whether to continue.
+  using Visitor = std::function<bool(const MessageHeader& header, const SegmentReader* segment)>;
+  enum class Access : std::uint8_t { headers, payloads };
+
+  Status visit_messages(const std::string& connection_name, SequenceRange sequences, Access access,
+                        const Visitor& visit);
+  void prefetch_segment(std::uint64_t id);
+
+  const OutboxState& state_;
+  Directory& directory_;
+  UniqueId log_id_;
+  /// By connection name, the segment that was read last.
+  std::map<std::string, SegmentReader> open_segments_;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,182 @@
+#include "store/outbox_recovery.hpp"
+
+#include <set>
+
+#include "store/outbox_segment.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kMaxDamageReportSize = 2048;
+
+ByteSpan get_clipped_range(ByteSpan bytes, std::uint64_t offset, std::uint64_t size) {
+  bytes = bytes.subspan(std::min<std::uint64_t>(offset, bytes.size()));
+  return bytes.first(std::min<std::uint64_t>(size, bytes.size()));
+}
+
+/// Returns whether `bytes` still read as one frame of format 1 or 2 that starts no stream.
+bool is_frame_without_stream_start(ByteSpan bytes) {
+  ByteReader body(bytes);
+  body.read_fixed<FrameHeader>();
+  bool has_record = false;
+  bool has_stream_start = false;
+  decode_outbox_records(body, [&](const std::string& /*name*/, const DecodedRecord& record) {
+    has_record = true;
+    has_stream_start |= std::holds_alternative<StreamStart>(record);
+  });
+  const ByteSpan padding = body.read_bytes(body.get_remaining());
+  return body.is_valid() && has_record && !has_stream_start && padding.size() < kLogBlockSize &&
+         std::ranges::count(padding, std::byte{}) == std::ssize(padding);
+}
+
+std::vector<std::uint64_t> select_unknown_segments(const OutboxState& state,
+                                                   std::vector<std::uint64_t> ids) {
+  std::set<std::uint64_t> known_ids;
+  for (const auto& [name, connection] : state.connections) {
+    for (const auto& [end, segment] : connection.get_segments()) {
+      known_ids.insert(segment.id);
+    }
+  }
+  std::erase_if(ids, [&](std::uint64_t id) { return known_ids.contains(id); });
+  return ids;
+}
+
+}  // namespace
+
+Result<std::vector<std::uint64_t>> list_segments(Directory& directory) {
+  const auto names = directory.list_files();
+  if (!names) {
+    return names.error();
+  }
+  std::vector<std::uint64_t> ids;
+  for (const std::string& name : *names) {
+    if (const std::optional<std::uint64_t> id = parse_segment_name(name)) {
+      ids.push_back(*id);
+    }
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+ReplayCallback OutboxRecovery::get_replay_callback() {
+  return std::bind_front(&OutboxRecovery::replay_frame, this);
+}
+
+SalvageCallback OutboxRecovery::get_salvage_callback() {
+  return std::bind_front(&OutboxRecovery::salvage_range, this);
+}
+
+bool OutboxRecovery::apply_records(ByteSpan records, ByteSpan payloads) {
+  ByteReader reader(records);
+  decode_outbox_records(reader, [&](const std::string& name, const DecodedRecord& decoded) {
+    const auto apply_record = [&]<typename Record>(const Record& record) {
+      if constexpr (std::is_same_v<Record, MessageHeader>) {
+        const ByteSpan payload = get_clipped_range(payloads, record.payload_offset, record.size);
+        state_.apply_record(name, verify_payload(record, copy_payload(payload)));
+      } else {
+        state_.apply_record(name, record);
+      }
+    };
+    std::visit(apply_record, decoded);
+  });
+  return reader.is_valid() && reader.get_remaining() == 0;
+}
+
+bool OutboxRecovery::apply_block(const Block& block, ByteSpan bytes) {
+  state_.commit_number = block.header.number;
+  return apply_records(block.records,
+                       get_clipped_range(bytes, block.payload_offset, block.header.payload_size));
+}
+
+void OutboxRecovery::replay_frame(FrameKind kind, ByteReader& body) {
+  if (kind == FrameKind::checkpoint) {
+    *this = {};
+    has_checkpoint_ = true;
+  }
+  const ByteSpan bytes = body.read_bytes(body.get_remaining());
+  bool is_valid = true;
+  if (!bytes.empty() && bytes.front() != kBlockMarker) {
+    has_legacy_frames_ = true;
+    is_valid = apply_records(bytes, {});
+  } else {
+    for (std::uint64_t offset = 0; is_valid && offset < bytes.size();) {
+      const std::optional<Block> block = parse_block(bytes, offset);
+      is_valid = block && apply_block(*block, bytes);
+      offset = block ? block->end_offset : offset;
+    }
+  }
+  if (!is_valid) {
+    body.mark_invalid();
+  }
+}
+
+void OutboxRecovery::salvage_range(FrameKind kind, const UniqueId& log_id, ByteSpan bytes) {
+  if (kind == FrameKind::checkpoint) {
+    *this = {};
+  }
+  const std::vector<Block> blocks = find_blocks(bytes, log_id);
+  for (const Block& block : blocks) {
+    // Blocks of earlier generations and of failed commits have no higher number.
+    const bool is_state = block.header.kind == BlockKind::state && kind == FrameKind::checkpoint &&
+                          &block == &blocks.front();
+    if (is_state ||
+        (block.header.kind == BlockKind::changes && block.header.number > state_.commit_number)) {
+      has_checkpoint_ |= is_state;
+      apply_block(block, bytes);
+    }
+  }
+  may_lack_stream_start_ |=
+      blocks.empty() &&
+      (kind == FrameKind::checkpoint || (!bytes.empty() && !is_frame_without_stream_start(bytes)));
+}
+
+Status OutboxRecovery::adopt_segments(Directory& directory, const UniqueId& log_id,
+                                      std::span<const std::uint64_t> ids) {
+  for (const std::uint64_t id : ids) {
+    const auto segment = SegmentReader::open(directory, log_id, id);
+    if (!segment) {
+      return segment.error();
+    }
+    if (!segment->get_headers().empty()) {
+      state_.connections[segment->get_connection_name()].adopt_segment(segment->describe_segment(),
+                                                                       segment->get_streams());
+    }
+  }
+  return {};
+}
+
+Result<std::vector<std::uint64_t>> OutboxRecovery::finish_recovery(Directory& directory,
+                                                                   const LogDescription& log) {
+  const auto ids = list_segments(directory);
+  if (!ids) {
+    return ids.error();
+  }
+  if (!log.damage.empty()) {
+    if (Status status =
+            adopt_segments(directory, log.log_id, select_unknown_segments(state_, *ids));
+        !status) {
+      return status.error();
+    }
+  }
+  std::string& report = state_.damage_report.text;
+  for (const std::string& damage : log.damage) {
+    report += (report.empty() ? "" : "; ") + damage;
+  }
+  report.resize(std::min(report.size(), kMaxDamageReportSize));
+  std::vector<std::uint64_t> dead_ids;
+  for (auto& [name, connection] : state_.connections) {
+    if (!has_checkpoint_) {
+      connection.settle_unknown_history();
+    }
+    connection.collect_garbage(dead_ids);
+  }
+  return select_unknown_segments(state_, *ids);
+}
+
+bool OutboxRecovery::has_uncertain_message_ids() const {
+  return has_legacy_frames_ && may_lack_stream_start_ &&
+         std::ranges::any_of(state_.connections,
+                             [](const auto& entry) { return entry.second.get_usage() != 0; });
+}
+
+}  // namespace pullwire

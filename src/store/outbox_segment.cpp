@@ -1,0 +1,144 @@
+#include "store/outbox_segment.hpp"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+namespace pullwire {
+namespace {
+
+constexpr std::string_view kNamePrefix = "outbox.";
+
+void add_message(StoredSegment& segment, std::uint64_t sequence, std::uint64_t tag,
+                 std::uint64_t size) {
+  segment.sequences = {segment.charge == 0 ? sequence : segment.sequences.begin, sequence + 1};
+  segment.charge += get_message_charge(size);
+  segment.last_tag = tag;
+}
+
+}  // namespace
+
+std::string get_segment_name(std::uint64_t id) {
+  return fmt::format("{}{:016x}.segment", kNamePrefix, id);
+}
+
+std::optional<std::uint64_t> parse_segment_name(std::string_view name) {
+  std::uint64_t id = 0;
+  const std::string_view digits = name.substr(std::min(name.size(), kNamePrefix.size()));
+  std::from_chars(digits.begin(), digits.end(), id, 16);
+  return name == get_segment_name(id) ? std::optional(id) : std::nullopt;
+}
+
+Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id, std::uint64_t id,
+                                    const std::string& connection_name,
+                                    std::span<const StreamStart> streams,
+                                    std::span<const StoredMessage* const> messages) {
+  RecordEncoder encoder;
+  encoder.set_connection(connection_name);
+  for (std::size_t index = 0; index < streams.size(); ++index) {
+    if (streams[index].first_sequence <= messages.back()->sequence &&
+        (index + 1 == streams.size() ||
+         streams[index + 1].first_sequence > messages.front()->sequence)) {
+      encoder.add_record(streams[index]);
+    }
+  }
+  StoredSegment segment{.id = id};
+  for (const StoredMessage* message : messages) {
+    encoder.add_record(*message);
+    add_message(segment, message->sequence, message->tag, message->payload.bytes.size());
+  }
+  FrameBody block;
+  write_block(BlockKind::segment, log_id, id, encoder, block);
+  std::vector<ByteSpan> pieces;
+  block.append_pieces(pieces);
+  const auto file = directory.create_file(get_segment_name(id));
+  Status status = file ? (*file)->write_bytes(0, pieces) : file.error();
+  if (status) {
+    status = (*file)->sync_data();
+  }
+  return status ? Result<StoredSegment>(segment) : status.error();
+}
+
+Result<SegmentReader> SegmentReader::open(Directory& directory, const UniqueId& log_id,
+                                          std::uint64_t id) {
+  auto file = directory.open_file(get_segment_name(id));
+  if (!file) {
+    return file.error();
+  }
+  SegmentReader reader;
+  reader.id_ = id;
+  reader.file_ = std::move(*file);
+  if (const Status status = reader.file_ ? reader.read_records(log_id) : Status(); !status) {
+    return status.error();
+  }
+  return reader;
+}
+
+Result<std::vector<std::byte>> SegmentReader::read_prefix(std::uint64_t max_size) const {
+  std::vector<std::byte> bytes(std::min(max_size, file_size_));
+  if (const Status status = file_->read_bytes(0, bytes); !status) {
+    return status.error();
+  }
+  return bytes;
+}
+
+Status SegmentReader::read_records(const UniqueId& log_id) {
+  const Result<std::uint64_t> size = file_->get_size();
+  if (!size) {
+    return size.error();
+  }
+  file_size_ = *size;
+  auto bytes = read_prefix(sizeof(BlockHeader));
+  if (bytes) {
+    bytes =
+        read_prefix(sizeof(BlockHeader) + ByteReader(*bytes).read_fixed<BlockHeader>().record_size);
+  }
+  if (bytes && !parse_block(*bytes, 0)) {
+    bytes = read_prefix(file_size_);
+  }
+  if (!bytes) {
+    return bytes.error();
+  }
+  for (const Block& block : find_blocks(*bytes, log_id)) {
+    if (block.header.kind != BlockKind::segment || block.header.number != id_) {
+      continue;
+    }
+    payload_offset_ = block.payload_offset;
+    ByteReader records(block.records);
+    decode_outbox_records(records, [this](const std::string& name, const DecodedRecord& record) {
+      if (const auto* start = std::get_if<StreamStart>(&record)) {
+        streams_.push_back(*start);
+      } else if (const auto* header = std::get_if<MessageHeader>(&record);
+                 header != nullptr &&
+                 (headers_.empty() || header->sequence > headers_.back().sequence)) {
+        connection_name_ = name;
+        headers_.push_back(*header);
+      }
+    });
+    break;
+  }
+  return {};
+}
+
+StoredSegment SegmentReader::describe_segment() const {
+  StoredSegment segment{.id = id_};
+  for (const MessageHeader& header : headers_) {
+    add_message(segment, header.sequence, header.tag, header.size);
+  }
+  return segment;
+}
+
+Result<StoredMessage> SegmentReader::read_message(const MessageHeader& header) const {
+  const std::uint64_t offset = payload_offset_ + header.payload_offset;
+  if (header.size == 0 || offset + header.size > file_size_) {
+    return verify_payload(header, {});
+  }
+  auto buffer = std::make_shared_for_overwrite<std::byte[]>(header.size);
+  const std::span bytes(buffer.get(), header.size);
+  if (const Status status = file_->read_bytes(offset, bytes); !status) {
+    return status.error();
+  }
+  return verify_payload(header, {bytes, {buffer, bytes.data()}});
+}
+
+}  // namespace pullwire

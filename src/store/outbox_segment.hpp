@@ -1,0 +1,47 @@
+// An immutable file with consecutive messages of one connection.
+#pragma once
+
+#include "store/outbox_block.hpp"
+
+namespace pullwire {
+
+std::string get_segment_name(std::uint64_t id);
+/// Returns the id, if `name` is that of a segment file.
+std::optional<std::uint64_t> parse_segment_name(std::string_view name);
+
+/// Writes and syncs the file, but not its directory entry. `messages` must not be empty.
+Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id, std::uint64_t id,
+                                    const std::string& connection_name,
+                                    std::span<const StreamStart> streams,
+                                    std::span<const StoredMessage* const> messages);
+
+/// Holds the headers of a segment's messages, and reads their payloads on demand.
+class SegmentReader {
+ public:
+  /// If the file is missing, or both copies of its records are damaged, it has no messages.
+  static Result<SegmentReader> open(Directory& directory, const UniqueId& log_id, std::uint64_t id);
+
+  std::uint64_t get_id() const { return id_; }
+  const std::string& get_connection_name() const { return connection_name_; }
+  const std::vector<StreamStart>& get_streams() const { return streams_; }
+  /// In sequence order.
+  const std::vector<MessageHeader>& get_headers() const { return headers_; }
+  /// Returns the record that `write_segment` returned.
+  StoredSegment describe_segment() const;
+
+  Result<StoredMessage> read_message(const MessageHeader& header) const;
+
+ private:
+  Status read_records(const UniqueId& log_id);
+  Result<std::vector<std::byte>> read_prefix(std::uint64_t max_size) const;
+
+  std::uint64_t id_ = 0;
+  std::unique_ptr<File> file_;
+  std::uint64_t file_size_ = 0;
+  std::uint64_t payload_offset_ = 0;
+  std::string connection_name_;
+  std::vector<StreamStart> streams_;
+  std::vector<MessageHeader> headers_;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,1 @@
+add_test_program(outbox_tests lab_fake_disk)

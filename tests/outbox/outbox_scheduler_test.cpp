@@ -1,0 +1,285 @@
+// A sender's core with a directory outbox on a fake disk, and outcomes from no receiver.
+#include "sender/outbox_scheduler.hpp"
+
+#include <numeric>
+
+#include "lab/fake_disk/fake_disk.hpp"
+#include "tests/store/outbox_helpers.hpp"
+
+namespace pullwire {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr std::uint64_t kSendBuffer = 64_KiB;
+
+class OutboxSchedulerTest : public ::testing::Test, private ClientHandshakeFactory {
+ protected:
+  void SetUp() override { start_sender(); }
+
+  void start_sender(std::size_t connection_count = 1) {
+    core_.reset();
+    store_.reset();
+    OpenedOutbox outbox = require_value(open_directory_outbox(
+        disk_, random_, "/outbox", {.min_checkpoint_offset = 64_KiB, .retained_file_size = 128_KiB},
+        32_KiB));
+    store_ = std::move(outbox.store);
+    core_ = std::make_unique<SenderCore>(SenderConfig{.max_message_size = kSendBuffer,
+                                                      .recovered_outbox = outbox.recovered,
+                                                      .max_outbox_size = max_outbox_size_},
+                                         random_, static_cast<ClientHandshakeFactory&>(*this));
+    for (std::size_t index = 0; index < connection_count; ++index) {
+      require_value(core_->add_connection(
+          now_, {.receivers = {{fmt::format("agg{}", index)}}, .send_buffer = kSendBuffer}));
+    }
+  }
+
+  MessageLedger& get_ledger(std::uint32_t index = 0) {
+    return core_->get_outbox().get_ledger(index);
+  }
+
+  Result<MessageId> submit_message(std::size_t size, std::uint32_t index = 0) {
+    const StoredMessage message =
+        make_message(get_ledger(index).get_progress().next_sequence, size);
+    return core_->submit_message(now_, index, message.payload, {message.tag, false});
+  }
+
+  void store_messages(std::size_t count, std::size_t size) {
+    for (; count != 0; --count) {
+      require_value(submit_message(size));
+      execute_requests();
+    }
+  }
+
+  /// Lets `interval` pass, and executes what is due then.
+  void execute_requests(Duration interval = {}) {
+    now_ += interval;
+    while (const OutboxRequest* request = core_->take_outbox_request(now_)) {
+      core_->handle_outbox_response(now_, execute_request(*store_, *request));
+    }
+  }
+
+  /// Consumes what is in the window from `first_sequence` on, and checks the payloads.
+  void consume_window(std::uint64_t first_sequence = 0) {
+    SendQueue& queue = get_ledger().get_queue();
+    const Interval sequences{first_sequence, queue.get_stored_sequence()};
+    queue.visit_pending_messages(sequences, [](const OutgoingMessage& message) {
+      EXPECT_TRUE(std::ranges::equal(message.payload.bytes,
+                                     make_message(message.sequence, message.size).payload.bytes));
+    });
+    EXPECT_LE(get_ledger().get_statistics(now_).buffered_bytes, kSendBuffer);
+    get_ledger().apply_outcomes(now_, {sequences});
+  }
+
+  /// Acknowledges them too.
+  std::vector<Completion::Data> take_completions() {
+    std::vector<Completion::Data> completions;
+    core_->take_completions(completions);
+    for (const Completion::Data& completion : completions) {
+      core_->acknowledge_outcome(now_, completion.connection_index, completion.id.sequence);
+    }
+    return completions;
+  }
+
+  /// Returns the tags of the completions.
+  std::vector<std::uint64_t> drain_outbox() {
+    std::vector<std::uint64_t> tags;
+    for (int round = 0; round < 500; ++round) {
+      execute_requests(50ms);
+      consume_window();
+      std::ranges::transform(take_completions(), std::back_inserter(tags), &Completion::Data::tag);
+    }
+    return tags;
+  }
+
+  static std::vector<std::uint64_t> list_tags(std::uint64_t count) {
+    std::vector<std::uint64_t> tags(count);
+    std::iota(tags.begin(), tags.end(), 100);
+    return tags;
+  }
+
+  std::vector<EventKind> take_storage_events() {
+    std::vector<Event> events;
+    core_->take_events(events);
+    std::vector<EventKind> kinds;
+    std::ranges::transform(events, std::back_inserter(kinds), &Event::kind);
+    std::erase(kinds, EventKind::stored);
+    return kinds;
+  }
+
+  void fill_disk() { disk_.set_faults({.capacity = disk_.get_used_bytes()}); }
+
+  void close_sender() {
+    TransmitQueue output;
+    core_->close(now_, output);
+  }
+
+  lab::FakeDisk disk_{1};
+  SystemRandom random_;
+  Instant now_{1000s};
+  std::uint64_t max_outbox_size_ = 1024_MiB;
+  std::unique_ptr<OutboxStore> store_;
+  std::unique_ptr<SenderCore> core_;
+
+ private:
+  std::unique_ptr<ClientHandshake> start_handshake(Instant /*now*/, const std::string& /*name*/,
+                                                   std::vector<Route> /*routes*/,
+                                                   std::vector<std::byte> /*request*/) override {
+    return nullptr;
+  }
+};
+
+TEST_F(OutboxSchedulerTest, DrainsABacklogThroughItsWindowAndFreesTheSpace) {
+  store_messages(1000, 3000);
+  EXPECT_GT(disk_.get_used_bytes(), 3'000'000U);
+  disk_.lose_power();
+  start_sender();
+  EXPECT_EQ(core_->get_recovered_state(0).pending_tags, list_tags(1000));
+  EXPECT_EQ(drain_outbox(), list_tags(1000));
+  EXPECT_LE(disk_.get_used_bytes(), 2 * 128_KiB);
+}
+
+TEST_F(OutboxSchedulerTest, KeepsOutcomesThatArriveBeforeTheirMessagesAreRead) {
+  store_messages(200, 3000);
+  get_ledger().apply_outcomes(now_, {{0, 150}});
+  get_ledger().apply_outcomes(now_, {{150, 151}, Verdict::rejected, 7, "bad"});
+  get_ledger().apply_outcomes(now_, {{100, 199}});
+  EXPECT_EQ(get_ledger().get_confirmed_sequences().find_absent(0), 199U);
+  std::vector<Completion::Data> completions;
+  for (int round = 0; round < 100; ++round) {
+    execute_requests();
+    std::ranges::move(take_completions(), std::back_inserter(completions));
+  }
+  ASSERT_EQ(completions.size(), 199U);
+  for (const Completion::Data& completion : completions) {
+    EXPECT_EQ(completion.outcome, completion.tag == 250 ? Outcome::rejected : Outcome::delivered);
+  }
+}
+
+TEST_F(OutboxSchedulerTest, FlagsReachMessagesOutsideTheWindow) {
+  store_messages(50, 3000);
+  const Instant flag_time = now_;
+  now_ += 1s;
+  store_messages(50, 3000);
+  get_ledger().flag_stored_messages(flag_time);
+  IntervalSet sequences;
+  sequences.insert({80, 82});
+  get_ledger().flag_sequences(sequences);
+  get_ledger().flag_tags_through(159);
+  get_ledger().flag_tags_through(std::nullopt);
+  IntervalSet flagged;
+  for (int round = 0; round < 20; ++round) {
+    get_ledger().get_queue().visit_pending_messages({0, 100}, [&](const OutgoingMessage& message) {
+      flagged.insert({message.sequence, message.sequence + (message.may_repeat ? 1 : 0)});
+    });
+    consume_window();
+    execute_requests();
+    take_completions();
+  }
+  EXPECT_THAT(std::vector(flagged.begin(), flagged.end()),
+              ElementsAre(Interval{0, 60}, Interval{80, 82}));
+}
+
+TEST_F(OutboxSchedulerTest, ItsSizeLimitIsBackPressureThatSparesOtherConnections) {
+  max_outbox_size_ = 1_MiB;
+  start_sender(2);
+  std::uint64_t count = 0;
+  for (; submit_message(4_KiB); ++count) {
+    execute_requests();
+  }
+  EXPECT_EQ(count, (1_MiB - kSendBuffer) / 4_KiB);
+  EXPECT_THAT(submit_message(4_KiB), fails_with(ErrorCode::would_block, "max_size is 1048576"));
+  EXPECT_TRUE(submit_message(4_KiB, 1));
+  EXPECT_THAT(take_storage_events(), IsEmpty());
+  consume_window();
+  execute_requests();
+  EXPECT_THAT(take_storage_events(), ElementsAre(EventKind::writable));
+}
+
+TEST_F(OutboxSchedulerTest, DrainsOnAFullDiskThatStaysFull) {
+  for (const std::size_t size : {1, 3000, 50'000}) {
+    disk_.restore_snapshot({});
+    disk_.set_faults({.capacity = 600_KiB});
+    start_sender();
+    while (submit_message(size)) {
+      execute_requests(10ms);
+    }
+    EXPECT_THAT(take_storage_events(), ::testing::Contains(EventKind::storage_failed));
+    const std::uint64_t stored_count = get_ledger().get_progress().stored_sequence;
+    disk_.kill_process();
+    // Other programs take all space that the outbox frees.
+    disk_.set_faults({.capacity = 0});
+    start_sender();
+    require_value(submit_message(60'000));
+    EXPECT_EQ(drain_outbox(), list_tags(stored_count)) << size;
+  }
+}
+
+TEST_F(OutboxSchedulerTest, StoresWhatWaitedOnceItsOwnDrainHasFreedSpace) {
+  store_messages(100, 3000);
+  fill_disk();
+  while (submit_message(3000)) {
+    execute_requests(10ms);
+  }
+  EXPECT_EQ(drain_outbox(), list_tags(get_ledger().get_progress().next_sequence));
+  EXPECT_FALSE(core_->get_outbox().has_failed());
+}
+
+TEST_F(OutboxSchedulerTest, AMessageThatAFullDiskRefusedIsNotDeliveredAndNotRecovered) {
+  fill_disk();
+  store_messages(1, 60'000);
+  close_sender();
+  disk_.set_faults({});
+  EXPECT_THAT(take_completions(),
+              ElementsAre(::testing::Field(&Completion::Data::outcome, Outcome::not_delivered)));
+  execute_requests();
+  start_sender();
+  EXPECT_THAT(core_->get_recovered_state(0).pending_tags, IsEmpty());
+}
+
+TEST_F(OutboxSchedulerTest, AMessageWhoseSyncFailedIsErasedAfterItsOutcome) {
+  disk_.set_faults({.sync_failure_probability = 1});
+  store_messages(1, 100);
+  close_sender();
+  disk_.set_faults({});
+  EXPECT_THAT(take_completions(),
+              ElementsAre(::testing::Field(&Completion::Data::outcome, Outcome::unknown)));
+  execute_requests();
+  EXPECT_FALSE(core_->has_outbox_records());
+  start_sender();
+  EXPECT_THAT(core_->get_recovered_state(0).pending_tags, IsEmpty());
+}
+
+TEST_F(OutboxSchedulerTest, ReportsAWriteThatHangsAndCancelsAMessageWithdrawnDuringIt) {
+  store_messages(1, 100);
+  require_value(submit_message(100));
+  const OutboxRequest* request = core_->take_outbox_request(now_);
+  now_ = core_->get_outbox().run_timers(now_);
+  core_->get_outbox().run_timers(now_);
+  EXPECT_THAT(take_storage_events(), ElementsAre(EventKind::storage_failed));
+  get_ledger().withdraw_message(1);
+  core_->handle_outbox_response(now_, execute_request(*store_, *request));
+  EXPECT_THAT(take_storage_events(), ElementsAre(EventKind::storage_recovered));
+  EXPECT_TRUE(get_ledger().get_queue().make_frame(1, 0).is_cancelled);
+  execute_requests();
+  start_sender();
+  EXPECT_THAT(core_->get_recovered_state(0).pending_tags, ElementsAre(100));
+  EXPECT_EQ(core_->get_recovered_state(0).last_stored_tag, 100);
+  EXPECT_THAT(drain_outbox(), ElementsAre(100));
+  EXPECT_EQ(get_ledger().get_progress().completed_sequence, 2U);
+}
+
+TEST_F(OutboxSchedulerTest, KeepsItsAttachStateAndTellsWhenItIsSynced) {
+  const std::vector state(3, std::byte{7});
+  get_ledger().store_attach_state(now_, state);
+  EXPECT_FALSE(get_ledger().is_attach_state_synced());
+  execute_requests();
+  EXPECT_TRUE(get_ledger().is_attach_state_synced());
+  store_messages(100, 3000);
+  start_sender();
+  EXPECT_EQ(get_ledger().get_attach_state(), state);
+}
+
+}  // namespace
+}  // namespace pullwire
