@@ -69,7 +69,7 @@ class CheckerTest(LedgerCase):
             "gw1: 1 batches with an outcome other than delivered, starting with 4",
             "gw1: 1 batches without an outcome, starting with 5",
             "gw1: 1 batches outside 1 to BATCH_COUNT, starting with 8",
-            "1 gateways, 8 rows, 6 violations",
+            "1 gateways, 7 rows, 6 violations",
         ]
         self.assertEqual(self.check_ledger(7, status=1).splitlines(), expected)
 
@@ -151,6 +151,7 @@ class StandbyTest(LedgerCase):
         wait_until(self.pause_primary_in_transaction)
         standby.child.send_signal(signal.SIGCONT)
         standby.wait_for_error("connect_failed peer=gw1")
+        standby.wait_for_error("SQLite database")
         self.assertRegex(standby.read_errors(), r"SQLite database .*ledger\.db: .*lock")
         outcome_count = gateway.read_output().count("\n")
         self.primary.child.send_signal(signal.SIGCONT)
