@@ -256,6 +256,7 @@ class StoreClient {
   /// Writes one receipt for each of `count` connections from `first_index`.
   void write_sequence(std::uint64_t sequence, std::size_t first_index, std::size_t count) {
     std::vector<WriteOperation> writes;
+    writes.reserve(count);
     for (const AttachOperation& attach : std::span(attaches_).subspan(first_index, count)) {
       writes.push_back({attach.key,
                         attach.own_ownership.value(),
@@ -316,17 +317,30 @@ void measure_takeovers(const std::string& store) {
 
 void measure_writes(const std::string& store) {
   StoreClient client(store);
-  std::uint64_t sequence = 0;
-  for (const std::size_t batch_size : {1, 60}) {
-    const Clock::time_point start = Clock::now();
-    std::size_t write_count = 0;
-    for (; Clock::now() < start + 2s; ++sequence, write_count += kConnectionCount) {
-      for (std::size_t index = 0; index < kConnectionCount; index += batch_size) {
-        client.write_sequence(sequence, index, batch_size);
+  const std::uint64_t round_count = store == "memory" ? 2000 : 20;
+  std::uint64_t first_sequence = 0;
+  for (const std::size_t thread_count : {1, 4}) {
+    const auto write_rounds = [&](std::size_t thread_index) {
+      constexpr std::size_t kBatchSize = 30;
+      for (std::uint64_t round = 0; round < round_count; ++round) {
+        for (std::size_t index = thread_index * kBatchSize; index < kConnectionCount;
+             index += thread_count * kBatchSize) {
+          client.write_sequence(first_sequence + round, index, kBatchSize);
+        }
       }
+    };
+    const Clock::time_point start = Clock::now();
+    const std::clock_t cpu_start = std::clock();
+    std::vector<std::jthread> threads;
+    while (threads.size() < thread_count) {
+      threads.emplace_back(write_rounds, threads.size());
     }
-    fmt::print("{} connections in a transaction: {:.2f} us for each\n", batch_size,
-               1000 * measure_ms(start) / static_cast<double>(write_count));
+    threads.clear();
+    const auto write_count = static_cast<double>(round_count * kConnectionCount);
+    fmt::print("{} threads: {:.3f} us for each write, {:.3f} us of CPU\n", thread_count,
+               1e3 * measure_ms(start) / write_count,
+               1e6 * static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC / write_count);
+    first_sequence += round_count;
   }
 }
 

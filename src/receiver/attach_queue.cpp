@@ -180,6 +180,7 @@ std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
       attach_connections, std::move(operations),
       [this](Instant time, const std::vector<AttachOperation>& executed, auto& results) {
         is_request_out_ = false;
+        storage_health_.report_result(results ? Status() : results.error(), context_.events);
         for (std::size_t index = 0; index < executed.size(); ++index) {
           handle_result(time, executed[index],
                         results ? std::move((*results)[index])

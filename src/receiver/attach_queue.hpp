@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "base/storage_health.hpp"
 #include "receiver/connection_record.hpp"
 #include "receiver/store_request.hpp"
 
@@ -68,6 +69,8 @@ class AttachQueue {
   ShardContext& context_;
   AttachMap attaches_;
   bool is_request_out_ = false;
+  /// An attach may expire before the store's error arrives, which would then be reported nowhere.
+  StorageHealth storage_health_;
   /// The store's latest incarnation, and since when this receiver has known no other.
   std::optional<std::uint64_t> incarnation_;
   Instant incarnation_time_;
