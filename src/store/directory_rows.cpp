@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/memory_receipts.hpp"
+
 namespace pullwire {
 namespace {
 

@@ -1,22 +1,15 @@
 #include "store/memory_receipts.hpp"
 
-#include <fmt/core.h>
-
 #include <ranges>
 
 #include "crypto/system_random.hpp"
 
 namespace pullwire {
 
-Error make_version_conflict(const StoredRow& row, std::uint64_t stored_version) {
-  return {ErrorCode::storage, fmt::format("version {} of a receipt row cannot replace version {}",
-                                          row.version, stored_version)};
-}
-
 /// Writes in place, and keeps the replaced rows for a rollback.
 class MemoryReceiptStore::Transaction final : public ReceiptTransaction {
  public:
-  explicit Transaction(MemoryReceiptStore& store) : lock_(store.mutex_), store_(store) {}
+  explicit Transaction(MemoryReceiptStore& store) : lock_(store.streams_), store_(store) {}
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
 
@@ -32,6 +25,7 @@ class MemoryReceiptStore::Transaction final : public ReceiptTransaction {
     std::vector<StoredRow> rows;
     rows.reserve(keys.size());
     for (const std::string& key : keys) {
+      store_.streams_.flush_row(key);
       if (const auto found = store_.rows_.find(key); found != store_.rows_.end()) {
         rows.push_back({key, found->second.version, found->second.value});
       }
@@ -42,6 +36,9 @@ class MemoryReceiptStore::Transaction final : public ReceiptTransaction {
   Result<std::vector<std::vector<StoredRow>>> list_rows(std::span<const RowRange> ranges) override {
     std::vector<std::vector<StoredRow>> results;
     for (const RowRange& range : ranges) {
+      if (range.end > std::string(1, static_cast<char>(RowKind::stream))) {
+        store_.streams_.flush_rows();
+      }
       std::vector<StoredRow>& rows = results.emplace_back();
       for (auto row = store_.rows_.lower_bound(range.begin);
            row != store_.rows_.end() && row->first < range.end && rows.size() < range.max_count;
@@ -54,6 +51,10 @@ class MemoryReceiptStore::Transaction final : public ReceiptTransaction {
 
   Status write_rows(std::vector<StoredRow> rows) override {
     for (StoredRow& row : rows) {
+      store_.streams_.flush_row(row.key);
+      if (row.value.empty() && row.key.starts_with(static_cast<char>(RowKind::connection))) {
+        store_.streams_.flush_rows();
+      }
       const auto entry = store_.rows_.try_emplace(row.key).first;
       const std::uint64_t stored_version = entry->second.version;
       if (stored_version + 1 != row.version) {
@@ -84,7 +85,7 @@ class MemoryReceiptStore::Transaction final : public ReceiptTransaction {
     }
   }
 
-  std::scoped_lock<std::mutex> lock_;
+  std::scoped_lock<DecodedStreams> lock_;
   MemoryReceiptStore& store_;
   std::vector<StoredRow> replaced_rows_;
 };
@@ -95,17 +96,19 @@ Result<std::unique_ptr<ReceiptTransaction>> MemoryReceiptStore::begin_transactio
 }
 
 RowMap MemoryReceiptStore::copy_rows() const {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(streams_);
+  streams_.flush_rows();
   return rows_;
 }
 
 void MemoryReceiptStore::restore_rows(RowMap rows) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(streams_);
+  streams_.flush_rows();
   rows_ = std::move(rows);
 }
 
 void MemoryReceiptStore::set_incarnation(std::uint64_t incarnation) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(streams_);
   incarnation_ = incarnation;
 }
 

@@ -1,28 +1,15 @@
 // The receipt store behind ReceiptStore::in_memory.
 #pragma once
 
-#include <map>
 #include <memory>
-#include <mutex>
 
 #include "base/random.hpp"
-#include "pullwire/receipts.hpp"
+#include "store/decoded_streams.hpp"
 
 namespace pullwire {
 
-struct VersionedValue {
-  std::uint64_t version = 0;
-  std::string value;
-  bool operator==(const VersionedValue&) const = default;
-};
-/// By key.
-using RowMap = std::map<std::string, VersionedValue, std::less<>>;
-
-/// Returns the error of a write that does not replace the version before its own.
-Error make_version_conflict(const StoredRow& row, std::uint64_t stored_version);
-
 /// Runs one transaction at a time: a thread must end its transaction before it calls any method.
-class MemoryReceiptStore : public ReceiptStore {
+class MemoryReceiptStore final : public ReceiptStore {
  public:
   /// A simulation sets `is_durable` and `is_shared` to model a disk or a database.
   explicit MemoryReceiptStore(const UniqueId& id, bool is_durable = false, bool is_shared = false)
@@ -32,6 +19,11 @@ class MemoryReceiptStore : public ReceiptStore {
   bool is_durable() const override { return is_durable_; }
   bool is_shared() const override { return is_shared_; }
   Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override;
+
+  /// For a write to one stream, which needs no transaction and runs beside others of its kind.
+  DecodedStreams& get_decoded_streams() { return streams_; }
+  /// The caller holds a lock of `get_decoded_streams()`.
+  std::uint64_t get_incarnation() const { return incarnation_; }
 
   RowMap copy_rows() const;
   void restore_rows(RowMap rows);
@@ -43,9 +35,10 @@ class MemoryReceiptStore : public ReceiptStore {
   UniqueId id_;
   bool is_durable_;
   bool is_shared_;
-  mutable std::mutex mutex_;
   RowMap rows_;
   std::uint64_t incarnation_ = 0;
+  /// Also guards the two members above.
+  mutable DecodedStreams streams_{rows_};
 };
 
 /// Returns an empty store whose identifier is drawn from `random`.

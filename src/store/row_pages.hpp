@@ -4,7 +4,7 @@
 
 #include "base/interval_set.hpp"
 #include "store/log_frame.hpp"
-#include "store/memory_receipts.hpp"
+#include "store/row_map.hpp"
 
 namespace pullwire {
 

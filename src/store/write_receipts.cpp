@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "store/row_cache.hpp"
+#include "store/memory_receipts.hpp"
 #include "store/store_requests.hpp"
 
 namespace pullwire {
@@ -11,10 +11,9 @@ namespace {
 
 /// Returns the connection's row if its last attach gave it `ownership` in this incarnation.
 ConnectionRow* find_owned_row(CachedRow& cached, const Ownership& ownership,
-                              const ReceiptTransaction& transaction) {
+                              std::uint64_t incarnation) {
   auto* row = cached.find_content<ConnectionRow>();
-  return row != nullptr && row->ownership == ownership &&
-                 ownership.incarnation == transaction.get_incarnation()
+  return row != nullptr && row->ownership == ownership && ownership.incarnation == incarnation
              ? row
              : nullptr;
 }
@@ -27,7 +26,8 @@ bool is_stream_writable(CachedRow& cached, const ConnectionKey& key, const Strea
          write.min_watermark <= row->receipts.find_unsettled(write.first_sequence);
 }
 
-void apply_stream_write(RowCache& cache, CachedRow& cached, const ConnectionKey& key,
+/// `cache` may be null if the stream has its index row.
+void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey& key,
                         const StreamWrite& write) {
   // A row is written even if it is only read: that commit makes what was read durable.
   auto& row = cached.change_content<StreamRow>();
@@ -48,7 +48,7 @@ void apply_stream_write(RowCache& cache, CachedRow& cached, const ConnectionKey&
   receipts.trim_rejections(completed);
   receipts.trim_tags();
   if (!has_index_row && receipts.settled_end != 0) {
-    cache.create_row(make_index_key(key, row.index, write.stream_id), IndexRow());
+    cache->create_row(make_index_key(key, row.index, write.stream_id), IndexRow());
   }
 }
 
@@ -67,9 +67,9 @@ std::vector<OutcomeRun> list_written_outcomes(CachedRow& cached, const StreamWri
 }
 
 /// `rows` are the connection's row and then one for each stream.
-WriteResult apply_write(const ReceiptTransaction& transaction, RowCache& cache,
-                        const WriteOperation& operation, std::span<CachedRow* const> rows) {
-  ConnectionRow* connection = find_owned_row(*rows.front(), operation.ownership, transaction);
+WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, const WriteOperation& operation,
+                        std::span<CachedRow* const> rows) {
+  ConnectionRow* connection = find_owned_row(*rows.front(), operation.ownership, incarnation);
   // A drain may be repeated.
   if (connection == nullptr || (connection->drained_sequences && !operation.drained_sequences)) {
     return {.is_fenced = true};
@@ -105,7 +105,7 @@ ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
                                         receipt.rejection_reason},
                                        receipt.tag}}};
   const ConnectionRow* connection =
-      find_owned_row(cached_connection, receipt.ownership, transaction);
+      find_owned_row(cached_connection, receipt.ownership, transaction.get_incarnation());
   if (connection == nullptr || connection->drained_sequences ||
       !is_stream_writable(stream, key, write)) {
     return ClaimResult::fenced;
@@ -113,14 +113,12 @@ ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
   if (!list_written_outcomes(stream, write).empty()) {
     return ClaimResult::already_settled;
   }
-  apply_stream_write(cache, stream, key, write);
+  apply_stream_write(&cache, stream, key, write);
   return ClaimResult::granted;
 }
 
-}  // namespace
-
-Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
-                                                std::span<const WriteOperation> operations) {
+Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
+                                                      std::span<const WriteOperation> operations) {
   std::vector<WriteResult> results;
   const Status status = run_transaction(
       store, TransactionKind::write,
@@ -138,12 +136,50 @@ Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
         }
         std::span remaining_rows(rows);
         for (const WriteOperation& operation : operations) {
-          results.push_back(apply_write(transaction, cache, operation, remaining_rows));
+          results.push_back(
+              apply_write(transaction.get_incarnation(), &cache, operation, remaining_rows));
           remaining_rows = remaining_rows.subspan(1 + operation.streams.size());
         }
         return {};
       });
   return status ? Result(std::move(results)) : status.error();
+}
+
+/// Returns nothing unless the write changes only the row of one stream.
+std::optional<WriteResult> write_in_place(MemoryReceiptStore& store,
+                                          const WriteOperation& operation) {
+  if (operation.streams.size() != 1 || operation.refuted_contest_mark ||
+      operation.drained_sequences) {
+    return std::nullopt;
+  }
+  const auto [lock, connection, stream] =
+      store.get_decoded_streams().lock_rows(operation.key, operation.streams.front().stream_id);
+  if (stream == nullptr || std::get<StreamRow>(stream->content).receipts.settled_end == 0) {
+    return std::nullopt;
+  }
+  return apply_write(store.get_incarnation(), nullptr, operation, std::array{connection, stream});
+}
+
+}  // namespace
+
+Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
+                                                std::span<const WriteOperation> operations) {
+  auto* memory_store = dynamic_cast<MemoryReceiptStore*>(&store);
+  if (memory_store == nullptr) {
+    return write_in_transaction(store, operations);
+  }
+  std::vector<WriteResult> results;
+  results.reserve(operations.size());
+  for (const WriteOperation& operation : operations) {
+    if (std::optional<WriteResult> result = write_in_place(*memory_store, operation)) {
+      results.push_back(std::move(*result));
+    } else if (auto written = write_in_transaction(store, {&operation, 1})) {
+      results.push_back(std::move(written->front()));
+    } else {
+      return written;
+    }
+  }
+  return results;
 }
 
 Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
@@ -194,8 +230,8 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
           return loaded;
         }
         for (std::size_t index = 0; index < operations.size(); ++index) {
-          const ConnectionRow* row =
-              find_owned_row(*rows[index], operations[index].ownership, transaction);
+          const ConnectionRow* row = find_owned_row(*rows[index], operations[index].ownership,
+                                                    transaction.get_incarnation());
           results.push_back(row == nullptr || row->drained_sequences
                                 ? CheckResult{.is_fenced = true}
                                 : CheckResult{.contest_mark = row->contest_mark});

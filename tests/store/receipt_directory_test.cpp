@@ -4,6 +4,7 @@
 #include "lab/fake_disk/fake_disk.hpp"
 #include "lab/scenario/seeded_random.hpp"
 #include "store/directory_receipts.hpp"
+#include "store/memory_receipts.hpp"
 #include "store/row_pages.hpp"
 #include "tests/store/crash_schedule.hpp"
 #include "tests/store/receipt_helpers.hpp"

@@ -154,6 +154,24 @@ TEST_F(StoreRequests, OutboxBehindIsKeptUntilItIsAcknowledgedAndNotRepeated) {
   EXPECT_FALSE(connection_.attach(store_).pending_reports.outbox_behind);
 }
 
+// After a stream's first receipt, the in-memory store writes to a cache of decoded rows.
+TEST_F(StoreRequests, CachedRowsFollowEveryChangeOfTheOwnership) {
+  std::uint64_t end = 0;
+  const std::vector<std::function<void()>> changes{
+      [&] { TestConnection(connection_).attach(store_); }, [&] { drain_connection(); },
+      [&] { store_.set_incarnation(1); }, [&] { require_value(purge_receipts(store_, "gw")); }};
+  for (const auto& end_ownership : changes) {
+    ++connection_.request.attach_number;
+    EXPECT_EQ(connection_.read_outcomes(store_), end == 0 ? "" : fmt::format("0-{} consumed", end));
+    for (int count = 0; count < 3; ++count, ++end) {
+      consume_range(end, end + 1);
+    }
+    end_ownership();
+    EXPECT_EQ(run_write(store_, connection_.make_write({{end, end + 1}})), "fenced");
+  }
+  EXPECT_EQ(connection_.read_outcomes(store_), "0-12 forgotten");
+}
+
 TEST_F(StoreRequests, ALookupWritesWhatItReads) {
   consume_range(0, 2);
   const RowMap rows = store_.copy_rows();
