@@ -80,7 +80,8 @@ void ReportOracle::record_start(std::uint32_t sender, const std::vector<Tag>& re
   for (Tag tag = log_.messages.size(); tag-- > 0;) {
     const MessageHistory& message = log_.messages[tag];
     if (is_settled(message) && is_missing(state, tag) &&
-        aggregators.insert(message.aggregator).second && is_older(state, tag)) {
+        aggregators.insert(message.aggregator).second && is_older(state, tag) &&
+        !has_time_since(state.outbox.behind_times, message.aggregator, message.stored_time)) {
       state.missing_messages.try_emplace(message.aggregator, tag, now);
     }
   }
@@ -144,6 +145,7 @@ void ReportOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggre
   }
   Sender& state = senders_[sender];
   state.behind_aggregators.insert(aggregator);
+  state.outbox.behind_times[aggregator] = environment_.get_elapsed();
   sender_behind_times_[{state.description.name_index, aggregator}] = environment_.get_elapsed();
   bool lacks_message = false;
   for (Tag tag = 0; tag < log_.messages.size() && !lacks_message; ++tag) {

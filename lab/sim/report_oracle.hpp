@@ -18,6 +18,8 @@ struct OutboxModel {
   std::uint32_t start_count = 0;
   /// A backup of a restored outbox may hold the report of that restore.
   std::optional<Duration> first_restore_time;
+  /// By aggregator: the latest `outbox_behind`, which need not come again.
+  std::map<std::uint32_t, Duration> behind_times;
   std::map<Tag, Message> messages;
 };
 

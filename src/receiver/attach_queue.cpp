@@ -90,7 +90,7 @@ Instant AttachQueue::run_timers(Instant now) {
 }
 
 bool AttachQueue::contest_connection(Instant now, Attach& attach, ConnectionRecord& record) {
-  const AttachState& state = record.get_attach_state();
+  AttachState& state = record.get_attach_state();
   if (attach.request.instance_id == state.instance_id) {
     if (attach.request.attach_number <= state.attach_number) {
       finish_attach(now, attach,
@@ -102,7 +102,14 @@ bool AttachQueue::contest_connection(Instant now, Attach& attach, ConnectionReco
     return true;
   }
   ReceiverSession& session = record.get_connection()->get_session();
-  const Instant start_time = attach.contest_time.emplace(attach.contest_time.value_or(now));
+  if (!attach.contest_time) {
+    // The silence that an expired attach has waited for still counts.
+    if (!state.probe_time || session.get_receive_time() > *state.probe_time) {
+      state.probe_time = now;
+    }
+    attach.contest_time = state.probe_time;
+  }
+  const Instant start_time = *attach.contest_time;
   const Duration round_trip_time = session.get_round_trip_time();
   // An earlier packet may have left before its sender was killed.
   if (session.get_receive_time() > start_time + round_trip_time / 2) {
@@ -114,7 +121,7 @@ bool AttachQueue::contest_connection(Instant now, Attach& attach, ConnectionReco
     return true;
   }
   session.request_status(now);
-  attach.step_time = now + silence / kSilentRoundTripCount;
+  attach.step_time = now + std::min(silence / kSilentRoundTripCount, start_time + silence - now);
   return false;
 }
 
@@ -240,9 +247,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   state.instance_id = request.instance_id;
   state.attach_number = request.attach_number;
   state.has_alternatives = request.has_alternatives;
-  if (record->has_evicted_messages()) {
-    record->drop_queue(now);
-  }
+  record->prepare_attach(now);
   std::optional<IntervalSet> done = record->adopt_streams(request, result.outcomes);
   if (!done) {
     record->handle_end(now);

@@ -234,13 +234,18 @@ void ConnectionRecord::revoke_messages(Instant now) {
   drop_queue(now);
 }
 
-void ConnectionRecord::add_identity(Instant now, std::shared_ptr<const PeerIdentity> identity) {
+void ConnectionRecord::prepare_attach(Instant now) {
   if (identities_.size() == kMaxIdentityCount) {
     revoke_messages(now);
+  } else if (has_evicted_messages()) {
+    drop_queue(now);
   }
   if (identities_.size() == kMaxIdentityCount || !streams_.has_outstanding_messages()) {
     identities_.clear();
   }
+}
+
+void ConnectionRecord::add_identity(Instant /*now*/, std::shared_ptr<const PeerIdentity> identity) {
   if (std::ranges::count(identities_, identity) == 0) {
     identities_.push_back(std::move(identity));
   }

@@ -30,6 +30,8 @@ struct AttachState {
     std::optional<std::uint64_t> unlisted_tag;
   };
   std::optional<Succession> succession;
+  /// Since when the attached instance has been asked to answer, because another one attaches.
+  std::optional<Instant> probe_time;
   /// The latest contest mark in the store, and when this receiver first read it.
   std::optional<std::pair<UniqueId, Instant>> contest;
   /// Whether an attach of the connection waits or is at the store.
@@ -54,6 +56,9 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void set_completed_sequence(std::uint64_t sequence) { completed_sequence_ = sequence; }
   void detach_sender(Instant now, const Error& error);
 
+  /// Drops the messages that the next connection must pull again. None may be dropped between
+  /// `adopt_streams` and `set_connection`, because that connection would take it for received.
+  void prepare_attach(Instant now);
   /// Takes the streams of an accepted attach and the store's `outcomes`, to which it adds those
   /// stored since the attach began. Returns the sequences not to hand over, or nothing if the store
   /// was rolled back.

@@ -28,12 +28,6 @@ std::uint64_t get_ticket(const std::unique_ptr<Delivery>& delivery) {
   return delivery->retry.ticket;
 }
 
-/// An application often releases a whole batch because of one message. Separating those that have
-/// failed twice lets the others succeed.
-bool needs_own_batch(const Delivery& delivery) {
-  return delivery.retry.failure_count >= 2;
-}
-
 Event make_failing_event(const Delivery& delivery) {
   const MessageId& id = delivery.id;
   return {.kind = EventKind::delivery_failing,
@@ -76,9 +70,20 @@ bool DeliveryQueue::was_suspended(const DeliverySource& source) const {
 
 void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed) {
   const std::scoped_lock lock(mutex_);
-  DeliveryList due;
-  retries_.take_due(now, due);
-  merge_ready(due);
+  do {
+    DeliveryList due;
+    retries_.take_due(now, due);
+    // Failing messages take turns with the others, and do not count as a backlog while they wait.
+    if (((ready_.empty() && due.empty()) || is_retry_turn_) && retries_.take_single(due)) {
+      is_retry_turn_ = false;
+    }
+    merge_ready(due);
+    pop_ready(now, request, handed);
+  } while (handed.empty() && ready_.empty() && retries_.has_single());
+  is_retry_turn_ |= !handed.empty() && !needs_own_batch(*handed.front());
+}
+
+void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryList& handed) {
   // An I/O thread wrote these last, so each would be a cache miss.
   for (std::size_t index = 0; index < std::min(ready_.size(), request.max_count); ++index) {
     prefetch_objects(ready_[index].get());

@@ -82,6 +82,7 @@ class DeliveryQueue {
 
   // These require `mutex_`.
   void merge_ready(DeliveryList& deliveries);
+  void pop_ready(Instant now, const PopRequest& request, DeliveryList& handed);
   void remove_sources(const SourceSet& sources, DeliveryList& removed);
   void finish_check(Instant now, const CheckedSources& sources, std::uint64_t last_ticket,
                     const Result<std::vector<CheckResult>>& results);
@@ -99,6 +100,8 @@ class DeliveryQueue {
   /// Sorted by ticket.
   std::deque<std::unique_ptr<Delivery>> ready_;
   RetrySchedule retries_;
+  /// Whether another batch has been handed over since a message got one of its own.
+  bool is_retry_turn_ = true;
   std::uint64_t last_ticket_ = 0;
   /// How many messages the next check should cover.
   std::size_t check_demand_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace pullwire {
 namespace {
@@ -45,6 +46,8 @@ void RetrySchedule::remove_blocker(const DeliverySource& source, std::uint64_t t
   }
   if (tickets.empty()) {
     blocked_sources_.erase(found);
+  } else if (auto single = parked.extract(*tickets.begin())) {
+    singles_.push_back(std::move(single.mapped()));
   }
 }
 
@@ -67,33 +70,73 @@ void RetrySchedule::park_delivery(std::unique_ptr<Delivery> delivery) {
   slot = std::move(delivery);
 }
 
-void RetrySchedule::take_due(Instant now, DeliveryList& ready) {
-  while (!delayed_.empty() && delayed_.begin()->first <= now) {
-    const Delivery& delivery =
-        *ready.emplace_back(std::move(delayed_.extract(delayed_.begin()).mapped()));
-    bytes_ -= delivery.get_charge();
-    remove_blocker(*delivery.source, delivery.retry.ticket, ready);
+void RetrySchedule::add_single(std::unique_ptr<Delivery> delivery) {
+  if (is_blocked(*delivery)) {
+    bytes_ -= delivery->get_charge();
+    park_delivery(std::move(delivery));
+  } else {
+    singles_.push_back(std::move(delivery));
   }
 }
 
+void RetrySchedule::make_ready(std::unique_ptr<Delivery> delivery, DeliveryList& ready) {
+  const Delivery& moved = *ready.emplace_back(std::move(delivery));
+  bytes_ -= moved.get_charge();
+  remove_blocker(*moved.source, moved.retry.ticket, ready);
+}
+
+void RetrySchedule::take_due(Instant now, DeliveryList& ready) {
+  while (!delayed_.empty() && delayed_.begin()->first <= now) {
+    std::unique_ptr<Delivery> delivery = std::move(delayed_.extract(delayed_.begin()).mapped());
+    if (needs_own_batch(*delivery)) {
+      add_single(std::move(delivery));
+    } else {
+      make_ready(std::move(delivery), ready);
+    }
+  }
+}
+
+bool RetrySchedule::take_single(DeliveryList& ready) {
+  while (!singles_.empty()) {
+    std::unique_ptr<Delivery> delivery = std::move(singles_.front());
+    singles_.pop_front();
+    if (!is_blocked(*delivery)) {
+      make_ready(std::move(delivery), ready);
+      return true;
+    }
+    add_single(std::move(delivery));
+  }
+  return false;
+}
+
+Instant RetrySchedule::get_deadline() const {
+  if (has_single()) {
+    return Instant::min();
+  }
+  return delayed_.empty() ? kNever : delayed_.begin()->first;
+}
+
 void RetrySchedule::remove_deliveries(const SourceSet& sources, DeliveryList& removed) {
+  DeliveryList taken;
   for (const DeliverySource* source : sources) {
     if (const auto found = blocked_sources_.find(source); found != blocked_sources_.end()) {
       for (auto& [ticket, delivery] : std::exchange(found->second.parked, {})) {
-        bytes_ -= removed.emplace_back(std::move(delivery))->get_charge();
+        taken.push_back(std::move(delivery));
       }
       remove_blocker(*source, kEvictionTicket, removed);
     }
   }
-  for (auto entry = delayed_.begin(); entry != delayed_.end();) {
-    if (!sources.contains(entry->second->source.get())) {
-      ++entry;
-      continue;
+  const auto take_delivery = [&](std::unique_ptr<Delivery>& delivery) {
+    if (sources.contains(delivery->source.get())) {
+      taken.push_back(std::move(delivery));
     }
-    const Delivery& delivery = *removed.emplace_back(std::move(entry->second));
-    entry = delayed_.erase(entry);
-    bytes_ -= delivery.get_charge();
-    remove_blocker(*delivery.source, delivery.retry.ticket, removed);
+  };
+  std::ranges::for_each(singles_, take_delivery);
+  std::ranges::for_each(std::views::values(delayed_), take_delivery);
+  std::erase(singles_, nullptr);
+  std::erase_if(delayed_, [](const auto& entry) { return !entry.second; });
+  for (auto& delivery : taken) {
+    make_ready(std::move(delivery), removed);
   }
 }
 

@@ -1,6 +1,7 @@
 // Released messages that are not yet due, and the messages that are ordered behind them.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -14,8 +15,14 @@ using SourceSet = std::set<const DeliverySource*>;
 /// Returns how long a message waits after its `failure_count`-th release.
 Duration get_retry_delay(std::uint32_t failure_count);
 
+/// An application often releases a whole batch because of one message. Separating those that have
+/// failed twice lets the others succeed.
+inline bool needs_own_batch(const Delivery& delivery) {
+  return delivery.retry.failure_count >= 2;
+}
+
 /// An ordered message *blocks* the ordered messages of its source with higher tickets from its
-/// release until it is due. Those are *parked* here. Not thread-safe.
+/// release until it is taken out again. Those are *parked* here. Not thread-safe.
 class RetrySchedule {
  public:
   /// Does nothing for an unordered message.
@@ -31,9 +38,13 @@ class RetrySchedule {
   /// Requires `is_blocked`.
   void park_delivery(std::unique_ptr<Delivery> delivery);
 
-  /// Appends what has become due to `ready`, with the messages that it blocked.
+  /// Appends what has become due to `ready`, with the messages that it blocked. A message that
+  /// needs its own batch stays until `take_single`.
   void take_due(Instant now, DeliveryList& ready);
-  Instant get_deadline() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
+  /// Does the same for one of those, the one that has been due longest. Returns false if none is.
+  bool take_single(DeliveryList& ready);
+  bool has_single() const { return !singles_.empty(); }
+  Instant get_deadline() const;
 
   /// Returns the memory charges of all delayed and parked messages.
   std::uint64_t get_bytes() const { return bytes_; }
@@ -50,8 +61,13 @@ class RetrySchedule {
   };
 
   bool has_blocker(const Delivery& delivery) const;
+  /// Both take a due message that is counted in `bytes_`, and is a blocker if it is ordered.
+  void add_single(std::unique_ptr<Delivery> delivery);
+  void make_ready(std::unique_ptr<Delivery> delivery, DeliveryList& ready);
 
   std::multimap<Instant, std::unique_ptr<Delivery>> delayed_;
+  /// Due messages that need their own batches.
+  std::deque<std::unique_ptr<Delivery>> singles_;
   std::unordered_map<const DeliverySource*, BlockedSource> blocked_sources_;
   std::uint64_t bytes_ = 0;
 };

@@ -86,8 +86,10 @@ def find_failure(program: Path, test: str | None, seed_count: int, job_count: in
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode == 0:
         return None
-    pattern = r"^\[ RUN      \] (.*)" if test else r"^(seed \d+: .*)"
-    return str(re.findall(pattern, result.stdout, re.MULTILINE)[-1])
+    # A test that aborts is the last one that began.
+    pattern = r"^\[  FAILED  \] ([\w/.]+)|^\[ RUN      \] (.*)\n\Z|^(seed \d+: .*)"
+    failure = re.search(pattern, result.stdout, re.MULTILINE)
+    return "".join(failure.groups("")) if failure else f"exit status {result.returncode}"
 
 
 def plant_bug(build_directory: Path, seed_count: int, bug: Bug) -> str | None:

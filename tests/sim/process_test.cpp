@@ -33,6 +33,18 @@ TEST_F(ProcessTest, PausePostponesCallbacksAndKillDropsThem) {
   EXPECT_THAT(times_, ElementsAre(10ms));
 }
 
+TEST_F(ProcessTest, SuspendStopsTheClock) {
+  const Instant start_time = process_.read_clock();
+  process_.begin_suspend();
+  run_until(1s);
+  EXPECT_EQ(process_.read_clock(), start_time);
+  process_.end_suspend(true);
+  run_until(1100ms);
+  EXPECT_EQ(process_.read_clock(), start_time + 100ms);
+  EXPECT_EQ(process_.to_local_time(start_ + 500ms), start_time);
+  EXPECT_EQ(process_.get_suspended_time(), 1s);
+}
+
 TEST_F(ProcessTest, ThreadKeepsItsTickAndItsLatestDeadline) {
   Thread thread(process_, 1ms, [this] {
     record_time();

@@ -78,6 +78,8 @@ TEST_F(RestoreTest, SenderThatMissedTheReplyStillHearsThatItsOutboxIsBehind) {
   // The store's backup has the first outbox's receipt, and lacks that of the second outbox.
   const DiskSnapshot backup = world_->take_snapshot(get_receiver().get_host().get_disk());
   world_->restore_outbox(0, {});
+  world_->restore_receipts(0, {});
+  world_->start_receiver(0);
   restart_sender_and_deliver(1);
   world_->kill_sender(0);
   world_->restore_receipts(0, backup);

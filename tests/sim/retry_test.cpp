@@ -66,6 +66,24 @@ TEST_P(RetryTest, StuckSendersLeaveMemoryForAHealthyOne) {
   EXPECT_LT(get_max_latency(kStuckCount), 500ms);
 }
 
+TEST_P(RetryTest, RetriesThatSaturateTheApplicationTakeTurnsWithOtherMessages) {
+  add_gateways(2, {make_path(20ms, 100)});
+  config_.deployment.max_message_size = 64_KiB;
+  config_.scenario.aggregators.memory_budget_bytes = 4_MiB;
+  start_world();
+  get_receiver().access_behavior().batch_interval = 20ms;
+  fail_messages(0);
+  for (int count = 0; count < 300; ++count) {
+    get_sender().send_message({.size = 2048, .is_ordered = false});
+  }
+  for (int count = 0; count < 20; ++count) {
+    world_->run_for(500ms);
+    send_messages(1, 1, 2_KiB);
+  }
+  world_->run_for(500ms);
+  EXPECT_LT(get_max_latency(1), 200ms);
+}
+
 TEST_P(RetryTest, SmallFailingMessageLeavesRoomForALargestOne) {
   add_gateways(2, {make_path(20ms, 100)});
   config_.deployment.max_message_size = 64_KiB;

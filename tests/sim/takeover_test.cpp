@@ -128,6 +128,20 @@ TEST_F(TakeoverTest, IdleInstanceKeepsItsConnectionAtTheSameReceiver) {
   EXPECT_EQ(get_sender(kClone).get_event_count(EventKind::connected), 0U);
 }
 
+TEST_F(TakeoverTest, RestartedSenderReplacesAnInstanceWithALongRoundTrip) {
+  start_world();
+  world_->kill_receiver(kStandby);
+  // Four such round trips are longer than an attach with a standby may wait.
+  world_->get_environment().get_fabric().set_filter(
+      [&](const Flow&) { return std::clamp<Duration>((get_elapsed() - 1s) / 20, 0s, 600ms); });
+  run_steady_load(20s, 100);
+  isolate_pairs({});
+  world_->kill_sender(kOriginal);
+  world_->run_for(2s);
+  world_->start_sender(kOriginal);
+  world_->finish_work(10s);
+}
+
 TEST_F(TakeoverTest, RestartOfTheSenderFencesNoHeldMessage) {
   start_world();
   access_primary().is_settling = false;
@@ -136,6 +150,21 @@ TEST_F(TakeoverTest, RestartOfTheSenderFencesNoHeldMessage) {
   world_->run_for(2s);
   access_primary().is_settling = true;
   expect_all_delivered_once(1s);
+}
+
+TEST_F(TakeoverTest, ManyReconnectsSkipNoQueuedMessage) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  queue_message_at_primary();
+  SenderHost& host = get_sender().get_host();
+  // The receiver drops the queue when it has seen too many certificates for it, at one of these.
+  for (int count = 0; count < 40; ++count) {
+    host.access_core().verify_peers(host.read_clock(), [](const PeerIdentity&) {
+      return Error{ErrorCode::closed, "test"};
+    });
+    world_->run_for(2s);
+    EXPECT_GT(get_statistics().unconsumed_bytes, 0U) << "after reconnect " << count;
+  }
 }
 
 TEST_F(TakeoverTest, LateConsumeOfAFormerOwnerDoesNotReplaceARejection) {
