@@ -1,5 +1,6 @@
 if(PULLWIRE_BUILD_TOOLS)
   add_library(fault_shim MODULE fault_shim.c)
+  target_compile_definitions(fault_shim PRIVATE _GNU_SOURCE)
   target_compile_options(fault_shim PRIVATE -fno-sanitize=all)
   target_link_options(fault_shim PRIVATE -fno-sanitize=all)
   set_target_properties(fault_shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

@@ -4,7 +4,6 @@
 // every call. ACTION is an errno value, "kill" or "stop" (before the call), "kill_after", or
 // "print", which writes FUNCTION and the path of its first argument, a descriptor, to standard
 // output.
-#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -20,20 +19,20 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-enum { kMaxRuleCount = 8, kMaxNameSize = 32 };
+enum { max_rule_count = 8, max_name_size = 32 };
 
-struct rule {
-  char function[kMaxNameSize];
-  char action[kMaxNameSize];
+struct Rule {
+  char function[max_name_size];
+  char action[max_name_size];
   int call_number;
   atomic_int call_count;
 };
 
-static struct rule rules[kMaxRuleCount];
+static struct Rule rules[max_rule_count];
 
 __attribute__((constructor)) static void parse_rules(void) {
   const char* text = getenv("FAULT_RULES");
-  for (struct rule* rule = rules; text != NULL && rule < rules + kMaxRuleCount; ++rule) {
+  for (struct Rule* rule = rules; text != NULL && rule < rules + max_rule_count; ++rule) {
     int size = 0;
     // NOLINTNEXTLINE(cert-err34-c)
     if (sscanf(text, " %31[^:]:%d:%31s%n", rule->function, &rule->call_number, rule->action,
@@ -46,7 +45,7 @@ __attribute__((constructor)) static void parse_rules(void) {
 }
 
 static void print_call(const char* function, int file) {
-  char link[kMaxNameSize];
+  char link[max_name_size];
   char path[PATH_MAX];
   snprintf(link, sizeof link, "/proc/self/fd/%d", file);
   const int size = (int)readlink(link, path, sizeof path);
@@ -56,7 +55,7 @@ static void print_call(const char* function, int file) {
 
 // Returns whether the call must fail, with errno set.
 static bool apply_rules(const char* function, int file, bool* kills_after) {
-  for (struct rule* rule = rules; rule < rules + kMaxRuleCount; ++rule) {
+  for (struct Rule* rule = rules; rule < rules + max_rule_count; ++rule) {
     if (strcmp(rule->function, function) != 0 ||
         (++rule->call_count != rule->call_number && rule->call_number != 0)) {
       continue;

@@ -202,6 +202,20 @@ class OutboxTest(CommandCase):
         self.send_files("large", "--outbox=out")
         self.assertEqual((self.directory / "inbox/gw1/large").stat().st_size, 40 * MIB)
 
+    def test_drain_of_a_damaged_outbox_is_a_failure(self) -> None:
+        for name in "abc":
+            self.send_files(
+                "-", f"--name={name}", "--outbox=out", "--timeout=1s", stdin=name * 5000, status=1
+            )
+        self.start_receiver("--directory=inbox")
+        [path] = (path for path in self.directory.glob("out/*") if b"b" * 1000 in path.read_bytes())
+        with path.open("r+b") as file:
+            # From before the message's header and tag.
+            file.seek(path.read_bytes().index(b"b" * 1000) - 120)
+            file.write(bytes(1000))
+        self.send_files("--outbox=out", status=1)
+        self.assertEqual(set(read_tree(self.directory / "inbox/gw1")), {"a", "c"})
+
     def test_messages_for_another_receiver_are_a_failure(self) -> None:
         other = ["--credentials=pki/gw1", f"--to={self.address}", "--receiver-name=other"]
         self.run_command("send", *other, "-", "--outbox=out", "--timeout=1s", status=1)

@@ -228,6 +228,8 @@ void SendSession::handle_results() {
       stop_reason_ = event.error.value().message;
       may_drain_ = false;
     }
+    // A message that has lost its tag too gets no completion.
+    has_damaged_outbox_ = has_damaged_outbox_ || event.kind == EventKind::storage_damaged;
   }
   std::vector<Completion> completions = sender_.poll_completions({});
   for (const Completion& completion : completions) {
@@ -307,7 +309,7 @@ int SendSession::close_session() {
   const std::size_t delivered_count = results_.get_delivered_count();
   const std::size_t failed_count = results_.get_failed_count() + inputs_.get_waiting_files().size();
   const bool is_complete = closed && failed_count == 0 && results_.get_unremoved_count() == 0 &&
-                           foreign_message_counts_.empty();
+                           foreign_message_counts_.empty() && !has_damaged_outbox_;
   const double seconds = to_seconds(read_clock() - start_);
   output_.print_result({{"event", "summary"},
                         {"complete", is_complete},

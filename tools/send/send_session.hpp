@@ -61,6 +61,7 @@ class SendSession {
   std::map<std::string, std::size_t> foreign_message_counts_;
   std::size_t input_count_ = 0;
   std::string stop_reason_;
+  bool has_damaged_outbox_ = false;
   bool may_drain_ = true;
   Instant start_ = read_clock();
   Instant next_scan_;

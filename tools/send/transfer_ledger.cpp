@@ -25,8 +25,10 @@ void TransferLedger::close_transfer(Transfer& transfer) {
 
 void TransferLedger::handle_completion(const Completion& completion) {
   const auto node = parts_.extract(completion.id().sequence);
-  PW_CHECK(!node.empty());
-  const Part& part = node.mapped();
+  // Only damage can have hidden a message when the outbox was read.
+  const Part part =
+      node ? node.mapped()
+           : Part{std::make_shared<Transfer>(Transfer{.pending_count = 1, .expects_parts = false})};
   Transfer& transfer = *part.transfer;
   if (completion.outcome() == Outcome::delivered) {
     delivered_bytes_ += part.data_size;
