@@ -16,6 +16,8 @@ using Clock = std::chrono::steady_clock;
 constexpr std::uint32_t kMaxWorkerCount = 64;
 /// A returned message waits at most this long for its release.
 constexpr std::chrono::milliseconds kReceiveTimeout{20};
+/// Each receive waits for one ownership check, so a small count would limit the rate.
+constexpr std::size_t kReceiveCount = 8192;
 constexpr std::chrono::milliseconds kOutageRetryInterval{100};
 
 }  // namespace
@@ -70,8 +72,7 @@ class Consumer::Runtime {
   void run_dispatcher() {
     for (bool is_closing = false; !is_closing;) {
       const Clock::time_point start = Clock::now();
-      std::vector<Message> messages =
-          receiver_.receive_batch(kReceiveTimeout, options_.max_batch_size);
+      std::vector<Message> messages = receiver_.receive_batch(kReceiveTimeout, kReceiveCount);
       const std::vector<Event> events = receiver_.poll_events();
       if (messages.empty() && events.empty()) {
         // A closed receiver does not wait.
