@@ -16,6 +16,8 @@ struct DeploymentOptions {
   bool uses_ipv6 = false;
   /// If true, a standby has its primary's name, and is only a second address to the senders.
   bool hides_standbys = false;
+  /// If true, each connection has the other aggregators as its standbys. They need one database.
+  bool has_mutual_standbys = false;
   /// Empty for unnamed outboxes.
   std::string outbox_name;
   std::optional<std::uint32_t> max_delivery_count;
@@ -24,6 +26,8 @@ struct DeploymentOptions {
 std::string make_sender_name(std::uint32_t index);
 /// The inverse of `make_sender_name`.
 std::uint32_t parse_sender_index(std::string_view name);
+/// Returns the aggregator after which a connection is named.
+std::uint32_t parse_aggregator_index(std::string_view connection_name);
 
 /// The primaries come first, then the standbys.
 std::uint32_t count_receiver_hosts(const lab::Scenario& scenario);

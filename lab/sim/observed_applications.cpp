@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "lab/sim/host_configs.hpp"
+
 namespace pullwire::sim {
 namespace {
 
@@ -123,8 +125,8 @@ void ObservedSender::handle_event(const Event& event) {
     }
     oracle_.record_sender_event(get_index(), index, event);
     if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
-      host_.get_process().post(report_delay_,
-                               [this] { host_.access_core().acknowledge_reports(host_.read_clock()); });
+      host_.get_process().post(
+          report_delay_, [this] { host_.access_core().acknowledge_reports(host_.read_clock()); });
     }
     if (event.kind == EventKind::writable) {
       // The completions of the same iteration come first.
@@ -187,7 +189,8 @@ void ObservedReceiver::receive_batch() {
     const DeliverySource& source = *delivery->source;
     environment_.trace("R{} is handed tag {} redelivered={} epoch={}", get_index(), tag,
                        delivery->is_redelivered, source.ownership.epoch);
-    if (!oracle_.record_hand_over({tag, delivery->id, source.key.sender_name, aggregator_,
+    if (!oracle_.record_hand_over({tag, delivery->id, source.key.sender_name,
+                                   parse_aggregator_index(source.key.connection_name),
                                    source.ownership.owner_token, delivery->is_redelivered,
                                    begin_index})) {
       return;

@@ -38,6 +38,13 @@ class SenderConnection {
     draining,
   };
 
+  struct Suspicion {
+    /// When another receiver was polled because of this one's silence.
+    Instant start_time = kNever;
+    /// Set once that one has answered: when to leave.
+    Instant deadline = kNever;
+  };
+
   /// Returns whether the standbys or addresses may lead to more than one running receiver.
   bool has_alternatives() const;
   void start_attachment(Instant now, std::optional<Attachment>& attachment, std::size_t index,
@@ -45,7 +52,7 @@ class SenderConnection {
   void handle_reply(Instant now);
   void handle_failed_attach(Instant now, const Error& error, bool was_unanswered);
   void handle_detach(Instant now, const Error& error);
-  /// Returns the index of the first other receiver whose session is open and not silent.
+  /// Returns the index of the first other receiver whose session is open and answers.
   std::optional<std::size_t> find_open_alternative() const;
   void detach_from_receiver(Instant now, const Error& error);
   void postpone_return(Instant now);
@@ -72,8 +79,7 @@ class SenderConnection {
   Instant failover_time_;
   /// The end of the pause that `failover_time_` imposes on this attachment.
   Instant resume_time_;
-  /// When the receiver's silence was noticed and an alternative was polled; else kNever.
-  Instant suspicion_time_ = kNever;
+  Suspicion suspicion_;
   Duration last_round_trip_time_{};
   std::uint64_t connect_count_ = 0;
   std::uint32_t failure_count_ = 0;

@@ -1,0 +1,227 @@
+// Connections that share sessions, their takeovers and returns, and resets.
+#include "handshake/session_reset.hpp"
+#include "tests/sim/clone_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+constexpr Duration kRoundTripTime = 20ms;
+
+/// One gateway whose aggregators share a database, and are each other's standbys.
+class SharedSessionTest : public WorldTest {
+ protected:
+  SharedSessionTest() {
+    add_gateways(1, {make_path(kRoundTripTime, 100), make_path(2 * kRoundTripTime, 100)});
+    config_.scenario.aggregators.count = 3;
+    config_.receipt_mode = ReceiptMode::transaction;
+    config_.has_one_database = true;
+    config_.deployment.has_mutual_standbys = true;
+  }
+
+  void send_to_all(std::size_t count, std::uint32_t size) {
+    for (std::size_t index = 0; index < count; ++index) {
+      for (std::uint32_t member = 0; member < config_.scenario.aggregators.count; ++member) {
+        get_sender().send_message({.size = size, .aggregator = member});
+      }
+    }
+  }
+
+  void run_load_on_all(Duration duration) {
+    for (Duration time{}; time < duration; time += 10ms) {
+      send_to_all(1, 2_KiB);
+      world_->run_for(10ms);
+    }
+  }
+
+  /// Leaves every connection on the session to aggregator 0.
+  void kill_other_aggregators() {
+    for (std::uint32_t index = 1; index < config_.scenario.aggregators.count; ++index) {
+      world_->kill_receiver(index);
+    }
+    send_to_all(1, 100);
+    world_->finish_work(30s);
+  }
+
+  std::size_t count_flagged(std::size_t first_tag = 0) const {
+    return std::ranges::count_if(std::span(get_messages()).subspan(first_tag),
+                                 [](const auto& message) { return message.flagged_count != 0; });
+  }
+};
+
+TEST_F(SharedSessionTest, TakeoverNeedsNoHandshakeAndOnlyAFewRoundTrips) {
+  start_world();
+  run_load_on_all(500ms);
+  world_->kill_receiver(1);
+  run_load_on_all(1s);
+  world_->finish_work(1s);
+  EXPECT_EQ(count_delivered(), get_messages().size());
+  EXPECT_LT(get_max_latency(), 300ms);
+  EXPECT_EQ(get_receiver(2).get_event_count(EventKind::connected), 2U);
+  EXPECT_EQ(get_receiver(2).get_host().collect_statistics().connection_count, 1U);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::disconnected), 1U);
+}
+
+TEST_F(SharedSessionTest, ShortOutageOfTheUplinksMovesNothing) {
+  start_world();
+  Fabric& fabric = world_->get_environment().get_fabric();
+  for (Duration length = 50ms; length <= 350ms; length += 20ms) {
+    fabric.set_filter([](const Flow&) { return std::nullopt; });
+    run_load_on_all(length);
+    fabric.set_filter({});
+    run_load_on_all(1s);
+  }
+  expect_all_delivered_once(1s);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::disconnected), 0U);
+}
+
+TEST_F(SharedSessionTest, BacklogOfOneConnectionDoesNotDelayAnother) {
+  start_world();
+  kill_other_aggregators();
+  for (int index = 0; index < 12; ++index) {
+    get_sender().send_message({.size = 1_MiB, .aggregator = 0});
+  }
+  world_->run_for(50ms);
+  get_sender().send_message({.size = 16_KiB, .aggregator = 2});
+  world_->run_for(150ms);
+  EXPECT_EQ(get_messages().back().outcome, Outcome::delivered);
+  EXPECT_EQ(get_messages()[get_messages().size() - 2].outcome, std::nullopt);
+}
+
+TEST_F(SharedSessionTest, TwentyConnectionsShareOneLossySessionAndScarceMemory) {
+  config_.scenario.aggregators.count = 20;
+  config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
+  config_.deployment.max_message_size = 128_KiB;
+  start_world();
+  kill_other_aggregators();
+  get_receiver().access_behavior() = {.hold_time = {5ms, 50ms}, .reject_fraction = 0.3};
+  world_->get_environment().get_fabric().set_filter([count = 0U](const Flow&) mutable {
+    return ++count % 23 == 0 ? std::nullopt : std::optional(Duration());
+  });
+  send_to_all(10, 100_KiB);
+  world_->finish_work(60s);
+  EXPECT_EQ(get_statistics().connection_count, 1U);
+  EXPECT_EQ(get_receiver().get_host().collect_statistics(true).connections.size(), 20U);
+  EXPECT_EQ(std::ranges::count(get_messages(), 1U, &MessageHistory::handed_count), 220);
+}
+
+TEST_F(SharedSessionTest, ConnectionReturnsToItsRestartedMemberWithoutAFlag) {
+  config_.scenario.durable = true;
+  start_world();
+  world_->kill_receiver(1);
+  run_load_on_all(1s);
+  const std::size_t first_tag = get_messages().size();
+  world_->start_receiver(1);
+  run_load_on_all(5s);
+  expect_all_delivered_once(1s);
+  EXPECT_EQ(count_flagged(first_tag), 0U);
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(get_receiver(index).get_host().collect_statistics(true).connections.size(), 1U);
+  }
+}
+
+/// The connection is at the standby, and the primary is not running.
+class ReturnTest : public StandbyTest {
+ protected:
+  void SetUp() override {
+    start_world();
+    world_->kill_receiver(kPrimary);
+    send_and_wait();
+    world_->finish_work(5s);
+  }
+
+  bool is_at_primary() {
+    return !get_receiver(kPrimary).get_host().collect_statistics(true).connections.empty();
+  }
+};
+
+TEST_F(ReturnTest, WaitsForAPrimaryThatCanReachTheStore) {
+  world_->start_receiver(kPrimary);
+  get_receiver(kPrimary).get_host().set_extra_store_delay(1h);
+  run_steady_load(10s, 100);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::disconnected), 1U);
+  world_->kill_receiver(kPrimary);
+  get_receiver(kPrimary).get_host().set_extra_store_delay({});
+  world_->start_receiver(kPrimary);
+  run_until([&] { return is_at_primary(); });
+}
+
+TEST_F(ReturnTest, DoesNotWaitForAMessageThatIsAlwaysReleased) {
+  access_standby().release_probability = 1;
+  send_and_wait();
+  world_->start_receiver(kPrimary);
+  world_->finish_work(10s);
+  EXPECT_TRUE(is_at_primary());
+}
+
+TEST_F(ReturnTest, IsAbandonedWhileTheApplicationHoldsAMessageAndTriedAgain) {
+  access_standby().hold_time = {8s, 8s};
+  send_and_wait();
+  const std::size_t held_tag = get_messages().size() - 1;
+  access_standby().hold_time = {};
+  world_->start_receiver(kPrimary);
+  run_steady_load(7s, 100);
+  EXPECT_FALSE(is_at_primary());
+  EXPECT_GT(count_delivered(), 500U);
+  run_until([&] { return is_at_primary(); });
+  expect_all_delivered_once(1s);
+  EXPECT_EQ(get_messages()[held_tag].flagged_count, 0U);
+}
+
+using ResetTest = WorldTest;
+
+TEST_F(ResetTest, ForgedResetsDoNotReplaceAnIdleSession) {
+  add_gateways(1, {make_path(kRoundTripTime, 100)});
+  start_world();
+  Fabric& fabric = world_->get_environment().get_fabric();
+  Flow flow;
+  PacketHeader header;
+  fabric.set_observer([&](const Flow& packet_flow, lab::Direction direction,
+                          std::span<const std::byte> bytes, const lab::Transit&) {
+    if (direction == lab::Direction::up) {
+      flow = packet_flow;
+      header = read_packet_header(bytes);
+    }
+  });
+  send_messages(0, 1, 100);
+  world_->run_for(2s);
+  fabric.set_observer({});
+  const std::uint64_t packet_count = get_statistics().packets_received;
+  for (int count = 0; count < 10; ++count) {
+    TransmitQueue queue;
+    ByteWriter writer(queue.reserve_datagram(kResetSize));
+    write_packet_header(writer, PacketKind::reset_hint, header);
+    writer.write_fixed(ResetToken{std::byte{1}});
+    queue.commit_datagram(make_receiver_route(flow), kResetSize, true);
+    fabric.send_from_receiver(0, queue);
+    world_->run_for(200ms);
+  }
+  EXPECT_GT(get_statistics().packets_received, packet_count);
+  expect_no_reconnect();
+}
+
+TEST_F(ResetTest, PathsToAnotherHostDoNotEndALossySession) {
+  add_gateways(1, {make_path(kRoundTripTime, 100), make_path(2 * kRoundTripTime, 100)});
+  config_.scenario.aggregators.standby = true;
+  config_.deployment.hides_standbys = true;
+  config_.receipt_mode = ReceiptMode::transaction;
+  start_world();
+  world_->get_environment().get_fabric().set_filter([count = 0U](const Flow&) mutable {
+    return ++count % 31 == 0 ? std::nullopt : std::optional(Duration());
+  });
+  run_steady_load(20s, 4_KiB);
+  expect_all_delivered_once(1s);
+  expect_no_reconnect();
+}
+
+TEST_F(ResetTest, RestartedReceiverIsReachedWithinAFewRoundTrips) {
+  add_gateways(1, {make_path(kRoundTripTime, 100), make_path(2 * kRoundTripTime, 100)});
+  start_world();
+  world_->kill_receiver(0);
+  world_->start_receiver(0);
+  send_messages(0, 1, 100);
+  expect_all_delivered_once(1s);
+  EXPECT_LT(get_max_latency(), 12 * kRoundTripTime);
+}
+
+}  // namespace
+}  // namespace pullwire::sim
