@@ -389,8 +389,11 @@ bool FaultInjector::pause_receiver() {
 bool FaultInjector::suspend_receiver() {
   Process& process = get_receiver_host().get_process();
   process.begin_suspend();
-  schedule_undo(
-      [&process, is_counted = random_.draw_chance(0.5)] { process.end_suspend(is_counted); });
+  // The lease between two stores needs a clock that counts the suspend.
+  const bool is_counted =
+      random_.draw_chance(0.5) ||
+      (world_.get_config().scenario.aggregators.standby && world_.get_store(0) == nullptr);
+  schedule_undo([&process, is_counted] { process.end_suspend(is_counted); });
   return true;
 }
 

@@ -91,6 +91,14 @@ void add_lasting_faults(SeededSource& random, lab::Scenario& scenario, std::uint
   }
 }
 
+/// A second address may lead to a receiver with another store. Only a lease then protects the
+/// flags, and not from a copy of the outbox.
+bool may_have_standby(const WorldConfig& config) {
+  return config.receipt_mode >= ReceiptMode::database ||
+         (config.receipt_mode == ReceiptMode::memory && config.deployment.hides_standbys &&
+          !config.has_clone_host);
+}
+
 lab::Scenario draw_scenario(SeededSource& random, const WorldConfig& config, std::uint64_t seed) {
   const std::uint64_t max_size = config.deployment.max_message_size;
   lab::Scenario scenario{
@@ -100,14 +108,13 @@ lab::Scenario draw_scenario(SeededSource& random, const WorldConfig& config, std
                       ? kLongDuration
                       : random.draw_choice<Duration>({300ms, 2s, 2s, 6s, 6s, 60s}),
       .durable = config.has_clone_host || random.draw_chance(0.6),
-      .aggregators = {
-          .count = random.draw_choice({1U, 1U, 1U, 2U, 2U, 4U}),
-          .link_bits_per_second = random.draw_log_uniform(5e6, 8e9),
-          .standby = config.receipt_mode >= ReceiptMode::database && random.draw_chance(0.7),
-          .link_buffer_bytes = random.draw_choice({64_KiB, 256_KiB, 4_MiB}),
-          .shared_link = random.draw_chance(0.3),
-          .trimming = random.draw_chance(0.3),
-          .memory_budget_bytes = max_size * random.draw_choice({1U, 2U, 4U, 64U})}};
+      .aggregators = {.count = random.draw_choice({1U, 1U, 1U, 2U, 2U, 4U}),
+                      .link_bits_per_second = random.draw_log_uniform(5e6, 8e9),
+                      .standby = may_have_standby(config) && random.draw_chance(0.7),
+                      .link_buffer_bytes = random.draw_choice({64_KiB, 256_KiB, 4_MiB}),
+                      .shared_link = random.draw_chance(0.3),
+                      .trimming = random.draw_chance(0.3),
+                      .memory_budget_bytes = max_size * random.draw_choice({1U, 2U, 4U, 64U})}};
   scenario.gateways.resize(random.draw_choice({1U, 1U, 2U, 3U, 5U}) +
                            (config.has_clone_host ? 1 : 0));
   const std::uint64_t send_buffer = max_size * random.draw_choice({1U, 3U, 16U});
