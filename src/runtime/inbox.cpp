@@ -138,7 +138,10 @@ void Inbox::pop_deliveries(const PopRequest& request, DeliveryList& handed) {
     queue_.pop_deliveries(read_clock(), request, handed);
     std::unique_ptr<StoreRequest> check =
         handed.empty() ? queue_.take_check(read_clock()) : nullptr;
-    if (!check || !(check = executor_.execute_request(std::move(check), finish_check))) {
+    if (check) {
+      check = executor_.execute_request(std::move(check), finish_check);
+    }
+    if (!check) {
       return;
     }
     finish_check(*check);
