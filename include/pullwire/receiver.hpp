@@ -35,10 +35,11 @@ struct ReceiverOptions {
   Credentials credentials;
   /// Each is "address:port" or "[ipv6]:port". Port 0 picks a free port.
   std::vector<std::string> listen;
-  /// This receiver's share of its ingress link in bytes per second; a ceiling.
-  std::uint64_t link_rate = 8_gbit;
-  /// This receiver's share of the buffer in front of that link.
-  std::uint64_t link_buffer = 4_MiB;
+  /// This receiver's share of its ingress link in bytes per second: the initial estimate and a
+  /// ceiling. With 0, the receiver measures it.
+  std::uint64_t link_rate = 0;
+  /// This receiver's share of the buffer in front of that link. With 0, it is estimated.
+  std::uint64_t link_buffer = 0;
   /// Bound on partial, queued and unsettled messages. At least `max_message_size`.
   std::uint64_t memory_budget = 256_MiB;
   /// Required.

@@ -1,96 +1,94 @@
 #include "budget/arrival_calendar.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace pullwire {
 namespace {
 
-constexpr std::int64_t kSlotCount = 8192;
-/// Later arrivals are counted at this distance.
-constexpr std::int64_t kHorizon = kSlotCount / 2;
+/// Arrivals that start beyond half of the slots are counted at that distance.
+constexpr std::int64_t kSlotCount = 16'384;
 
 }  // namespace
 
-ArrivalCalendar::ArrivalCalendar(Duration slot_duration, double rate, double buffer_bytes)
-    : slot_duration_(slot_duration), buffer_bytes_(buffer_bytes), slots_(kSlotCount) {
-  set_rate(rate);
-}
-
-void ArrivalCalendar::set_rate(double rate) {
-  slot_capacity_ = rate * to_seconds(slot_duration_);
-}
+ArrivalCalendar::ArrivalCalendar() : slots_(kSlotCount) {}
 
 ArrivalCalendar::Slot& ArrivalCalendar::get_slot(std::int64_t index) {
   return slots_[static_cast<std::size_t>(index) % kSlotCount];
 }
 
-void ArrivalCalendar::advance_to(Instant now) {
+void ArrivalCalendar::advance_to(Instant now, double rate) {
   // The slot before the current one is kept for its queue.
-  const std::int64_t index = std::max(current_index_, now.time_since_epoch() / slot_duration_);
+  const std::int64_t index = std::max(current_index_, now.time_since_epoch() / kGrantTick);
   for (std::int64_t past = std::max(current_index_, index - kSlotCount); past < index; ++past) {
     get_slot(past - 1) = {};
   }
   current_index_ = index;
-}
-
-ArrivalCalendar::Reservation ArrivalCalendar::make_reservation(Instant start, Duration duration,
-                                                               double bytes) const {
-  const std::int64_t first_index = std::clamp(start.time_since_epoch() / slot_duration_,
-                                              current_index_, current_index_ + kHorizon);
-  const std::int64_t slot_count = std::min(duration / slot_duration_ + 1, kHorizon / 2);
-  return {first_index, first_index + slot_count, bytes / static_cast<double>(slot_count)};
+  bytes_per_tick_ = rate * to_seconds(kGrantTick);
 }
 
 template <typename Visitor>
-bool ArrivalCalendar::visit_changes(const Reservation& reservation, Visitor visit) {
-  double queue_bytes = get_slot(reservation.first_index - 1).queue_bytes;
-  for (std::int64_t index = reservation.first_index; index < current_index_ + kSlotCount - 1;
-       ++index) {
-    Slot& slot = get_slot(index);
-    const bool is_reserved = index < reservation.end_index;
-    const double arriving_bytes =
-        slot.arriving_bytes + (is_reserved ? reservation.bytes_per_slot : 0);
-    queue_bytes = std::max(0.0, queue_bytes + arriving_bytes - slot_capacity_);
-    if (!is_reserved && queue_bytes == 0 && slot.queue_bytes == 0) {
+bool ArrivalCalendar::visit_changes(const Arrival& arrival, Visitor visit) {
+  const std::int64_t first_index = std::clamp(arrival.start.time_since_epoch() / kGrantTick,
+                                              current_index_, current_index_ + kSlotCount / 2);
+  const std::int64_t slot_count = std::min(arrival.duration / kGrantTick + 1, kSlotCount / 4);
+  const double ticks_per_slot = arrival.bytes / bytes_per_tick_ / static_cast<double>(slot_count);
+  Slot changed = get_slot(first_index - 1);
+  for (std::int64_t index = first_index; index < current_index_ + kSlotCount - 1; ++index) {
+    const Slot& slot = get_slot(index);
+    const bool is_reserved = index < first_index + slot_count;
+    changed.arrivals = slot.arrivals + (is_reserved ? ticks_per_slot : 0);
+    changed.queue = std::max(0.0, changed.queue + changed.arrivals - 1);
+    if (!is_reserved && changed.queue <= slot.queue) {
       break;
     }
-    if (!visit(slot, arriving_bytes, queue_bytes)) {
+    if (!visit(index, changed)) {
       return false;
     }
   }
   return true;
 }
 
-bool ArrivalCalendar::try_reserve(Instant start, Duration duration, double bytes,
-                                  double max_queue_bytes) {
-  const bool fits = visit_changes(
-      make_reservation(start, duration, bytes),
-      [&](Slot&, double, double queue_bytes) { return queue_bytes <= max_queue_bytes; });
-  if (fits) {
-    force_reserve(start, duration, bytes);
+Instant ArrivalCalendar::reserve_first_fit(const Arrival& arrival, Instant max_start,
+                                           double max_queue_bytes) {
+  const double max_queue = max_queue_bytes / bytes_per_tick_;
+  Arrival candidate = arrival;
+  std::int64_t full_index = 0;
+  while (!visit_changes(candidate, [&](std::int64_t index, const Slot& changed) {
+    full_index = index;
+    return changed.queue <= max_queue;
+  })) {
+    // Any arrival that ends before the full slot, in the same busy period, overfills it as well.
+    candidate.start =
+        std::max(candidate.start, Instant(full_index * kGrantTick) - arrival.duration) + kGrantTick;
+    if (candidate.start > max_start) {
+      return kNever;
+    }
   }
-  return fits;
+  force_reserve(candidate, std::numeric_limits<double>::infinity());
+  return candidate.start;
 }
 
-void ArrivalCalendar::raise_queue(double queue_bytes) {
+void ArrivalCalendar::force_reserve(const Arrival& arrival, double buffer_bytes) {
+  const double max_queue = buffer_bytes / bytes_per_tick_;
+  visit_changes(arrival, [&](std::int64_t index, Slot& changed) {
+    Slot& slot = get_slot(index);
+    // A measured queue can exceed `buffer_bytes`.
+    const double overflow = std::max(0.0, changed.queue - std::max(max_queue, slot.queue));
+    slot = changed = {changed.arrivals - overflow, changed.queue - overflow};
+    return true;
+  });
+}
+
+void ArrivalCalendar::raise_queue(Duration queue_delay) {
+  const double queue = to_seconds(queue_delay) / to_seconds(kGrantTick);
   const Slot& slot = get_slot(current_index_);
-  if (queue_bytes > slot.queue_bytes + slot_capacity_ / 2) {
-    const double inflow = get_slot(current_index_ - 1).queue_bytes + slot.arriving_bytes;
-    force_reserve(Instant(current_index_ * slot_duration_), {},
-                  queue_bytes + slot_capacity_ - inflow);
+  if (queue > slot.queue + 1) {
+    const double inflow = get_slot(current_index_ - 1).queue + slot.arrivals;
+    force_reserve(
+        {Instant(current_index_ * kGrantTick), {}, (queue + 1 - inflow) * bytes_per_tick_},
+        std::numeric_limits<double>::infinity());
   }
-}
-
-void ArrivalCalendar::force_reserve(Instant start, Duration duration, double bytes) {
-  // The link drops what overflows its buffer, so that part delays nothing.
-  visit_changes(make_reservation(start, duration, bytes),
-                [this](Slot& slot, double arriving_bytes, double& queue_bytes) {
-                  const double dropped_bytes = std::max(0.0, queue_bytes - buffer_bytes_);
-                  arriving_bytes -= dropped_bytes;
-                  queue_bytes -= dropped_bytes;
-                  slot = {arriving_bytes, queue_bytes};
-                  return true;
-                });
 }
 
 }  // namespace pullwire

@@ -8,47 +8,47 @@
 
 namespace pullwire {
 
-/// A fluid model in time slots. Round trips differ widely, so a grant reserves link time when its
-/// data will arrive rather than when it leaves.
+/// A wake-up costs tens of microseconds of CPU, so grants are planned and issued in ticks.
+inline constexpr Duration kGrantTick = 250us;
+
+/// `bytes` that arrive evenly during `[start, start + duration]`.
+struct Arrival {
+  Instant start;
+  Duration duration{};
+  double bytes = 0;
+};
+
+/// A fluid model with one slot per tick. Round trips differ widely, so a grant reserves link time
+/// when its data will arrive rather than when it leaves.
 class ArrivalCalendar {
  public:
-  /// `rate` is in bytes per second.
-  ArrivalCalendar(Duration slot_duration, double rate, double buffer_bytes);
+  ArrivalCalendar();
 
-  Duration get_slot_duration() const { return slot_duration_; }
-  void set_rate(double rate);
-  void advance_to(Instant now);
-
-  /// Reserves `bytes` that arrive evenly during `[start, start + duration)`, unless they would
-  /// lengthen the queue beyond `max_queue_bytes` at any time.
-  bool try_reserve(Instant start, Duration duration, double bytes, double max_queue_bytes);
-  /// Adds what is needed for the present queue to be at least `queue_bytes`.
-  void raise_queue(double queue_bytes);
-  /// Reserves whatever the queue becomes.
-  void force_reserve(Instant start, Duration duration, double bytes);
+  /// `rate` is in bytes per second, and applies to the reservations that follow.
+  void advance_to(Instant now, double rate);
+  /// Reserves `arrival` at its start, or else at the first later time up to `max_start`, so that
+  /// the queue stays within `max_queue_bytes`. Returns that time, or kNever.
+  Instant reserve_first_fit(const Arrival& arrival, Instant max_start, double max_queue_bytes);
+  /// Reserves `arrival` whatever the queue becomes. What overflows `buffer_bytes` delays nothing.
+  void force_reserve(const Arrival& arrival, double buffer_bytes);
+  /// Adds what is needed for the present queue to last at least `queue_delay`.
+  void raise_queue(Duration queue_delay);
 
  private:
+  /// Both are link time in ticks, which stays valid when the rate changes.
   struct Slot {
-    double arriving_bytes = 0;
+    double arrivals = 0;
     /// At the end of the slot.
-    double queue_bytes = 0;
-  };
-  struct Reservation {
-    std::int64_t first_index;
-    std::int64_t end_index;
-    double bytes_per_slot;
+    double queue = 0;
   };
 
-  Reservation make_reservation(Instant start, Duration duration, double bytes) const;
   Slot& get_slot(std::int64_t index);
-  /// Calls `visit(slot, arriving_bytes, queue_bytes)` for each slot that `reservation` changes,
-  /// until it returns false. Returns whether every call returned true.
+  /// Calls `visit(index, slot)` with the new contents of each slot that `arrival` changes, until it
+  /// returns false. Returns whether every call returned true.
   template <typename Visitor>
-  bool visit_changes(const Reservation& reservation, Visitor visit);
+  bool visit_changes(const Arrival& arrival, Visitor visit);
 
-  Duration slot_duration_;
-  double buffer_bytes_;
-  double slot_capacity_ = 0;
+  double bytes_per_tick_ = 1;
   std::vector<Slot> slots_;
   std::int64_t current_index_ = 0;
 };

@@ -49,6 +49,12 @@ class MemoryLedger {
     return reserved_ + bytes > get_working_size();
   }
 
+  /// Returns whether `try_reserve_scheduled` would succeed now.
+  bool has_scheduled_room(std::uint64_t bytes) const {
+    return !is_paused_ && reserved_ < admission_limit_ &&
+           reserved_ + bytes <= std::min(budget_.load(), resident_limit_.load());
+  }
+
   bool try_reserve_unscheduled(std::uint64_t bytes);
   /// For messages that are next in their session's order.
   bool try_reserve_scheduled(std::uint64_t bytes);

@@ -39,8 +39,10 @@ bool Admission::fits_sender_limits(std::uint64_t charge) const {
 }
 
 bool Admission::is_silent(Instant now, Instant receive_time) const {
-  return now > receive_time + 3 * (kMaxPollInterval + 2 * context_.budget_state.reply_interval) +
-                   round_trip_time_;
+  const BudgetState& state = context_.budget_state;
+  const Duration poll_interval =
+      std::max(kMaxPollInterval, state.control_interval) + 2 * state.reply_interval;
+  return now > receive_time + 3 * poll_interval + round_trip_time_;
 }
 
 double Admission::estimate_rate() const {
@@ -69,15 +71,15 @@ bool Admission::needs_request() const {
 void Admission::fill_window(Instant now, ConnectionWindowFrame& window) {
   window.is_open = should_open();
   window.admitted_sequence = reassembly_.get_admitted_sequence();
-  window.window_epoch = told_epoch_ = epoch_;
+  window.window_epoch = advertised_epoch_ = epoch_;
   window.revoked_sequence = revoked_sequence_;
-  if (std::exchange(was_told_open_, window.is_open) && !window.is_open) {
+  if (std::exchange(is_advertised_open_, window.is_open) && !window.is_open) {
     closed_time_ = now;
   }
 }
 
 bool Admission::is_window_outdated() const {
-  return told_epoch_ != epoch_ || (should_open() && !was_told_open_);
+  return advertised_epoch_ != epoch_ || (should_open() && !is_advertised_open_);
 }
 
 void Admission::handle_status(const StatusFrame& status, std::uint64_t window_epoch) {
@@ -131,9 +133,10 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
     return true;
   }
   const std::uint64_t charge = get_memory_charge(frame.message_size);
-  const bool may_believe_open = was_told_open_ || now < closed_time_ + 2 * round_trip_time_ + 100ms;
+  // Frames that were sent before the sender heard of the closing are still expected.
+  const bool is_expected = is_advertised_open_ || now < closed_time_ + 2 * round_trip_time_ + 100ms;
   const TransferClass transfer_class = classify_message(frame.message_size);
-  if (may_believe_open && !is_suspended() && fits_sender_limits(charge) &&
+  if (is_expected && !is_suspended() && fits_sender_limits(charge) &&
       !context_.budget_state.is_pool_full[transfer_class] &&
       context_.memory.has_pool_room({charge, transfer_class}) &&
       context_.memory.try_reserve_unscheduled(charge)) {

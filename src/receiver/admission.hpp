@@ -71,8 +71,8 @@ class Admission {
   std::uint64_t echoed_epoch_ = 0;
   std::uint64_t revoked_sequence_ = 0;
   /// What the sender was last told, and since when it has been told "closed".
-  std::uint64_t told_epoch_ = 0;
-  bool was_told_open_ = false;
+  std::uint64_t advertised_epoch_ = 0;
+  bool is_advertised_open_ = false;
   Instant closed_time_;
 
   /// The sizes of the messages from `waiting_sequence_` on.

@@ -46,8 +46,6 @@ struct ShardContext {
   std::priority_queue<std::pair<Instant, std::uint32_t>,
                       std::vector<std::pair<Instant, std::uint32_t>>, std::greater<>>
       control_schedule;
-  /// The session of the latest delay sample.
-  std::uint32_t sampled_session = 0;
 
   std::map<std::string, SenderPolicy, std::less<>> policies;
   std::map<std::string, SenderRecord, std::less<>> senders;

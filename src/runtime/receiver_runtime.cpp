@@ -35,13 +35,18 @@ Status validate_options(const ReceiverOptions& options) {
   return validate_credentials(options.credentials, EndpointRole::receiver);
 }
 
+/// Returns the link rate for which threads and memory are prepared.
+std::uint64_t get_provisioned_rate(std::uint64_t link_rate) {
+  return link_rate != 0 ? link_rate : kTypicalLinkRate;
+}
+
 std::uint32_t select_shard_count(const ReceiverOptions& options) {
   if (options.io_threads != 0) {
     return options.io_threads;
   }
   const std::uint32_t limit = std::clamp(count_available_cores() / 2, 1U, kMaxIoThreadCount);
-  return static_cast<std::uint32_t>(
-      std::min<std::uint64_t>((options.link_rate - 1) / kRatePerIoThread + 1, limit));
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(
+      (get_provisioned_rate(options.link_rate) - 1) / kRatePerIoThread + 1, limit));
 }
 
 Error make_closed_error() {
@@ -94,7 +99,7 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
       authorizer_(std::move(options.authorize)),
       addresses_(listeners.get_addresses()),
       resident_memory_(core_.get_arena(), core_.get_memory(), config.max_message_size),
-      max_prefault_size_(config.link_rate / 8),
+      max_prefault_size_(get_provisioned_rate(config.link_rate) / 8),
       listeners_(std::move(listeners)) {}
 
 ReceiverRuntime::~ReceiverRuntime() {

@@ -18,7 +18,8 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-constexpr BudgetConfig kConfig{.memory_budget = 32_MiB, .max_message_size = 1_MiB};
+constexpr BudgetConfig kConfig{
+    .link_rate = 8_gbit, .link_buffer = 4_MiB, .memory_budget = 32_MiB, .max_message_size = 1_MiB};
 
 class SenderLimitsTest : public testing::Test {
  protected:

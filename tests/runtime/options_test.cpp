@@ -24,7 +24,7 @@ TEST(OptionsTest, RequiredOptionsHaveNoDefault) {
 TEST(OptionsTest, InvalidReceiverOptionsAreNamed) {
   EXPECT_THAT(try_open_receiver({.listen = {"127.0.0.1"}}), is_invalid("no port"));
   EXPECT_THAT(try_open_receiver({.listen = {"localhost:0"}}), is_invalid("host name"));
-  EXPECT_THAT(try_open_receiver({.link_rate = 0}), is_invalid("link_rate"));
+  EXPECT_THAT(try_open_receiver({.link_rate = 1}), is_invalid("link_rate"));
   EXPECT_THAT(try_open_receiver({.memory_budget = 1_MiB}), is_invalid("memory_budget"));
   EXPECT_THAT(try_open_receiver({.max_message_size = UINT64_MAX}), is_invalid("max_message_size"));
   EXPECT_THAT(try_open_receiver({.io_threads = 65}), is_invalid("io_threads"));

@@ -16,7 +16,7 @@ class DoctorCommand final : public Command {
     sender_.add_options(options);
     options.add_list("listen", "ADDRESS:PORT", receiver_.listen, parse_address,
                      "An address that a receiver will use; repeatable");
-    options.add_value("link_buffer", "SIZE", receiver_.link_buffer, parse_size,
+    options.add_value("link_buffer", "SIZE", link_buffer_, parse_size,
                       "That receiver's link buffer (default 4 MiB)");
     options.add_value("handshake_timeout", "DURATION", timeout_, parse_duration, "Default 3s");
     endpoint_.add_options(options);
@@ -32,7 +32,7 @@ class DoctorCommand final : public Command {
     }
     const bool may_receive = !is_sender || !receiver_.listen.empty();
     run_check("receive_buffer",
-              [&] { return check_socket_buffers(may_receive ? receiver_.link_buffer : 0); });
+              [&] { return check_socket_buffers(may_receive ? link_buffer_ : 0); });
     run_check("udp_gso", check_offloads);
     for (const std::string& address : receiver_.listen) {
       run_check("listen", [&] { return check_listen_address(address); });
@@ -106,6 +106,7 @@ class DoctorCommand final : public Command {
 
   SenderSettings sender_;
   ReceiverOptions receiver_;
+  std::uint64_t link_buffer_ = 4_MiB;
   EndpointSettings endpoint_;
   Duration timeout_ = 3s;
   const Output* output_ = nullptr;

@@ -116,9 +116,9 @@ void ReceiverSettings::add_options(OptionSet& options) {
                 "Admit only sender names that match a wildcard pattern; repeatable")
       .empty_list_advice = R"(remove the key to admit every name, or write [""] to admit none)";
   options.add_value("link_rate", "RATE", receiver.link_rate, parse_rate,
-                    "This receiver's share of its ingress link (default 8 Gbit)");
+                    "This receiver's share of its ingress link; measured if omitted");
   options.add_value("link_buffer", "SIZE", receiver.link_buffer, parse_size,
-                    "Its share of the buffer in front of that link (default 4 MiB)");
+                    "Its share of the buffer in front of that link; estimated if omitted");
   options.add_value("memory_budget", "SIZE", receiver.memory_budget, parse_size,
                     "Bound on unconsumed messages (default 256 MiB)");
   options.add_value("standing_credit", "SIZE", receiver.standing_credit, parse_size,

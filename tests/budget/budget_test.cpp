@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "budget/arrival_calendar.hpp"
 #include "budget/burst_detector.hpp"
 #include "budget/credit_ledger.hpp"
 #include "budget/memory_ledger.hpp"
@@ -41,24 +40,6 @@ TEST(CreditLedgerTest, SpendingMayExceedTheLimitOnlyByConditionalCredit) {
   EXPECT_FALSE(ledger.record_arrival(1, 201, 201));
 }
 
-TEST(ArrivalCalendarTest, ReservationMustNotOverfillALaterQueue) {
-  ArrivalCalendar calendar(1ms, 1e6, 1e4);
-  calendar.advance_to(kStart);
-  ASSERT_TRUE(calendar.try_reserve(kStart + 10ms, {}, 5000, 4000));
-  // This backlog would not drain before the distant one arrives; an earlier one would.
-  EXPECT_FALSE(calendar.try_reserve(kStart + 8ms, {}, 3000, 4000));
-  EXPECT_TRUE(calendar.try_reserve(kStart + 5ms, {}, 3000, 4000));
-  EXPECT_TRUE(calendar.try_reserve(kStart + 15ms, {}, 5000, 4000));
-}
-
-TEST(ArrivalCalendarTest, MeasuredQueueBlocksReservationsUntilItDrains) {
-  ArrivalCalendar calendar(1ms, 1e6, 1e4);
-  calendar.advance_to(kStart);
-  calendar.raise_queue(8000);
-  EXPECT_FALSE(calendar.try_reserve(kStart + 3ms, {}, 1000, 4000));
-  EXPECT_TRUE(calendar.try_reserve(kStart + 6ms, {}, 1000, 4000));
-}
-
 TEST(BurstDetectorTest, ManyMessagesAreABurstAndOneLargeMessageIsNot) {
   BurstDetector detector;
   EXPECT_FALSE(detector.add_demand(kStart, 64_MiB, 1, 1ms, 5ms, 1e9));
@@ -88,7 +69,7 @@ Division divide_credit(Duration spread) {
     accounts[index] = {.is_open = true, .demand = {.round_trip_time = 10ms + spread * index / 200}};
   }
   std::vector<AccountIndex> changed;
-  pool.rebalance(1e9, 1ms, changed);
+  pool.rebalance(1e9, 1_MiB, changed);
   EXPECT_EQ(accounts.front().standing_credit, accounts.back().standing_credit);
   return {accounts.back().standing_credit, pool.get_profile()};
 }

@@ -1,0 +1,124 @@
+#include "budget/admission_queue.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace pullwire {
+
+void AdmissionQueue::push_request(AccountIndex index, const MemoryRequest& request) {
+  positions_.resize(accounts_.size());
+  const std::uint64_t number = contains(index) ? positions_[index].request_number : ++last_number_;
+  remove_request(index);
+  Queue& queue = queues_[request.transfer_class];
+  queue.insert(std::ranges::upper_bound(queue, number, {}, &Entry::number),
+               {index, request, number});
+  positions_[index].request_number = number;
+}
+
+void AdmissionQueue::remove_request(AccountIndex index) {
+  if (!contains(index)) {
+    return;
+  }
+  const std::uint64_t number = std::exchange(positions_[index].request_number, 0);
+  for (Queue& queue : queues_) {
+    const auto found = std::ranges::lower_bound(queue, number, {}, &Entry::number);
+    if (found != queue.end() && found->number == number) {
+      queue.erase(found);
+    }
+  }
+}
+
+const AdmissionQueue::Entry* AdmissionQueue::find_oldest_request(Blockage& blockage) const {
+  const Entry* oldest = nullptr;
+  blockage.is_pool_full = {};
+  for (const Queue& queue : queues_) {
+    if (queue.empty()) {
+      continue;
+    }
+    if (const Entry& entry = queue.front(); !memory_.has_pool_room(entry.request)) {
+      blockage.is_pool_full[entry.request.transfer_class] = true;
+    } else if (oldest == nullptr || entry.number < oldest->number) {
+      oldest = &entry;
+    }
+  }
+  return oldest;
+}
+
+double AdmissionQueue::estimate_transfer_seconds(const Entry& entry, double link_rate) const {
+  const Demand& demand = accounts_[entry.index].demand;
+  const double rate = std::min(demand.rate, link_rate);
+  return to_seconds(demand.round_trip_time) + static_cast<double>(entry.request.bytes) / rate;
+}
+
+AdmissionQueue::Choice AdmissionQueue::choose_request(const Entry& oldest, double link_rate) const {
+  if (oldest.request.transfer_class == TransferClass::small) {
+    return {&oldest};
+  }
+  const double oldest_seconds = estimate_transfer_seconds(oldest, link_rate);
+  const Entry* longest = &oldest;
+  double max_seconds = oldest_seconds;
+  double total_seconds = 0;
+  double total_bytes = 0;
+  double count = 0;
+  for (const TransferClass pool :
+       {TransferClass::fast, TransferClass::medium, TransferClass::slow}) {
+    const Queue& queue = queues_[pool];
+    if (queue.empty() || !memory_.has_pool_room(queue.front().request)) {
+      continue;
+    }
+    for (const Entry& entry : queue) {
+      const double seconds = estimate_transfer_seconds(entry, link_rate);
+      total_seconds += seconds;
+      total_bytes += static_cast<double>(entry.request.bytes);
+      ++count;
+      // An account passes each request at most once, which keeps the round robin fair.
+      if (seconds > max_seconds && positions_[entry.index].admission_number < oldest.number) {
+        longest = &entry;
+        max_seconds = seconds;
+      }
+    }
+  }
+  const double mean_seconds = total_seconds / count;
+  // A transfer that outlasts all the others on a full link would form the end of the burst.
+  const bool is_critical = max_seconds > total_bytes / link_rate;
+  if ((excess_seconds_ < 0 || is_critical) && memory_.has_pool_room(longest->request)) {
+    return {longest, max_seconds - mean_seconds};
+  }
+  return {&oldest, oldest_seconds - mean_seconds};
+}
+
+AdmissionQueue::Blockage AdmissionQueue::admit_requests(double link_rate,
+                                                        std::vector<Admission>& admissions) {
+  Blockage blockage;
+  while (const Entry* oldest = find_oldest_request(blockage)) {
+    // The budget may have been lowered since the request.
+    const auto get_bytes = [&](const Entry& entry) {
+      return std::min(entry.request.bytes, memory_.get_budget());
+    };
+    // The choice scans the queues, so it is made only when an admission is likely.
+    const Choice choice = memory_.has_scheduled_room(get_bytes(*oldest))
+                              ? choose_request(*oldest, link_rate)
+                              : Choice{oldest};
+    const Admission admission{choice.entry->index,
+                              {get_bytes(*choice.entry), choice.entry->request.transfer_class}};
+    if (!memory_.try_reserve_scheduled(admission.request.bytes)) {
+      blockage.is_memory_full = true;
+      blockage.is_memory_exhausted = memory_.is_exhausted_for(admission.request.bytes);
+      return blockage;
+    }
+    memory_.get_pools().add_bytes(admission.request.transfer_class, admission.request.bytes);
+    admissions.push_back(admission);
+    remove_request(admission.index);
+    positions_[admission.index].admission_number = last_number_;
+    // The bound keeps an earlier mix from deciding a later one.
+    excess_seconds_ =
+        std::clamp(excess_seconds_ + choice.excess_seconds, -to_seconds(kMaxFastTransferTime),
+                   to_seconds(kMaxMediumTransferTime));
+  }
+  if (std::ranges::all_of(queues_, &Queue::empty)) {
+    excess_seconds_ = 0;
+  }
+  return blockage;
+}
+
+}  // namespace pullwire

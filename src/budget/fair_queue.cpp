@@ -1,0 +1,88 @@
+#include "budget/fair_queue.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "pullwire/types.hpp"
+
+namespace pullwire {
+namespace {
+
+/// How far young data may take an account beyond its fair share. It bounds the gain from a false
+/// age, and lets a busy sender keep its latency while others drain an outage.
+constexpr double kMaxLeadBytes = 8_MiB;
+/// The part of the link that is guaranteed to the backlog class.
+constexpr double kBacklogShare = 0.125;
+
+}  // namespace
+
+FairQueue::Flow& FairQueue::get_flow(AccountIndex index) {
+  flows_.resize(std::max<std::size_t>(flows_.size(), index + 1));
+  Flow& flow = flows_[index];
+  flow.total_tag = std::max(flow.total_tag, virtual_time_);
+  flow.backlog_tag = std::max(flow.backlog_tag, virtual_time_);
+  return flow;
+}
+
+void FairQueue::push_request(const Request& request) {
+  Flow& flow = get_flow(request.index);
+  flow.entry_number = ++last_entry_number_;
+  flow.queued_bytes = request.bytes;
+  queued_bytes_ += request.bytes;
+  ++size_;
+  if (request.is_young && flow.total_tag < virtual_time_ + kMaxLeadBytes) {
+    young_entries_.push({flow.total_tag, flow.entry_number, request.index});
+  } else {
+    backlog_entries_.push({flow.backlog_tag, flow.entry_number, request.index});
+  }
+}
+
+bool FairQueue::is_backlog_next() const {
+  return !backlog_entries_.empty() && (young_entries_.empty() || backlog_deficit_ > 0);
+}
+
+AccountIndex FairQueue::find_next() {
+  for (MinHeap<Entry>* entries : {&young_entries_, &backlog_entries_}) {
+    while (!entries->empty() &&
+           flows_[entries->top().index].entry_number != entries->top().number) {
+      entries->pop();
+    }
+  }
+  return (is_backlog_next() ? backlog_entries_ : young_entries_).top().index;
+}
+
+void FairQueue::pop_next(double bytes, double weight) {
+  const bool is_backlog = is_backlog_next();
+  MinHeap<Entry>& entries = is_backlog ? backlog_entries_ : young_entries_;
+  const AccountIndex index = entries.top().index;
+  Flow& flow = flows_[index];
+  if (is_backlog) {
+    virtual_time_ = std::max(virtual_time_, flow.backlog_tag);
+    flow.backlog_tag += bytes / weight;
+    backlog_deficit_ = std::max(0.0, backlog_deficit_) - bytes;
+  } else if (backlog_entries_.empty()) {
+    virtual_time_ = std::max(virtual_time_, flow.total_tag);
+  } else {
+    backlog_deficit_ += bytes * kBacklogShare / (1 - kBacklogShare);
+  }
+  entries.pop();
+  clear_request(flow);
+  charge_account(index, bytes, weight);
+}
+
+void FairQueue::charge_account(AccountIndex index, double bytes, double weight) {
+  get_flow(index).total_tag += bytes / weight;
+}
+
+void FairQueue::clear_request(Flow& flow) {
+  size_ -= std::exchange(flow.entry_number, 0) != 0 ? 1 : 0;
+  queued_bytes_ -= std::exchange(flow.queued_bytes, 0);
+}
+
+void FairQueue::remove_account(AccountIndex index) {
+  Flow& flow = get_flow(index);
+  clear_request(flow);
+  flow = {};
+}
+
+}  // namespace pullwire

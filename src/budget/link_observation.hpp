@@ -1,0 +1,35 @@
+// What shards and sessions measure of the ingress link.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.hpp"
+
+namespace pullwire {
+
+/// What a shard measured since its previous exchange with the budget.
+struct LinkObservation {
+  /// Wire bytes of the packets that spend credit, and of those that do not.
+  std::uint64_t data_bytes = 0;
+  std::uint64_t control_bytes = 0;
+  /// Datagrams of any kind.
+  std::uint64_t read_packet_count = 0;
+  std::uint64_t sent_packet_count = 0;
+  Duration send_time{};
+  /// The minimum of ShardContext::socket_wait.
+  Duration min_socket_wait = Duration::max();
+};
+
+/// What a session measured since its previous update.
+struct SenderSample {
+  /// Identifies the sender name, so that its sessions count once. It is only compared.
+  const void* sender = nullptr;
+  /// The minima of the fields of PathDelay::Sample.
+  Duration min_queue_delay = Duration::max();
+  Duration min_foreign_delay = Duration::max();
+  std::uint64_t arrived_bytes = 0;
+  /// The gaps in its spending, less the gaps that reordered packets have filled.
+  std::int64_t lost_bytes = 0;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,174 @@
+#include "receiver/session_credit.hpp"
+
+#include "base/datagram.hpp"
+
+namespace pullwire {
+namespace {
+
+/// A grant up to this size may wait for the outcome if conditional credit covers it.
+constexpr std::uint64_t kMaxDeferredGrant = 16_KiB;
+constexpr double kLargeMessageSize = 512_KiB;
+constexpr double kMaxSizeWeight = 8;
+
+}  // namespace
+
+SessionCredit::SessionCredit(ShardContext& context, SenderRecord& sender,
+                             const Budget::OpenedAccount& account)
+    : context_(context),
+      sender_(sender),
+      account_index_(account.index),
+      ledger_(context.statistics.credit),
+      charged_counters_{.granted = account.first_window},
+      sample_{.sender = &sender},
+      standing_credit_(account.first_window) {
+  ledger_.raise_limit(account.first_window);
+}
+
+bool SessionCredit::record_packet(const SenderPacket& packet, const Datagram& datagram,
+                                  std::uint8_t path_index, Instant session_start) {
+  const auto wire_size = static_cast<std::uint32_t>(datagram.bytes.size() + kPacketCreditOverhead);
+  path_delays_.resize(std::max<std::size_t>(path_delays_.size(), path_index + 1));
+  PathDelay& path_delay = path_delays_[path_index];
+  if (packet.status) {
+    const Instant send_time = session_start + packet.status->timestamp;
+    add_delay_sample(
+        path_delay.add_sample(datagram.arrival_time, datagram.arrival_time - send_time, wire_size));
+  }
+  path_delay.record_arrival(datagram.arrival_time);
+  LinkObservation& observation = context_.report.observation;
+  (packet.truncated_spend ? observation.data_bytes : observation.control_bytes) += wire_size;
+  if (packet.truncated_spend) {
+    const CreditStatistics& counters = ledger_.get_counters();
+    const std::uint64_t previous_lost = counters.lost - counters.late;
+    if (!ledger_.record_arrival(path_index, *packet.truncated_spend, wire_size)) {
+      return false;
+    }
+    sample_.arrived_bytes += wire_size;
+    sample_.lost_bytes += static_cast<std::int64_t>(counters.lost - counters.late - previous_lost);
+  }
+  return std::ranges::all_of(packet.write_offs,
+                             [&](const WriteOffFrame& frame) {
+                               return ledger_.record_write_off(frame.path_index, frame.path_spend);
+                             }) &&
+         (!packet.status || ledger_.record_forfeited(packet.status->forfeited));
+}
+
+void SessionCredit::add_delay_sample(const PathDelay::Sample& sample) {
+  latest_queue_delay_ = std::min(sample.queue_delay, kMaxRoundTripTime);
+  const auto lower_minimum = [](Duration& minimum, Duration delay) {
+    // The first samples of a path are their own minimum.
+    if (delay > Duration() && delay != Duration::max()) {
+      minimum = std::min({minimum, delay, kMaxRoundTripTime});
+    }
+  };
+  lower_minimum(sample_.min_queue_delay, sample.queue_delay);
+  lower_minimum(sample_.min_foreign_delay, sample.foreign_delay);
+}
+
+void SessionCredit::handle_status(Instant now, const StatusFrame& status) {
+  has_status_ = true;
+  spent_ = status.spent;
+  backlog_ = status.backlog;
+  rate_ = status.rate != 0 ? static_cast<double>(status.rate) : kUnmeasuredRate;
+  round_trip_time_ = status.round_trip_time;
+  unsent_time_ = now - std::min<Duration>(status.unsent_age, kReceiverIdleTimeout);
+  min_round_trip_time_.add_sample(now, status.round_trip_time);
+}
+
+void SessionCredit::add_admitted_bytes(std::uint64_t bytes) {
+  backlog_ += bytes + bytes / 16 + kBaseDatagramSize;
+}
+
+Duration SessionCredit::get_round_trip_time() const {
+  // A sender's smoothed value remembers a queue or a delay spike for many samples.
+  return has_status_ ? std::min(round_trip_time_, min_round_trip_time_.get_minimum() * 5 / 4 +
+                                                      2 * latest_queue_delay_)
+                     : Duration();
+}
+
+double SessionCredit::get_max_unearned_credit() const {
+  return std::max<double>(kMinUnearnedCredit,
+                          context_.budget_state.link_rate * to_seconds(kUnearnedCreditTime));
+}
+
+double SessionCredit::update_allowance(Instant now) {
+  const CreditStatistics& counters = ledger_.get_counters();
+  const CreditStatistics previous = std::exchange(charged_counters_, counters);
+  const auto granted = static_cast<double>(counters.granted - previous.granted);
+  const auto arrived =
+      static_cast<double>(counters.arrived + counters.late - previous.arrived - previous.late);
+  recent_bytes_.add_value(now, arrived);
+  return get_max_unearned_credit() -
+         sender_.unearned_credit.add_value(now, granted - kCreditPerArrivedByte * arrived);
+}
+
+AccountUpdate SessionCredit::make_update(Instant now, std::size_t active_count,
+                                         std::uint64_t oldest_size) {
+  const SenderPolicy& policy = sender_.policy;
+  const BudgetState& state = context_.budget_state;
+  const double name_share = 1 / static_cast<double>(active_count);
+  const double allowance = update_allowance(now);
+  const auto max_target = static_cast<std::uint64_t>(std::max(
+      0.0, static_cast<double>(ledger_.get_limit()) + std::min(allowance, allowance * name_share)));
+  // A large message gets more of the link while memory is short, so that its reservation returns
+  // sooner, and after a burst, whose last messages are those behind a large one.
+  const double size_weight =
+      state.is_memory_open && !state.is_draining_burst
+          ? 1
+          : std::clamp(static_cast<double>(oldest_size) / kLargeMessageSize, 1.0, kMaxSizeWeight);
+  return {.index = account_index_,
+          .demand = {.spent = spent_,
+                     .target = std::min(get_target(), max_target),
+                     .rate = rate_,
+                     .round_trip_time = get_round_trip_time(),
+                     .unsent_time = unsent_time_,
+                     .weight = policy.weight * name_share * size_weight,
+                     .name_share = name_share,
+                     .rate_cap = static_cast<double>(policy.rate_cap) /
+                                 static_cast<double>(sender_.sessions.size()),
+                     .offer = offer_},
+          .sample = std::exchange(sample_, {.sender = &sender_})};
+}
+
+bool SessionCredit::apply_grant(Instant now, const Grant& grant) {
+  // Conditional credit becomes usable before a grant could arrive.
+  const bool is_awaited =
+      grant.credit_limit > ledger_.get_limit() &&
+      get_target() > ledger_.get_limit() + std::min(offer_.credit, kMaxDeferredGrant);
+  ledger_.raise_limit(grant.credit_limit);
+  update_allowance(now);
+  standing_credit_ = grant.standing_credit;
+  is_congested_ = grant.is_congested;
+  return is_awaited;
+}
+
+ConditionalOffer SessionCredit::make_offer() const {
+  const BudgetState& state = context_.budget_state;
+  if (!state.offers_conditional_credit || sender_.policy.rate_cap != 0 ||
+      sender_.unearned_credit.get_sum() > get_max_unearned_credit()) {
+    return {};
+  }
+  // An offer to senders that are already waiting would release them all at once.
+  if (!has_offer() && (!has_status_ || get_target() > ledger_.get_limit())) {
+    return {};
+  }
+  return state.delay_profile.make_offer(get_round_trip_time(), rate_, recent_bytes_.get_sum());
+}
+
+void SessionCredit::fill_window(WindowFrame& window) {
+  offer_ = make_offer();
+  ledger_.allow_overdraft(offer_.credit);
+  window.credit_limit = ledger_.get_limit();
+  window.standing_credit = standing_credit_;
+  window.is_congested = is_congested_;
+  window.conditional_credit = offer_.credit;
+  window.conditional_delay = offer_.delay;
+  window.early_rate = offer_.early_rate;
+  window.max_rate = static_cast<std::uint64_t>(context_.budget_state.link_rate);
+  window.max_burst = context_.budget_state.max_burst_bytes;
+  window.control_interval = context_.budget_state.control_interval;
+  // About what a distant sender needs for a message that waits for conditional credit.
+  window.latency_target = context_.budget_state.delay_profile.distant_round_trip_time * 8 / 5;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,262 @@
+#include "budget/link_controller.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <numeric>
+
+#include "budget/control_allowance.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr double kCapacity = 100e6;
+constexpr Duration kStep = 1ms;
+constexpr Duration kRoundTripTime = 20ms;
+constexpr std::size_t kSenderCount = 20;
+
+/// A receiver whose grants arrive one round trip after it issues them.
+struct FluidReceiver {
+  explicit FluidReceiver(const BudgetConfig& config) : controller(config) {}
+
+  LinkController controller;
+  /// Bytes per second that its senders offer.
+  double demand = 10 * kCapacity;
+  std::deque<double> granted_bytes = std::deque<double>(kRoundTripTime / kStep);
+  /// The arrival calendar withholds grants until this time, to drain the measured queue.
+  Instant pause_end_time;
+  Instant drain_end_time;
+  Instant grant_wait_time = Instant::min();
+  double queue_bytes = 0;
+  double delivered_bytes = 0;
+};
+
+/// A drop-tail link in steps of kStep.
+class LinkControllerTest : public testing::Test {
+ protected:
+  struct Result {
+    /// Fractions of kCapacity and of the offered bytes.
+    double utilization = 0;
+    double loss = 0;
+  };
+
+  FluidReceiver& add_receiver(const BudgetConfig& config = {}) {
+    return receivers_.emplace_back(config);
+  }
+
+  Result run_for(Duration duration) {
+    double offered_bytes = 0;
+    double dropped_bytes = 0;
+    for (FluidReceiver& receiver : receivers_) {
+      receiver.delivered_bytes = 0;
+    }
+    for (const Instant end = now_ + duration; now_ < end; now_ += kStep) {
+      double bytes = foreign_rate_(queue_bytes_ / capacity_) * to_seconds(kStep);
+      for (const FluidReceiver& receiver : receivers_) {
+        bytes += receiver.granted_bytes.front();
+      }
+      const double served_bytes = std::min(queue_bytes_ + bytes, capacity_ * to_seconds(kStep));
+      const double served_fraction = served_bytes / std::max(1.0, queue_bytes_ + bytes);
+      queue_bytes_ += bytes - served_bytes;
+      const double overflow_bytes = std::max(0.0, queue_bytes_ - buffer_bytes_);
+      queue_bytes_ -= overflow_bytes;
+      offered_bytes += bytes;
+      dropped_bytes += overflow_bytes;
+      for (FluidReceiver& receiver : receivers_) {
+        const double share = bytes == 0 ? 0 : receiver.granted_bytes.front() / bytes;
+        receiver.queue_bytes += share * bytes;
+        const double own_bytes = served_fraction * receiver.queue_bytes;
+        receiver.queue_bytes -= own_bytes + share * overflow_bytes;
+        step_receiver(receiver, own_bytes, share * overflow_bytes);
+      }
+    }
+    double delivered_bytes = 0;
+    for (const FluidReceiver& receiver : receivers_) {
+      delivered_bytes += receiver.delivered_bytes;
+    }
+    return {delivered_bytes / to_seconds(duration) / kCapacity, dropped_bytes / offered_bytes};
+  }
+
+  double capacity_ = kCapacity;
+  double buffer_bytes_ = kCapacity * 0.02;
+  /// Returns the bytes per second of other traffic, given the queueing delay in seconds.
+  std::function<double(double)> foreign_rate_ = [](double) { return 0; };
+  /// What the first `affected_count_` senders add to the link's delay and loss.
+  Duration path_delay_{};
+  double path_loss_ = 0;
+  std::size_t affected_count_ = kSenderCount;
+  /// Whether the queue is that of the receiver's socket.
+  bool is_socket_queue_ = false;
+  std::deque<FluidReceiver> receivers_;
+
+ private:
+  void step_receiver(FluidReceiver& receiver, double served_bytes, double dropped_bytes) {
+    const Duration queue_delay = from_seconds(queue_bytes_ / capacity_);
+    LinkObservation observation{.min_socket_wait = is_socket_queue_ ? queue_delay : 0s};
+    for (std::size_t index = 0; index < kSenderCount; ++index) {
+      const double loss = index < affected_count_ ? path_loss_ : 0;
+      const auto arrived = static_cast<std::uint64_t>(served_bytes * (1 - loss) / kSenderCount);
+      observation.data_bytes += arrived;
+      const Duration delay =
+          (is_socket_queue_ ? 0s : queue_delay) + (index < affected_count_ ? path_delay_ : 0s);
+      const auto lost =
+          static_cast<std::int64_t>((dropped_bytes + served_bytes * loss) / kSenderCount);
+      receiver.controller.add_sample({&senders_[index], delay, delay, arrived, lost}, now_);
+    }
+    receiver.delivered_bytes += static_cast<double>(observation.data_bytes);
+    const auto delay = receiver.controller.update_rate(
+        now_, 0, observation, {kRoundTripTime, kSenderCount, receiver.grant_wait_time});
+    const double rate = 0.975 * receiver.controller.get_data_rate();
+    if (delay > receiver.controller.get_target_delay() && now_ >= receiver.drain_end_time) {
+      receiver.pause_end_time = now_ + *delay;
+      receiver.drain_end_time = now_ + kRoundTripTime + *delay;
+    }
+    const double available_bytes = now_ < receiver.pause_end_time ? 0 : rate * to_seconds(kStep);
+    const double demand_bytes = receiver.demand * to_seconds(kStep);
+    receiver.grant_wait_time = demand_bytes > available_bytes ? now_ : receiver.grant_wait_time;
+    receiver.granted_bytes.pop_front();
+    receiver.granted_bytes.push_back(std::min(demand_bytes, available_bytes));
+  }
+
+  std::array<char, kSenderCount> senders_{};
+  double queue_bytes_ = 0;
+  Instant now_{100s};
+};
+
+constexpr BudgetConfig kTrueRate{.link_rate = static_cast<std::uint64_t>(kCapacity)};
+
+TEST_F(LinkControllerTest, FindsAnUnconfiguredLinkWithinASecond) {
+  add_receiver();
+  run_for(1s);
+  const Result result = run_for(5s);
+  EXPECT_GT(result.utilization, 0.9);
+  EXPECT_LT(result.loss, 0.001);
+}
+
+TEST_F(LinkControllerTest, HasNoFloorBelowAConfiguredRate) {
+  const FluidReceiver& receiver = add_receiver({.link_rate = 100_gbit});
+  capacity_ = kCapacity / 100;
+  buffer_bytes_ = capacity_ * 0.05;
+  run_for(1s);
+  EXPECT_LT(run_for(5s).loss, 0.001);
+  EXPECT_NEAR(receiver.controller.get_rate(), capacity_, capacity_ / 5);
+}
+
+TEST_F(LinkControllerTest, FollowsANarrowerLinkAndReturnsToTheConfiguredRate) {
+  const FluidReceiver& receiver = add_receiver(kTrueRate);
+  run_for(1s);
+  capacity_ = kCapacity / 10;
+  run_for(1s);
+  EXPECT_NEAR(receiver.controller.get_rate(), capacity_, capacity_ / 5);
+  capacity_ = 2 * kCapacity;
+  run_for(1s);
+  EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
+}
+
+TEST_F(LinkControllerTest, LowDemandLeavesTheRate) {
+  FluidReceiver& receiver = add_receiver(kTrueRate);
+  receiver.demand = kCapacity / 100;
+  run_for(30s);
+  EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
+}
+
+TEST_F(LinkControllerTest, FindsAPolicerByLossAlone) {
+  add_receiver({.link_rate = 8_gbit});
+  buffer_bytes_ = 0;
+  run_for(1s);
+  const Result result = run_for(10s);
+  EXPECT_GT(result.utilization, 0.9);
+  EXPECT_LT(result.loss, 0.1);
+}
+
+TEST_F(LinkControllerTest, LateReceiversConvergeToEqualShares) {
+  add_receiver();
+  run_for(2s);
+  for (int count = 1; count < 8; ++count) {
+    add_receiver();
+  }
+  run_for(10s);
+  const Result result = run_for(5s);
+  EXPECT_GT(result.utilization, 0.9);
+  EXPECT_LT(result.loss, 0.001);
+  for (const FluidReceiver& receiver : receivers_) {
+    EXPECT_NEAR(receiver.delivered_bytes / 5 / kCapacity, 0.125, 0.04);
+  }
+}
+
+TEST_F(LinkControllerTest, RouteChangeIsNotAQueue) {
+  add_receiver(kTrueRate);
+  run_for(1s);
+  path_delay_ = 30ms;
+  run_for(500ms);
+  EXPECT_GT(run_for(2s).utilization, 0.95);
+}
+
+TEST_F(LinkControllerTest, KeepsAShareBesideAFlowThatHoldsAQueue) {
+  add_receiver();
+  buffer_bytes_ = kCapacity * 0.2;
+  // A window of three bandwidth-delay products.
+  foreign_rate_ = [](double queue_seconds) {
+    return 3 * kCapacity * to_seconds(kRoundTripTime) /
+           (to_seconds(kRoundTripTime) + queue_seconds);
+  };
+  run_for(10s);
+  EXPECT_GT(run_for(10s).utilization, 0.4);
+}
+
+TEST_F(LinkControllerTest, IgnoresTheDelayAndLossOfAFewSenders) {
+  const FluidReceiver& receiver = add_receiver(kTrueRate);
+  affected_count_ = 3;
+  path_delay_ = 200ms;
+  path_loss_ = 0.9;
+  run_for(2s);
+  EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
+}
+
+TEST_F(LinkControllerTest, LearnsThatHeavyLossIsRandom) {
+  add_receiver(kTrueRate);
+  path_loss_ = 0.25;
+  run_for(2s);
+  EXPECT_GT(run_for(2s).utilization, 0.7);
+}
+
+TEST_F(LinkControllerTest, SocketWaitLowersTheRateUntilTheOverloadEnds) {
+  FluidReceiver& receiver = add_receiver({.link_rate = 8_gbit});
+  is_socket_queue_ = true;
+  run_for(1s);
+  const Result result = run_for(2s);
+  EXPECT_GT(result.utilization, 0.9);
+  EXPECT_LT(result.loss, 0.001);
+  EXPECT_TRUE(receiver.controller.is_socket_limited());
+  receiver.demand = kCapacity / 10;
+  run_for(2s);
+  EXPECT_EQ(receiver.controller.get_rate(), 8_gbit);
+}
+
+TEST(ControlAllowanceTest, AllSessionsTogetherTakeATwentiethOfTheLink) {
+  for (const std::size_t session_count : {10, 2000}) {
+    const double packet_rate =
+        static_cast<double>(session_count) / to_seconds(get_control_interval(session_count, 3e6));
+    EXPECT_NEAR(packet_rate * 90, 3e6 / 20, 1);
+  }
+}
+
+TEST(ControlAllowanceTest, RepliesAreSpacedOnlyDuringAnOverload) {
+  ReplyPacer pacer;
+  Instant now{100s};
+  const auto run_for_seconds = [&](int seconds, bool is_overloaded) {
+    for (int step = 0; step < 100 * seconds; ++step) {
+      pacer.update_interval(now += 10ms, {.read_packet_count = 3200}, is_overloaded, 1000, 1);
+    }
+    return to_seconds(pacer.get_interval());
+  };
+  EXPECT_EQ(run_for_seconds(1, false), 0);
+  // 1,000 sessions then get one reply for every 32 of the 320,000 packets per second.
+  EXPECT_NEAR(run_for_seconds(1, true), 0.1, 0.001);
+  EXPECT_EQ(run_for_seconds(2, false), 0);
+}
+
+}  // namespace
+}  // namespace pullwire
