@@ -6,6 +6,7 @@
 #include "store/directory_outbox.hpp"
 #include "store/directory_receipts.hpp"
 #include "store/log_frame.hpp"
+#include "store/outbox_records.hpp"
 #include "store/store_requests.hpp"
 
 namespace pullwire {
@@ -49,19 +50,61 @@ void write_files(FuzzInput& input, lab::FakeDisk& disk) {
   }
 }
 
+/// Has the outbox itself write segments and blocks for arbitrary records, then damages its files.
+void write_damaged_outbox(FuzzInput& input, lab::FakeDisk& disk, OutboxStore& store) {
+  std::uint64_t next_sequence = 0;
+  for (std::size_t step = 0; step < kMaxStepCount && !input.empty(); ++step) {
+    const std::uint8_t selector = input.take_byte();
+    const std::uint64_t sequence = input.take_byte() % (next_sequence + 1);
+    OutboxRecord record{"receiver", StoredAcknowledgement{sequence}};
+    if (selector < 160) {
+      record.change = StoredMessage{.sequence = std::max(next_sequence, sequence + 1),
+                                    .payload = copy_payload(input.take_bytes(selector))};
+    } else if (selector < 190) {
+      record.change = StoredOutcome{sequence};
+    } else if (selector < 220) {
+      record.change = StoredCancellation{{sequence, sequence + 1}};
+    }
+    next_sequence = std::max(next_sequence, sequence + 1) + 1;
+    PW_CHECK(store.commit_records({&record, 1}));
+  }
+  lab::DiskImage image = disk.take_snapshot();
+  for (std::size_t step = 0; step < kMaxStepCount && !input.empty(); ++step) {
+    std::vector<std::byte>& bytes =
+        std::next(image.begin(), input.take_byte() % std::ssize(image))->second;
+    const std::size_t offset =
+        (input.take_byte() * kLogBlockSize + input.take_byte()) % (bytes.size() + 1);
+    const ByteSpan damage = input.take_bytes(input.take_byte());
+    bytes.resize(input.take_byte() < 16 ? offset + damage.size()
+                                        : std::max(bytes.size(), offset + damage.size()));
+    std::ranges::copy(damage, bytes.begin() + static_cast<std::ptrdiff_t>(offset));
+  }
+  disk.restore_snapshot(image);
+}
+
 void fuzz_outbox(FuzzInput& input, lab::FakeDisk& disk, RandomSource& random) {
   const auto open_outbox = [&] {
-    return open_directory_outbox(disk, random, kDirectory, kOptions);
+    return open_directory_outbox(disk, random, kDirectory, kOptions, 3 * kMinMessageCharge);
   };
   PW_CHECK(open_outbox());
-  write_files(input, disk);
-  const bool is_readable = static_cast<bool>(inspect_outbox(disk, kDirectory));
-  if (const auto outbox = open_outbox()) {
-    const OutboxRecord record{"receiver", StoredReceiptStoreId{}};
-    PW_CHECK(is_readable && outbox->store->commit_records({&record, 1}));
+  if (input.take_flag()) {
+    write_damaged_outbox(input, disk, *open_outbox()->store);
   } else {
-    PW_CHECK(!is_readable && outbox.error().code == ErrorCode::corrupt_storage);
+    write_files(input, disk);
   }
+  const bool is_readable = static_cast<bool>(inspect_outbox(disk, kDirectory));
+  const auto outbox = open_outbox();
+  if (!outbox) {
+    PW_CHECK(outbox.error().code == ErrorCode::corrupt_storage);
+    return;
+  }
+  for (const auto& [name, connection] : outbox->recovered.connections) {
+    PW_CHECK(outbox->store->read_entries(name, 0));
+  }
+  const OutboxRecord record{"receiver", StoredReceiptStoreId{}};
+  PW_CHECK(is_readable && outbox->store->commit_records({&record, 1}));
+  disk.lose_power();
+  PW_CHECK(open_outbox());
 }
 
 void fuzz_receipts(FuzzInput& input, lab::FakeDisk& disk, RandomSource& random) {

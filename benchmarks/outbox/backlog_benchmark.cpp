@@ -69,8 +69,9 @@ class BacklogBenchmark {
 
  private:
   Sender open_sender(Outbox outbox) const {
-    return require_value(Sender::open(
-        {.credentials = require_value(authority_.issue_credentials("sender.test")), .outbox = outbox}));
+    return require_value(
+        Sender::open({.credentials = require_value(authority_.issue_credentials("sender.test")),
+                      .outbox = outbox}));
   }
 
   Connection connect_receiver(Sender& sender) const {
@@ -101,7 +102,8 @@ class BacklogBenchmark {
       }
       sender.poll_completions(1ms);
       for (const Event& event : sender.poll_events()) {
-        stored_count = event.kind == EventKind::stored ? event.ranges.back().sequences.end : stored_count;
+        stored_count =
+            event.kind == EventKind::stored ? event.ranges.back().sequences.end : stored_count;
       }
     }
     print_rate("fill", start);
@@ -216,7 +218,8 @@ class BacklogBenchmark {
   std::vector<std::byte> payload_;
   CertificateAuthority authority_ = require_value(CertificateAuthority::generate_root("root.test"));
   /// A loopback address that no other process uses.
-  std::string address_ = to_string(Address::from_ipv4((127U << 24U) + (1U << 23U) + getpid(), 7500));
+  std::string address_ =
+      to_string(Address::from_ipv4((127U << 24U) + (1U << 23U) + getpid(), 7500));
 };
 
 }  // namespace
@@ -226,10 +229,12 @@ int main(int argc, char** argv) {
   const std::uint64_t count = argc == 4 ? std::strtoull(argv[2], nullptr, 10) : 0;
   const std::uint64_t size = argc == 4 ? std::strtoull(argv[3], nullptr, 10) : 0;
   if (count == 0 || size < sizeof(std::uint64_t) || std::filesystem::exists(argv[1])) {
-    fmt::print(stderr, "usage: {} NEW_DIRECTORY MESSAGE_COUNT MESSAGE_SIZE (at least 8)\n", argv[0]);
+    fmt::print(stderr, "usage: {} NEW_DIRECTORY MESSAGE_COUNT MESSAGE_SIZE (at least 8)\n",
+               argv[0]);
     return EXIT_FAILURE;
   }
   // The phases end without flushing their streams.
   PW_CHECK(std::setvbuf(stdout, nullptr, _IOLBF, 0) == 0);
-  return pullwire::BacklogBenchmark(argv[1], count, size).run_phases() ? EXIT_SUCCESS : EXIT_FAILURE;
+  return pullwire::BacklogBenchmark(argv[1], count, size).run_phases() ? EXIT_SUCCESS
+                                                                       : EXIT_FAILURE;
 }

@@ -78,6 +78,10 @@ bool OutboxRecovery::apply_records(ByteSpan records, ByteSpan payloads) {
       }
     };
     std::visit(apply_record, decoded);
+    if (const auto* start = std::get_if<StreamStart>(&decoded);
+        start != nullptr && certain_sequences_) {
+      certain_sequences_->try_emplace(name, start->first_sequence);
+    }
   });
   return reader.is_valid() && reader.get_remaining() == 0;
 }
@@ -125,9 +129,10 @@ void OutboxRecovery::salvage_range(FrameKind kind, const UniqueId& log_id, ByteS
       apply_block(block, bytes);
     }
   }
-  may_lack_stream_start_ |=
-      blocks.empty() &&
-      (kind == FrameKind::checkpoint || (!bytes.empty() && !is_frame_without_stream_start(bytes)));
+  if (blocks.empty() && (kind == FrameKind::checkpoint ||
+                         (!bytes.empty() && !is_frame_without_stream_start(bytes)))) {
+    certain_sequences_.emplace();
+  }
 }
 
 Status OutboxRecovery::adopt_segments(Directory& directory, const UniqueId& log_id,
@@ -174,9 +179,15 @@ Result<std::vector<std::uint64_t>> OutboxRecovery::finish_recovery(Directory& di
 }
 
 bool OutboxRecovery::has_uncertain_message_ids() const {
-  return has_legacy_frames_ && may_lack_stream_start_ &&
-         std::ranges::any_of(state_.connections,
-                             [](const auto& entry) { return entry.second.get_usage() != 0; });
+  if (!has_legacy_frames_ || !certain_sequences_) {
+    return false;
+  }
+  return std::ranges::any_of(state_.connections, [&](const auto& entry) {
+    const auto& residents = entry.second.get_residents();
+    const auto certain = certain_sequences_->find(entry.first);
+    return !residents.empty() &&
+           (certain == certain_sequences_->end() || residents.begin()->first < certain->second);
+  });
 }
 
 }  // namespace pullwire

@@ -36,7 +36,9 @@ class OutboxRecovery {
   OutboxState state_;
   bool has_checkpoint_ = false;
   bool has_legacy_frames_ = false;
-  bool may_lack_stream_start_ = false;
+  /// Set at damage that may have destroyed a StreamStart. By connection name, the first sequence of
+  /// the next stream that is known.
+  std::optional<std::map<std::string, std::uint64_t>> certain_sequences_;
 };
 
 /// Returns the ids of the segment files in `directory`.

@@ -67,5 +67,24 @@ TEST_P(LogFixture, OutboxReportsDamageToItsLastCommit) {
       ::testing::HasSubstr("outbox.1.log is damaged"));
 }
 
+TEST(Fixture, OutboxVersion3) {
+  const TemporaryDirectory directory;
+  std::filesystem::copy(get_fixture_path("outbox-v3"), directory.get_path());
+  SystemRandom random;
+  const OpenedOutbox outbox =
+      require_value(open_directory_outbox(get_posix_file_system(), random, directory.get_path()));
+  EXPECT_EQ(outbox.identity.names, (OutboxNames{"gw1", "blue"}));
+  EXPECT_EQ(outbox.recovered.connections.at("agg").attach_state.size(), 2U);
+  EXPECT_EQ(describe_outbox(outbox),
+            "agg: next 6, tag 104, store 9\n"
+            "stream 1 from 0\n"
+            "stream 2 from 3\n"
+            "message 2: tag 102, ordered true, 0 bytes, intact true\n"
+            "message 3: tag 103, ordered false, 300 bytes, intact true\n"
+            "message 4: tag 104, ordered true, 20 bytes, intact true\n"
+            "cancelled 5 to 6\n"
+            "outcome 1: tag 101, rejected, code 7, 'bad'\n");
+}
+
 }  // namespace
 }  // namespace pullwire
