@@ -14,7 +14,9 @@
 
 namespace pullwire {
 
+class Group;
 class SenderRuntime;
+struct GroupOptions;
 
 /// One way out of this host. With both fields empty, the routing table decides.
 struct Uplink {
@@ -72,6 +74,8 @@ struct SendOptions {
   bool ordered = true;
   /// Replaces the `timeout` of `send` for the wait until a durable outbox has synced the message.
   std::optional<Duration> sync_timeout;
+  /// For a Group only: chooses the connection, and with it the order.
+  std::optional<std::uint64_t> key;
 };
 
 /// What a durable outbox held for one connection when the sender was opened.
@@ -168,6 +172,8 @@ class PULLWIRE_API Sender {
   /// Returns at once; the handshake runs in the background and is retried until `close`.
   /// Each `options.name` can be connected once.
   Result<Connection> connect(const ConnectOptions& options);
+  /// Connects each member's name, or after an error none; see pullwire/group.hpp.
+  Result<Group> connect_group(const GroupOptions& options);
   /// Returns the connection names that the outbox holds messages or outcomes for.
   std::vector<std::string> get_recovered_names() const;
   /// Returns the next few MiB of what a directory outbox holds for the connection `name`, oldest

@@ -167,6 +167,10 @@ WorldConfig draw_world_config(std::uint64_t seed) {
       .has_one_database = random.draw_chance(0.6),
       .has_clone_host = random.draw_chance(0.2)};
   config.scenario = draw_scenario(random, config, seed);
+  const lab::AggregatorSpec& aggregators = config.scenario.aggregators;
+  config.deployment.has_mutual_standbys = config.receipt_mode >= ReceiptMode::database &&
+                                          config.has_one_database && aggregators.count > 1 &&
+                                          random.draw_chance(aggregators.standby ? 0.3 : 0.7);
   return config;
 }
 

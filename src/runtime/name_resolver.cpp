@@ -15,7 +15,6 @@ namespace {
 
 constexpr Duration kMinRefreshInterval = 1s;
 constexpr std::size_t kMaxAddressCount = 16;
-constexpr std::size_t kMaxStandbyCount = 8;
 
 bool has_scope(const HostAndPort& endpoint) {
   return endpoint.host.find('%') != std::string::npos;

@@ -38,14 +38,19 @@ Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) noex
   const Instant now = read_clock();
   auto index = core_.add_connection(now, parsed->config);
   if (index) {
-    connections_.push_back({.name = options.name});
-    resolver_.add_connection(parsed->endpoints);
-    // The handshake's public-key work is left to the I/O thread.
-    has_new_connection_ = true;
-    poll_time_ = now;
-    advance_timer();
+    register_connection(now, parsed->config.receivers[0].name, parsed->endpoints);
   }
   return index;
+}
+
+void SenderRuntime::register_connection(Instant now, const std::string& name,
+                                        const ReceiverEndpoints& endpoints) {
+  connections_.push_back({.name = name});
+  resolver_.add_connection(endpoints);
+  // The handshake's public-key work is left to the I/O thread.
+  has_new_connection_ = true;
+  poll_time_ = now;
+  advance_timer();
 }
 
 Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Payload payload,

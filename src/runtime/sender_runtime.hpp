@@ -39,6 +39,11 @@ class SenderRuntime {
   SenderRuntime(SenderOptions& options, Resources resources);
 
   Result<std::uint32_t> connect(const ConnectOptions& options) noexcept;
+  Result<GroupLayout> connect_group(const GroupOptions& options) noexcept;
+  /// As `send_message`. `first_index` is that of the group's first connection.
+  Result<MessageId> send_to_group(std::uint32_t group_index, std::uint32_t first_index,
+                                  Payload payload, SendOptions options,
+                                  std::optional<Duration> timeout);
   /// Never blocks without a `timeout`. If the copy of `payload` throws, the call had no effect.
   Result<MessageId> send_message(std::uint32_t connection_index, Payload payload,
                                  const SendOptions& options, std::optional<Duration> timeout);
@@ -107,6 +112,12 @@ class SenderRuntime {
   /// Runs `change(now)` and `finish_update` unless the sender is closing.
   Status update_if_open(const std::function<Status(Instant)>& change) noexcept;
 
+  /// Follows the core's acceptance of a connection.
+  void register_connection(Instant now, const std::string& name,
+                           const ReceiverEndpoints& endpoints);
+  Result<std::uint32_t> choose_connection(std::uint32_t group_index, std::uint32_t first_index,
+                                          const SendOptions& options,
+                                          std::optional<Instant> deadline) noexcept;
   Status wait_for_capacity(Lock& lock, std::uint32_t connection_index, std::uint64_t size,
                            std::optional<Instant> deadline);
   Result<MessageId> submit_message(std::uint32_t connection_index, SharedPayload payload,

@@ -13,6 +13,7 @@ enum class StateType : std::uint64_t {
   report_stored = 4,
   report_acknowledged = 5,
   tag_ceiling = 6,
+  group_record = 7,
 };
 
 /// At most 8 bytes each, these leave room in kMaxAttachSize for the streams and a report. The
@@ -49,9 +50,11 @@ bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply
 
 AttachHistory::AttachHistory(SenderContext& context, MessageLedger& ledger,
                              std::string connection_name)
-    : context_(context), ledger_(ledger), connection_name_(std::move(connection_name)) {
-  load_state();
-  if (context_.has_increasing_tags) {
+    : context_(context),
+      ledger_(ledger),
+      connection_name_(std::move(connection_name)),
+      state_(decode_state(ledger.get_attach_state())) {
+  if (flags_resubmissions()) {
     ledger_.flag_tags_through(state_.tag_ceiling);
   }
   if (state_.outbox_behind && !state_.is_report_acknowledged) {
@@ -59,30 +62,35 @@ AttachHistory::AttachHistory(SenderContext& context, MessageLedger& ledger,
   }
 }
 
-void AttachHistory::load_state() {
-  ByteReader reader(ledger_.get_attach_state());
+AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> bytes) {
+  State state;
+  ByteReader reader(bytes);
   read_parameters<StateType>(reader, [&](StateType type, ByteReader& value) {
     switch (type) {
       case StateType::owner_token:
-        state_.owner_token = value.read_fixed<UniqueId>();
+        state.owner_token = value.read_fixed<UniqueId>();
         break;
       case StateType::acknowledged_loss_id:
-        state_.acknowledged_loss_id = value.read_fixed<UniqueId>();
+        state.acknowledged_loss_id = value.read_fixed<UniqueId>();
         break;
       case StateType::outbox_behind:
-        state_.outbox_behind = read_rollback_report(value);
+        state.outbox_behind = read_rollback_report(value);
         break;
       case StateType::report_stored:
-        state_.is_report_stored = true;
+        state.is_report_stored = true;
         break;
       case StateType::report_acknowledged:
-        state_.is_report_acknowledged = true;
+        state.is_report_acknowledged = true;
         break;
       case StateType::tag_ceiling:
-        state_.tag_ceiling = value.read_varint();
+        state.tag_ceiling = value.read_varint();
+        break;
+      case StateType::group_record:
+        state.group_record = read_remaining_bytes(value);
         break;
     }
   });
+  return state;
 }
 
 void AttachHistory::store_state(Instant now) {
@@ -95,7 +103,27 @@ void AttachHistory::store_state(Instant now) {
   writer.add_flag(StateType::report_stored, state_.is_report_stored);
   writer.add_flag(StateType::report_acknowledged, state_.is_report_acknowledged);
   writer.add_parameter(StateType::tag_ceiling, state_.tag_ceiling);
+  if (!state_.group_record.empty()) {
+    writer.add_parameter(StateType::group_record, state_.group_record);
+  }
   ledger_.store_attach_state(now, writer.take_bytes());
+}
+
+void AttachHistory::store_group_record(Instant now, std::vector<std::byte> record) {
+  state_.group_record = std::move(record);
+  store_state(now);
+}
+
+bool AttachHistory::flags_resubmissions() const {
+  // Unnamed outboxes in memory may be unrelated programs, whose tags have nothing in common.
+  return context_.has_increasing_tags &&
+         (context_.is_durable || !context_.outbox_identity.names.outbox_name.empty());
+}
+
+void AttachHistory::raise_tag_ceiling(Instant now, std::optional<std::uint64_t> ceiling) {
+  state_.tag_ceiling = std::max(state_.tag_ceiling, ceiling);
+  ledger_.flag_tags_through(state_.tag_ceiling);
+  store_state(now);
 }
 
 AttachRequest AttachHistory::make_request(bool is_diagnostic) {
@@ -149,7 +177,7 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   state_.is_report_stored = state_.outbox_behind.has_value();
   if (!std::exchange(has_reply_, true) &&
       is_outbox_behind(std::exchange(listed_streams_, {}), reply)) {
-    record_outbox_behind(reply);
+    record_outbox_behind(now, reply);
   }
   if (const auto& loss = reply.receipts_lost;
       loss && loss->id != state_.acknowledged_loss_id && loss->id != reported_loss_id_) {
@@ -161,7 +189,7 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   store_state(now);
 }
 
-void AttachHistory::record_outbox_behind(const AttachReply& reply) {
+void AttachHistory::record_outbox_behind(Instant now, const AttachReply& reply) {
   RollbackReport report = state_.outbox_behind.value_or(RollbackReport());
   std::vector<SettledTags>& tags = report.settled_tags;
   std::optional<std::uint64_t> ceiling = reply.unlisted_tag;
@@ -187,13 +215,9 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
     report_outbox_behind();
   }
 
-  // An application that uses no tags has 0 in all. Unnamed outboxes in memory may be unrelated
-  // programs, whose tags have nothing in common.
-  const bool has_identity =
-      context_.is_durable || !context_.outbox_identity.names.outbox_name.empty();
-  if (context_.has_increasing_tags && has_identity && ceiling > 0U) {
-    state_.tag_ceiling = std::max(state_.tag_ceiling, ceiling);
-    ledger_.flag_tags_through(state_.tag_ceiling);
+  // An application that uses no tags has 0 in all.
+  if (flags_resubmissions() && ceiling > 0U) {
+    raise_tag_ceiling(now, ceiling);
   }
 }
 

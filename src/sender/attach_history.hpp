@@ -25,6 +25,22 @@ class AttachHistory {
   /// Returns whether a further attach must take an `outbox_behind` to the receipt store.
   bool has_unstored_report() const { return state_.outbox_behind && !state_.is_report_stored; }
 
+  bool has_reply() const { return has_reply_; }
+
+  /// Returns whether tags tell the messages that may be resubmissions.
+  bool flags_resubmissions() const;
+  const std::optional<std::uint64_t>& get_tag_ceiling() const { return state_.tag_ceiling; }
+  /// From now on, the ledger flags the messages whose tags are at most the highest ceiling so far.
+  void raise_tag_ceiling(Instant now, std::optional<std::uint64_t> ceiling);
+
+  /// The record is opaque here, and empty for a connection outside a group.
+  const std::vector<std::byte>& get_group_record() const { return state_.group_record; }
+  void store_group_record(Instant now, std::vector<std::byte> record);
+  /// Returns the record in the attach state of a connection that is not open.
+  static std::vector<std::byte> read_group_record(std::span<const std::byte> attach_state) {
+    return decode_state(attach_state).group_record;
+  }
+
   /// The application has taken every event so far.
   void mark_reports_seen();
   /// Acknowledges the reports that were seen. Returns whether there was one.
@@ -40,12 +56,13 @@ class AttachHistory {
     bool is_report_acknowledged = false;
     /// The highest tag that may have taken effect without the outbox knowing.
     std::optional<std::uint64_t> tag_ceiling;
+    std::vector<std::byte> group_record;
   };
 
-  void load_state();
+  static State decode_state(std::span<const std::byte> bytes);
   void store_state(Instant now);
   void flag_possible_repeats(Instant now, const AttachReply& reply);
-  void record_outbox_behind(const AttachReply& reply);
+  void record_outbox_behind(Instant now, const AttachReply& reply);
   void report_outbox_behind();
 
   SenderContext& context_;

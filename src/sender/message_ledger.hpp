@@ -24,6 +24,7 @@ class MessageLedger {
   SenderCore::Progress get_progress() const {
     return {next_sequence_, stored_sequence_, queue_.get_first_sequence()};
   }
+  std::uint64_t count_pending_messages() const { return statistics_.pending_messages; }
   const std::optional<UniqueId>& get_store_id() const { return store_id_; }
 
   Status check_capacity(std::uint64_t size);

@@ -31,6 +31,7 @@ class OutboxScheduler {
   Instant run_timers(Instant now);
 
   const std::vector<std::string>& get_recovered_names() const { return recovered_names_; }
+  const std::map<std::string, RecoveredConnection>& get_unconnected() const { return unconnected_; }
   /// Describes each name that is not connected and has pending messages.
   std::vector<ConnectionStatistics> list_unconnected_names() const;
   /// Implements `Sender::remove_from_outbox`, up to the wait for its commit.

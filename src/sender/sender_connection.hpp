@@ -18,6 +18,8 @@ class SenderConnection {
   AttachHistory& get_history() { return history_; }
   ReceiverEndpoint& get_endpoint(std::size_t index) const { return *endpoints_.at(index); }
   bool is_diagnostic() const { return is_diagnostic_; }
+  /// While it is held, it attaches but does not begin to transmit.
+  void set_held(bool is_held) { is_held_ = is_held; }
   /// Null while it is not attached.
   AttachedConnection* find_attachment() const {
     return attachment_ ? attachment_->connection : nullptr;
@@ -66,6 +68,7 @@ class SenderConnection {
   SenderContext& context_;
   std::vector<ReceiverEndpoint*> endpoints_;
   bool is_diagnostic_;
+  bool is_held_ = false;
   MessageLedger ledger_;
   AttachHistory history_;
 

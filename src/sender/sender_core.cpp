@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/containers.hpp"
+#include "sender/connection_group.hpp"
 #include "sender/outbox_scheduler.hpp"
 #include "sender/sender_connection.hpp"
 
@@ -46,20 +47,27 @@ void SenderCore::remove_uplink(Instant now, std::uint32_t uplink_index) {
   }
 }
 
-Result<std::uint32_t> SenderCore::add_connection(Instant now, const ConnectionConfig& config) {
-  PW_CHECK(!config.receivers.empty());
-  const std::string& name = config.receivers[0].name;
+Status SenderCore::check_new_connection(const std::string& name, std::uint64_t send_buffer) const {
   if (context_->is_closed) {
     return Error{ErrorCode::closed, "the sender is closed"};
   }
-  if (config.send_buffer < context_->max_message_size) {
+  if (send_buffer < context_->max_message_size) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("send_buffer is {}, which is less than max_message_size {}",
-                             config.send_buffer, context_->max_message_size)};
+                             send_buffer, context_->max_message_size)};
   }
   if (std::ranges::find(connections_, name, &SenderConnection::get_name) != connections_.end()) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("a connection named \"{}\" already exists", name)};
+  }
+  return {};
+}
+
+Result<std::uint32_t> SenderCore::add_connection(Instant now, const ConnectionConfig& config) {
+  PW_CHECK(!config.receivers.empty());
+  const std::string& name = config.receivers[0].name;
+  if (const Status status = check_new_connection(name, config.send_buffer); !status) {
+    return status.error();
   }
   RecoveredConnection recovered = outbox_->take_recovered_connection(name);
   const auto index = static_cast<std::uint32_t>(connections_.size());
@@ -71,6 +79,51 @@ Result<std::uint32_t> SenderCore::add_connection(Instant now, const ConnectionCo
       now, *context_, index, config, std::move(recovered), std::move(endpoints)));
   outbox_->add_ledger(connections_.back()->get_ledger());
   return index;
+}
+
+Result<GroupLayout> SenderCore::add_group(Instant now, const GroupConfig& config) {
+  if (std::ranges::count(groups_, config.name, &ConnectionGroup::get_name) != 0) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("a group named \"{}\" already exists", config.name)};
+  }
+  GroupLayout layout{static_cast<std::uint32_t>(groups_.size()),
+                     static_cast<std::uint32_t>(connections_.size())};
+  Membership members;
+  for (const ResolvedReceiver& member : config.members) {
+    if (const Status status = check_new_connection(member.name, config.send_buffer); !status) {
+      return status.error();
+    }
+    if (std::ranges::count(config.members, member.name, &ResolvedReceiver::name) > 1) {
+      return Error{ErrorCode::invalid_argument,
+                   fmt::format("members has the name \"{}\" more than once", member.name)};
+    }
+    layout.connections.push_back({member.name, {members.size()}});
+    members.push_back(hash_name(member.name));
+  }
+  for (const auto& [name, recovered] : outbox_->get_unconnected()) {
+    const bool is_empty = recovered.pending_messages.empty() && recovered.cancellations.empty() &&
+                          recovered.outcomes.empty();
+    if (!is_empty && std::ranges::count(config.members, name, &ResolvedReceiver::name) == 0 &&
+        decode_group_record(AttachHistory::read_group_record(recovered.attach_state)).group_name ==
+            config.name) {
+      layout.connections.push_back({name, {std::nullopt}});
+    }
+  }
+  std::vector<SenderConnection*> connections;
+  for (GroupLayout::Entry& entry : layout.connections) {
+    const std::vector<std::size_t> standbys =
+        rank_standbys(members, hash_name(context_->sender_name), hash_name(entry.name));
+    std::copy_n(standbys.begin(), std::min(standbys.size(), kMaxStandbyCount),
+                std::back_inserter(entry.member_indexes));
+    ConnectionConfig connection{.send_buffer = config.send_buffer};
+    for (const std::optional<std::size_t>& index : entry.member_indexes) {
+      connection.receivers.push_back(index ? config.members[*index] : ResolvedReceiver{entry.name});
+    }
+    connections.push_back(connections_[*add_connection(now, connection)].get());
+  }
+  groups_.push_back(std::make_unique<ConnectionGroup>(now, *context_, config.name,
+                                                      std::move(members), std::move(connections)));
+  return layout;
 }
 
 ReceiverEndpoint& SenderCore::find_or_create_endpoint(const ResolvedReceiver& receiver) {
@@ -141,6 +194,9 @@ Instant SenderCore::update_connections(Instant now) {
   Instant deadline = kNever;
   for (const auto& connection : connections_) {
     deadline = std::min(deadline, connection->update_state(now));
+  }
+  for (const auto& group : groups_) {
+    deadline = std::min(deadline, group->update_state(now));
   }
   return deadline;
 }

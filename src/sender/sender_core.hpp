@@ -11,6 +11,7 @@
 
 namespace pullwire {
 
+class ConnectionGroup;
 class ReceiverEndpoint;
 class OutboxScheduler;
 class SenderConnection;
@@ -44,12 +45,34 @@ struct ResolvedReceiver {
   bool operator==(const ResolvedReceiver&) const = default;
 };
 
+inline constexpr std::size_t kMaxStandbyCount = 8;
+
 struct ConnectionConfig {
   /// The primary, whose name is the connection's, then the standbys.
   std::vector<ResolvedReceiver> receivers;
   std::uint64_t send_buffer = 16_MiB;
   /// See ConnectOptions::diagnostic.
   bool is_diagnostic = false;
+};
+
+struct GroupConfig {
+  std::string name;
+  /// Not empty.
+  std::vector<ResolvedReceiver> members;
+  std::uint64_t send_buffer = 16_MiB;
+};
+
+struct GroupLayout {
+  struct Entry {
+    std::string name;
+    /// The index in `members` of each of its receivers. A removed member has none.
+    std::vector<std::optional<std::size_t>> member_indexes;
+  };
+
+  std::uint32_t group_index = 0;
+  /// The connections have consecutive indexes.
+  std::uint32_t first_connection_index = 0;
+  std::vector<Entry> connections;
 };
 
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect
@@ -66,6 +89,10 @@ class SenderCore {
 
   /// Returns the connection's index.
   Result<std::uint32_t> add_connection(Instant now, const ConnectionConfig& config);
+  /// Adds a connection for each member, and for each removed one that the outbox has messages or
+  /// outcomes for. After an error it has added none.
+  Result<GroupLayout> add_group(Instant now, const GroupConfig& config);
+  ConnectionGroup& get_group(std::uint32_t group_index) const { return *groups_.at(group_index); }
   void set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
                      const std::vector<Address>& addresses);
   /// Ends each session for which `verify` fails; its connections start a new handshake.
@@ -121,6 +148,7 @@ class SenderCore {
   void close(Instant now, TransmitQueue& output);
 
  private:
+  Status check_new_connection(const std::string& name, std::uint64_t send_buffer) const;
   ReceiverEndpoint& find_or_create_endpoint(const ResolvedReceiver& receiver);
   /// Returns when it should next be called.
   Instant update_connections(Instant now);
@@ -129,6 +157,7 @@ class SenderCore {
   std::vector<std::unique_ptr<SenderConnection>> connections_;
   /// Their sessions refer to the connections' queues, so they are destroyed first.
   std::vector<std::unique_ptr<ReceiverEndpoint>> endpoints_;
+  std::vector<std::unique_ptr<ConnectionGroup>> groups_;
   std::unique_ptr<OutboxScheduler> outbox_;
   std::size_t next_endpoint_index_ = 0;
 };

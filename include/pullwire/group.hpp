@@ -1,0 +1,51 @@
+// Several receivers that share a receipt store, used as one. Every method is thread-safe.
+#pragma once
+
+#include "pullwire/sender.hpp"
+
+namespace pullwire {
+
+struct GroupOptions {
+  /// Tells the outbox which of its connections belong together, also after `members` has changed.
+  std::string name;
+  /// 1 to 64 receivers with different names, in any order.
+  std::vector<ReceiverAddress> members;
+  /// Of each member's connection; see ConnectOptions.
+  std::uint64_t send_buffer = 16_MiB;
+};
+
+/// One connection per member, named after it, with up to 8 other members as its standbys. Events
+/// and completions name those connections. Copyable; returns `closed` once its Sender is.
+///
+/// The ordered messages of one `SendOptions::key` are first handed over in send order. A message
+/// without a key is unordered, and takes the connection with the fewest pending messages.
+class PULLWIRE_API Group {
+ public:
+  Group(std::uint32_t index, std::vector<Connection> connections,
+        std::shared_ptr<SenderRuntime> runtime);
+
+  /// As those of Connection. If a restart with other members has moved the key, its new connection
+  /// counts as full until the messages that were recovered for its former one have outcomes.
+  Result<MessageId> send(std::span<const std::byte> payload, const SendOptions& options = {},
+                         Duration timeout = kNoTimeout);
+  Result<MessageId> send(SharedPayload payload, const SendOptions& options = {},
+                         Duration timeout = kNoTimeout);
+  Result<MessageId> try_send(std::span<const std::byte> payload, const SendOptions& options = {});
+  Result<MessageId> try_send(SharedPayload payload, const SendOptions& options = {});
+
+  /// Those of the members in their order, then those of removed members for which the outbox still
+  /// holds messages or outcomes.
+  const std::vector<Connection>& get_connections() const { return connections_; }
+  /// Returns the index in `members` of the connection that takes `key`.
+  std::size_t get_member_index(std::uint64_t key) const;
+
+  /// Waits until every message accepted before the call has an outcome.
+  Status flush(Duration timeout);
+
+ private:
+  std::uint32_t index_;
+  std::vector<Connection> connections_;
+  std::shared_ptr<SenderRuntime> runtime_;
+};
+
+}  // namespace pullwire

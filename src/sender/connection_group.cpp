@@ -1,0 +1,118 @@
+#include "sender/connection_group.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Covers a failover, and a takeover from a dead instance of the outbox.
+constexpr Duration kMaxHoldTime = 3s;
+
+}  // namespace
+
+ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, std::string name,
+                                 Membership members, std::vector<SenderConnection*> connections)
+    : context_(context),
+      name_(std::move(name)),
+      sender_hash_(hash_name(context.sender_name)),
+      members_(std::move(members)),
+      connections_(std::move(connections)),
+      is_holding_(connections_.front()->get_history().flags_resubmissions()) {
+  for (std::size_t index = 0; index < connections_.size(); ++index) {
+    SenderConnection& connection = *connections_[index];
+    connection.set_held(is_holding_);
+    const SenderCore::Progress progress = connection.get_ledger().get_progress();
+    GroupRecord record = decode_group_record(connection.get_history().get_group_record());
+    if (record.group_name != name_ || progress.completed_sequence == progress.next_sequence) {
+      record = {name_};
+    }
+    std::erase_if(record.memberships, [&](const Membership& former) {
+      return std::ranges::is_permutation(former, members_);
+    });
+    for (const Membership& former : record.memberships) {
+      former_routes_.push_back({&connection.get_ledger(), progress.next_sequence,
+                                hash_name(connection.get_name()), former});
+    }
+    if (index < members_.size()) {
+      record.memberships.push_back(members_);
+      connection.get_history().store_group_record(now, encode_group_record(record));
+    }
+  }
+}
+
+std::size_t ConnectionGroup::find_shortest_queue() {
+  std::size_t best_index = 0;
+  std::pair best_rank(true, UINT64_MAX);
+  for (std::size_t offset = 0; offset < members_.size(); ++offset) {
+    const std::size_t index = (next_member_index_ + offset) % members_.size();
+    const std::pair rank(connections_[index]->find_attachment() == nullptr,
+                         connections_[index]->get_ledger().count_pending_messages());
+    if (rank < best_rank) {
+      best_index = index;
+      best_rank = rank;
+    }
+  }
+  next_member_index_ = best_index + 1;
+  return best_index;
+}
+
+bool ConnectionGroup::check_key_order(std::uint64_t key) {
+  remove_finished_routes();
+  for (FormerRoute& route : former_routes_) {
+    const std::size_t index = find_member(key);
+    if (route.members[choose_member(route.members, sender_hash_, key)] == route.connection_hash &&
+        members_[index] != route.connection_hash) {
+      route.blocked_members.insert(index);
+      return false;
+    }
+  }
+  return true;
+}
+
+void ConnectionGroup::remove_finished_routes() {
+  std::erase_if(former_routes_, [&](const FormerRoute& route) {
+    if (route.ledger->get_progress().completed_sequence < route.end_sequence) {
+      return false;
+    }
+    for (const std::size_t index : route.blocked_members) {
+      context_.events.push_back({EventKind::writable, connections_[index]->get_name()});
+    }
+    return true;
+  });
+}
+
+Instant ConnectionGroup::update_state(Instant now) {
+  remove_finished_routes();
+  return share_tag_ceiling(now);
+}
+
+Instant ConnectionGroup::share_tag_ceiling(Instant now) {
+  // A resubmission may take another connection than its original, so every first reply counts.
+  if (!connections_.front()->get_history().flags_resubmissions() ||
+      reply_count_ == connections_.size()) {
+    return kNever;
+  }
+  std::size_t reply_count = 0;
+  std::optional<std::uint64_t> ceiling;
+  for (SenderConnection* connection : connections_) {
+    reply_count += connection->get_history().has_reply() ? 1 : 0;
+    ceiling = std::max(ceiling, connection->get_history().get_tag_ceiling());
+  }
+  const bool has_new_reply = std::exchange(reply_count_, reply_count) != reply_count;
+  const bool is_complete = reply_count == connections_.size();
+  if (has_new_reply) {
+    hold_deadline_ = std::min(hold_deadline_, now + kMaxHoldTime);
+  }
+  if (is_holding_ ? !is_complete && now < hold_deadline_ : !has_new_reply) {
+    return is_holding_ ? hold_deadline_ : kNever;
+  }
+  is_holding_ = false;
+  for (SenderConnection* connection : connections_) {
+    connection->get_history().raise_tag_ceiling(now, ceiling);
+    if (!is_complete && connection->get_history().has_reply()) {
+      connection->get_ledger().flag_tags_through(UINT64_MAX);
+    }
+    connection->set_held(false);
+  }
+  return now;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,61 @@
+// Chooses the connection of each message of a group, and flags resubmissions across its
+// connections.
+#pragma once
+
+#include <set>
+
+#include "sender/group_routing.hpp"
+#include "sender/sender_connection.hpp"
+
+namespace pullwire {
+
+class ConnectionGroup {
+ public:
+  /// `connections` are new. Those of `members` come first, and then those of removed members.
+  ConnectionGroup(Instant now, SenderContext& context, std::string name, Membership members,
+                  std::vector<SenderConnection*> connections);
+
+  const std::string& get_name() const { return name_; }
+  /// These two return an index into `connections`.
+  std::size_t find_member(std::uint64_t key) const {
+    return choose_member(members_, sender_hash_, key);
+  }
+  std::size_t find_shortest_queue();
+  /// Returns false while a recovered message of another connection may have `key`.
+  /// EventKind::writable for the key's connection then follows.
+  bool check_key_order(std::uint64_t key);
+
+  /// Call it after the connections' `update_state`. Returns when it should next be called, which
+  /// is `now` if they must be updated again.
+  Instant update_state(Instant now);
+
+ private:
+  /// A connection whose recovered messages were routed under another membership.
+  struct FormerRoute {
+    const MessageLedger* ledger = nullptr;
+    std::uint64_t end_sequence = 0;
+    std::uint64_t connection_hash = 0;
+    Membership members;
+    /// The members that have refused a key because of it.
+    std::set<std::size_t> blocked_members;
+  };
+
+  void remove_finished_routes();
+  Instant share_tag_ceiling(Instant now);
+
+  SenderContext& context_;
+  std::string name_;
+  std::uint64_t sender_hash_;
+  Membership members_;
+  std::vector<SenderConnection*> connections_;
+  std::vector<FormerRoute> former_routes_;
+  std::size_t next_member_index_ = 0;
+
+  /// How many connections had a first reply at the last update, and until when they wait for the
+  /// others.
+  std::size_t reply_count_ = 0;
+  Instant hold_deadline_ = kNever;
+  bool is_holding_;
+};
+
+}  // namespace pullwire

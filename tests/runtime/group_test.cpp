@@ -1,0 +1,181 @@
+// Groups of receivers on one receipt store.
+#include <map>
+
+#include "store/memory_receipts.hpp"
+#include "tests/runtime/endpoints.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::uint64_t kKeyCount = 12;
+
+class GroupTest : public testing::Test {
+ protected:
+  struct HandOver {
+    std::size_t member_index;
+    std::uint64_t tag;
+    bool is_flagged;
+  };
+
+  GroupTest() {
+    for (const std::string name : {"a.test", "b.test", "c.test"}) {
+      receivers_.push_back(
+          open_receiver({.credentials = issue_credentials(name), .receipts = store_}));
+      members_.push_back({name, receivers_.back().get_addresses()});
+    }
+  }
+
+  Sender open_durable_sender() {
+    return open_sender({.outbox = Outbox::in_directory(directory_.get_path() / "outbox")});
+  }
+
+  Group connect_group(Sender& sender, std::size_t member_count = 3) {
+    return unwrap_result(sender.connect_group(
+        {.name = "ledger", .members = {members_.begin(), members_.begin() + member_count}}));
+  }
+
+  static void send_tags(Group& group, std::uint64_t first_tag, std::uint64_t end_tag) {
+    for (std::uint64_t tag = first_tag; tag < end_tag; ++tag) {
+      unwrap_result(
+          group.send(make_payload(tag, 100), {.tag = tag, .key = tag % kKeyCount}, kTestTimeout));
+    }
+  }
+
+  /// Consumes at all members until `count` different tags have come. Returns their first
+  /// hand-overs.
+  std::vector<HandOver> consume_tags(std::size_t count) {
+    std::vector<HandOver> hand_overs;
+    wait_until([&] {
+      for (std::size_t index = 0; index < receivers_.size(); ++index) {
+        for (Message& message : receivers_[index].receive_batch(1ms)) {
+          if (std::ranges::count(hand_overs, message.tag(), &HandOver::tag) == 0) {
+            hand_overs.push_back({index, message.tag(), message.redelivered()});
+          }
+          message.consume();
+        }
+      }
+      return hand_overs.size() >= count;
+    });
+    return hand_overs;
+  }
+
+  /// Keeps consuming, since a wrong suspicion under load can repeat a message.
+  void finish_sender(Sender& sender, std::size_t count) {
+    wait_until([&] { return consume_tags(0), static_cast<bool>(sender.flush(1ms)); });
+    expect_delivered(sender, count);
+  }
+
+  static void expect_key_order(const std::vector<HandOver>& hand_overs) {
+    std::map<std::uint64_t, std::uint64_t> last_tags;
+    for (const HandOver& hand_over : hand_overs) {
+      EXPECT_GT(hand_over.tag, std::exchange(last_tags[hand_over.tag % kKeyCount], hand_over.tag));
+    }
+  }
+
+  TemporaryDirectory directory_;
+  std::shared_ptr<ReceiptStore> store_ =
+      std::make_shared<MemoryReceiptStore>(UniqueId{{1}}, true, true);
+  std::vector<Receiver> receivers_;
+  std::vector<ReceiverAddress> members_;
+};
+
+TEST_F(GroupTest, KeysKeepTheirConnectionAndOrderWhileAMemberCloses) {
+  Sender sender = open_sender();
+  Group group = connect_group(sender);
+  send_tags(group, 1, 61);
+  expect_key_order(consume_tags(60));
+  for (Completion& completion : collect_completions(sender, 60)) {
+    const std::size_t index = group.get_member_index(completion.tag() % kKeyCount);
+    EXPECT_EQ(completion.connection_index(), group.get_connections().at(index).index());
+  }
+  send_tags(group, 61, 91);
+  receivers_.pop_back();
+  send_tags(group, 91, 121);
+  expect_key_order(consume_tags(60));
+  finish_sender(sender, 60);
+}
+
+TEST_F(GroupTest, MessagesWithoutAKeyAvoidALongQueue) {
+  Sender sender = open_sender();
+  Group group = connect_group(sender);
+  wait_until([&] {
+    return std::ranges::all_of(sender.get_statistics().connections,
+                               &ConnectionStatistics::connected);
+  });
+  for (std::uint64_t tag = 1; tag <= 20; ++tag) {
+    unwrap_result(group.send(make_payload(tag, 100), {.tag = tag, .key = 0}));
+  }
+  for (std::uint64_t tag = 21; tag <= 40; ++tag) {
+    unwrap_result(group.try_send(make_payload(tag, 100), {.tag = tag}));
+  }
+  const SenderStatistics statistics = sender.get_statistics();
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(statistics.connections.at(index).pending_messages,
+              index == group.get_member_index(0) ? 20U : 10U);
+  }
+}
+
+TEST_F(GroupTest, KeyOfARemovedMemberWaitsForItsRecoveredMessages) {
+  std::uint64_t moved_key = 0;
+  {
+    Sender sender = open_durable_sender();
+    Group group = connect_group(sender);
+    while (group.get_member_index(moved_key) != 2) {
+      ++moved_key;
+    }
+    ASSERT_LT(moved_key, kKeyCount);
+    send_tags(group, 1, 37);
+  }
+  receivers_.pop_back();
+  Sender sender = open_durable_sender();
+  Group group = connect_group(sender, 2);
+  EXPECT_EQ(group.get_connections().size(), 3U);
+  EXPECT_THAT(group.try_send(make_payload(0, 1), {.key = moved_key}),
+              IsError(ErrorCode::would_block, "former connection"));
+  std::jthread sending([&] { send_tags(group, 37, 73); });
+  expect_key_order(consume_tags(72));
+  sending.join();
+  wait_for_event(sender, EventKind::writable);
+  finish_sender(sender, 72);
+}
+
+TEST_F(GroupTest, ResubmissionOnAnotherConnectionIsFlagged) {
+  std::size_t first_index = 0;
+  {
+    Sender sender = open_durable_sender();
+    Group group = connect_group(sender);
+    first_index = group.get_member_index(0);
+    unwrap_result(group.send(make_payload(5, 100), {.tag = 5, .key = 0}));
+    consume_tags(1);
+    finish_sender(sender, 1);
+  }
+  std::filesystem::remove_all(directory_.get_path() / "outbox");
+  Sender sender = open_durable_sender();
+  Group group = connect_group(sender);
+  wait_until([&] {
+    return std::ranges::all_of(sender.get_statistics().connections,
+                               &ConnectionStatistics::connected);
+  });
+  Connection other = group.get_connections().at((first_index + 1) % 3);
+  send_message(other, 5);
+  EXPECT_TRUE(consume_tags(1).at(0).is_flagged);
+}
+
+TEST_F(GroupTest, InvalidOptionsConnectNothing) {
+  Sender sender = open_sender();
+  EXPECT_THAT(sender.connect_group({.members = members_}),
+              IsError(ErrorCode::invalid_argument, "group name"));
+  EXPECT_THAT(sender.connect_group({.name = "ledger"}),
+              IsError(ErrorCode::invalid_argument, "members has 0"));
+  EXPECT_THAT(
+      sender.connect_group({.name = "ledger", .members = {members_[0], members_[1], members_[1]}}),
+      IsError(ErrorCode::invalid_argument, "b.test"));
+  EXPECT_TRUE(sender.get_statistics().connections.empty());
+  connect_group(sender, 1);
+  EXPECT_THAT(sender.connect_group({.name = "ledger", .members = {members_[1]}}),
+              IsError(ErrorCode::invalid_argument, "already exists"));
+}
+
+}  // namespace
+}  // namespace pullwire
