@@ -185,48 +185,75 @@ std::vector<Completion> collect_completions(Sender& sender, std::size_t count) {
   return completions;
 }
 
-/// Each start sends two messages, of which the application rejects the second.
+/// Sends two messages, of which the application rejects the second, and returns the milliseconds
+/// until both have an outcome.
+double run_start(const SenderOptions& options, const Receiver& receiver,
+                 const std::function<void()>& handle_stored) {
+  Sender sender = get_value(Sender::open(options));
+  const Clock::time_point start_time = Clock::now();
+  Connection connection = get_value(sender.connect({"agg", receiver.get_addresses()}));
+  for (const std::uint64_t tag : {0, 1}) {
+    get_value(connection.send(std::vector<std::byte>(10), {.tag = tag}, kTimeout));
+  }
+  handle_stored();
+  std::ranges::for_each(collect_completions(sender, 2), &Completion::acknowledge);
+  const double time = measure_ms(start_time);
+  require_true(static_cast<bool>(sender.close(kTimeout)), "the sender did not close");
+  return time;
+}
+
+/// Four outboxes of one sender name start in turn, just below the receiver's quota.
 void measure_starts(Arguments arguments) {
+  constexpr std::size_t kOutboxCount = 4;
+  constexpr Duration kStartInterval = kOutboxCount * 10ms;
   Receiver receiver = get_value(Receiver::open({.credentials = issue_credentials("agg"),
                                                 .listen = {"127.0.0.1:0"},
                                                 .receipts = open_store(arguments[1]),
                                                 .io_threads = 1}));
+  std::atomic<std::uint64_t> message_count = 0;
+  const auto settle_messages = [&](const std::stop_token& token) {
+    for (; !token.stop_requested(); receiver.poll_events()) {
+      for (Message& message : receiver.receive_batch(100ms)) {
+        ++message_count;
+        message.tag() == 0 ? message.consume() : message.reject(7, "reason");
+      }
+    }
+  };
   const std::filesystem::path directory = arguments[2];
-  SenderOptions options{.credentials = issue_credentials("gw"),
-                        .outbox = Outbox::in_directory(directory / "outbox")};
-  const std::uint64_t start_count = std::stoull(arguments[0]);
-  std::vector<double> times;
-  for (std::uint64_t start = 1; start <= start_count; ++start) {
-    Sender sender = get_value(Sender::open(options));
-    const Clock::time_point start_time = Clock::now();
-    Connection connection = get_value(sender.connect({"agg", receiver.get_addresses()}));
-    for (const std::uint64_t tag : {2 * start, 2 * start + 1}) {
-      get_value(connection.try_send(std::vector<std::byte>(10), {.tag = tag}));
+  const Credentials credentials = issue_credentials("gw");
+  const auto make_options = [&](const std::string& path, const std::string& name) {
+    return SenderOptions{.credentials = credentials,
+                         .outbox = Outbox::in_directory(directory / path, name)};
+  };
+  std::jthread application;
+  run_start(make_options("0", "0"), receiver, [&] {
+    std::filesystem::copy(directory / "0", directory / "backup");
+    application = std::jthread(settle_messages);
+  });
+  for (int part = 0; part < 10; ++part) {
+    std::vector<double> times(std::stoull(arguments[0]) / 10);
+    std::vector<std::jthread> threads;
+    while (threads.size() < kOutboxCount) {
+      threads.emplace_back([&, first_index = threads.size()] {
+        const std::string name = fmt::to_string(first_index);
+        Clock::time_point due = Clock::now();
+        for (std::size_t index = first_index; index < times.size(); index += kOutboxCount) {
+          std::this_thread::sleep_until(due = std::max(due + kStartInterval, Clock::now() - 1s));
+          times[index] = run_start(make_options(name, name), receiver, [] {});
+        }
+      });
     }
-    std::optional<Message> first = receiver.receive(kTimeout);
-    times.push_back(measure_ms(start_time));
-    std::optional<Message> second = receiver.receive(kTimeout);
-    require_true(first && second, "a message did not arrive");
-    if (start == 1) {
-      std::filesystem::copy(directory / "outbox", directory / "backup");
-    }
-    first->consume();
-    second->reject(7, "reason");
-    std::ranges::for_each(collect_completions(sender, 2), &Completion::acknowledge);
-    require_true(static_cast<bool>(sender.close(kTimeout)), "the sender did not close");
-    receiver.poll_events();
-    if (start % std::max<std::uint64_t>(start_count / 10, 1) == 0) {
-      fmt::print("{} starts: until the first hand-over {}; RSS {:.1f} MiB\n", start,
-                 describe_percentiles(std::exchange(times, {})), read_resident_mib());
-      std::fflush(stdout);
-    }
+    threads.clear();
+    fmt::print("{} starts: until both outcomes {}; RSS {:.1f} MiB\n", message_count / 2,
+               describe_percentiles(times), read_resident_mib());
+    std::fflush(stdout);
   }
-  options.outbox = Outbox::in_directory(directory / "backup");
-  Sender sender = get_value(Sender::open(options));
+  message_count = 0;
+  Sender sender = get_value(Sender::open(make_options("backup", "0")));
   get_value(sender.connect({"agg", receiver.get_addresses()}));
   for (const Completion& completion : collect_completions(sender, 2)) {
-    fmt::print("the first start's backup: tag {} {}\n", completion.tag(),
-               to_string(completion.outcome()));
+    fmt::print("the first start's backup: tag {} {}, {} hand-overs\n", completion.tag(),
+               to_string(completion.outcome()), message_count.load());
   }
 }
 
