@@ -85,8 +85,6 @@ class FakeDisk::FakeFile final : public File {
                                                              : make_disk_error("no such file");
   }
 
-  void prefetch_contents() override {}
-
   Status write_durably(std::uint64_t offset, std::span<const ByteSpan> pieces) override {
     const std::uint64_t end = offset + count_bytes(pieces);
     PW_CHECK(offset % kFileBlockSize == 0 && end % kFileBlockSize == 0);

@@ -43,8 +43,6 @@ class File {
   virtual Status allocate_to(std::uint64_t size) = 0;
   /// Fails if the path under which the file was opened no longer leads to it.
   virtual Status check_path() = 0;
-  /// Starts to read the whole file into the page cache.
-  virtual void prefetch_contents() = 0;
   /// Syncs the whole file, whoever wrote it. A failure has the effect that `write_durably` states.
   virtual Status sync_data() = 0;
 };

@@ -9,14 +9,8 @@ constexpr std::uint64_t kPageSequenceCount = kPageCharge / kMinMessageCharge;
 
 }  // namespace
 
-void OutboxReader::prefetch_segment(std::uint64_t id) {
-  if (const auto file = directory_.open_file(get_segment_name(id)); file && *file) {
-    (*file)->prefetch_contents();
-  }
-}
-
 Status OutboxReader::visit_messages(const std::string& connection_name, SequenceRange sequences,
-                                    Access access, const Visitor& visit) {
+                                    const Visitor& visit) {
   const ConnectionState& connection = state_.get_connection(connection_name);
   const auto& segments = connection.get_segments();
   for (auto entry = segments.upper_bound(sequences.begin);
@@ -28,11 +22,6 @@ Status OutboxReader::visit_messages(const std::string& connection_name, Sequence
         return opened.error();
       }
       segment = std::move(*opened);
-      // The disk reads the next segment while this one is sent.
-      if (const auto next = std::next(entry);
-          access == Access::payloads && next != segments.end()) {
-        prefetch_segment(next->second.id);
-      }
     }
     const std::vector<MessageHeader>& headers = segment.get_headers();
     const std::uint64_t begin = std::max(sequences.begin, entry->second.sequences.begin);
@@ -78,8 +67,7 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
     result.messages.push_back(std::move(*message));
     return true;
   };
-  const Status status =
-      visit_messages(read.connection_name, read.sequences, Access::payloads, add_message);
+  const Status status = visit_messages(read.connection_name, read.sequences, add_message);
   if (!status || !read_status) {
     // The next attempt opens the file again, and so notices if it was truncated or replaced.
     open_segments_.erase(read.connection_name);
@@ -153,8 +141,7 @@ Result<std::vector<std::uint64_t>> OutboxReader::read_tags(const std::string& co
       tags.push_back(header.tag);
       return true;
     };
-    if (Status status = visit_messages(connection_name, range, Access::headers, add_message);
-        !status) {
+    if (Status status = visit_messages(connection_name, range, add_message); !status) {
       return status.error();
     }
     add_outcomes_below(range.end);
@@ -168,8 +155,7 @@ Result<std::uint64_t> OutboxReader::count_pending_bytes(const std::string& conne
     size += header.size;
     return true;
   };
-  const Status status =
-      visit_messages(connection_name, {0, UINT64_MAX}, Access::headers, add_message);
+  const Status status = visit_messages(connection_name, {0, UINT64_MAX}, add_message);
   return status ? Result<std::uint64_t>(size) : status.error();
 }
 

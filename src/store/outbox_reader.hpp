@@ -29,11 +29,9 @@ class OutboxReader {
  private:
   /// Gets a live message, and its segment unless it is resident. Returns whether to continue.
   using Visitor = std::function<bool(const MessageHeader& header, const SegmentReader* segment)>;
-  enum class Access : std::uint8_t { headers, payloads };
 
-  Status visit_messages(const std::string& connection_name, SequenceRange sequences, Access access,
+  Status visit_messages(const std::string& connection_name, SequenceRange sequences,
                         const Visitor& visit);
-  void prefetch_segment(std::uint64_t id);
 
   const OutboxState& state_;
   Directory& directory_;

@@ -136,10 +136,6 @@ class PosixFile final : public File, Handle {
     return {};
   }
 
-  void prefetch_contents() override {
-    ::posix_fadvise(get_descriptor(), 0, 0, POSIX_FADV_WILLNEED);
-  }
-
   Status sync_data() override { return check_call(::fdatasync(get_descriptor()), "sync"); }
 
  private:

@@ -157,6 +157,23 @@ TEST_F(OutboxSchedulerTest, KeepsOutcomesThatArriveBeforeTheirMessagesAreRead) {
   }
 }
 
+TEST_F(OutboxSchedulerTest, AHeldMessageKeepsOnlyItsSegmentWhileOthersPassAtAnyDistance) {
+  while (get_ledger().get_progress().next_sequence < 70'000) {
+    for (int count = 0; count < 200; ++count) {
+      require_value(submit_message(8));
+    }
+    execute_requests();
+    consume_window(1);
+    execute_requests();
+    take_completions();
+  }
+  EXPECT_EQ(get_ledger().get_statistics(now_).pending_messages, 1U);
+  EXPECT_LE(disk_.get_used_bytes(), 512_KiB);
+  execute_requests(1s);
+  start_sender();
+  EXPECT_THAT(drain_outbox(), ElementsAre(100));
+}
+
 TEST_F(OutboxSchedulerTest, FlagsReachMessagesOutsideTheWindow) {
   store_messages(50, 3000);
   const Instant flag_time = now_;
