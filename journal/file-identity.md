@@ -70,4 +70,23 @@ its own rule, since it means "reload": it stops the transfer only if the pipe's 
   restart restored the old one as `NAME~1`, which is another file. I had guessed that this needs two rare events; the
   first is not rare when kills come at system calls, and the second is what a spool does. It now keeps its name and id.
 
-RESULTS
+After those fixes the same 40 seeds passed, and so did 60 and 40 further ones as the receipts and the outbox changed
+beneath. Those 140 runs had about 10,000 signals, full disks and damaged partial files, and 60,000 files. The previous
+release failed 4 of 4 seeds: with a program, it removed files that were never taken, took content that no producer had
+completed, and repeated files unflagged. The audit cannot cut power; a directed test checks the order of the syncs instead.
+
+## What it costs
+
+Seconds for one `send` into a directory on ext4, over loopback, three alternating runs. The machine's load average was above 40 on 32 cores, so
+only the direction is reliable.
+
+| Input | Before | After, waiting for the output after each line | After, waiting once per batch |
+| --- | --- | --- | --- |
+| 5,000 files of 2 KiB, first series | 1.69, 1.68, 1.73 | 2.27, 2.56, 3.87 | |
+| The same, second series | 3.73, 1.38, 2.24 | | 2.56, 2.86, 1.81 |
+| One file of 512 MiB, first series | 1.56, 1.43, 1.22 | 1.86, 1.95, 2.26 | |
+| The same, second series | 0.85, 0.93, 0.63 | | 1.18, 1.28, 1.04 |
+
+A large file pays about 0.35 s per 512 MiB for being read back and hashed. Hashing the parts as they arrive would hide that, but it would verify
+what was received, not what is in the partial file, and the reproduced fault was damage to that file. A batch of small files pays
+for one commit of the history and one more directory sync.

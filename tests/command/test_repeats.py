@@ -210,9 +210,11 @@ class OutboxTest(CommandCase):
         self.start_receiver("--directory=inbox")
         [path] = (path for path in self.directory.glob("out/*") if b"b" * 1000 in path.read_bytes())
         with path.open("r+b") as file:
-            # From before the message's header and tag.
-            file.seek(path.read_bytes().index(b"b" * 1000) - 120)
-            file.write(bytes(1000))
+            # Everything between its neighbours' commits, so that no copy of its tag is left.
+            content = path.read_bytes()
+            begin = content.rindex(b"a" * 1000) // 4096 * 4096 + 4096
+            file.seek(begin)
+            file.write(bytes(content.index(b"c" * 1000) // 4096 * 4096 - begin))
         self.send_files("--outbox=out", status=1)
         self.assertEqual(set(read_tree(self.directory / "inbox/gw1")), {"a", "c"})
 
