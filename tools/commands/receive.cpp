@@ -16,6 +16,7 @@
 #include "receive/dispatcher.hpp"
 #include "receive/expiry_thread.hpp"
 #include "receive/temporary_spool.hpp"
+#include "receiver/receiver_core.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -155,9 +156,15 @@ class ReceiveCommand final : public Command {
       poll(&request, 1, kPollInterval / 1ms);
       dispatcher.collect_messages();
       if (const auto tokens = take_reload_request()) {
-        const auto apply = [&](Command& next) {
-          apply_settings(dynamic_cast<ReceiveCommand&>(next), receiver);
+        const auto apply = [&](Command& command) {
+          auto& next = dynamic_cast<ReceiveCommand&>(command);
+          apply_settings(next, receiver);
           dispatcher.release_queues();
+          // An open receiver cannot go back to measuring its link.
+          const bool has_stale_rate =
+              settings_.receiver.link_rate != next.settings_.receiver.link_rate;
+          return has_stale_rate ? std::vector<std::string>{"link_rate"}
+                                : std::vector<std::string>();
         };
         reload_command(*this,
                        {"allow", "link_rate", "memory_budget", "overwrite", "accept_lost_receipts",
@@ -201,14 +208,14 @@ class ReceiveCommand final : public Command {
   /// Changes nothing if it throws.
   void apply_settings(ReceiveCommand& next, Receiver& receiver) {
     next.check_options();
+    const std::uint64_t link_rate = next.settings_.receiver.link_rate;
+    check_status(ReceiverCore::validate_config({.link_rate = link_rate}));
     const Credentials credentials = next.endpoint_.load_credentials();
     try {
-      check_status(receiver.set_link_rate(next.settings_.receiver.link_rate));
       check_status(receiver.set_memory_budget(next.settings_.receiver.memory_budget));
       set_policies(policies_, next.policies_, receiver);
       check_status(receiver.set_credentials(credentials));
     } catch (const std::runtime_error&) {
-      check_status(receiver.set_link_rate(settings_.receiver.link_rate));
       check_status(receiver.set_memory_budget(settings_.receiver.memory_budget));
       for (const auto& [name, policy] : next.policies_) {
         // An invalid name was never set.
@@ -224,7 +231,10 @@ class ReceiveCommand final : public Command {
     for (const std::string& name : settings_.allow_list->set_patterns(settings_.allowed_patterns)) {
       receiver.disconnect_sender(name);
     }
-    settings_.receiver.link_rate = next.settings_.receiver.link_rate;
+    // The call restarts the estimate of the link.
+    if (link_rate != 0 && std::exchange(settings_.receiver.link_rate, link_rate) != link_rate) {
+      check_status(receiver.set_link_rate(link_rate));
+    }
     settings_.receiver.memory_budget = next.settings_.receiver.memory_budget;
     policies_ = next.policies_;
     overwrites_ = next.overwrites_.load();

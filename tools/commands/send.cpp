@@ -64,6 +64,7 @@ class SendCommand final : public Command {
       }
       const auto apply = [&](Command& next) {
         apply_settings(dynamic_cast<SendCommand&>(next), sender);
+        return std::vector<std::string>();
       };
       reload_command(*this, keys, apply, tokens, output);
     });

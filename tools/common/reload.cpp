@@ -50,13 +50,13 @@ std::vector<std::string> list_unapplied_keys(Command& running, Command& next,
 }  // namespace
 
 void reload_command(Command& command, const std::vector<std::string_view>& reloadable_keys,
-                    const std::function<void(Command&)>& apply_settings,
+                    const std::function<std::vector<std::string>(Command&)>& apply_settings,
                     const std::vector<int>& tokens, const Output& output) {
   std::string error_text;
   try {
     const std::unique_ptr<Command> next = command.parse_again();
-    const std::vector<std::string> keys = list_unapplied_keys(command, *next, reloadable_keys);
-    apply_settings(*next);
+    std::vector<std::string> keys = list_unapplied_keys(command, *next, reloadable_keys);
+    std::ranges::move(apply_settings(*next), std::back_inserter(keys));
     output.print_result({{"event", "reloaded"}, {"needs_restart", keys}},
                         "reloaded the configuration and the credentials");
     if (!keys.empty()) {

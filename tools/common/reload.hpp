@@ -7,10 +7,10 @@ namespace pullwire::tool {
 
 /// Parses the configuration of `command` again, and passes the new command to `apply_settings`,
 /// which throws std::runtime_error on a failure. That changes the credentials and the options in
-/// `reloadable_keys`; a change of any other option is an error that names it.
+/// `reloadable_keys`, except those that it returns; any other change is an error that names it.
 /// Prints the result, and sends it to the `pullwire reload` processes that wait with `tokens`.
 void reload_command(Command& command, const std::vector<std::string_view>& reloadable_keys,
-                    const std::function<void(Command&)>& apply_settings,
+                    const std::function<std::vector<std::string>(Command&)>& apply_settings,
                     const std::vector<int>& tokens, const Output& output);
 
 /// Makes `process` reload. Throws std::runtime_error with its error, or after `timeout`.
