@@ -16,7 +16,7 @@ endfunction()
 
 install_component(shared)
 install_component(static)
-install(DIRECTORY include/ TYPE INCLUDE)
+install(DIRECTORY include/ ${PROJECT_BINARY_DIR}/include/ TYPE INCLUDE)
 if(PULLWIRE_BUILD_STORES)
   install_component(sqlite)
   install_component(postgres)

@@ -22,11 +22,16 @@ set_source_files_properties(c_api/common.cpp PROPERTIES
 set_target_properties(pullwire_objects PROPERTIES
   CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
 
+include(${PROJECT_SOURCE_DIR}/cmake/with_error_header.cmake)
+generate_with_error_header(${PROJECT_SOURCE_DIR}/include/pullwire/pullwire.h
+                           ${PROJECT_BINARY_DIR}/include)
+
 foreach(kind shared static)
   string(TOUPPER ${kind} library_type)
   add_library(pullwire_${kind} ${library_type} $<TARGET_OBJECTS:pullwire_objects>)
   target_include_directories(pullwire_${kind}
-                             INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+                             INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                       $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/include>)
   target_compile_features(pullwire_${kind} INTERFACE cxx_std_20)
   target_link_libraries(pullwire_${kind} PRIVATE ${dependencies})
   set_target_properties(pullwire_${kind} PROPERTIES OUTPUT_NAME pullwire)

@@ -1,11 +1,13 @@
 /* The C ABI. It mirrors the C++ API, whose headers state the semantics and the threading rules.
  *
  * - A function that can fail returns a status; pullwire_get_last_error() then has the message.
+ *   The variants in pullwire/with_error.h return it, for callers that change threads.
  *   Output parameters are written only on success. No C++ exception leaves the library.
  * - An options struct starts with `struct_size`; set it to the struct's sizeof. A zero or NULL
- *   field selects the default.
+ *   field selects the default, as does one beyond `struct_size`. Any nonzero `bool` is true.
  * - Input pointers are borrowed for the duration of the call. Strings end with NUL, and handles
  *   and output parameters are not NULL, unless stated. A `_free` function accepts NULL.
+ * - A function that returns a status refuses NULL with PULLWIRE_INVALID_ARGUMENT.
  * - Structs that the library allocates are read-only, and may grow at the end.
  * - Timeouts are nanoseconds; a negative value never expires. Rates are bytes per second.
  */
@@ -488,6 +490,7 @@ typedef struct pullwire_receiver_options {
   void* context;
   uint32_t max_delivery_count;
   bool explicit_acknowledgement;
+  uint8_t server_id;
 } pullwire_receiver_options;
 
 typedef struct pullwire_sender_policy {

@@ -63,6 +63,9 @@ struct ReceiverOptions {
   std::function<bool(std::string_view sender_name)> authorize;
   LogCallback log;
   KeyLogCallback key_log;
+  /// Appears in each packet, so that a load balancer can keep a sender's paths on one receiver.
+  /// Give each receiver that shares a certificate its own value, and keep it across restarts.
+  std::uint8_t server_id = 0;
 };
 
 /// One received message. Move-only; may be settled from any thread and outlive its Receiver.

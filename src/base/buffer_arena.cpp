@@ -45,7 +45,9 @@ std::shared_ptr<std::byte[]> BufferArena::allocate_bytes(std::size_t size) {
   std::byte* begin = take_extent(extent_size);
   ASAN_UNPOISON_MEMORY_REGION(begin, size);
   return {begin, [arena = shared_from_this(), extent_size](std::byte* bytes) {
-            arena->free_extent(bytes, extent_size);
+            if (!arena->is_inherited()) {
+              arena->free_extent(bytes, extent_size);
+            }
           }};
 }
 

@@ -7,12 +7,14 @@
 #include <set>
 #include <span>
 
+#include "base/process_bound.hpp"
+
 namespace pullwire {
 
 /// A best-fit allocator over huge-page regions. Freed space merges with its neighbours and serves
 /// any later size, so the pages that were ever touched stay close to the peak in use.
 /// Thread-safe. Its buffers keep it alive.
-class BufferArena : public std::enable_shared_from_this<BufferArena> {
+class BufferArena : public ProcessBound, public std::enable_shared_from_this<BufferArena> {
  public:
   /// An unused region goes back to the system only while more than `max_spare_bytes` are free.
   explicit BufferArena(std::size_t max_spare_bytes) : max_spare_bytes_(max_spare_bytes) {}

@@ -29,6 +29,7 @@ Status export_credentials(Result<Credentials> result, pullwire_credentials** cre
   if (!result) {
     return result.error();
   }
+  check_not_null(static_cast<const void*>(credentials), "credentials");
   *credentials = new pullwire_credentials{*result, result->name()};
   return {};
 }
@@ -68,13 +69,15 @@ std::vector<std::string> read_strings(const char* const* items, std::size_t coun
   return strings;
 }
 
-void check_options(const void* options, std::size_t size, std::size_t known_size) {
+void copy_options(const void* options, std::size_t size, std::span<std::byte> known) {
   constexpr std::size_t kMaxStructSize = 4096;
-  if (size < known_size || size > kMaxStructSize) {
+  if (size == 0 || size % sizeof(std::size_t) != 0 || size > kMaxStructSize) {
     throw std::invalid_argument(
-        fmt::format("struct_size is {}; expected the struct's sizeof, {}", size, known_size));
+        fmt::format("struct_size is {}; expected the struct's sizeof, {}", size, known.size()));
   }
-  const auto unknown = std::span(static_cast<const char*>(options), size).subspan(known_size);
+  const std::size_t common_size = std::min(size, known.size());
+  std::memcpy(known.data(), options, common_size);
+  const auto unknown = std::span(static_cast<const char*>(options), size).subspan(common_size);
   if (std::ranges::any_of(unknown, [](char byte) { return byte != 0; })) {
     throw std::invalid_argument(
         fmt::format("an option is set that pullwire {} does not have", pullwire_version()));

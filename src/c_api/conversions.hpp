@@ -58,15 +58,27 @@ std::span<const T> read_array(const T* items, std::size_t count, const char* par
 std::vector<std::string> read_strings(const char* const* items, std::size_t count,
                                       const char* parameter);
 
-/// Throws unless the `size` bytes at `options` are a version of a struct of `known_size` bytes:
-/// at least that long, and zero in every field that this library does not know.
-void check_options(const void* options, std::size_t size, std::size_t known_size);
+/// Copies the `size` bytes at `options` to the start of `known`. Throws unless they are a version
+/// of that struct: whole words, and zero in every field that this library does not know.
+void copy_options(const void* options, std::size_t size, std::span<std::byte> known);
 
+/// The fields that an older caller does not have are zero. A new field must therefore not lie in
+/// the trailing padding of a released struct.
 template <typename Options>
-const Options& read_options(const Options* options) {
+Options read_options(const Options* options) {
   check_not_null(options, "options");
-  check_options(options, options->struct_size, sizeof(Options));
-  return *options;
+  std::size_t size = 0;
+  std::memcpy(&size, options, sizeof size);
+  Options result{};
+  copy_options(options, size, std::as_writable_bytes(std::span(&result, 1)));
+  return result;
+}
+
+/// Returns `*pointer`, for a handle or an output parameter.
+template <typename T>
+T& dereference(T* pointer, const char* parameter) {
+  check_not_null(static_cast<const void*>(pointer), parameter);
+  return *pointer;
 }
 
 /// Accepts any nonzero byte as true. Foreign function interfaces write bytes such as 0xFF, which a

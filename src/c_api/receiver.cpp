@@ -29,16 +29,23 @@ struct MessageHandle : pullwire_message {
   std::unique_ptr<Receipt> receipt;
 };
 
+template <typename Handle>
+auto& read_receiver(Handle* receiver) {
+  return dereference(receiver, "receiver").receiver;
+}
+
 template <typename Settle>
 pullwire_status settle_message(pullwire_message* message, Settle settle) {
   const std::unique_ptr<MessageHandle> handle(static_cast<MessageHandle*>(message));
-  return call_guarded([&] { settle(handle->message); });
+  return call_guarded([&] { settle(dereference(handle.get(), "message").message); });
 }
 
 template <typename Make>
 pullwire_status export_receipt(pullwire_message* message, pullwire_receipt* receipt, Make make) {
   auto* handle = static_cast<MessageHandle*>(message);
   return call_guarded([&] {
+    check_not_null(handle, "message");
+    check_not_null(receipt, "receipt");
     handle->receipt = std::make_unique<Receipt>(make(handle->message));
     *receipt = convert_receipt(*handle->receipt);
   });
@@ -53,7 +60,8 @@ ReceiverOptions convert_options(const pullwire_receiver_options& source) {
                           .max_delivery_count = source.max_delivery_count,
                           .explicit_acknowledgement = read_bool(source.explicit_acknowledgement),
                           .log = wrap_log(source.log, source.context),
-                          .key_log = wrap_key_log(source.key_log, source.context)};
+                          .key_log = wrap_key_log(source.key_log, source.context),
+                          .server_id = source.server_id};
   assign_if_set(options.link_rate, source.link_rate);
   assign_if_set(options.link_buffer, source.link_buffer);
   assign_if_set(options.memory_budget, source.memory_budget);
@@ -64,7 +72,7 @@ ReceiverOptions convert_options(const pullwire_receiver_options& source) {
   }
   if (source.authorize != nullptr) {
     options.authorize = [authorize = source.authorize, context = source.context](auto name) {
-      return authorize(context, std::string(name).c_str());
+      return read_bool(authorize(context, std::string(name).c_str()));
     };
   }
   return options;
@@ -79,6 +87,7 @@ extern "C" {
 pullwire_status pullwire_receiver_open(const pullwire_receiver_options* options,
                                        pullwire_receiver** receiver) {
   return call_guarded([&]() -> Status {
+    check_not_null(static_cast<const void*>(receiver), "receiver");
     auto result = Receiver::open(convert_options(read_options(options)));
     if (!result) {
       return result.error();
@@ -100,7 +109,9 @@ pullwire_status pullwire_receiver_receive_batch(pullwire_receiver* receiver, int
     if (capacity == 0) {
       throw std::invalid_argument("capacity is 0; expected at least 1");
     }
-    auto batch = receiver->receiver.receive_batch(read_timeout(timeout), capacity);
+    check_not_null(static_cast<const void*>(messages), "messages");
+    check_not_null(count, "count");
+    auto batch = read_receiver(receiver).receive_batch(read_timeout(timeout), capacity);
     // If an allocation fails, every message is released and no handle leaks.
     std::vector<std::unique_ptr<MessageHandle>> handles;
     handles.reserve(batch.size());
@@ -115,7 +126,7 @@ pullwire_status pullwire_receiver_receive_batch(pullwire_receiver* receiver, int
 pullwire_status pullwire_receiver_poll_events(pullwire_receiver* receiver,
                                               pullwire_event_callback callback, void* context) {
   return call_guarded(
-      [&] { dispatch_events(receiver->receiver.poll_events(), callback, context); });
+      [&] { dispatch_events(read_receiver(receiver).poll_events(), callback, context); });
 }
 
 int pullwire_receiver_get_descriptor(const pullwire_receiver* receiver) {
@@ -125,69 +136,72 @@ int pullwire_receiver_get_descriptor(const pullwire_receiver* receiver) {
 pullwire_status pullwire_receiver_acknowledge_lost_receipts(pullwire_receiver* receiver,
                                                             const char* sender_name) {
   return call_guarded([&] {
-    receiver->receiver.acknowledge_lost_receipts(read_string(sender_name, "sender_name"));
+    read_receiver(receiver).acknowledge_lost_receipts(read_string(sender_name, "sender_name"));
   });
 }
 
 pullwire_status pullwire_receiver_acknowledge_outbox_behind(pullwire_receiver* receiver,
                                                             const char* sender_name) {
   return call_guarded([&] {
-    receiver->receiver.acknowledge_outbox_behind(read_string(sender_name, "sender_name"));
+    read_receiver(receiver).acknowledge_outbox_behind(read_string(sender_name, "sender_name"));
   });
 }
 
 pullwire_status pullwire_receiver_disconnect_sender(pullwire_receiver* receiver,
                                                     const char* sender_name) {
   return call_guarded(
-      [&] { receiver->receiver.disconnect_sender(read_string(sender_name, "sender_name")); });
+      [&] { read_receiver(receiver).disconnect_sender(read_string(sender_name, "sender_name")); });
 }
 
 pullwire_status pullwire_receiver_set_sender_policy(pullwire_receiver* receiver,
                                                     const char* sender_name,
                                                     const pullwire_sender_policy* policy) {
   return call_guarded([&] {
-    const pullwire_sender_policy& source = read_options(policy);
+    const pullwire_sender_policy source = read_options(policy);
     SenderPolicy converted{.rate_cap = source.rate_cap,
                            .memory_quota = source.memory_quota,
                            .paused = read_bool(source.paused)};
     assign_if_set(converted.weight, source.weight);
-    return receiver->receiver.set_sender_policy(read_string(sender_name, "sender_name"), converted);
+    return read_receiver(receiver).set_sender_policy(read_string(sender_name, "sender_name"),
+                                                     converted);
   });
 }
 
 pullwire_status pullwire_receiver_set_link_rate(pullwire_receiver* receiver, uint64_t link_rate) {
-  return call_guarded([&] { return receiver->receiver.set_link_rate(link_rate); });
+  return call_guarded([&] { return read_receiver(receiver).set_link_rate(link_rate); });
 }
 
 pullwire_status pullwire_receiver_set_memory_budget(pullwire_receiver* receiver,
                                                     uint64_t memory_budget) {
-  return call_guarded([&] { return receiver->receiver.set_memory_budget(memory_budget); });
+  return call_guarded([&] { return read_receiver(receiver).set_memory_budget(memory_budget); });
 }
 
 pullwire_status pullwire_receiver_pause(pullwire_receiver* receiver) {
-  return call_guarded([&] { receiver->receiver.pause(); });
+  return call_guarded([&] { read_receiver(receiver).pause(); });
 }
 
 pullwire_status pullwire_receiver_resume(pullwire_receiver* receiver) {
-  return call_guarded([&] { receiver->receiver.resume(); });
+  return call_guarded([&] { read_receiver(receiver).resume(); });
 }
 
 pullwire_status pullwire_receiver_set_credentials(pullwire_receiver* receiver,
                                                   const pullwire_credentials* credentials) {
   return call_guarded(
-      [&] { return receiver->receiver.set_credentials(read_credentials(credentials)); });
+      [&] { return read_receiver(receiver).set_credentials(read_credentials(credentials)); });
 }
 
 pullwire_status pullwire_receiver_get_statistics(const pullwire_receiver* receiver,
                                                  bool include_connections,
                                                  pullwire_receiver_statistics** statistics) {
   return call_guarded([&] {
-    *statistics = export_statistics(receiver->receiver.get_statistics(include_connections));
+    pullwire_receiver_statistics*& output = dereference(statistics, "statistics");
+    output =
+        export_statistics(read_receiver(receiver).get_statistics(read_bool(include_connections)));
   });
 }
 
 pullwire_status pullwire_receiver_close(pullwire_receiver* receiver, int64_t timeout) {
-  return call_guarded([&] { return receiver->receiver.close(read_timeout(timeout)); });
+  return call_guarded([&] { return read_receiver(receiver).close(read_timeout(timeout)); });
 }
 
 void pullwire_receiver_free(pullwire_receiver* receiver) {
@@ -199,12 +213,13 @@ pullwire_status pullwire_message_consume(pullwire_message* message) {
 }
 
 pullwire_status pullwire_message_consume_all(pullwire_message* const* messages, size_t count) {
-  const std::span handles(messages, count);
+  const std::span handles(messages, messages == nullptr ? 0 : count);
   const pullwire_status status = call_guarded([&] {
     std::vector<Message> batch;
     batch.reserve(count);
-    for (pullwire_message* handle : handles) {
-      batch.push_back(std::move(static_cast<MessageHandle*>(handle)->message));
+    for (pullwire_message* handle : read_array(messages, count, "messages")) {
+      batch.push_back(
+          std::move(dereference(static_cast<MessageHandle*>(handle), "messages[]").message));
     }
     Message::consume_all(batch);
   });

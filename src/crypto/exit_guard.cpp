@@ -2,7 +2,6 @@
 
 #include <openssl/crypto.h>
 #include <pthread.h>
-#include <unistd.h>
 
 #include <atomic>
 #include <thread>
@@ -12,13 +11,14 @@ namespace {
 
 // NOLINTBEGIN(cppcoreguidelines-avoid-non-const-global-variables): the state is the process's.
 constinit std::atomic<int> guarded_thread_count = 0;
-constinit std::atomic<bool> is_exiting = false;
+/// The threads that are in `exit` or `fork`.
+constinit std::atomic<int> exclusive_thread_count = 0;
 constinit thread_local int guard_depth = 0;
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
-// The exiting thread keeps a guard from here on, so that later exit handlers do not block.
-void wait_for_guards() {
-  is_exiting = true;
+// The calling thread counts as guarded from here on, so that its own later guards do not block.
+void exclude_other_threads() {
+  ++exclusive_thread_count;
   if (guard_depth++ > 0) {
     --guarded_thread_count;
   }
@@ -27,27 +27,32 @@ void wait_for_guards() {
   }
 }
 
+void admit_other_threads() {
+  if (--guard_depth > 0) {
+    ++guarded_thread_count;
+  }
+  --exclusive_thread_count;
+}
+
 void forget_other_threads() {
-  guarded_thread_count = guard_depth > 0 ? 1 : 0;
+  guarded_thread_count = --guard_depth > 0 ? 1 : 0;
+  exclusive_thread_count = 0;
 }
 
 // The priority puts it before the application's static objects, which may use OpenSSL.
-[[gnu::constructor(101)]] void prepare_for_exit() {
+[[gnu::constructor(101)]] void register_handlers() {
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  OPENSSL_atexit(wait_for_guards);
-  pthread_atfork(nullptr, nullptr, forget_other_threads);
+  OPENSSL_atexit(exclude_other_threads);
+  pthread_atfork(exclude_other_threads, admit_other_threads, forget_other_threads);
 }
 
 }  // namespace
 
 ExitGuard::ExitGuard() {
   if (guard_depth++ == 0) {
-    ++guarded_thread_count;
-    if (is_exiting) {
+    for (++guarded_thread_count; exclusive_thread_count > 0; ++guarded_thread_count) {
       --guarded_thread_count;
-      while (true) {
-        pause();
-      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
 }

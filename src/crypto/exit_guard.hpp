@@ -1,9 +1,11 @@
-// Keeps `exit()` from freeing OpenSSL's global state under the library's threads.
+// Keeps `exit()` from freeing OpenSSL's global state under the library's threads, and `fork()` from
+// copying it while they hold its locks.
 #pragma once
 
 namespace pullwire {
 
-/// Hold one around each use of OpenSSL on a thread of the library. Guards may nest.
+/// Hold one around each use of OpenSSL on a thread of the library. Guards may nest. Take the
+/// guard before any mutex that another guarded thread may need.
 ///
 /// When it is loaded, the library tells OpenSSL to register no exit handler. That has no effect in
 /// a process that has already used OpenSSL, as before `dlopen`. There, OpenSSL's handler first

@@ -187,6 +187,7 @@ OpenSslEngine::OpenSslEngine(Credentials credentials, KeyLogCallback key_log)
 
 Status OpenSslEngine::set_credentials(Credentials credentials) {
   PW_CHECK(credentials.context() != nullptr);
+  const ExitGuard guard;
   const std::scoped_lock lock(mutex_);
   Status status = credentials.context()->check_succession(*credentials_.context());
   if (status) {

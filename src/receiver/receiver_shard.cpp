@@ -22,8 +22,9 @@ constexpr Duration kSenderRetention = 10min;
 
 ReceiverShard::ReceiverShard(Instant now, std::uint32_t index, Budget& budget, DeliveryQueue& queue,
                              const ReceiptStore& store, RandomSource& random,
+                             const ResetTokenIssuer& reset_tokens,
                              std::shared_ptr<BufferArena> arena)
-    : context_(new ShardContext{index, budget, budget.get_memory(), queue, random,
+    : context_(new ShardContext{index, budget, budget.get_memory(), queue, random, reset_tokens,
                                 BufferPool(std::move(arena)), store.get_id(), store.is_durable()}),
       sessions_(std::make_unique<SessionTable>(*context_)),
       attaches_(std::make_unique<AttachQueue>(now, *context_)),
@@ -73,11 +74,8 @@ void ReceiverShard::handle_datagram(Instant now, const Datagram& datagram, Trans
     return;
   }
   ++context_->statistics.invalid_packets;
-  if (reset_hint_allowance_ != 0 && datagram.bytes.size() > 2 * kPacketHeaderSize) {
+  if (reset_hint_allowance_ != 0 && context_->reset_tokens.queue_reset(datagram, output)) {
     --reset_hint_allowance_;
-    ByteWriter writer(output.reserve_datagram(kPacketHeaderSize));
-    write_packet_header(writer, PacketKind::reset_hint, header);
-    output.commit_datagram(datagram.route, kPacketHeaderSize, true);
   }
 }
 

@@ -19,6 +19,7 @@ class Budget;
 class ConnectionAcceptor;
 class DeliveryQueue;
 class OwnershipWatcher;
+class ResetTokenIssuer;
 class SessionTable;
 struct Grant;
 struct ShardContext;
@@ -29,7 +30,7 @@ class ReceiverShard {
  public:
   ReceiverShard(Instant now, std::uint32_t index, Budget& budget, DeliveryQueue& queue,
                 const ReceiptStore& store, RandomSource& random,
-                std::shared_ptr<BufferArena> arena);
+                const ResetTokenIssuer& reset_tokens, std::shared_ptr<BufferArena> arena);
   ~ReceiverShard();
 
   /// Opens a session, unless `admission` is the error with which to refuse the sender. The reply

@@ -39,7 +39,8 @@ Result<SessionTable::OpenedSession> SessionTable::open_session(Instant now, Send
   if (const Status status = limit_sessions(now, sender); !status) {
     return status.error();
   }
-  SessionId id{static_cast<std::uint8_t>(context_.shard_index), 0};
+  SessionId id{static_cast<std::uint8_t>(context_.shard_index), 0,
+               context_.reset_tokens.get_server_id()};
   do {
     id.number = context_.random.draw_value<std::uint32_t>();
   } while (sessions_.contains(id.number));

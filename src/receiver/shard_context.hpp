@@ -5,6 +5,7 @@
 
 #include "base/random.hpp"
 #include "budget/budget.hpp"
+#include "handshake/session_reset.hpp"
 #include "receiver/connection_record.hpp"
 #include "receiver/delivery_queue.hpp"
 #include "receiver/receipt_writer.hpp"
@@ -26,6 +27,7 @@ struct ShardContext {
   MemoryLedger& memory;
   DeliveryQueue& queue;
   RandomSource& random;
+  const ResetTokenIssuer& reset_tokens;
   BufferPool buffer_pool;
   const UniqueId store_id;
   const bool is_store_durable;

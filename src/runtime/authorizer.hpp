@@ -21,6 +21,11 @@ class Authorizer {
   /// An empty `callback` allows every name.
   explicit Authorizer(Callback callback);
 
+  void start() {
+    if (has_callback()) {
+      pool_.start();
+    }
+  }
   bool has_callback() const { return callback_ != nullptr; }
   /// Calls `handler` on any thread, after the handlers of the name's earlier calls.
   void authorize_sender(const std::string& sender_name, ResultHandler handler);

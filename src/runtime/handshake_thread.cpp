@@ -16,7 +16,9 @@ void HandshakeThread::stop() {
     is_stopping_ = true;
   }
   condition_.notify_one();
-  thread_.join();
+  if (thread_.joinable()) {
+    thread_.join();
+  }
 }
 
 void HandshakeThread::post_datagram(const Datagram& datagram) {

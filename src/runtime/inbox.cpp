@@ -24,6 +24,7 @@ Result<std::shared_ptr<Inbox>> Inbox::open(DeliveryQueue& queue, StoreExecutor& 
       inbox = std::make_shared<Inbox>(queue, executor, logger, std::move(*descriptor));
     }
   }
+  inbox->timer_.start();
   return inbox;
 }
 

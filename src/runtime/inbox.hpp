@@ -5,6 +5,7 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/process_bound.hpp"
 #include "receiver/delivery_queue.hpp"
 #include "runtime/event_queue.hpp"
 #include "runtime/level_signal.hpp"
@@ -17,7 +18,7 @@ namespace pullwire {
 
 /// Passes messages and events to the application, and settlements back to the I/O threads.
 /// Messages share its ownership, so it may outlive the receiver. Thread-safe.
-class Inbox {
+class Inbox : public ProcessBound {
  public:
   /// `queue`, `executor` and `logger` are not used after `close`.
   static Result<std::shared_ptr<Inbox>> open(DeliveryQueue& queue, StoreExecutor& executor,

@@ -4,6 +4,21 @@
 #include "runtime/inbox.hpp"
 
 namespace pullwire {
+namespace {
+
+// Calls `settle` unless the message is settled or belongs to the parent of a `fork`. A failed
+// allocation ends the process, as the message would be neither settled nor held.
+template <typename Settle>
+void settle_delivery(std::unique_ptr<Delivery>& delivery, const std::shared_ptr<Inbox>& inbox,
+                     Settle settle) noexcept {
+  if (delivery && inbox->is_inherited()) {
+    delivery.reset();
+  } else if (delivery) {
+    settle();
+  }
+}
+
+}  // namespace
 
 Message::Message(std::unique_ptr<Delivery> delivery, std::shared_ptr<Inbox> inbox)
     : delivery_(std::move(delivery)), inbox_(std::move(inbox)) {}
@@ -68,29 +83,27 @@ bool Message::ordered() const {
 }
 
 void Message::consume() {
-  if (delivery_) {
+  settle_delivery(delivery_, inbox_, [&] {
     delivery_->settle(Settlement::needs_receipt, Verdict::consumed);
     return_delivery();
-  }
+  });
 }
 
 void Message::reject(std::uint32_t code, std::string_view reason) {
-  if (delivery_) {
+  settle_delivery(delivery_, inbox_, [&] {
     delivery_->settle(Settlement::needs_receipt, Verdict::rejected, code, reason);
     return_delivery();
-  }
+  });
 }
 
 void Message::release() {
-  if (delivery_) {
-    inbox_->release_delivery(std::move(delivery_), std::nullopt);
-  }
+  settle_delivery(delivery_, inbox_,
+                  [&] { inbox_->release_delivery(std::move(delivery_), std::nullopt); });
 }
 
 void Message::release(Duration delay) {
-  if (delivery_) {
-    inbox_->release_delivery(std::move(delivery_), delay);
-  }
+  settle_delivery(delivery_, inbox_,
+                  [&] { inbox_->release_delivery(std::move(delivery_), delay); });
 }
 
 void Message::consume_all(std::span<Message> messages) {
@@ -100,13 +113,14 @@ void Message::consume_all(std::span<Message> messages) {
     Inbox* inbox = messages.front().inbox_.get();
     for (; !messages.empty() && messages.front().inbox_.get() == inbox;
          messages = messages.subspan(1)) {
-      if (auto& delivery = messages.front().delivery_) {
+      auto& delivery = messages.front().delivery_;
+      settle_delivery(delivery, messages.front().inbox_, [&] {
         delivery->settle(Settlement::needs_receipt, Verdict::consumed);
         deliveries.push_back(std::move(delivery));
-      }
+      });
     }
     if (!deliveries.empty()) {
-      inbox->return_deliveries(deliveries);
+      [&]() noexcept { inbox->return_deliveries(deliveries); }();
       deliveries.clear();
     }
   }
@@ -121,11 +135,14 @@ Receipt Message::make_rejection_receipt(std::uint32_t code, std::string_view rea
 }
 
 bool Message::settle_committed(const Receipt& receipt) {
-  if (!delivery_ || !delivery_->settle_committed(receipt)) {
-    return false;
-  }
-  return_delivery();
-  return true;
+  bool is_settled = false;
+  settle_delivery(delivery_, inbox_, [&] {
+    is_settled = delivery_->settle_committed(receipt);
+    if (is_settled) {
+      return_delivery();
+    }
+  });
+  return is_settled;
 }
 
 Delivery& Message::get_delivery() const {

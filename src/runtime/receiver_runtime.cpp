@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "runtime/options.hpp"
 
@@ -56,7 +57,8 @@ Error make_closed_error() {
 }  // namespace
 
 Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions options) {
-  if (const Status status = validate_options(options); !status) {
+  Status status = validate_options(options);
+  if (!status) {
     return status.error();
   }
   BudgetConfig config{.link_rate = options.link_rate,
@@ -66,7 +68,7 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
                       .standing_credit = options.standing_credit,
                       .max_connections = options.max_connections,
                       .shard_count = select_shard_count(options)};
-  if (const Status status = ReceiverCore::validate_config(config); !status) {
+  if (status = ReceiverCore::validate_config(config); !status) {
     return status.error();
   }
   auto listeners = Listeners::open(options.listen, config.shard_count);
@@ -83,7 +85,14 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
                     "the standing credit; raise net.core.rmem_max",
                     config.socket_buffer, config.link_buffer));
   }
-  if (const Status status = runtime->start_threads(config.shard_count); !status) {
+  try {
+    status = runtime->start_threads(config.shard_count);
+  } catch (const std::system_error& error) {
+    status =
+        Error{ErrorCode::limit_exceeded,
+              fmt::format("cannot start a thread of the receiver: {}", error.code().message())};
+  }
+  if (!status) {
     return status.error();
   }
   return runtime;
@@ -94,17 +103,20 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
     : acknowledges_explicitly_(options.explicit_acknowledgement),
       logger_(std::move(options.log)),
       engine_(std::move(options.credentials), std::move(options.key_log)),
-      core_(read_clock(), config, *options.receipts, random_, options.max_delivery_count),
+      core_(read_clock(), config, *options.receipts, random_, options.max_delivery_count,
+            options.server_id),
       executor_(std::move(options.receipts), core_.get_delivery_queue()),
       authorizer_(std::move(options.authorize)),
       addresses_(listeners.get_addresses()),
       resident_memory_(core_.get_arena(), core_.get_memory(), config.max_message_size),
       max_prefault_size_(get_provisioned_rate(config.link_rate) / 8),
-      listeners_(std::move(listeners)) {}
+      listeners_(std::move(listeners)) {
+  update_reset_secret();
+}
 
 ReceiverRuntime::~ReceiverRuntime() {
   if (inbox_) {
-    static_cast<void>(close(Duration::zero(), kNoTimeout));
+    static_cast<void>(close(Duration::zero(), is_started_ ? kNoTimeout : Duration::zero()));
   }
 }
 
@@ -138,11 +150,16 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
                                                            listeners_.get_sockets(index), *inbox_,
                                                            executor_, resident_memory_, sinks));
   }
+  // With every thread that it needs, an open receiver is not stopped by a limit on threads.
+  executor_.start();
+  authorizer_.start();
+  resident_memory_.start();
   std::ranges::for_each(handshake_threads_, &HandshakeThread::start);
   std::ranges::for_each(shard_threads_, &ShardThread::start);
   if (authorizer_.has_callback()) {
     schedule_authorization();
   }
+  is_started_ = true;
   return {};
 }
 
@@ -251,6 +268,11 @@ Status ReceiverRuntime::update_core(const std::function<Status(ReceiverCore&)>& 
   return status;
 }
 
+void ReceiverRuntime::update_reset_secret() {
+  const std::lock_guard lock(mutex_);
+  core_.get_reset_tokens().set_secret(engine_.get_credentials().context()->get_reset_secret());
+}
+
 Status ReceiverRuntime::set_credentials(Credentials credentials) {
   if (is_closing_) {
     return make_closed_error();
@@ -261,6 +283,7 @@ Status ReceiverRuntime::set_credentials(Credentials credentials) {
   if (Status status = engine_.set_credentials(std::move(credentials)); !status) {
     return status;
   }
+  update_reset_secret();
   const auto verify = std::bind_front(&OpenSslEngine::verify_peer, &engine_);
   for (const auto& thread : shard_threads_) {
     // The engine caches each success, so checking copies here first keeps the signature

@@ -13,7 +13,7 @@
 namespace pullwire {
 
 /// Implements Receiver. Thread-safe.
-class ReceiverRuntime {
+class ReceiverRuntime : public ProcessBound {
  public:
   static Result<std::unique_ptr<ReceiverRuntime>> open(ReceiverOptions options);
   ReceiverRuntime(ReceiverOptions options, const BudgetConfig& config, Listeners listeners);
@@ -37,11 +37,13 @@ class ReceiverRuntime {
 
  private:
   Status close(Duration timeout, Duration min_write_time);
+  /// Throws std::system_error if a thread cannot be created.
   Status start_threads(std::uint32_t shard_count);
   void attach_sender(std::uint32_t server_index, IncomingHandshake handshake);
   /// Asks `authorize` again about each sender.
   void authorize_senders();
   void schedule_authorization();
+  void update_reset_secret();
   void report_failure(const HandshakeFailure& failure);
   /// Waits until `condition` holds for every shard, or until `get_deadline()`.
   void wait_for_shards(bool (ReceiverShard::*condition)() const,
@@ -61,6 +63,7 @@ class ReceiverRuntime {
   std::vector<std::unique_ptr<HandshakeThread>> handshake_threads_;
   Worker authorization_timer_{"pullwire-auth"};
   const std::uint64_t max_prefault_size_;
+  bool is_started_ = false;
 
   std::atomic<std::uint64_t> handshake_count_ = 0;
   std::atomic<std::uint64_t> failed_handshake_count_ = 0;

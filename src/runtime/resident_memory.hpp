@@ -19,6 +19,7 @@ class ResidentMemory {
   void expect_usage(std::uint64_t size);
   /// Starts the background thread's work if half of the prepared memory is reserved. Cheap.
   void check_usage();
+  void start() { worker_.start(); }
   void stop() { worker_.stop(); }
 
  private:

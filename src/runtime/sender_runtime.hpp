@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "base/process_bound.hpp"
 #include "crypto/system_random.hpp"
 #include "handshake/handshake_client.hpp"
 #include "handshake/openssl_engine.hpp"
@@ -22,7 +23,7 @@ namespace pullwire {
 /// Implements Sender, Connection and Completion. Thread-safe: one lock guards the core, and
 /// whichever thread changes the core also transmits the result. The methods that change it are
 /// `noexcept`: after a failed allocation in the middle of a change, the process must end.
-class SenderRuntime {
+class SenderRuntime : public ProcessBound {
  public:
   struct Resources {
     SenderConfig config;

@@ -64,7 +64,9 @@ void ShardThread::end_ownerships() {
 bool ShardThread::stop() {
   is_stopping_ = true;
   mailbox_.wake_thread();
-  thread_.join();
+  if (thread_.joinable()) {
+    thread_.join();
+  }
   const bool is_drained = inspect_shard([this](ReceiverShard& shard, Instant now) {
     const bool was_drained = shard.is_drained();
     shard.close(now, output_);

@@ -16,6 +16,11 @@ class StoreExecutor {
   StoreExecutor(std::shared_ptr<ReceiptStore> store, DeliveryQueue& queue);
   ~StoreExecutor() { close(); }
 
+  void start() {
+    if (may_block_) {
+      pool_.start();
+    }
+  }
   /// Executes `request` at once and returns it, if the store cannot block. Otherwise returns null,
   /// and another thread executes it and calls `handler`, unless it is cancelled.
   template <typename Handler>

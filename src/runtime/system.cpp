@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "base/standard_descriptors.hpp"
+#include "runtime/cpu_quota.hpp"
 
 namespace pullwire {
 
@@ -69,7 +70,8 @@ timespec to_timespec(Duration duration) {
 std::uint32_t count_available_cores() {
   cpu_set_t cores{};
   sched_getaffinity(0, sizeof cores, &cores);
-  return static_cast<std::uint32_t>(std::max(CPU_COUNT(&cores), 1));
+  return std::min(static_cast<std::uint32_t>(std::max(CPU_COUNT(&cores), 1)),
+                  read_cpu_quota().value_or(UINT32_MAX));
 }
 
 std::thread start_thread(const char* name, std::function<void()> function) {

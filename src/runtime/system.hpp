@@ -36,7 +36,7 @@ Instant make_deadline(Duration timeout);
 /// A negative `duration` counts as 0.
 timespec to_timespec(Duration duration);
 
-/// Returns how many cores this process may run on.
+/// Returns how many cores this process may use, by its affinity and its CPU quota.
 std::uint32_t count_available_cores();
 /// Starts a thread that blocks all signals, so that they reach the application's threads.
 /// Throws std::system_error, with no effect, if the thread cannot be created.

@@ -1,5 +1,7 @@
 #include "runtime/task_pool.hpp"
 
+#include <system_error>
+
 #include "runtime/system.hpp"
 
 namespace pullwire {
@@ -11,6 +13,18 @@ TaskPool::~TaskPool() {
   }
 }
 
+void TaskPool::start() {
+  const std::lock_guard lock(state_->mutex);
+  add_thread();
+}
+
+void TaskPool::add_thread() {
+  // A thread that could not be stored would be destroyed while it runs.
+  threads_.reserve(threads_.size() + 1);
+  threads_.push_back(start_thread(thread_name_, [state = state_] { run_tasks(*state); }));
+  ++state_->idle_count;
+}
+
 void TaskPool::post_task(Task task) {
   {
     const std::lock_guard lock(state_->mutex);
@@ -19,8 +33,13 @@ void TaskPool::post_task(Task task) {
     }
     state_->tasks.push_back(std::move(task));
     if (state_->tasks.size() > state_->idle_count && threads_.size() < max_thread_count_) {
-      ++state_->idle_count;
-      threads_.push_back(start_thread(thread_name_, [state = state_] { run_tasks(*state); }));
+      try {
+        add_thread();
+      } catch (const std::system_error&) {
+        if (threads_.empty()) {
+          throw;
+        }
+      }
     }
   }
   state_->condition.notify_one();

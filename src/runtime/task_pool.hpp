@@ -28,7 +28,9 @@ class TaskPool {
   /// Cancels, and waits for the work that is running on other threads.
   ~TaskPool();
 
-  /// Does nothing after `cancel`.
+  /// Starts the first thread, or throws std::system_error. Call it before `post_task`.
+  void start();
+  /// Does nothing after `cancel`. If no further thread can be created, the task waits for one.
   void post_task(Task task);
   /// Drops the queued tasks. No completion runs after it has returned.
   void cancel();
@@ -44,6 +46,8 @@ class TaskPool {
     bool is_cancelled = false;
   };
 
+  /// Requires `State::mutex`.
+  void add_thread();
   static void run_tasks(State& state);
 
   const char* thread_name_;

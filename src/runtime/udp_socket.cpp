@@ -40,8 +40,9 @@ Status attach_steering_program(const UdpSocket& socket, std::uint32_t socket_cou
 }  // namespace
 
 Result<UdpSocket> UdpSocket::create_socket(int family) {
-  auto descriptor = adopt_descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                                     family == AF_INET ? "IPv4 socket" : "IPv6 socket");
+  auto descriptor = open_private_descriptor(
+      family == AF_INET ? "IPv4 socket" : "IPv6 socket",
+      [family] { return socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); });
   if (!descriptor) {
     return descriptor.error();
   }

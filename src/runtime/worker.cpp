@@ -10,10 +10,10 @@ void Worker::post_task(std::function<void()> task, Instant due_time) {
     if (is_stopped_) {
       return;
     }
-    tasks_.emplace(due_time, std::move(task));
     if (!thread_.joinable()) {
       thread_ = start_thread(thread_name_, [this] { run_tasks(); });
     }
+    tasks_.emplace(due_time, std::move(task));
   }
   condition_.notify_one();
 }

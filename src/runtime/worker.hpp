@@ -12,13 +12,17 @@
 namespace pullwire {
 
 /// Runs tasks one at a time, in the order of their due times and then of posting.
-/// The thread starts with the first task. Thread-safe.
+/// The thread starts with `start` or the first task. Thread-safe.
 class Worker {
  public:
   explicit Worker(const char* thread_name) : thread_name_(thread_name) {}
   ~Worker() { stop(); }
 
-  /// Does nothing after `stop`.
+  /// Throws std::system_error if the thread cannot be created. After it, `post_task` cannot fail.
+  void start() {
+    post_task([] {});
+  }
+  /// Does nothing after `stop`. Has no effect if it throws.
   void post_task(std::function<void()> task, Instant due_time = {});
   std::size_t count_tasks() const;
   /// Waits for the running task and drops the others.

@@ -1,6 +1,7 @@
 #include <atomic>
 #include <cstring>
 
+#include "pullwire/with_error.h"
 #include "tests/c_api/c_api_fixture.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -158,6 +159,44 @@ TEST_F(CApi, BadOptionsNameTheField) {
   EXPECT_THAT(open_refused(&newer.known), HasSubstr("does not have"));
   newer.future_option = 0;
   ASSERT_OK(pullwire_sender_open(&newer.known, &sender));
+}
+
+TEST_F(CApi, FieldsBeyondAnOlderStructHaveTheirDefaults) {
+  std::memset(&receiver_options.authorize, 0xff,
+              sizeof receiver_options - offsetof(pullwire_receiver_options, authorize));
+  receiver_options.struct_size = offsetof(pullwire_receiver_options, authorize);
+  open_receiver();
+  open_sender();
+  send_text("x", 1);
+  ASSERT_OK(pullwire_message_consume(receive_message()));
+  const pullwire_send_options options{.struct_size = sizeof(std::size_t) + 1};
+  EXPECT_EQ(pullwire_connection_try_send(connection, "x", 1, &options, nullptr),
+            PULLWIRE_INVALID_ARGUMENT);
+}
+
+TEST_F(CApi, AVariantOfEachCallReturnsItsErrorMessage) {
+  pullwire_error error{};
+  std::thread([&] { pullwire_sender_open_with_error(nullptr, &sender, &error); }).join();
+  EXPECT_EQ(error.status, PULLWIRE_INVALID_ARGUMENT);
+  EXPECT_STREQ(error.message, "options is NULL");
+  ASSERT_OK(pullwire_sender_open_with_error(&sender_options, &sender, &error));
+}
+
+TEST_F(CApi, NullHandlesAndOutputsAreRefusedWithNoEffect) {
+  open_receiver();
+  open_sender();
+  send_text("x", 1);
+  std::size_t count = 0;
+  for (const pullwire_status status :
+       {pullwire_receiver_receive_batch(receiver, kTestTimeout, nullptr, 1, &count),
+        pullwire_receiver_open(&receiver_options, nullptr), pullwire_receiver_pause(nullptr),
+        pullwire_receiver_get_statistics(receiver, false, nullptr),
+        pullwire_message_consume(nullptr), pullwire_message_consume_all(nullptr, 1)}) {
+    EXPECT_EQ(status, PULLWIRE_INVALID_ARGUMENT);
+  }
+  pullwire_message* message = receive_message();
+  EXPECT_FALSE(message->redelivered);
+  ASSERT_OK(pullwire_message_consume(message));
 }
 
 TEST_F(CApi, ExceptionBecomesAStatus) {

@@ -1,6 +1,7 @@
 """The asyncio interface."""
 
 import asyncio
+import threading
 import unittest
 
 import pullwire
@@ -66,3 +67,51 @@ class AsyncioTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
         message.consume()
         await sender.close(None)
         self.assertEqual([(c.tag, c.outcome) async for c in sender], [(8, "delivered")])
+
+    async def test_a_send_that_is_cancelled_after_acceptance_returns_its_id(self) -> None:
+        sender = pullwire.AsyncSender(self.open_sender(outbox=self.directory / "out"))
+        connection = sender.connect("agg", [self.address])
+        task = asyncio.create_task(connection.send(b"x"))
+        await asyncio.sleep(0)
+        task.cancel()
+        self.assertEqual((await task).sequence, 0)
+        async with asyncio.timeout(0):
+            self.assertEqual((await connection.send(b"x")).sequence, 1)
+        await asyncio.sleep(0.01)
+
+    async def test_a_cancelled_loop_of_sends_ends_and_knows_every_id(self) -> None:
+        sender = pullwire.AsyncSender(self.open_sender(outbox=self.directory / "out"))
+        connection = sender.connect("agg", [self.address])
+        message_ids = []
+        with self.assertRaises(TimeoutError):
+            async with asyncio.timeout(0.02):
+                while True:
+                    message_ids.append(await connection.send(b"x"))
+        statistics = sender.sender.get_statistics().connections[0]
+        self.assertEqual(statistics.pending_messages, len(message_ids))
+
+    async def test_a_cancelled_deliver_names_its_message(self) -> None:
+        connection = pullwire.AsyncSender(self.open_sender()).connect("agg", [self.address])
+        with self.assertRaises(TimeoutError) as context:
+            await asyncio.wait_for(connection.deliver(b"x"), 0.01)
+        [message] = await self.receiver.receive_batch()
+        self.assertEqual(vars(context.exception.__cause__)["message_id"], message.id)
+
+    async def test_cancelled_flushes_keep_at_most_one_thread(self) -> None:
+        sender = pullwire.AsyncSender(self.open_sender())
+        connection = sender.connect("agg", [self.address])
+        await connection.send(b"x")
+        threads = set(threading.enumerate())
+        for _ in range(40):
+            with self.assertRaises(TimeoutError):
+                await asyncio.wait_for(sender.flush(), 0.001)
+        self.assertLessEqual(len(set(threading.enumerate()) - threads), 1)
+        # A later flush also waits for later messages.
+        await connection.send(b"y")
+        flush = asyncio.create_task(sender.flush())
+        (await anext(self.receiver)).consume()
+        with self.assertRaises(pullwire.Timeout):
+            await sender.flush(0.05)
+        self.assertFalse(flush.done())
+        (await anext(self.receiver)).consume()
+        await flush

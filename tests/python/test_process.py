@@ -59,6 +59,66 @@ sys.modules["slow_exit"] = SlowExit()
 """
         self.run_program(sys.executable, "-c", PRELUDE + script)
 
+    def test_a_forked_child_leaves_its_parents_endpoints_alone(self) -> None:
+        script = """
+import sys
+def expect_closed(call, *arguments):
+    try:
+        call(*arguments)
+    except pullwire.Closed:
+        return
+    os._exit(1)
+for uses_endpoints in (False, True):
+    if os.fork() == 0:
+        with sender:
+            if uses_endpoints:
+                held.consume()
+                expect_closed(connection.send, b"child")
+                expect_closed(receiver.receive_batch)
+                with pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY) as own_sender:
+                    own_sender.connect("agg", receiver.get_addresses())
+                    while not own_sender.get_statistics().connections[0].connected:
+                        own_sender.poll_completions(0.01)
+            sys.exit()
+    assert os.wait()[1] == 0
+held.reject(7, "by the parent")
+sender.flush()
+[completion] = sender.poll_completions()
+completion.acknowledge()
+connection.send(b"parent")
+print(completion.rejection_reason, bytes(receiver.receive().payload))
+print(sender.get_statistics().connections[0].reconnects)
+"""
+        result = self.run_program(sys.executable, "-c", PRELUDE + script)
+        self.assertEqual(result.stdout, "by the parent b'parent'\n0\n")
+
+    def test_exit_during_handshakes_after_openssl_registered_its_handler(self) -> None:
+        script = """
+import ctypes
+for _ in range(16):
+    other = pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY)
+    globals().setdefault("connections", []).append(other.connect("agg", receiver.get_addresses()))
+ctypes.CDLL(None).exit(0)
+"""
+        for _ in range(10):
+            self.run_program(sys.executable, "-c", "import ssl" + PRELUDE + script)
+
+    def test_a_receiver_may_be_collected_inside_authorize(self) -> None:
+        script = """
+collected = threading.Event()
+def authorize(name):
+    receivers.clear()
+    collected.set()
+    return True
+options = {"listen": ["127.0.0.1:0"], "receipts": pullwire.IN_MEMORY, "authorize": authorize}
+receivers = [pullwire.Receiver(credentials, **options)]
+other = pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY)
+other.connect("agg", receivers[0].get_addresses())
+collected.wait()
+other.poll_completions(0.1)
+"""
+        self.run_program(sys.executable, "-c", PRELUDE + script)
+
     def test_examples_exchange_lines(self) -> None:
         examples = SOURCE_DIRECTORY / "examples/python"
         python = ["env", "--default-signal=INT", sys.executable]

@@ -1,5 +1,13 @@
-// What `exit` and `fork` do to open endpoints.
+// What `exit`, `fork` and the limits of a process do to its endpoints.
+#include <pthread.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "runtime/cpu_quota.hpp"
 #include "tests/runtime/endpoints.hpp"
+#include "tests/support/temporary_directory.hpp"
 
 namespace pullwire {
 namespace {
@@ -22,6 +30,130 @@ TEST(ProcessDeathTest, ExitDuringHandshakesDoesNotCrash) {
   for (int index = 0; index < 10; ++index) {
     EXPECT_EXIT(exit_during_handshakes(), testing::ExitedWithCode(0), "");
   }
+}
+
+/// A child that runs `work`, which returns whether it succeeded, and then stays until it is joined.
+class ForkedChild {
+ public:
+  explicit ForkedChild(const std::function<bool()>& work) : process_id_(fork()) {
+    if (process_id_ == 0) {
+      alarm(60);
+      const bool has_succeeded = work();
+      std::ignore = raise(SIGSTOP);
+      _exit(has_succeeded ? 0 : 1);
+    }
+    waitpid(process_id_, &status_, WUNTRACED);
+  }
+
+  bool join_child() {
+    if (WIFSTOPPED(status_)) {
+      kill(process_id_, SIGCONT);
+      waitpid(process_id_, &status_, 0);
+    }
+    return WIFEXITED(status_) && WEXITSTATUS(status_) == 0;
+  }
+
+ private:
+  pid_t process_id_;
+  int status_ = 0;
+};
+
+TEST(ProcessTest, AForkedChildCannotUseOrStopItsParentsEndpoints) {
+  auto pair = std::make_unique<EndpointPair>();
+  send_message(pair->connection, 0, 100_KiB);
+  Message held = receive_message(pair->receiver);
+  ForkedChild child([&] {
+    const auto is_closed = [](const auto& result) {
+      return !result && result.error().code == ErrorCode::closed;
+    };
+    held.reject(1, "by the child");
+    const bool is_refused =
+        is_closed(pair->connection.try_send(make_payload(1, 10))) &&
+        is_closed(pair->sender.flush(kNoTimeout)) && is_closed(pair->sender.close(kNoTimeout)) &&
+        is_closed(pair->receiver.close(kNoTimeout)) && !pair->receiver.receive(kNoTimeout) &&
+        pair->sender.poll_completions(kNoTimeout).empty();
+    pair.reset();
+    return is_refused;
+  });
+  EXPECT_TRUE(child.join_child());
+  held.consume();
+  send_message(pair->connection, 1);
+  consume_messages(pair->receiver, 1, 2);
+  expect_delivered(pair->sender, 2);
+  EXPECT_EQ(pair->sender.get_statistics().connections.at(0).reconnects, 0);
+}
+
+TEST(ProcessTest, AForkedChildKeepsNoPortOrDirectoryOfItsParent) {
+  const TemporaryDirectory directory;
+  std::string address = "127.0.0.1:0";
+  const auto open_endpoints = [&] {
+    Receiver receiver = open_receiver(
+        {.listen = {address},
+         .receipts = unwrap_result(ReceiptStore::in_directory(directory.get_path() / "receipts"))});
+    address = receiver.get_addresses().at(0);
+    return std::pair(
+        std::move(receiver),
+        open_sender({.outbox = Outbox::in_directory(directory.get_path() / "outbox")}));
+  };
+  std::optional endpoints = open_endpoints();
+  ForkedChild child([] { return true; });
+  endpoints.reset();
+  EXPECT_NO_THROW(open_endpoints());
+  EXPECT_TRUE(child.join_child());
+}
+
+// A thread's stack of this size cannot be mapped, so no thread starts.
+void set_default_stack_size(std::size_t size) {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, size);
+  ASSERT_EQ(pthread_setattr_default_np(&attributes), 0);
+  pthread_attr_destroy(&attributes);
+}
+
+TEST(ProcessTest, AReceiverOpensWithAllItsThreadsOrNotAtAll) {
+  const TemporaryDirectory directory;
+  const ReceiverOptions options{
+      .credentials = issue_credentials(kReceiverName),
+      .listen = {"127.0.0.1:0"},
+      .receipts = unwrap_result(ReceiptStore::in_directory(directory.get_path())),
+      .authorize = [](std::string_view /*name*/) { return true; }};
+  Receiver receiver = unwrap_result(Receiver::open(options));
+  std::array senders = {open_sender(), open_sender({.credentials = issue_credentials("other")})};
+
+  set_default_stack_size(std::size_t{1} << 60U);
+  EXPECT_THAT(Receiver::open(options), IsError(ErrorCode::limit_exceeded, "thread"));
+  for (Sender& sender : senders) {
+    Connection connection = connect_sender(sender, receiver.get_addresses());
+    send_message(connection, 0, 1_MiB);
+  }
+  receive_message(receiver).release(1ms);
+  receive_message(receiver).consume();
+  receive_message(receiver).consume();
+  for (Sender& sender : senders) {
+    expect_delivered(sender, 1);
+  }
+  set_default_stack_size(8_MiB);
+}
+
+TEST(ProcessTest, TheCpuQuotaIsTheTightestOfAControlGroupsAncestors) {
+  const TemporaryDirectory root;
+  const auto write_file = [&](const std::string& path, const std::string& text) {
+    std::filesystem::create_directories((root.get_path() / path).parent_path());
+    std::ofstream(root.get_path() / path) << text;
+  };
+  write_file("proc/self/cgroup", "0::/slice/service\n");
+  write_file("sys/fs/cgroup/slice/service/cpu.max", "max 100000\n");
+  EXPECT_EQ(read_cpu_quota(root.get_path()), std::nullopt);
+  write_file("sys/fs/cgroup/slice/cpu.max", "250000 100000\n");
+  EXPECT_EQ(read_cpu_quota(root.get_path()), 3);
+
+  write_file("proc/self/cgroup", "5:cpuset:/\n4:cpu,cpuacct:/docker/1\n");
+  write_file("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_period_us", "100000\n");
+  write_file("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "-1\n");
+  EXPECT_EQ(read_cpu_quota(root.get_path()), std::nullopt);
+  write_file("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "50000\n");
+  EXPECT_EQ(read_cpu_quota(root.get_path()), 1);
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ SharedReceiver open_receiver(const Credentials& credentials, const std::vector<s
     try {
       target = limits[name].is_none() ? target : limits[name].cast<T>();
     } catch (const py::cast_error&) {
-      throw py::value_error(std::string(name) + " must be a non-negative integer");
+      throw py::value_error(std::string(name) + " must be a non-negative integer in its range");
     }
   };
   read_limit("link_rate", options.link_rate);
@@ -58,6 +58,7 @@ SharedReceiver open_receiver(const Credentials& credentials, const std::vector<s
   read_limit("max_message_size", options.max_message_size);
   read_limit("standing_credit", options.standing_credit);
   read_limit("io_threads", options.io_threads);
+  read_limit("server_id", options.server_id);
   read_limit("max_connections", options.max_connections);
   read_limit("max_delivery_count", options.max_delivery_count);
   read_limit("explicit_acknowledgement", options.explicit_acknowledgement);

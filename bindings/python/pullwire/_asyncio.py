@@ -2,11 +2,13 @@
 
 import asyncio
 import collections
-from collections.abc import Callable, Iterable, Sequence
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Self
 
 from ._endpoints import Receiver, Sender, close_on_exit
 from ._native import Completion, Connection, Message
+from ._waiting import SharedFlush, start_call, wait_before_cancellation
 from .types import Closed, Event, EventKind, MessageId, ReceiverAddress
 
 if TYPE_CHECKING:
@@ -16,6 +18,16 @@ EventHandler = Callable[[Event], None]
 
 # A task that sends in a loop lets the others run at least this often.
 _SENDS_PER_YIELD = 64
+
+
+@contextlib.contextmanager
+def _label_cancellation(message_id: MessageId) -> Iterator[None]:
+    try:
+        yield
+    except asyncio.CancelledError as error:
+        # `asyncio.timeout` would not recognize a subclass.
+        vars(error)["message_id"] = message_id
+        raise
 
 
 class _Adapter:
@@ -50,7 +62,7 @@ class _Adapter:
 
     async def _run_close(self, close: Callable[[], None]) -> None:
         try:
-            await asyncio.to_thread(close)
+            await asyncio.shield(start_call(close))
         finally:
             self._mark_closed()
 
@@ -111,6 +123,7 @@ class AsyncSender(_Adapter):
         self._completions: collections.deque[Completion] = collections.deque()
         self._outcome_futures: dict[MessageId, asyncio.Future[Completion]] = {}
         self._stored_ends: dict[bytes, int] = {}
+        self._flush = SharedFlush(sender.flush)
         self._loop.add_reader(sender.fileno(), self._handle_readable)
 
     def connect(
@@ -127,7 +140,7 @@ class AsyncSender(_Adapter):
         return AsyncConnection(self, connection)
 
     async def flush(self, timeout: float | None = None) -> None:
-        await asyncio.to_thread(self.sender.flush, timeout)
+        await self._flush.wait_for_outcomes(timeout)
 
     def _handle_readable(self) -> None:
         for event in self._poll_events():
@@ -188,13 +201,16 @@ class AsyncConnection:
         self._sender = sender
         self._accept_lock = asyncio.Lock()
         self._call_count = 0
+        self._flush = SharedFlush(connection.flush)
 
     async def _accept_message(
         self, payload: "ReadableBuffer", tag: int, ordered: bool
     ) -> MessageId:
         async with self._accept_lock:
             self._call_count += 1
-            if self._call_count % _SENDS_PER_YIELD == 0:
+            task = asyncio.current_task()
+            # A cancellation that the previous send put off comes before this message is accepted.
+            if self._call_count % _SENDS_PER_YIELD == 0 or (task is not None and task.cancelling()):
                 await asyncio.sleep(0)
             while not (message_id := self.connection.try_send(payload, tag=tag, ordered=ordered)):
                 await self._sender._wait_for_change()
@@ -203,9 +219,14 @@ class AsyncConnection:
     async def send(
         self, payload: "ReadableBuffer", *, tag: int = 0, ordered: bool = True
     ) -> MessageId:
-        """Waits for buffer space and, with a durable outbox, for the sync."""
+        """Waits for buffer space and, with a durable outbox, for the sync.
+
+        A cancelled call has sent nothing. Once the message is accepted, the call finishes first and
+        returns its id; a second cancellation forces a CancelledError that has `message_id`.
+        """
         message_id = await self._accept_message(payload, tag, ordered)
-        await self._sender._wait_until_stored(message_id)
+        with _label_cancellation(message_id):
+            await wait_before_cancellation(lambda: self._sender._wait_until_stored(message_id))
         return message_id
 
     async def deliver(
@@ -213,10 +234,12 @@ class AsyncConnection:
     ) -> Completion:
         """Sends, and returns the outcome for the caller to acknowledge.
 
-        Cancelling does not withdraw an accepted message; the sender's iterator yields its outcome.
+        Cancelling does not withdraw an accepted message: the CancelledError then has its
+        `message_id`, and the sender's iterator yields its outcome.
         """
         message_id = await self._accept_message(payload, tag, ordered)
-        return await self._sender._wait_for_outcome(message_id)
+        with _label_cancellation(message_id):
+            return await self._sender._wait_for_outcome(message_id)
 
     async def flush(self, timeout: float | None = None) -> None:
-        await asyncio.to_thread(self.connection.flush, timeout)
+        await self._flush.wait_for_outcomes(timeout)

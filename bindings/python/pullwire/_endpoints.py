@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
 from . import _native
-from .types import InMemory, ReceiptStore, Timeout, Uplink
+from .types import Closed, Error, InMemory, ReceiptStore, Timeout, Uplink
 
 StrPath = str | os.PathLike[str]
 
@@ -52,6 +52,8 @@ def close_on_exit(endpoint: "Sender | Receiver", is_failing: bool) -> None:
     except Timeout:
         if not is_failing:
             raise
+    except Closed:
+        pass  # A forked child leaves its parent's `with` block.
 
 
 @atexit.register
@@ -61,8 +63,13 @@ def _close_open_endpoints() -> None:
         close_on_exit(endpoint, is_failing=True)
 
 
-# A forked child has no library threads to stop.
-os.register_at_fork(after_in_child=_open_endpoints.clear)
+def _mark_endpoints_inherited() -> None:
+    for endpoint in _open_endpoints:
+        endpoint._is_closed = True
+    _open_endpoints.clear()
+
+
+os.register_at_fork(after_in_child=_mark_endpoints_inherited)
 
 
 class Sender(_native.Sender):
@@ -81,7 +88,24 @@ class Sender(_native.Sender):
         with _open_logs(key_log_file) as (log, key_log):
             super().__init__(credentials, directory, uplinks, max_message_size, log, key_log)
         self.is_durable = directory is not None
+        self._is_closed = False
         _open_endpoints.add(self)
+
+    def poll_completions(self, timeout: float | None = None) -> list[_native.Completion]:
+        """Without a timeout, raises Closed once a closed sender has no completion left."""
+        was_closed = self._is_closed
+        completions = super().poll_completions(timeout)
+        if was_closed and timeout is None and not completions:
+            raise Closed("closed", "the sender is closed")
+        return completions
+
+    def close(self, timeout: float | None) -> None:
+        try:
+            super().close(timeout)
+        except Error:
+            self._is_closed = True
+            raise
+        self._is_closed = True
 
     def __enter__(self) -> Self:
         return self
@@ -112,6 +136,7 @@ class Receiver(_native.Receiver):
         max_connections: int | None = None,
         max_delivery_count: int | None = None,
         explicit_acknowledgement: bool = False,
+        server_id: int | None = None,
         authorize: Callable[[str], bool] | None = None,
         key_log_file: StrPath | None = None,
     ) -> None:
@@ -127,13 +152,27 @@ class Receiver(_native.Receiver):
             "max_message_size": max_message_size,
             "standing_credit": standing_credit,
             "io_threads": io_threads,
+            "server_id": server_id,
             "max_connections": max_connections,
             "max_delivery_count": max_delivery_count,
             "explicit_acknowledgement": explicit_acknowledgement,
         }
         with _open_logs(key_log_file) as (log, key_log):
             super().__init__(credentials, listen, store, limits, authorize, log, key_log)
+        self._is_closed = False
         _open_endpoints.add(self)
+
+    def receive_batch(
+        self, timeout: float | None = None, max_count: int = 256
+    ) -> list[_native.Message]:
+        """Raises Closed if `close` was called before; a wait that `close` ends returns []."""
+        if self._is_closed:
+            raise Closed("closed", "the receiver is closed")
+        return super().receive_batch(timeout, max_count)
+
+    def close(self, timeout: float | None) -> None:
+        self._is_closed = True
+        super().close(timeout)
 
     def __enter__(self) -> Self:
         return self
