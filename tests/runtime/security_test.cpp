@@ -1,5 +1,6 @@
 #include "runtime/datagram_writer.hpp"
 #include "tests/runtime/endpoints.hpp"
+#include "tests/runtime/udp_relay.hpp"
 
 namespace pullwire {
 namespace {
@@ -79,6 +80,34 @@ TEST(SecurityTest, ReloadRefusesAnExpiredCertificateAndTheOtherRole) {
               IsError(ErrorCode::authentication, "wrong role"));
   send_message(pair.connection, 0);
   consume_messages(pair.receiver, 0, 1);
+}
+
+TEST(SecurityTest, ASessionEndsWithItsCertificateAndARotatedSenderSeesNoRefusal) {
+  EndpointPair pair(
+      {}, {.credentials = unwrap_result(get_authority().issue_credentials(kSenderName, {3s}))});
+  wait_for_event(pair.sender, EventKind::connected);
+  ASSERT_THAT(pair.sender.set_credentials(issue_credentials(kSenderName)), IsOk());
+  EXPECT_EQ(wait_for_event(pair.sender, EventKind::disconnected).error->code, ErrorCode::closed);
+  send_message(pair.connection, 0);
+  receive_message(pair.receiver).consume();
+  expect_delivered(pair.sender, 1);
+  EXPECT_EQ(pair.receiver.get_statistics().failed_handshakes, 0);
+}
+
+TEST(SecurityTest, AnAddressWithAnExpiredCertificateDoesNotStopAnother) {
+  const Receiver expired =
+      open_receiver({.credentials = unwrap_result(get_authority().issue_credentials(
+                         kReceiverName, {.not_after = -1h, .not_before = -2h}))});
+  Receiver healthy = open_receiver();
+  UdpRelay relay(healthy.get_addresses()[0]);
+  relay.set_cut(true);
+  Sender sender = open_sender();
+  Connection connection = connect_sender(sender, {expired.get_addresses()[0], relay.get_address()});
+  wait_until([&] { return expired.get_statistics().failed_handshakes > 0; });
+  relay.set_cut(false);
+  send_message(connection, 0);
+  receive_message(healthy).consume();
+  expect_delivered(sender, 1);
 }
 
 TEST(SecurityTest, RandomDatagramsAreIgnored) {
