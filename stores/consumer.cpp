@@ -1,4 +1,6 @@
 // The threads of a Consumer. journal/transactional-consumer.md gives the reasons.
+#include <unistd.h>
+
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -43,6 +45,8 @@ class Consumer::Runtime {
   }
 
   Receiver& get_receiver() { return receiver_; }
+  /// Whether this is the copy in the child of a `fork`, which has none of the threads.
+  bool is_inherited() const { return getpid() != process_id_; }
 
   Status close(Duration timeout) {
     const std::scoped_lock close_lock(close_mutex_);
@@ -174,21 +178,32 @@ class Consumer::Runtime {
   bool has_dispatcher_ended_ = false;
   /// Guards the threads. Destroying one joins it.
   std::mutex close_mutex_;
+  const pid_t process_id_ = getpid();
   std::vector<std::jthread> workers_;
   std::jthread dispatcher_;
 };
 
 Consumer::Consumer(std::unique_ptr<Runtime> runtime) : runtime_(std::move(runtime)) {}
 Consumer::Consumer(Consumer&&) noexcept = default;
-Consumer& Consumer::operator=(Consumer&&) noexcept = default;
-Consumer::~Consumer() = default;
+
+Consumer& Consumer::operator=(Consumer&& other) noexcept {
+  Consumer replaced(std::move(other));
+  runtime_.swap(replaced.runtime_);
+  return *this;
+}
+
+Consumer::~Consumer() {
+  if (runtime_ && runtime_->is_inherited()) {
+    std::ignore = runtime_.release();
+  }
+}
 
 Receiver& Consumer::get_receiver() {
   return runtime_->get_receiver();
 }
 
 Status Consumer::close(Duration timeout) {
-  return runtime_->close(timeout);
+  return runtime_->is_inherited() ? get_receiver().close(timeout) : runtime_->close(timeout);
 }
 
 Result<Consumer> sql::open_consumer(const Database& database, ConsumerOptions options) {

@@ -332,6 +332,8 @@ pullwire_status pullwire_sender_get_statistics(const pullwire_sender* sender,
                                                pullwire_sender_statistics** statistics);
 pullwire_status pullwire_sender_flush(pullwire_sender* sender, int64_t timeout);
 pullwire_status pullwire_sender_close(pullwire_sender* sender, int64_t timeout);
+/* Closes with no time to drain, and unlocks the outbox although outcomes are unacknowledged. */
+pullwire_status pullwire_sender_release_outbox(pullwire_sender* sender);
 /* Closes with no time to drain. No other call on the sender may be in progress. */
 void pullwire_sender_free(pullwire_sender* sender);
 

@@ -46,6 +46,15 @@ pullwire_completion* wrap_completion(Completion completion) noexcept {
   return std::make_unique<CompletionHandle>(std::move(completion)).release();
 }
 
+template <typename Handle>
+auto& read_sender(Handle* sender) {
+  return dereference(sender, "sender").sender;
+}
+
+Connection& read_connection(pullwire_connection* connection) {
+  return dereference(connection, "connection").connection;
+}
+
 Uplink read_uplink(const pullwire_uplink* uplink) {
   check_not_null(uplink, "uplink");
   return {read_optional_string(uplink->interface_name), read_optional_string(uplink->local_address),
@@ -117,6 +126,7 @@ extern "C" {
 pullwire_status pullwire_sender_open(const pullwire_sender_options* options,
                                      pullwire_sender** sender) {
   return call_guarded([&]() -> Status {
+    check_not_null(static_cast<const void*>(sender), "sender");
     auto result = Sender::open(convert_options(read_options(options)));
     if (!result) {
       return result.error();
@@ -131,7 +141,8 @@ pullwire_status pullwire_sender_connect(pullwire_sender* sender,
                                         const pullwire_connect_options* options,
                                         pullwire_connection** connection) {
   return call_guarded([&]() -> Status {
-    auto result = sender->sender.connect(convert_options(read_options(options)));
+    check_not_null(static_cast<const void*>(connection), "connection");
+    auto result = read_sender(sender).connect(convert_options(read_options(options)));
     if (!result) {
       return result.error();
     }
@@ -153,7 +164,7 @@ pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_
                                                  void* context) {
   return call_guarded([&] {
     check_not_null(reinterpret_cast<const void*>(callback), "callback");
-    for (Completion& completion : sender->sender.poll_completions(read_timeout(timeout))) {
+    for (Completion& completion : read_sender(sender).poll_completions(read_timeout(timeout))) {
       callback(context, wrap_completion(std::move(completion)));
     }
   });
@@ -161,7 +172,8 @@ pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_
 
 pullwire_status pullwire_sender_poll_events(pullwire_sender* sender,
                                             pullwire_event_callback callback, void* context) {
-  return call_guarded([&] { dispatch_events(sender->sender.poll_events(), callback, context); });
+  return call_guarded(
+      [&] { dispatch_events(read_sender(sender).poll_events(), callback, context); });
 }
 
 int pullwire_sender_get_descriptor(const pullwire_sender* sender) {
@@ -169,31 +181,38 @@ int pullwire_sender_get_descriptor(const pullwire_sender* sender) {
 }
 
 pullwire_status pullwire_sender_add_uplink(pullwire_sender* sender, const pullwire_uplink* uplink) {
-  return call_guarded([&] { return sender->sender.add_uplink(read_uplink(uplink)); });
+  return call_guarded([&] { return read_sender(sender).add_uplink(read_uplink(uplink)); });
 }
 
 pullwire_status pullwire_sender_remove_uplink(pullwire_sender* sender,
                                               const pullwire_uplink* uplink) {
-  return call_guarded([&] { return sender->sender.remove_uplink(read_uplink(uplink)); });
+  return call_guarded([&] { return read_sender(sender).remove_uplink(read_uplink(uplink)); });
 }
 
 pullwire_status pullwire_sender_set_credentials(pullwire_sender* sender,
                                                 const pullwire_credentials* credentials) {
   return call_guarded(
-      [&] { return sender->sender.set_credentials(read_credentials(credentials)); });
+      [&] { return read_sender(sender).set_credentials(read_credentials(credentials)); });
 }
 
 pullwire_status pullwire_sender_get_statistics(const pullwire_sender* sender,
                                                pullwire_sender_statistics** statistics) {
-  return call_guarded([&] { *statistics = export_statistics(sender->sender.get_statistics()); });
+  return call_guarded([&] {
+    pullwire_sender_statistics*& output = dereference(statistics, "statistics");
+    output = export_statistics(read_sender(sender).get_statistics());
+  });
 }
 
 pullwire_status pullwire_sender_flush(pullwire_sender* sender, int64_t timeout) {
-  return call_guarded([&] { return sender->sender.flush(read_timeout(timeout)); });
+  return call_guarded([&] { return read_sender(sender).flush(read_timeout(timeout)); });
 }
 
 pullwire_status pullwire_sender_close(pullwire_sender* sender, int64_t timeout) {
-  return call_guarded([&] { return sender->sender.close(read_timeout(timeout)); });
+  return call_guarded([&] { return read_sender(sender).close(read_timeout(timeout)); });
+}
+
+pullwire_status pullwire_sender_release_outbox(pullwire_sender* sender) {
+  return call_guarded([&] { read_sender(sender).release_outbox(); });
 }
 
 void pullwire_sender_free(pullwire_sender* sender) {
@@ -204,7 +223,7 @@ pullwire_status pullwire_connection_send(pullwire_connection* connection, const 
                                          size_t size, const pullwire_send_options* options,
                                          int64_t timeout, pullwire_message_id* id) {
   return send_payload(payload, size, options, id, [&](auto bytes, const SendOptions& converted) {
-    return connection->connection.send(std::move(bytes), converted, read_timeout(timeout));
+    return read_connection(connection).send(std::move(bytes), converted, read_timeout(timeout));
   });
 }
 
@@ -212,17 +231,17 @@ pullwire_status pullwire_connection_try_send(pullwire_connection* connection, co
                                              size_t size, const pullwire_send_options* options,
                                              pullwire_message_id* id) {
   return send_payload(payload, size, options, id, [&](auto bytes, const SendOptions& converted) {
-    return connection->connection.try_send(std::move(bytes), converted);
+    return read_connection(connection).try_send(std::move(bytes), converted);
   });
 }
 
 pullwire_status pullwire_connection_announce(pullwire_connection* connection, uint64_t size,
                                              int64_t delay) {
-  return call_guarded([&] { connection->connection.announce(size, Duration(delay)); });
+  return call_guarded([&] { read_connection(connection).announce(size, Duration(delay)); });
 }
 
 pullwire_status pullwire_connection_flush(pullwire_connection* connection, int64_t timeout) {
-  return call_guarded([&] { return connection->connection.flush(read_timeout(timeout)); });
+  return call_guarded([&] { return read_connection(connection).flush(read_timeout(timeout)); });
 }
 
 uint32_t pullwire_connection_get_index(const pullwire_connection* connection) {
@@ -250,7 +269,7 @@ const pullwire_recovered_state* pullwire_connection_get_recovered_state(
 
 pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion) {
   const std::unique_ptr<CompletionHandle> handle(static_cast<CompletionHandle*>(completion));
-  return call_guarded([&] { handle->completion.acknowledge(); });
+  return call_guarded([&] { dereference(handle.get(), "completion").completion.acknowledge(); });
 }
 
 void pullwire_completion_free(pullwire_completion* completion) {

@@ -9,7 +9,8 @@ Completion::Completion(Data data, std::shared_ptr<SenderRuntime> runtime)
     : data_(std::move(data)), runtime_(std::move(runtime)) {}
 
 void Completion::acknowledge() {
-  if (const std::shared_ptr<SenderRuntime> runtime = std::move(runtime_); runtime && !runtime->is_inherited()) {
+  if (const std::shared_ptr<SenderRuntime> runtime = std::move(runtime_);
+      runtime && !runtime->is_inherited()) {
     runtime->acknowledge_outcome(data_.connection_index, data_.id.sequence);
   }
 }
@@ -19,47 +20,39 @@ Connection::Connection(std::uint32_t index, std::shared_ptr<SenderRuntime> runti
 
 Result<MessageId> Connection::send(std::span<const std::byte> payload, const SendOptions& options,
                                    Duration timeout) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->send_message(index_, payload, options, timeout);
-});
+  return call_unless_inherited(
+      *runtime_, [&] { return runtime_->send_message(index_, payload, options, timeout); });
 }
 
 Result<MessageId> Connection::send(SharedPayload payload, const SendOptions& options,
                                    Duration timeout) {
   return call_unless_inherited(*runtime_, [&] {
-  return runtime_->send_message(index_, std::move(payload), options, timeout);
-});
+    return runtime_->send_message(index_, std::move(payload), options, timeout);
+  });
 }
 
 Result<MessageId> Connection::try_send(std::span<const std::byte> payload,
                                        const SendOptions& options) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->send_message(index_, payload, options, std::nullopt);
-});
+  return call_unless_inherited(
+      *runtime_, [&] { return runtime_->send_message(index_, payload, options, std::nullopt); });
 }
 
 Result<MessageId> Connection::try_send(SharedPayload payload, const SendOptions& options) {
   return call_unless_inherited(*runtime_, [&] {
-  return runtime_->send_message(index_, std::move(payload), options, std::nullopt);
-});
+    return runtime_->send_message(index_, std::move(payload), options, std::nullopt);
+  });
 }
 
 void Connection::announce(std::uint64_t size, Duration delay) {
-  call_unless_inherited(*runtime_, [&] {
-  runtime_->announce_message(index_, size, delay);
-});
+  call_unless_inherited(*runtime_, [&] { runtime_->announce_message(index_, size, delay); });
 }
 
 Status Connection::flush(Duration timeout) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->flush(index_, timeout);
-});
+  return call_unless_inherited(*runtime_, [&] { return runtime_->flush(index_, timeout); });
 }
 
 RecoveredState Connection::get_recovered_state() const {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->get_recovered_state(index_);
-});
+  return call_unless_inherited(*runtime_, [&] { return runtime_->get_recovered_state(index_); });
 }
 
 Result<Sender> Sender::open(SenderOptions options) {
@@ -90,51 +83,44 @@ Sender::~Sender() {
 
 Result<Connection> Sender::connect(const ConnectOptions& options) {
   return call_unless_inherited(*runtime_, [&]() -> Result<Connection> {
-  const auto index = runtime_->connect(options);
-  if (!index) {
-    return index.error();
-  }
-  return Connection(*index, runtime_);
-});
+    const auto index = runtime_->connect(options);
+    if (!index) {
+      return index.error();
+    }
+    return Connection(*index, runtime_);
+  });
 }
 
 std::vector<std::string> Sender::get_recovered_names() const {
   return call_unless_inherited(*runtime_, [&] {
-  return runtime_->inspect_core(
-      [](const SenderCore& core) { return core.get_outbox().get_recovered_names(); });
-});
+    return runtime_->inspect_core(
+        [](const SenderCore& core) { return core.get_outbox().get_recovered_names(); });
+  });
 }
 
 Result<std::vector<OutboxEntry>> Sender::read_outbox(const std::string& name,
                                                      std::uint64_t first_sequence) const {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->read_outbox(name, first_sequence);
-});
+  return call_unless_inherited(*runtime_,
+                               [&] { return runtime_->read_outbox(name, first_sequence); });
 }
 
 Status Sender::remove_from_outbox(const std::string& name, std::uint64_t end_sequence,
                                   Duration timeout) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->remove_from_outbox(name, end_sequence, timeout);
-});
+  return call_unless_inherited(
+      *runtime_, [&] { return runtime_->remove_from_outbox(name, end_sequence, timeout); });
 }
 
 std::vector<Completion> Sender::poll_completions(Duration timeout) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->wait_for_completions(timeout, runtime_);
-});
+  return call_unless_inherited(*runtime_,
+                               [&] { return runtime_->wait_for_completions(timeout, runtime_); });
 }
 
 std::vector<Event> Sender::poll_events() {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->take_events();
-});
+  return call_unless_inherited(*runtime_, [&] { return runtime_->take_events(); });
 }
 
 void Sender::acknowledge_reports() {
-  call_unless_inherited(*runtime_, [&] {
-  runtime_->acknowledge_reports();
-});
+  call_unless_inherited(*runtime_, [&] { runtime_->acknowledge_reports(); });
 }
 
 int Sender::get_descriptor() const {
@@ -142,46 +128,35 @@ int Sender::get_descriptor() const {
 }
 
 Status Sender::add_uplink(const Uplink& uplink) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->add_uplink(uplink);
-});
+  return call_unless_inherited(*runtime_, [&] { return runtime_->add_uplink(uplink); });
 }
 
 Status Sender::remove_uplink(const Uplink& uplink) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->remove_uplink(uplink);
-});
+  return call_unless_inherited(*runtime_, [&] { return runtime_->remove_uplink(uplink); });
 }
 
 Status Sender::set_credentials(Credentials credentials) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->set_credentials(std::move(credentials));
-});
+  return call_unless_inherited(*runtime_,
+                               [&] { return runtime_->set_credentials(std::move(credentials)); });
 }
 
 SenderStatistics Sender::get_statistics() const {
   return call_unless_inherited(*runtime_, [&] {
-  return runtime_->inspect_core(
-      [](const SenderCore& core) { return core.get_statistics(read_clock()); });
-});
+    return runtime_->inspect_core(
+        [](const SenderCore& core) { return core.get_statistics(read_clock()); });
+  });
 }
 
 Status Sender::flush(Duration timeout) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->flush(std::nullopt, timeout);
-});
+  return call_unless_inherited(*runtime_, [&] { return runtime_->flush(std::nullopt, timeout); });
 }
 
 void Sender::release_outbox() {
-  call_unless_inherited(*runtime_, [&] {
-  runtime_->shut_down();
-});
+  call_unless_inherited(*runtime_, [&] { runtime_->shut_down(); });
 }
 
 Status Sender::close(Duration timeout) {
-  return call_unless_inherited(*runtime_, [&] {
-  return runtime_->close(timeout);
-});
+  return call_unless_inherited(*runtime_, [&] { return runtime_->close(timeout); });
 }
 
 }  // namespace pullwire

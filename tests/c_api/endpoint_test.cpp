@@ -191,7 +191,10 @@ TEST_F(CApi, NullHandlesAndOutputsAreRefusedWithNoEffect) {
        {pullwire_receiver_receive_batch(receiver, kTestTimeout, nullptr, 1, &count),
         pullwire_receiver_open(&receiver_options, nullptr), pullwire_receiver_pause(nullptr),
         pullwire_receiver_get_statistics(receiver, false, nullptr),
-        pullwire_message_consume(nullptr), pullwire_message_consume_all(nullptr, 1)}) {
+        pullwire_message_consume(nullptr), pullwire_message_consume_all(nullptr, 1),
+        pullwire_sender_open(&sender_options, nullptr), pullwire_sender_release_outbox(nullptr),
+        pullwire_connection_try_send(nullptr, "x", 1, nullptr, nullptr),
+        pullwire_completion_acknowledge(nullptr)}) {
     EXPECT_EQ(status, PULLWIRE_INVALID_ARGUMENT);
   }
   pullwire_message* message = receive_message();

@@ -153,6 +153,7 @@ void bind_sender(py::module_& module) {
                 [](const auto& completions) { return !completions.empty(); });
           },
           "timeout"_a = py::none())
+      .def("release_outbox", [](Sender& self) { call_without_gil([&] { self.release_outbox(); }); })
       .def("add_uplink", change_uplink<&Sender::add_uplink>, "uplink"_a)
       .def("remove_uplink", change_uplink<&Sender::remove_uplink>, "uplink"_a)
       .def("get_statistics",

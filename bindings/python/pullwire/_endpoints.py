@@ -85,6 +85,12 @@ class Sender(_native.Sender):
         key_log_file: StrPath | None = None,
     ) -> None:
         directory = None if isinstance(outbox, InMemory) else os.fspath(outbox)
+        self._directory: str | None = None if directory is None else os.path.realpath(directory)
+        # A closed sender keeps its directory only for acknowledgements that may still come.
+        for other in list(_open_endpoints) if directory is not None else ():
+            if isinstance(other, Sender) and other._is_closed:
+                if other._directory == self._directory:
+                    other.release_outbox()
         with _open_logs(key_log_file) as (log, key_log):
             super().__init__(credentials, directory, uplinks, max_message_size, log, key_log)
         self.is_durable = directory is not None

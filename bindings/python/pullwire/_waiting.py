@@ -69,10 +69,10 @@ async def wait_before_cancellation(wait: Callable[[], Awaitable[None]]) -> None:
         assert task is not None
         request_count = task.cancelling()
 
-        def repeat_cancellation() -> None:
+        def repeat_cancellation(task: "asyncio.Task[object]") -> None:
             if not task.done() and task.cancelling() >= request_count:
                 task.uncancel()
                 task.cancel()
 
         await wait()
-        task.get_loop().call_soon(repeat_cancellation)
+        task.get_loop().call_soon(repeat_cancellation, task)
