@@ -1,12 +1,11 @@
 // What `exit`, `fork` and the limits of a process do to its endpoints.
 #include <pthread.h>
-#include <sys/wait.h>
 
-#include <csignal>
 #include <fstream>
 
 #include "runtime/cpu_quota.hpp"
 #include "tests/runtime/endpoints.hpp"
+#include "tests/support/forked_child.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pullwire {
@@ -31,32 +30,6 @@ TEST(ProcessDeathTest, ExitDuringHandshakesDoesNotCrash) {
     EXPECT_EXIT(exit_during_handshakes(), testing::ExitedWithCode(0), "");
   }
 }
-
-/// A child that runs `work`, which returns whether it succeeded, and then stays until it is joined.
-class ForkedChild {
- public:
-  explicit ForkedChild(const std::function<bool()>& work) : process_id_(fork()) {
-    if (process_id_ == 0) {
-      alarm(60);
-      const bool has_succeeded = work();
-      std::ignore = raise(SIGSTOP);
-      _exit(has_succeeded ? 0 : 1);
-    }
-    waitpid(process_id_, &status_, WUNTRACED);
-  }
-
-  bool join_child() {
-    if (WIFSTOPPED(status_)) {
-      kill(process_id_, SIGCONT);
-      waitpid(process_id_, &status_, 0);
-    }
-    return WIFEXITED(status_) && WEXITSTATUS(status_) == 0;
-  }
-
- private:
-  pid_t process_id_;
-  int status_ = 0;
-};
 
 TEST(ProcessTest, AForkedChildCannotUseOrStopItsParentsEndpoints) {
   auto pair = std::make_unique<EndpointPair>();

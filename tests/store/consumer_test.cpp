@@ -1,6 +1,7 @@
 // The transactional consumer, with real senders.
 #include "tests/runtime/endpoints.hpp"
 #include "tests/store/store_backends.hpp"
+#include "tests/support/forked_child.hpp"
 
 namespace pullwire {
 namespace {
@@ -67,6 +68,20 @@ TYPED_TEST(ConsumerTest, AFailingRowDelaysOnlyWhatIsOrderedBehindIt) {
   EXPECT_TRUE(this->log_.contains("cannot apply the message with tag 1000 of sender.test"));
   EXPECT_EQ(this->query_value("SELECT sum(tag) FROM ledger WHERE sender_name = 'sender.test'"),
             "8");
+}
+
+TYPED_TEST(ConsumerTest, AForkedChildLeavesItsParentsConsumerAlone) {
+  this->open_consumer();
+  send_message(this->connection_, 1);
+  expect_delivered(this->sender_, 1);
+  ForkedChild child([this] {
+    const bool is_refused = !this->consumer_->close(kNoTimeout);
+    this->consumer_.reset();
+    return is_refused;
+  });
+  EXPECT_TRUE(child.join_child());
+  send_message(this->connection_, 2);
+  expect_delivered(this->sender_, 1);
 }
 
 TYPED_TEST(ConsumerTest, RandomFailuresKeepTheOrderAndApplyEachMessageOnce) {
