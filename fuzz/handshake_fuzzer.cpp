@@ -63,7 +63,8 @@ void replay_datagram(FuzzInput& input, HandshakeNetwork& network) {
 
 void fuzz_handshakes(FuzzInput& input) {
   FakeRandom random(1);
-  FakeTlsEngine engine("peer", random);
+  // The hello has one to four packets.
+  FakeTlsEngine engine("peer", random, 280 + input.take_byte() % 4 * kMaxFragmentSize);
   HandshakeNetwork network(engine, 1, kLimits);
   network.tamper_with_datagram = [&](Bytes& bytes) { tamper_with_datagram(input, bytes); };
   for (std::size_t step = 0; step < kMaxStepCount && !input.empty(); ++step) {

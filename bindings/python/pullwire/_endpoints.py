@@ -75,6 +75,8 @@ os.register_at_fork(after_in_child=_mark_endpoints_inherited)
 class Sender(_native.Sender):
     """The sending end. `outbox` is a directory or IN_MEMORY. Thread-safe."""
 
+    _is_closed: bool = False
+
     def __init__(
         self,
         credentials: _native.Credentials,
@@ -94,7 +96,6 @@ class Sender(_native.Sender):
         with _open_logs(key_log_file) as (log, key_log):
             super().__init__(credentials, directory, uplinks, max_message_size, log, key_log)
         self.is_durable = directory is not None
-        self._is_closed = False
         _open_endpoints.add(self)
 
     def poll_completions(self, timeout: float | None = None) -> list[_native.Completion]:
@@ -126,6 +127,8 @@ class Receiver(_native.Receiver):
     A limit of None selects the library's default. `authorize` runs on a library thread, and
     admits a sender only by returning True.
     """
+
+    _is_closed: bool = False
 
     def __init__(
         self,
@@ -165,7 +168,6 @@ class Receiver(_native.Receiver):
         }
         with _open_logs(key_log_file) as (log, key_log):
             super().__init__(credentials, listen, store, limits, authorize, log, key_log)
-        self._is_closed = False
         _open_endpoints.add(self)
 
     def receive_batch(
