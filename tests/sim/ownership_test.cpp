@@ -79,6 +79,27 @@ TEST_F(OwnershipTest, CloneBetweenADrainAndARestoreCausesAFlag) {
   EXPECT_EQ(get_messages().back().flagged_count, 2U);
 }
 
+TEST_F(OwnershipTest, BacklogOnDiskThatACloneDeliveredIsFlagged) {
+  config_.receipt_mode = ReceiptMode::memory;
+  config_.deployment.max_message_size = 16_KiB;
+  for (lab::GatewaySpec& gateway : config_.scenario.gateways) {
+    gateway.send_buffer_bytes = 16_KiB;
+  }
+  start_world();
+  isolate_pairs({{kOriginal, kPrimary}});
+  send_messages(kOriginal, 3, 10_KiB);
+  world_->run_for(100ms);
+  ASSERT_EQ(get_messages().size(), 3U);
+  start_clone();
+  run_until([&] { return count_delivered() == 3; });
+  world_->kill_sender(kClone);
+  world_->kill_receiver(kPrimary);
+  world_->start_receiver(kPrimary);
+  isolate_pairs({});
+  world_->finish_work(10s);
+  EXPECT_EQ(get_messages().back().flagged_count, 2U);
+}
+
 TEST_F(OwnershipTest, PrimaryDropsWhatACloneGaveToTheStandby) {
   config_.scenario.aggregators.standby = true;
   start_world();

@@ -33,6 +33,13 @@ class TakeoverTest : public StandbyTest {
     ASSERT_EQ(get_messages().at(0).handed_count, 1U);
   }
 
+  void end_sender_session() {
+    SenderHost& host = get_sender().get_host();
+    host.access_core().verify_peers(host.read_clock(), [](const PeerIdentity&) {
+      return Error{ErrorCode::closed, "test"};
+    });
+  }
+
   void queue_message_at_primary() {
     access_primary().is_receiving = false;
     send_and_wait();
@@ -156,15 +163,24 @@ TEST_F(TakeoverTest, ManyReconnectsSkipNoQueuedMessage) {
   config_.scenario.aggregators.standby = false;
   start_world();
   queue_message_at_primary();
-  SenderHost& host = get_sender().get_host();
   // The receiver drops the queue when it has seen too many certificates for it, at one of these.
   for (int count = 0; count < 40; ++count) {
-    host.access_core().verify_peers(host.read_clock(), [](const PeerIdentity&) {
-      return Error{ErrorCode::closed, "test"};
-    });
+    end_sender_session();
     world_->run_for(2s);
     EXPECT_GT(get_statistics().unconsumed_bytes, 0U) << "after reconnect " << count;
   }
+}
+
+TEST_F(TakeoverTest, WritesThatRaceWithReconnectsRepeatNothing) {
+  config_.scenario.aggregators.standby = false;
+  config_.host_model.disk_delay = {1ms, 50ms};
+  start_world();
+  access_primary().hold_time = {0ms, 500ms};
+  for (int count = 0; count < 60; ++count) {
+    run_steady_load(400ms, 100);
+    end_sender_session();
+  }
+  expect_all_delivered_once(10s);
 }
 
 TEST_F(TakeoverTest, LateConsumeOfAFormerOwnerDoesNotReplaceARejection) {
