@@ -48,8 +48,7 @@ bool ReportOracle::is_store_intact(std::uint32_t aggregator, Duration time) cons
 
 bool ReportOracle::is_older(const Sender& sender, Tag tag) const {
   const MessageHistory& missing = log_.messages[tag];
-  const Duration stream_time =
-      log_.messages[log_.tags.lower_bound({missing.id.stream_id, 0})->second].accept_time;
+  const Duration stream_time = stream_times_.at(missing.id.stream_id);
   bool is_after_all = true;
   for (const auto& [other_tag, entry] : sender.outbox.messages) {
     const MessageHistory& other = log_.messages[other_tag];
@@ -75,21 +74,24 @@ void ReportOracle::record_start(std::uint32_t sender, const std::vector<Tag>& re
     return !entry.second.has_outcome && !recovered.contains(entry.first);
   });
   ++state.outbox.start_count;
+  state.start_time = now;
   // The latest settled message of each aggregator decides.
   std::set<std::uint32_t> aggregators;
   for (Tag tag = log_.messages.size(); tag-- > 0;) {
     const MessageHistory& message = log_.messages[tag];
     if (is_settled(message) && is_missing(state, tag) &&
         aggregators.insert(message.aggregator).second && is_older(state, tag) &&
-        !has_time_since(state.outbox.behind_times, message.aggregator, message.stored_time)) {
+        !has_time_since(state.outbox.behind_times, message.aggregator,
+                        *message.first_handed_time)) {
       state.missing_messages.try_emplace(message.aggregator, tag, now);
     }
   }
 }
 
 void ReportOracle::record_acceptance(Tag tag) {
-  OutboxModel& outbox = senders_[log_.messages[tag].sender].outbox;
-  outbox.messages[tag] = {outbox.start_count};
+  Sender& sender = senders_[log_.messages[tag].sender];
+  sender.outbox.messages[tag] = {sender.outbox.start_count};
+  stream_times_.try_emplace(log_.messages[tag].id.stream_id, sender.start_time);
 }
 
 void ReportOracle::record_outcome(std::uint32_t sender, Tag tag) {
@@ -98,9 +100,9 @@ void ReportOracle::record_outcome(std::uint32_t sender, Tag tag) {
 
 void ReportOracle::replace_outbox(std::uint32_t sender, OutboxModel outbox) {
   Sender& state = senders_[sender];
-  outbox.first_restore_time = outbox.first_restore_time.value_or(environment_.get_elapsed());
-  state = {state.description, std::move(outbox), environment_.get_elapsed()};
-  rolled_back_names_.insert(state.description.name_index);
+  const Duration now = environment_.get_elapsed();
+  state = {.description = state.description, .outbox = std::move(outbox), .rollback_time = now};
+  first_rollback_times_.try_emplace(state.description.name_index, now);
 }
 
 void ReportOracle::record_lost_ranges(const Event& event, std::set<Tag>& reported_tags) {
@@ -192,7 +194,9 @@ std::optional<std::string> ReportOracle::find_missing_report(std::uint32_t sende
       return fmt::format("P5: no outbox_behind for a missing message (tag {})", missing.first);
     }
   }
-  const Duration time = state.outbox.first_restore_time.value_or(Duration());
+  // A backup or a copy may hold a report from any time since the name's first rollback.
+  const Duration time =
+      was_rolled_back(name_index) ? first_rollback_times_.at(name_index) : Duration();
   for (const std::uint32_t aggregator : state.behind_aggregators) {
     if (state.description.is_durable && is_store_intact(aggregator, time) &&
         !has_time_since(receiver_behind_times_, name_index, time)) {

@@ -16,8 +16,6 @@ struct OutboxModel {
   };
 
   std::uint32_t start_count = 0;
-  /// A backup of a restored outbox may hold the report of that restore.
-  std::optional<Duration> first_restore_time;
   /// By aggregator: the latest `outbox_behind`, which need not come again.
   std::map<std::uint32_t, Duration> behind_times;
   std::map<Tag, Message> messages;
@@ -40,7 +38,7 @@ class ReportOracle {
   void replace_outbox(std::uint32_t sender, OutboxModel outbox);
   /// Whether an outbox of the name was restored, wiped or cloned.
   bool was_rolled_back(std::uint32_t name_index) const {
-    return rolled_back_names_.contains(name_index);
+    return first_rollback_times_.contains(name_index);
   }
 
   /// Describes a report that is due because of the outbox of the live `sender`.
@@ -50,6 +48,7 @@ class ReportOracle {
   struct Sender {
     SenderDescription description;
     OutboxModel outbox;
+    Duration start_time{};
     /// When it last lost messages: at a restore, or in memory at a start.
     Duration rollback_time{};
     /// By aggregator: a settled message whose absence must be reported, and since when.
@@ -70,7 +69,10 @@ class ReportOracle {
   const MessageLog& log_;
   std::vector<const StoreOracle*> stores_;
   std::vector<Sender> senders_;
-  std::set<std::uint32_t> rolled_back_names_;
+  /// By name index.
+  std::map<std::uint32_t, Duration> first_rollback_times_;
+  /// When the process that drew each stream began.
+  std::map<StreamId, Duration> stream_times_;
   /// The messages that `receipts_lost` has named at each end.
   std::set<Tag> lost_at_sender_;
   std::set<Tag> lost_at_receiver_;

@@ -86,7 +86,8 @@ void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
                      verdict ? static_cast<int>(*verdict) : -1, tag);
   if (is_rollback_due_) {
     message.was_receipt_lost |= message.stored_verdict.has_value();
-    message.is_receipt_lost |= message.stored_verdict.has_value() && !verdict;
+    // With two stores, the sender may return to the one that has it.
+    message.is_receipt_lost |= message.stored_verdict && !verdict && !has_second_store_;
   } else if (const char* problem = find_invalid_change(message, verdict)) {
     environment_.report_violation(fmt::format("{} (tag {})", problem, tag));
   }
