@@ -164,6 +164,7 @@ class PULLWIRE_API Receiver {
   void disconnect_sender(const std::string& sender_name);
 
   Status set_sender_policy(const std::string& sender_name, const SenderPolicy& policy);
+  /// With 0, the receiver measures the rate again.
   Status set_link_rate(std::uint64_t link_rate);
   Status set_memory_budget(std::uint64_t memory_budget);
   /// While paused, no message is admitted; connections stay open.

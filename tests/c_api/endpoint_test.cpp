@@ -221,7 +221,7 @@ TEST_F(CApi, SettersReportRefusals) {
   EXPECT_EQ(pullwire_receiver_set_sender_policy(receiver, "node", &policy),
             PULLWIRE_INVALID_ARGUMENT);
   EXPECT_EQ(pullwire_receiver_set_memory_budget(receiver, 1), PULLWIRE_INVALID_ARGUMENT);
-  EXPECT_EQ(pullwire_receiver_set_link_rate(receiver, 0), PULLWIRE_INVALID_ARGUMENT);
+  EXPECT_EQ(pullwire_receiver_set_link_rate(receiver, 1), PULLWIRE_INVALID_ARGUMENT);
   ASSERT_OK(pullwire_receiver_set_credentials(receiver, credentials));
   ASSERT_OK(pullwire_sender_set_credentials(sender, credentials));
   const pullwire_uplink uplink{.local_address = "127.0.0.2"};

@@ -33,7 +33,8 @@ TEST(OptionsTest, InvalidReceiverOptionsAreNamed) {
 
 TEST(OptionsTest, InvalidReceiverSettingsAreNamed) {
   Receiver receiver = open_receiver();
-  EXPECT_THAT(receiver.set_link_rate(0), is_invalid("link_rate"));
+  EXPECT_THAT(receiver.set_link_rate(1), is_invalid("link_rate"));
+  EXPECT_THAT(receiver.set_link_rate(0), IsOk());
   EXPECT_THAT(receiver.set_memory_budget(1), is_invalid("memory_budget"));
   EXPECT_THAT(receiver.set_sender_policy(kSenderName, {.weight = 0}), is_invalid("weight"));
   EXPECT_THAT(receiver.set_sender_policy("a/b", {}), is_invalid("name"));
