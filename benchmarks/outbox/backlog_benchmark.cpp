@@ -97,7 +97,9 @@ class BacklogBenchmark {
     Connection connection = connect_receiver(sender);
     const Instant start = read_clock();
     for (std::uint64_t tag = 0, stored_count = 0; stored_count < count_;) {
-      if (try_send(connection, tag, true) && ++tag < count_) {
+      const bool is_accepted = try_send(connection, tag, true);
+      tag += is_accepted ? 1 : 0;
+      if (is_accepted && tag < count_) {
         continue;
       }
       sender.poll_completions(1ms);

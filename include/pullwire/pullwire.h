@@ -258,6 +258,9 @@ typedef struct pullwire_sender_options {
   pullwire_log_callback log;
   pullwire_key_log_callback key_log;
   void* context;
+  /* See pullwire/outbox.hpp. */
+  const char* outbox_name;
+  uint64_t outbox_max_size;
 } pullwire_sender_options;
 
 typedef struct pullwire_receiver_address {
@@ -308,6 +311,25 @@ typedef struct pullwire_recovered_state {
   uint64_t last_stored_tag;
 } pullwire_recovered_state;
 
+/* A message in a directory outbox, or its unacknowledged outcome. See pullwire/outbox.hpp. */
+typedef struct pullwire_outbox_entry {
+  pullwire_message_id id;
+  bool has_tag;
+  uint64_t tag;
+  bool unordered;
+  bool pending;
+  bool has_payload;
+  const void* payload;
+  size_t size;
+  pullwire_outcome outcome;
+  uint32_t rejection_code;
+  const char* rejection_reason;
+  size_t rejection_reason_size;
+} pullwire_outbox_entry;
+
+/* `entry` is valid during the call. */
+typedef void (*pullwire_outbox_entry_callback)(void* context, const pullwire_outbox_entry* entry);
+
 pullwire_status pullwire_sender_open(const pullwire_sender_options* options,
                                      pullwire_sender** sender);
 pullwire_status pullwire_sender_connect(pullwire_sender* sender,
@@ -315,6 +337,13 @@ pullwire_status pullwire_sender_connect(pullwire_sender* sender,
                                         pullwire_connection** connection);
 /* Returns NULL after the last name. The sender owns the string. */
 const char* pullwire_sender_get_recovered_name(const pullwire_sender* sender, size_t index);
+/* Calls `callback` for the next few MiB of entries of the connection `name`; at the end, never. */
+pullwire_status pullwire_sender_read_outbox(const pullwire_sender* sender, const char* name,
+                                            uint64_t first_sequence,
+                                            pullwire_outbox_entry_callback callback, void* context);
+/* Durably deletes the entries below `end_sequence` of `name`, which must not be connected. */
+pullwire_status pullwire_sender_remove_from_outbox(pullwire_sender* sender, const char* name,
+                                                   uint64_t end_sequence, int64_t timeout);
 /* Waits up to `timeout` for a completion or an event, then calls `callback` per completion. */
 pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_t timeout,
                                                  pullwire_completion_callback callback,

@@ -65,10 +65,13 @@ SenderOptions convert_options(const pullwire_sender_options& source) {
   if (read_bool(source.outbox_in_memory) == (source.outbox_directory != nullptr)) {
     throw std::invalid_argument("set exactly one of outbox_directory and outbox_in_memory");
   }
+  Outbox outbox = source.outbox_directory == nullptr
+                      ? Outbox::in_memory()
+                      : Outbox::in_directory(source.outbox_directory);
+  outbox.name = read_optional_string(source.outbox_name);
+  assign_if_set(outbox.max_size, source.outbox_max_size);
   SenderOptions options{.credentials = read_credentials(source.credentials),
-                        .outbox = source.outbox_directory == nullptr
-                                      ? Outbox::in_memory()
-                                      : Outbox::in_directory(source.outbox_directory),
+                        .outbox = std::move(outbox),
                         .log = wrap_log(source.log, source.context),
                         .key_log = wrap_key_log(source.key_log, source.context)};
   for (const pullwire_uplink& uplink : read_array(source.uplinks, source.uplink_count, "uplinks")) {
@@ -89,6 +92,23 @@ ConnectOptions convert_options(const pullwire_connect_options& source) {
   }
   assign_if_set(options.send_buffer, source.send_buffer);
   return options;
+}
+
+/// The result borrows from `entry`.
+pullwire_outbox_entry convert_entry(const OutboxEntry& entry) {
+  const auto bytes = entry.payload ? entry.payload->bytes : std::span<const std::byte>();
+  return {.id = convert_id(entry.id),
+          .has_tag = entry.tag.has_value(),
+          .tag = entry.tag.value_or(0),
+          .unordered = !entry.ordered,
+          .pending = entry.pending,
+          .has_payload = entry.payload.has_value(),
+          .payload = bytes.data(),
+          .size = bytes.size(),
+          .outcome = static_cast<pullwire_outcome>(entry.outcome),
+          .rejection_code = entry.rejection_code,
+          .rejection_reason = entry.rejection_reason.c_str(),
+          .rejection_reason_size = entry.rejection_reason.size()};
 }
 
 /// `send` takes a span or a SharedPayload, and the SendOptions.
@@ -157,6 +177,32 @@ pullwire_status pullwire_sender_connect(pullwire_sender* sender,
 
 const char* pullwire_sender_get_recovered_name(const pullwire_sender* sender, size_t index) {
   return find_string(sender->recovered_names, index);
+}
+
+pullwire_status pullwire_sender_read_outbox(const pullwire_sender* sender, const char* name,
+                                            uint64_t first_sequence,
+                                            pullwire_outbox_entry_callback callback,
+                                            void* context) {
+  return call_guarded([&]() -> Status {
+    check_not_null(reinterpret_cast<const void*>(callback), "callback");
+    const auto entries = read_sender(sender).read_outbox(read_string(name, "name"), first_sequence);
+    if (!entries) {
+      return entries.error();
+    }
+    for (const OutboxEntry& entry : *entries) {
+      const pullwire_outbox_entry converted = convert_entry(entry);
+      callback(context, &converted);
+    }
+    return {};
+  });
+}
+
+pullwire_status pullwire_sender_remove_from_outbox(pullwire_sender* sender, const char* name,
+                                                   uint64_t end_sequence, int64_t timeout) {
+  return call_guarded([&] {
+    return read_sender(sender).remove_from_outbox(read_string(name, "name"), end_sequence,
+                                                  read_timeout(timeout));
+  });
 }
 
 pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_t timeout,

@@ -305,7 +305,7 @@ void SenderRuntime::commit_remaining_records(Lock& lock) {
   lock.lock();
 }
 
-void SenderRuntime::apply_resolution(NameResolver::Resolution resolution) {
+void SenderRuntime::apply_resolution(const NameResolver::Resolution& resolution) {
   Lock lock(mutex_);
   if (state_ >= State::closed) {
     return;

@@ -134,7 +134,7 @@ class SenderRuntime : public ProcessBound {
   void execute_outbox_request(const OutboxRequest& request);
   /// Requires a closed core. Starts to commit what is due, until the first failure.
   void commit_remaining_records(Lock& lock);
-  void apply_resolution(NameResolver::Resolution resolution);
+  void apply_resolution(const NameResolver::Resolution& resolution);
 
   const Logger logger_;
   SystemRandom random_;

@@ -30,7 +30,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
     : context_(context),
       connection_index_(connection_index),
       name_(config.receivers[0].name),
-      send_buffer_(std::max(config.send_buffer, kMinMessageCharge)),
+      budget_(context, connection_index, config.send_buffer),
       backlog_(now, recovered),
       queue_(backlog_.empty() ? recovered.next_sequence : backlog_.get_first_sequence()),
       next_sequence_(recovered.next_sequence),
@@ -60,40 +60,6 @@ MessageId MessageLedger::get_message_id(std::uint64_t sequence) const {
   return {std::prev(next)->stream_id, sequence};
 }
 
-std::uint64_t MessageLedger::get_window_capacity() const {
-  return kMaxPendingMessages - queue_.get_message_count();
-}
-
-bool MessageLedger::has_window_room(std::uint64_t charge) const {
-  // A recovered message may be larger than `send_buffer`.
-  const std::uint64_t used_charge = window_charge_ + outcome_charge_;
-  return (used_charge + charge <= send_buffer_ || used_charge == 0) && get_window_capacity() != 0;
-}
-
-MessageLedger::Limit MessageLedger::find_exceeded_limit(std::uint64_t size) const {
-  const std::uint64_t charge = get_message_charge(size);
-  if (!context_.is_durable) {
-    return has_window_room(charge)      ? Limit::none
-           : get_window_capacity() == 0 ? Limit::message_count
-                                        : Limit::send_buffer;
-  }
-  const std::uint64_t unstored_charge =
-      context_.outbox.get_progress(connection_index_).unstored_charge;
-  if (unstored_charge + outcome_charge_ + charge > send_buffer_) {
-    return Limit::send_buffer;
-  }
-  // The backlog of one connection leaves a share to each of the others.
-  const OutboxSpace& space = context_.outbox_space;
-  const std::uint64_t share = std::min(send_buffer_, space.max_size / (2 * space.connection_count));
-  const std::uint64_t own_usage = outbox_usage_ + unstored_charge;
-  const std::uint64_t reserved_size =
-      own_usage == 0 || own_usage + charge <= share ? 0 : share * (space.connection_count - 1);
-  return space.usage + context_.outbox.get_unstored_charge() + charge + reserved_size <=
-                 std::max(space.max_size, kMinMessageCharge)
-             ? Limit::none
-             : Limit::outbox_size;
-}
-
 Status MessageLedger::check_capacity(std::uint64_t size) {
   if (context_.is_closed) {
     return Error{ErrorCode::closed, "the sender is closed"};
@@ -110,28 +76,7 @@ Status MessageLedger::check_capacity(std::uint64_t size) {
                              "open the sender again",
                              kMaxAttachStreams)};
   }
-  const Limit limit = find_exceeded_limit(size);
-  if (limit == Limit::none) {
-    return {};
-  }
-  blocked_size_ = std::min(size, blocked_size_.value_or(size));
-  if (limit == Limit::message_count) {
-    return Error{
-        ErrorCode::would_block,
-        fmt::format("the connection has reached its limit of {} messages without an outcome",
-                    kMaxPendingMessages)};
-  }
-  if (limit == Limit::outbox_size) {
-    return Error{ErrorCode::would_block,
-                 fmt::format("the outbox holds {} bytes, and its max_size is {}",
-                             context_.outbox_space.usage + context_.outbox.get_unstored_charge(),
-                             context_.outbox_space.max_size)};
-  }
-  const std::uint64_t message_charge =
-      context_.is_durable ? context_.outbox.get_progress(connection_index_).unstored_charge
-                          : window_charge_;
-  return Error{ErrorCode::would_block, fmt::format("the send buffer holds {} of {} bytes",
-                                                   message_charge + outcome_charge_, send_buffer_)};
+  return budget_.check_acceptance(size);
 }
 
 Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload payload,
@@ -140,7 +85,6 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
     return status.error();
   }
   const std::uint64_t sequence = next_sequence_++;
-  const std::uint64_t charge = get_message_charge(payload.bytes.size());
   ++statistics_.pending_messages;
   if (context_.is_durable) {
     if (sequence == streams_.back().first_sequence) {
@@ -150,8 +94,8 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
         now, connection_index_,
         {name_, StoredMessage{sequence, options.tag, options.ordered, payload}});
   }
-  if (backlog_.empty() && has_window_room(charge)) {
-    window_charge_ += charge;
+  if (backlog_.empty() && budget_.has_window_room(payload.bytes.size())) {
+    budget_.add_message(payload.bytes.size());
     queue_.push_message({std::move(payload), options.tag, now, options.ordered,
                          flagged_tag_ceiling_ && options.tag <= *flagged_tag_ceiling_});
   } else {
@@ -167,7 +111,8 @@ void MessageLedger::withdraw_message(std::uint64_t sequence) {
   PW_CHECK(sequence >= stored_sequence_);
   --statistics_.pending_messages;
   if (sequence < queue_.get_next_sequence()) {
-    window_charge_ -= get_message_charge(queue_.get_message(sequence).size) - kMinMessageCharge;
+    budget_.remove_message(queue_.get_message(sequence).size);
+    budget_.add_message(0);
     queue_.cancel_message(sequence);
   } else {
     backlog_.cancel_message(sequence);
@@ -180,14 +125,14 @@ void MessageLedger::withdraw_message(std::uint64_t sequence) {
 
 std::optional<OutboxRead> MessageLedger::plan_read() const {
   const std::uint64_t begin = queue_.get_next_sequence();
-  if (begin >= stored_sequence_ || !has_window_room(get_message_charge(next_read_charge_))) {
+  if (begin >= stored_sequence_ || !budget_.has_window_room(next_read_charge_)) {
     return std::nullopt;
   }
-  const std::uint64_t used_charge = window_charge_ + outcome_charge_;
-  return OutboxRead{.connection_name = name_,
-                    .sequences = {begin, std::min(stored_sequence_, begin + get_window_capacity())},
-                    .max_charge = std::min(kMaxReadCharge, send_buffer_ - used_charge),
-                    .may_first_exceed_bound = next_read_charge_ != 0};
+  return OutboxRead{
+      .connection_name = name_,
+      .sequences = {begin, std::min(stored_sequence_, begin + budget_.get_free_count())},
+      .max_charge = std::min(kMaxReadCharge, budget_.get_free_charge()),
+      .may_first_exceed_bound = next_read_charge_ != 0};
 }
 
 void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
@@ -204,7 +149,7 @@ void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
                                                                                      : nullptr;
     if (const std::uint64_t charge =
             get_message_charge(stored != nullptr ? stored->payload.bytes.size() : 0);
-        !has_window_room(charge)) {
+        !budget_.has_window_room(charge)) {
       next_read_charge_ = charge;
       break;
     }
@@ -236,7 +181,7 @@ void MessageLedger::load_message(Instant now, const StoredMessage* stored) {
   }
   const std::uint64_t sequence = backlog_.get_first_sequence();
   const std::optional<OutcomeRun> outcome = backlog_.take_first_message(message);
-  window_charge_ += get_message_charge(message.payload.bytes.size());
+  budget_.add_message(message.payload.bytes.size());
   queue_.push_message(std::move(message));
   queue_.mark_next_stored();
   queue_.skip_to(backlog_.empty() ? next_sequence_ : backlog_.get_first_sequence());
@@ -269,7 +214,7 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
 
 void MessageLedger::report_outcome(const StoredOutcome& outcome) {
   unacknowledged_.insert_value(outcome.sequence);
-  outcome_charge_ += kMinMessageCharge;
+  budget_.add_outcome();
   context_.completions.push_back({get_message_id(outcome.sequence), outcome.tag, outcome.outcome,
                                   outcome.rejection_code, outcome.rejection_reason,
                                   connection_index_});
@@ -278,7 +223,7 @@ void MessageLedger::report_outcome(const StoredOutcome& outcome) {
 void MessageLedger::complete_message(const StoredOutcome& outcome) {
   const std::uint64_t size = queue_.get_message(outcome.sequence).size;
   if (outcome.sequence < queue_.get_next_sequence()) {
-    window_charge_ -= get_message_charge(size);
+    budget_.remove_message(size);
     queue_.mark_completed(outcome.sequence);
   } else {
     backlog_.erase_message(outcome.sequence);
@@ -298,7 +243,7 @@ void MessageLedger::acknowledge_outcome(Instant now, std::uint64_t sequence) {
     return;
   }
   unacknowledged_.erase({sequence, sequence + 1});
-  outcome_charge_ -= kMinMessageCharge;
+  budget_.remove_outcome();
   if (context_.is_durable && sequence < stored_sequence_) {
     context_.outbox.add_record(now, connection_index_, {name_, StoredAcknowledgement{sequence}});
   }
@@ -306,8 +251,7 @@ void MessageLedger::acknowledge_outcome(Instant now, std::uint64_t sequence) {
 }
 
 void MessageLedger::signal_writable() {
-  if (blocked_size_ && find_exceeded_limit(*blocked_size_) == Limit::none) {
-    blocked_size_.reset();
+  if (budget_.take_writable_flag()) {
     context_.events.push_back({.kind = EventKind::writable, .peer_name = name_});
   }
 }
@@ -338,7 +282,7 @@ void MessageLedger::handle_stored_sequence(Instant now, const StoredMessage* mes
   if (sequence < queue_.get_next_sequence()) {
     queue_.mark_next_stored();
   } else if (sequence == queue_.get_next_sequence() && message != nullptr && !context_.is_closed &&
-             has_window_room(get_message_charge(message->payload.bytes.size()))) {
+             budget_.has_window_room(message->payload.bytes.size())) {
     load_message(now, message);
   }
 }
@@ -476,7 +420,7 @@ void MessageLedger::close() {
 ConnectionStatistics MessageLedger::get_statistics(Instant now) const {
   ConnectionStatistics statistics = statistics_;
   statistics.peer_name = name_;
-  statistics.buffered_bytes = window_charge_ + outcome_charge_;
+  statistics.buffered_bytes = budget_.get_used_charge();
   if (queue_.get_first_sequence() != queue_.get_next_sequence()) {
     statistics.oldest_unconfirmed_age =
         now - queue_.get_message(queue_.get_first_sequence()).submit_time;

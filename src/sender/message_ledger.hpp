@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sender/message_backlog.hpp"
-#include "sender/sender_context.hpp"
+#include "sender/send_budget.hpp"
 #include "wire/attach.hpp"
 
 namespace pullwire {
@@ -39,7 +39,7 @@ class MessageLedger {
   void handle_committed_record(Instant now, const OutboxRecord& record);
   /// Follows each commit, also a failed one.
   void finish_commit(Instant now);
-  void set_outbox_usage(std::uint64_t usage) { outbox_usage_ = usage; }
+  void set_outbox_usage(std::uint64_t usage) { budget_.set_outbox_usage(usage); }
   /// Returns the read that would refill the window, if any.
   std::optional<OutboxRead> plan_read() const;
   void handle_read(Instant now, const OutboxReadResult& result);
@@ -81,12 +81,6 @@ class MessageLedger {
 
  private:
   MessageId get_message_id(std::uint64_t sequence) const;
-  /// Returns how many more messages the window takes, whatever their size.
-  std::uint64_t get_window_capacity() const;
-  bool has_window_room(std::uint64_t charge) const;
-  enum class Limit : std::uint8_t { none, send_buffer, message_count, outbox_size };
-  /// Returns what keeps a message of `size` bytes from being accepted.
-  Limit find_exceeded_limit(std::uint64_t size) const;
   /// Moves the first message of the backlog to the window, as a cancellation unless `stored` has
   /// its payload.
   void load_message(Instant now, const StoredMessage* stored);
@@ -99,7 +93,7 @@ class MessageLedger {
   SenderContext& context_;
   std::uint32_t connection_index_;
   std::string name_;
-  std::uint64_t send_buffer_;
+  SendBudget budget_;
   std::uint64_t receiver_size_limit_ = kMessageSizeLimit;
   /// The backlog starts at the queue's next sequence.
   MessageBacklog backlog_;
@@ -110,7 +104,6 @@ class MessageLedger {
   /// Withdrawn messages that are in the commit that is out.
   IntervalSet withdrawn_;
   bool is_last_stored_tag_withdrawn_ = false;
-  std::uint64_t outbox_usage_ = 0;
   /// The charge of the backlog's first message, if a read has shown it.
   std::uint64_t next_read_charge_ = 0;
   /// Oldest first; the last takes new messages.
@@ -122,11 +115,6 @@ class MessageLedger {
   RecoveredState recovered_state_;
   IntervalSet unlisted_sequences_;
   IntervalSet unacknowledged_;
-  /// What the messages in the window, and the unacknowledged outcomes, count against `send_buffer`.
-  std::uint64_t window_charge_ = 0;
-  std::uint64_t outcome_charge_ = 0;
-  /// The size of the smallest message refused since the last `writable` event.
-  std::optional<std::uint64_t> blocked_size_;
   std::uint64_t reported_stored_sequence_ = 0;
   ConnectionStatistics statistics_;
 };

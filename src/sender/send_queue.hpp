@@ -54,8 +54,6 @@ class SendQueue {
   }
   std::uint64_t get_stored_sequence() const { return stored_sequence_; }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
-  /// Returns how many messages are not completed.
-  std::uint64_t get_message_count() const { return messages_.size() - completed_count_; }
   /// Returns whether a stored message is not completed.
   bool has_stored_messages() const { return get_first_sequence() < stored_sequence_; }
   /// A sequence that the queue does not hold reads as a completed message of size 0.

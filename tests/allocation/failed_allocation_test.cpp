@@ -16,9 +16,9 @@ thread_local int remaining_allocation_count = -1;
 }  // namespace
 
 void* operator new(std::size_t size) {
-  void* memory = remaining_allocation_count >= 0 && remaining_allocation_count-- == 0
-                     ? nullptr
-                     : std::malloc(std::max<std::size_t>(size, 1));
+  const bool must_fail = remaining_allocation_count == 0;
+  remaining_allocation_count = std::max(remaining_allocation_count - 1, -1);
+  void* memory = must_fail ? nullptr : std::malloc(std::max<std::size_t>(size, 1));
   if (memory == nullptr) {
     throw std::bad_alloc();
   }

@@ -96,6 +96,29 @@ TEST_F(CApi, OutboxIsRecovered) {
   pullwire_sender_free(std::exchange(sender, nullptr));
 }
 
+TEST_F(CApi, OutboxIsBoundedAndCanBeEmptied) {
+  const TemporaryDirectory directory;
+  sender_options.outbox_in_memory = false;
+  sender_options.outbox_directory = directory.get_path().c_str();
+  sender_options.outbox_max_size = sender_options.max_message_size = 512;
+  open_receiver();
+  open_sender();
+  send_text("x", 5);
+  send_text("y", 6);
+  EXPECT_EQ(pullwire_connection_try_send(connection, "z", 1, nullptr, nullptr),
+            PULLWIRE_WOULD_BLOCK);
+  pullwire_sender_free(std::exchange(sender, nullptr));
+  ASSERT_OK(pullwire_sender_open(&sender_options, &sender));
+  ASSERT_OK(pullwire_sender_remove_from_outbox(sender, "node", 1, kTestTimeout));
+  Outcomes payloads;
+  const auto record_entry = [](void* context, const pullwire_outbox_entry* entry) {
+    (*static_cast<Outcomes*>(context))[entry->tag].assign(static_cast<const char*>(entry->payload),
+                                                          entry->size);
+  };
+  ASSERT_OK(pullwire_sender_read_outbox(sender, "node", 0, record_entry, &payloads));
+  EXPECT_EQ(payloads, (Outcomes{{6, "y"}}));
+}
+
 TEST_F(CApi, AnyNonzeroByteIsTrue) {
   const TemporaryDirectory directory;
   sender_options.outbox_in_memory = false;

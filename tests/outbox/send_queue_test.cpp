@@ -34,7 +34,7 @@ TEST(SendQueue, FindsHeldMessagesAmongManyThatHavePassed) {
       queue.mark_completed(sequence);
     }
   }
-  EXPECT_EQ(queue.get_message_count(), 4U);
+  EXPECT_EQ(queue.get_pending_sequences().count_values(), 4U);
   EXPECT_EQ(queue.get_message(100'000).tag, 100'000U);
   EXPECT_TRUE(queue.is_acked(100'001));
   EXPECT_EQ(queue.get_position(100'001), queue.get_position(100'002));

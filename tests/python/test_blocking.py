@@ -6,6 +6,7 @@ import gc
 import threading
 import unittest.mock
 from pathlib import Path
+from typing import Any
 
 import pullwire
 from command_case import TIMEOUT, wait_until
@@ -119,6 +120,21 @@ class OptionTest(EndpointCase):
         self.assertEqual(sender.get_recovered_names(), ["agg"])
         state = sender.connect("agg", [self.address]).get_recovered_state()
         self.assertEqual(state, pullwire.RecoveredState([5], 5))
+
+    def test_outbox_is_bounded_and_can_be_emptied(self) -> None:
+        options: dict[str, Any] = {"outbox": self.directory / "out", "max_message_size": 1000}
+        sender = self.open_sender(outbox_name="blue", outbox_max_size=2000, **options)
+        connection = sender.connect("agg", [self.address])
+        connection.send(b"x" * 1000, tag=5)
+        connection.send(b"y" * 1000, tag=6)
+        self.assertRaisesRegex(pullwire.Timeout, "max_size", connection.send, b"z", timeout=0)
+        sender.release_outbox()
+        with self.assertRaisesRegex(pullwire.Error, "stored name 'blue'"):
+            self.open_sender(outbox_name="green", **options)
+        sender = self.open_sender(**options)
+        sender.remove_from_outbox("agg", 1)
+        entries = [(entry.tag, entry.payload, entry.outcome) for entry in sender.read_outbox("agg")]
+        self.assertEqual(entries, [(6, b"y" * 1000, pullwire.Outcome.UNKNOWN)])
 
     def test_authorize_admits_only_on_true(self) -> None:
         answers = {"gw1": "yes", "agg": True}

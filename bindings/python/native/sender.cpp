@@ -33,12 +33,15 @@ Uplink read_uplink(const py::handle& uplink) {
 
 SharedSender open_sender(const Credentials& credentials,
                          const std::optional<std::filesystem::path>& outbox_directory,
-                         const py::iterable& uplinks, std::optional<std::uint64_t> max_message_size,
-                         int log_descriptor, std::optional<int> key_log_descriptor) {
-  SenderOptions options{.credentials = credentials,
-                        .outbox = Outbox{outbox_directory},
-                        .log = make_log_callback(log_descriptor),
-                        .key_log = make_key_log_callback(key_log_descriptor)};
+                         const std::string& outbox_name,
+                         std::optional<std::uint64_t> outbox_max_size, const py::iterable& uplinks,
+                         std::optional<std::uint64_t> max_message_size, int log_descriptor,
+                         std::optional<int> key_log_descriptor) {
+  SenderOptions options{
+      .credentials = credentials,
+      .outbox = Outbox{outbox_directory, outbox_name, outbox_max_size.value_or(Outbox().max_size)},
+      .log = make_log_callback(log_descriptor),
+      .key_log = make_key_log_callback(key_log_descriptor)};
   options.max_message_size = max_message_size.value_or(options.max_message_size);
   for (const py::handle uplink : uplinks) {
     options.uplinks.push_back(read_uplink(uplink));
@@ -84,6 +87,31 @@ py::object try_send_payload(Connection& connection, const py::buffer& payload, s
     return py::none();
   }
   return convert_id(get_value(std::move(id)));
+}
+
+py::list read_outbox(const Sender& sender, const std::string& name, std::uint64_t first_sequence) {
+  py::list entries;
+  for (const OutboxEntry& entry :
+       get_value(call_without_gil([&] { return sender.read_outbox(name, first_sequence); }))) {
+    py::object payload = py::none();
+    if (entry.payload) {
+      const std::span<const std::byte> bytes = entry.payload->bytes;
+      payload = py::bytes(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    }
+    entries.append(
+        get_type("OutboxEntry")(convert_id(entry.id), entry.tag, entry.ordered, entry.pending,
+                                payload, get_type("Outcome")(to_string(entry.outcome)),
+                                entry.rejection_code, decode_text(entry.rejection_reason)));
+  }
+  return entries;
+}
+
+void remove_from_outbox(SharedSender sender, std::string name, std::uint64_t end_sequence,
+                        Timeout timeout) {
+  run_interruptibly([sender = std::move(sender), name = std::move(name), end_sequence,
+                     limit = convert_timeout(timeout)] {
+    return sender->remove_from_outbox(name, end_sequence, limit);
+  });
 }
 
 void bind_completion(py::module_& module) {
@@ -145,6 +173,9 @@ void bind_sender(py::module_& module) {
       .def("connect", connect_sender, "name"_a, "addresses"_a, py::kw_only(),
            "standbys"_a = py::tuple(), "send_buffer"_a = py::none(), py::keep_alive<0, 1>())
       .def("get_recovered_names", &Sender::get_recovered_names)
+      .def("read_outbox", read_outbox, "name"_a, "first_sequence"_a = 0)
+      .def("remove_from_outbox", remove_from_outbox, "name"_a, "end_sequence"_a,
+           "timeout"_a = py::none())
       .def(
           "poll_completions",
           [](Sender& self, Timeout timeout) {

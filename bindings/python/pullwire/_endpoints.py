@@ -82,6 +82,8 @@ class Sender(_native.Sender):
         credentials: _native.Credentials,
         *,
         outbox: StrPath | InMemory,
+        outbox_name: str = "",
+        outbox_max_size: int | None = None,
         uplinks: Iterable[Uplink] = (),
         max_message_size: int | None = None,
         key_log_file: StrPath | None = None,
@@ -94,7 +96,16 @@ class Sender(_native.Sender):
                 if other._directory == self._directory:
                     other.release_outbox()
         with _open_logs(key_log_file) as (log, key_log):
-            super().__init__(credentials, directory, uplinks, max_message_size, log, key_log)
+            super().__init__(
+                credentials,
+                directory,
+                outbox_name,
+                outbox_max_size,
+                uplinks,
+                max_message_size,
+                log,
+                key_log,
+            )
         self.is_durable = directory is not None
         _open_endpoints.add(self)
 

@@ -120,6 +120,20 @@ class RecoveredState:
 
 
 @dataclass(frozen=True)
+class OutboxEntry:
+    """A pending message or an unacknowledged outcome. Damage can destroy `tag` and `payload`."""
+
+    id: MessageId
+    tag: int | None
+    ordered: bool
+    pending: bool
+    payload: bytes | None
+    outcome: Outcome
+    rejection_code: int
+    rejection_reason: str
+
+
+@dataclass(frozen=True)
 class StreamRange:
     stream_id: bytes
     sequences: range
