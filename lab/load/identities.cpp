@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <fstream>
 
 #include "crypto/certificate_authority.hpp"
@@ -10,8 +9,6 @@
 
 namespace pullwire::lab {
 namespace {
-
-constexpr std::string_view kGatewayPrefix = "gateway-";
 
 std::filesystem::path get_credential_directory(const std::filesystem::path& run_directory) {
   return run_directory / "credentials";
@@ -34,32 +31,7 @@ Status write_leaf(const CertificateAuthority& authority, const CredentialFiles& 
   return status ? write_text(files.private_key, pem->private_key) : status;
 }
 
-std::optional<std::uint32_t> parse_index(std::string_view prefix, std::string_view name) {
-  if (!name.starts_with(prefix)) {
-    return std::nullopt;
-  }
-  std::uint32_t index = 0;
-  const auto [end, error] = std::from_chars(name.begin() + prefix.size(), name.end(), index);
-  return error == std::errc() && end == name.end() ? std::optional(index) : std::nullopt;
-}
-
 }  // namespace
-
-std::string get_gateway_name(std::uint32_t gateway) {
-  return fmt::format("{}{}", kGatewayPrefix, gateway);
-}
-
-std::string get_aggregator_name(std::uint32_t aggregator, bool is_standby) {
-  return fmt::format("{}-{}", is_standby ? "standby" : "aggregator", aggregator);
-}
-
-std::optional<std::uint32_t> parse_gateway_name(std::string_view name) {
-  return parse_index(kGatewayPrefix, name);
-}
-
-std::optional<std::uint32_t> parse_aggregator_name(std::string_view name) {
-  return parse_index("aggregator-", name);
-}
 
 Status write_credentials(const std::filesystem::path& run_directory, const Scenario& scenario) {
   std::vector<std::string> names;

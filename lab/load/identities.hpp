@@ -1,20 +1,14 @@
-// The names and certificates of a run's processes.
+// The certificates of a run's processes.
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <string>
 
+#include "lab/load/names.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "pullwire/credentials.hpp"
 
 namespace pullwire::lab {
-
-std::string get_gateway_name(std::uint32_t gateway);
-std::string get_aggregator_name(std::uint32_t aggregator, bool is_standby = false);
-/// The inverses of the two above, except for standbys.
-std::optional<std::uint32_t> parse_aggregator_name(std::string_view name);
-std::optional<std::uint32_t> parse_gateway_name(std::string_view name);
 
 /// Writes a new authority's certificate, and a certificate and key for every gateway, aggregator
 /// and standby of `scenario`, under `run_directory`.

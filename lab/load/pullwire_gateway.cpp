@@ -1,9 +1,10 @@
 #include <algorithm>
 #include <map>
 
+#include "lab/load/group_keys.hpp"
 #include "lab/load/identities.hpp"
 #include "lab/load/pullwire_transport.hpp"
-#include "pullwire/sender.hpp"
+#include "pullwire/group.hpp"
 
 namespace pullwire::lab {
 namespace {
@@ -16,30 +17,21 @@ class PullwireGateway final : public GatewayTransport {
 
   Status connect_all() override {
     for (std::uint32_t aggregator = 0; aggregator < endpoints_.aggregators.size(); ++aggregator) {
-      ConnectOptions options{
-          .name = get_aggregator_name(aggregator),
-          .addresses = {endpoints_.aggregators[aggregator]},
-          .send_buffer = scenario_.gateways[endpoints_.gateway].send_buffer_bytes};
-      if (scenario_.aggregators.standby) {
-        options.standbys = {
-            {get_aggregator_name(aggregator, true), {endpoints_.standbys[aggregator]}}};
-      }
-      auto connection = sender_.connect(options);
-      if (!connection) {
-        return connection.error();
-      }
-      peers_.push_back({*std::move(connection)});
       aggregator_indexes_[get_aggregator_name(aggregator, false)] = aggregator;
       aggregator_indexes_[get_aggregator_name(aggregator, true)] = aggregator;
     }
-    return {};
+    return scenario_.aggregators.group ? connect_group() : connect_separately();
   }
 
   Status try_send(std::uint32_t aggregator, std::uint32_t index,
                   const SharedPayload& payload) override {
     Peer& peer = peers_[aggregator];
-    const auto id =
-        peer.connection.try_send(payload, {.tag = index, .ordered = scenario_.load.ordered});
+    SendOptions options{.tag = index, .ordered = scenario_.load.ordered};
+    if (group_) {
+      options.key = group_->keys.get_key(aggregator, index);
+    }
+    const auto id = group_ ? group_->handle.try_send(payload, options)
+                           : peer.connection.try_send(payload, options);
     if (!id) {
       return id.error();
     }
@@ -79,6 +71,49 @@ class PullwireGateway final : public GatewayTransport {
     std::uint64_t index_offset = 0;
   };
 
+  struct KeyedGroup {
+    Group handle;
+    GroupKeys keys;
+  };
+
+  std::uint64_t get_send_buffer() const {
+    return scenario_.gateways[endpoints_.gateway].send_buffer_bytes;
+  }
+
+  Status connect_separately() {
+    for (std::uint32_t aggregator = 0; aggregator < endpoints_.aggregators.size(); ++aggregator) {
+      ConnectOptions options{.name = get_aggregator_name(aggregator),
+                             .addresses = {endpoints_.aggregators[aggregator]},
+                             .send_buffer = get_send_buffer()};
+      if (scenario_.aggregators.standby) {
+        options.standbys = {
+            {get_aggregator_name(aggregator, true), {endpoints_.standbys[aggregator]}}};
+      }
+      auto connection = sender_.connect(options);
+      if (!connection) {
+        return connection.error();
+      }
+      peers_.push_back({*std::move(connection)});
+    }
+    return {};
+  }
+
+  Status connect_group() {
+    GroupOptions options{.name = "aggregators", .send_buffer = get_send_buffer()};
+    for (const std::string& address : endpoints_.aggregators) {
+      options.members.push_back({get_aggregator_name(options.members.size()), {address}});
+    }
+    auto group = sender_.connect_group(options);
+    if (!group) {
+      return group.error();
+    }
+    for (const Connection& connection : group->get_connections()) {
+      peers_.push_back({connection});
+    }
+    group_ = {*std::move(group), GroupKeys(endpoints_.gateway, options.members.size())};
+    return {};
+  }
+
   void forward_event(const pullwire::Event& event, std::uint32_t aggregator,
                      GatewayListener& listener) const {
     if (event.kind == pullwire::EventKind::connected) {
@@ -104,6 +139,7 @@ class PullwireGateway final : public GatewayTransport {
   const Scenario& scenario_;
   GatewayEndpoints endpoints_;
   Sender sender_;
+  std::optional<KeyedGroup> group_;
   /// By aggregator.
   std::vector<Peer> peers_;
   std::map<std::string, std::uint32_t> aggregator_indexes_;

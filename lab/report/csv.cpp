@@ -3,13 +3,22 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include "lab/load/group_keys.hpp"
+
 namespace pullwire::lab {
 
-void write_messages_csv(std::ostream& output, std::span<const MessageRow> messages) {
+void write_messages_csv(std::ostream& output, const Scenario& scenario,
+                        std::span<const MessageRow> messages) {
   constexpr std::size_t kFlushSize = 1U << 20U;
   constexpr std::size_t kMaxRowSize = 256;
   output << "gateway,aggregator,index,size,due_ns,handed_ns,taken_ns,confirmed_ns,outcome,"
-            "handed_count,redelivered_count,applied_count,payload_ok\n";
+            "handed_count,redelivered_count,applied_count,payload_ok"
+         << (scenario.aggregators.group ? ",key\n" : "\n");
+  std::vector<GroupKeys> keys;
+  for (std::uint32_t gateway = 0; scenario.aggregators.group && gateway < scenario.gateways.size();
+       ++gateway) {
+    keys.emplace_back(gateway, scenario.aggregators.count);
+  }
   std::vector<char> buffer(kFlushSize + kMaxRowSize);
   char* end = buffer.data();
   for (const MessageRow& row : messages) {
@@ -22,8 +31,13 @@ void write_messages_csv(std::ostream& output, std::span<const MessageRow> messag
       *end++ = ',';
     }
     end =
-        fmt::format_to(end, FMT_COMPILE("{},{},{},{},{:d}\n"), to_string(row.outcome),
+        fmt::format_to(end, FMT_COMPILE("{},{},{},{},{:d}"), to_string(row.outcome),
                        row.handed_count, row.redelivered_count, row.applied_count, row.payload_ok);
+    if (!keys.empty()) {
+      end = fmt::format_to(end, FMT_COMPILE(",{}"),
+                           keys[row.key.gateway].get_key(row.key.aggregator, row.key.index));
+    }
+    *end++ = '\n';
     if (std::cmp_greater_equal(end - buffer.data(), kFlushSize)) {
       output.write(buffer.data(), end - buffer.data());
       end = buffer.data();

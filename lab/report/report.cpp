@@ -43,8 +43,9 @@ Result<Verdict> write_report(const Scenario& scenario, const RunMetadata& metada
     return make_write_error(output_directory, error);
   }
   auto messages_status = std::async(std::launch::async, [&] {
-    return write_file(output_directory / "messages.csv",
-                      [&](std::ostream& file) { write_messages_csv(file, run->messages); });
+    return write_file(output_directory / "messages.csv", [&](std::ostream& file) {
+      write_messages_csv(file, scenario, run->messages);
+    });
   });
   const auto floor_latencies = metadata.direct ? std::vector<std::int64_t>()
                                                : compute_floor_latencies(scenario, run->messages);

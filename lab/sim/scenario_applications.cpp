@@ -176,10 +176,9 @@ Duration Gateway::announce_messages(std::uint32_t index) {
 Aggregator::Aggregator(Environment& environment, const lab::Scenario& scenario,
                        ReceiverHostConfig config, Ledger& ledger, ApplicationStore* store)
     : environment_(environment),
-      index_(config.index % scenario.aggregators.count),
       ledger_(ledger),
       store_(store),
-      model_(scenario, index_),
+      model_(scenario, config.index % scenario.aggregators.count),
       held_(model_),
       host_(environment, std::move(config), *this) {}
 
@@ -203,14 +202,15 @@ void Aggregator::handle_event(const Event& event) {
 }
 
 lab::MessageKey Aggregator::get_key(const Delivery& delivery) const {
-  return {parse_sender_index(delivery.source->key.sender_name), index_,
+  return {parse_sender_index(delivery.source->key.sender_name),
+          parse_aggregator_index(delivery.source->key.connection_name),
           static_cast<std::uint32_t>(delivery.tag)};
 }
 
 void Aggregator::record_hand_over(std::unique_ptr<Delivery> delivery) {
   const Duration now = environment_.get_elapsed();
   const lab::MessageKey key = get_key(*delivery);
-  const std::span<lab::SendRecord> sends = ledger_.get_sends(key.gateway, index_);
+  const std::span<lab::SendRecord> sends = ledger_.get_sends(key.gateway, key.aggregator);
   if (delivery->tag >= sends.size()) {
     environment_.report_violation(
         fmt::format("{} never sent tag {}", delivery->source->key.sender_name, delivery->tag));
@@ -218,14 +218,14 @@ void Aggregator::record_hand_over(std::unique_ptr<Delivery> delivery) {
   }
   const bool is_intact = ledger_.get_payloads().is_payload_of(key, sends[key.index].size,
                                                               delivery->payload.get_bytes());
-  ledger_.get_receives(key.gateway, index_)[key.index].record_hand_over(
+  ledger_.get_receives(key.gateway, key.aggregator)[key.index].record_hand_over(
       key, now.count(), handed_count_++, delivery->is_redelivered, is_intact);
   held_->push_message(std::move(delivery), key, now);
 }
 
 void Aggregator::take_message(std::unique_ptr<Delivery> delivery) {
   const lab::MessageKey key = get_key(*delivery);
-  lab::ReceiveRecord& record = ledger_.get_receives(key.gateway, index_)[key.index];
+  lab::ReceiveRecord& record = ledger_.get_receives(key.gateway, key.aggregator)[key.index];
   const lab::Decision decision = model_.get_decision(key, record.get_handed_count());
   const bool is_rejected = decision == lab::Decision::reject;
   const Verdict verdict = is_rejected ? Verdict::rejected : Verdict::consumed;

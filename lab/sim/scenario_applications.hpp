@@ -93,7 +93,6 @@ class Aggregator final : public ReceiverApplication {
   void take_message(std::unique_ptr<Delivery> delivery);
 
   Environment& environment_;
-  std::uint32_t index_;
   Ledger& ledger_;
   ApplicationStore* store_;
   lab::ConsumerModel model_;

@@ -69,10 +69,11 @@ class ScenarioSimulation {
   }
 
   void create_aggregators(const DeploymentOptions& deployment) {
-    std::vector<std::shared_ptr<ApplicationStore>> stores(scenario_.aggregators.count);
+    std::vector<std::shared_ptr<ApplicationStore>> stores(
+        scenario_.aggregators.group ? 1 : scenario_.aggregators.count);
     for (std::uint32_t receiver = 0; receiver < count_receiver_hosts(scenario_); ++receiver) {
       std::shared_ptr<ApplicationStore>& store = stores[receiver % stores.size()];
-      if (scenario_.aggregators.standby && !store) {
+      if (scenario_.aggregators.has_sql_store() && !store) {
         store = std::make_shared<ApplicationStore>(environment_.make_random());
       }
       ReceiverHostConfig config = make_receiver_config(scenario_, deployment, receiver);

@@ -75,6 +75,14 @@ Status SenderHost::add_uplinks_and_connections() {
       return index.error();
     }
   }
+  if (config_.is_group) {
+    GroupConfig group{.name = "aggregators", .send_buffer = config_.connections[0].send_buffer};
+    for (const ConnectionConfig& connection : config_.connections) {
+      group.members.push_back(connection.receivers[0]);
+    }
+    const auto layout = instance_->core.add_group(read_clock(), group);
+    return layout ? Status() : layout.error();
+  }
   for (const ConnectionConfig& connection : config_.connections) {
     if (const auto index = instance_->core.add_connection(read_clock(), connection); !index) {
       return index.error();

@@ -18,6 +18,8 @@ struct SenderHostConfig {
   std::uint32_t gateway = 0;
   std::vector<UplinkConfig> uplinks;
   std::vector<ConnectionConfig> connections;
+  /// Whether the primaries of `connections` are the members of one group.
+  bool is_group = false;
   std::uint64_t max_message_size = 4_MiB;
   bool is_durable = false;
   std::uint64_t max_outbox_size = Outbox().max_size;

@@ -1,0 +1,16 @@
+// The names of a run's processes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace pullwire::lab {
+
+std::string get_gateway_name(std::uint32_t gateway);
+std::string get_aggregator_name(std::uint32_t aggregator, bool is_standby = false);
+/// The inverses of the two above, except for standbys.
+std::optional<std::uint32_t> parse_gateway_name(std::string_view name);
+std::optional<std::uint32_t> parse_aggregator_name(std::string_view name);
+
+}  // namespace pullwire::lab
