@@ -40,3 +40,8 @@ destroyed the handshake before that poll. The test polled first. The result now 
 
 **DNS.** One worker resolved all names in turn. Each name now has its own detached thread while it needs
 a lookup, so `close` does not wait for the resolver either.
+
+**Safeguards without a test.** Each of these was removed in turn, and a test failed each time: a path's amplification
+limit, the challenge token, the ban on migration by an old packet, the replay window's lower bound, the refusal of
+wildcards and of common names, expiry at a reload, the source check of a trimmed packet, the sender's response to a
+trim report, and the reset token.
