@@ -7,10 +7,8 @@
 namespace pullwire {
 namespace {
 
-constexpr double kMinBytes = 6'000;
 /// A shorter transfer is over before it can starve another flow, and must not pay for a back-off.
 constexpr Duration kBulkTime = 2s;
-constexpr int kMinBulkRounds = 8;
 constexpr std::uint32_t kRoundsPerPause = 3;
 
 /// The window aims between the first two shares. Above the third, the sender counts as alone.
@@ -37,7 +35,6 @@ constexpr std::uint32_t kRecoveryRounds = 2;
 /// CUBIC's growth: per round trip at least, and per second cubed from the plateau.
 constexpr double kMinIncreaseBytes = 800;
 constexpr double kCubicBytes = 600;
-constexpr double kMaxRelativeIncrease = 0.125;
 /// The window grows only while it is below this multiple of what the sender uses.
 constexpr double kMaxUnusedFactor = 1.5;
 /// Multiples of the plateau: no overflow is expected below one, and the limit is gone above one.
@@ -45,7 +42,7 @@ constexpr double kBackedOffFactor = 0.85;
 constexpr double kReleaseFactor = 1.2;
 
 double get_pipe_bytes(double link_rate, Duration round_trip_time, Duration queue_delay) {
-  return std::max(kMinBytes, link_rate * to_seconds(round_trip_time - queue_delay));
+  return std::max(kMinWindowBytes, link_rate * to_seconds(round_trip_time - queue_delay));
 }
 
 /// Returns whether the queue was well above the delay-based model's target plus its burst.
@@ -81,21 +78,20 @@ void CompetingWindow::add_feedback(Instant now, const UplinkFeedback& feedback, 
   unmeasured_round_count_ = 0;
   if (is_shared()) {
     const double excess = std::max(0.0, share_.get_share() - kMaxShare);
-    bytes_ = std::max(kMinBytes, bytes_ * (1 - kExcessGain * excess));
+    bytes_ = std::max(kMinWindowBytes, bytes_ * (1 - kExcessGain * excess));
   } else if (!is_upper_bound_) {
     bytes_ = std::min(bytes_, get_pipe_bytes(kUnsharedFraction * link_rate,
                                              now - feedback.send_time, feedback.queue_delay));
   }
 }
 
-Duration CompetingWindow::finish_round(const UplinkRound& round, double link_rate) {
+Duration CompetingWindow::finish_round(const UplinkRound& round, double link_rate, bool is_overflow,
+                                       bool is_policed, const UplinkLossClassifier& losses) {
   const bool has_queue = share_.has_queue(round);
   share_.finish_round(round, has_queue && round.lost_count != 0 && is_backed_off());
-  overflow_.add_queue_delay(round);
   limited_time_ =
       round.was_limited
-          ? std::min(limited_time_ + std::min(round.round_trip_time, kBulkTime / kMinBulkRounds),
-                     2 * kBulkTime)
+          ? std::min(limited_time_ + std::min(round.round_trip_time, kBulkTime / 2), 2 * kBulkTime)
           : limited_time_ / 2;
   if (!is_bulk() && !is_shared()) {
     bytes_ = rate_ = 0;
@@ -106,7 +102,7 @@ Duration CompetingWindow::finish_round(const UplinkRound& round, double link_rat
     bytes_ = get_pipe_bytes(link_rate, round.round_trip_time, round.queue_delay);
     plateau_seconds_ = 0;
   }
-  update_window(round, has_queue);
+  update_window(round, has_queue, is_overflow, is_policed, losses);
   is_buffer_shallow_ = is_buffer_shallow_ && !has_long_queue(round);
   is_upper_bound_ =
       is_upper_bound_ && is_bulk() &&
@@ -122,18 +118,20 @@ Duration CompetingWindow::finish_round(const UplinkRound& round, double link_rat
   return share_.choose_pause(round.round_trip_time);
 }
 
-void CompetingWindow::update_window(const UplinkRound& round, bool has_queue) {
-  overflow_.add_losses(round);
+void CompetingWindow::update_window(const UplinkRound& round, bool has_queue, bool is_overflow,
+                                    bool is_policed, const UplinkLossClassifier& losses) {
   const double share = share_.get_share();
   const bool is_loss_tolerated =
       share < kMinShare &&
-      !overflow_.exceeds_random_loss(kToleratedLoss + kToleratedLossSlope * share);
+      !losses.exceeds_random_loss(kToleratedLoss + kToleratedLossSlope * share);
+  const bool is_buffer_full = sees_congestion(round) || losses.is_loss_excessive();
   if (recovery_round_count_ != 0) {
     --recovery_round_count_;
-  } else if (test_for_random_loss(round, has_queue)) {
+  } else if (is_backed_off() && round.lost_count != 0 && !is_buffer_full) {
+    // The loss is random.
     is_upper_bound_ = false;
-  } else if (overflow_.is_overflow(round) && !is_loss_tolerated) {
-    back_off(round, has_queue);
+  } else if (is_overflow && !is_loss_tolerated) {
+    back_off(round, is_buffer_full || is_policed);
   } else if (round.was_limited &&
              bytes_ < kMaxUnusedFactor * static_cast<double>(round.sent_bytes) &&
              (share < kMaxShare || !has_queue || (is_upper_bound_ && !is_shared()))) {
@@ -141,24 +139,9 @@ void CompetingWindow::update_window(const UplinkRound& round, bool has_queue) {
   }
 }
 
-bool CompetingWindow::test_for_random_loss(const UplinkRound& round, bool has_queue) {
-  if (!is_backed_off()) {
-    if (std::exchange(backed_off_packet_count_, 0) != 0) {
-      overflow_.set_random_loss(0);
-    }
-    return false;
-  }
-  backed_off_packet_count_ += round.acked_count + round.lost_count;
-  if (round.lost_count == 0 || has_queue || is_shared() || overflow_.is_loss_excessive()) {
-    return false;
-  }
-  overflow_.set_random_loss(round.lost_count / std::exchange(backed_off_packet_count_, 0));
-  return true;
-}
-
-void CompetingWindow::back_off(const UplinkRound& round, bool has_queue) {
+void CompetingWindow::back_off(const UplinkRound& round, bool is_buffer_full) {
   // Without a queue, a burst overflowed a tiny buffer before the link was full.
-  if (is_bulk() && (has_queue || is_shared() || is_upper_bound_ || overflow_.is_loss_excessive())) {
+  if (is_bulk() && (is_buffer_full || is_upper_bound_)) {
     if (!std::exchange(is_upper_bound_, true)) {
       // Until now the delay-based model may have sent more than the window.
       const Duration length = std::max(round.round_trip_time, round.end_time - round.start_time);
@@ -167,11 +150,11 @@ void CompetingWindow::back_off(const UplinkRound& round, bool has_queue) {
                                                       to_seconds(length + 1us));
     }
     is_buffer_shallow_ = true;
-    backed_off_packet_count_ = 0;
   }
   plateau_bytes_ = bytes_ < plateau_bytes_ ? kConvergenceFactor * bytes_ : bytes_;
-  bytes_ = std::max(kMinBytes, bytes_ * (share_.get_share() > kMaxShare ? kBackoffFactor
-                                                                        : kMinorityBackoffFactor));
+  bytes_ =
+      std::max(kMinWindowBytes,
+               bytes_ * (share_.get_share() > kMaxShare ? kBackoffFactor : kMinorityBackoffFactor));
   plateau_seconds_ = std::cbrt((plateau_bytes_ - bytes_) / kCubicBytes);
   recovery_round_count_ = kRecoveryRounds;
 }
@@ -182,8 +165,7 @@ void CompetingWindow::grow(const UplinkRound& round, bool has_queue) {
   const double cubic_bytes =
       kCubicBytes * (std::pow(previous_seconds, 3) - std::pow(plateau_seconds_, 3));
   const double deficit = has_queue ? std::max(0.0, kMinShare - share_.get_share()) : 0;
-  bytes_ += std::max(kMinIncreaseBytes, std::min(cubic_bytes, kMaxRelativeIncrease * bytes_)) +
-            kDeficitGain * deficit * bytes_;
+  bytes_ += std::max(kMinIncreaseBytes, cubic_bytes) + kDeficitGain * deficit * bytes_;
 }
 
 }  // namespace pullwire

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <optional>
 
-#include "sender/overflow_detector.hpp"
 #include "sender/share_estimator.hpp"
+#include "sender/uplink_loss_classifier.hpp"
 
 namespace pullwire {
 
@@ -21,26 +21,29 @@ class CompetingWindow {
   /// Returns the bytes per second that fill the window.
   double get_rate() const { return rate_; }
   bool is_upper_bound() const { return is_upper_bound_; }
+  bool is_shared() const;
+  bool is_bulk() const;
+  /// Returns whether the window is so far below its last overflow that it cannot cause another.
+  bool is_backed_off() const;
+  /// Returns whether the round had a queue, or other flows are known to fill one.
+  bool sees_congestion(const UplinkRound& round) const {
+    return share_.has_queue(round) || is_shared();
+  }
 
   /// Calls are in the order of `feedback.sent_bytes`. `link_rate` is the estimate of the
   /// delay-based model in bytes per second.
   void add_feedback(Instant now, const UplinkFeedback& feedback, double link_rate);
   /// Returns how long the sender should pause after its latest packet, to measure its share.
-  Duration finish_round(const UplinkRound& round, double link_rate);
+  Duration finish_round(const UplinkRound& round, double link_rate, bool is_overflow,
+                        bool is_policed, const UplinkLossClassifier& losses);
 
  private:
-  bool is_shared() const;
-  bool is_bulk() const;
-  /// Returns whether the window is so far below its last overflow that it cannot cause another.
-  bool is_backed_off() const;
-  void update_window(const UplinkRound& round, bool has_queue);
-  /// Returns whether the round's loss proved random.
-  bool test_for_random_loss(const UplinkRound& round, bool has_queue);
-  void back_off(const UplinkRound& round, bool has_queue);
+  void update_window(const UplinkRound& round, bool has_queue, bool is_overflow, bool is_policed,
+                     const UplinkLossClassifier& losses);
+  void back_off(const UplinkRound& round, bool is_buffer_full);
   void grow(const UplinkRound& round, bool has_queue);
 
   ShareEstimator share_;
-  OverflowDetector overflow_;
   double bytes_ = 0;
   double rate_ = 0;
   /// The window at the last overflow, and the time until the curve returns to it.
@@ -50,7 +53,6 @@ class CompetingWindow {
   /// Whether, since the last overflow, no queue was longer than the delay-based model's own.
   bool is_buffer_shallow_ = false;
   std::uint32_t recovery_round_count_ = 0;
-  double backed_off_packet_count_ = 0;
   Duration limited_time_{};
   /// `UplinkMark::sent_bytes` at the start of the pause whose effect is not yet measured.
   std::optional<std::uint64_t> pause_bytes_;

@@ -18,7 +18,39 @@ Duration get_noise_scale(Duration round_trip_time) {
   return std::min<Duration>(round_trip_time, 100ms) / 4;
 }
 
+std::optional<double> estimate_queue_rate(const SentPacket& packet, Duration queue_delay,
+                                          Duration jitter) {
+  const UplinkMark& mark = packet.uplink_mark;
+  const std::uint64_t run_bytes = mark.sent_bytes - mark.busy_start_bytes;
+  if (run_bytes < kShortRunBytes / 2 || queue_delay < 2 * jitter) {
+    return std::nullopt;
+  }
+  return static_cast<double>(run_bytes) /
+         to_seconds(packet.send_time - mark.busy_start_time + queue_delay - jitter);
+}
+
 }  // namespace
+
+bool RateSampler::update_base_delay(Instant now, const UplinkMark& mark, Duration one_way_delay,
+                                    Duration noise) {
+  const Duration idle_delay = one_way_delay - mark.expected_delay;
+  minimum_base_delay_.add_sample(now, one_way_delay);
+  const bool is_higher = mark.is_alone && idle_delay > minimum_base_delay_.get_minimum() + noise;
+  if (is_higher) {
+    minimum_base_delay_ = {};
+    minimum_base_delay_.add_sample(now, one_way_delay);
+    idle_delay_ = {};
+  }
+  const Duration minimum = minimum_base_delay_.get_minimum();
+  // More than the noise is a queue, even if the model expected none.
+  if (mark.sent_bytes - mark.busy_start_bytes <= kShortRunBytes && idle_delay <= minimum + noise) {
+    idle_delay_.add_sample(now, std::max(idle_delay, minimum - kMinJitter));
+  }
+  base_delay_ = idle_delay_.get_sample_count() == 0
+                    ? minimum
+                    : std::clamp(idle_delay_.get_mean(), minimum - kMinJitter, minimum + noise);
+  return is_higher;
+}
 
 UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
                                         std::uint64_t packet_number, Duration one_way_delay) {
@@ -29,16 +61,8 @@ UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
   minimum_round_trip_.add_sample(now, now - packet.send_time);
   const Duration round_trip_time = minimum_round_trip_.get_minimum();
   const Duration noise_scale = get_noise_scale(round_trip_time);
-  // More than this is a queue, even if the model expected none.
-  const Duration max_idle_delay = minimum_delay + noise_scale + 2ms;
-  if (const Duration idle_delay = one_way_delay - mark.expected_delay;
-      mark.sent_bytes - mark.busy_start_bytes <= kShortRunBytes && idle_delay <= max_idle_delay) {
-    idle_delay_.add_sample(now, std::max(idle_delay, minimum_delay - kMinJitter));
-  }
+  const bool has_higher_base = update_base_delay(now, mark, one_way_delay, noise_scale + 2ms);
   const auto sample_count = static_cast<std::int64_t>(idle_delay_.get_sample_count());
-  base_delay_ = sample_count == 0 ? minimum_delay
-                                  : std::clamp(idle_delay_.get_mean(), minimum_delay - kMinJitter,
-                                               max_idle_delay);
   // Few samples say little about jitter, so the margin starts wide.
   const Duration jitter = std::min(2 * idle_delay_.get_deviation(), noise_scale + 2ms) +
                           kMinJitter + noise_scale / (2 * (sample_count + 1));
@@ -50,18 +74,24 @@ UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
     previous_.sent_count = end.sent_count - std::min(end.sent_count, acked_count_);
   }
   update_run_start(mark, end, round_trip_time);
+  run_start_ = has_higher_base ? end : run_start_;
   const bool is_first_of_run = previous_.sent_bytes <= mark.busy_start_bytes;
   previous_ = end;
   return {.send_time = packet.send_time,
           .sent_bytes = mark.sent_bytes,
           .queue_delay = get_queue_delay(end),
           .jitter = jitter,
+          .expected_delay = mark.expected_delay,
+          .is_alone = mark.is_alone,
+          .round_trip_time = round_trip_time,
           .excess_delay = one_way_delay - minimum_delay,
           .foreign_delay = is_first_of_run
                                ? std::optional(get_queue_delay(end) - mark.expected_delay)
                                : std::nullopt,
           .has_lower_minimum =
               one_way_delay + jitter < previous_minimum && previous_minimum != Duration::max(),
+          .has_higher_base = has_higher_base,
+          .queue_rate = estimate_queue_rate(packet, get_queue_delay(end), jitter),
           .rate_sample = measure_run(mark, end, jitter, round_trip_time)};
 }
 

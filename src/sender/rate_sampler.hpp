@@ -26,12 +26,21 @@ struct UplinkFeedback {
   /// Its time in the bottleneck, correct to within `jitter`.
   Duration queue_delay{};
   Duration jitter{};
+  /// From the packet's `UplinkMark`.
+  Duration expected_delay{};
+  bool is_alone = false;
+  /// The path's recent minimum.
+  Duration round_trip_time{};
   /// Its delay above the path's minimum. It includes jitter, and a short queue of other flows.
   Duration excess_delay{};
   /// For the first ack after the modelled queue was empty: the delay that the model did not expect.
   std::optional<Duration> foreign_delay;
   /// Whether the path's minimum delay fell, so that the queue may not have been empty before.
   bool has_lower_minimum = false;
+  /// Whether the delay without the sender's queue rose, so that earlier samples may be too low.
+  bool has_higher_base = false;
+  /// The rate that explains its delay, if all of that was the queue of its own run.
+  std::optional<double> queue_rate;
   std::optional<RateSample> rate_sample;
 };
 
@@ -60,6 +69,9 @@ class RateSampler {
   Duration get_queue_delay(const Anchor& anchor) const {
     return anchor.one_way_delay - base_delay_;
   }
+  /// Returns whether the base delay stepped up.
+  bool update_base_delay(Instant now, const UplinkMark& mark, Duration one_way_delay,
+                         Duration noise);
   void update_run_start(const UplinkMark& mark, const Anchor& end, Duration round_trip_time);
   std::optional<RateSample> measure_run(const UplinkMark& mark, const Anchor& end, Duration jitter,
                                         Duration round_trip_time);
@@ -67,6 +79,8 @@ class RateSampler {
   Anchor run_start_;
   Anchor previous_;
   WindowedMinimum minimum_delay_;
+  /// The same minimum, but restarted when a packet shows that the route or a foreign queue grew.
+  WindowedMinimum minimum_base_delay_;
   WindowedMinimum minimum_round_trip_;
   /// The delay of packets that had none of the sender's own ahead of them.
   DelayEstimator idle_delay_;

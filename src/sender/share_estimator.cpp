@@ -9,8 +9,7 @@ namespace {
 constexpr Duration kMinNoise = 200us;
 constexpr double kNoisePerError = 1.5;
 constexpr double kErrorGain = 1.0 / 16;
-/// Multiples of the noise: the shortest usable drop in delay, a measurable queue, a precise drop.
-constexpr double kMinSignal = 1.5;
+/// Multiples of the noise: a measurable queue, and a precise drop in delay.
 constexpr int kQueueSignal = 3;
 constexpr int kPreciseSignal = 10;
 constexpr double kMinSampleGain = 0.15;
@@ -61,7 +60,7 @@ bool ShareEstimator::add_feedback(const UplinkFeedback& feedback, double send_ra
       feedback.queue_delay - feedback.foreign_delay.value_or(feedback.queue_delay);
   const double unshared_drop_seconds = to_seconds(std::min(pause, queue_delay - own_delay));
   const double signal = unshared_drop_seconds / to_seconds(noise);
-  if (signal < kMinSignal) {
+  if (signal < kQueueSignal / 2.0) {
     return false;
   }
   // Samples may exceed [0, 1], so that their errors cancel.

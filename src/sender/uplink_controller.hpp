@@ -12,9 +12,8 @@ class UplinkController {
  public:
   virtual ~UplinkController() = default;
 
-  /// Returns the estimate of the bottleneck in bytes per second; a guess unless it is measured.
+  /// Returns the estimate of the bottleneck in bytes per second.
   virtual double get_rate() const = 0;
-  virtual bool is_rate_measured() const = 0;
   virtual double get_pacing_rate() const = 0;
   /// Returns how long a packet sent now would wait in the bottleneck.
   virtual Duration get_queue_delay(Instant now) const = 0;

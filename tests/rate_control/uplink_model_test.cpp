@@ -63,6 +63,26 @@ TEST(UplinkModelTest, TakesALongerRouteForNoQueueOfItsOwn) {
   EXPECT_GT(flow.megabits_per_second, 75);
 }
 
+TEST(UplinkModelTest, StaysNearTheRateOfAPolicer) {
+  for (const int kibibytes : {8, 32, 128}) {
+    SCOPED_TRACE(kibibytes);
+    Bottleneck bottleneck("rtt_ms=30, mbit=20, policer_kib=" + std::to_string(kibibytes));
+    const auto& flow = bottleneck.add_flow<PullwireFlow>();
+    bottleneck.run_for(3s);
+    EXPECT_LT(bottleneck.run_for(12s), 0.05);
+    EXPECT_GT(flow.megabits_per_second, 0.85 * 20);
+  }
+}
+
+TEST(UplinkModelTest, LeavesALowEstimateWhenPacketsTakeLongerThanTheRoundTrip) {
+  Bottleneck bottleneck("rtt_ms=0.2, mbit=200", "{at_s=0, for_s=1, kind='set_path', mbit=1}");
+  const auto& flow = bottleneck.add_flow<PullwireFlow>();
+  bottleneck.run_for(1s);
+  ASSERT_LT(flow.get_controller().get_rate() * 8e-6, 2);
+  bottleneck.run_for(500ms);
+  EXPECT_GT(flow.get_controller().get_rate() * 8e-6, 100);
+}
+
 TEST(UplinkModelTest, KeepsItsEstimateWhileIdle) {
   Bottleneck bottleneck("rtt_ms=20, mbit=300");
   const auto& flow = bottleneck.add_flow<PullwireFlow>();

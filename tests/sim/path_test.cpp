@@ -178,6 +178,19 @@ TEST_F(PathTest, NewDataAvoidsALossyPathUntilItRecovers) {
   expect_all_delivered_once(1s);
 }
 
+TEST_F(PathTest, LongerRouteLeavesTheRateEstimate) {
+  add_gateways(1, {make_path(20ms, 100)});
+  add_event(lab::EventKind::set_path, 2s, std::nullopt).path_changes = {{.rtt = 200ms}};
+  start_world();
+  for (int count = 0; count < 20; ++count) {
+    send_messages(0, 1, 40_KiB);
+    world_->run_for(150ms);
+  }
+  expect_all_delivered_once(1s);
+  EXPECT_GT(get_path(0).rate, 50_mbit);
+  EXPECT_LT(*get_messages().back().outcome_time - get_messages().back().accept_time, 250ms);
+}
+
 TEST_F(PathTest, IdleSessionsSendNoMtuProbes) {
   add_gateways(1, {make_path(20ms, 100)});
   start_world();
