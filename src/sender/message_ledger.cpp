@@ -9,8 +9,8 @@
 namespace pullwire {
 namespace {
 
-/// A longer read would delay the commits that wait for it.
-constexpr std::uint64_t kMaxReadCharge = 2_MiB;
+/// Reads and commits take turns: a shorter read slows the drain, and a longer one the commits.
+constexpr std::uint64_t kMaxReadCharge = 8_MiB;
 
 Outcome to_outcome(Verdict verdict) {
   switch (verdict) {
