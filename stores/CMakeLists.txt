@@ -1,7 +1,8 @@
-# Receipt stores in the application's own database. They use only the library's public headers.
+# Receipt stores in the application's own database. Only their C ABI and the descriptor guard
+# use the library's internal headers.
 add_library(pullwire_sql OBJECT
-            consumer.cpp consumer_worker.cpp sql_receipt_store.cpp sql_transaction.cpp)
-target_include_directories(pullwire_sql PUBLIC include)
+            c_api.cpp consumer.cpp consumer_worker.cpp sql_receipt_store.cpp sql_transaction.cpp)
+target_include_directories(pullwire_sql PUBLIC include PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(pullwire_sql PUBLIC pullwire::pullwire)
 
 # Defines pullwire::<name> from <name>_*.cpp and the database's client library.
@@ -9,7 +10,8 @@ function(add_sql_store name client_library)
   file(GLOB sources CONFIGURE_DEPENDS ${name}_*.cpp)
   add_library(pullwire_${name} STATIC ${sources} $<TARGET_OBJECTS:pullwire_sql>)
   target_include_directories(pullwire_${name}
-                             PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include>)
+                             PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}/include>
+                             PRIVATE ${PROJECT_SOURCE_DIR}/src)
   # The package configuration links an installed store to the shared library.
   target_link_libraries(pullwire_${name}
                         PUBLIC $<BUILD_INTERFACE:pullwire::pullwire> ${client_library})
@@ -24,4 +26,3 @@ find_package(PostgreSQL 14 REQUIRED GLOBAL)
 add_sql_store(postgres PostgreSQL::PostgreSQL)
 # The shared library does not export this class.
 target_sources(pullwire_postgres PRIVATE ${PROJECT_SOURCE_DIR}/src/base/standard_descriptors.cpp)
-target_include_directories(pullwire_postgres PRIVATE ${PROJECT_SOURCE_DIR}/src)

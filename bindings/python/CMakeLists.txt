@@ -6,7 +6,14 @@ find_package(pybind11 2.10 REQUIRED)
 
 set(package_directory ${PROJECT_BINARY_DIR}/python/pullwire)
 file(GLOB native_sources CONFIGURE_DEPENDS native/*.cpp)
+list(FILTER native_sources EXCLUDE REGEX /sql.cpp$)
 Python_add_library(pullwire_python MODULE WITH_SOABI ${native_sources})
+# Optional, so that a gateway's wheel needs no database client.
+if(PULLWIRE_BUILD_STORES)
+  target_sources(pullwire_python PRIVATE native/sql.cpp)
+  target_compile_definitions(pullwire_python PRIVATE PULLWIRE_HAS_SQL)
+  target_link_libraries(pullwire_python PRIVATE pullwire::sqlite pullwire::postgres)
+endif()
 target_link_libraries(pullwire_python PRIVATE pullwire::static pybind11::headers)
 target_link_options(pullwire_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(pullwire_python PROPERTIES

@@ -1,6 +1,7 @@
 """Builds the extension with CMake. The library is linked into it statically.
 
 PULLWIRE_EXTENSION names an extension that is already built, to be packaged instead.
+PULLWIRE_BUILD_STORES=ON adds pullwire.sql, which needs libpq and SQLite.
 """
 
 import os
@@ -17,6 +18,7 @@ def compile_extension(build_directory: Path) -> Path:
     source_directory = Path(__file__).resolve().parents[2]
     options = ["-DPULLWIRE_BUILD_ALL=OFF", "-DPULLWIRE_BUILD_PYTHON=ON"]
     options += ["-DCMAKE_BUILD_TYPE=Release", f"-DPython_EXECUTABLE={sys.executable}"]
+    options.append(f"-DPULLWIRE_BUILD_STORES={os.environ.get('PULLWIRE_BUILD_STORES', 'OFF')}")
     subprocess.run(["cmake", "-S", source_directory, "-B", build_directory, *options], check=True)
     subprocess.run(
         ["cmake", "--build", build_directory, "-t", "pullwire_python", "-j", str(os.cpu_count())],

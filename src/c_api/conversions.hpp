@@ -1,4 +1,5 @@
-// Conversions between the C ABI and the C++ API, and the exception barrier.
+// Conversions between the C ABI and the C++ API, and the exception barrier. The shared library
+// exports some of them for the C ABI of the SQL stores, which are separate libraries.
 #pragma once
 
 #include <algorithm>
@@ -19,14 +20,25 @@ struct pullwire_credentials {
 struct pullwire_receipt_store {
   std::shared_ptr<pullwire::ReceiptStore> store;
 };
+
+struct pullwire_receiver {
+  explicit pullwire_receiver(pullwire::Receiver&& source)
+      : owned(std::move(source)), receiver(*owned) {}
+  /// For the receiver of a consumer.
+  explicit pullwire_receiver(pullwire::Receiver& borrowed) : receiver(borrowed) {}
+
+  std::optional<pullwire::Receiver> owned;
+  pullwire::Receiver& receiver;
+  std::vector<std::string> addresses = receiver.get_addresses();
+};
 // NOLINTEND(readability-identifier-naming)
 
 namespace pullwire::c_api {
 
 /// Records `error` as this thread's last error.
-pullwire_status report_error(const Error& error);
+PULLWIRE_API pullwire_status report_error(const Error& error);
 /// Records the exception that is being handled as this thread's last error.
-pullwire_status report_exception() noexcept;
+PULLWIRE_API pullwire_status report_exception() noexcept;
 
 /// Runs `function`, which returns void or a Status, and turns its failure into a C status.
 template <typename Function>
@@ -45,7 +57,7 @@ pullwire_status call_guarded(Function&& function) noexcept {
 }
 
 /// The three functions below throw std::invalid_argument, naming `parameter`.
-void check_not_null(const void* pointer, const char* parameter);
+PULLWIRE_API void check_not_null(const void* pointer, const char* parameter);
 
 template <typename T>
 std::span<const T> read_array(const T* items, std::size_t count, const char* parameter) {
@@ -55,12 +67,12 @@ std::span<const T> read_array(const T* items, std::size_t count, const char* par
   return {items, count};
 }
 
-std::vector<std::string> read_strings(const char* const* items, std::size_t count,
-                                      const char* parameter);
+PULLWIRE_API std::vector<std::string> read_strings(const char* const* items, std::size_t count,
+                                                   const char* parameter);
 
 /// Copies the `size` bytes at `options` to the start of `known`. Throws unless they are a version
 /// of that struct: whole words, and zero in every field that this library does not know.
-void copy_options(const void* options, std::size_t size, std::span<std::byte> known);
+PULLWIRE_API void copy_options(const void* options, std::size_t size, std::span<std::byte> known);
 
 /// The fields that an older caller does not have are zero. A new field must therefore not lie in
 /// the trailing padding of a released struct.
@@ -124,13 +136,48 @@ inline pullwire_message_id convert_id(const MessageId& id) {
 
 /// The result borrows the strings of `receipt`.
 pullwire_receipt convert_receipt(const Receipt& receipt);
-Receipt convert_receipt(const pullwire_receipt& receipt);
+PULLWIRE_API Receipt convert_receipt(const pullwire_receipt& receipt);
+
+inline pullwire_bytes convert_bytes(const std::string& bytes) {
+  return {bytes.data(), bytes.size()};
+}
+
+inline std::string read_bytes(const pullwire_bytes& bytes, const char* parameter) {
+  const std::span<const char> data = read_array(bytes.data, bytes.size, parameter);
+  return {data.begin(), data.end()};
+}
+
+/// Calls a callback of the application, and returns the error that it has set.
+template <typename Callback>
+Status invoke_callback(const char* name, Callback callback) {
+  pullwire_set_last_error(PULLWIRE_OK, "no message");
+  const pullwire_status status = callback();
+  if (status == PULLWIRE_OK) {
+    return {};
+  }
+  const bool is_error_code =
+      status >= PULLWIRE_INVALID_ARGUMENT && status <= PULLWIRE_STORE_UNAVAILABLE;
+  return Error{is_error_code ? static_cast<ErrorCode>(status) : ErrorCode::storage,
+               std::string(name) + " failed: " + pullwire_get_last_error()};
+}
+
+inline Status export_claim_results(const Result<std::vector<ClaimResult>>& claims,
+                                   pullwire_claim_result* results) {
+  for (std::size_t index = 0; claims && index < claims->size(); ++index) {
+    results[index] = static_cast<pullwire_claim_result>((*claims)[index]);
+  }
+  return claims ? Status() : claims.error();
+}
+
+/// The result borrows the payload and the strings of `source`.
+PULLWIRE_API pullwire_message convert_message(const Message& source);
+PULLWIRE_API ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source);
 
 LogCallback wrap_log(pullwire_log_callback log, void* context);
 KeyLogCallback wrap_key_log(pullwire_key_log_callback key_log, void* context);
 
-void dispatch_events(const std::vector<Event>& events, pullwire_event_callback callback,
-                     void* context);
+PULLWIRE_API void dispatch_events(const std::vector<Event>& events,
+                                  pullwire_event_callback callback, void* context);
 
 /// The caller frees the result with the matching `_statistics_free`.
 pullwire_sender_statistics* export_statistics(SenderStatistics statistics);

@@ -15,15 +15,6 @@ namespace {
 
 using Callbacks = pullwire_receipt_store_callbacks;
 
-pullwire_bytes convert_bytes(const std::string& bytes) {
-  return {bytes.data(), bytes.size()};
-}
-
-std::string read_bytes(const pullwire_bytes& bytes, const char* parameter) {
-  const std::span<const char> data = read_array(bytes.data, bytes.size, parameter);
-  return {data.begin(), data.end()};
-}
-
 std::vector<pullwire_bytes> convert_keys(std::span<const std::string> keys) {
   std::vector<pullwire_bytes> converted(keys.size());
   std::ranges::transform(keys, converted.begin(), convert_bytes);
@@ -41,19 +32,6 @@ Callbacks read_callbacks(const Callbacks* callbacks) {
         "and end_transaction");
   }
   return source;
-}
-
-template <typename Callback>
-Status invoke_callback(const char* name, Callback callback) {
-  pullwire_set_last_error(PULLWIRE_OK, "no message");
-  const pullwire_status status = callback();
-  if (status == PULLWIRE_OK) {
-    return {};
-  }
-  const bool is_error_code =
-      status >= PULLWIRE_INVALID_ARGUMENT && status <= PULLWIRE_STORE_UNAVAILABLE;
-  return Error{is_error_code ? static_cast<ErrorCode>(status) : ErrorCode::storage,
-               fmt::format("{} failed: {}", name, pullwire_get_last_error())};
 }
 
 template <typename Callback>
@@ -277,14 +255,7 @@ pullwire_status pullwire_claim_receipts(const pullwire_receipt_store_callbacks* 
     }
     const Callbacks source = read_callbacks(callbacks);
     CallbackTransaction borrowed(source, transaction, [](void* /*transaction*/) {});
-    const auto claims = claim_receipts(borrowed, converted);
-    if (!claims) {
-      return claims.error();
-    }
-    std::ranges::transform(*claims, results, [](ClaimResult claim) {
-      return static_cast<pullwire_claim_result>(claim);
-    });
-    return {};
+    return export_claim_results(claim_receipts(borrowed, converted), results);
   });
 }
 

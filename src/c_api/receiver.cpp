@@ -1,28 +1,12 @@
 // The receiving end of the C ABI.
 #include "c_api/conversions.hpp"
 
-// NOLINTNEXTLINE(readability-identifier-naming): the C header names this type.
-struct pullwire_receiver {
-  pullwire::Receiver receiver;
-  std::vector<std::string> addresses;
-};
-
 namespace pullwire::c_api {
 namespace {
 
 struct MessageHandle : pullwire_message {
   explicit MessageHandle(Message source)
-      : pullwire_message{.payload = reinterpret_cast<const std::uint8_t*>(source.payload().data()),
-                         .size = source.payload().size(),
-                         .id = convert_id(source.id()),
-                         .sender_name = source.sender_name().c_str(),
-                         .tag = source.tag(),
-                         .epoch = source.epoch(),
-                         .redelivered = source.redelivered(),
-                         .ordered = source.ordered(),
-                         .delivery_count = source.delivery_count(),
-                         .connection_name = source.connection_name().c_str()},
-        message(std::move(source)) {}
+      : pullwire_message(convert_message(source)), message(std::move(source)) {}
 
   Message message;
   /// Owns the strings of the last exported receipt.
@@ -51,11 +35,25 @@ pullwire_status export_receipt(pullwire_message* message, pullwire_receipt* rece
   });
 }
 
-ReceiverOptions convert_options(const pullwire_receiver_options& source) {
-  check_not_null(source.receipts, "receipts");
+}  // namespace
+
+pullwire_message convert_message(const Message& source) {
+  return {.payload = reinterpret_cast<const std::uint8_t*>(source.payload().data()),
+          .size = source.payload().size(),
+          .id = convert_id(source.id()),
+          .sender_name = source.sender_name().c_str(),
+          .tag = source.tag(),
+          .epoch = source.epoch(),
+          .redelivered = source.redelivered(),
+          .ordered = source.ordered(),
+          .delivery_count = source.delivery_count(),
+          .connection_name = source.connection_name().c_str()};
+}
+
+ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source) {
   ReceiverOptions options{.credentials = read_credentials(source.credentials),
                           .listen = read_strings(source.listen, source.listen_count, "listen"),
-                          .receipts = source.receipts->store,
+                          .receipts = source.receipts != nullptr ? source.receipts->store : nullptr,
                           .io_threads = source.io_threads,
                           .max_delivery_count = source.max_delivery_count,
                           .explicit_acknowledgement = read_bool(source.explicit_acknowledgement),
@@ -78,8 +76,6 @@ ReceiverOptions convert_options(const pullwire_receiver_options& source) {
   return options;
 }
 
-}  // namespace
-
 // GCC does not apply the visibility of the header to a definition in another namespace.
 #pragma GCC visibility push(default)
 extern "C" {
@@ -88,12 +84,11 @@ pullwire_status pullwire_receiver_open(const pullwire_receiver_options* options,
                                        pullwire_receiver** receiver) {
   return call_guarded([&]() -> Status {
     check_not_null(static_cast<const void*>(receiver), "receiver");
-    auto result = Receiver::open(convert_options(read_options(options)));
+    auto result = Receiver::open(convert_receiver_options(read_options(options)));
     if (!result) {
       return result.error();
     }
-    auto addresses = result->get_addresses();
-    *receiver = new pullwire_receiver{std::move(*result), std::move(addresses)};
+    *receiver = new pullwire_receiver(std::move(*result));
     return {};
   });
 }

@@ -40,6 +40,7 @@ class SqliteBackend {
     database_.reset(handle);
   }
 
+  sqlite3* get_handle() const { return database_.get(); }
   std::filesystem::path get_path() const { return directory_.get_path() / "ledger.db"; }
   Result<std::shared_ptr<ReceiptStore>> open_store() const {
     return sqlite::open_receipt_store(get_path(), std::chrono::seconds(60));

@@ -19,13 +19,8 @@ T read_field(const py::handle& object, const char* name) {
   }
 }
 
-/// Database drivers return bytes, bytearray or memoryview.
 std::string read_bytes(const py::handle& object, const char* name) {
-  const py::object value = object.attr(name);
-  if (PyObject_CheckBuffer(value.ptr()) == 0) {
-    throw py::type_error(std::string(name) + " must be bytes-like, not " + describe_type(value));
-  }
-  return py::bytes(py::module_::import("builtins").attr("bytes")(value));
+  return read_buffer(object.attr(name), name);
 }
 
 Verdict read_verdict(const py::handle& receipt) {
@@ -72,12 +67,9 @@ py::object call_method(const py::object& object, const char* name, const Argumen
   return result;
 }
 
-/// A future or a generator, like a coroutine, stands for work that has not been done.
 template <typename... Arguments>
 Status call_procedure(const py::object& object, const char* name, const Arguments&... arguments) {
-  if (const py::object result = call_method(object, name, arguments...); !result.is_none()) {
-    throw py::type_error(std::string(name) + " must return None, not " + describe_type(result));
-  }
+  check_completed(name, call_method(object, name, arguments...));
   return {};
 }
 
@@ -211,7 +203,23 @@ std::uint64_t purge_sender(const py::object& store, const std::string& sender_na
 
 }  // namespace
 
+std::string read_buffer(const py::handle& value, const std::string& name) {
+  if (PyObject_CheckBuffer(value.ptr()) == 0) {
+    throw py::type_error(name + " must be bytes-like, not " + describe_type(value));
+  }
+  return py::bytes(py::module_::import("builtins").attr("bytes")(value));
+}
+
+void check_completed(const char* name, const py::object& result) {
+  if (!result.is_none()) {
+    throw py::type_error(std::string(name) + " must return None, not " + describe_type(result));
+  }
+}
+
 std::shared_ptr<ReceiptStore> open_receipts(const py::object& receipts) {
+  if (py::isinstance<ReceiptStore>(receipts)) {
+    return receipts.cast<std::shared_ptr<ReceiptStore>>();
+  }
   if (receipts.is_none()) {
     return ReceiptStore::in_memory();
   }
@@ -257,6 +265,8 @@ Receipt read_receipt(const py::handle& receipt) {
 }
 
 void bind_receipts(py::module_& module) {
+  const py::class_<ReceiptStore, std::shared_ptr<ReceiptStore>> store(module,
+                                                                      "BuiltInReceiptStore");
   module.def("claim_receipts", claim_in_transaction, "transaction"_a, "receipts"_a);
   module.def("import_legacy_receipts", import_receipts, "store"_a, "receipts"_a);
   module.def("purge_receipts", purge_sender, "store"_a, "sender_name"_a);

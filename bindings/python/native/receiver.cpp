@@ -39,29 +39,9 @@ SharedReceiver open_receiver(const Credentials& credentials, const std::vector<s
                              const py::object& receipts, const py::dict& limits,
                              const py::object& authorize, int log_descriptor,
                              std::optional<int> key_log_descriptor) {
-  ReceiverOptions options{.credentials = credentials,
-                          .listen = listen,
-                          .receipts = open_receipts(receipts),
-                          .authorize = wrap_authorize(authorize),
-                          .log = make_log_callback(log_descriptor),
-                          .key_log = make_key_log_callback(key_log_descriptor)};
-  const auto read_limit = [&]<typename T>(const char* name, T& target) {
-    try {
-      target = limits[name].is_none() ? target : limits[name].cast<T>();
-    } catch (const py::cast_error&) {
-      throw py::value_error(std::string(name) + " must be a non-negative integer in its range");
-    }
-  };
-  read_limit("link_rate", options.link_rate);
-  read_limit("link_buffer", options.link_buffer);
-  read_limit("memory_budget", options.memory_budget);
-  read_limit("max_message_size", options.max_message_size);
-  read_limit("standing_credit", options.standing_credit);
-  read_limit("io_threads", options.io_threads);
-  read_limit("server_id", options.server_id);
-  read_limit("max_connections", options.max_connections);
-  read_limit("max_delivery_count", options.max_delivery_count);
-  read_limit("explicit_acknowledgement", options.explicit_acknowledgement);
+  ReceiverOptions options = make_receiver_options(credentials, listen, limits, authorize,
+                                                  log_descriptor, key_log_descriptor);
+  options.receipts = open_receipts(receipts);
   return share_endpoint(
       get_value(call_without_gil([&] { return Receiver::open(std::move(options)); })));
 }
@@ -145,6 +125,35 @@ void call_receiver(Receiver& receiver, Arguments... arguments) {
 }
 
 }  // namespace
+
+ReceiverOptions make_receiver_options(const Credentials& credentials,
+                                      const std::vector<std::string>& listen,
+                                      const py::dict& limits, const py::object& authorize,
+                                      int log_descriptor, std::optional<int> key_log_descriptor) {
+  ReceiverOptions options{.credentials = credentials,
+                          .listen = listen,
+                          .authorize = wrap_authorize(authorize),
+                          .log = make_log_callback(log_descriptor),
+                          .key_log = make_key_log_callback(key_log_descriptor)};
+  const auto read_limit = [&]<typename T>(const char* name, T& target) {
+    try {
+      target = limits[name].is_none() ? target : limits[name].cast<T>();
+    } catch (const py::cast_error&) {
+      throw py::value_error(std::string(name) + " must be a non-negative integer in its range");
+    }
+  };
+  read_limit("link_rate", options.link_rate);
+  read_limit("link_buffer", options.link_buffer);
+  read_limit("memory_budget", options.memory_budget);
+  read_limit("max_message_size", options.max_message_size);
+  read_limit("standing_credit", options.standing_credit);
+  read_limit("io_threads", options.io_threads);
+  read_limit("server_id", options.server_id);
+  read_limit("max_connections", options.max_connections);
+  read_limit("max_delivery_count", options.max_delivery_count);
+  read_limit("explicit_acknowledgement", options.explicit_acknowledgement);
+  return options;
+}
 
 void bind_receiver(py::module_& module) {
   bind_message(module);

@@ -56,9 +56,12 @@ py::object get_type(const char* name) {
   return kTypes.attr(name);
 }
 
+py::object convert_error(const Error& error) {
+  return get_type("create_error")(to_string(error.code), decode_text(error.message));
+}
+
 void raise_error(const Error& error) {
-  const py::object exception =
-      get_type("create_error")(to_string(error.code), decode_text(error.message));
+  const py::object exception = convert_error(error);
   PyErr_SetObject(exception.get_type().ptr(), exception.ptr());
   throw py::error_already_set();
 }
@@ -138,6 +141,9 @@ PYBIND11_MODULE(_native, module) {
   bind_sender(module);
   bind_receipts(module);
   bind_receiver(module);
+#ifdef PULLWIRE_HAS_SQL
+  bind_sql(module);
+#endif
 }
 
 }  // namespace pullwire::python

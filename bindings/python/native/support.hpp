@@ -24,10 +24,12 @@ using Timeout = std::optional<double>;
 void bind_sender(py::module_& module);
 void bind_receipts(py::module_& module);
 void bind_receiver(py::module_& module);
+void bind_sql(py::module_& module);
 
 /// Returns the attribute `name` of the module pullwire.types.
 py::object get_type(const char* name);
 
+py::object convert_error(const Error& error);
 [[noreturn]] void raise_error(const Error& error);
 void check_status(const Status& status);
 
@@ -147,6 +149,16 @@ void bind_endpoint_methods(py::class_<Endpoint, std::shared_ptr<Endpoint>>& type
 std::shared_ptr<py::object> share_object(py::object object);
 /// `receipts` is None for memory, a directory's path, or a pullwire.ReceiptStore.
 std::shared_ptr<ReceiptStore> open_receipts(const py::object& receipts);
+/// Leaves `receipts` empty.
+ReceiverOptions make_receiver_options(const Credentials& credentials,
+                                      const std::vector<std::string>& listen,
+                                      const py::dict& limits, const py::object& authorize,
+                                      int log_descriptor, std::optional<int> key_log_descriptor);
+/// Copies a bytes-like `value`. Errors use `name`.
+std::string read_buffer(const py::handle& value, const std::string& name);
+/// Throws unless the callback `name` has returned None. A coroutine, a future or a generator stands
+/// for work that has not been done.
+void check_completed(const char* name, const py::object& result);
 std::function<bool(std::string_view)> wrap_authorize(py::object authorize);
 
 }  // namespace pullwire::python

@@ -45,7 +45,7 @@ def _open_logs(key_log_file: StrPath | None) -> Iterator[tuple[int, int | None]]
         yield writer.fileno(), key_log
 
 
-def close_on_exit(endpoint: "Sender | Receiver", is_failing: bool) -> None:
+def close_on_exit(endpoint: "Sender | Receiver | _native.Consumer", is_failing: bool) -> None:
     """Drains, and raises Timeout if that fails, unless an exception is already propagating."""
     try:
         endpoint.close(0 if is_failing else EXIT_TIMEOUT)
@@ -146,7 +146,7 @@ class Receiver(_native.Receiver):
         credentials: _native.Credentials,
         *,
         listen: Sequence[str],
-        receipts: StrPath | ReceiptStore | InMemory,
+        receipts: StrPath | ReceiptStore | _native.BuiltInReceiptStore | InMemory,
         link_rate: int | None = None,
         link_buffer: int | None = None,
         memory_budget: int | None = None,

@@ -2,10 +2,11 @@
 # flake8: noqa: E301,E302,F821
 import os
 from collections.abc import Callable, Iterable, Sequence
+from typing import Any
 
 from _typeshed import ReadableBuffer
 
-from . import types
+from . import sql, types
 
 _Path = str | os.PathLike[str]
 
@@ -130,7 +131,9 @@ def claim_receipts(
 def import_legacy_receipts(
     store: types.ReceiptStore, receipts: Iterable[types.LegacyReceipt]
 ) -> None: ...
-def purge_receipts(store: _Path | types.ReceiptStore, sender_name: str) -> int: ...
+def purge_receipts(
+    store: _Path | types.ReceiptStore | BuiltInReceiptStore, sender_name: str
+) -> int: ...
 def consume_all(messages: Sequence[Message]) -> None: ...
 
 class Receiver:
@@ -138,7 +141,7 @@ class Receiver:
         self,
         credentials: Credentials,
         listen: Sequence[str],
-        receipts: str | types.ReceiptStore | None,
+        receipts: str | types.ReceiptStore | BuiltInReceiptStore | None,
         limits: dict[str, int | None],
         authorize: Callable[[str], bool] | None,
         log_descriptor: int,
@@ -171,3 +174,27 @@ class Receiver:
     def poll_events(self) -> list[types.Event]: ...
     def set_credentials(self, credentials: Credentials) -> None: ...
     def close(self, timeout: float | None) -> None: ...
+
+class BuiltInReceiptStore: ...
+
+_Value = int | float | str | ReadableBuffer | None
+
+class Transaction:
+    def execute(self, text: str, /, *parameters: _Value) -> None: ...
+    def query(self, text: str, /, *parameters: _Value) -> list[tuple[Any, ...]]: ...
+    def reject(self, message: sql.BatchMessage, code: int, reason: str | bytes) -> None: ...
+
+class Consumer:
+    def __init__(
+        self,
+        database: sql.Sqlite | sql.Postgres,
+        arguments: dict[str, Any],
+        log: int,
+        key_log: int | None,
+        /,
+    ) -> None: ...
+    @property
+    def receiver(self) -> Receiver: ...
+    def close(self, timeout: float | None) -> None: ...
+
+def open_sql_receipt_store(database: sql.Sqlite | sql.Postgres, /) -> BuiltInReceiptStore: ...

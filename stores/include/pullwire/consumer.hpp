@@ -58,7 +58,8 @@ class Transaction {
   /// Runs the queued statements, and returns the `PGconn*` or the `sqlite3*`.
   virtual Result<void*> get_native_handle() = 0;
 
- private:
+  /// For parameters whose number is not known at compile time. The second returns the rows of the
+  /// last queued statement.
   virtual void queue_statement(std::string_view text, Row parameters) = 0;
   virtual Result<std::vector<Row>> run_statements() = 0;
 };

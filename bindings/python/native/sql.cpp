@@ -1,0 +1,212 @@
+// The SQL receipt stores and the transactional consumer. Built only with PULLWIRE_BUILD_STORES.
+#include <thread>
+
+#include "pullwire/postgres.hpp"
+#include "pullwire/sqlite.hpp"
+#include "support.hpp"
+
+namespace pullwire::python {
+namespace {
+
+py::object get_sql_type(const char* name) {
+  return py::module_::import("pullwire.sql").attr(name);
+}
+
+sql::Row read_parameters(const py::args& parameters) {
+  sql::Row row;
+  for (const py::handle value : parameters) {
+    if (value.is_none()) {
+      row.emplace_back();
+    } else if (py::isinstance<py::int_>(value)) {
+      row.push_back(value < py::int_(0) ? sql::make_value(value.cast<std::int64_t>())
+                                        : sql::make_value(value.cast<std::uint64_t>()));
+    } else if (py::isinstance<py::float_>(value)) {
+      row.emplace_back(value.cast<double>());
+    } else if (py::isinstance<py::str>(value)) {
+      row.emplace_back(value.cast<std::string>());
+    } else {
+      row.emplace_back(sql::Blob{read_buffer(value, "$" + std::to_string(row.size() + 1))});
+    }
+  }
+  return row;
+}
+
+py::list convert_rows(const std::vector<sql::Row>& rows) {
+  const auto convert_value = []<typename T>(const T& value) -> py::object {
+    if constexpr (std::is_same_v<T, sql::Blob>) {
+      return py::bytes(value.bytes);
+    } else {
+      return py::cast(value);
+    }
+  };
+  py::list result;
+  for (const sql::Row& row : rows) {
+    py::list values;
+    for (const sql::Value& value : row) {
+      values.append(std::visit(convert_value, value));
+    }
+    result.append(py::tuple(values));
+  }
+  return result;
+}
+
+py::object convert_message(const Message& message) {
+  return get_sql_type("BatchMessage")(
+      py::memoryview(py::cast(message.share_payload())), convert_id(message.id()),
+      message.sender_name(), decode_text(message.connection_name()), message.tag(),
+      message.redelivered(), message.ordered(), message.delivery_count());
+}
+
+/// The application may keep this object after `apply` has returned, or pass it to another thread.
+class PythonTransaction {
+ public:
+  PythonTransaction(sql::Transaction& transaction, std::span<const Message* const> messages)
+      : transaction_(&transaction), messages_(messages) {}
+
+  void end_use() { transaction_ = nullptr; }
+
+  void execute(const std::string& text, const py::args& parameters) {
+    get_transaction().queue_statement(text, read_parameters(parameters));
+  }
+
+  py::list query(const std::string& text, const py::args& parameters) {
+    execute(text, parameters);
+    return convert_rows(
+        get_value(call_without_gil([&] { return transaction_->run_statements(); })));
+  }
+
+  void reject(const py::object& message, std::uint32_t code, const std::string& reason) {
+    sql::Transaction& transaction = get_transaction();
+    const py::object id = message.attr("id");
+    const auto found = std::ranges::find_if(
+        messages_, [&](const Message* other) { return convert_id(other->id()).equal(id); });
+    if (found == messages_.end()) {
+      throw py::value_error("message is not in this batch");
+    }
+    transaction.reject(**found, code, reason);
+  }
+
+ private:
+  sql::Transaction& get_transaction() const {
+    if (transaction_ == nullptr || std::this_thread::get_id() != thread_id_) {
+      throw py::value_error("a transaction can be used only inside its call of apply");
+    }
+    return *transaction_;
+  }
+
+  sql::Transaction* transaction_;
+  std::span<const Message* const> messages_;
+  std::thread::id thread_id_ = std::this_thread::get_id();
+};
+
+/// A pullwire.Error with the code `storage` blames the database, and any other exception the batch.
+Status call_apply(const py::object& apply, sql::Transaction& transaction,
+                  std::span<const Message* const> messages) {
+  const py::gil_scoped_acquire gil;
+  const auto handle = std::make_shared<PythonTransaction>(transaction, messages);
+  Status status;
+  try {
+    py::list converted;
+    for (const Message* message : messages) {
+      converted.append(convert_message(*message));
+    }
+    check_completed("apply", apply(handle, converted));
+  } catch (const py::error_already_set& error) {
+    const bool is_storage_error = error.matches(get_type("Error")) &&
+                                  py::str(error.value().attr("code")).equal(py::str("storage"));
+    status =
+        Error{is_storage_error ? ErrorCode::storage : ErrorCode::invalid_argument, error.what()};
+  } catch (const std::exception& error) {
+    // The function, not a message, is at fault.
+    status = Error{ErrorCode::storage, error.what()};
+  }
+  handle->end_use();
+  return status;
+}
+
+/// Runs `call` with the GIL. Nothing can handle its exception.
+void call_handler(const std::function<void()>& call) {
+  const py::gil_scoped_acquire gil;
+  try {
+    call();
+  } catch (py::error_already_set& error) {
+    error.discard_as_unraisable("pullwire consumer callback");
+  }
+}
+
+bool is_sqlite(const py::object& database) {
+  return py::isinstance(database, get_sql_type("Sqlite"));
+}
+
+Duration read_duration(const py::object& database, const char* name) {
+  return convert_timeout(database.attr(name).cast<Timeout>());
+}
+
+postgres::StoreOptions read_postgres_options(const py::object& database) {
+  return {database.attr("connection_string").cast<std::string>(),
+          read_duration(database, "statement_timeout"),
+          read_duration(database, "takeover_timeout")};
+}
+
+/// Calls one of the two functions, without the GIL, with the fields of `database`.
+auto open_database(const py::object& database, auto open_sqlite, auto open_postgres) {
+  if (is_sqlite(database)) {
+    const auto path = database.attr("path").cast<std::filesystem::path>();
+    const Duration busy_timeout = read_duration(database, "busy_timeout");
+    return get_value(call_without_gil([&] { return open_sqlite(path, busy_timeout); }));
+  }
+  const postgres::StoreOptions options = read_postgres_options(database);
+  return get_value(call_without_gil([&] { return open_postgres(options); }));
+}
+
+std::shared_ptr<Consumer> open_consumer(const py::object& database, const py::dict& arguments,
+                                        int log_descriptor, std::optional<int> key_log_descriptor) {
+  ConsumerOptions options{
+      .receiver =
+          make_receiver_options(arguments["credentials"].cast<Credentials>(),
+                                arguments["listen"].cast<std::vector<std::string>>(), arguments,
+                                arguments["authorize"], log_descriptor, key_log_descriptor),
+      .schema = arguments["schema"].cast<std::vector<std::string>>(),
+      .apply = [apply = share_object(arguments["apply"])](
+                   sql::Transaction& transaction,
+                   auto messages) { return call_apply(*apply, transaction, messages); },
+      .worker_count = arguments["worker_count"].cast<std::uint32_t>(),
+      .max_batch_size = arguments["max_batch_size"].cast<std::size_t>()};
+  options.handle_event = [handler = share_object(arguments["on_event"])](Receiver& /*receiver*/,
+                                                                         const Event& event) {
+    call_handler([&] { (*handler)(convert_events({event})[0]); });
+  };
+  if (!arguments["on_failure"].is_none()) {
+    options.handle_failure = [handler = share_object(arguments["on_failure"])](
+                                 const Message& message, const Error& error) {
+      call_handler([&] { (*handler)(convert_message(message), convert_error(error)); });
+    };
+  }
+  return share_endpoint(open_database(
+      database,
+      [&](const auto& path, Duration timeout) {
+        return sqlite::open_consumer(path, std::move(options), timeout);
+      },
+      [&](const auto& store) { return postgres::open_consumer(store, std::move(options)); }));
+}
+
+}  // namespace
+
+void bind_sql(py::module_& module) {
+  module.def("open_sql_receipt_store", [](const py::object& database) {
+    return open_database(database, sqlite::open_receipt_store, postgres::open_receipt_store);
+  });
+  py::class_<PythonTransaction, std::shared_ptr<PythonTransaction>>(module, "Transaction")
+      .def("execute", &PythonTransaction::execute)
+      .def("query", &PythonTransaction::query)
+      .def("reject", &PythonTransaction::reject, "message"_a, "code"_a, "reason"_a);
+  py::class_<Consumer, std::shared_ptr<Consumer>>(module, "Consumer")
+      .def(py::init(&open_consumer))
+      .def_property_readonly("receiver",
+                             [](const std::shared_ptr<Consumer>& self) {
+                               return std::shared_ptr<Receiver>(self, &self->get_receiver());
+                             })
+      .def("close", run_with_timeout<Consumer, &Consumer::close>, "timeout"_a);
+}
+
+}  // namespace pullwire::python

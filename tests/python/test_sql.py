@@ -1,0 +1,79 @@
+"""The SQL stores and the consumer, on SQLite. The C++ tests cover both databases."""
+
+import contextlib
+import sqlite3
+from typing import Any
+
+import pullwire
+from command_case import wait_until
+from endpoint_case import EndpointCase
+from pullwire import sql
+
+
+class SqlTest(EndpointCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.database = sql.Sqlite(self.directory / "ledger.db")
+        self.sender = self.open_sender()
+        self.connection = self.sender.connect("agg", [self.address])
+
+    def open_consumer(self, **options: Any) -> sql.Consumer:
+        schema = ["CREATE TABLE ledger (tag INTEGER CHECK (tag <> 3), payload BLOB)"]
+        options = {"database": self.database, "listen": [self.address], "schema": schema, **options}
+        return sql.Consumer(self.load_credentials("agg"), **options)
+
+    def test_consumer_commits_rejects_and_isolates(self) -> None:
+        failures: list[tuple[int, str]] = []
+        events: list[pullwire.EventKind] = []
+        transactions: list[sql.Transaction] = []
+
+        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            transactions.append(transaction)
+            values = (None, -1, 0.5, "text", b"\0")
+            self.assertEqual(transaction.query("SELECT $1, $2, $3, $4, $5", *values), [values])
+            for message in messages:
+                transaction.execute(
+                    "INSERT INTO ledger VALUES ($1, $2)", message.tag, message.payload
+                )
+                if message.tag == 2:
+                    transaction.reject(message, 7, "bad")
+                if message.tag == 4:
+                    raise KeyError("injected")
+
+        for tag in range(1, 6):
+            self.connection.send(b"x", tag=tag)
+        with self.open_consumer(
+            apply=apply,
+            max_delivery_count=1,
+            on_event=lambda receiver, event: events.append(event.kind),
+            on_failure=lambda message, error: failures.append((message.tag, error.message)),
+        ) as consumer:
+            codes = {c.tag: c.rejection_code for c in self.take_completions(self.sender)}
+            self.assertEqual(consumer.receiver.get_addresses(), [self.address])
+            wait_until(lambda: pullwire.EventKind.CONNECTED in events)
+        too_many = pullwire.REJECTED_TOO_MANY_DELIVERIES
+        self.assertEqual(codes, {1: 0, 2: 7, 3: too_many, 4: too_many, 5: 0})
+        self.assertIn("CHECK", dict(failures)[3])
+        self.assertIn("injected", dict(failures)[4])
+        with contextlib.closing(sqlite3.connect(self.database.path)) as database:
+            rows = database.execute("SELECT * FROM ledger").fetchall()
+        self.assertEqual(rows, [(1, b"x"), (5, b"x")])
+        self.assertRaisesRegex(ValueError, "only inside", transactions[0].execute, "SELECT 1")
+
+    def test_consumer_refuses_bad_options(self) -> None:
+        async def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            pass
+
+        self.assertRaisesRegex(TypeError, "async", self.open_consumer, apply=apply)
+        self.assertRaisesRegex(TypeError, "misspelt", self.open_consumer, apply=print, misspelt=1)
+        absent = sql.Postgres(f"host={self.directory}")
+        self.assertRaisesRegex(
+            pullwire.Error, "PostgreSQL", self.open_consumer, apply=print, database=absent
+        )
+
+    def test_receiver_keeps_its_receipts_in_the_database(self) -> None:
+        store = sql.open_receipt_store(self.database)
+        self.connection.send(b"x")
+        self.receive_message(self.open_receiver(receipts=store)).consume()
+        self.assertEqual([c.outcome for c in self.take_completions(self.sender)], ["delivered"])
+        self.assertEqual(pullwire.purge_receipts(sql.open_receipt_store(self.database), "gw1"), 1)

@@ -1,0 +1,141 @@
+// The SQL stores and the consumer through the C ABI.
+#include "pullwire/sql.h"
+#include "tests/c_api/c_api_fixture.hpp"
+#include "tests/store/store_backends.hpp"
+
+namespace pullwire {
+namespace {
+
+struct SqliteApi : SqliteBackend {
+  pullwire_status open_store(pullwire_receipt_store** store) const {
+    return pullwire_sqlite_open_receipt_store(&options, store);
+  }
+  pullwire_status open_consumer(const pullwire_consumer_options& consumer_options,
+                                pullwire_consumer** consumer) const {
+    return pullwire_sqlite_open_consumer(&options, &consumer_options, consumer);
+  }
+  pullwire_status claim_receipt(const pullwire_receipt& receipt,
+                                pullwire_claim_result* result) const {
+    return pullwire_sqlite_claim_receipts(get_handle(), &receipt, 1, result);
+  }
+
+  std::string path = get_path();
+  pullwire_sqlite_options options{sizeof options, path.c_str(), kTestTimeout};
+};
+
+struct PostgresApi : PostgresBackend {
+  pullwire_status open_store(pullwire_receipt_store** store) const {
+    return pullwire_postgres_open_receipt_store(&options, store);
+  }
+  pullwire_status open_consumer(const pullwire_consumer_options& consumer_options,
+                                pullwire_consumer** consumer) const {
+    return pullwire_postgres_open_consumer(&options, &consumer_options, consumer);
+  }
+  pullwire_status claim_receipt(const pullwire_receipt& receipt,
+                                pullwire_claim_result* result) const {
+    return pullwire_postgres_claim_receipts(connection.get(), &receipt, 1, kTestTimeout, result);
+  }
+
+  std::string connection_string = server.get_connection_string();
+  pullwire_postgres_options options{sizeof options, connection_string.c_str()};
+};
+
+template <typename Api>
+class SqlCApi : public CApi {
+ protected:
+  Api api_;
+};
+using Apis = ::testing::Types<SqliteApi, PostgresApi>;
+TYPED_TEST_SUITE(SqlCApi, Apis, );
+
+struct Observations {
+  std::atomic<std::int64_t> max_row_count = 0;
+  std::atomic<std::uint64_t> failed_tag = 0;
+  std::atomic<bool> has_event = false;
+};
+
+pullwire_status apply_messages(void* context, pullwire_transaction* transaction,
+                               const pullwire_message* messages, std::size_t count) {
+  for (std::size_t index = 0; index < count; ++index) {
+    const pullwire_message& message = messages[index];
+    const std::array<pullwire_value, 2> values{
+        {{.type = PULLWIRE_VALUE_INTEGER, .integer = static_cast<std::int64_t>(message.tag)},
+         {.type = PULLWIRE_VALUE_TEXT,
+          .bytes = {reinterpret_cast<const char*>(message.payload), message.size}}}};
+    pullwire_transaction_execute(transaction, "INSERT INTO ledger VALUES ($1, $2)", values.data(),
+                                 2);
+    if (message.tag == 2) {
+      pullwire_transaction_reject(transaction, index, 7, "bad", 3);
+    }
+  }
+  EXPECT_EQ(pullwire_transaction_reject(transaction, count, 0, "", 0), PULLWIRE_INVALID_ARGUMENT);
+  const auto handle_row = [](void* observations, const pullwire_value* values,
+                             std::size_t /*count*/) {
+    static_cast<Observations*>(observations)->max_row_count = values[0].integer;
+  };
+  return pullwire_transaction_query(transaction, "SELECT count(*) FROM ledger", nullptr, 0,
+                                    handle_row, context);
+}
+
+TYPED_TEST(SqlCApi, ConsumerCommitsRejectsAndIsolates) {
+  const char* listen = "127.0.0.1:0";
+  this->receiver_options.listen = &listen;
+  this->receiver_options.listen_count = 1;
+  this->receiver_options.max_delivery_count = 1;
+  const char* schema = "CREATE TABLE ledger (tag BIGINT CHECK (tag <> 3), payload TEXT)";
+  Observations observations;
+  const pullwire_consumer_options options{
+      .struct_size = sizeof options,
+      .receiver = &this->receiver_options,
+      .schema = &schema,
+      .schema_count = 1,
+      .context = &observations,
+      .apply = apply_messages,
+      .handle_event =
+          [](void* context, pullwire_receiver* handle, const pullwire_event* /*event*/) {
+            static_cast<Observations*>(context)->has_event =
+                pullwire_receiver_get_address(handle, 0) != nullptr;
+          },
+      .handle_failure =
+          [](void* context, const pullwire_message* message, pullwire_status, const char*) {
+            static_cast<Observations*>(context)->failed_tag = message->tag;
+          }};
+  pullwire_consumer* consumer = nullptr;
+  ASSERT_OK(this->api_.open_consumer(options, &consumer));
+  this->address = pullwire_receiver_get_address(pullwire_consumer_get_receiver(consumer), 0);
+  this->open_sender();
+  for (std::uint64_t tag = 1; tag <= 4; ++tag) {
+    this->send_text("text", tag);
+  }
+  auto outcomes = this->take_outcomes();
+  EXPECT_EQ(pullwire_consumer_close(consumer, kTestTimeout), PULLWIRE_OK);
+  pullwire_consumer_free(consumer);
+  EXPECT_EQ(outcomes[2], "rejected 7 bad");
+  EXPECT_EQ(observations.failed_tag, 3U);
+  EXPECT_EQ(observations.max_row_count, 2);
+  EXPECT_TRUE(observations.has_event);
+  EXPECT_EQ(this->api_.query_value("SELECT sum(tag) FROM ledger WHERE payload = 'text'"), "5");
+}
+
+TYPED_TEST(SqlCApi, ClaimsInTheApplicationsTransaction) {
+  pullwire_receipt_store_free(this->store);
+  ASSERT_OK(this->api_.open_store(&this->store));
+  this->open_receiver();
+  this->open_sender();
+  this->send_text("text", 1);
+  pullwire_message* message = this->receive_message();
+  pullwire_receipt receipt{};
+  ASSERT_OK(pullwire_message_make_receipt(message, &receipt));
+  ASSERT_TRUE(this->api_.begin_transaction());
+  for (const auto expected : {PULLWIRE_CLAIM_GRANTED, PULLWIRE_CLAIM_ALREADY_SETTLED}) {
+    pullwire_claim_result result = PULLWIRE_CLAIM_FENCED;
+    ASSERT_OK(this->api_.claim_receipt(receipt, &result));
+    EXPECT_EQ(result, expected);
+  }
+  ASSERT_TRUE(this->api_.execute_sql("COMMIT"));
+  ASSERT_OK(pullwire_message_settle_committed(message, &receipt));
+  EXPECT_EQ(this->take_outcomes()[1], "delivered 0 ");
+}
+
+}  // namespace
+}  // namespace pullwire
