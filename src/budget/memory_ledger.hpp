@@ -26,6 +26,7 @@ class MemoryLedger {
       : budget_(budget), max_charge_(get_memory_charge(max_message_size)) {}
 
   void set_budget(std::uint64_t budget) { budget_ = budget; }
+  bool is_paused() const { return is_paused_; }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   std::uint64_t get_budget() const { return budget_; }
   /// Returns what an application that keeps settling messages may have.

@@ -25,6 +25,8 @@ struct DeliverySource {
   std::atomic<Duration> suspended_time{};
   /// A message of an earlier generation is discarded when it is released.
   std::atomic<std::uint32_t> generation = 0;
+  /// The latest due time of a released message.
+  std::atomic<Instant> retry_time = Instant::min();
 };
 
 enum class Settlement : std::uint8_t {

@@ -5,6 +5,8 @@
 namespace pullwire {
 namespace {
 
+/// A retry takes about this long, after which the message has an outcome or a new due time.
+constexpr Duration kRetryMargin = 1s;
 constexpr Duration kEntryCountInterval = 50ms;
 /// Each write of a stream rewrites its unconfirmed rejections, so those count by their size.
 constexpr std::size_t kBytesPerEntry = 8;
@@ -167,6 +169,12 @@ void ReceiverConnection::revoke_window(Instant now) {
 ConnectionWindowFrame ReceiverConnection::make_window(Instant now) {
   ConnectionWindowFrame window{.connection_id = id_};
   admission_.fill_window(now, window);
+  const SenderPolicy& policy = sender_.policy;
+  const bool is_quota_used =
+      policy.memory_quota != 0 && sender_.reserved_bytes > policy.memory_quota / 2;
+  window.is_throttled = policy.paused || policy.rate_cap != 0 || is_quota_used ||
+                        context_.memory.is_paused() || record_->is_held() ||
+                        now - kRetryMargin < record_->get_source().retry_time.load();
   return window;
 }
 

@@ -58,6 +58,8 @@ bool RetrySchedule::has_blocker(const Delivery& delivery) const {
 }
 
 void RetrySchedule::delay_delivery(std::unique_ptr<Delivery> delivery) {
+  std::atomic<Instant>& retry_time = delivery->source->retry_time;
+  retry_time = std::max(retry_time.load(), delivery->retry.due_time);
   add_blocker(*delivery);
   bytes_ += delivery->get_charge();
   const Instant due_time = delivery->retry.due_time;

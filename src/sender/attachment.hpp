@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "sender/attached_connection.hpp"
+#include "sender/wait_meter.hpp"
 #include "wire/attach.hpp"
 
 namespace pullwire {
@@ -25,6 +25,7 @@ struct Attachment {
   std::optional<AttachReply> reply;
   /// From the reply to the end, except for a diagnostic attach. It starts paused.
   AttachedConnection* connection = nullptr;
+  WaitMeter wait_meter;
   /// Set when it has ended: by a refusal, a timeout, a detach or the end of its session.
   std::optional<Error> error;
   /// Whether it ended because nothing answered, so that a further attempt needs no backoff.

@@ -5,6 +5,12 @@ namespace {
 
 /// Covers a failover, and a takeover from a dead instance of the outbox.
 constexpr Duration kMaxHoldTime = 3s;
+constexpr Duration kWaitCheckInterval = 100ms;
+/// A connection moves after this wait, if that of another member is this many times shorter.
+constexpr Duration kMinSlowWait = 600ms;
+constexpr int kSlowWaitFactor = 4;
+/// An idle member has not shown that it is fast, and all may wait for their common store.
+constexpr Duration kMinWaitForIdleMember = 5s;
 
 }  // namespace
 
@@ -81,7 +87,55 @@ void ConnectionGroup::remove_finished_routes() {
 
 Instant ConnectionGroup::update_state(Instant now) {
   remove_finished_routes();
-  return share_tag_ceiling(now);
+  return std::min(share_tag_ceiling(now), check_waits(now));
+}
+
+bool ConnectionGroup::is_much_faster(Instant now, const ReceiverEndpoint& endpoint,
+                                     Duration wait) const {
+  bool has_evidence = false;
+  for (SenderConnection* connection : connections_) {
+    if (connection->find_active_endpoint() != &endpoint) {
+      continue;
+    }
+    const WaitMeter& meter = connection->get_wait_meter();
+    if (kSlowWaitFactor * meter.get_wait(now) > wait ||
+        connection->find_attachment()->get_window().is_throttled) {
+      return false;
+    }
+    has_evidence |= meter.get_outcome_time() > now - wait / 2 || wait >= kMinWaitForIdleMember;
+  }
+  return has_evidence;
+}
+
+Instant ConnectionGroup::check_waits(Instant now) {
+  if (now < wait_check_time_) {
+    return wait_check_time_;
+  }
+  bool has_messages = false;
+  for (SenderConnection* connection : connections_) {
+    if (connection->find_active_endpoint() != nullptr) {
+      connection->get_wait_meter().add_sample(now, *connection->find_attachment());
+      has_messages |= connection->get_ledger().get_queue().has_stored_messages();
+    }
+  }
+  if (!has_messages) {
+    return kNever;
+  }
+  wait_check_time_ = now + kWaitCheckInterval;
+  bool has_slow_connection = false;
+  for (SenderConnection* connection : connections_) {
+    const Duration wait =
+        connection->find_active_endpoint() ? connection->get_wait_meter().get_wait(now) : 0s;
+    for (std::size_t index = 0; wait >= kMinSlowWait && index < connection->count_receivers();
+         ++index) {
+      if (is_much_faster(now, connection->get_endpoint(index), wait)) {
+        connection->move_from_slow_receiver(now, index);
+        has_slow_connection = true;
+        break;
+      }
+    }
+  }
+  return has_slow_connection ? now : wait_check_time_;
 }
 
 Instant ConnectionGroup::share_tag_ceiling(Instant now) {

@@ -1,5 +1,5 @@
-// Chooses the connection of each message of a group, and flags resubmissions across its
-// connections.
+// Chooses the connection of each message of a group, flags resubmissions across its connections,
+// and moves them away from a slow member.
 #pragma once
 
 #include <set>
@@ -42,6 +42,9 @@ class ConnectionGroup {
 
   void remove_finished_routes();
   Instant share_tag_ceiling(Instant now);
+  Instant check_waits(Instant now);
+  /// Returns whether the group's connections at `endpoint` show that it is much faster than `wait`.
+  bool is_much_faster(Instant now, const ReceiverEndpoint& endpoint, Duration wait) const;
 
   SenderContext& context_;
   std::string name_;
@@ -50,6 +53,7 @@ class ConnectionGroup {
   std::vector<SenderConnection*> connections_;
   std::vector<FormerRoute> former_routes_;
   std::size_t next_member_index_ = 0;
+  Instant wait_check_time_;
 
   /// How many connections had a first reply at the last update, and until when they wait for the
   /// others.

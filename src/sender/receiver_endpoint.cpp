@@ -151,6 +151,7 @@ void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) 
     if (found != attachments_.end() && (*found)->connection != nullptr) {
       for (const OutcomeRun& run : frame.runs) {
         (*found)->ledger->apply_outcomes(now, run);
+        (*found)->wait_meter.record_outcome(now, run.sequences.end);
       }
     }
   }

@@ -25,6 +25,16 @@ class SenderConnection {
     return attachment_ ? attachment_->connection : nullptr;
   }
 
+  std::size_t count_receivers() const { return endpoints_.size(); }
+  /// Returns the receiver at which it is transmitting, or null. The next two require one.
+  const ReceiverEndpoint* find_active_endpoint() const {
+    return state_ == State::connected && find_attachment() ? endpoints_[receiver_index_] : nullptr;
+  }
+  WaitMeter& get_wait_meter() { return attachment_->wait_meter; }
+  /// Leaves a slow receiver for the one at `index`: by a drain if that is quick, else by a
+  /// takeover. Does nothing while the message that has caused the previous move is pending.
+  void move_from_slow_receiver(Instant now, std::size_t index);
+
   /// Follows what has happened to its attachments, and runs its timers. Returns when it should next
   /// be called.
   Instant update_state(Instant now);
@@ -36,7 +46,7 @@ class SenderConnection {
     /// It has the reply, but may not transmit yet.
     paused,
     connected,
-    /// The standby has been asked to drain, for a return to the primary.
+    /// The receiver has been asked to drain, for a move to `target_index_`.
     draining,
   };
 
@@ -57,6 +67,7 @@ class SenderConnection {
   /// Returns the index of the first other receiver whose session is open and answers.
   std::optional<std::size_t> find_open_alternative() const;
   void detach_from_receiver(Instant now, const Error& error);
+  void begin_drain(Instant now, std::size_t target_index, bool is_forced);
   void postpone_return(Instant now);
   Duration draw_jitter(Duration maximum);
 
@@ -64,6 +75,7 @@ class SenderConnection {
   Instant resume_transmission(Instant now);
   Instant check_silence(Instant now);
   Instant check_return(Instant now);
+  Instant check_drain(Instant now);
 
   SenderContext& context_;
   std::vector<ReceiverEndpoint*> endpoints_;
@@ -91,10 +103,17 @@ class SenderConnection {
 
   /// At a standby: the diagnostic attach that asks whether the primary can take the connection.
   std::optional<Attachment> return_probe_;
-  /// When to start that probe; while draining, when to give up.
+  /// When to start that probe.
   Instant return_time_;
   /// Counts the returns in a row that have failed or have not lasted.
   std::uint32_t return_failure_count_ = 0;
+
+  std::size_t target_index_ = 0;
+  /// When a drain is abandoned or, if it is forced, becomes a takeover.
+  Instant drain_deadline_;
+  bool is_drain_forced_ = false;
+  /// The message whose wait has caused the latest move.
+  std::optional<std::uint64_t> slow_sequence_;
 };
 
 }  // namespace pullwire

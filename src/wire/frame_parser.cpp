@@ -135,7 +135,9 @@ void read_window(ByteReader& reader, WindowFrame& frame) {
 
 void read_connection_window(ByteReader& reader, ConnectionWindowFrame& frame) {
   frame.connection_id = read_field<ConnectionId>(reader);
-  frame.is_open = (read_field(reader) & kOpenFlag) != 0;
+  const std::uint64_t flags = read_field(reader);
+  frame.is_open = (flags & kOpenFlag) != 0;
+  frame.is_throttled = (flags & kThrottledFlag) != 0;
   frame.admitted_sequence = read_field(reader, 2 * kMaxCounter);
   frame.window_epoch = read_field(reader, kMaxCounter);
   frame.revoked_sequence = read_field(reader, 2 * kMaxCounter);

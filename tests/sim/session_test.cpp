@@ -119,6 +119,82 @@ TEST_F(SharedSessionTest, ConnectionReturnsToItsRestartedMemberWithoutAFlag) {
   }
 }
 
+class SlowMemberTest : public SharedSessionTest {
+ protected:
+  SlowMemberTest() {
+    config_.deployment.has_mutual_standbys = false;
+    config_.scenario.aggregators.group = true;
+  }
+
+  std::uint32_t count_moves() { return get_sender().get_event_count(EventKind::disconnected); }
+
+  void TearDown() override {
+    for (ObservedReceiver& receiver : world_->get_receivers()) {
+      receiver.access_behavior() = {};
+    }
+    SharedSessionTest::TearDown();
+  }
+};
+
+TEST_F(SlowMemberTest, ApplicationThatTakesNothingLosesItsConnectionByADrain) {
+  start_world();
+  get_receiver(1).access_behavior().is_receiving = false;
+  run_load_on_all(3s);
+  expect_all_delivered_once(200ms);
+  EXPECT_LT(get_max_latency(), 1s);
+  EXPECT_EQ(count_flagged(), 0U);
+  EXPECT_EQ(count_moves(), 1U);
+}
+
+TEST_F(SlowMemberTest, ApplicationThatSettlesNothingIsTakenOver) {
+  start_world();
+  get_receiver(1).access_behavior().is_settling = false;
+  run_load_on_all(3s);
+  world_->finish_work(200ms);
+  EXPECT_LT(get_max_latency(), 1200ms);
+  EXPECT_EQ(count_moves(), 1U);
+}
+
+TEST_F(SlowMemberTest, MemberThatLagsLosesItsConnectionAndLaterGetsItBack) {
+  start_world();
+  get_receiver(1).access_behavior().hold_time = {2s, 2s};
+  run_load_on_all(3s);
+  EXPECT_EQ(count_moves(), 1U);
+  get_receiver(1).access_behavior().hold_time = {};
+  run_load_on_all(20s);
+  EXPECT_EQ(count_moves(), 2U);
+  EXPECT_EQ(get_receiver(1).get_host().collect_statistics(true).connections.size(), 1U);
+}
+
+TEST_F(SlowMemberTest, NothingMovesWhenAllAreSlow) {
+  start_world();
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.access_behavior().hold_time = {2s, 2s};
+  }
+  run_load_on_all(8s);
+  expect_all_delivered_once(3s);
+  EXPECT_EQ(count_moves(), 0U);
+}
+
+TEST_F(SlowMemberTest, PauseAndReleasedMessageMoveNothing) {
+  start_world();
+  set_policy(0, {.paused = true});
+  get_receiver(1).access_behavior().release_probability = 1;
+  run_load_on_all(8s);
+  EXPECT_EQ(count_moves(), 0U);
+  set_policy(0, {});
+}
+
+TEST_F(SlowMemberTest, MessageThatIsSlowEverywhereMovesOnce) {
+  start_world();
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.access_behavior().is_settling = false;
+  }
+  send_messages(0, 1, 100);
+  world_->run_for(40s);
+  EXPECT_EQ(count_moves(), 1U);
+}
+
 /// The connection is at the standby, and the primary is not running.
 class ReturnTest : public StandbyTest {
  protected:
