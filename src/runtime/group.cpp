@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "runtime/inherited_endpoint.hpp"
 #include "runtime/sender_runtime.hpp"
 #include "sender/connection_group.hpp"
 
@@ -99,15 +100,17 @@ Result<MessageId> SenderRuntime::send_to_group(std::uint32_t group_index, std::u
 }
 
 Result<Group> Sender::connect_group(const GroupOptions& options) {
-  const Result<GroupLayout> layout = runtime_->connect_group(options);
-  if (!layout) {
-    return layout.error();
-  }
-  std::vector<Connection> connections;
-  for (std::uint32_t offset = 0; offset < layout->connections.size(); ++offset) {
-    connections.emplace_back(layout->first_connection_index + offset, runtime_);
-  }
-  return Group(layout->group_index, std::move(connections), runtime_);
+  return call_unless_inherited(*runtime_, [&]() -> Result<Group> {
+    const Result<GroupLayout> layout = runtime_->connect_group(options);
+    if (!layout) {
+      return layout.error();
+    }
+    std::vector<Connection> connections;
+    for (std::uint32_t offset = 0; offset < layout->connections.size(); ++offset) {
+      connections.emplace_back(layout->first_connection_index + offset, runtime_);
+    }
+    return Group(layout->group_index, std::move(connections), runtime_);
+  });
 }
 
 Group::Group(std::uint32_t index, std::vector<Connection> connections,
@@ -116,26 +119,36 @@ Group::Group(std::uint32_t index, std::vector<Connection> connections,
 
 Result<MessageId> Group::send(std::span<const std::byte> payload, const SendOptions& options,
                               Duration timeout) {
-  return runtime_->send_to_group(index_, connections_[0].index(), payload, options, timeout);
+  return call_unless_inherited(*runtime_, [&] {
+    return runtime_->send_to_group(index_, connections_[0].index(), payload, options, timeout);
+  });
 }
 
 Result<MessageId> Group::send(SharedPayload payload, const SendOptions& options, Duration timeout) {
-  return runtime_->send_to_group(index_, connections_[0].index(), std::move(payload), options,
-                                 timeout);
+  return call_unless_inherited(*runtime_, [&] {
+    return runtime_->send_to_group(index_, connections_[0].index(), std::move(payload), options,
+                                   timeout);
+  });
 }
 
 Result<MessageId> Group::try_send(std::span<const std::byte> payload, const SendOptions& options) {
-  return runtime_->send_to_group(index_, connections_[0].index(), payload, options, std::nullopt);
+  return call_unless_inherited(*runtime_, [&] {
+    return runtime_->send_to_group(index_, connections_[0].index(), payload, options, std::nullopt);
+  });
 }
 
 Result<MessageId> Group::try_send(SharedPayload payload, const SendOptions& options) {
-  return runtime_->send_to_group(index_, connections_[0].index(), std::move(payload), options,
-                                 std::nullopt);
+  return call_unless_inherited(*runtime_, [&] {
+    return runtime_->send_to_group(index_, connections_[0].index(), std::move(payload), options,
+                                   std::nullopt);
+  });
 }
 
 std::size_t Group::get_member_index(std::uint64_t key) const {
-  return runtime_->inspect_core(
-      [&](const SenderCore& core) { return core.get_group(index_).find_member(key); });
+  return call_unless_inherited(*runtime_, [&] {
+    return runtime_->inspect_core(
+        [&](const SenderCore& core) { return core.get_group(index_).find_member(key); });
+  });
 }
 
 Status Group::flush(Duration timeout) {
