@@ -261,6 +261,10 @@ typedef struct pullwire_sender_options {
   /* See pullwire/outbox.hpp. */
   const char* outbox_name;
   uint64_t outbox_max_size;
+  /* With true, reports need pullwire_sender_acknowledge_reports; see SenderOptions. */
+  bool explicit_acknowledgement;
+  /* The negation of SenderOptions::increasing_tags. */
+  bool arbitrary_tags;
 } pullwire_sender_options;
 
 typedef struct pullwire_receiver_address {
@@ -277,7 +281,18 @@ typedef struct pullwire_connect_options {
   const pullwire_receiver_address* standbys;
   size_t standby_count;
   uint64_t send_buffer;
+  bool diagnostic;
 } pullwire_connect_options;
+
+/* See GroupOptions and Group in group.hpp. The sender owns a group, as it does a connection. */
+typedef struct pullwire_group pullwire_group;
+typedef struct pullwire_group_options {
+  size_t struct_size;
+  const char* name;
+  const pullwire_receiver_address* members;
+  size_t member_count;
+  uint64_t send_buffer;
+} pullwire_group_options;
 
 typedef struct pullwire_send_options {
   size_t struct_size;
@@ -288,6 +303,9 @@ typedef struct pullwire_send_options {
    * It must not call into the library. */
   void (*release_payload)(void* release_context);
   void* release_context;
+  /* For a group only. */
+  bool has_key;
+  uint64_t key;
 } pullwire_send_options;
 
 typedef struct pullwire_completion {
@@ -335,6 +353,9 @@ pullwire_status pullwire_sender_open(const pullwire_sender_options* options,
 pullwire_status pullwire_sender_connect(pullwire_sender* sender,
                                         const pullwire_connect_options* options,
                                         pullwire_connection** connection);
+pullwire_status pullwire_sender_connect_group(pullwire_sender* sender,
+                                              const pullwire_group_options* options,
+                                              pullwire_group** group);
 /* Returns NULL after the last name. The sender owns the string. */
 const char* pullwire_sender_get_recovered_name(const pullwire_sender* sender, size_t index);
 /* Calls `callback` for the next few MiB of entries of the connection `name`; at the end, never. */
@@ -350,6 +371,7 @@ pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_
                                                  void* context);
 pullwire_status pullwire_sender_poll_events(pullwire_sender* sender,
                                             pullwire_event_callback callback, void* context);
+pullwire_status pullwire_sender_acknowledge_reports(pullwire_sender* sender);
 /* Returns a level-triggered descriptor. The sender owns it; do not read or close it. */
 int pullwire_sender_get_descriptor(const pullwire_sender* sender);
 pullwire_status pullwire_sender_add_uplink(pullwire_sender* sender, const pullwire_uplink* uplink);
@@ -380,6 +402,18 @@ uint32_t pullwire_connection_get_index(const pullwire_connection* connection);
 /* The connection owns the result. NULL if the tags of a long backlog could not be read. */
 const pullwire_recovered_state* pullwire_connection_get_recovered_state(
     const pullwire_connection* connection);
+
+/* As for a connection. */
+pullwire_status pullwire_group_send(pullwire_group* group, const void* payload, size_t size,
+                                    const pullwire_send_options* options, int64_t timeout,
+                                    pullwire_message_id* id);
+pullwire_status pullwire_group_try_send(pullwire_group* group, const void* payload, size_t size,
+                                        const pullwire_send_options* options,
+                                        pullwire_message_id* id);
+pullwire_status pullwire_group_flush(pullwire_group* group, int64_t timeout);
+/* Those of the members come first, in their order. Returns NULL after the last one. */
+pullwire_connection* pullwire_group_get_connection(pullwire_group* group, size_t index);
+size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key);
 
 /* Lets the outbox forget the outcome, and frees `completion`. */
 pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion);

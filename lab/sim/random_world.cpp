@@ -171,6 +171,10 @@ WorldConfig draw_world_config(std::uint64_t seed) {
   config.deployment.has_mutual_standbys = config.receipt_mode >= ReceiptMode::database &&
                                           config.has_one_database && aggregators.count > 1 &&
                                           random.draw_chance(aggregators.standby ? 0.3 : 0.7);
+  if (config.deployment.has_mutual_standbys && !aggregators.standby && random.draw_chance(0.5)) {
+    config.deployment.has_mutual_standbys = false;
+    config.scenario.aggregators.group = true;
+  }
   return config;
 }
 

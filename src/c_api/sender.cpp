@@ -15,11 +15,21 @@ struct pullwire_connection {
   mutable pullwire_recovered_state exported_state{};
 };
 
+struct pullwire_group {
+  explicit pullwire_group(pullwire::Group source)
+      : group(std::move(source)),
+        connections(group.get_connections().begin(), group.get_connections().end()) {}
+
+  pullwire::Group group;
+  std::deque<pullwire_connection> connections;
+};
+
 struct pullwire_sender {
   pullwire::Sender sender;
   std::vector<std::string> recovered_names;
   std::mutex mutex;
   std::deque<pullwire_connection> connections;
+  std::deque<pullwire_group> groups;
 };
 // NOLINTEND(readability-identifier-naming)
 
@@ -73,7 +83,9 @@ SenderOptions convert_options(const pullwire_sender_options& source) {
   SenderOptions options{.credentials = read_credentials(source.credentials),
                         .outbox = std::move(outbox),
                         .log = wrap_log(source.log, source.context),
-                        .key_log = wrap_key_log(source.key_log, source.context)};
+                        .key_log = wrap_key_log(source.key_log, source.context),
+                        .explicit_acknowledgement = read_bool(source.explicit_acknowledgement),
+                        .increasing_tags = !read_bool(source.arbitrary_tags)};
   for (const pullwire_uplink& uplink : read_array(source.uplinks, source.uplink_count, "uplinks")) {
     options.uplinks.push_back(read_uplink(&uplink));
   }
@@ -81,15 +93,30 @@ SenderOptions convert_options(const pullwire_sender_options& source) {
   return options;
 }
 
+std::vector<ReceiverAddress> read_receivers(const pullwire_receiver_address* receivers,
+                                            std::size_t count, const std::string& parameter) {
+  std::vector<ReceiverAddress> result;
+  for (const auto& receiver : read_array(receivers, count, parameter.c_str())) {
+    result.push_back({read_string(receiver.name, (parameter + "[].name").c_str()),
+                      read_strings(receiver.addresses, receiver.address_count,
+                                   (parameter + "[].addresses").c_str())});
+  }
+  return result;
+}
+
 ConnectOptions convert_options(const pullwire_connect_options& source) {
   ConnectOptions options{
       .name = read_string(source.name, "name"),
-      .addresses = read_strings(source.addresses, source.address_count, "addresses")};
-  for (const auto& standby : read_array(source.standbys, source.standby_count, "standbys")) {
-    options.standbys.push_back(
-        {read_string(standby.name, "standbys[].name"),
-         read_strings(standby.addresses, standby.address_count, "standbys[].addresses")});
-  }
+      .addresses = read_strings(source.addresses, source.address_count, "addresses"),
+      .standbys = read_receivers(source.standbys, source.standby_count, "standbys"),
+      .diagnostic = read_bool(source.diagnostic)};
+  assign_if_set(options.send_buffer, source.send_buffer);
+  return options;
+}
+
+GroupOptions convert_options(const pullwire_group_options& source) {
+  GroupOptions options{.name = read_string(source.name, "name"),
+                       .members = read_receivers(source.members, source.member_count, "members")};
   assign_if_set(options.send_buffer, source.send_buffer);
   return options;
 }
@@ -123,7 +150,10 @@ pullwire_status send_payload(const void* payload, std::size_t size,
       owner = std::shared_ptr<void>(source.release_context, source.release_payload);
     }
     const auto bytes = read_array(static_cast<const std::byte*>(payload), size, "payload");
-    const SendOptions converted{.tag = source.tag, .ordered = !read_bool(source.unordered)};
+    const SendOptions converted{
+        .tag = source.tag,
+        .ordered = !read_bool(source.unordered),
+        .key = read_bool(source.has_key) ? std::optional(source.key) : std::nullopt};
     const Result<MessageId> result = source.release_payload != nullptr
                                          ? send(SharedPayload{bytes, std::move(owner)}, converted)
                                          : send(bytes, converted);
@@ -175,6 +205,24 @@ pullwire_status pullwire_sender_connect(pullwire_sender* sender,
   });
 }
 
+pullwire_status pullwire_sender_connect_group(pullwire_sender* sender,
+                                              const pullwire_group_options* options,
+                                              pullwire_group** group) {
+  return call_guarded([&]() -> Status {
+    check_not_null(static_cast<const void*>(group), "group");
+    auto result = read_sender(sender).connect_group(convert_options(read_options(options)));
+    if (!result) {
+      return result.error();
+    }
+    // As in pullwire_sender_connect.
+    [&]() noexcept {
+      const std::lock_guard lock(sender->mutex);
+      *group = &sender->groups.emplace_back(std::move(*result));
+    }();
+    return {};
+  });
+}
+
 const char* pullwire_sender_get_recovered_name(const pullwire_sender* sender, size_t index) {
   return find_string(sender->recovered_names, index);
 }
@@ -220,6 +268,10 @@ pullwire_status pullwire_sender_poll_events(pullwire_sender* sender,
                                             pullwire_event_callback callback, void* context) {
   return call_guarded(
       [&] { dispatch_events(read_sender(sender).poll_events(), callback, context); });
+}
+
+pullwire_status pullwire_sender_acknowledge_reports(pullwire_sender* sender) {
+  return call_guarded([&] { read_sender(sender).acknowledge_reports(); });
 }
 
 int pullwire_sender_get_descriptor(const pullwire_sender* sender) {
@@ -311,6 +363,36 @@ const pullwire_recovered_state* pullwire_connection_get_recovered_state(
     return {};
   });
   return status == PULLWIRE_OK ? &connection->exported_state : nullptr;
+}
+
+pullwire_status pullwire_group_send(pullwire_group* group, const void* payload, size_t size,
+                                    const pullwire_send_options* options, int64_t timeout,
+                                    pullwire_message_id* id) {
+  return send_payload(payload, size, options, id, [&](auto bytes, const SendOptions& converted) {
+    return dereference(group, "group")
+        .group.send(std::move(bytes), converted, read_timeout(timeout));
+  });
+}
+
+pullwire_status pullwire_group_try_send(pullwire_group* group, const void* payload, size_t size,
+                                        const pullwire_send_options* options,
+                                        pullwire_message_id* id) {
+  return send_payload(payload, size, options, id, [&](auto bytes, const SendOptions& converted) {
+    return dereference(group, "group").group.try_send(std::move(bytes), converted);
+  });
+}
+
+pullwire_status pullwire_group_flush(pullwire_group* group, int64_t timeout) {
+  return call_guarded(
+      [&] { return dereference(group, "group").group.flush(read_timeout(timeout)); });
+}
+
+pullwire_connection* pullwire_group_get_connection(pullwire_group* group, size_t index) {
+  return index < group->connections.size() ? &group->connections[index] : nullptr;
+}
+
+size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key) {
+  return group->group.get_member_index(key);
 }
 
 pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion) {

@@ -36,12 +36,15 @@ SharedSender open_sender(const Credentials& credentials,
                          const std::string& outbox_name,
                          std::optional<std::uint64_t> outbox_max_size, const py::iterable& uplinks,
                          std::optional<std::uint64_t> max_message_size, int log_descriptor,
-                         std::optional<int> key_log_descriptor) {
+                         std::optional<int> key_log_descriptor, bool explicit_acknowledgement,
+                         bool increasing_tags) {
   SenderOptions options{
       .credentials = credentials,
       .outbox = Outbox{outbox_directory, outbox_name, outbox_max_size.value_or(Outbox().max_size)},
       .log = make_log_callback(log_descriptor),
-      .key_log = make_key_log_callback(key_log_descriptor)};
+      .key_log = make_key_log_callback(key_log_descriptor),
+      .explicit_acknowledgement = explicit_acknowledgement,
+      .increasing_tags = increasing_tags};
   options.max_message_size = max_message_size.value_or(options.max_message_size);
   for (const py::handle uplink : uplinks) {
     options.uplinks.push_back(read_uplink(uplink));
@@ -50,20 +53,37 @@ SharedSender open_sender(const Credentials& credentials,
       get_value(call_without_gil([&] { return Sender::open(std::move(options)); })));
 }
 
+std::vector<ReceiverAddress> read_receivers(const py::iterable& receivers) {
+  std::vector<ReceiverAddress> result;
+  for (const py::handle receiver : receivers) {
+    result.push_back({receiver.attr("name").cast<std::string>(),
+                      receiver.attr("addresses").cast<std::vector<std::string>>()});
+  }
+  return result;
+}
+
 Connection connect_sender(Sender& sender, const std::string& name,
                           const std::vector<std::string>& addresses, const py::iterable& standbys,
-                          std::optional<std::uint64_t> send_buffer) {
-  ConnectOptions options{.name = name, .addresses = addresses};
+                          std::optional<std::uint64_t> send_buffer, bool diagnostic) {
+  ConnectOptions options{.name = name,
+                         .addresses = addresses,
+                         .standbys = read_receivers(standbys),
+                         .diagnostic = diagnostic};
   options.send_buffer = send_buffer.value_or(options.send_buffer);
-  for (const py::handle standby : standbys) {
-    options.standbys.push_back({standby.attr("name").cast<std::string>(),
-                                standby.attr("addresses").cast<std::vector<std::string>>()});
-  }
   return get_value(call_without_gil([&] { return sender.connect(options); }));
 }
 
-py::object send_payload(Connection& connection, const py::buffer& payload, std::uint64_t tag,
-                        bool ordered, Timeout timeout) {
+Group connect_group(Sender& sender, const std::string& name, const py::iterable& members,
+                    std::optional<std::uint64_t> send_buffer) {
+  GroupOptions options{.name = name, .members = read_receivers(members)};
+  options.send_buffer = send_buffer.value_or(options.send_buffer);
+  return get_value(call_without_gil([&] { return sender.connect_group(options); }));
+}
+
+/// `Target` is Connection or Group. Only the latter takes a `key`.
+template <typename Target, typename... Key>
+py::object send_payload(Target& target, const py::buffer& payload, std::uint64_t tag, bool ordered,
+                        Timeout timeout, Key... key) {
   const BufferView view(payload);
   const Duration limit = convert_timeout(timeout);
   const auto start = std::chrono::steady_clock::now();
@@ -72,17 +92,20 @@ py::object send_payload(Connection& connection, const py::buffer& payload, std::
   return convert_id(get_value(wait_interruptibly(
       timeout,
       [&](Duration interval) {
-        return connection.send(view.get_bytes(), {tag, ordered, get_remaining()}, interval);
+        return target.send(view.get_bytes(), {tag, ordered, get_remaining(), key...}, interval);
       },
       [&](const Result<MessageId>& id) {
         return id || id.error().code != ErrorCode::timeout || get_remaining() <= Duration();
       })));
 }
 
-py::object try_send_payload(Connection& connection, const py::buffer& payload, std::uint64_t tag,
-                            bool ordered) {
+template <typename Target, typename... Key>
+py::object try_send_payload(Target& target, const py::buffer& payload, std::uint64_t tag,
+                            bool ordered, Key... key) {
   const BufferView view(payload);
-  auto id = call_without_gil([&] { return connection.try_send(view.get_bytes(), {tag, ordered}); });
+  auto id = call_without_gil([&] {
+    return target.try_send(view.get_bytes(), {tag, ordered, std::nullopt, key...});
+  });
   if (!id && id.error().code == ErrorCode::would_block) {
     return py::none();
   }
@@ -114,6 +137,13 @@ void remove_from_outbox(SharedSender sender, std::string name, std::uint64_t end
   });
 }
 
+template <typename Target>
+void flush_target(Target target, Timeout timeout) {
+  run_interruptibly([target = std::move(target), limit = convert_timeout(timeout)]() mutable {
+    return target.flush(limit);
+  });
+}
+
 void bind_completion(py::module_& module) {
   py::class_<Completion>(module, "Completion")
       .def_property_readonly("id", [](const Completion& self) { return convert_id(self.id()); })
@@ -132,9 +162,9 @@ void bind_completion(py::module_& module) {
 void bind_connection(py::module_& module) {
   py::class_<Connection>(module, "Connection")
       .def_property_readonly("index", &Connection::index)
-      .def("send", send_payload, "payload"_a, py::kw_only(), "tag"_a = 0, "ordered"_a = true,
-           "timeout"_a = py::none())
-      .def("try_send", try_send_payload, "payload"_a, py::kw_only(), "tag"_a = 0,
+      .def("send", send_payload<Connection>, "payload"_a, py::kw_only(), "tag"_a = 0,
+           "ordered"_a = true, "timeout"_a = py::none())
+      .def("try_send", try_send_payload<Connection>, "payload"_a, py::kw_only(), "tag"_a = 0,
            "ordered"_a = true)
       .def(
           "announce",
@@ -142,18 +172,29 @@ void bind_connection(py::module_& module) {
             self.announce(size, convert_timeout(delay));
           },
           "size"_a, "delay"_a)
-      .def(
-          "flush",
-          [](Connection self, Timeout timeout) {
-            run_interruptibly(
-                [self, limit = convert_timeout(timeout)]() mutable { return self.flush(limit); });
-          },
-          "timeout"_a = py::none())
+      .def("flush", flush_target<Connection>, "timeout"_a = py::none())
       .def("get_recovered_state", [](const Connection& self) {
         const RecoveredState state = call_without_gil([&] { return self.get_recovered_state(); });
         check_status(state.error ? *state.error : Status());
         return get_type("RecoveredState")(state.pending_tags, state.last_stored_tag);
       });
+}
+
+void bind_group(py::module_& module) {
+  using Key = std::optional<std::uint64_t>;
+  py::class_<Group>(module, "Group")
+      .def("send", send_payload<Group, Key>, "payload"_a, py::kw_only(), "tag"_a = 0,
+           "ordered"_a = true, "timeout"_a = py::none(), "key"_a = py::none())
+      .def("try_send", try_send_payload<Group, Key>, "payload"_a, py::kw_only(), "tag"_a = 0,
+           "ordered"_a = true, "key"_a = py::none())
+      .def("get_connections", &Group::get_connections, py::return_value_policy::reference_internal)
+      .def(
+          "get_member_index",
+          [](const Group& self, std::uint64_t key) {
+            return call_without_gil([&] { return self.get_member_index(key); });
+          },
+          "key"_a)
+      .def("flush", flush_target<Group>, "timeout"_a = py::none());
 }
 
 template <Status (Sender::*Method)(const Uplink&)>
@@ -167,11 +208,17 @@ void change_uplink(Sender& sender, const py::object& uplink) {
 void bind_sender(py::module_& module) {
   bind_completion(module);
   bind_connection(module);
+  bind_group(module);
   py::class_<Sender, SharedSender> sender(module, "Sender");
   bind_endpoint_methods(sender);
   sender.def(py::init(&open_sender))
       .def("connect", connect_sender, "name"_a, "addresses"_a, py::kw_only(),
-           "standbys"_a = py::tuple(), "send_buffer"_a = py::none(), py::keep_alive<0, 1>())
+           "standbys"_a = py::tuple(), "send_buffer"_a = py::none(), "diagnostic"_a = false,
+           py::keep_alive<0, 1>())
+      .def("connect_group", connect_group, "name"_a, "members"_a, py::kw_only(),
+           "send_buffer"_a = py::none(), py::keep_alive<0, 1>())
+      .def("acknowledge_reports",
+           [](Sender& self) { call_without_gil([&] { self.acknowledge_reports(); }); })
       .def("get_recovered_names", &Sender::get_recovered_names)
       .def("read_outbox", read_outbox, "name"_a, "first_sequence"_a = 0)
       .def("remove_from_outbox", remove_from_outbox, "name"_a, "end_sequence"_a,

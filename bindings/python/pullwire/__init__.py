@@ -1,12 +1,13 @@
 """Messages over several network paths, confirmed when the receiving application takes them."""
 
 from . import _native
-from ._asyncio import AsyncConnection, AsyncReceiver, AsyncSender
+from ._asyncio import AsyncConnection, AsyncGroup, AsyncReceiver, AsyncSender
 from ._endpoints import Receiver, Sender
 from ._native import (
     Completion,
     Connection,
     Credentials,
+    Group,
     Message,
     claim_receipts,
     consume_all,
@@ -50,6 +51,7 @@ from .types import (
 __version__ = _native.version
 __all__ = [
     "AsyncConnection",
+    "AsyncGroup",
     "AsyncReceiver",
     "AsyncSender",
     "ClaimResult",
@@ -62,6 +64,7 @@ __all__ = [
     "Error",
     "Event",
     "EventKind",
+    "Group",
     "IN_MEMORY",
     "InMemory",
     "LegacyReceipt",

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Self
 
 from ._endpoints import Receiver, Sender, close_on_exit
-from ._native import Completion, Connection, Message
+from ._native import Completion, Connection, Group, Message
 from ._waiting import SharedFlush, start_call, wait_before_cancellation
 from .types import Closed, Event, EventKind, MessageId, ReceiverAddress
 
@@ -133,11 +133,17 @@ class AsyncSender(_Adapter):
         *,
         standbys: Iterable[ReceiverAddress] = (),
         send_buffer: int | None = None,
+        diagnostic: bool = False,
     ) -> "AsyncConnection":
         connection = self.sender.connect(
-            name, addresses, standbys=standbys, send_buffer=send_buffer
+            name, addresses, standbys=standbys, send_buffer=send_buffer, diagnostic=diagnostic
         )
         return AsyncConnection(self, connection)
+
+    def connect_group(
+        self, name: str, members: Iterable[ReceiverAddress], *, send_buffer: int | None = None
+    ) -> "AsyncGroup":
+        return AsyncGroup(self, self.sender.connect_group(name, members, send_buffer=send_buffer))
 
     async def flush(self, timeout: float | None = None) -> None:
         await self._flush.wait_for_outcomes(timeout)
@@ -193,28 +199,47 @@ class AsyncSender(_Adapter):
         return self._completions.popleft()
 
 
-class AsyncConnection:
+class _AsyncTarget:
     """Messages are accepted in the order of the calls, also while the send buffer is full."""
 
-    def __init__(self, sender: AsyncSender, connection: Connection) -> None:
-        self.connection = connection
+    def __init__(self, sender: AsyncSender, target: Connection | Group) -> None:
         self._sender = sender
         self._accept_lock = asyncio.Lock()
         self._call_count = 0
-        self._flush = SharedFlush(connection.flush)
+        self._flush = SharedFlush(target.flush)
 
-    async def _accept_message(
-        self, payload: "ReadableBuffer", tag: int, ordered: bool
-    ) -> MessageId:
+    async def _accept_message(self, try_send: Callable[[], MessageId | None]) -> MessageId:
         async with self._accept_lock:
             self._call_count += 1
             task = asyncio.current_task()
             # A cancellation that the previous send put off comes before this message is accepted.
             if self._call_count % _SENDS_PER_YIELD == 0 or (task is not None and task.cancelling()):
                 await asyncio.sleep(0)
-            while not (message_id := self.connection.try_send(payload, tag=tag, ordered=ordered)):
+            while not (message_id := try_send()):
                 await self._sender._wait_for_change()
             return message_id
+
+    async def _send_message(self, try_send: Callable[[], MessageId | None]) -> MessageId:
+        message_id = await self._accept_message(try_send)
+        with _label_cancellation(message_id):
+            await wait_before_cancellation(lambda: self._sender._wait_until_stored(message_id))
+        return message_id
+
+    async def _deliver_message(self, try_send: Callable[[], MessageId | None]) -> Completion:
+        message_id = await self._accept_message(try_send)
+        with _label_cancellation(message_id):
+            return await self._sender._wait_for_outcome(message_id)
+
+    async def flush(self, timeout: float | None = None) -> None:
+        await self._flush.wait_for_outcomes(timeout)
+
+
+class AsyncConnection(_AsyncTarget):
+    """The coroutines of one Connection."""
+
+    def __init__(self, sender: AsyncSender, connection: Connection) -> None:
+        super().__init__(sender, connection)
+        self.connection = connection
 
     async def send(
         self, payload: "ReadableBuffer", *, tag: int = 0, ordered: bool = True
@@ -224,10 +249,9 @@ class AsyncConnection:
         A cancelled call has sent nothing. Once the message is accepted, the call finishes first and
         returns its id; a second cancellation forces a CancelledError that has `message_id`.
         """
-        message_id = await self._accept_message(payload, tag, ordered)
-        with _label_cancellation(message_id):
-            await wait_before_cancellation(lambda: self._sender._wait_until_stored(message_id))
-        return message_id
+        return await self._send_message(
+            lambda: self.connection.try_send(payload, tag=tag, ordered=ordered)
+        )
 
     async def deliver(
         self, payload: "ReadableBuffer", *, tag: int = 0, ordered: bool = True
@@ -237,9 +261,38 @@ class AsyncConnection:
         Cancelling does not withdraw an accepted message: the CancelledError then has its
         `message_id`, and the sender's iterator yields its outcome.
         """
-        message_id = await self._accept_message(payload, tag, ordered)
-        with _label_cancellation(message_id):
-            return await self._sender._wait_for_outcome(message_id)
+        return await self._deliver_message(
+            lambda: self.connection.try_send(payload, tag=tag, ordered=ordered)
+        )
 
-    async def flush(self, timeout: float | None = None) -> None:
-        await self._flush.wait_for_outcomes(timeout)
+
+class AsyncGroup(_AsyncTarget):
+    """As AsyncConnection, for a Group."""
+
+    def __init__(self, sender: AsyncSender, group: Group) -> None:
+        super().__init__(sender, group)
+        self.group = group
+
+    async def send(
+        self,
+        payload: "ReadableBuffer",
+        *,
+        tag: int = 0,
+        ordered: bool = True,
+        key: int | None = None,
+    ) -> MessageId:
+        return await self._send_message(
+            lambda: self.group.try_send(payload, tag=tag, ordered=ordered, key=key)
+        )
+
+    async def deliver(
+        self,
+        payload: "ReadableBuffer",
+        *,
+        tag: int = 0,
+        ordered: bool = True,
+        key: int | None = None,
+    ) -> Completion:
+        return await self._deliver_message(
+            lambda: self.group.try_send(payload, tag=tag, ordered=ordered, key=key)
+        )

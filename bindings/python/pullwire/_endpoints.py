@@ -87,6 +87,8 @@ class Sender(_native.Sender):
         uplinks: Iterable[Uplink] = (),
         max_message_size: int | None = None,
         key_log_file: StrPath | None = None,
+        explicit_acknowledgement: bool = False,
+        increasing_tags: bool = True,
     ) -> None:
         directory = None if isinstance(outbox, InMemory) else os.fspath(outbox)
         self._directory: str | None = None if directory is None else os.path.realpath(directory)
@@ -105,6 +107,8 @@ class Sender(_native.Sender):
                 max_message_size,
                 log,
                 key_log,
+                explicit_acknowledgement,
+                increasing_tags,
             )
         self.is_durable = directory is not None
         _open_endpoints.add(self)

@@ -60,6 +60,23 @@ class Connection:
     def flush(self, timeout: float | None = None) -> None: ...
     def get_recovered_state(self) -> types.RecoveredState: ...
 
+class Group:
+    def send(
+        self,
+        payload: ReadableBuffer,
+        *,
+        tag: int = 0,
+        ordered: bool = True,
+        timeout: float | None = None,
+        key: int | None = None,
+    ) -> types.MessageId: ...
+    def try_send(
+        self, payload: ReadableBuffer, *, tag: int = 0, ordered: bool = True, key: int | None = None
+    ) -> types.MessageId | None: ...
+    def get_connections(self) -> list[Connection]: ...
+    def get_member_index(self, key: int) -> int: ...
+    def flush(self, timeout: float | None = None) -> None: ...
+
 class Sender:
     def __init__(
         self,
@@ -71,6 +88,8 @@ class Sender:
         max_message_size: int | None,
         log_descriptor: int,
         key_log_descriptor: int | None,
+        explicit_acknowledgement: bool,
+        increasing_tags: bool,
         /,
     ) -> None: ...
     def connect(
@@ -80,7 +99,12 @@ class Sender:
         *,
         standbys: Iterable[types.ReceiverAddress] = (),
         send_buffer: int | None = None,
+        diagnostic: bool = False,
     ) -> Connection: ...
+    def connect_group(
+        self, name: str, members: Iterable[types.ReceiverAddress], *, send_buffer: int | None = None
+    ) -> Group: ...
+    def acknowledge_reports(self) -> None: ...
     def get_recovered_names(self) -> list[str]: ...
     def read_outbox(self, name: str, first_sequence: int = 0) -> list[types.OutboxEntry]: ...
     def remove_from_outbox(

@@ -1,0 +1,59 @@
+"""Groups, diagnostic connections and the sender's reports."""
+
+import unittest
+
+import pullwire
+from endpoint_case import EndpointCase
+
+
+class GroupTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
+    def list_members(self) -> list[pullwire.ReceiverAddress]:
+        return [pullwire.ReceiverAddress("agg", [self.address])]
+
+    def consume_message(self, receiver: pullwire.Receiver) -> tuple[int, bool]:
+        message = self.receive_message(receiver)
+        fields = (message.tag, message.redelivered)
+        message.consume()
+        return fields
+
+    def test_only_a_message_without_a_key_passes_a_released_one(self) -> None:
+        receiver, sender = self.open_receiver(), self.open_sender()
+        group = sender.connect_group("ledger", self.list_members())
+        self.assertEqual(group.get_connections()[group.get_member_index(7)].index, 0)
+        group.send(b"first", tag=1, key=7)
+        self.receive_message(receiver).release(3600)
+        group.try_send(b"second", tag=2, key=7)
+        group.send(b"third", tag=3)
+        self.assertEqual(self.consume_message(receiver), (3, False))
+        self.assertRaises(pullwire.Timeout, group.flush, 0)
+
+    async def test_asynchronous_group_delivers(self) -> None:
+        receiver = self.open_receiver()
+        async with pullwire.AsyncSender(self.open_sender()) as sender:
+            group = sender.connect_group("ledger", self.list_members())
+            await group.send(b"batch", tag=4, key=7)
+            self.assertEqual(self.consume_message(receiver), (4, False))
+            self.assertEqual((await anext(sender)).outcome, pullwire.Outcome.DELIVERED)
+
+    def test_diagnostic_connection_takes_no_message(self) -> None:
+        self.open_receiver()
+        sender = self.open_sender()
+        connection = sender.connect("agg", [self.address], diagnostic=True)
+        self.wait_for_event(sender, pullwire.EventKind.CONNECTED)
+        self.assertRaisesRegex(pullwire.Error, "diagnostic", connection.try_send, b"batch")
+
+    def test_only_increasing_tags_flag_a_resubmission(self) -> None:
+        receiver = self.open_receiver()
+        for index, (increasing_tags, is_flagged) in enumerate(
+            [(True, False), (True, True), (False, False)]
+        ):
+            with self.open_sender(
+                outbox=self.directory / f"outbox{index}",
+                increasing_tags=increasing_tags,
+                explicit_acknowledgement=True,
+            ) as sender:
+                connection = sender.connect("agg", [self.address])
+                self.wait_for_event(sender, pullwire.EventKind.CONNECTED)
+                sender.acknowledge_reports()
+                connection.send(b"batch", tag=5)
+                self.assertEqual(self.consume_message(receiver), (5, is_flagged))
