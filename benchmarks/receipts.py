@@ -34,6 +34,14 @@ class Server:
         output = subprocess.DEVNULL
         subprocess.run(command, cwd=self.directory, user=SERVER_USER, stdout=output, check=True)
 
+    def start_process(self) -> None:
+        options = f"--options=-k {self.directory} --listen_addresses=''"
+        self.run_program("pg_ctl", "--pgdata=data", "--log=log", options, "start")
+
+    def stop_process(self) -> None:
+        if (self.directory / "data/postmaster.pid").exists():
+            self.run_program("pg_ctl", "--pgdata=data", "--mode=immediate", "stop")
+
     def create_database(self) -> str:
         name = f"ledger{next(self.database_numbers)}"
         self.run_program("createdb", f"--host={self.directory}", "--username=test", name)
@@ -52,18 +60,24 @@ class Server:
 
 
 @contextlib.contextmanager
-def start_server() -> Iterator[Server]:
+def create_server() -> Iterator[Server]:
+    """Yields a server without data."""
     with tempfile.TemporaryDirectory() as directory:
         if SERVER_USER:
             shutil.chown(directory, SERVER_USER)
         server = Server(Path(directory))
-        server.run_program("initdb", "--pgdata=data", "--username=test", "--auth=trust")
-        options = f"--options=-k {directory} --listen_addresses=''"
-        server.run_program("pg_ctl", "--pgdata=data", "--log=log", options, "start")
         try:
             yield server
         finally:
-            server.run_program("pg_ctl", "--pgdata=data", "--mode=immediate", "stop")
+            server.stop_process()
+
+
+@contextlib.contextmanager
+def start_server() -> Iterator[Server]:
+    with create_server() as server:
+        server.run_program("initdb", "--pgdata=data", "--username=test", "--auth=trust")
+        server.start_process()
+        yield server
 
 
 def list_runs(server: Server, arguments: argparse.Namespace) -> dict[str, list[str]]:
