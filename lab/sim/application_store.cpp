@@ -4,7 +4,7 @@
 
 namespace pullwire::sim {
 
-ApplicationStore::ApplicationStore(SeededSource random)
+ApplicationStore::ApplicationStore(const SeededSource& random)
     : ApplicationStore(random, std::make_shared<MemoryReceiptStore>(
                                    SeededSource(random).draw_value<UniqueId>(), true, true)) {}
 

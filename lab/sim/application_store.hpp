@@ -18,7 +18,7 @@ struct DatabaseFaults {
 /// Survives every process. It has a synchronous replica, and incarnations as PostgreSQL has.
 class ApplicationStore final : public ObservedStore {
  public:
-  explicit ApplicationStore(SeededSource random);
+  explicit ApplicationStore(const SeededSource& random);
 
   Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override;
 
