@@ -54,9 +54,10 @@ the price of flagging every planned restart.
 
 ## Regression seeds
 
-The list of 50 seeds is deleted. Any change of timing gives a seed another run, and none reproduced
-its bug any more. Each fault above has a directed test instead, and a planted bug that proves the
-test fails without the fix.
+Any change of timing gives a seed another run, so the list of 50 seeds reproduced none of its bugs. I
+deleted it, and a review had it restored: the seeds cost two seconds, and are still runs. What keeps a
+bug out is a directed test, and a planted bug that proves the test fails without the fix. Each fault
+above that was mine to fix has both.
 
 `plant_bugs.py` used to copy the sources and rebuild them for each bug. It now compiles the one
 patched file and links it ahead of the library, so bugs run in parallel: 63 took 3.5 minutes on five

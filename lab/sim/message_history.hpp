@@ -48,7 +48,7 @@ struct MessageHistory {
   Duration stored_time{};
   std::set<Verdict> stored_verdicts;
   bool was_receipt_lost = false;
-  /// Whether the store has lost its verdict, and has had none but `forgotten` since.
+  /// Whether the latest rollback that concerns it took its verdict, and it has not had one again.
   bool is_receipt_lost = false;
 
   /// The first outcome.

@@ -111,6 +111,9 @@ void ObservedSender::handle_completion(const Completion::Data& completion) {
 void ObservedSender::handle_event(const Event& event) {
   environment_.trace("S{} {}", get_index(), describe_event(event));
   ++event_counts_[event.kind];
+  if (event.kind == EventKind::receipts_lost) {
+    lost_ranges_ = event.ranges;
+  }
   // Corruption may fail a handshake, which TLS cannot tell from a protocol error.
   if (event.kind == EventKind::connect_failed) {
     last_handshake_error_ = event.error->message;

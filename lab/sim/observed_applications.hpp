@@ -29,6 +29,9 @@ class ObservedSender final : public SenderApplication {
   SenderHost& get_host() { return host_; }
   std::uint32_t get_event_count(EventKind kind) { return event_counts_[kind]; }
 
+  /// Returns the ranges of the latest `receipts_lost`.
+  const std::vector<StreamRange>& get_lost_ranges() const { return lost_ranges_; }
+
   /// The message waits in the application until the process runs and has room for it.
   void send_message(const PlannedMessage& message);
   void set_acknowledgement_delay(Duration maximum) { max_acknowledgement_delay_ = maximum; }
@@ -63,6 +66,7 @@ class ObservedSender final : public SenderApplication {
   Duration report_delay_{};
   Duration outcome_time_{};
   std::string last_handshake_error_;
+  std::vector<StreamRange> lost_ranges_;
   EventCounts event_counts_;
 };
 

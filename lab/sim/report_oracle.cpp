@@ -117,6 +117,15 @@ void ReportOracle::record_lost_ranges(const Event& event, std::set<Tag>& reporte
   }
 }
 
+void ReportOracle::check_unlisted_range(const Sender& sender, const Event& event) {
+  // The range has an id of zeros, and ends where the oldest listed stream begins.
+  const auto unlisted = std::ranges::find(event.ranges, StreamId(), &StreamRange::stream_id);
+  if (unlisted != event.ranges.end() && sender.outbox.start_count <= kListedStartCount &&
+      !was_rolled_back(sender.description.name_index)) {
+    environment_.report_violation("P5: receipts_lost for unlisted streams, but all are listed");
+  }
+}
+
 void ReportOracle::check_settled_tags(const Sender& sender, const SettledTags& settled) {
   for (const Tag tag : log_.list_tags({settled.stream_id, {0, UINT64_MAX}})) {
     const MessageHistory& message = log_.messages[tag];
@@ -141,6 +150,7 @@ void ReportOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggre
                                        const Event& event) {
   if (event.kind == EventKind::receipts_lost) {
     record_lost_ranges(event, lost_at_sender_);
+    check_unlisted_range(senders_[sender], event);
   }
   if (event.kind != EventKind::outbox_behind) {
     return;

@@ -63,6 +63,7 @@ class ReportOracle {
   /// Whether the store of `aggregator` has kept its contents since `time`.
   bool is_store_intact(std::uint32_t aggregator, Duration time) const;
   void record_lost_ranges(const Event& event, std::set<Tag>& reported_tags);
+  void check_unlisted_range(const Sender& sender, const Event& event);
   void check_settled_tags(const Sender& sender, const SettledTags& settled);
 
   Environment& environment_;

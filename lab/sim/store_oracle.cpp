@@ -87,7 +87,7 @@ void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
   if (is_rollback_due_) {
     message.was_receipt_lost |= message.stored_verdict.has_value();
     // With two stores, the sender may return to the one that has it.
-    message.is_receipt_lost |= message.stored_verdict && !verdict && !has_second_store_;
+    message.is_receipt_lost = !verdict && !has_second_store_;
   } else if (const char* problem = find_invalid_change(message, verdict)) {
     environment_.report_violation(fmt::format("{} (tag {})", problem, tag));
   }

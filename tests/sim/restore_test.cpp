@@ -139,6 +139,38 @@ TEST_F(RestoreTest, OldStoreDoesNotMakeTheOutboxLookOld) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 0U);
 }
 
+TEST_F(RestoreTest, LossThatReachesTheOldestListedStreamCoversAllEarlierOnes) {
+  start_world();
+  restart_sender_and_deliver(2 * kFinishedStreamCount);
+  world_->restore_receipts(0, {});
+  world_->start_receiver(0);
+  restart_sender_and_deliver(1);
+  const std::vector<StreamRange>& ranges = get_sender().get_lost_ranges();
+  ASSERT_GT(ranges.size(), 1U);
+  EXPECT_EQ(ranges[0].stream_id, StreamId());
+  EXPECT_GT(ranges[0].sequences.end, 0U);
+  std::uint64_t end = 0;
+  for (const StreamRange& range : ranges) {
+    EXPECT_EQ(range.sequences.begin, std::exchange(end, range.sequences.end));
+  }
+  EXPECT_EQ(end, 2 * kFinishedStreamCount);
+}
+
+TEST_F(RestoreTest, LossAfterTheOldestListedStreamReachesNoFurther) {
+  start_world();
+  restart_sender_and_deliver(2 * kFinishedStreamCount);
+  const DiskSnapshot snapshot = world_->take_snapshot(get_receiver().get_host().get_disk());
+  restart_sender_and_deliver(1);
+  const MessageId lost_id = get_messages().back().id;
+  world_->restore_receipts(0, snapshot);
+  world_->start_receiver(0);
+  restart_sender_and_deliver(1);
+  const std::vector<StreamRange>& ranges = get_sender().get_lost_ranges();
+  ASSERT_EQ(ranges.size(), 1U);
+  EXPECT_EQ(ranges[0].stream_id, lost_id.stream_id);
+  EXPECT_EQ(ranges[0].sequences, (SequenceRange{lost_id.sequence, lost_id.sequence + 1}));
+}
+
 TEST_F(RestoreTest, WhatOnlyACloneTransmittedComesAgainFlagged) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.has_clone_host = true;
