@@ -18,15 +18,14 @@ Duration get_noise_scale(Duration round_trip_time) {
   return std::min<Duration>(round_trip_time, 100ms) / 4;
 }
 
-std::optional<double> estimate_queue_rate(const SentPacket& packet, Duration queue_delay,
-                                          Duration jitter) {
+std::optional<double> estimate_queue_rate(const SentPacket& packet, Duration excess_delay) {
   const UplinkMark& mark = packet.uplink_mark;
   const std::uint64_t run_bytes = mark.sent_bytes - mark.busy_start_bytes;
-  if (run_bytes < kShortRunBytes / 2 || queue_delay < 2 * jitter) {
+  if (run_bytes < kShortRunBytes / 2 || excess_delay < 2ms) {
     return std::nullopt;
   }
   return static_cast<double>(run_bytes) /
-         to_seconds(packet.send_time - mark.busy_start_time + queue_delay - jitter);
+         to_seconds(packet.send_time - mark.busy_start_time + excess_delay);
 }
 
 }  // namespace
@@ -91,7 +90,7 @@ UplinkFeedback RateSampler::add_arrival(Instant now, const SentPacket& packet,
           .has_lower_minimum =
               one_way_delay + jitter < previous_minimum && previous_minimum != Duration::max(),
           .has_higher_base = has_higher_base,
-          .queue_rate = estimate_queue_rate(packet, get_queue_delay(end), jitter),
+          .queue_rate = estimate_queue_rate(packet, one_way_delay - minimum_delay),
           .rate_sample = measure_run(mark, end, jitter, round_trip_time)};
 }
 
