@@ -29,6 +29,8 @@ struct Transmit {
   std::size_t offset = 0;
   std::size_t size = 0;
   std::size_t segment_size = 0;
+  /// Whether one of them asks for a reply on this route.
+  bool has_probe = false;
 };
 
 /// Collects outgoing datagrams, merging consecutive ones into batches that fit one UDP_SEGMENT
@@ -40,11 +42,14 @@ class TransmitQueue {
   /// Queues the first `size` bytes of the reserved space.
   /// With `is_separate`, the datagram is merged with no other, as an MTU probe requires.
   void commit_datagram(const Route& route, std::size_t size, bool is_separate = false);
+  /// Sets `Transmit::has_probe` for the last datagram.
+  void mark_probe() { transmits_.back().has_probe = true; }
   void push_datagram(const Route& route, std::span<const std::byte> bytes);
   /// Appends and clears `source`.
   void move_datagrams(TransmitQueue& source);
 
   std::span<const Transmit> get_transmits() const { return transmits_; }
+  std::span<Transmit> get_mutable_transmits() { return transmits_; }
   std::span<const std::byte> get_bytes(const Transmit& transmit) const {
     return std::span(storage_).subspan(transmit.offset, transmit.size);
   }

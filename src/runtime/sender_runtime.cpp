@@ -176,17 +176,7 @@ void SenderRuntime::run_io_once(Lock& lock, Instant deadline) {
 void SenderRuntime::read_sockets(SenderPoller::ReadySet ready) {
   ready |= std::exchange(unread_sockets_, {});
   for (std::uint32_t index = 0; index < kMaxPathCount; ++index) {
-    const UdpSocket* socket = ready[index] ? uplinks_.get_socket(index) : nullptr;
-    if (socket == nullptr) {
-      continue;
-    }
-    const std::span<Datagram> datagrams = reader_.read_datagrams(*socket, index);
-    const Instant now = read_clock();
-    for (Datagram& datagram : datagrams) {
-      datagram.route.local = {};
-      core_.handle_datagram(now, datagram);
-    }
-    unread_sockets_[index] = reader_.is_full();
+    unread_sockets_[index] = ready[index] && uplinks_.read_datagrams(index, reader_);
   }
 }
 

@@ -156,6 +156,7 @@ void ControlTransmitter::send_probe(Instant now, SenderPath& path, TransmitQueue
   }
   writer_.write_status(now, builder.get_writer(), true);
   writer_.finish_packet(now, path, builder);
+  output.mark_probe();
   path.mark_probe_sent(now);
 }
 

@@ -148,6 +148,19 @@ TEST_F(RelayTest, RebindingKeepsTheSession) {
   EXPECT_EQ(get_statistics().reconnects, 0);
 }
 
+TEST_F(RelayTest, SilentPathGetsANewSourcePort) {
+  connection_ = connect_sender(sender_, {first_.get_address()});
+  transfer_batch();
+  first_.get_faults().has_stale_entry = true;
+  transfer_batch(true);
+}
+
+TEST_F(RelayTest, UnansweredHandshakeGetsANewSourcePort) {
+  first_.get_faults().has_stale_entry = true;
+  connection_ = connect_sender(sender_, {first_.get_address()});
+  transfer_batch(true);
+}
+
 TEST_F(RelayTest, MtuBlackHoleIsDetected) {
   connection_ = connect_sender(sender_, {first_.get_address()});
   transfer_batch();

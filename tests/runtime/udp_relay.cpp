@@ -46,6 +46,7 @@ void UdpRelay::run_loop() {
   UdpSocket back = open_source_socket(target_);
   std::uint32_t rebind_count = 0;
   Address sender;
+  std::optional<Address> stale_sender;
   std::mt19937 generator(1);
   DatagramReader reader(64, kMaxDatagramSize);
   DatagramWriter writer;
@@ -71,7 +72,10 @@ void UdpRelay::run_loop() {
     poll(entries.data(), entries.size(), 5);
     for (const Datagram& datagram : reader.read_datagrams(front_, 0)) {
       sender = datagram.route.remote;
-      forward_datagram(datagram, {1, target_}, faults_.is_upstream_cut);
+      if (faults_.has_stale_entry && !stale_sender) {
+        stale_sender = sender;
+      }
+      forward_datagram(datagram, {1, target_}, faults_.is_upstream_cut || sender == stale_sender);
     }
     for (const Datagram& datagram : reader.read_datagrams(back, 1)) {
       forward_datagram(datagram, {0, sender}, faults_.is_downstream_cut);

@@ -21,6 +21,8 @@ class UdpRelay {
     std::atomic<std::size_t> max_size = 1472;
     /// Each increment moves the relay to a new source port.
     std::atomic<std::uint32_t> rebind_count = 0;
+    /// Drops all from the first source port seen after this is set, like a stale NAT entry.
+    std::atomic<bool> has_stale_entry = false;
   };
 
   explicit UdpRelay(const std::string& target);

@@ -1,0 +1,42 @@
+// The protocol on a few random networks, and on the scenarios that broke its predecessors.
+#include <gtest/gtest.h>
+
+#include "lab/networks/judge.hpp"
+#include "lab/networks/random_network.hpp"
+
+namespace pullwire::networks {
+namespace {
+
+constexpr double kMaxPacketCount = 10'000;
+/// Handshakes dominate the cost of larger networks.
+constexpr std::size_t kMaxConnectionCount = 100;
+
+TEST(QuickNetworksTest, NoneCollapsesAndFewExceedALimit) {
+  int network_count = 0;
+  int failure_count = 0;
+  std::string failures;
+  for (std::uint64_t seed = 1; network_count < 30; ++seed) {
+    const lab::Scenario scenario = *parse_network(draw_network(seed, kMaxPacketCount));
+    if (scenario.gateways.size() * scenario.aggregators.count > kMaxConnectionCount) {
+      continue;
+    }
+    ++network_count;
+    const Judgement judgement = simulate_and_judge(scenario);
+    EXPECT_FALSE(judgement[Criterion::collapse].has_failed()) << seed;
+    if (judgement.find_failure()) {
+      ++failure_count;
+      failures += std::to_string(seed) + ": " + judgement.format_scores(false) + "\n";
+    }
+  }
+  // docs/networks.md lists the kinds of network that still fail.
+  EXPECT_LE(failure_count, network_count / 6) << failures;
+}
+
+TEST(QuickNetworksTest, BrownoutStaysWithinItsLimits) {
+  const Judgement judgement =
+      simulate_and_judge(*lab::load_scenario(PULLWIRE_SOURCE_DIR "/scenarios/brownout.toml"));
+  EXPECT_LT(judgement[Criterion::latency].value, 600);
+}
+
+}  // namespace
+}  // namespace pullwire::networks
