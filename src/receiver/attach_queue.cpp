@@ -163,9 +163,32 @@ std::optional<AttachOperation> AttachQueue::prepare_operation(Instant now, const
   return operation;
 }
 
+void AttachQueue::observe_incarnation(Instant now, std::uint64_t incarnation) {
+  if (std::exchange(incarnation_, incarnation).value_or(incarnation) != incarnation ||
+      incarnation_time_ == kNever) {
+    incarnation_time_ = now;
+  }
+}
+
+std::unique_ptr<StoreRequest> AttachQueue::read_incarnation() {
+  is_request_out_ = true;
+  incarnation_time_ = kNever;
+  return make_store_request(check_ownerships, std::vector<CheckOperation>(1),
+                            [this](Instant time, const auto& /*operations*/, const auto& results) {
+                              is_request_out_ = false;
+                              if (results) {
+                                observe_incarnation(time, results->front().incarnation);
+                              }
+                            });
+}
+
 std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
   if (is_request_out_) {
     return nullptr;
+  }
+  // Other receivers' traces may be wiped from a shared store before this one's first attach.
+  if (!std::exchange(has_started_, true) && context_.queue.is_store_shared()) {
+    return read_incarnation();
   }
   run_timers(now);
   std::vector<AttachOperation> operations;
@@ -220,10 +243,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
                                                     const AttachOperation& operation,
                                                     AttachResult& result) {
   const AttachRequest& request = attach.request;
-  const std::uint64_t incarnation = result.ownership.incarnation;
-  if (std::exchange(incarnation_, incarnation).value_or(incarnation) != incarnation) {
-    incarnation_time_ = now;
-  }
+  observe_incarnation(now, result.ownership.incarnation);
   const Error lost_error{ErrorCode::fenced, "the receiver lost the connection during the attach"};
   ConnectionRecord* record = context_.find_record(operation.key);
   if (result.ownership != operation.own_ownership) {

@@ -62,6 +62,8 @@ class AttachQueue {
   /// Returns nothing if the attach must wait, or was refused.
   std::optional<AttachOperation> prepare_operation(Instant now, const ConnectionKey& key,
                                                    Attach& attach);
+  std::unique_ptr<StoreRequest> read_incarnation();
+  void observe_incarnation(Instant now, std::uint64_t incarnation);
   void handle_result(Instant now, const AttachOperation& operation, Result<AttachResult> result);
   Result<AcceptedAttach> adopt_ownership(Instant now, const Attach& attach,
                                          const AttachOperation& operation, AttachResult& result);
@@ -69,9 +71,10 @@ class AttachQueue {
   ShardContext& context_;
   AttachMap attaches_;
   bool is_request_out_ = false;
+  bool has_started_ = false;
   /// An attach may expire before the store's error arrives, which would then be reported nowhere.
   StorageHealth storage_health_;
-  /// The store's latest incarnation, and since when this receiver has known no other.
+  /// The store's latest incarnation, and since when it has lasted; kNever if that is unknown.
   std::optional<std::uint64_t> incarnation_;
   Instant incarnation_time_;
 };

@@ -39,10 +39,11 @@ bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply
       newest_listed_index = std::max(newest_listed_index, std::optional(position.index));
     }
   }
+  // Streams share an index if each attached before the other had a receipt.
   // A store that knows no listed stream may itself be old. It then has this outbox's earlier
   // streams, whose sequences are lower.
   return reply.unlisted_tag || std::ranges::any_of(unlisted, [&](const StreamPosition* position) {
-           return newest_listed_index ? position->index > *newest_listed_index
+           return newest_listed_index ? position->index >= *newest_listed_index
                                       : !position->has_same_outbox_name ||
                                             position->settled_end > streams.front().sequences.begin;
          });

@@ -93,6 +93,7 @@ struct CheckOperation {
 struct CheckResult {
   bool is_fenced = false;
   std::optional<UniqueId> contest_mark;
+  std::uint64_t incarnation = 0;
 };
 
 /// The receiving application has acknowledged the report `report_id`. Needs no ownership.

@@ -235,6 +235,7 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
           results.push_back(row == nullptr || row->drained_sequences
                                 ? CheckResult{.is_fenced = true}
                                 : CheckResult{.contest_mark = row->contest_mark});
+          results.back().incarnation = transaction.get_incarnation();
         }
         return {};
       });

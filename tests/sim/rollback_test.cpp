@@ -93,6 +93,37 @@ TEST_F(RollbackTest, FirstOwnerOfAWipedDatabaseFlagsWhatACloneMayHaveSent) {
   EXPECT_EQ(get_messages()[0].flagged_count, 2U);
 }
 
+TEST_F(RollbackTest, StandbyThatHasHadNoAttachNoticesAWipe) {
+  start_world();
+  isolate_pairs({{kOriginal, kPrimary}, {kOriginal, kStandby}});
+  access_primary().is_settling = false;
+  send_messages(kOriginal, 1, 2_MiB);
+  start_clone();
+  run_until([&] { return get_messages().at(0).handed_count == 1; });
+  world_->kill_sender(kClone);
+  world_->restore_database(0, {});
+  move_original(kStandby);
+  world_->finish_work(10s);
+  EXPECT_EQ(get_messages()[0].flagged_count, 2U);
+}
+
+TEST_F(RollbackTest, BackupIsBehindAnotherUnnamedOutboxWithTheSameStreamIndex) {
+  config_.deployment.outbox_name.clear();
+  start_world();
+  access_primary().is_settling = false;
+  send_and_wait();
+  const DiskSnapshot backup = take_outbox_snapshot();
+  world_->restore_outbox(kOriginal, {});
+  world_->start_sender(kOriginal);
+  send_and_wait();
+  access_primary().is_settling = true;
+  world_->finish_work(5s);
+  world_->restore_outbox(kOriginal, backup);
+  world_->start_sender(kOriginal);
+  world_->run_for(2s);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+}
+
 TEST_F(RollbackTest, VerdictThatALookupReadsIsNotReportedBeforeACommit) {
   commit_in_doubt();
   expect_no_outcome_before_the_replica_has_it();
