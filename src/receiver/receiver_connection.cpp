@@ -8,9 +8,7 @@ namespace {
 /// A retry takes about this long, after which the message has an outcome or a new due time.
 constexpr Duration kRetryMargin = 1s;
 constexpr Duration kEntryCountInterval = 50ms;
-/// Each write of a stream rewrites its unconfirmed rejections, so those count by their size.
-constexpr std::size_t kBytesPerEntry = 8;
-constexpr std::size_t kFramesPerEntryCount = 8192;
+constexpr std::size_t kFramesPerEntryCount = 512;
 
 }  // namespace
 

@@ -19,6 +19,8 @@ inline constexpr Duration kCreditRecoveryTime = 4s;
 /// connection makes at most one per pending message, and streams that are not in use keep as many.
 inline constexpr std::size_t kMaxIdleEntryCount = kMaxPendingMessages + 4096;
 inline constexpr std::size_t kMaxEntryCount = 2 * kMaxIdleEntryCount;
+/// Each write of a stream rewrites its unconfirmed rejections, so those count by their size.
+inline constexpr std::size_t kBytesPerEntry = 8;
 /// Above kMaxEntryCount, each of the name's sessions has a window of this many messages.
 inline constexpr std::uint64_t kReducedWindowSize = 256;
 

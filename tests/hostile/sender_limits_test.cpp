@@ -93,14 +93,15 @@ class SenderLimitsTest : public testing::Test {
     return statistics;
   }
 
-  std::size_t count_stored_receipts() {
-    std::size_t count = 0;
+  std::vector<OutcomeRun> list_stored_runs() {
+    std::vector<OutcomeRun> runs;
     for (const auto& [key, row] : store->copy_rows()) {
       const RowContent content = decode_row(key, {key, row.version, row.value}).value();
-      const auto* stream = std::get_if<StreamRow>(&content);
-      count += stream != nullptr ? stream->receipts.runs.size() : 0;
+      if (const auto* stream = std::get_if<StreamRow>(&content)) {
+        runs.insert(runs.end(), stream->receipts.runs.begin(), stream->receipts.runs.end());
+      }
     }
-    return count;
+    return runs;
   }
 
   Instant now = Instant(1000s);
@@ -155,7 +156,9 @@ TEST_F(SenderLimitsTest, EndlessStreamsAreThrottled) {
   run_for(5s);
   EXPECT_THAT(errors, Contains(HasSubstr("it may be in a crash loop")));
   EXPECT_THAT(attach_count, testing::AllOf(testing::Gt(4), testing::Lt(20)));
-  EXPECT_LT(count_stored_receipts() * sizeof(StreamId), get_attach_allowance(5s));
+  // A refused attach leaves nothing, and an accepted one a row for each stream and three more.
+  EXPECT_EQ(list_stored_runs().size(), attach_count * (kMaxAttachStreams - 1));
+  EXPECT_LE(store->copy_rows().size(), attach_count * (kMaxAttachStreams + 3));
 }
 
 TEST_F(SenderLimitsTest, ClaimedReceiptsGrowTheStoreNoFasterThanAttachesMay) {
@@ -163,15 +166,18 @@ TEST_F(SenderLimitsTest, ClaimedReceiptsGrowTheStoreNoFasterThanAttachesMay) {
   run_for(30s, 200ms);
   EXPECT_GT(attach_count, 4);
   // A range takes two bytes of a request.
-  EXPECT_LT(2 * count_stored_receipts(), get_attach_allowance(30s));
+  EXPECT_LT(2 * list_stored_runs().size(), get_attach_allowance(30s));
 }
 
 TEST_F(SenderLimitsTest, UnacknowledgedRejectionsStopAdmission) {
   add_sessions(Abuse::list_oversized, 8);
   run_for(2s);
-  // With its reason, each of these rejections counts as about 12 entries.
-  EXPECT_THAT(count_stored_receipts(),
-              testing::AllOf(testing::Gt(kMaxEntryCount / 16), testing::Lt(kMaxEntryCount / 8)));
+  std::size_t byte_count = 0;
+  for (const OutcomeRun& run : list_stored_runs()) {
+    byte_count += kBytesPerEntry + run.rejection_reason.size();
+  }
+  EXPECT_THAT(byte_count / kBytesPerEntry,
+              testing::AllOf(testing::Gt(kMaxEntryCount), testing::Lt(kMaxEntryCount * 9 / 8)));
   const ReceiverStatistics previous = get_statistics();
   run_for(1s);
   const ReceiverStatistics current = get_statistics();
