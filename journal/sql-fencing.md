@@ -1,5 +1,7 @@
 # Receipts and fencing in SQL
 
+The tables and statements here are those of schema version 1; `sql-rows.md` has the present ones.
+
 ## Problem
 
 A message must take effect once although a primary may wake up holding it after a standby has taken
