@@ -1,6 +1,7 @@
 #include "budget/admission_queue.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace pullwire {
@@ -47,7 +48,10 @@ const AdmissionQueue::Entry* AdmissionQueue::find_oldest_request(Blockage& block
 double AdmissionQueue::estimate_transfer_seconds(const Entry& entry, double link_rate) const {
   const Demand& demand = accounts_[entry.index].demand;
   const double rate = std::min(demand.rate, link_rate);
-  return to_seconds(demand.round_trip_time) + static_cast<double>(entry.request.bytes) / rate;
+  // A sender that has not sent much needs a round trip for each doubling of its rate.
+  const auto bytes = static_cast<double>(entry.request.bytes);
+  const double round_count = 1 + std::log2(1 + bytes / kMaxSmallTransferSize);
+  return round_count * to_seconds(demand.round_trip_time) + bytes / rate;
 }
 
 AdmissionQueue::Choice AdmissionQueue::choose_request(const Entry& oldest, double link_rate) const {

@@ -150,9 +150,7 @@ void GrantScheduler::queue_account(Instant now, AccountIndex index) {
     return;
   }
   // A near sender may reserve as far ahead as a distant one, which would otherwise take that time.
-  // It must also stay queued while others could take the room that the link's queue offers.
-  const Duration max_lead = std::max(lead, limits_.distant_round_trip_time) +
-                            from_seconds(4 * limits_.max_queue_bytes / limits_.rate);
+  const Duration max_lead = std::max(lead, limits_.distant_round_trip_time);
   if (const Instant allowed_time =
           std::max(account.rate_cap_time, account.arrival_end_time - max_lead);
       allowed_time > now) {

@@ -27,9 +27,13 @@ constexpr std::uint32_t kPolicerRoundCount = 3;
 constexpr double kMinGrowth = 0.0025;
 constexpr double kGrowthAcceleration = 1.7;
 constexpr double kMaxGrowth = 0.5;
-/// A signal is independent of the rate if it keeps this fraction of its maximum while the delivery
-/// rate falls below this fraction of its maximum.
-constexpr double kResponseFraction = 0.8;
+/// The limit on that increase where the link's capacity is close.
+constexpr double kCautiousGrowth = 0.01;
+/// Two measurements of one rate differ by this factor.
+constexpr double kRateTolerance = 1.05;
+/// A signal is independent of the rate if it keeps half of its maximum while the delivery rate
+/// falls below this fraction of its maximum.
+constexpr double kResponseFraction = 0.55;
 /// The time constant with which the peak delivery rate, the base loss and the depth of the buffer
 /// are forgotten.
 constexpr Duration kMemoryTime = 20s;
@@ -40,6 +44,10 @@ double get_decay_factor(double seconds, Duration time_constant) {
 
 Duration scale_duration(Duration duration, double factor) {
   return from_seconds(to_seconds(duration) * factor);
+}
+
+Duration get_unbounded_target_delay(double rate) {
+  return kMinTargetDelay + scale_duration(kTargetDelayScale, std::sqrt(kInitialRate / rate));
 }
 
 }  // namespace
@@ -60,29 +68,27 @@ double LinkController::get_data_rate() const {
   return std::max(get_rate() - control_rate_, get_rate() / 2);
 }
 
-Duration LinkController::get_unbounded_target_delay() const {
-  return kMinTargetDelay + scale_duration(kTargetDelayScale, std::sqrt(kInitialRate / rate_));
-}
-
-Duration LinkController::get_target_delay() const {
-  const Duration buffer_time = from_seconds(get_buffer_bytes() / rate_);
-  return std::min(get_unbounded_target_delay(), std::max(kMinTargetDelay, buffer_time) / 2);
+Duration LinkController::get_target_delay(double rate) const {
+  const Duration buffer_time = from_seconds(get_buffer_bytes() / rate);
+  return std::min(get_unbounded_target_delay(rate), std::max(kMinTargetDelay, buffer_time) / 2);
 }
 
 double LinkController::get_buffer_bytes() const {
   auto bytes = static_cast<double>(config_.link_buffer);
   if (config_.link_buffer == 0) {
-    bytes = to_seconds(std::min(2 * get_unbounded_target_delay(), overflow_delay_)) * rate_;
+    bytes = to_seconds(std::min(2 * get_unbounded_target_delay(rate_), overflow_delay_)) * rate_;
     bytes = is_rate_known_ ? bytes : std::max(bytes, kInitialBufferBytes);
   }
   return std::min(bytes, static_cast<double>(config_.socket_buffer));
 }
 
+bool LinkController::is_load_light() const {
+  return !episode_ && 2 * mean_delivery_rate_ < get_rate();
+}
+
 void LinkController::add_sample(const SenderSample& sample, Instant start_time) {
-  // Under a light load, a false alarm would replace a rate that is far higher than any delivery.
-  const bool is_load_light = 2 * mean_delivery_rate_ < get_rate();
-  queue_meter_.add_sample(sample.sender, is_load_light && !episode_ ? sample.min_foreign_delay
-                                                                    : sample.min_queue_delay);
+  queue_meter_.add_sample(sample.sender,
+                          is_load_light() ? sample.min_independent_delay : sample.min_queue_delay);
   loss_meter_.add_sample(sample, start_time);
 }
 
@@ -145,10 +151,12 @@ void LinkController::finish_interval(Instant now) {
                scale_duration(overflow_delay_, 2 - get_decay_factor(seconds, kMemoryTime)));
 
   const double overflow_loss = detect_overflow(now);
-  // Only if the queue has never emptied is the delivery rate that of the link.
+  // Only if the queue has never emptied is the delivery rate that of the link. A light load is
+  // judged by the target of a link that it would fill, so that jitter does not pass for a queue.
+  const Duration target = get_target_delay(
+      is_load_light() ? std::max<double>(mean_delivery_rate_, kMinLinkRate) : rate_);
   const bool has_standing_queue =
-      interval_.min_delay > get_target_delay() / 4 &&
-      interval_.min_delay + interval_.max_delay > 2 * get_target_delay();
+      interval_.min_delay > target / 4 && interval_.min_delay + interval_.max_delay > 2 * target;
   if (has_standing_queue || overflow_loss != 0) {
     decrease_rate(now, seconds, overflow_loss);
     check_episode(now, overflow_loss);
@@ -165,32 +173,42 @@ double LinkController::detect_overflow(Instant now) {
     return 0;
   }
   const Duration max_delay = std::exchange(round_max_delay_, network_delay_ + socket_wait_);
-  const bool has_queue = max_delay > kMinTargetDelay / 2;
-  heavy_round_count_ =
-      round->is_excessive && round->loss > kPolicerLoss ? heavy_round_count_ + 1 : 0;
-  if (!round->is_excessive || (!has_queue && heavy_round_count_ < kPolicerRoundCount)) {
-    // Following the loss upwards beside a queue would make any overflow the base loss.
-    if (round->loss < base_loss_ || (!has_queue && round->loss < kPolicerLoss / 2)) {
-      base_loss_ += (round->loss - base_loss_) / 8;
-    }
-    if (episode_) {
-      episode_->max_loss = 0;
-    }
-    return 0;
+  const bool has_queue = max_delay > std::max(kMinTargetDelay, get_target_delay()) / 2;
+  const bool is_heavy = round->is_excessive && round->loss > kPolicerLoss;
+  heavy_round_count_ = is_heavy ? heavy_round_count_ + 1 : 0;
+  // Loss is random if it has no queue, and is light or has outlasted the reaction below.
+  const bool is_random =
+      !has_queue &&
+      (round->loss < kPolicerLoss / 2 ||
+       (round->loss < 2 * kPolicerLoss && heavy_round_count_ > 2 * kPolicerRoundCount));
+  if (is_random || round->loss < base_loss_) {
+    base_loss_ += (round->loss - base_loss_) / (is_heavy ? 1 : 8);
   }
-  loss_meter_.ignore_until(now + load_.round_trip_time + max_delay);
-  if (mean_delivery_rate_ < (1 - round->loss) * get_rate() / 2) {
-    // The rate does not limit the senders, so it may be their uplinks that overflowed. Only the
-    // part of the rate that no delivery has confirmed is given up.
-    if (peak_delivery_rate_ < kResponseFraction * get_rate()) {
-      set_rate(peak_delivery_rate_, get_rate());
+  if (!is_random && round->is_excessive &&
+      (has_queue || heavy_round_count_ >= kPolicerRoundCount)) {
+    loss_meter_.ignore_until(now + load_.round_trip_time + max_delay);
+    const bool is_rate_used = mean_delivery_rate_ > (1 - round->loss) * get_rate() / 2;
+    if (is_rate_used && has_queue) {
+      // Receivers that all took each other's queue for a foreign one would keep the buffer full.
+      base_delay_ /= 2;
+      overflow_delay_ = std::max({max_delay, get_target_delay(), kMinTargetDelay});
     }
-    return 0;
+    if (is_rate_used && (has_queue || round->loss > 2 * kPolicerLoss)) {
+      return round->loss;
+    }
+    // It may be the uplinks that overflowed, so only the unconfirmed part of the rate is given up.
+    if (kRateTolerance * get_confirmed_rate() < get_rate()) {
+      set_rate(get_confirmed_rate(), get_rate());
+    }
   }
-  if (has_queue) {
-    overflow_delay_ = std::max({max_delay, get_target_delay(), kMinTargetDelay});
+  if (episode_) {
+    episode_->max_loss = 0;
   }
-  return round->loss;
+  return 0;
+}
+
+double LinkController::get_confirmed_rate() const {
+  return std::min(get_rate(), std::max(peak_delivery_rate_, kInitialRate));
 }
 
 void LinkController::set_rate(double rate, double expected_rate) {
@@ -201,17 +219,19 @@ void LinkController::set_rate(double rate, double expected_rate) {
   }
   rate_ = max_delivery_rate_ = std::max<double>(rate, kMinLinkRate);
   is_rate_known_ = true;
+  congested_peak_rate_ = expected_rate > 4 * peak_delivery_rate_ ? 0 : peak_delivery_rate_;
   // The further the rate has fallen, the sooner it is probed. The packet evens out shares.
   growth_ =
       kMinGrowth * std::pow(std::max(1.0, expected_rate / rate_ / 2), 4) +
       kBaseDatagramSize / (rate_ * to_seconds(get_measurement_timeout(load_.round_trip_time)));
+  growth_ = std::min(growth_, kMaxGrowth);
 }
 
 void LinkController::decrease_rate(Instant now, double seconds, double overflow_loss) {
   if (!episode_) {
     episode_ = {.start_time = interval_.start_time,
                 .previous_rate = get_rate(),
-                .confirmed_rate = std::min(get_rate(), peak_delivery_rate_)};
+                .confirmed_rate = get_confirmed_rate()};
   }
   Episode& episode = *episode_;
   const double decay = get_decay_factor(seconds, load_.round_trip_time);
@@ -227,27 +247,33 @@ void LinkController::decrease_rate(Instant now, double seconds, double overflow_
       episode.confirmed_rate *
       get_decay_factor(to_seconds(now - episode.start_time), load_.round_trip_time);
   set_rate(std::min(episode.previous_rate, std::max(delivery_rate, min_rate)),
-           episode.confirmed_rate);
+           episode.previous_rate);
   hold_end_time_ = now + load_.round_trip_time;
 }
 
 void LinkController::check_episode(Instant now, double overflow_loss) {
   const Episode& episode = *episode_;
-  if (now < episode.start_time + 3 * load_.round_trip_time + episode.max_delay ||
-      episode.bytes / episode.seconds > kResponseFraction * episode.max_delivery_rate ||
-      is_socket_limited()) {
+  const Duration response_time = 3 * load_.round_trip_time + episode.max_delay;
+  if (now < episode.start_time + response_time || socket_wait_ > 0s) {
     return;
   }
-  if (!episode.has_queue && overflow_loss >= kResponseFraction * episode.max_loss) {
-    base_loss_ = std::min(overflow_loss, 2 * kPolicerLoss);
-  } else if (episode.max_loss == 0 &&
-             interval_.min_delay > scale_duration(episode.max_delay, kResponseFraction)) {
+  const double delivery_fraction = episode.bytes / episode.seconds /
+                                   std::max<double>(episode.max_delivery_rate, 4 * kMinLinkRate);
+  const bool is_queue_foreign = delivery_fraction < kResponseFraction && episode.max_loss == 0 &&
+                                interval_.min_delay > episode.max_delay / 2;
+  const bool is_loss_foreign = overflow_loss > episode.max_loss / 2 &&
+                               delivery_fraction < kResponseFraction &&
+                               (!episode.has_queue || overflow_loss < kPolicerLoss);
+  if (is_queue_foreign) {
     // The margin lets this receiver compete with a flow that keeps lengthening the queue.
     base_delay_ = 2 * network_delay_;
+  } else if (is_loss_foreign) {
+    base_loss_ = std::min(overflow_loss, 2 * kPolicerLoss);
   } else {
     return;
   }
-  set_rate(std::min(episode.previous_rate, 2 * episode.max_delivery_rate), episode.confirmed_rate);
+  const double rate = std::max(2 * episode.max_delivery_rate, episode.confirmed_rate);
+  set_rate(std::min(episode.previous_rate, rate), episode.previous_rate);
   episode_.reset();
 }
 
@@ -263,20 +289,30 @@ void LinkController::increase_rate(Instant now, double seconds, double delivery_
   }
   max_delivery_rate_ = std::max(max_delivery_rate_, mean_delivery_rate_);
   if (load_.grant_wait_time > interval_.start_time - round_trip_time / 2) {
-    // A rate that is not used is not tested, so a known rate counts round trips by their bytes.
-    const double busy_seconds =
-        is_rate_known_ ? std::min(seconds, interval_.bytes / rate_) : seconds;
-    const double round_count = std::min(1.0, busy_seconds / to_seconds(round_trip_time));
-    const bool has_queue = interval_.min_delay > get_target_delay() / 4;
-    growth_ = std::min(growth_ * std::pow(kGrowthAcceleration, round_count),
-                       has_queue ? 4 * kMinGrowth : kMaxGrowth);
-    const double growth = is_rate_known_ ? growth_ : kMaxGrowth;
-    rate_ = std::max(
-        rate_, std::min(rate_ * (1 + round_count * growth), (1 + kMaxGrowth) * max_delivery_rate_));
+    if (is_rate_known_) {
+      probe_rate(seconds);
+    } else {
+      const double round_count = std::min(1.0, seconds / to_seconds(round_trip_time));
+      rate_ = std::max(rate_, std::min(rate_ * (1 + round_count * kMaxGrowth),
+                                       (1 + kMaxGrowth) * max_delivery_rate_));
+    }
   } else if (network_rate_ && std::max(load_.grant_wait_time, hold_end_time_) < now - 1s) {
     // What the I/O threads could read says little about a later load.
     rate_ = std::max(rate_, *std::exchange(network_rate_, std::nullopt));
   }
+}
+
+void LinkController::probe_rate(double seconds) {
+  // A rate that is not used is not tested, so round trips are counted by their bytes.
+  const double busy_seconds = std::min(seconds, interval_.bytes / rate_);
+  const double round_count = std::min(1.0, busy_seconds / to_seconds(load_.round_trip_time));
+  // Near the link's capacity, a queue begins or the delivery rate stays where it met congestion.
+  const bool is_near_capacity = interval_.min_delay > get_target_delay() / 4 ||
+                                (peak_delivery_rate_ < kRateTolerance * congested_peak_rate_ &&
+                                 rate_ > (kRateTolerance + growth_) * peak_delivery_rate_);
+  growth_ = std::min(growth_ * std::pow(kGrowthAcceleration, round_count),
+                     is_near_capacity ? kCautiousGrowth : kMaxGrowth);
+  rate_ = std::max(rate_, std::min(rate_ * (1 + round_count * growth_), 2 * max_delivery_rate_));
 }
 
 }  // namespace pullwire

@@ -24,9 +24,9 @@ struct LinkObservation {
 struct SenderSample {
   /// Identifies the sender name, so that its sessions count once. It is only compared.
   const void* sender = nullptr;
-  /// The minima of the fields of PathDelay::Sample.
+  /// The smallest PathDelay::Sample, and the smallest independent one.
   Duration min_queue_delay = Duration::max();
-  Duration min_foreign_delay = Duration::max();
+  Duration min_independent_delay = Duration::max();
   std::uint64_t arrived_bytes = 0;
   /// The gaps in its spending, less the gaps that reordered packets have filled.
   std::int64_t lost_bytes = 0;

@@ -9,10 +9,10 @@ namespace pullwire {
 class PathDelay {
  public:
   struct Sample {
-    /// The one-way delay above the path's minimum.
+    /// The one-way delay above the minimum for a packet of this size.
     Duration queue_delay{};
-    /// The part of it that the sender cannot have caused, or Duration::max() if that is unknown.
-    Duration foreign_delay = Duration::max();
+    /// Whether the previous packet had arrived before this one was due, and so did not delay it.
+    bool is_independent = false;
   };
 
   /// Must be called for every packet, after `add_sample`.
@@ -21,16 +21,12 @@ class PathDelay {
   /// `one_way_delay` includes the offset between the clocks of the two ends.
   Sample add_sample(Instant arrival_time, Duration one_way_delay, std::uint32_t wire_size) {
     minimum_.add_sample(arrival_time, one_way_delay);
-    Sample sample{one_way_delay - minimum_.get_minimum()};
-    Duration foreign_delay = sample.queue_delay;
+    const Duration excess = one_way_delay - minimum_.get_minimum();
+    Sample sample{excess, arrival_time - excess > arrival_time_};
     // A slow uplink takes milliseconds to serialize a large packet.
     if (wire_size > kBaseDatagramSize / 4) {
       large_minimum_.add_sample(arrival_time, one_way_delay);
-      foreign_delay = one_way_delay - large_minimum_.get_minimum();
-    }
-    // Otherwise the packet may have waited behind its predecessor.
-    if (arrival_time - sample.queue_delay > arrival_time_) {
-      sample.foreign_delay = foreign_delay;
+      sample.queue_delay = one_way_delay - large_minimum_.get_minimum();
     }
     return sample;
   }

@@ -44,7 +44,11 @@ bool SessionCredit::record_packet(const SenderPacket& packet, const Datagram& da
       return false;
     }
     sample_.arrived_bytes += wire_size;
-    sample_.lost_bytes += static_cast<std::int64_t>(counters.lost - counters.late - previous_lost);
+    // A long run of losses is typical of one sender's burst into its uplink, and counts as a short
+    // one.
+    sample_.lost_bytes += std::min<std::int64_t>(
+        static_cast<std::int64_t>(counters.lost - counters.late - previous_lost),
+        2 * kBaseDatagramSize);
   }
   return std::ranges::all_of(packet.write_offs,
                              [&](const WriteOffFrame& frame) {
@@ -55,14 +59,13 @@ bool SessionCredit::record_packet(const SenderPacket& packet, const Datagram& da
 
 void SessionCredit::add_delay_sample(const PathDelay::Sample& sample) {
   latest_queue_delay_ = std::min(sample.queue_delay, kMaxRoundTripTime);
-  const auto lower_minimum = [](Duration& minimum, Duration delay) {
-    // The first samples of a path are their own minimum.
-    if (delay > Duration() && delay != Duration::max()) {
-      minimum = std::min({minimum, delay, kMaxRoundTripTime});
+  // The first samples of a path are their own minimum.
+  if (latest_queue_delay_ > Duration()) {
+    sample_.min_queue_delay = std::min(sample_.min_queue_delay, latest_queue_delay_);
+    if (sample.is_independent) {
+      sample_.min_independent_delay = std::min(sample_.min_independent_delay, latest_queue_delay_);
     }
-  };
-  lower_minimum(sample_.min_queue_delay, sample.queue_delay);
-  lower_minimum(sample_.min_foreign_delay, sample.foreign_delay);
+  }
 }
 
 void SessionCredit::handle_status(Instant now, const StatusFrame& status) {

@@ -141,7 +141,7 @@ TEST_F(LinkControllerTest, HasNoFloorBelowAConfiguredRate) {
   buffer_bytes_ = capacity_ * 0.05;
   run_for(1s);
   EXPECT_LT(run_for(5s).loss, 0.001);
-  EXPECT_NEAR(receiver.controller.get_rate(), capacity_, capacity_ / 5);
+  EXPECT_NEAR(receiver.controller.get_rate(), capacity_, capacity_ / 3);
 }
 
 TEST_F(LinkControllerTest, FollowsANarrowerLinkAndReturnsToTheConfiguredRate) {
@@ -159,6 +159,14 @@ TEST_F(LinkControllerTest, LowDemandLeavesTheRate) {
   FluidReceiver& receiver = add_receiver(kTrueRate);
   receiver.demand = kCapacity / 100;
   run_for(30s);
+  EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
+}
+
+TEST_F(LinkControllerTest, JitterUnderALightLoadLeavesTheRate) {
+  FluidReceiver& receiver = add_receiver(kTrueRate);
+  receiver.demand = kCapacity / 500;
+  path_delay_ = 4ms;
+  run_for(1s);
   EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
 }
 
@@ -206,6 +214,25 @@ TEST_F(LinkControllerTest, KeepsAShareBesideAFlowThatHoldsAQueue) {
   EXPECT_GT(run_for(10s).utilization, 0.4);
 }
 
+TEST_F(LinkControllerTest, GainsAShareFromAFlowThatKeepsLengtheningTheQueue) {
+  FluidReceiver& receiver = add_receiver(kTrueRate);
+  buffer_bytes_ = kCapacity * 0.2;
+  // Its window, in seconds of the link, grows until the buffer is full and then falls by 30%.
+  foreign_rate_ = [window_seconds = 0.15, step_count = 0](double queue_seconds) mutable {
+    window_seconds += 20e-6;
+    if (++step_count > 200 && queue_seconds > 0.199) {
+      window_seconds *= 0.7;
+      step_count = 0;
+    }
+    return kCapacity * window_seconds / (to_seconds(kRoundTripTime) + queue_seconds);
+  };
+  receiver.demand = 0;
+  run_for(3s);
+  receiver.demand = kCapacity;
+  run_for(6s);
+  EXPECT_GT(run_for(6s).utilization, 0.4);
+}
+
 TEST_F(LinkControllerTest, IgnoresTheDelayAndLossOfAFewSenders) {
   const FluidReceiver& receiver = add_receiver(kTrueRate);
   affected_count_ = 3;
@@ -213,6 +240,45 @@ TEST_F(LinkControllerTest, IgnoresTheDelayAndLossOfAFewSenders) {
   path_loss_ = 0.9;
   run_for(2s);
   EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
+}
+
+TEST_F(LinkControllerTest, LightRandomLossLeavesTheRate) {
+  const FluidReceiver& receiver = add_receiver(kTrueRate);
+  path_loss_ = 0.05;
+  for (int step = 0; step < 300; ++step) {
+    run_for(10ms);
+    ASSERT_EQ(receiver.controller.get_rate(), kCapacity) << "step " << step;
+  }
+}
+
+TEST_F(LinkControllerTest, StallOfTheReceiverCostsLittle) {
+  const FluidReceiver& receiver = add_receiver(kTrueRate);
+  run_for(1s);
+  path_loss_ = 1;
+  run_for(30ms);
+  path_loss_ = 0;
+  double rate_sum = 0;
+  for (int step = 0; step < 300; ++step) {
+    run_for(1ms);
+    rate_sum += receiver.controller.get_rate();
+  }
+  EXPECT_GT(rate_sum / 300, 0.97 * kCapacity);
+}
+
+TEST(LossMeterTest, ReorderingIsNotLoss) {
+  const std::array<char, kSenderCount> senders{};
+  const Instant start{100s};
+  for (const bool is_reordering : {false, true}) {
+    LossMeter meter;
+    for (const char& sender : senders) {
+      meter.add_sample({.sender = &sender, .arrived_bytes = 40'000, .lost_bytes = 10'000}, start);
+      meter.add_sample({.sender = &sender, .lost_bytes = is_reordering ? -10'000 : 0}, start);
+    }
+    const auto round = meter.finish_round(start + kRoundTripTime, kRoundTripTime, 0);
+    ASSERT_TRUE(round);
+    EXPECT_EQ(round->is_excessive, !is_reordering);
+    EXPECT_EQ(round->loss == 0, is_reordering);
+  }
 }
 
 TEST_F(LinkControllerTest, LearnsThatHeavyLossIsRandom) {

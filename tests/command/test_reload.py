@@ -50,10 +50,10 @@ class ReloadTest(CommandCase):
         self.assertIn("restart applies the change of jobs, io_threads", errors)
         self.send_files("x", name="gw2")
 
-    def test_link_rate_can_be_set_and_its_removal_is_named(self) -> None:
+    def test_link_rate_can_be_set_and_removed(self) -> None:
         self.assertIn("link_rate", self.reload_with('[receive]\nlink_rate = "8 bit"', status=1))
         self.reload_with('[receive]\nlink_rate = "1 Gbit"')
-        self.assertIn("restart applies the change of link_rate", self.reload_with("", status=1))
+        self.reload_with("")
 
     def test_failed_reload_is_reported_and_changes_nothing(self) -> None:
         self.assertIn("a.toml:2", self.reload_with("[receive]\nalow = []", status=1))

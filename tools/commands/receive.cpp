@@ -160,11 +160,7 @@ class ReceiveCommand final : public Command {
           auto& next = dynamic_cast<ReceiveCommand&>(command);
           apply_settings(next, receiver);
           dispatcher.release_queues();
-          // An open receiver cannot go back to measuring its link.
-          const bool has_stale_rate =
-              settings_.receiver.link_rate != next.settings_.receiver.link_rate;
-          return has_stale_rate ? std::vector<std::string>{"link_rate"}
-                                : std::vector<std::string>();
+          return std::vector<std::string>();
         };
         reload_command(*this,
                        {"allow", "link_rate", "memory_budget", "overwrite", "accept_lost_receipts",
@@ -231,10 +227,8 @@ class ReceiveCommand final : public Command {
     for (const std::string& name : settings_.allow_list->set_patterns(settings_.allowed_patterns)) {
       receiver.disconnect_sender(name);
     }
-    // The call restarts the estimate of the link.
-    if (link_rate != 0 && std::exchange(settings_.receiver.link_rate, link_rate) != link_rate) {
-      check_status(receiver.set_link_rate(link_rate));
-    }
+    check_status(receiver.set_link_rate(link_rate));
+    settings_.receiver.link_rate = link_rate;
     settings_.receiver.memory_budget = next.settings_.receiver.memory_budget;
     policies_ = next.policies_;
     overwrites_ = next.overwrites_.load();
