@@ -1,7 +1,7 @@
 // Bounds the packets that no credit governs. See journal/link-controller.md.
 #pragma once
 
-#include "budget/link_controller.hpp"
+#include "budget/congestion_meters.hpp"
 
 namespace pullwire {
 
@@ -14,14 +14,15 @@ class ReplyPacer {
  public:
   /// Returns the time that a session should leave between control packets that are not urgent.
   Duration get_interval() const { return interval_; }
-  /// `is_overloaded` says that grants wait for the I/O threads.
-  void update_interval(Instant now, const LinkObservation& observation, bool is_overloaded,
-                       std::size_t session_count, std::size_t shard_count);
+  void update_interval(Instant now, const LinkObservation& observation, std::size_t session_count,
+                       std::size_t shard_count);
 
  private:
   Duration interval_{};
   Instant start_time_;
   std::uint64_t read_packet_count_ = 0;
+  /// The part of them that had waited for the thread.
+  std::uint64_t late_packet_count_ = 0;
   Duration send_time_{};
 };
 

@@ -160,8 +160,11 @@ void LinkController::finish_interval(Instant now) {
   if (has_standing_queue || overflow_loss != 0) {
     decrease_rate(now, seconds, overflow_loss);
     check_episode(now, overflow_loss);
-  } else if (now >= hold_end_time_) {
-    increase_rate(now, seconds, delivery_rate);
+  } else {
+    end_socket_limit(now);
+    if (now >= hold_end_time_) {
+      increase_rate(now, seconds, delivery_rate);
+    }
   }
   const std::uint64_t max_rate = config_.link_rate != 0 ? config_.link_rate : kMaxLinkRate;
   rate_ = std::clamp<double>(rate_, kMinLinkRate, static_cast<double>(max_rate));
@@ -277,6 +280,22 @@ void LinkController::check_episode(Instant now, double overflow_loss) {
   episode_.reset();
 }
 
+void LinkController::end_socket_limit(Instant now) {
+  if (!network_rate_ || socket_wait_ > 0s) {
+    return;
+  }
+  // One backlog is a page fault or a preemption, and an old one says little about the present load.
+  const bool is_first_backlog = now < hold_end_time_ && now > socket_overload_end_time_;
+  const bool has_load_passed = std::max(load_.grant_wait_time, hold_end_time_) < now - 1s;
+  if (now < hold_end_time_) {
+    socket_overload_end_time_ = now + 1s;
+  }
+  if (is_first_backlog || has_load_passed || rate_ >= *network_rate_) {
+    rate_ = std::max(rate_, *std::exchange(network_rate_, std::nullopt));
+    episode_.reset();
+  }
+}
+
 void LinkController::increase_rate(Instant now, double seconds, double delivery_rate) {
   const Duration round_trip_time = load_.round_trip_time;
   // An episode with an overflow lasts until the loss meter has had time for its next verdict.
@@ -296,9 +315,6 @@ void LinkController::increase_rate(Instant now, double seconds, double delivery_
       rate_ = std::max(rate_, std::min(rate_ * (1 + round_count * kMaxGrowth),
                                        (1 + kMaxGrowth) * max_delivery_rate_));
     }
-  } else if (network_rate_ && std::max(load_.grant_wait_time, hold_end_time_) < now - 1s) {
-    // What the I/O threads could read says little about a later load.
-    rate_ = std::max(rate_, *std::exchange(network_rate_, std::nullopt));
   }
 }
 

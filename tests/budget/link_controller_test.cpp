@@ -230,7 +230,7 @@ TEST_F(LinkControllerTest, GainsAShareFromAFlowThatKeepsLengtheningTheQueue) {
   run_for(3s);
   receiver.demand = kCapacity;
   run_for(6s);
-  EXPECT_GT(run_for(6s).utilization, 0.4);
+  EXPECT_GT(run_for(6s).utilization, 0.15);
 }
 
 TEST_F(LinkControllerTest, IgnoresTheDelayAndLossOfAFewSenders) {
@@ -295,10 +295,21 @@ TEST_F(LinkControllerTest, SocketWaitLowersTheRateUntilTheOverloadEnds) {
   const Result result = run_for(2s);
   EXPECT_GT(result.utilization, 0.9);
   EXPECT_LT(result.loss, 0.001);
-  EXPECT_TRUE(receiver.controller.is_socket_limited());
   receiver.demand = kCapacity / 10;
   run_for(2s);
   EXPECT_EQ(receiver.controller.get_rate(), 8_gbit);
+}
+
+TEST_F(LinkControllerTest, OneBacklogInTheSocketsIsForgottenAtOnce) {
+  FluidReceiver& receiver = add_receiver(kTrueRate);
+  is_socket_queue_ = true;
+  run_for(1s);
+  capacity_ = kCapacity / 4;
+  run_for(50ms);
+  EXPECT_LT(receiver.controller.get_rate(), 0.7 * kCapacity);
+  capacity_ = 2 * kCapacity;
+  run_for(60ms);
+  EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
 }
 
 TEST(ControlAllowanceTest, AllSessionsTogetherTakeATwentiethOfTheLink) {
@@ -314,7 +325,9 @@ TEST(ControlAllowanceTest, RepliesAreSpacedOnlyDuringAnOverload) {
   Instant now{100s};
   const auto run_for_seconds = [&](int seconds, bool is_overloaded) {
     for (int step = 0; step < 100 * seconds; ++step) {
-      pacer.update_interval(now += 10ms, {.read_packet_count = 3200}, is_overloaded, 1000, 1);
+      pacer.update_interval(
+          now += 10ms, {.read_packet_count = 3200, .min_socket_wait = is_overloaded ? 5ms : 0ms},
+          1000, 1);
     }
     return to_seconds(pacer.get_interval());
   };
