@@ -60,8 +60,10 @@ LinkController::LinkController(const BudgetConfig& config)
       overflow_delay_(kMaxRoundTripTime) {}
 
 double LinkController::get_rate() const {
-  const bool has_no_signal = !is_rate_known_ && load_.session_count < kMinSenderCount;
-  return has_no_signal ? std::max<double>(rate_, kTypicalLinkRate) : rate_;
+  // A few senders find the rate faster by themselves, until they lose a packet.
+  const bool is_left_to_senders =
+      !is_rate_known_ && !has_seen_loss_ && load_.session_count < kMinSenderCount;
+  return is_left_to_senders ? std::max<double>(rate_, kTypicalLinkRate) : rate_;
 }
 
 double LinkController::get_data_rate() const {
@@ -90,6 +92,7 @@ void LinkController::add_sample(const SenderSample& sample, Instant start_time) 
   queue_meter_.add_sample(sample.sender,
                           is_load_light() ? sample.min_independent_delay : sample.min_queue_delay);
   loss_meter_.add_sample(sample, start_time);
+  has_seen_loss_ |= sample.lost_bytes > 0;
 }
 
 Duration LinkController::update_socket_wait(Instant now, std::size_t shard_index, Duration wait) {
