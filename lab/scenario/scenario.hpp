@@ -2,6 +2,7 @@
 // Times are offsets from t=0, sizes are bytes, and link rates are bits of IP packets per second.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -92,7 +93,8 @@ struct AggregatorSpec {
     if (configure_link) {
       const std::uint32_t share_count = shared_link ? count : 1;
       options.link_rate = static_cast<std::uint64_t>(link_bits_per_second / 8) / share_count;
-      options.link_buffer = link_buffer_bytes / share_count;
+      // A receiver refuses a smaller buffer.
+      options.link_buffer = std::max<std::uint64_t>(link_buffer_bytes / share_count, 4096);
     }
   }
 };

@@ -82,7 +82,14 @@ Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index,
       !status) {
     return status.error();
   }
-  auto id = core_.submit_message(read_clock(), connection_index, std::move(payload), options);
+  const Instant now = read_clock();
+  // A poll that is about to happen sends a short message with its neighbours.
+  const bool joins_next_poll = !is_durable_ && payload.bytes.size() < kBaseDatagramSize &&
+                               poller_.get_timer() <= now + kCoalescingTime;
+  auto id = core_.submit_message(now, connection_index, std::move(payload), options);
+  if (joins_next_poll && id) {
+    return id;
+  }
   finish_update(lock);
   if (id && is_durable_ && deadline) {
     if (const Status status = wait_until_stored(connection_index, id->sequence, sync_deadline);

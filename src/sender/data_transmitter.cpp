@@ -10,9 +10,6 @@ constexpr std::uint64_t kStatusSpacingBytes = 12'000;
 constexpr std::size_t kMaxQueuedBytes = 256_KiB;
 /// A backlog up to this size may go ahead of other sessions' bursts.
 constexpr std::uint64_t kShortBacklog = 32_KiB;
-/// Less than a full packet waits until this long after the previous one, so that a stream of small
-/// messages shares packets. A message after a pause does not wait.
-constexpr Duration kCoalescingTime = 100us;
 
 }  // namespace
 

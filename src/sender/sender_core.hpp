@@ -11,6 +11,10 @@
 
 namespace pullwire {
 
+/// Less than a full packet waits until this long after the previous one, so that a stream of small
+/// messages shares packets. A message after a pause does not wait.
+inline constexpr Duration kCoalescingTime = 100us;
+
 class ConnectionGroup;
 class ReceiverEndpoint;
 class OutboxScheduler;

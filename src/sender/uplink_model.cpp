@@ -27,7 +27,7 @@ std::unique_ptr<UplinkController> make_uplink_controller() {
 
 double UplinkModel::get_pacing_rate() const {
   if (competing_window_.is_upper_bound()) {
-    return competing_window_.get_rate();
+    return std::max(kMinRate, competing_window_.get_rate());
   }
   const double gain = gain_.get_gain();
   return std::max(std::min(gain, PacingGain::kSteadyGain) * competing_window_.get_rate(),
@@ -111,7 +111,9 @@ UplinkMark UplinkModel::add_packet(Instant now, std::uint32_t wire_size) {
     pacing_time_ = std::max(pacing_time_, now + std::exchange(probe_gap_, {}));
   }
   drain_time_ = std::max(drain_time_, now) + from_seconds(wire_size / estimate_.rate);
-  pacing_time_ = std::max(pacing_time_, now) + from_seconds(wire_size / get_pacing_rate());
+  // Control packets are not paced. What they owe at a low rate must not outlast that rate.
+  pacing_time_ = std::clamp(pacing_time_, now, now + kMaxPollInterval) +
+                 from_seconds(wire_size / get_pacing_rate());
   // Packets that timed out have left the flight, but perhaps not the queue.
   const bool is_alone = static_cast<double>(sent_bytes_ - corrected_bytes_) < kFullPacketBytes;
   sent_bytes_ += wire_size;
@@ -223,8 +225,9 @@ void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
     }
   } else if (!round.is_recovery) {
     // A sender whose runs are too short for a sample still sees that its queue does not form.
-    const bool has_spare_capacity =
-        round.was_limited && round.lost_count == 0 && round.lacks_expected_queue();
+    const bool has_spare_capacity = round.was_limited &&
+                                    round.lost_count < kMinWindowBytes / kFullPacketBytes &&
+                                    round.lacks_expected_queue();
     if (has_spare_capacity) {
       estimate_.rate = std::max(estimate_.rate, round.start_rate * gain_.get_gain());
     }
@@ -232,9 +235,9 @@ void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
     gain_.add_clean_round(has_spare_capacity);
   }
   if (estimate_.is_saturated || has_overflowed_) {
-    pacing_time_ = std::max(pacing_time_, now) +
-                   competing_window_.finish_round(
-                       round, estimate_.rate, verdict != LossVerdict::none, is_policed, losses_);
+    const Duration pause = competing_window_.finish_round(
+        round, estimate_.rate, verdict != LossVerdict::none, is_policed, losses_);
+    pacing_time_ = std::max(pacing_time_, now) + std::min(pause, kMaxPollInterval);
   }
   if (now > busy_start_time_ + kEmptyingInterval + 4 * feedback.round_trip_time) {
     is_emptying_ = true;

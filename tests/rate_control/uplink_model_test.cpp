@@ -92,6 +92,18 @@ TEST(UplinkModelTest, KeepsItsEstimateWhileIdle) {
   EXPECT_NEAR(flow.get_controller().get_rate() * 8e-6, 300, 30);
 }
 
+TEST(UplinkModelTest, UnpacedPacketsDoNotBlockTheUplinkAfterTheirAck) {
+  UplinkModel model;
+  SentPacket packet{.send_time = kOrigin, .wire_size = kPacketSize};
+  for (int count = 0; count < 100'000; ++count) {
+    packet.uplink_mark = model.add_packet(kOrigin, kPacketSize);
+    model.remove_from_flight(packet);
+  }
+  model.add_feedback(kOrigin + 20ms,
+                     {.send_time = kOrigin, .sent_bytes = packet.uplink_mark.sent_bytes});
+  EXPECT_GT(model.get_allowance(kOrigin + 250ms, 1ms, 20ms), 0);
+}
+
 TEST(UplinkModelTest, ImpossibleDelayDoesNotBlockTheUplink) {
   UplinkModel model;
   const UplinkMark mark = model.add_packet(kOrigin, kPacketSize);
