@@ -41,10 +41,28 @@ which should move nothing. The tests are in `tests/sim/session_test.cpp`.
 | Three timeouts on every path, and another member answers a poll | Under 400 ms | 9 |
 | The same, then one more unanswered poll of the silent member | 418 ms | 0 |
 | One timeout on every path, then those two steps, and at least 80 ms | 253 ms | 0 |
+| A timeout on the best path, a poll of all paths at once, then those two steps | Under 300 ms | 0 |
 
 The wrong guess was that another member's answer proves the uplinks innocent. At the end of an outage the sessions recover one after the other, and the
 first makes the others look dead. Once the last poll guards against that, the three timeouts add only delay. The 80 ms is for short paths, where a receiver
 that waits for a CPU is silent for hundreds of round trips; it was chosen, not measured.
+
+The last rule came from `group-failover.toml`, scaled to 120 gateways, 400 messages/s per member and 14 s (simulated). Its gateways have up to three paths,
+which timed out one after the other, and the last poll then waited three round trips of the cellular one.
+
+| Rule | Worst-second p99, seeds 1 to 3 | Reconnects; 480 are needed |
+| --- | --- | --- |
+| One timeout on every path | 434, 416, 401 ms | 479, 480, 479 |
+| A timeout on the best path | 222, 235, 214 ms | 479, 479, 480 |
+
+## When a connection leaves a slow receiver
+
+The age of the oldest message is the obvious signal and the wrong one: it is high for a backlog on a slow uplink, and for one unordered message that the
+application holds. The wait is therefore measured from a message's last ack, or from the refusal of its admission, to the outcome of that or any later message.
+Only the receiver knows that a wait is a pause or a retry, so its window says so. A slow link is not detected.
+
+A primary that has lost its connections has no messages, and so cannot show whether it is still slow. A return is simply tried after 8 to 16 s, and each
+one that fails delays the connection's messages by about a second and doubles that time, up to a minute.
 
 ## Addresses
 

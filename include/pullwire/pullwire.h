@@ -413,6 +413,8 @@ pullwire_status pullwire_group_try_send(pullwire_group* group, const void* paylo
 pullwire_status pullwire_group_flush(pullwire_group* group, int64_t timeout);
 /* Those of the members come first, in their order. Returns NULL after the last one. */
 pullwire_connection* pullwire_group_get_connection(pullwire_group* group, size_t index);
+/* Returns false, and leaves `*tag`, if the outbox had none. */
+bool pullwire_group_get_last_stored_tag(const pullwire_group* group, uint64_t* tag);
 size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key);
 
 /* Lets the outbox forget the outcome, and frees `completion`. */

@@ -391,6 +391,14 @@ pullwire_connection* pullwire_group_get_connection(pullwire_group* group, size_t
   return index < group->connections.size() ? &group->connections[index] : nullptr;
 }
 
+bool pullwire_group_get_last_stored_tag(const pullwire_group* group, uint64_t* tag) {
+  const std::optional<std::uint64_t> stored_tag = group->group.get_last_stored_tag();
+  if (stored_tag) {
+    *tag = *stored_tag;
+  }
+  return stored_tag.has_value();
+}
+
 size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key) {
   return group->group.get_member_index(key);
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sender/attach_history.hpp"
-#include "sender/receiver_endpoint.hpp"
+#include "sender/failover_detector.hpp"
 
 namespace pullwire {
 
@@ -50,13 +50,6 @@ class SenderConnection {
     draining,
   };
 
-  struct Suspicion {
-    /// When another receiver was polled because of this one's silence.
-    Instant start_time = kNever;
-    /// Set once that one has answered: when to leave.
-    Instant deadline = kNever;
-  };
-
   /// Returns whether the standbys or addresses may lead to more than one running receiver.
   bool has_alternatives() const;
   void start_attachment(Instant now, std::optional<Attachment>& attachment, std::size_t index,
@@ -94,7 +87,7 @@ class SenderConnection {
   Instant failover_time_;
   /// The end of the pause that `failover_time_` imposes on this attachment.
   Instant resume_time_;
-  Suspicion suspicion_;
+  FailoverDetector failover_detector_;
   Duration last_round_trip_time_{};
   std::uint64_t connect_count_ = 0;
   std::uint32_t failure_count_ = 0;

@@ -101,11 +101,16 @@ Result<GroupLayout> SenderCore::add_group(Instant now, const GroupConfig& config
     members.push_back(hash_name(member.name));
   }
   for (const auto& [name, recovered] : outbox_->get_unconnected()) {
+    const bool is_member = std::ranges::count(config.members, name, &ResolvedReceiver::name) != 0;
+    if (!is_member &&
+        decode_group_record(AttachHistory::read_group_record(recovered.attach_state)).group_name !=
+            config.name) {
+      continue;
+    }
+    layout.last_stored_tag = std::max(layout.last_stored_tag, recovered.last_stored_tag);
     const bool is_empty = recovered.pending_messages.empty() && recovered.cancellations.empty() &&
                           recovered.outcomes.empty();
-    if (!is_empty && std::ranges::count(config.members, name, &ResolvedReceiver::name) == 0 &&
-        decode_group_record(AttachHistory::read_group_record(recovered.attach_state)).group_name ==
-            config.name) {
+    if (!is_member && !is_empty) {
       layout.connections.push_back({name, {std::nullopt}});
     }
   }

@@ -77,6 +77,8 @@ struct GroupLayout {
   /// The connections have consecutive indexes.
   std::uint32_t first_connection_index = 0;
   std::vector<Entry> connections;
+  /// See Group::get_last_stored_tag.
+  std::optional<std::uint64_t> last_stored_tag;
 };
 
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect

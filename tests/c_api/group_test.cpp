@@ -18,6 +18,8 @@ TEST_F(CApi, GroupSendsThroughItsMembersConnection) {
                 pullwire_group_get_connection(group, pullwire_group_get_member_index(group, 7))),
             0U);
   EXPECT_EQ(pullwire_group_get_connection(group, 1), nullptr);
+  std::uint64_t tag = 0;
+  EXPECT_FALSE(pullwire_group_get_last_stored_tag(group, &tag));
 
   const pullwire_send_options keyed{
       .struct_size = sizeof keyed, .tag = 1, .has_key = true, .key = 7};

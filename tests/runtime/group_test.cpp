@@ -140,6 +140,21 @@ TEST_F(GroupTest, KeyOfARemovedMemberWaitsForItsRecoveredMessages) {
   finish_sender(sender, 72);
 }
 
+TEST_F(GroupTest, LastStoredTagIncludesARemovedMemberThatIsEmpty) {
+  {
+    Sender sender = open_durable_sender();
+    std::vector<Connection> connections = connect_group(sender).get_connections();
+    send_message(connections[0], 1);
+    send_message(connections[2], 2);
+    consume_tags(2);
+    finish_sender(sender, 2);
+  }
+  Sender sender = open_durable_sender();
+  const Group group = connect_group(sender, 2);
+  EXPECT_EQ(group.get_connections().size(), 2U);
+  EXPECT_EQ(group.get_last_stored_tag(), 2U);
+}
+
 TEST_F(GroupTest, ResubmissionOnAnotherConnectionIsFlagged) {
   std::size_t first_index = 0;
   {

@@ -194,6 +194,7 @@ void bind_group(py::module_& module) {
             return call_without_gil([&] { return self.get_member_index(key); });
           },
           "key"_a)
+      .def("get_last_stored_tag", &Group::get_last_stored_tag)
       .def("flush", flush_target<Group>, "timeout"_a = py::none());
 }
 
