@@ -31,10 +31,15 @@ that format independently.
 | 1 of 25,000, and a stall of 30 s | The same, with ample memory | 50 failing unordered messages, each in its own batch, saturated a slow application. They sat in the ready queue, so admission took the application for lagging and closed, and their old tickets put them first. | They wait outside the ready queue, and alternate with other batches. |
 | 1 of 25,000 | A message overtakes its predecessor | At the 16th certificate of one queue, the receiver drops the queue. It did so after the new connection had counted those messages as received. | Everything that an attach drops, it drops before that count. |
 | 3 stalls of 25 to 35 s | A restarted sender cannot attach | It waits four round trips of the dead instance, which a delay had raised above the attach's own timeout. Each attempt began the wait anew. | The silence counts across attempts. |
+| 1 of 48,000 | An unflagged repeat | A standby that had had no attach took the database's incarnation for as old as itself, so after a wipe it was a first owner with a long exclusive time. The Spin model sets that time at the rollback itself, and so assumed what the code lacked. | A shard reads the incarnation when it starts. |
+| 1 of 48,000 | No `outbox_behind` | Two unnamed outboxes that attach before either has a receipt get the same stream index. The previous design had had the same bug. | An equal index counts as later. |
 | 11 of 25,000 | `unknown` at close, then recovered as pending | The known fault of a full outbox disk. The old oracle had exempted it. | The new outbox. |
 
 The stalls were no failures: the limit is 60 s. They came from reading every seed that stalls for
-20 s, which the runner prints, and gave one of the four new faults and the cause of another.
+20 s, which the runner prints, and gave one of the six new faults and the cause of another.
+
+Two stalls of the transport remain unexplained: 50 s of `limiter=uplink` with credit on two lossless
+paths (seed 27829 at commit `3971d5a`), and 28 s on one path of 600 ms with 10% loss (22731).
 
 Wrong guesses of mine, each a false alarm of the new oracle at about 1 seed in 4,000:
 
@@ -70,7 +75,7 @@ which cost three old bugs. The first run missed five:
 | A message on disk is not flagged | Needs a copy, a backlog and a lost store | A directed test |
 | `not_delivered` after transmission | The patch matched another line after a rewrite | Corrected |
 | The owner keeps its token for a sender that presents another | Redundant: the queue is dropped anyway, and the sender flags | Removed |
-| A recovered log frame is not written again | Needs more than 1,000 seeds, as before | See `docs/simulator.md` |
+| A recovered log frame is not written again | Needs more than 1,000 seeds, as before | The store's crash test catches it |
 
 ## Speed
 

@@ -22,7 +22,6 @@ from pathlib import Path
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
 SEED_PROGRAM = "pullwire-lab"
-TEST_PROGRAM = "sim_tests"
 
 
 @dataclass(frozen=True)
@@ -32,10 +31,11 @@ class Bug:
     new: str
     # A filter for the directed tests that must catch it. Without one, a random seed must.
     test: str | None = None
+    test_program: str = "sim_tests"
     is_sample: bool = False
 
     def get_program(self) -> str:
-        return TEST_PROGRAM if self.test else SEED_PROGRAM
+        return self.test_program if self.test else SEED_PROGRAM
 
     def patch_source(self) -> str:
         source = (SOURCE_DIRECTORY / self.file).read_text()
@@ -108,9 +108,10 @@ def main() -> int:
     arguments = parser.parse_args()
     bugs = load_bugs(arguments.names, arguments.sample)
     build_directory = arguments.build.resolve()
-    build = ["ninja", "-C", str(build_directory), f"-j{arguments.jobs}", SEED_PROGRAM, TEST_PROGRAM]
-    subprocess.run(build, check=True, stdout=subprocess.DEVNULL)
-    for test, program in {bug.test: bug.get_program() for bug in bugs.values()}.items():
+    checks = {(bug.get_program(), bug.test) for bug in bugs.values()}
+    build = ["ninja", "-C", str(build_directory), f"-j{arguments.jobs}"]
+    subprocess.run([*build, *(name for name, _ in checks)], check=True, stdout=subprocess.DEVNULL)
+    for program, test in checks:
         path = build_directory / "bin" / program
         if failure := find_failure(path, test, arguments.count, arguments.jobs):
             sys.exit(f"the unchanged build fails: {failure}")
