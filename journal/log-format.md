@@ -1,5 +1,8 @@
 # The log: two files that take turns
 
+The outbox has since outgrown the assumption that its state is in memory: see `outbox-segments.md`, which also
+reverses the decision to ignore a seal past the end of the file.
+
 ## Problem
 
 The outbox and the directory receipt store need the same thing: an atomic, synced append, bounded

@@ -360,8 +360,10 @@ Status bind_outbox_names(OpenedOutbox& outbox, const OutboxNames& names) {
                    fmt::format("the outbox name is '{}'; expected its stored name '{}'",
                                names.outbox_name, bound.outbox_name)};
     }
-    // The name selects the ownership under which a receiver may hold these messages.
-    if (std::ranges::any_of(outbox.recovered.connections, [](const auto& entry) {
+    // The name selects the ownership under which a receiver may hold these messages. Damage may
+    // have destroyed a stored name.
+    if (outbox.recovered.damage_report.text.empty() &&
+        std::ranges::any_of(outbox.recovered.connections, [](const auto& entry) {
           return !entry.second.pending_messages.empty();
         })) {
       return Error{ErrorCode::invalid_argument,

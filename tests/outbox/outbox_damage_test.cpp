@@ -132,6 +132,8 @@ TEST_F(OutboxDamageTest, TheSegmentsSurviveTheLossOfTheActiveFile) {
   EXPECT_THAT(require_value(reopen_outbox(image)).recovered.damage_report.text,
               HasSubstr("outbox.1.log is missing"));
   EXPECT_EQ(count_casualties(image), 4U);
+  OpenedOutbox outbox = require_value(open_outbox());
+  EXPECT_TRUE(bind_outbox_names(outbox, {"gw1", "blue"}));
 }
 
 TEST_F(OutboxDamageTest, TheLossOfTheSpareFileCostsNothing) {
