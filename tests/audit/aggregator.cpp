@@ -1,7 +1,9 @@
 // Consumes, rejects, releases and holds messages at random, and journals every call and result.
 // Arguments: SEED CREDENTIALS MEMORY_BUDGET MODE LOCATION. MODE is memory, directory, postgres,
 // sqlite, postgres_transaction or sqlite_transaction. SIGTERM closes the receiver; SIGUSR1 stalls
-// the application for a second, and SIGUSR2 until the next SIGUSR2.
+// the application for a second, and SIGUSR2 until the next SIGUSR2. Between two SIGHUP signals it
+// settles nothing, and between two SIGWINCH signals it keeps releasing one ordered message of gw0.
+// With --ignores_reports=1, it acknowledges no report.
 #include <poll.h>
 
 #include <thread>
@@ -17,11 +19,13 @@ std::string make_reason(std::uint32_t code) {
 
 class Aggregator {
  public:
-  Aggregator(Receiver receiver, std::string mode, std::string location, std::uint64_t seed)
+  Aggregator(Receiver receiver, std::string mode, std::string location, std::uint64_t seed,
+             bool ignores_reports)
       : receiver_(std::move(receiver)),
         mode_(std::move(mode)),
         location_(std::move(location)),
-        random_(seed) {
+        random_(seed),
+        ignores_reports_(ignores_reports) {
     write_record("opened", receiver_.get_addresses().at(0));
   }
 
@@ -42,7 +46,11 @@ class Aggregator {
         std::this_thread::sleep_for(20ms);
         receiver_.resume();
       }
-      settle_messages(random_() % (held_.size() + 1));
+      if (!is_holding) {
+        settle_messages(random_() % (held_.size() + 1));
+      } else if (!held_.empty()) {
+        write_record("holding", held_.size());
+      }
     }
     write_record("closing");
     const std::size_t unsettled_count = random_() % 2 * held_.size() / 2;
@@ -59,20 +67,42 @@ class Aggregator {
   void receive_messages() {
     const std::int64_t call_time = read_clock();
     std::vector<Message> messages = receiver_.receive_batch(0s, 1 + random_() % 100);
+    // Consecutive calls that return nothing count as one with the next.
+    const std::int64_t first_call_time = empty_call_time_.value_or(call_time);
+    empty_call_time_ = messages.empty() ? std::optional(first_call_time) : std::nullopt;
     // An event that preceded a hand-over also precedes it in the journal.
     handle_events();
     for (Message& message : messages) {
       write_record("handed", message.tag(), format_id(message.id()), message.sender_name(),
                    message.redelivered(),
-                   std::ranges::equal(message.payload(), make_payload(message.tag())), call_time);
-      held_.push_back(std::move(message));
+                   std::ranges::equal(message.payload(), make_payload(message.tag())), call_time,
+                   first_call_time, message.epoch());
     }
+    for (Message& message : messages) {
+      if (!release_if_failing(message)) {
+        held_.push_back(std::move(message));
+      }
+    }
+  }
+
+  bool release_if_failing(Message& message) {
+    if (!is_failing) {
+      failing_tag_.reset();
+    } else if (!failing_tag_ && message.ordered() && message.sender_name() == "gw0") {
+      failing_tag_ = message.tag();
+    }
+    if (failing_tag_ != message.tag()) {
+      return false;
+    }
+    write_record("release", message.tag());
+    message.release();
+    return true;
   }
 
   void handle_events() {
     for (const Event& event : receiver_.poll_events()) {
       write_event(event);
-      if (event.kind == EventKind::receipts_lost) {
+      if (event.kind == EventKind::receipts_lost && !ignores_reports_) {
         receiver_.acknowledge_lost_receipts(event.peer_name);
       }
     }
@@ -157,7 +187,10 @@ class Aggregator {
   std::string location_;
   std::unique_ptr<LedgerConnection> connection_;
   std::mt19937_64 random_;
+  bool ignores_reports_;
   std::vector<Message> held_;
+  std::optional<std::int64_t> empty_call_time_;
+  std::optional<std::uint64_t> failing_tag_;
 };
 
 std::shared_ptr<ReceiptStore> open_store(const std::string& mode, const std::string& location) {
@@ -178,7 +211,8 @@ std::shared_ptr<ReceiptStore> open_store(const std::string& mode, const std::str
 int main(int argc, char** argv) {
   using namespace audit;
   configure_signals();
-  const std::vector<std::string> arguments(argv + 1, argv + argc);
+  std::vector<std::string> arguments(argv + 1, argv + argc);
+  const bool ignores_reports = take_flags(arguments).contains("ignores_reports");
   const std::string& location = arguments.at(4);
   Receiver receiver = require_value(Receiver::open({.credentials = load_credentials(arguments[1]),
                                                     .listen = {"127.0.0.1:0"},
@@ -186,7 +220,9 @@ int main(int argc, char** argv) {
                                                     .memory_budget = std::stoull(arguments[2]),
                                                     .receipts = open_store(arguments[3], location),
                                                     .max_message_size = kMaxMessageSize,
-                                                    .io_threads = 2}));
-  Aggregator(std::move(receiver), arguments[3], location, std::stoull(arguments[0]))
+                                                    .io_threads = 2,
+                                                    .explicit_acknowledgement = ignores_reports}));
+  Aggregator(std::move(receiver), arguments[3], location, std::stoull(arguments[0]),
+             ignores_reports)
       .run_until_closed();
 }

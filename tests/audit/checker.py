@@ -7,23 +7,23 @@ result, but never an intent. Tags are unique within a run.
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from disk_rules import DiskRules
-from history import Disk, Message, Process
+from history import KEPT_STREAM_COUNT, Disk, Message, Process
 from journal import Record
 from order_rules import OrderRules
+from repeat_rules import HandOver, RepeatRules
 
 MIN_CHARGE = 256
 # The confirmed rejections that a receiver keeps per stream.
 KEPT_REJECTION_COUNT = 128
+# The errors of `disconnected` events that are no failover.
+DRAIN_ERRORS = ("the receiver closed", "the connection is drained")
 
 
-class Checker(DiskRules, OrderRules):
+class Checker(RepeatRules, OrderRules):
     def __init__(self) -> None:
         super().__init__()
         self.send_buffer, self.memory_budget = 0, 0
         self.ledger: defaultdict[int, list[int]] = defaultdict(list)
-        # Hand-overs after a drain by an aggregator that was running during it.
-        self.standby_repeats: list[Record] = []
         self.expects_connection = False
         self.is_finished = False
 
@@ -47,26 +47,23 @@ class Checker(DiskRules, OrderRules):
                     self.copied_names.add(name)
             self.gateways.append(process)
             self.start_counts[name] += 1
-            process.attach_index = self.start_counts[name]
+            process.start_index = self.start_counts[name]
 
     def handle_restarted(self, record: Record) -> None:
         gateway = self.processes[record.pid]
         gateway.has_ended = True
         self.handle_started(record._replace(fields=[gateway.role, gateway.name, gateway.disk_name]))
+        self.processes[record.pid].flags = gateway.flags
 
-    def handle_connected(self, record: Record) -> None:
-        process = self.processes[record.pid]
-        if process.role == "aggregator":
-            return
-        process.attach_index = self.start_counts[process.name]
-        # These may end as `unknown`, with no verdict that precedes the outcome.
-        for tag in filter(self.may_be_evicted, process.pending_tags):
-            self.release_charge(self.messages[tag])
+    def handle_flag(self, record: Record) -> None:
+        self.processes[record.pid].flags[record.fields[0]] = record.fields[1]
 
-    def handle_attached(self, record: Record) -> None:
-        """The schedule has kept this gateway's links and its aggregator working until now."""
-        gateway = self.processes[record.pid]
-        gateway.renewal_index = self.start_counts[gateway.name]
+    def handle_upgraded(self, record: Record) -> None:
+        """Only an earlier release evicts streams."""
+        for message in self.messages.values():
+            submitter = message.submitter
+            later_count = self.start_counts[submitter.name] - submitter.start_index
+            message.is_evicted = later_count >= KEPT_STREAM_COUNT
 
     def handle_expect_connection(self, record: Record) -> None:
         self.expects_connection = record.fields[0] == "1"
@@ -75,20 +72,16 @@ class Checker(DiskRules, OrderRules):
         process = self.processes[record.pid]
         if process.role == "gateway":
             self.require(not self.expects_connection, "P8 false_disconnect", record)
-            if record.fields[-3:] != ["the", "receiver", "closed"]:
+            if " ".join(record.fields[1:]) not in DRAIN_ERRORS:
                 for tag in process.pending_tags:
                     self.messages[tag].is_interrupted = True
-
-    def handle_drained(self, record: Record) -> None:
-        for tag, action in self.processes[record.pid].actions.items():
-            if action == "settle":
-                self.messages[tag].drain_time = record.time
 
     def handle_ended(self, record: Record) -> None:
         process = self.processes[record.pid]
         process.has_ended = True
         if self.mode == "memory" and process.role == "aggregator":
             self.rollback_count += 1
+            self.rollback_time = record.time
             self.erased_tags |= process.disk.settled_tags
 
     def handle_failure(self, record: Record) -> None:
@@ -104,9 +97,10 @@ class Checker(DiskRules, OrderRules):
         self.processes[record.pid].is_closing = True
 
     def handle_submit(self, record: Record) -> None:
-        tag, size, is_ordered = map(int, record.fields)
+        # An earlier release's gateway journals no key.
+        tag, size, is_ordered, key = map(int, [*record.fields, "0"][:4])
         gateway = self.processes[record.pid]
-        self.messages[tag] = Message(gateway, size, bool(is_ordered), gateway.attach_index)
+        self.messages[tag] = Message(gateway, size, bool(is_ordered), key, record.time)
         gateway.disk.known_tags.add(tag)
 
     def handle_refused(self, record: Record) -> None:
@@ -144,7 +138,8 @@ class Checker(DiskRules, OrderRules):
         if not message.verdicts:
             message.is_charged = True
             gateway.held_bytes += max(message.size, MIN_CHARGE)
-        self.require(gateway.held_bytes <= self.send_buffer, "P7 send_buffer", record)
+        max_size = int(gateway.flags.get("outbox_size", self.send_buffer))
+        self.require(gateway.held_bytes <= max_size, "P7 send_buffer", record)
 
     def release_charge(self, message: Message) -> None:
         if message.is_charged:
@@ -174,21 +169,21 @@ class Checker(DiskRules, OrderRules):
             is_true = code in message.verdicts and (code == 0) == (outcome == "delivered")
             is_true &= reason == ([f"reason-{code}"] if code else [])
             self.require(is_true, "P1 false_outcome", record)
+            is_fenced = is_true and code not in message.unfenced_verdicts
+            self.require(not is_fenced, "P1 fenced_verdict", record)
             message.outcomes.add(f"{outcome} {code}")
             message.confirmation_time = message.confirmation_time or record.time
             gateway.disk.confirmed_tags.add(tag)
-            # Only a second copy of the outbox can ask again, and only lost receipts or a failover
-            # outside transactions let the application answer differently.
-            may_differ = gateway.name in self.copied_names and (
-                tag in self.erased_tags or (self.has_shared_store() and not self.has_transactions())
-            )
+            # Only a second copy of the outbox can ask again, and only lost receipts let the
+            # application answer differently.
+            may_differ = gateway.name in self.copied_names and tag in self.erased_tags
             self.require(len(message.outcomes) == 1 or may_differ, "P2 changed_outcome", record)
         elif outcome == "not_delivered":
             message.outcomes.add(outcome)
             self.require(gateway.is_closing and not message.is_stored, "P2 early_outcome", record)
         else:
             is_abandoned = gateway.is_closing and not message.is_stored
-            message.is_evicted |= not is_abandoned and self.may_be_evicted(tag)
+            message.is_forgotten |= not is_abandoned and message.is_evicted
             self.require(is_abandoned or self.may_forget(gateway, tag), "P2 early_outcome", record)
 
     def may_forget(self, gateway: Process, tag: int) -> bool:
@@ -201,7 +196,7 @@ class Checker(DiskRules, OrderRules):
             return True
         if gateway.name not in self.copied_names:
             return False
-        if self.may_be_evicted(tag):
+        if message.is_evicted:
             return True
         later_count = sum(other >= tag for other in message.submitter.rejected_tags)
         is_erased = tag in self.erased_tags
@@ -216,52 +211,27 @@ class Checker(DiskRules, OrderRules):
         tag, message = self.identify_message(record)
         aggregator = self.processes[record.pid]
         sender_name, is_flagged, is_intact, call_time = record.fields[2], *map(
-            int, record.fields[3:]
+            int, record.fields[3:6]
         )
+        # An earlier release's aggregator journals neither.
+        first_call_time, epoch = map(int, record.fields[6:] or (call_time, 0))
         submitter = message.submitter
         self.require(is_intact, "P1 wrong_payload", record)
         is_authentic = (submitter.role, submitter.name) == ("gateway", sender_name)
         self.require(is_authentic, "P9 wrong_sender", record)
-        self.check_repeat(record, bool(is_flagged), call_time)
+        is_waiting = sender_name in aggregator.waiting_names
+        self.require(not is_waiting, "P5 unacknowledged_loss", record)
+        self.check_handover(
+            HandOver(record, tag, bool(is_flagged), call_time, first_call_time, epoch)
+        )
         if message.first_handover_time is None:
             message.first_handover_time = record.time
             self.record_first_handover(aggregator, tag, call_time)
         aggregator.released_tags.discard(tag)
+        if aggregator.actions.get(tag) != "handed":
+            aggregator.held_bytes += message.size
         aggregator.actions[tag] = "handed"
-        aggregator.held_bytes += message.size
         self.require(aggregator.held_bytes <= self.memory_budget, "P7 memory_budget", record)
-
-    def check_repeat(self, record: Record, is_flagged: bool, call_time: int) -> None:
-        """A paused process journals late, so only `call_time` proves a hand-over to be later."""
-        aggregator, tag = self.processes[record.pid], int(record.fields[0])
-        message = self.messages[tag]
-        # `consume` has no epoch check, so a fenced receiver can confirm what its successor has.
-        has_competed = self.has_shared_store() and any(
-            gateway.has_competitor for gateway in message.gateways
-        )
-        if not is_flagged:
-            is_repeat = call_time > (message.first_handover_time or call_time)
-            is_first = not is_repeat and not message.has_unflagged_handover
-            self.require(is_first, "P3 unflagged_repeat", record)
-            message.has_unflagged_handover = True
-        self.require(aggregator.actions.get(tag, "release") == "release", "P3 duplicate", record)
-        if message.confirmation_time and call_time > message.confirmation_time:
-            may_repeat = tag in self.erased_tags or has_competed
-            self.require(may_repeat, "P3 repeat_after_outcome", record)
-        if message.drain_time and call_time > message.drain_time and tag not in self.erased_tags:
-            self.require(
-                aggregator.start_time < message.drain_time, "P3 repeat_after_drain", record
-            )
-            self.standby_repeats.append(record)
-
-    def check_standby_repeats(self) -> None:
-        """A standby may have had the message from before the drain only after an earlier failover,
-        which a gateway may journal later than the hand-over."""
-        for record in self.standby_repeats:
-            message = self.messages[int(record.fields[0])]
-            may_have_moved = message.is_interrupted or message.gateways != [message.submitter]
-            may_have_moved |= message.submitter.has_competitor
-            self.require(may_have_moved, "P3 repeat_after_drain", record)
 
     def end_hold(self, record: Record) -> tuple[Process, int]:
         aggregator, tag = self.processes[record.pid], int(record.fields[0])
@@ -278,10 +248,11 @@ class Checker(DiskRules, OrderRules):
         aggregator, tag = self.end_hold(record)
         message = self.messages[tag]
         self.release_charge(message)
-        message.verdicts.add(int(record.fields[1]))
+        self.record_verdict(record)
         if record.fields[1] != "0":
             message.submitter.rejected_tags.add(tag)
         aggregator.disk.settled_tags.add(tag)
+        aggregator.disk.is_drained = False
 
     def handle_episode_end(self, record: Record) -> None:
         self.check_due_reports()

@@ -7,7 +7,7 @@ import sqlite3
 import subprocess
 import time
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,6 +18,8 @@ MODES = ("memory", "directory", "postgres", "postgres_transaction", "sqlite", "s
 PATH_COUNT = 2
 SEND_BUFFER = 2 << 20
 MEMORY_BUDGET = 3 << 20
+# Of an outbox that holds more than its send buffer.
+OUTBOX_SIZE = 16 << 20
 # PostgreSQL refuses to run as root.
 NOBODY_ID = 65534
 SQLITE_FILE = "receipts/receipts.db"
@@ -36,6 +38,9 @@ class Node:
     first_tag: int = 0
     port: int = 0
     is_paused: bool = False
+    # The flags of its program, and the aggregators that it leaves out at its next start.
+    flags: dict[str, object] = field(default_factory=dict)
+    omitted_aggregators: list["Node"] = field(default_factory=list)
 
     def get_pid(self) -> int:
         assert self.process
@@ -59,8 +64,8 @@ class Link(NamedTuple):
 class Database:
     """A PostgreSQL server on a Unix socket, with its data in `directory`/receipts."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, journal: Journal) -> None:
+        self.directory, self._journal = directory, journal
         self.connection_string = f"user=audit dbname=postgres host={directory}"
         self._server: subprocess.Popen[bytes] | None = None
 
@@ -95,6 +100,7 @@ class Database:
 
     def crash_server(self) -> None:
         if self._server:
+            self._journal.write_record(0, "database_crash")
             self._server.send_signal(signal.SIGQUIT)
             self._server.wait()
 
@@ -104,12 +110,15 @@ class Database:
 
 
 class Cluster:
-    def __init__(self, directory: Path, mode: str, seed: int) -> None:
+    def __init__(
+        self, directory: Path, mode: str, seed: int, previous_bin_directory: Path | None = None
+    ) -> None:
+        """The programs in `previous_bin_directory` know no flags."""
         self.directory, self.mode, self.seed = directory, mode, seed
         self.journal = Journal(directory / "journal")
-        self.database = Database(directory) if mode.startswith("postgres") else None
+        self.database = Database(directory, self.journal) if mode.startswith("postgres") else None
         self.uses_sqlite = mode.startswith("sqlite")
-        self.bin_directory = BIN_DIRECTORY
+        self.bin_directory = previous_bin_directory or BIN_DIRECTORY
         receipts = "memory" if mode == "memory" else "receipts"
         names = ["agg", "standby"] if self.database or self.uses_sqlite else ["agg"]
         self.aggregators = [Node("aggregator", name, receipts) for name in names]
@@ -118,6 +127,13 @@ class Cluster:
             Node("gateway", "gw1", "outbox1"),
             Node("gateway", "gw2", "memory"),
         ]
+        self.group: Node | None = None
+        if not previous_bin_directory:
+            self.gateways[1].flags = {"outbox_name": "main", "outbox_size": OUTBOX_SIZE}
+            if len(self.aggregators) > 1:
+                flags = self.gateways[1].flags | {"group": "group"}
+                self.group = Node("gateway", "gw3", "outbox3", flags=flags)
+                self.gateways.append(self.group)
         self.clone = Node("gateway", "gw0", "clone")
         # Its certificate has a gateway's name, from a CA that the aggregators do not trust.
         self.impostor = Node("impostor", "gw1", "memory")
@@ -137,7 +153,7 @@ class Cluster:
         for name in ("receipts", "untrusted"):
             (self.directory / name).mkdir(mode=0o700)
         for directory in (self.directory, self.directory / "untrusted"):
-            for arguments in (["ca"], ["issue", "gw0", "gw1", "gw2", "agg", "standby"]):
+            for arguments in (["ca"], ["issue", "gw0", "gw1", "gw2", "gw3", "agg", "standby"]):
                 command = [str(COMMAND), "cert", *arguments]
                 subprocess.run(command, cwd=directory, check=True, capture_output=True)
         shutil.copy(self.directory / "pki/gw1/authority.pem", self.directory / "untrusted/pki/gw1")
@@ -160,6 +176,7 @@ class Cluster:
                 "-",
                 self.bin_directory / program,
                 *map(str, arguments),
+                *(f"--{name}={value}" for name, value in node.flags.items()),
             ],
             bufsize=0,
             cwd=self.directory,
@@ -169,6 +186,8 @@ class Cluster:
         )
         pid = node.get_pid()
         self.journal.write_record(pid, "started", node.role, node.name, node.disk)
+        for name, value in node.flags.items():
+            self.journal.write_record(pid, "flag", name, value)
         self._write_input(node, "")
         while True:
             record = self.journal.wait_for_record(
@@ -220,6 +239,8 @@ class Cluster:
             return
         arguments += [node.disk, SEND_BUFFER, restart_count]
         for aggregator in self.aggregators:
+            if aggregator in node.omitted_aggregators:
+                continue
             links = [Link(node, aggregator, index) for index in range(PATH_COUNT)]
             arguments += [aggregator.name, *(f"127.0.0.1:{self._ports[link]}" for link in links)]
         self._start_process(node, "audit_gateway", *arguments)

@@ -21,12 +21,15 @@ class Observation:
     confirmed: `send` printed "delivered" or exited with 0.
     denied: `send` said that a pipe was not taken.    removed: its source is gone.
     stuck: it was still waiting after the faults had ended.
+    crashed: a command ended with a status that no fault explains.
     """
 
     kind: str
     version: Version
     file_id: str = ""
     is_flagged: bool = False
+    # A program can outlive its receiver, and report its start after that of its repeat.
+    may_be_late: bool = False
 
 
 def check_observations(observations: list[Observation]) -> list[tuple[str, Version]]:
@@ -43,9 +46,11 @@ def check_observations(observations: list[Observation]) -> list[tuple[str, Versi
             "confirmed before it was taken": kind == "confirmed" and version not in seen["taken"],
             "removed before it was taken": kind == "removed" and version not in seen["taken"],
             "no progress": kind == "stuck",
+            "crash": kind == "crashed",
         }
         if kind == "handed":
-            rules["unflagged repeat"] = not observation.is_flagged and version in seen["unflagged"]
+            is_repeat = version in seen["unflagged" if observation.may_be_late else "handed"]
+            rules["unflagged repeat"] = is_repeat and not observation.is_flagged
             file_id = observation.file_id
             rules["one file with two ids"] = file_ids.setdefault(version, file_id) != file_id
             rules["two files with one id"] = versions.setdefault(file_id, version) != version

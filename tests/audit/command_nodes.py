@@ -17,6 +17,7 @@ from command_checker import Observation, Version
 # Small parts give a file many steps at which a fault can strike.
 PART_SIZE = 32 * 1024
 SHIM_FUNCTIONS = ["fsync", "fdatasync", "pwrite", "rename", "renameat2", "unlink", "unlinkat"]
+DENIALS = ("not_sent", "not_delivered", "rejected")
 PROGRAM = """
 line="$PULLWIRE_SENDER/$PULLWIRE_FILE_NAME $(sha256sum | cut -c-64)"
 echo "handed $line $PULLWIRE_MESSAGE_ID $PULLWIRE_REDELIVERED" >> program.log
@@ -124,7 +125,7 @@ class ReceiverNode(Node):
     def collect_observations(self) -> Iterator[Observation]:
         for kind, name, digest, *rest in map(str.split, self.program_log.read_lines()):
             file_id, flag = rest or ("", "0")
-            yield Observation(kind, Version(name, digest), file_id, flag == "1")
+            yield Observation(kind, Version(name, digest), file_id, flag == "1", may_be_late=True)
         if self.runs_program:
             return
         for record in self.output.read_records():
@@ -236,7 +237,7 @@ class SenderNode(Node):
                 # A file from the outbox counts only the bytes that this run has sent.
                 if version.name == f"{self.name}/{record['name']}":
                     yield Observation("confirmed", version)
-            elif self.mode == "pipe" and record["outcome"] in ("not_sent", "rejected"):
+            elif self.mode == "pipe" and record["outcome"] in DENIALS:
                 yield from (Observation("denied", version) for version in self.promised_versions)
         if has_succeeded:
             yield from (Observation("confirmed", version) for version in self.promised_versions)

@@ -17,14 +17,14 @@ SUSPENSION_TIME = 32
 
 class DirectedSchedule(FaultSchedule):
     def __init__(self, cluster: Cluster, max_wait: float, backup_age: int = 1300) -> None:
-        """`backup_age` is the number of starts that makes a receiver evict earlier streams."""
+        """`backup_age` is the number of starts that made an earlier release evict streams."""
         super().__init__(cluster, max_wait)
         self.backup_age = backup_age
         self.gateway = cluster.gateways[0]
         self.checker, self.checked_count = Checker(), 0
         self.network_steps += [self.lose_packets, self.drain_aggregators]
         self.disk_steps += [self.restore_both_disks, self.restore_store_after_drain]
-        self.disk_steps += [self.restore_store_after_restarts, *[self.run_eviction_step] * 2]
+        self.disk_steps += [self.restore_store_after_restarts, *[self.run_old_outbox_step] * 2]
 
     def update_checker(self) -> Checker:
         for record in self.cluster.journal.records[self.checked_count :]:
@@ -200,7 +200,7 @@ class DirectedSchedule(FaultSchedule):
         self.set_conditions(Conditions(), gateway, primary)
         cluster.wait_for_progress([gateway])
 
-    def evict_streams(self) -> None:
+    def age_outbox(self) -> None:
         """Copies the outbox with pending messages to old.snapshot, and then lets it age."""
         self.start_without_network()
         self.take_snapshot(self.gateway, "old.snapshot")
@@ -209,7 +209,7 @@ class DirectedSchedule(FaultSchedule):
         self.cluster.wait_for_progress([self.gateway])
 
     def restore_old_outbox(self) -> None:
-        self.evict_streams()
+        self.age_outbox()
         self.replace_disk(self.gateway.disk, "old.snapshot")
 
     def restore_old_outbox_offline(self) -> None:
@@ -224,7 +224,7 @@ class DirectedSchedule(FaultSchedule):
         self.lose_first_reply()
 
     def wipe_old_outbox_offline(self) -> None:
-        self.evict_streams()
+        self.age_outbox()
         self.replace_disk(self.gateway.disk, None)
         self.start_without_network()
         self.start_without_network()
@@ -242,7 +242,6 @@ class DirectedSchedule(FaultSchedule):
             self.toggle_suspension(sender)
         self.restart_node(self.gateway, self.backup_age)
         cluster.wait_for_progress([self.gateway])
-        cluster.journal.write_record(sender.get_pid(), "attached")
         self.set_conditions(CUT, sender)
         if is_idle:
             self.toggle_suspension(sender)
@@ -252,7 +251,7 @@ class DirectedSchedule(FaultSchedule):
         cluster.wait_for_progress([sender])
         self.end_copies()
 
-    def evict_unattached_original(self) -> None:
+    def age_copy_of_unattached_outbox(self) -> None:
         """A copy delivers the messages of a gateway that has never been attached, and then starts
         `backup_age` times."""
         cluster = self.cluster
@@ -262,21 +261,22 @@ class DirectedSchedule(FaultSchedule):
         cluster.start_node(cluster.clone, self.backup_age)
         cluster.stop_node(cluster.clone, signal.SIGUSR1)
 
-    def run_eviction_step(self) -> None:
+    def run_old_outbox_step(self) -> None:
         steps = [self.restore_old_outbox, self.restore_old_outbox_offline]
         steps += [self.wipe_old_outbox_offline, self.run_beside_restarting_sender]
-        steps += [self.restore_old_outbox_and_lose_reply, self.evict_unattached_original]
+        steps += [self.restore_old_outbox_and_lose_reply, self.age_copy_of_unattached_outbox]
         self.run_step(self.random.choice(steps))
 
     def upgrade_programs(self) -> None:
         """Lets the previous programs evict streams and store messages, replaces them all, and then
         restores the backup of an evicted stream."""
         cluster = self.cluster
-        self.evict_streams()
+        self.age_outbox()
         self.start_without_network()
         for node in (*self.nodes, cluster.impostor):
             cluster.stop_node(node)
         cluster.bin_directory = BIN_DIRECTORY
+        cluster.journal.write_record(0, "upgraded")
         self.remove_faults()
         cluster.start_node(cluster.impostor)
         cluster.wait_for_progress(cluster.gateways)

@@ -15,11 +15,15 @@ class DiskRules(History):
     def __init__(self) -> None:
         super().__init__()
         self.rollback_count = 0
+        self.rollback_time = 0
         # Tags whose receipts a rollback may have erased, those reported as lost, and names whose
         # outbox was replaced or is not their only one.
         self.erased_tags: set[int] = set()
         self.lost_tags: set[int] = set()
         self.copied_names: set[str] = set()
+        self.outbox_copy_times: dict[str, int] = {}
+        # Tags that were settled after a drain, in a store that was then restored to that drain.
+        self.drain_erased_tags: set[int] = set()
         # Reports that are due by the end of the episode: (role, tag) and (role, sender name).
         self.due_lost_reports: set[tuple[str, int]] = set()
         self.due_behind_reports: set[tuple[str, str]] = set()
@@ -29,6 +33,7 @@ class DiskRules(History):
         old, new = self.disks[destination], copy.deepcopy(self.disks[source])
         confirmed_tags = {tag for tag, each in self.messages.items() if each.confirmation_time}
         if destination == "receipts":
+            self.rollback_time = record.time
             self.roll_back_receipts(new, confirmed_tags)
             return
         if source == "receipts":
@@ -36,6 +41,7 @@ class DiskRules(History):
         elif destination != "clone" and not destination.endswith(".snapshot"):
             name = next(each.name for each in self.gateways if each.disk_name == destination)
             self.copied_names.add(name)
+            self.outbox_copy_times[name] = record.time
             if old.confirmed_tags - new.known_tags - self.erased_tags:
                 self.due_behind_reports |= {("gateway", name), ("aggregator", name)}
         self.disks[destination] = new
@@ -45,6 +51,9 @@ class DiskRules(History):
         self.rollback_count += 1
         # A verdict that was journaled before the snapshot may have been stored after it.
         self.erased_tags |= store.settled_tags - snapshot.confirmed_tags
+        if snapshot.is_drained:
+            self.drain_erased_tags |= store.settled_tags - snapshot.settled_tags
+        store.is_drained = snapshot.is_drained
         running = [process for process in self.processes.values() if not process.has_ended]
         for gateway in (process for process in running if process.role == "gateway"):
             for tag in gateway.disk.confirmed_tags - snapshot.settled_tags:
@@ -70,8 +79,9 @@ class DiskRules(History):
         """An outbox lists an evicted stream only if it is a backup or one of several."""
         if not tags or name not in self.copied_names:
             return False
-        has_outcomes = all(self.messages[tag].has_final_outcome() for tag in tags)
-        return has_outcomes and self.may_be_evicted(tags[0])
+        messages = [self.messages[tag] for tag in tags]
+        has_outcomes = all(each.confirmation_time or each.is_forgotten for each in messages)
+        return has_outcomes and messages[0].is_evicted
 
     def handle_receipts_lost(self, record: Record) -> None:
         process = self.processes[record.pid]
@@ -86,6 +96,9 @@ class DiskRules(History):
             is_true = is_erased or self.is_evicted_range(name, tags)
             self.lost_tags.update(tags)
         self.require(is_true, "P5 false_receipts_lost", record)
+        if "ignores_reports" in process.flags:
+            process.waiting_names.add(name)
+            return
         self.due_lost_reports -= {(process.role, tag) for tag in tags}
         if process.role == "gateway":
             process.disk.confirmed_tags.difference_update(tags)
@@ -98,7 +111,8 @@ class DiskRules(History):
         name = process.name if process.role == "gateway" else record.fields[0]
         is_in_memory = process.role == "gateway" and process.disk_name == "memory"
         self.require(is_in_memory or name in self.copied_names, "P5 false_outbox_behind", record)
-        self.due_behind_reports.discard((process.role, name))
+        if "ignores_reports" not in process.flags:
+            self.due_behind_reports.discard((process.role, name))
 
     def handle_through_tag(self, record: Record) -> None:
         self.processes[record.pid].through_tags[record.fields[0]] = int(record.fields[1])
@@ -125,7 +139,7 @@ class DiskRules(History):
             if message.submitter is not submitter:
                 continue
             if tag <= through_tag or tag in later_tag_set:
-                is_settled = message.verdicts or self.may_be_evicted(tag)
+                is_settled = message.verdicts or message.is_evicted
                 self.require(is_settled, "P5 false_settled_tag", (tag, record))
             elif len(later_tags) < MAX_LATER_TAG_COUNT or tag < later_tags[-1]:
                 is_missing = self.is_confirmed_before(process, tag)
@@ -145,9 +159,13 @@ class DiskRules(History):
                 self.require(not is_missing, "P5 missing_settled_tag", record)
 
     def is_confirmed_before(self, process: Process, tag: int) -> bool:
-        """Whether the store had the receipt of `tag` at every attach that `process` has seen."""
-        confirmation_time = self.messages[tag].confirmation_time or process.start_time
-        return confirmation_time < process.start_time and tag not in self.erased_tags
+        """Whether the store had the receipt of `tag` at the attach that the report comes from. A
+        report is stored, so that attach may precede `process`, but not the outbox's replacement."""
+        message = self.messages[tag]
+        report_time = process.start_time
+        copy_time = self.outbox_copy_times.get(message.submitter.name, report_time)
+        confirmation_time = message.confirmation_time or report_time
+        return confirmation_time < min(report_time, copy_time) and tag not in self.erased_tags
 
     def check_due_reports(self) -> None:
         lost_reports = sorted(self.due_lost_reports)

@@ -2,20 +2,36 @@
 // Arguments: FIRST_TAG CREDENTIALS OUTBOX|memory SEND_BUFFER RESTART_COUNT, then NAME ADDRESS
 // ADDRESS for the primary and each standby. The sender first starts RESTART_COUNT times for one
 // message. SIGTERM closes it; SIGUSR1 first waits for every outcome. SIGUSR2 stalls the application
-// until the next SIGUSR2.
+// until the next SIGUSR2. Flags: --outbox_name=NAME, --outbox_size=BYTES (by default SEND_BUFFER),
+// --group=NAME, which makes the receivers the members of a group, and --ignores_reports=1.
 #include "node.hpp"
 
 namespace audit {
 namespace {
 
+constexpr std::uint64_t kKeyCount = 16;
+
 class Gateway {
  public:
-  Gateway(Sender sender, const ConnectOptions& options, std::uint64_t first_tag)
-      : sender_(std::move(sender)),
-        connection_(require_value(sender_.connect(options))),
-        next_tag_(first_tag),
-        random_(first_tag) {
-    for (const std::uint64_t tag : connection_.get_recovered_state().pending_tags) {
+  Gateway(Sender sender, const ConnectOptions& options, const std::string& group_name,
+          std::uint64_t first_tag)
+      : sender_(std::move(sender)), next_tag_(first_tag), random_(first_tag) {
+    if (group_name.empty()) {
+      connections_.push_back(require_value(sender_.connect(options)));
+    } else {
+      GroupOptions group{group_name, options.standbys, options.send_buffer};
+      group.members.push_back({options.name, options.addresses});
+      group_ = require_value(sender_.connect_group(group));
+      connections_ = group_->get_connections();
+    }
+    std::vector<std::uint64_t> tags;
+    for (const Connection& connection : connections_) {
+      const std::vector<std::uint64_t> pending_tags = connection.get_recovered_state().pending_tags;
+      std::vector<std::uint64_t> merged_tags;
+      std::ranges::merge(tags, pending_tags, std::back_inserter(merged_tags));
+      tags = std::move(merged_tags);
+    }
+    for (const std::uint64_t tag : tags) {
       write_record("recovered", tag);
     }
   }
@@ -67,10 +83,16 @@ class Gateway {
   bool submit_message(bool is_blocking) {
     const std::uint64_t tag = next_tag_++;
     const std::vector<std::byte> payload = make_payload(tag);
-    const SendOptions options{.tag = tag, .ordered = random_() % 5 != 0};
-    write_record("submit", tag, payload.size(), options.ordered);
-    const Result<MessageId> id = is_blocking ? connection_.send(payload, options, 1ms)
-                                             : connection_.try_send(payload, options);
+    SendOptions options{.tag = tag, .ordered = random_() % 5 != 0};
+    if (group_ && random_() % 10 != 0) {
+      options.key = random_() % kKeyCount;
+    }
+    write_record("submit", tag, payload.size(), options.ordered && (!group_ || options.key),
+                 options.key.value_or(0));
+    const auto send_to = [&](auto& target) {
+      return is_blocking ? target.send(payload, options, 1ms) : target.try_send(payload, options);
+    };
+    const Result<MessageId> id = group_ ? send_to(*group_) : send_to(connections_[0]);
     if (id) {
       write_record("accepted", tag, format_id(*id), is_blocking);
     } else {
@@ -106,7 +128,8 @@ class Gateway {
   }
 
   Sender sender_;
-  Connection connection_;
+  std::vector<Connection> connections_;
+  std::optional<Group> group_;
   std::uint64_t next_tag_;
   std::mt19937_64 random_;
   std::vector<Completion> completions_;
@@ -119,7 +142,8 @@ class Gateway {
 int main(int argc, char** argv) {
   using namespace audit;
   configure_signals();
-  const std::vector<std::string> arguments(argv + 1, argv + argc);
+  std::vector<std::string> arguments(argv + 1, argv + argc);
+  Flags flags = take_flags(arguments);
   ConnectOptions options{.name = arguments.at(5),
                          .addresses = {arguments.at(6), arguments.at(7)},
                          .send_buffer = std::stoull(arguments.at(3))};
@@ -129,19 +153,22 @@ int main(int argc, char** argv) {
   }
   Outbox outbox =
       arguments[2] == "memory" ? Outbox::in_memory() : Outbox::in_directory(arguments[2]);
-  outbox.max_size = options.send_buffer;
+  outbox.name = flags["outbox_name"];
+  outbox.max_size = std::stoull(flags.try_emplace("outbox_size", arguments[3]).first->second);
   const SenderOptions sender_options{.credentials = load_credentials(arguments[1]),
                                      .outbox = outbox,
-                                     .max_message_size = kMaxMessageSize};
+                                     .max_message_size = kMaxMessageSize,
+                                     .explicit_acknowledgement = flags.contains("ignores_reports")};
   std::uint64_t next_tag = std::stoull(arguments[0]);
   for (std::uint64_t count = std::stoull(arguments[4]); count != 0; --count) {
     // A name's attaches are rate-limited, so only every tenth start waits for one.
-    next_tag = Gateway(require_value(Sender::open(sender_options)), options, next_tag)
-                   .store_one_message(/*waits_for_outcomes=*/count % 10 == 1);
+    next_tag =
+        Gateway(require_value(Sender::open(sender_options)), options, flags["group"], next_tag)
+            .store_one_message(/*waits_for_outcomes=*/count % 10 == 1);
     write_record("restarted");
   }
   {
-    Gateway gateway(require_value(Sender::open(sender_options)), options, next_tag);
+    Gateway gateway(require_value(Sender::open(sender_options)), options, flags["group"], next_tag);
     write_record("opened");
     gateway.run_until_closed();
   }

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from journal import Record
 
-# The streams that a receiver keeps per sender name.
+# The streams that a receiver of an earlier release kept per sender name.
 KEPT_STREAM_COUNT = 1024
 
 
@@ -14,11 +14,17 @@ class Message:
     submitter: "Process"
     size: int
     is_ordered: bool
-    # The count of its name's starts at its submitter's last `connected` before it, or start.
-    attach_index: int
+    # In a group; otherwise 0.
+    key: int
+    submit_time: int
     identity: str | None = None
     # The codes that an application settled it with; 0 is `consume`.
     verdicts: set[int] = field(default_factory=set)
+    # Those of `verdicts` that were given before a hand-over under a later epoch.
+    unfenced_verdicts: set[int] = field(default_factory=set)
+    # The highest epoch of its hand-overs since the last rollback, and the time of that one.
+    highest_epoch: int = 0
+    highest_epoch_time: int = 0
     outcomes: set[str] = field(default_factory=set)
     # The time of its first `delivered` or `rejected`.
     confirmation_time: int | None = None
@@ -28,17 +34,20 @@ class Message:
     is_refused: bool = False
     # Whether its payload is known to count against `send_buffer`.
     is_charged: bool = False
-    # Whether it ended as `unknown` because its receipt may have been evicted.
+    # Whether an earlier release may have evicted its stream.
     is_evicted: bool = False
+    # Whether it then ended as `unknown`.
+    is_forgotten: bool = False
     # Whether it was pending when a session ended otherwise than by the receiver's `close`.
     is_interrupted: bool = False
-    # When a receiver that had settled it finished a drain.
+    # When a receiver that had settled it finished a drain, and the epoch of that hand-over.
     drain_time: int | None = None
+    drain_epoch: int = 0
     # The gateway processes that had it pending.
     gateways: list["Process"] = field(default_factory=list)
 
-    def has_final_outcome(self) -> bool:
-        return self.confirmation_time is not None or self.is_evicted
+    def get_stream_id(self) -> str:
+        return (self.identity or "").partition(":")[0]
 
 
 @dataclass
@@ -51,6 +60,8 @@ class Disk:
     confirmed_tags: set[int] = field(default_factory=set)
     # Receipt store: the tags that it may have a receipt for. A snapshot has `confirmed_tags` too.
     settled_tags: set[int] = field(default_factory=set)
+    # Receipt store: whether a drain was its last change.
+    is_drained: bool = False
 
 
 @dataclass(eq=False)
@@ -60,10 +71,9 @@ class Process:
     disk_name: str
     disk: Disk
     start_time: int
-    # Gateway: the count of its name's starts at its last `connected` or start, and when the
-    # schedule last knew it to be attached.
-    attach_index: int = 0
-    renewal_index: int = 0
+    # Gateway: the count of its name's starts, this one included.
+    start_index: int = 0
+    flags: dict[str, str] = field(default_factory=dict)
     is_closing: bool = False
     has_ended: bool = False
     # Gateway: whether another one with its name has run at the same time.
@@ -81,6 +91,10 @@ class Process:
     # Aggregator: the last action on each tag, and the released tags that have not come again.
     actions: dict[int, str] = field(default_factory=dict)
     released_tags: set[int] = field(default_factory=set)
+    # Aggregator: the epoch of each tag's last hand-over, and the sender names whose `receipts_lost`
+    # it has left unacknowledged.
+    epochs: dict[int, int] = field(default_factory=dict)
+    waiting_names: set[str] = field(default_factory=set)
     # The `settled_tags` being journaled, by stream: `through_tag`, and `later_tags`.
     through_tags: dict[str, int] = field(default_factory=dict)
     later_tags: defaultdict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
@@ -112,9 +126,3 @@ class History:
         _, stream_id, begin, end = record.fields
         identities = (f"{stream_id}:{sequence}" for sequence in range(int(begin), int(end)))
         return [self.tags_by_id[identity] for identity in identities if identity in self.tags_by_id]
-
-    def may_be_evicted(self, tag: int) -> bool:
-        """Whether enough starts have followed the creation or last known attach of its stream."""
-        message = self.messages[tag]
-        use_index = max(message.attach_index, message.submitter.renewal_index)
-        return self.start_counts[message.submitter.name] - use_index >= KEPT_STREAM_COUNT

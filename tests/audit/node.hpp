@@ -8,6 +8,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <map>
 #include <pullwire/pullwire.hpp>
 #include <random>
 #include <sstream>
@@ -24,8 +25,10 @@ inline constexpr std::uint64_t kMaxMessageSize = 1_MiB;
 /// Set by SIGTERM and by SIGUSR1.
 inline std::atomic<bool> has_close_request = false;
 inline std::atomic<bool> has_user_signal = false;
-/// Inverted by SIGUSR2.
+/// Inverted by SIGUSR2, by SIGHUP and by SIGWINCH.
 inline std::atomic<bool> is_suspended = false;
+inline std::atomic<bool> is_holding = false;
+inline std::atomic<bool> is_failing = false;
 
 inline void configure_signals() {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -36,14 +39,30 @@ inline void configure_signals() {
   action.sa_handler = [](int number) {
     if (number == SIGUSR2) {
       is_suspended = !is_suspended;
+    } else if (number == SIGHUP) {
+      is_holding = !is_holding;
+    } else if (number == SIGWINCH) {
+      is_failing = !is_failing;
     } else {
       (number == SIGTERM ? has_close_request : has_user_signal) = true;
     }
   };
   action.sa_flags = SA_RESTART;
-  for (const int number : {SIGTERM, SIGUSR1, SIGUSR2}) {
+  for (const int number : {SIGTERM, SIGUSR1, SIGUSR2, SIGHUP, SIGWINCH}) {
     ::sigaction(number, &action, nullptr);
   }
+}
+
+using Flags = std::map<std::string, std::string>;
+
+/// Removes the trailing arguments of the form --NAME=VALUE, and returns them by NAME.
+inline Flags take_flags(std::vector<std::string>& arguments) {
+  Flags flags;
+  for (; arguments.back().starts_with("--"); arguments.pop_back()) {
+    const std::size_t separator = arguments.back().find('=');
+    flags[arguments.back().substr(2, separator - 2)] = arguments.back().substr(separator + 1);
+  }
+  return flags;
 }
 
 inline std::int64_t read_clock() {

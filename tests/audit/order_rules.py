@@ -1,5 +1,8 @@
 """The rules of P4."""
 
+from collections import defaultdict
+from itertools import pairwise
+
 from history import History, Process
 from journal import Record
 
@@ -40,7 +43,7 @@ class OrderRules(History):
             }
         for released_tag in aggregator.released_tags:
             released = self.messages[released_tag]
-            is_earlier = released.submitter is message.submitter and released_tag < tag
+            is_earlier = released.get_stream_id() == message.get_stream_id() and released_tag < tag
             # A released message delays only what is ordered behind it.
             may_overtake = not (is_earlier and released.is_ordered and message.is_ordered)
             self.require(may_overtake, "P4 release_order", (released_tag, tag))
@@ -57,13 +60,12 @@ class OrderRules(History):
                     first_time = min(first_time, message.first_handover_time)
 
     def check_send_order(self, queue: list[int]) -> None:
-        tags = [
-            tag
-            for tag in queue
-            if self.messages[tag].is_ordered
-            and (tag in self.handover_indexes or not self.messages[tag].is_evicted)
-        ]
-        for earlier, later in zip(tags, tags[1:]):
+        tags_by_key: defaultdict[int, list[int]] = defaultdict(list)
+        for tag in queue:
+            message = self.messages[tag]
+            if message.is_ordered and (tag in self.handover_indexes or not message.is_forgotten):
+                tags_by_key[message.key].append(tag)
+        for earlier, later in (pair for tags in tags_by_key.values() for pair in pairwise(tags)):
             if later in self.handover_indexes:
                 is_in_order = (
                     self.handover_indexes.get(earlier, 1 << 60) < self.handover_indexes[later]

@@ -8,6 +8,7 @@ A seed fixes the faults and the workload, but not the timing. A failed run keeps
 
 import argparse
 import functools
+import gc
 import itertools
 import shutil
 import sys
@@ -18,15 +19,17 @@ from pathlib import Path
 
 from checker import check_journal, count_records
 from cluster import MODES, Cluster
-from directed_steps import DirectedSchedule
+from ownership_steps import OwnershipSchedule
 
 
 def run_seed(seed: int, options: argparse.Namespace) -> Counter[str]:
+    # A collection during the run would block the journal's pipe, and with it every process.
+    gc.disable()
+    gc.collect()
     mode = options.mode or MODES[seed // 2 % len(MODES)]
     directory = Path(tempfile.mkdtemp(prefix=f"audit-{seed}-"))
-    cluster = Cluster(directory, mode, seed)
-    cluster.bin_directory = options.previous_bin_directory or cluster.bin_directory
-    schedule = DirectedSchedule(cluster, options.max_wait, options.backup_age)
+    cluster = Cluster(directory, mode, seed, options.previous_bin_directory)
+    schedule = OwnershipSchedule(cluster, options.max_wait, options.backup_age)
     final_steps = schedule.draw_final_steps(options.episodes)
     if options.final_step:
         names = itertools.islice(itertools.cycle(options.final_step), options.episodes)
@@ -53,7 +56,7 @@ def main() -> int:
     parser.add_argument("--episodes", type=int, default=10)
     parser.add_argument("--max-wait", type=float, default=2.0, help="seconds between faults")
     parser.add_argument(
-        "--final-step", nargs="+", help="methods of DirectedSchedule that end the episodes in turn"
+        "--final-step", nargs="+", help="methods of OwnershipSchedule that end the episodes in turn"
     )
     parser.add_argument("--mode", choices=MODES, help="the receipt store; by default from the seed")
     parser.add_argument(
@@ -61,7 +64,7 @@ def main() -> int:
         type=lambda text: Path(text).resolve(),
         help="the audit's programs with an earlier library; an added first episode upgrades them",
     )
-    parser.add_argument("--backup-age", type=int, default=1300, help="starts that evict a stream")
+    parser.add_argument("--backup-age", type=int, default=1300, help="starts after a backup")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     run = functools.partial(run_seed, options=options)

@@ -29,6 +29,8 @@ from command_nodes import Node, ReceiverNode, SenderNode
 
 SENDER_MODES = {"gw0": "watch", "gw1": "watch", "gw2": "batch", "gw3": "pipe"}
 STEP_INTERVAL = 0.04
+# A signal can arrive before the command has installed its handlers.
+EXPECTED_STATUSES = (0, 1, -signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP)
 
 
 class Audit:
@@ -68,6 +70,8 @@ class Audit:
             sender.observations = []
         self.observations += [*self.receiver.collect_observations(), *claims]
         for node in ended_nodes:
+            if node.processes and (status := node.processes[-1].poll()) not in EXPECTED_STATUSES:
+                self.observations.append(Observation("crashed", Version(node.name, str(status))))
             self.counts["starts"] += 1
             node.start()
 

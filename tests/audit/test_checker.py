@@ -77,7 +77,7 @@ SETTLED_TAGS = """\
 6 settled_stream s
 6 settled_tags_end agg
 """
-# A backup with pending messages is restored after its stream may have been evicted.
+# A backup with pending messages is restored after an earlier release may have evicted its stream.
 STARTS = "6 started gateway gw outbox\n" + "6 restarted\n" * 1023
 EVICTION = f"""\
 2 submit 9 10 1
@@ -85,18 +85,101 @@ EVICTION = f"""\
 0 copied outbox old.snapshot
 2 ended
 {STARTS}6 ended
+0 upgraded
 0 copied old.snapshot outbox
 7 started gateway gw outbox
 7 receipts_lost agg s 0 3
 7 outcome 9 s:9 unknown 0
 7 acknowledge 9
 """
-# A sender is cut off while another of its name starts 1,024 times.
-SECOND_SENDER = f"""\
-8 started gateway gw clone
-8 submit 9 10 1
-8 accepted 9 v:0 0
-{STARTS}8 outcome 9 v:0 unknown 0
+# The primary rejects a message after a standby has taken it over, and later gets it again.
+TAKEOVER = """\
+8 started gateway other outbox1
+9 started aggregator standby receipts
+8 submit 10 10 1
+8 accepted 10 v:0 0
+3 handed 10 v:0 other 0 1 NOW NOW 1
+9 handed 10 v:0 other 1 1 NOW NOW 2
+3 settle 10 7
+3 handed 10 v:0 other 1 1 NOW NOW 3
+3 settle 10 0
+8 outcome 10 v:0 delivered 0
+0 ledger 10 0
+"""
+# A restart of the database fences a verdict.
+DATABASE_CRASH = """\
+8 started gateway other outbox1
+8 submit 10 10 1
+3 handed 10 v:0 other 0 1 NOW NOW 1
+3 settle 10 0
+0 database_crash
+3 handed 10 v:0 other 1 1 NOW NOW 2
+"""
+PLANNED_RESTART = """\
+8 started gateway other outbox1
+8 submit 10 10 1
+0 expect_no_flags 1
+8 submit 11 10 1
+3 handed 10 v:0 other 1 1 NOW
+3 handed 11 v:1 other 0 1 NOW
+"""
+# Key 2 overtakes key 1, in an outbox that holds more than a send buffer.
+GROUP = """\
+8 started gateway other outbox1
+8 flag outbox_size 3600
+8 submit 10 1800 1 1
+8 accepted 10 v:0 0
+8 submit 11 1800 1 2
+8 accepted 11 w:0 0
+3 handed 11 w:0 other 0 1 NOW
+3 release 11
+3 handed 10 v:0 other 0 1 NOW
+"""
+# Both ends end without acknowledging the reports, and their successors get them again.
+IGNORED_REPORTS = """\
+6 started gateway gw outbox
+0 copied empty receipts
+8 started aggregator agg receipts
+8 flag ignores_reports 1
+8 receipts_lost gw s 0 3
+6 flag ignores_reports 1
+6 receipts_lost agg s 0 3
+6 ended
+7 started gateway gw outbox
+7 receipts_lost agg s 0 3
+3 receipts_lost gw s 0 3
+0 episode_end
+"""
+IGNORED_OUTBOX_BEHIND = """\
+0 copied empty outbox
+6 started gateway gw outbox
+6 flag ignores_reports 1
+6 outbox_behind agg
+3 outbox_behind gw
+6 ended
+7 started gateway gw outbox
+7 outbox_behind agg
+0 episode_end
+"""
+# A copy of the outbox delivers a message between a drain and the store's restore.
+RESTORED_DRAIN = """\
+0 settings sqlite 3000 2000
+8 started gateway other outbox1
+3 drained
+0 copied receipts new.snapshot
+8 submit 10 10 1
+8 accepted 10 v:0 0
+9 started gateway other clone
+9 recovered 10
+10 started aggregator agg receipts
+10 handed 10 v:0 other 1 1 NOW
+10 settle 10 0
+0 copied new.snapshot receipts
+11 started aggregator agg receipts
+11 handed 10 v:0 other 0 1 NOW
+11 settle 10 0
+9 outcome 10 v:0 delivered 0
+9 acknowledge 10
 """
 # The store loses receipts of a stream that the outbox no longer lists.
 OLD_LOSS = f"""\
@@ -154,18 +237,32 @@ EDITS_BY_EXTENSION = {
     ),
     EVICTION: (
         ("P2 early_outcome", "6 restarted\n" * 2, ""),
+        ("P2 early_outcome", "0 upgraded\n", ""),
+        ("P5 false_receipts_lost", "0 upgraded\n", ""),
         ("P5 false_receipts_lost", "6 restarted\n" * 2, ""),
         ("P5 false_receipts_lost", "0 copied old.snapshot outbox\n", ""),
         ("P5 false_receipts_lost", "agg s 0 3", "agg s 0 4"),
         ("P3 repeat_after_outcome", "7 acknowledge 9", "3 handed 1 s:0 gw 1 1 NOW"),
     ),
-    SECOND_SENDER: (
-        ("P2 early_outcome", "8 outcome", "8 attached\n8 outcome"),
-        (
-            "P2 early_outcome",
-            "8 outcome 9 v:0",
-            "8 connected agg\n8 submit 10 10 1\n8 outcome 10 v:1",
-        ),
+    TAKEOVER: (
+        ("P1 fenced_verdict", "delivered 0", "rejected 7 reason-7"),
+        ("P3 duplicate", "NOW NOW 3", "NOW NOW 2"),
+        ("P3 repeat_after_outcome", "0 ledger", "9 handed 10 v:0 other 1 1 NOW NOW 4\n0 ledger"),
+    ),
+    DATABASE_CRASH: (("P3 duplicate", "0 database_crash\n", ""),),
+    PLANNED_RESTART: (("P3 false_flag", "v:1 other 0", "v:1 other 1"),),
+    GROUP: (("P4 send_order", "1800 1 2", "1800 1 1"), ("P7 send_buffer", "3600", "3599")),
+    IGNORED_REPORTS: (
+        ("P5 unreported_receipt_loss", "7 receipts_lost agg s 0 3\n", ""),
+        ("P5 unreported_receipt_loss", "3 receipts_lost gw s 0 3\n", ""),
+        ("P5 unacknowledged_loss", "6 flag", "8 handed 1 s:0 gw 1 1 NOW\n6 flag"),
+    ),
+    IGNORED_OUTBOX_BEHIND: (("P5 unreported_outbox", "7 outbox_behind agg\n", ""),),
+    RESTORED_DRAIN: (
+        ("P3 unflagged_repeat", "sqlite", "postgres"),
+        ("P3 unflagged_repeat", "3 drained\n", ""),
+        ("P3 unflagged_repeat", "new.snapshot receipts", "empty receipts"),
+        ("P3 unflagged_repeat", "other 1 1", "other 0 1"),
     ),
     OLD_LOSS: (
         ("P5 unreported_receipt_loss", " 0 3\n6", " 1 3\n6"),
@@ -274,7 +371,7 @@ class CheckerTest(unittest.TestCase):
                     self.assertIn(rule, list_broken_rules(extend_journal(edited)))
 
     def test_every_rule_has_an_edit(self) -> None:
-        modules = ("checker.py", "disk_rules.py", "order_rules.py")
+        modules = ("checker.py", "disk_rules.py", "order_rules.py", "repeat_rules.py")
         source = "".join(Path(__file__).with_name(name).read_text() for name in modules)
         edits = itertools.chain(EDITS, *EDITS_BY_EXTENSION.values())
         rules = set(re.findall(r'"(P\d \w+)"', source))

@@ -17,6 +17,13 @@ class CheckerTest(unittest.TestCase):
         claims = [Observation("confirmed", FIRST), Observation("removed", FIRST)]
         self.assertEqual(check_observations([WRITTEN, HANDED, repeat, TAKEN, *claims]), [])
 
+    def test_only_a_program_may_report_the_first_hand_over_after_its_repeat(self) -> None:
+        repeat = Observation("handed", FIRST, "id", is_flagged=True)
+        late = Observation("handed", FIRST, "id", may_be_late=True)
+        self.assertEqual(check_observations([WRITTEN, repeat, late]), [])
+        violations = check_observations([WRITTEN, repeat, HANDED])
+        self.assertEqual(violations, [("unflagged repeat", FIRST)])
+
     def test_each_rule_can_fail(self) -> None:
         other_file = [Observation("written", SECOND), Observation("handed", SECOND, "id")]
         cases = {
@@ -27,6 +34,7 @@ class CheckerTest(unittest.TestCase):
             "one file with two ids": [HANDED, Observation("handed", FIRST, "other", True)],
             "two files with one id": [HANDED, *other_file],
             "denied and taken": [Observation("denied", FIRST), TAKEN],
+            "crash": [Observation("crashed", FIRST)],
             "no progress": [Observation("stuck", FIRST)],
         }
         for rule, observations in cases.items():

@@ -6,14 +6,14 @@ from pathlib import Path
 
 from checker import check_journal, count_records
 from cluster import Cluster
-from directed_steps import DirectedSchedule
+from ownership_steps import OwnershipSchedule
 
 
 class FaultTest(unittest.TestCase):
     def check_steps(self, mode: str, step_names: list[str], *expected_records: str) -> None:
         """Runs an episode for each of `step_names`, which must lead to `expected_records`."""
         cluster = Cluster(Path(self.enterContext(tempfile.TemporaryDirectory())), mode, seed=1)
-        schedule = DirectedSchedule(cluster, max_wait=0.2)
+        schedule = OwnershipSchedule(cluster, max_wait=0.2)
         schedule.run_episodes([getattr(schedule, name) for name in step_names])
         self.assertEqual(check_journal(cluster.journal.records), [])
         counts = count_records(cluster.journal.records)
@@ -35,3 +35,10 @@ class FaultTest(unittest.TestCase):
 
     def test_receipts_in_a_sqlite_transaction(self) -> None:
         self.check_steps("sqlite_transaction", ["lose_packets"], "ledger")
+
+    def test_takeover_and_change_of_members(self) -> None:
+        self.check_steps("postgres", ["settle_after_takeover", "change_members"], "holding")
+
+    def test_failing_message_and_unacknowledged_report(self) -> None:
+        steps = ["fail_one_message", "ignore_outbox_behind"]
+        self.check_steps("directory", steps, "delivery_failing", "outbox_behind")
