@@ -68,3 +68,9 @@ one that fails delays the connection's messages by about a second and doubles th
 
 A table at the sender that left out an address after a refusal was written and deleted again (commit "Leave the choice of a handshake's address to the
 handshake"): only the handshake knows which address has answered, and it can fall over to another without reporting an error.
+
+## The session clock
+
+The receiver started it when the handshake arrived, and the sender when the reply did. Once an attach could wait a second for the store, the lease estimator,
+which allows only for a lost reply, took the difference for network delay, and every message was flagged for about eight times the wait. An independent audit
+found it. The clock now starts with the reply.

@@ -57,7 +57,9 @@ void ConnectionAcceptor::accept_handshake(Instant now, IncomingHandshake handsha
                [this, send_reply, parameters](Instant time, ReceiverSession* session,
                                               const Result<AttachReply>& reply) {
                  send_reply(reply ? std::optional(parameters) : std::nullopt, reply);
-                 if (!reply && session != nullptr) {
+                 if (reply) {
+                   session->start_clock(time);
+                 } else if (session != nullptr) {
                    sessions_.remove_session(time, *session);
                  }
                });

@@ -243,6 +243,24 @@ TEST_F(ReturnTest, IsAbandonedWhileTheApplicationHoldsAMessageAndTriedAgain) {
   EXPECT_EQ(get_messages()[held_tag].flagged_count, 0U);
 }
 
+using SlowAttachTest = StandbyTest;
+
+TEST_F(SlowAttachTest, FlagsNoLaterMessage) {
+  config_.scenario.durable = false;
+  start_world();
+  world_->kill_sender(kOriginal);
+  get_receiver(kPrimary).get_host().set_extra_store_delay(1400ms);
+  const Duration start_time = get_elapsed();
+  world_->start_sender(kOriginal);
+  world_->run_for(100ms);
+  run_until_event(get_receiver(kPrimary), EventKind::connected);
+  ASSERT_GT(get_elapsed() - start_time, 2 * kReceiverLease);
+  get_receiver(kPrimary).get_host().set_extra_store_delay({});
+  run_steady_load(1s, 100);
+  expect_all_delivered_once(5s);
+  EXPECT_EQ(std::ranges::count(get_messages(), 0U, &MessageHistory::flagged_count), 100);
+}
+
 using ResetTest = WorldTest;
 
 TEST_F(ResetTest, ForgedResetsDoNotReplaceAnIdleSession) {
