@@ -42,7 +42,7 @@ constexpr double kBackedOffFactor = 0.85;
 constexpr double kReleaseFactor = 1.2;
 
 double get_pipe_bytes(double link_rate, Duration round_trip_time, Duration queue_delay) {
-  return std::max(kMinWindowBytes, link_rate * to_seconds(round_trip_time - queue_delay));
+  return link_rate * to_seconds(round_trip_time - queue_delay);
 }
 
 /// Returns whether the queue was well above the delay-based model's target plus its burst.
@@ -52,6 +52,10 @@ bool has_long_queue(const UplinkRound& round) {
 }
 
 }  // namespace
+
+double CompetingWindow::get_min_bytes() const {
+  return kMinWindowBytes * round_scale_;
+}
 
 bool CompetingWindow::is_shared() const {
   return share_.get_share() < kUnsharedShare;
@@ -78,7 +82,7 @@ void CompetingWindow::add_feedback(Instant now, const UplinkFeedback& feedback, 
   unmeasured_round_count_ = 0;
   if (is_shared()) {
     const double excess = std::max(0.0, share_.get_share() - kMaxShare);
-    bytes_ = std::max(kMinWindowBytes, bytes_ * (1 - kExcessGain * excess));
+    bytes_ = std::max(get_min_bytes(), bytes_ * (1 - kExcessGain * excess));
   } else if (!is_upper_bound_) {
     bytes_ = std::min(bytes_, get_pipe_bytes(kUnsharedFraction * link_rate,
                                              now - feedback.send_time, feedback.queue_delay));
@@ -88,6 +92,7 @@ void CompetingWindow::add_feedback(Instant now, const UplinkFeedback& feedback, 
 Duration CompetingWindow::finish_round(const UplinkRound& round, double link_rate, bool is_overflow,
                                        bool is_policed, const UplinkLossClassifier& losses) {
   const bool has_queue = share_.has_queue(round);
+  round_scale_ = sees_congestion(round) ? 1 : round.get_weight();
   share_.finish_round(round, has_queue && round.lost_count != 0 && is_backed_off());
   limited_time_ =
       round.was_limited
@@ -107,6 +112,7 @@ Duration CompetingWindow::finish_round(const UplinkRound& round, double link_rat
   is_upper_bound_ =
       is_upper_bound_ && is_bulk() &&
       (is_shared() || (is_buffer_shallow_ && bytes_ < kReleaseFactor * plateau_bytes_));
+  bytes_ = std::max(bytes_, get_min_bytes());
   rate_ = bytes_ / to_seconds(round.round_trip_time + 1us);
 
   if (++unmeasured_round_count_ < kRoundsPerPause || !has_queue || !round.was_limited ||
@@ -153,7 +159,7 @@ void CompetingWindow::back_off(const UplinkRound& round, bool is_buffer_full) {
   }
   plateau_bytes_ = bytes_ < plateau_bytes_ ? kConvergenceFactor * bytes_ : bytes_;
   bytes_ =
-      std::max(kMinWindowBytes,
+      std::max(get_min_bytes(),
                bytes_ * (share_.get_share() > kMaxShare ? kBackoffFactor : kMinorityBackoffFactor));
   plateau_seconds_ = std::cbrt((plateau_bytes_ - bytes_) / kCubicBytes);
   recovery_round_count_ = kRecoveryRounds;
@@ -165,7 +171,8 @@ void CompetingWindow::grow(const UplinkRound& round, bool has_queue) {
   const double cubic_bytes =
       kCubicBytes * (std::pow(previous_seconds, 3) - std::pow(plateau_seconds_, 3));
   const double deficit = has_queue ? std::max(0.0, kMinShare - share_.get_share()) : 0;
-  bytes_ += std::max(kMinIncreaseBytes, cubic_bytes) + kDeficitGain * deficit * bytes_;
+  bytes_ += std::max(kMinIncreaseBytes * round_scale_ * round_scale_, cubic_bytes) +
+            kDeficitGain * deficit * bytes_;
 }
 
 }  // namespace pullwire

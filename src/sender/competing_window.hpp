@@ -38,6 +38,7 @@ class CompetingWindow {
                         bool is_policed, const UplinkLossClassifier& losses);
 
  private:
+  double get_min_bytes() const;
   void update_window(const UplinkRound& round, bool has_queue, bool is_overflow, bool is_policed,
                      const UplinkLossClassifier& losses);
   void back_off(const UplinkRound& round, bool is_buffer_full);
@@ -46,6 +47,9 @@ class CompetingWindow {
   ShareEstimator share_;
   double bytes_ = 0;
   double rate_ = 0;
+  /// Below 1 on a short path without a queue, where a few packets per round are already a high
+  /// rate.
+  double round_scale_ = 1;
   /// The window at the last overflow, and the time until the curve returns to it.
   double plateau_bytes_ = 0;
   double plateau_seconds_ = 0;

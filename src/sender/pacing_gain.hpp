@@ -25,12 +25,12 @@ class PacingGain {
     recovery_rounds_ = std::min(kMaxRecoveryRounds, 2 * recovery_rounds_);
   }
   void handle_saturation() { level_ = std::min(level_, 1.0); }
-  void add_clean_round(bool has_spare_capacity) {
+  void add_clean_round(bool has_spare_capacity, double weight = 1) {
     if (level_ >= 1) {
-      recovery_rounds_ = std::max(kMinRecoveryRounds, recovery_rounds_ - 1);
+      recovery_rounds_ = std::max(kMinRecoveryRounds, recovery_rounds_ - weight);
     }
     if (level_ < 1 || has_spare_capacity) {
-      level_ = std::min(level_ + 1 / recovery_rounds_, level_ < 1 ? 1.0 : 2.0);
+      level_ = std::min(level_ + weight / recovery_rounds_, level_ < 1 ? 1.0 : 2.0);
     }
   }
 

@@ -55,8 +55,8 @@ double UplinkModel::get_window(Duration round_trip_time) const {
     // The pacing rate is what binds, as acks come in batches. The window is for the nearest
     // receiver, whose acks end the rounds.
     return PacingGain::kSteadyGain *
-           std::max(competing_window_.get_bytes(),
-                    competing_window_.get_rate() * to_seconds(round_trip_time));
+           std::max({kMinWindowBytes, competing_window_.get_bytes(),
+                     competing_window_.get_rate() * to_seconds(round_trip_time)});
   }
   const double seconds = to_seconds(2 * round_trip_time + 10ms);
   const double proven_window =
@@ -225,14 +225,14 @@ void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
     }
   } else if (!round.is_recovery) {
     // A sender whose runs are too short for a sample still sees that its queue does not form.
-    const bool has_spare_capacity = round.was_limited &&
+    const bool has_spare_capacity = round.was_limited && !competing_window_.is_upper_bound() &&
                                     round.lost_count < kMinWindowBytes / kFullPacketBytes &&
                                     round.lacks_expected_queue();
     if (has_spare_capacity) {
       estimate_.rate = std::max(estimate_.rate, round.start_rate * gain_.get_gain());
     }
     buffer_time_ = std::min(kMaxRoundTripTime, buffer_time_ + buffer_time_ / kBufferGrowthRounds);
-    gain_.add_clean_round(has_spare_capacity);
+    gain_.add_clean_round(has_spare_capacity, round.get_weight());
   }
   if (estimate_.is_saturated || has_overflowed_) {
     const Duration pause = competing_window_.finish_round(

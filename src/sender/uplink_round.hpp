@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "sender/rate_sampler.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 
@@ -14,6 +15,10 @@ inline constexpr double kMinWindowBytes = 4 * kFullPacketBytes;
 /// Ends with the ack of a packet that was sent after it began.
 struct UplinkRound {
   Duration get_mean_excess_delay() const { return total_excess_delay / feedback_count; }
+  /// Returns less than 1 for a round that is so short that it stands for only part of a step.
+  double get_weight() const {
+    return std::min(1.0, to_seconds(round_trip_time) / to_seconds(kMinTimeout));
+  }
   /// Returns whether the model expected a measurable queue, and the packets met almost none.
   bool lacks_expected_queue() const {
     return total_expected_delay > std::max(4 * total_queue_delay, jitter * feedback_count);

@@ -64,9 +64,10 @@ TEST(UplinkModelTest, TakesALongerRouteForNoQueueOfItsOwn) {
 }
 
 TEST(UplinkModelTest, StaysNearTheRateOfAPolicer) {
-  for (const int kibibytes : {8, 32, 128}) {
-    SCOPED_TRACE(kibibytes);
-    Bottleneck bottleneck("rtt_ms=30, mbit=20, policer_kib=" + std::to_string(kibibytes));
+  for (const std::string path : {"rtt_ms=30, policer_kib=8", "rtt_ms=30, policer_kib=32",
+                                 "rtt_ms=30, policer_kib=128", "rtt_ms=5, policer_kib=128"}) {
+    SCOPED_TRACE(path);
+    Bottleneck bottleneck("mbit=20, " + path);
     const auto& flow = bottleneck.add_flow<PullwireFlow>();
     bottleneck.run_for(3s);
     EXPECT_LT(bottleneck.run_for(12s), 0.05);
