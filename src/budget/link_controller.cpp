@@ -196,7 +196,7 @@ double LinkController::detect_overflow(Instant now) {
     const bool is_rate_used = mean_delivery_rate_ > (1 - round->loss) * get_rate() / 2;
     if (is_rate_used && has_queue) {
       // Receivers that all took each other's queue for a foreign one would keep the buffer full.
-      base_delay_ /= 2;
+      base_delay_ -= base_delay_ / 4;
       overflow_delay_ = std::max({max_delay, get_target_delay(), kMinTargetDelay});
     }
     if (is_rate_used && (has_queue || round->loss > 2 * kPolicerLoss)) {
@@ -259,13 +259,18 @@ void LinkController::decrease_rate(Instant now, double seconds, double overflow_
 
 void LinkController::check_episode(Instant now, double overflow_loss) {
   const Episode& episode = *episode_;
-  const Duration response_time = 3 * load_.round_trip_time + episode.max_delay;
+  // Other receivers' start can keep up a short queue for long, and waiting beside it costs little.
+  const int round_count = episode.max_delay < load_.round_trip_time / 2 ? 10 : 3;
+  const Duration response_time = round_count * load_.round_trip_time + episode.max_delay;
   if (now < episode.start_time + response_time || socket_wait_ > 0s) {
     return;
   }
   const double delivery_fraction = episode.bytes / episode.seconds /
                                    std::max<double>(episode.max_delivery_rate, 4 * kMinLinkRate);
-  const bool is_queue_foreign = delivery_fraction < kResponseFraction && episode.max_loss == 0 &&
+  // A flow that is known to hold a queue would take whatever a slow retreat gives up.
+  const bool has_competitor = base_delay_ > get_target_delay();
+  const bool is_queue_foreign = (delivery_fraction < kResponseFraction || has_competitor) &&
+                                episode.max_loss == 0 &&
                                 interval_.min_delay > episode.max_delay / 2;
   const bool is_loss_foreign = overflow_loss > episode.max_loss / 2 &&
                                delivery_fraction < kResponseFraction &&

@@ -230,7 +230,7 @@ TEST_F(LinkControllerTest, GainsAShareFromAFlowThatKeepsLengtheningTheQueue) {
   run_for(3s);
   receiver.demand = kCapacity;
   run_for(6s);
-  EXPECT_GT(run_for(6s).utilization, 0.15);
+  EXPECT_GT(run_for(6s).utilization, 0.35);
 }
 
 TEST_F(LinkControllerTest, IgnoresTheDelayAndLossOfAFewSenders) {
