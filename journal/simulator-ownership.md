@@ -48,6 +48,8 @@ Wrong guesses of mine, each a false alarm of the new oracle at about 1 seed in 4
 - Of two diverged copies of an outbox, neither is older. The oracle now requires `outbox_behind` only
   for a message of a listed stream, or of a process that began after all that the outbox has.
 - A backup may hold an acknowledged report, which then does not come again.
+- A copy that has had the report may deliver the messages that both copies have, and so hide the
+  evidence from the other.
 - With two stores, a report may lie in the one that the sender has left.
 
 ## What is exempt

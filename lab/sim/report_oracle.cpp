@@ -158,7 +158,7 @@ void ReportOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggre
   Sender& state = senders_[sender];
   state.behind_aggregators.insert(aggregator);
   state.outbox.behind_times[aggregator] = environment_.get_elapsed();
-  sender_behind_times_[{state.description.name_index, aggregator}] = environment_.get_elapsed();
+  sender_behind_times_[{sender, aggregator}] = environment_.get_elapsed();
   bool lacks_message = false;
   for (Tag tag = 0; tag < log_.messages.size() && !lacks_message; ++tag) {
     const MessageHistory& message = log_.messages[tag];
@@ -199,8 +199,16 @@ std::optional<std::string> ReportOracle::find_missing_report(std::uint32_t sende
   }
   // A rollback of the store may remove the evidence, or the report.
   for (const auto& [aggregator, missing] : state.missing_messages) {
-    if (is_store_intact(aggregator, missing.second) &&
-        !has_time_since(sender_behind_times_, {name_index, aggregator}, state.rollback_time)) {
+    // A copy that has had the report may settle what both have, which hides the older messages.
+    bool is_reported = false;
+    for (std::uint32_t other = 0; other < senders_.size(); ++other) {
+      is_reported |=
+          senders_[other].description.name_index == name_index &&
+          has_time_since(sender_behind_times_, {other, aggregator},
+                         other == sender ? state.rollback_time
+                                         : *log_.messages[missing.first].first_handed_time);
+    }
+    if (!is_reported && is_store_intact(aggregator, missing.second)) {
       return fmt::format("P5: no outbox_behind for a missing message (tag {})", missing.first);
     }
   }

@@ -77,7 +77,7 @@ class ReportOracle {
   /// The messages that `receipts_lost` has named at each end.
   std::set<Tag> lost_at_sender_;
   std::set<Tag> lost_at_receiver_;
-  /// The latest `outbox_behind`: by name index and aggregator, and at a receiver by name index.
+  /// The latest `outbox_behind`: by sender and aggregator, and at a receiver by name index.
   std::map<std::pair<std::uint32_t, std::uint32_t>, Duration> sender_behind_times_;
   std::map<std::uint32_t, Duration> receiver_behind_times_;
 };
