@@ -25,7 +25,10 @@ void measure_one_byte_messages(benchmark::State& state) {
     });
     const std::jthread collector([&] {
       for (std::size_t count = 0; count < kMessageCount;) {
-        count += sender.poll_completions(kTestTimeout).size();
+        for (Completion& completion : sender.poll_completions(kTestTimeout)) {
+          completion.acknowledge();
+          ++count;
+        }
       }
     });
     for (std::size_t count = 0; count < kMessageCount; ++count) {
