@@ -213,6 +213,7 @@ void AttachHistory::record_outbox_behind(Instant now, const AttachReply& reply) 
     // An outbox in memory is behind after every restart, which does not concern the receiver.
     state_.is_report_stored = !context_.is_durable;
     state_.is_report_acknowledged = false;
+    has_unsynced_report_ = true;
     report_outbox_behind();
   }
 

@@ -19,12 +19,17 @@ class AttachHistory {
 
   /// The caller sets the fields that depend on the receiver.
   AttachRequest make_request(bool is_diagnostic);
-  /// Takes the reply to the latest request that was not a diagnostic. Nothing may be transmitted
-  /// until the ledger has synced its attach state if `has_unstored_report` then holds.
+  /// Takes the reply to the latest request that was not a diagnostic.
   void apply_reply(Instant now, const AttachReply& reply);
   /// Returns whether a further attach must take an `outbox_behind` to the receipt store.
   bool has_unstored_report() const { return state_.outbox_behind && !state_.is_report_stored; }
 
+  /// Returns whether the outbox has synced every `outbox_behind`. Until then nothing may be
+  /// transmitted, because a receipt would remove the evidence from the store.
+  bool check_report_synced() {
+    has_unsynced_report_ &= !ledger_.is_attach_state_synced();
+    return !has_unsynced_report_;
+  }
   bool has_reply() const { return has_reply_; }
 
   /// Returns whether tags tell the messages that may be resubmissions.
@@ -71,6 +76,7 @@ class AttachHistory {
   State state_;
   std::uint64_t attach_number_ = 0;
   bool has_reply_ = false;
+  bool has_unsynced_report_ = false;
   /// The streams of the latest request; needed only for the first reply.
   std::vector<StreamRange> listed_streams_;
   /// The latest `receipts_lost` that became an event, and the reports that the application has

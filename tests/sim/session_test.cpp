@@ -261,6 +261,25 @@ TEST_F(SlowAttachTest, FlagsNoLaterMessage) {
   EXPECT_EQ(std::ranges::count(get_messages(), 0U, &MessageHistory::flagged_count), 100);
 }
 
+using ReportSyncTest = CloneTest;
+
+TEST_F(ReportSyncTest, NothingIsTransmittedUntilOutboxBehindIsSyncedEvenAfterAnotherAttach) {
+  start_world();
+  send_and_wait();
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->restore_outbox(kOriginal, {});
+  world_->start_sender(kOriginal);
+  send_and_wait();
+  lab::FakeDisk& disk = get_sender().get_host().get_disk();
+  disk.set_faults({.short_write_probability = 1});
+  isolate_pairs({});
+  run_until([&] { return get_sender().get_event_count(EventKind::outbox_behind) != 0; });
+  drain_and_restart_primary();
+  world_->run_for(3s);
+  EXPECT_EQ(get_messages().back().handed_count, 0U);
+  disk.set_faults({});
+}
+
 using ResetTest = WorldTest;
 
 TEST_F(ResetTest, ForgedResetsDoNotReplaceAnIdleSession) {
