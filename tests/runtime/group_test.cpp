@@ -61,8 +61,15 @@ class GroupTest : public testing::Test {
   }
 
   /// Keeps consuming, since a wrong suspicion under load can repeat a message.
+  void flush_sender(Sender& sender) {
+    wait_until([&] {
+      consume_tags(0);
+      return static_cast<bool>(sender.flush(1ms));
+    });
+  }
+
   void finish_sender(Sender& sender, std::size_t count) {
-    wait_until([&] { return consume_tags(0), static_cast<bool>(sender.flush(1ms)); });
+    flush_sender(sender);
     expect_delivered(sender, count);
   }
 
@@ -85,6 +92,7 @@ TEST_F(GroupTest, KeysKeepTheirConnectionAndOrderWhileAMemberCloses) {
   Group group = connect_group(sender);
   send_tags(group, 1, 61);
   expect_key_order(consume_tags(60));
+  flush_sender(sender);
   for (Completion& completion : collect_completions(sender, 60)) {
     const std::size_t index = group.get_member_index(completion.tag() % kKeyCount);
     EXPECT_EQ(completion.connection_index(), group.get_connections().at(index).index());
