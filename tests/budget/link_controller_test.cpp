@@ -140,8 +140,12 @@ TEST_F(LinkControllerTest, HasNoFloorBelowAConfiguredRate) {
   capacity_ = kCapacity / 100;
   buffer_bytes_ = capacity_ * 0.05;
   run_for(1s);
-  EXPECT_LT(run_for(5s).loss, 0.001);
-  EXPECT_NEAR(receiver.controller.get_rate(), capacity_, capacity_ / 3);
+  double rate_sum = 0;
+  for (int step = 0; step < 50; ++step) {
+    EXPECT_LT(run_for(100ms).loss, 0.001);
+    rate_sum += receiver.controller.get_rate();
+  }
+  EXPECT_NEAR(rate_sum / 50, capacity_, capacity_ / 5);
 }
 
 TEST_F(LinkControllerTest, FollowsANarrowerLinkAndReturnsToTheConfiguredRate) {
