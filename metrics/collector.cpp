@@ -113,6 +113,15 @@ void add_peer(const std::string& name, const ConnectionStatistics& source, Famil
 void add_path(const std::string& name, const PathStatistics& path, bool is_sender,
               FamilyBuilder& builder) {
   const Labels labels = {{"peer", name}, {"path", std::to_string(path.index)}};
+  // Only this series has the address, so a change of address does not restart the others. A
+  // sender's port is left out, since each session has another.
+  Labels route_labels = labels;
+  route_labels.push_back({"uplink", path.uplink});
+  route_labels.push_back(
+      {"address", path.remote_address.substr(
+                      0, is_sender ? std::string::npos : path.remote_address.rfind(':'))});
+  builder.add_series("path_info", "1; the labels name the path's uplink and the peer's address.", 1,
+                     route_labels);
   builder.add_series("path_usable", "1 while the path works.", path.usable, labels);
   builder.add_series("path_round_trip_seconds", "Smoothed round-trip time.",
                      convert_to_seconds(path.round_trip_time), labels);

@@ -29,7 +29,8 @@ struct Uplink {
 
 struct SenderOptions {
   Credentials credentials;
-  /// At most 8. Empty means one default uplink.
+  /// At most 8. Empty means one default uplink. While that is the only one, each further interface
+  /// with a default route is used too, as a backup if the route has a higher metric.
   std::vector<Uplink> uplinks;
   /// Required.
   std::optional<Outbox> outbox;

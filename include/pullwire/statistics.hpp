@@ -32,6 +32,8 @@ struct PathStatistics {
   std::uint64_t packets = 0;
   std::uint64_t bytes = 0;
   std::uint64_t lost_packets = 0;
+  /// Sender: the interface that the path leaves through, or else its uplink's `local_address`.
+  std::string uplink;
 };
 
 /// One connection, as seen from either end.

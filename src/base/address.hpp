@@ -33,6 +33,12 @@ struct Route {
   Address remote;
   /// At a receiver, the address that was reached and that replies come from. Otherwise unset.
   Address local;
+  /// At a multi-homed receiver, the interface of `local` if the kernel's route uses another. Each
+  /// reply then leaves through both. Otherwise 0.
+  std::uint32_t reply_interface_index = 0;
+
+  /// Returns how many copies of each datagram are sent.
+  std::uint32_t get_copy_count() const { return reply_interface_index == 0 ? 1 : 2; }
   auto operator<=>(const Route&) const = default;
 };
 

@@ -36,7 +36,8 @@ bool ServerHandshake::handle_packet(Instant now, const HandshakePacket& packet,
   const std::size_t route_index = find_or_add_route(now, datagram.route);
   ServerRoute& route = routes_[route_index];
   if (!route.is_validated) {
-    route.allowance += kAmplificationFactor * datagram.bytes.size();
+    route.allowance +=
+        kAmplificationFactor * datagram.bytes.size() / datagram.route.get_copy_count();
   }
   // The route's own token stays acceptable after its expiry, for a handshake that is slow.
   is_validated = is_validated || (route.is_validated && packet.token == route.token);

@@ -39,12 +39,13 @@ bool DatagramWriter::write_datagrams(TransmitQueue& queue,
       if (socket == nullptr ||
           (socket->get_family() == AF_INET && !transmit.route.remote.is_ipv4())) {
         is_complete = false;
-      } else if (transmit.size > transmit.segment_size &&
-                 unsegmented_routes_.contains(transmit.route)) {
-        is_complete &= write_batch(*socket, queue);
-        is_complete &= write_segments(*socket, queue, transmit);
-      } else {
-        batch_.push_back(&transmit);
+        continue;
+      }
+      is_complete &= add_transmit(*socket, queue, transmit);
+      if (transmit.route.reply_interface_index != 0) {
+        Transmit copy = transmit;
+        copy.route.reply_interface_index = 0;
+        is_complete &= add_transmit(*socket, queue, copy);
       }
     }
     if (socket != nullptr) {
@@ -53,6 +54,16 @@ bool DatagramWriter::write_datagrams(TransmitQueue& queue,
   }
   queue.clear();
   return is_complete;
+}
+
+bool DatagramWriter::add_transmit(const UdpSocket& socket, const TransmitQueue& queue,
+                                  const Transmit& transmit) {
+  if (transmit.size > transmit.segment_size && unsegmented_routes_.contains(transmit.route)) {
+    const bool is_complete = write_batch(socket, queue);
+    return write_segments(socket, queue, transmit) && is_complete;
+  }
+  batch_.push_back(transmit);
+  return true;
 }
 
 msghdr DatagramWriter::make_header(const UdpSocket& socket, const Route& route,
@@ -68,14 +79,20 @@ msghdr DatagramWriter::make_header(const UdpSocket& socket, const Route& route,
   if (bytes.size() > segment_size) {
     append_control_value(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segment_size));
   }
-  if (socket.is_wildcard_listener()) {
+  if (socket.is_wildcard_listener() || route.reply_interface_index != 0) {
     const SocketAddress local = to_socket_address(route.local, socket.get_family());
     if (socket.get_family() == AF_INET) {
       append_control_value(header, IPPROTO_IP, IP_PKTINFO,
-                           in_pktinfo{.ipi_spec_dst = local.ipv4.sin_addr});
+                           in_pktinfo{.ipi_ifindex = static_cast<int>(route.reply_interface_index),
+                                      .ipi_spec_dst = local.ipv4.sin_addr});
     } else {
-      append_control_value(header, IPPROTO_IPV6, IPV6_PKTINFO,
-                           in6_pktinfo{local.ipv6.sin6_addr, local.ipv6.sin6_scope_id});
+      in6_pktinfo info{local.ipv6.sin6_addr, local.ipv6.sin6_scope_id};
+      if (route.reply_interface_index != 0) {
+        // With a source address, IPv6 prefers a lower metric to the interface. The kernel chooses
+        // the same address, which ReplyRouter has checked.
+        info = {route.local.is_ipv4() ? info.ipi6_addr : in6addr_any, route.reply_interface_index};
+      }
+      append_control_value(header, IPPROTO_IPV6, IPV6_PKTINFO, info);
     }
   }
   return header;
@@ -86,7 +103,7 @@ bool DatagramWriter::write_batch(const UdpSocket& socket, const TransmitQueue& q
   slots_.resize(std::max(slots_.size(), count));
   headers_.resize(slots_.size());
   for (std::size_t index = 0; index < count; ++index) {
-    const Transmit& transmit = *batch_[index];
+    const Transmit& transmit = batch_[index];
     headers_[index].msg_hdr = make_header(socket, transmit.route, queue.get_bytes(transmit),
                                           transmit.segment_size, slots_[index]);
   }
@@ -98,7 +115,7 @@ bool DatagramWriter::write_batch(const UdpSocket& socket, const TransmitQueue& q
       index += static_cast<std::size_t>(sent_count);
       continue;
     }
-    const Transmit& refused = *batch_[index++];
+    const Transmit& refused = batch_[index++];
     if (refused.size > refused.segment_size && is_segmentation_error(errno) &&
         write_segments(socket, queue, refused)) {
       if (unsegmented_routes_.size() == kMaxUnsegmentedRouteCount) {

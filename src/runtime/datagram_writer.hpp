@@ -30,13 +30,15 @@ class DatagramWriter {
 
   static msghdr make_header(const UdpSocket& socket, const Route& route,
                             std::span<const std::byte> bytes, std::size_t segment_size, Slot& slot);
+  /// Appends `transmit` to the batch, or sends both if its route refuses segmentation.
+  bool add_transmit(const UdpSocket& socket, const TransmitQueue& queue, const Transmit& transmit);
   bool write_batch(const UdpSocket& socket, const TransmitQueue& queue);
   /// Makes one system call per datagram and returns whether all of them succeeded.
   static bool write_segments(const UdpSocket& socket, const TransmitQueue& queue,
                              const Transmit& transmit);
 
   /// The transmits of one socket.
-  std::vector<const Transmit*> batch_;
+  std::vector<Transmit> batch_;
   std::vector<Slot> slots_;
   std::vector<mmsghdr> headers_;
   std::set<Route> unsegmented_routes_;

@@ -320,11 +320,11 @@ int SenderRuntime::observe_descriptor() {
 }
 
 Status SenderRuntime::add_uplink(const Uplink& uplink) {
-  return update_if_open([&](Instant now) { return uplinks_.add_uplink(now, uplink); });
+  return update_if_open([&](Instant now) { return discovery_.add_uplink(now, uplink); });
 }
 
 Status SenderRuntime::remove_uplink(const Uplink& uplink) {
-  return update_if_open([&](Instant now) { return uplinks_.remove_uplink(now, uplink); });
+  return update_if_open([&](Instant now) { return discovery_.remove_uplink(now, uplink); });
 }
 
 Status SenderRuntime::set_credentials(Credentials credentials) {

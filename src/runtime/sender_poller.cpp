@@ -6,8 +6,8 @@
 namespace pullwire {
 namespace {
 
-constexpr std::uint32_t kTimerIndex = kMaxPathCount;
-constexpr std::uint32_t kWakeIndex = kMaxPathCount + 1;
+constexpr std::uint32_t kTimerIndex = kMaxPathCount + 1;
+constexpr std::uint32_t kWakeIndex = kMaxPathCount + 2;
 
 using EventArray = std::array<epoll_event, kWakeIndex + 1>;
 

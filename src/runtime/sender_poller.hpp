@@ -16,7 +16,9 @@ namespace pullwire {
 class SenderPoller {
  public:
   /// Bit `index` is set if that uplink's socket is readable. The last bit is the timer's.
-  using ReadySet = std::bitset<kMaxPathCount + 1>;
+  using ReadySet = std::bitset<kMaxPathCount + 2>;
+  /// The index of the socket that reports changes of the routing table.
+  static constexpr std::uint32_t kRoutingIndex = kMaxPathCount;
 
   static Result<SenderPoller> open();
 

@@ -102,7 +102,7 @@ Result<std::shared_ptr<SenderRuntime>> SenderRuntime::open(SenderOptions options
     options.uplinks.emplace_back();
   }
   for (const Uplink& uplink : options.uplinks) {
-    if (const Status status = runtime->uplinks_.add_uplink(read_clock(), uplink); !status) {
+    if (const Status status = runtime->discovery_.add_uplink(read_clock(), uplink); !status) {
       return status.error();
     }
   }
@@ -174,6 +174,9 @@ void SenderRuntime::run_io_once(Lock& lock, Instant deadline) {
 }
 
 void SenderRuntime::read_sockets(SenderPoller::ReadySet ready) {
+  if (ready[SenderPoller::kRoutingIndex]) {
+    discovery_.handle_route_changes(read_clock());
+  }
   ready |= std::exchange(unread_sockets_, {});
   for (std::uint32_t index = 0; index < kMaxPathCount; ++index) {
     unread_sockets_[index] = ready[index] && uplinks_.read_datagrams(index, reader_);
@@ -335,6 +338,7 @@ Status SenderRuntime::close(Duration timeout) noexcept {
   core_.close(now, output_);
   uplinks_.write_datagrams(now, output_);
   uplinks_.close_sockets();
+  discovery_.close_sockets();
   poller_.set_timer(now);
   commit_remaining_records(lock);
   const Status commit_status =

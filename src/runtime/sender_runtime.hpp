@@ -14,7 +14,7 @@
 #include "runtime/level_signal.hpp"
 #include "runtime/name_resolver.hpp"
 #include "runtime/payload_pool.hpp"
-#include "runtime/uplink_set.hpp"
+#include "runtime/uplink_discovery.hpp"
 #include "runtime/worker.hpp"
 #include "sender/outbox_scheduler.hpp"
 
@@ -151,6 +151,7 @@ class SenderRuntime : public ProcessBound {
   SenderCore core_;
   SenderPoller poller_;
   UplinkSet uplinks_{core_, poller_, logger_};
+  UplinkDiscovery discovery_{uplinks_, poller_, logger_};
   DatagramReader reader_;
   TransmitQueue output_;
   std::vector<ConnectionState> connections_;

@@ -137,6 +137,7 @@ std::size_t ShardThread::read_sockets() {
     has_more = false;
     for (std::uint32_t socket_index = 0; socket_index < sockets_.size(); ++socket_index) {
       const auto datagrams = reader_.read_datagrams(*sockets_[socket_index], socket_index);
+      reply_router_.assign_interfaces(datagrams);
       has_more |= reader_.is_full();
       datagram_count += datagrams.size();
       const std::lock_guard lock(mutex_);

@@ -8,6 +8,7 @@
 #include "runtime/datagram_reader.hpp"
 #include "runtime/datagram_writer.hpp"
 #include "runtime/inbox.hpp"
+#include "runtime/reply_router.hpp"
 #include "runtime/resident_memory.hpp"
 
 namespace pullwire {
@@ -71,6 +72,7 @@ class ShardThread {
 
   // Used by the I/O thread only.
   DatagramReader reader_;
+  ReplyRouter reply_router_;
   DatagramWriter writer_;
   TransmitQueue output_;
   DatagramBacklog forwarded_;

@@ -17,10 +17,6 @@ std::string describe_uplink(const Uplink& uplink) {
                      uplink.local_address);
 }
 
-Error make_uplink_error(const Uplink& uplink, std::string_view cause) {
-  return {ErrorCode::invalid_argument, fmt::format("{} {}", describe_uplink(uplink), cause)};
-}
-
 // The kernel's rule for device names.
 bool is_interface_name(std::string_view name) {
   return name.size() < IFNAMSIZ && name != "." && name != ".." &&
@@ -36,7 +32,12 @@ unsigned look_up_interface_index(const Uplink& uplink) {
 
 }  // namespace
 
-Status UplinkSet::add_uplink(Instant now, const Uplink& uplink) {
+Error make_uplink_error(const Uplink& uplink, std::string_view cause) {
+  return {ErrorCode::invalid_argument, fmt::format("{} {}", describe_uplink(uplink), cause)};
+}
+
+Status UplinkSet::add_uplink(Instant now, const Uplink& uplink,
+                             decltype(UplinkConfig::find_name) find_name) {
   if (!is_interface_name(uplink.interface)) {
     return make_uplink_error(
         uplink, "has an invalid interface; expected at most 15 bytes without '/', ':' or spaces");
@@ -49,10 +50,15 @@ Status UplinkSet::add_uplink(Instant now, const Uplink& uplink) {
   if (find_uplink(uplink)) {
     return make_uplink_error(uplink, "is already present");
   }
+  if (!find_name) {
+    find_name = [name = uplink.interface.empty() ? uplink.local_address : uplink.interface](
+                    const Address&) { return std::optional(name); };
+  }
   const auto index =
       core_.add_uplink(now, {.is_backup = uplink.backup,
                              .supports_ipv4 = !local_address || local_address->is_ipv4(),
-                             .supports_ipv6 = !local_address || !local_address->is_ipv4()});
+                             .supports_ipv6 = !local_address || !local_address->is_ipv4(),
+                             .find_name = std::move(find_name)});
   if (!index) {
     return index.error();
   }

@@ -14,6 +14,9 @@
 
 namespace pullwire {
 
+/// Returns an ErrorCode::invalid_argument error that names `uplink`.
+Error make_uplink_error(const Uplink& uplink, std::string_view cause);
+
 /// An uplink whose interface or address is missing has no socket until it appears; meanwhile its
 /// datagrams are lost, and the core sees a dead path. An address that stays silent gets a socket of
 /// its own, and with it a new source port, so that the other sessions keep theirs. Not thread-safe.
@@ -22,7 +25,9 @@ class UplinkSet {
   UplinkSet(SenderCore& core, SenderPoller& poller, const Logger& logger)
       : core_(core), poller_(poller), logger_(logger) {}
 
-  Status add_uplink(Instant now, const Uplink& uplink);
+  /// Without `find_name`, the uplink serves every destination of its IP versions.
+  Status add_uplink(Instant now, const Uplink& uplink,
+                    decltype(UplinkConfig::find_name) find_name = {});
   Status remove_uplink(Instant now, const Uplink& uplink);
   /// Closes every socket, without telling the core.
   void close_sockets();

@@ -44,7 +44,7 @@ std::vector<Route> ReceiverEndpoint::list_routes(std::size_t max_count) const {
       const Route route{.socket_index = index, .remote = address};
       if (uplink && routes.size() < max_count &&
           (address.is_ipv4() ? uplink->config.supports_ipv4 : uplink->config.supports_ipv6) &&
-          std::ranges::find(routes, route) == routes.end()) {
+          uplink->config.find_name(address) && std::ranges::find(routes, route) == routes.end()) {
         routes.push_back(route);
       }
     }

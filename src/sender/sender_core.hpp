@@ -38,6 +38,10 @@ struct UplinkConfig {
   bool is_backup = false;
   bool supports_ipv4 = true;
   bool supports_ipv6 = true;
+  /// Returns PathStatistics::uplink for a destination, or nothing if the uplink does not serve it.
+  std::function<std::optional<std::string>(const Address&)> find_name = [](const Address&) {
+    return std::optional(std::string());
+  };
 };
 
 struct ResolvedReceiver {

@@ -46,7 +46,9 @@ class MetricsTest(CommandCase):
             self.assertEqual((peer["peer"], peer["pending_messages"]), (expected_peer, 1))
             self.assertGreater(peer["oldest_unconfirmed_seconds"], 0)
             table = self.run_command(*arguments).stdout
-            self.assertRegex(table, rf"{expected_peer} +up .* application +1 .*\n  path \d +up")
+            self.assertRegex(
+                table, rf"{expected_peer} +up .* application +1 .*\n  path \d (\S+ to )?[\d.:]+ +up"
+            )
             self.assertNotIn(expected_peer, self.run_command(*arguments, "--peer=x*").stdout)
 
     def test_metrics_pass_promtool_and_cover_the_alerts(self) -> None:

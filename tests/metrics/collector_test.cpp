@@ -15,14 +15,18 @@ ConnectionStatistics make_connection(const std::string& name, int age_seconds, L
           .limiter = limiter,
           .oldest_unconfirmed_age = std::chrono::seconds(age_seconds),
           .pending_messages = 2,
-          .paths = {{.index = 3, .remote_address = "192.0.2.1:9", .usable = true, .mtu = 1400}}};
+          .paths = {{.index = 3,
+                     .remote_address = "192.0.2.1:9",
+                     .usable = true,
+                     .mtu = 1400,
+                     .uplink = "eth0"}}};
 }
 
 std::string serialize_metrics(const prometheus::Collectable& collector) {
   return prometheus::TextSerializer().Serialize(collector.Collect());
 }
 
-TEST(Collector, ExportsAgeLimiterAndPathsWithoutAddresses) {
+TEST(Collector, ExportsAgeLimiterAndPathsWithAddressesInOneSeries) {
   const std::string text = serialize_metrics(*make_sender_collector([] {
     return SenderStatistics{.packets_sent = 7,
                             .connections = {make_connection("agg", 5, Limiter::uplink)}};
@@ -32,7 +36,9 @@ TEST(Collector, ExportsAgeLimiterAndPathsWithoutAddresses) {
                               "{peer=\"agg\"} 5\n"));
   EXPECT_THAT(text, HasSubstr("peer_limiter{peer=\"agg\",limiter=\"uplink\"} 1\n"));
   EXPECT_THAT(text, HasSubstr("path_mtu_bytes{peer=\"agg\",path=\"3\"} 1400\n"));
-  EXPECT_THAT(text, Not(HasSubstr("192.0.2.1")));
+  EXPECT_THAT(text,
+              HasSubstr(R"(path_info{peer="agg",path="3",uplink="eth0",address="192.0.2.1:9"} 1)"));
+  EXPECT_EQ(text.find("192.0.2.1"), text.rfind("192.0.2.1"));
 }
 
 TEST(Collector, MergesConnectionsOfOneName) {

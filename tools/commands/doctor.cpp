@@ -54,11 +54,17 @@ class DoctorCommand final : public Command {
  private:
   /// A name with several addresses needs a route to only one of them.
   void check_address(const std::string& name, const std::string& address) {
-    for (const Uplink& uplink : sender_.uplinks.empty() ? std::vector{Uplink{}} : sender_.uplinks) {
+    std::vector<Address> destinations;
+    std::vector<Uplink> uplinks;
+    run_check("route", [&] {
+      destinations = get_value(resolve_addresses(get_value(parse_host_and_port(address))));
+      uplinks = sender_.uplinks.empty() ? discover_uplinks(destinations) : sender_.uplinks;
+      return Findings();
+    });
+    for (const Uplink& uplink : uplinks) {
       const bool is_routed = run_check("route", [&] {
         Findings findings;
-        for (const Address& destination :
-             get_value(resolve_addresses(get_value(parse_host_and_port(address))))) {
+        for (const Address& destination : destinations) {
           if (Findings next = check_route(uplink, destination); !next.empty()) {
             findings = std::move(next);
           }

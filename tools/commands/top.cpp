@@ -46,7 +46,10 @@ Json describe_peer(const Scrape::value_type& entry, const PeerMetrics& previous,
   Json paths = Json::array();
   for (const auto& [label, values] : metrics.paths) {
     const Interval path{find_value(previous.paths, label), values, seconds};
+    const auto [uplink, address] = find_value(metrics.routes, label);
     paths.push_back({{"path", label},
+                     {"uplink", uplink},
+                     {"address", address},
                      {"usable", path.get_gauge("usable") > 0},
                      {"round_trip_seconds", path.get_gauge("round_trip_seconds")},
                      {"bytes_per_second", path.get_rate("bytes_total")},
@@ -77,12 +80,15 @@ std::vector<std::string> format_table(const Json& peers) {
         fmt::format("{:.0f}", peer["messages_per_second"].get<double>()),
         format_size(peer["bytes_per_second"]) + "/s"));
     for (const Json& path : peer["paths"]) {
+      const std::string uplink = path["uplink"];
+      const std::string route =
+          fmt::format("{} {}{}{}", path["path"].get<std::string>(), uplink,
+                      uplink.empty() ? "" : " to ", path["address"].get<std::string>());
       std::string detail = "rtt " + format_seconds(path["round_trip_seconds"]);
       if (peer["role"] == "sender") {
         detail += fmt::format(", {:.0f} lost/s", path["lost_packets_per_second"].get<double>());
       }
-      lines.push_back(fmt::format("  path {:<21} {:<5} {:<48} {:>12}",
-                                  path["path"].get<std::string>(),
+      lines.push_back(fmt::format("  path {:<39} {:<5} {:<30} {:>12}", route,
                                   path["usable"].get<bool>() ? "up" : "down", detail,
                                   format_size(path["bytes_per_second"]) + "/s"));
     }

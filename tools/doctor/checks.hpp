@@ -23,6 +23,8 @@ using Findings = std::vector<Finding>;
 Findings check_socket_buffers(std::uint64_t link_buffer);
 Findings check_offloads();
 Findings check_listen_address(const std::string& address);
+/// Returns the uplinks by which a sender without configured ones reaches `destinations`.
+std::vector<Uplink> discover_uplinks(const std::vector<Address>& destinations);
 /// Checks the route from `uplink` to `destination`: its interface, its MTU and its return path.
 Findings check_route(const Uplink& uplink, const Address& destination);
 Findings check_certificates(const CredentialFiles& files);

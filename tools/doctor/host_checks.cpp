@@ -1,18 +1,15 @@
 // Checks of the kernel's UDP support and of its routes.
 #include <fmt/format.h>
-#include <ifaddrs.h>
-#include <linux/rtnetlink.h>
-#include <net/if.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
 #include <fstream>
 
-#include "base/byte_io.hpp"
 #include "base/datagram.hpp"
 #include "common/errors.hpp"
 #include "common/values.hpp"
 #include "doctor/checks.hpp"
+#include "runtime/routing_table.hpp"
 #include "runtime/socket_address.hpp"
 #include "runtime/udp_socket.hpp"
 
@@ -33,70 +30,9 @@ int read_socket_option(const UdpSocket& socket, int level, int name) {
   return value;
 }
 
-std::span<const std::byte> get_ip_bytes(const Address& address) {
-  return std::as_bytes(std::span(address.ip)).last(address.is_ipv4() ? 4 : 16);
-}
-
 std::string format_ip(const Address& address) {
   const std::string text = to_string(address);
   return text.substr(0, text.rfind(':'));
-}
-
-/// Returns the interface that the routing rules choose; a `source` of {} is left to them too.
-std::string find_output_interface(const Address& source, const Address& destination) {
-  const UniqueDescriptor netlink(
-      check_call(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "netlink socket"));
-  std::array<std::byte, 4096> buffer{};
-  ByteWriter writer(buffer);
-  const auto header = writer.claim_bytes(sizeof(nlmsghdr));
-  const auto bit_count = static_cast<std::uint8_t>(8 * get_ip_bytes(destination).size());
-  const bool has_source = source != Address{};
-  writer.write_fixed(
-      rtmsg{.rtm_family = static_cast<std::uint8_t>(destination.is_ipv4() ? AF_INET : AF_INET6),
-            .rtm_dst_len = bit_count,
-            .rtm_src_len = static_cast<std::uint8_t>(has_source ? bit_count : 0)});
-  for (const std::uint16_t type : {RTA_DST, RTA_SRC}) {
-    if (type == RTA_DST || has_source) {
-      const auto bytes = get_ip_bytes(type == RTA_DST ? destination : source);
-      writer.write_fixed(rtattr{static_cast<std::uint16_t>(sizeof(rtattr) + bytes.size()), type});
-      writer.write_bytes(bytes);
-    }
-  }
-  ByteWriter(header).write_fixed(
-      nlmsghdr{static_cast<std::uint32_t>(writer.get_size()), RTM_GETROUTE, NLM_F_REQUEST});
-  check_call(send(netlink.get(), buffer.data(), writer.get_size(), 0), "netlink request");
-  const auto size = check_call(recv(netlink.get(), buffer.data(), buffer.size(), 0), "netlink");
-
-  ByteReader reader({buffer.data(), static_cast<std::size_t>(size)});
-  const bool is_route = reader.read_fixed<nlmsghdr>().nlmsg_type == RTM_NEWROUTE;
-  reader.read_fixed<rtmsg>();
-  while (is_route && reader.get_remaining() > 0) {
-    const auto attribute = reader.read_fixed<rtattr>();
-    ByteReader value(reader.read_bytes(RTA_ALIGN(attribute.rta_len) - sizeof attribute));
-    std::array<char, IF_NAMESIZE> name{};
-    if (attribute.rta_type == RTA_OIF &&
-        if_indextoname(value.read_fixed<std::uint32_t>(), name.data()) != nullptr) {
-      return name.data();
-    }
-  }
-  return {};
-}
-
-std::string find_owning_interface(const Address& address) {
-  ifaddrs* first = nullptr;
-  check_call(getifaddrs(&first), "getifaddrs");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const int family = entry->ifa_addr == nullptr ? AF_UNSPEC : entry->ifa_addr->sa_family;
-    if (family == AF_INET || family == AF_INET6) {
-      SocketAddress copy{};
-      std::memcpy(&copy, entry->ifa_addr, family == AF_INET ? sizeof copy.ipv4 : sizeof copy.ipv6);
-      if (to_address(copy).ip == address.ip) {
-        return entry->ifa_name;
-      }
-    }
-  }
-  return {};
 }
 
 /// The kernel applies the larger of the two settings; 1 is strict.
@@ -131,11 +67,12 @@ Finding check_mtu(const UdpSocket& socket, const Address& destination, const std
 
 Finding check_egress(const Uplink& uplink, const Address& source, const Address& destination,
                      const std::string& label) {
-  const std::string routed = find_output_interface(source, destination);
+  RoutingTable table = get_value(RoutingTable::open());
+  const std::string routed = find_interface_name(table.find_output_interface(source, destination));
   const std::string used = uplink.interface.empty() ? routed : uplink.interface;
   Finding finding{.check = "route",
                   .detail = fmt::format("{}: from {} through {}", label, format_ip(source), used)};
-  const std::string owner = find_owning_interface(source);
+  const std::string owner = find_interface_name(table.find_owning_interface(source));
   if (uplink.interface.empty() && !owner.empty() && owner != routed && routed != "lo") {
     finding.severity = Severity::warning;
     finding.detail += fmt::format(", but that address belongs to {}", owner);
@@ -191,6 +128,28 @@ Findings check_listen_address(const std::string& address) {
              "listen on an address of this host, or on 0.0.0.0"}};
   }
   return {{Severity::ok, "listen", fmt::format("{} is a local address", address)}};
+}
+
+std::vector<Uplink> discover_uplinks(const std::vector<Address>& destinations) {
+  RoutingTable table = get_value(RoutingTable::open());
+  std::vector<Uplink> uplinks;
+  for (const DefaultInterface& interface : table.list_default_interfaces()) {
+    if (std::ranges::any_of(destinations, [&](const Address& destination) {
+          return table.is_alternative_interface({}, destination, interface.index);
+        })) {
+      uplinks.push_back({.interface = interface.name, .backup = interface.is_backup});
+    }
+  }
+  // The default uplink would fail over to the others, and so hide that its own route is dead.
+  Uplink first;
+  for (const Address& destination : destinations) {
+    if (!uplinks.empty() && first.interface.empty()) {
+      first.interface = find_interface_name(table.find_output_interface({}, destination));
+    }
+  }
+  std::erase_if(uplinks, [&](const Uplink& uplink) { return uplink.interface == first.interface; });
+  uplinks.insert(uplinks.begin(), first);
+  return uplinks;
 }
 
 Findings check_route(const Uplink& uplink, const Address& destination) {

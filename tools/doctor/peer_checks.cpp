@@ -96,7 +96,9 @@ std::vector<PathStatistics> wait_for_mtu_search(Sender& sender, Duration timeout
 }
 
 Finding judge_path(const Uplink& uplink, const PathStatistics& path) {
-  const std::string label = fmt::format("{} to {}", format_uplink(uplink), path.remote_address);
+  const std::string label = fmt::format(
+      "{} to {}", uplink == Uplink() && !path.uplink.empty() ? path.uplink : format_uplink(uplink),
+      path.remote_address);
   const Address remote =
       parse_numeric_address(get_value(parse_host_and_port(path.remote_address))).value();
   if (path.mtu > kBaseDatagramSize + remote.get_header_size()) {

@@ -44,7 +44,10 @@ void parse_line(std::string_view line, Scrape& scrape) {
   }
   const std::string name(line.substr(0, line.find('{')));
   PeerMetrics& peer = scrape[{is_sender ? "sender" : "receiver", find_label(line, "peer")}];
-  if (is_path) {
+  if (is_path && name == "info") {
+    peer.routes[find_label(line, "path")] = {find_label(line, "uplink"),
+                                             find_label(line, "address")};
+  } else if (is_path) {
     peer.paths[find_label(line, "path")][name] = value;
   } else if (name == "limiter") {
     peer.limiter = find_label(line, "limiter");

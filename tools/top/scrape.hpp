@@ -17,6 +17,8 @@ struct PeerMetrics {
   MetricValues values;
   /// By path label.
   std::map<std::string, MetricValues> paths;
+  /// By path label: the local uplink, which only a sender has, and the peer's address.
+  std::map<std::string, std::pair<std::string, std::string>> routes;
 };
 
 /// By the endpoint's role ("sender" or "receiver") and the peer's name.
