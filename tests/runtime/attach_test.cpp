@@ -17,6 +17,8 @@ class AttachRuntimeTest : public testing::Test {
   std::vector<std::uint64_t> run_gateway(std::uint64_t last_tag, SenderOptions options = {}) {
     Sender sender = open_durable_sender(std::move(options));
     Connection connection = connect_sender(sender, receiver_.get_addresses());
+    // What is stored before the reply of a new owner is flagged whatever its tag.
+    wait_until([&] { return sender.get_statistics().connections.at(0).connected; });
     const std::uint64_t first_tag =
         connection.get_recovered_state().last_stored_tag.value_or(0) + 1;
     std::vector<std::uint64_t> flagged_tags;
