@@ -53,9 +53,13 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
                                  const std::vector<Completion::Data>& recovered_outcomes) {
   Sender& state = senders_[sender];
   const std::map<Tag, Obligation> previous = std::exchange(state.obligations, {});
-  state.is_closing = false;
+  const bool was_close_interrupted = std::exchange(state.is_closing, false);
   for (const Tag tag : pending_tags) {
-    const MessageHistory& message = log_.messages.at(tag);
+    MessageHistory& message = log_.messages.at(tag);
+    // A commit in doubt may have stored it, and only a close that ends has taken that back.
+    if (was_close_interrupted && message.outcome == Outcome::unknown && message.handed_count == 0) {
+      message.outcome.reset();
+    }
     if (message.is_ordered) {
       state.connections[message.aggregator].last_ordered_tag = tag;
     }
@@ -177,6 +181,7 @@ void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
 }
 
 void Oracle::check_closed_sender(std::uint32_t sender) {
+  senders_[sender].is_closing = false;
   for (const auto& [tag, obligation] : senders_[sender].obligations) {
     if (!obligation.has_outcome && !obligation.is_stored) {
       report_violation("P2", tag, "the sender closed without an outcome for an unstored message");

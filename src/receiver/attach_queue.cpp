@@ -30,6 +30,24 @@ bool continues_ownership(ConnectionRecord& record, const AttachRequest& request)
           request.owner_token == state.succession->owner_token);
 }
 
+/// Returns the `unlisted_tag` of an instance that died before it had synced its report, if
+/// `request` has no message that the instance lacked. The ownership that held those messages has
+/// ended.
+std::optional<std::uint64_t> find_unreported_tag(const AttachState& state,
+                                                 const AttachRequest& request) {
+  const auto was_listed = [&](const StreamRange& stream) {
+    const std::vector<StreamRange>& streams = state.succession->streams;
+    const auto found = std::ranges::find(streams, stream.stream_id, &StreamRange::stream_id);
+    return found != streams.end() && stream.sequences.end <= found->sequences.end;
+  };
+  // The last stream of a first attach is new.
+  return state.succession && request.is_first_attach && request.has_durable_outbox &&
+                 request.owner_token == state.succession->owner_token &&
+                 std::all_of(request.streams.begin(), request.streams.end() - 1, was_listed)
+             ? state.succession->unlisted_tag
+             : std::nullopt;
+}
+
 }  // namespace
 
 Status AttachQueue::add_attach(Instant now, SenderRecord& sender, AttachRequest request,
@@ -142,7 +160,8 @@ std::optional<AttachOperation> AttachQueue::prepare_operation(Instant now, const
     }
     if (!is_same_instance || !continues_ownership(*record, request)) {
       record->drop_queue(now);
-      attach.unlisted_tag = std::max(attach.unlisted_tag, record->find_unlisted_tag(request));
+      attach.unlisted_tag = std::max({attach.unlisted_tag, record->find_unlisted_tag(request),
+                                      find_unreported_tag(record->get_attach_state(), request)});
     }
     operation.keeps_ownership =
         record->is_active() && continues_ownership(*record, request) && !attach.unlisted_tag;
@@ -254,7 +273,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
     record->get_attach_state().succession = {
         request.owner_token, std::move(result.drained_sequences),
         result.is_first_owner ? std::optional(incarnation_time_) : std::nullopt,
-        attach.unlisted_tag};
+        attach.unlisted_tag, attach.unlisted_tag ? request.streams : std::vector<StreamRange>()};
   } else if (record == nullptr || !record->is_active()) {
     // A token that continues promises that its owner remembers every hand-over.
     return lost_error;

@@ -28,6 +28,8 @@ struct AttachState {
     std::optional<IntervalSet> drained_sequences;
     std::optional<Instant> exclusive_since;
     std::optional<std::uint64_t> unlisted_tag;
+    /// With `unlisted_tag`, the streams that the request listed.
+    std::vector<StreamRange> streams;
   };
   std::optional<Succession> succession;
   /// Since when the attached instance has been asked to answer, because another one attaches.

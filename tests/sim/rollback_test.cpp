@@ -202,6 +202,19 @@ TEST_F(RollbackTest, OutboxBehindOutlivesASenderThatHasNotAcknowledgedIt) {
   }
 }
 
+TEST_F(RollbackTest, HeldMessageIsReportedAgainIfTheOutboxLosesTheReport) {
+  start_world();
+  const DiskSnapshot backup = take_outbox_snapshot();
+  access_primary().is_settling = false;
+  send_and_wait();
+  for (std::uint32_t count = 1; count <= 2; ++count) {
+    world_->restore_outbox(kOriginal, backup);
+    world_->start_sender(kOriginal);
+    run_until([&] { return get_sender().get_event_count(EventKind::outbox_behind) == count; });
+  }
+  run_until_event(get_receiver(), EventKind::outbox_behind);
+}
+
 TEST_F(RollbackTest, OutboxThatLacksAHeldMessageIsBehind) {
   start_world();
   const DiskSnapshot backup = take_outbox_snapshot();
