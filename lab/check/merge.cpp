@@ -72,7 +72,8 @@ void merge_send(SendRecord& merged, const SendRecord& other) {
   }
 }
 
-void merge_receive(ReceiveRecord& merged, ReceiveRecord other) {
+/// With `has_shared_table`, every aggregator has counted the rows of the same table.
+void merge_receive(ReceiveRecord& merged, ReceiveRecord other, bool has_shared_table) {
   if (merged.get_handed_count() == 0) {
     merged = other;
     return;
@@ -84,7 +85,8 @@ void merge_receive(ReceiveRecord& merged, ReceiveRecord other) {
   merged.bad_payload |= other.bad_payload;
   merged.unflagged_count += other.unflagged_count;
   merged.redelivered_count += other.redelivered_count;
-  merged.applied_count += other.applied_count;
+  merged.applied_count = has_shared_table ? std::max(merged.applied_count, other.applied_count)
+                                          : merged.applied_count + other.applied_count;
   if (other.decision != RecordedOutcome::none &&
       (merged.decision == RecordedOutcome::none || other.taken_ns < merged.taken_ns)) {
     merged.decision = other.decision;
@@ -130,7 +132,8 @@ Result<MergedMessages> merge_messages(const Scenario& scenario, const Records& r
       continue;
     }
     if (index->contains(receive.key)) {
-      merge_receive(merged.receives[index->get_position(receive.key)], receive);
+      merge_receive(merged.receives[index->get_position(receive.key)], receive,
+                    scenario.aggregators.has_sql_store());
     } else {
       merged.unoffered_keys.push_back(receive.key);
     }

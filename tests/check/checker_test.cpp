@@ -119,6 +119,15 @@ TEST_F(CheckerTest, AcceptsFlaggedRepeatUnlessAppliedTwice) {
   EXPECT_EQ(count_violations(), (Counts{{"applied_twice", 1}}));
 }
 
+TEST_F(CheckerTest, CountsTheRowsOfOneTableOnce) {
+  scenario.aggregators.store = StoreKind::postgres;
+  ReceiveRecord& repeat = add_second_hand_over(0, true);
+  repeat.applied_count = 1;
+  EXPECT_THAT(count_violations(), IsEmpty());
+  repeat.applied_count = 2;
+  EXPECT_EQ(count_violations(), (Counts{{"applied_twice", 1}}));
+}
+
 TEST_F(CheckerTest, FindsLoss) {
   lose_message(2);
   EXPECT_EQ(count_violations(), (Counts{{"no_outcome", 1}}));

@@ -150,10 +150,10 @@ TEST_F(EmulatedLabTest, RestartsKilledProcessesFromTheirDisks) {
 }
 
 TEST_F(EmulatedLabTest, GroupOnPostgresOutlivesAMemberThatNeverReturns) {
-  const nlohmann::json summary = run_without_violation(
-      {"--set", "durable=true", "--set", "aggregators.group=true", "--set",
-       "aggregators.store='postgres'", "--set",
-       "events=[{at_s=0.5, kind='kill_aggregator', aggregator=0}]"});
+  const nlohmann::json summary =
+      run_without_violation({"--set", "durable=true", "--set", "aggregators.group=true", "--set",
+                             "aggregators.store='postgres'", "--set",
+                             "events=[{at_s=0.5, kind='kill_aggregator', aggregator=0}]"});
   EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
   EXPECT_GT(summary["reconnects"], 0);
   EXPECT_THAT(get_directory().read_file("messages.csv"), HasSubstr("payload_ok,key\n"));
