@@ -46,7 +46,7 @@ bool ReportOracle::is_store_intact(std::uint32_t aggregator, Duration time) cons
   return stores_[aggregator]->get_rollback_time() < time;
 }
 
-bool ReportOracle::is_older(const Sender& sender, Tag tag) const {
+bool ReportOracle::is_older(const Sender& sender, Tag tag, Duration time) const {
   const MessageHistory& missing = log_.messages[tag];
   const Duration stream_time = stream_times_.at(missing.id.stream_id);
   bool is_after_all = true;
@@ -55,7 +55,7 @@ bool ReportOracle::is_older(const Sender& sender, Tag tag) const {
     if (other.id.stream_id == missing.id.stream_id && is_listed(sender.outbox, entry)) {
       return true;
     }
-    if (other.aggregator == missing.aggregator) {
+    if (other.aggregator == missing.aggregator && other.accept_time < time) {
       is_after_all &= !other.was_receipt_lost && other.accept_time < stream_time &&
                       (!other.stored_verdict || other.stored_time < stream_time);
     }
@@ -80,7 +80,7 @@ void ReportOracle::record_start(std::uint32_t sender, const std::vector<Tag>& re
   for (Tag tag = log_.messages.size(); tag-- > 0;) {
     const MessageHistory& message = log_.messages[tag];
     if (is_settled(message) && is_missing(state, tag) &&
-        aggregators.insert(message.aggregator).second && is_older(state, tag) &&
+        aggregators.insert(message.aggregator).second && is_older(state, tag, Duration::max()) &&
         !has_time_since(state.outbox.behind_times, message.aggregator,
                         *message.first_handed_time)) {
       state.missing_messages.try_emplace(message.aggregator, tag, now);
@@ -152,10 +152,16 @@ void ReportOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggre
     record_lost_ranges(event, lost_at_sender_);
     check_unlisted_range(senders_[sender], event);
   }
+  Sender& state = senders_[sender];
+  if (event.kind == EventKind::connected) {
+    // What an earlier run had transmitted may have become the latest receipt since the start.
+    std::erase_if(state.missing_messages, [&](const auto& entry) {
+      return entry.first == aggregator && !is_older(state, entry.second.first, entry.second.second);
+    });
+  }
   if (event.kind != EventKind::outbox_behind) {
     return;
   }
-  Sender& state = senders_[sender];
   state.behind_aggregators.insert(aggregator);
   state.outbox.behind_times[aggregator] = environment_.get_elapsed();
   sender_behind_times_[{sender, aggregator}] = environment_.get_elapsed();

@@ -59,7 +59,8 @@ class ReportOracle {
 
   bool is_missing(const Sender& sender, Tag tag) const;
   /// Whether the outbox of `sender` is older than the settled message `tag`, not merely different.
-  bool is_older(const Sender& sender, Tag tag) const;
+  /// Only its messages from before `time` count.
+  bool is_older(const Sender& sender, Tag tag, Duration time) const;
   /// Whether the store of `aggregator` has kept its contents since `time`.
   bool is_store_intact(std::uint32_t aggregator, Duration time) const;
   void record_lost_ranges(const Event& event, std::set<Tag>& reported_tags);
