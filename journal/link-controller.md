@@ -68,12 +68,24 @@ apart. A pause of 100 ms with `--io-threads 4 --packet-cost 2500` reproduces it:
 interval now follows only the packets that wait for a thread, and the first backlog of a second is forgotten when it ends:
 229, 61, 62. The former estimators gave 302, 78, 63. One thread at 3 µs per packet carries 387 MB/s, against 385.
 
+## Beside a TCP flow
+
+Real sockets on a loaded machine: `shared-ingress` with a 4 MiB buffer and one CUBIC flow, in Mbit/s. The former estimate, whose
+floor was 40% of `link_rate`, gave the gateways 127 and that flow 64.
+
+| Version | Gateways; TCP |
+| --- | --- |
+| A queue is foreign only while it keeps 80% of its maximum (invalid run) | 8; 185 |
+| Half of its maximum, and the base delay follows any lower reading at once | 34; 157 |
+| The base delay decays in 20 s | 147; 43 |
+
+The fluid model of `tests/budget` showed the first fault and not the second: it has no measurements with too few senders,
+which read as no queue, and no path minima that absorb a standing queue.
+
 ## What remains
 
 - With fewer than four senders there is no signal, and senders that take turns give a weak one. Most networks that still
   fail drop 1 to 8% in buffers of 16 to 60 KB with a missing or wrong `link_rate`.
 - A wrong `link_rate` loses the first round trips of a burst: 13,000 packets in `narrow-link`. A version that
   believed a short queue at light load lost none, and failed `satellite`.
-- Beside a TCP flow that holds a deep queue, the first version got 1 MB/s of 25 on real sockets. The fix was checked only in
-  the fluid model of `tests/budget`, because the machine was too loaded for a valid run.
 - The target delay evens out shares slowly.

@@ -34,8 +34,8 @@ constexpr double kRateTolerance = 1.05;
 /// A signal is independent of the rate if it keeps half of its maximum while the delivery rate
 /// falls below this fraction of its maximum.
 constexpr double kResponseFraction = 0.55;
-/// The time constant with which the peak delivery rate, the base loss and the depth of the buffer
-/// are forgotten.
+/// The time constant with which the peak delivery rate, the base delay and loss, and the depth of
+/// the buffer are forgotten.
 constexpr Duration kMemoryTime = 20s;
 
 double get_decay_factor(double seconds, Duration time_constant) {
@@ -148,7 +148,10 @@ void LinkController::finish_interval(Instant now) {
   peak_delivery_rate_ =
       std::max(delivery_rate, peak_delivery_rate_ * get_decay_factor(seconds, kMemoryTime));
   base_loss_ *= get_decay_factor(seconds, kMemoryTime);
-  base_delay_ = std::min(base_delay_, 2 * interval_.max_network_delay);
+  // A foreign queue outlasts a low reading: its flow backs off, or the paths' minima include it.
+  if (base_delay_ > 2 * interval_.max_network_delay) {
+    base_delay_ = scale_duration(base_delay_, get_decay_factor(seconds, kMemoryTime));
+  }
   overflow_delay_ =
       std::min(kMaxRoundTripTime,
                scale_duration(overflow_delay_, 2 - get_decay_factor(seconds, kMemoryTime)));
@@ -236,6 +239,7 @@ void LinkController::set_rate(double rate, double expected_rate) {
 void LinkController::decrease_rate(Instant now, double seconds, double overflow_loss) {
   if (!episode_) {
     episode_ = {.start_time = interval_.start_time,
+                .round_trip_time = load_.round_trip_time,
                 .previous_rate = get_rate(),
                 .confirmed_rate = get_confirmed_rate()};
   }
@@ -260,7 +264,7 @@ void LinkController::decrease_rate(Instant now, double seconds, double overflow_
 void LinkController::check_episode(Instant now, double overflow_loss) {
   const Episode& episode = *episode_;
   // Other receivers' start can keep up a short queue for long, and waiting beside it costs little.
-  const int round_count = episode.max_delay < load_.round_trip_time / 2 ? 10 : 3;
+  const int round_count = episode.max_delay < episode.round_trip_time / 2 ? 10 : 3;
   const Duration response_time = round_count * load_.round_trip_time + episode.max_delay;
   if (now < episode.start_time + response_time || socket_wait_ > 0s) {
     return;

@@ -75,6 +75,10 @@ void SessionCredit::handle_status(Instant now, const StatusFrame& status) {
   rate_ = status.rate != 0 ? static_cast<double>(status.rate) : kUnmeasuredRate;
   round_trip_time_ = status.round_trip_time;
   unsent_time_ = now - std::min<Duration>(status.unsent_age, kReceiverIdleTimeout);
+  if (std::exchange(reply_path_, status.reply_path) != status.reply_path) {
+    // The sender has changed paths, so the former minimum is no bound.
+    min_round_trip_time_ = {};
+  }
   min_round_trip_time_.add_sample(now, status.round_trip_time);
 }
 

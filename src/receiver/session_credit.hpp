@@ -66,6 +66,7 @@ class SessionCredit {
   double rate_ = kUnmeasuredRate;
   Duration round_trip_time_{};
   Instant unsent_time_;
+  std::uint8_t reply_path_ = 0;
   WindowedMinimum min_round_trip_time_;
   Duration latest_queue_delay_{};
 
