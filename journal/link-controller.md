@@ -26,7 +26,7 @@ ruinous when it is not and the load is light.
 | 10 ms of jitter, `satellite` | 125 MB/s fell to 0.7; p99 7,926 ms | A light load is judged by the target of a link that it would fill: 1,182 ms (1,116 before this work) |
 | New senders overflow their uplinks | Rates of a third of the demand, for the whole run | Without a queue the rate falls only to the peak delivery rate; a gap counts as two packets at most |
 | A route change | p99 7 s | If the delivery rate nearly halves and the delay does not, it becomes the base: worst second 650 ms |
-| The sender's smoothed round trip remembers a spike | Probing ran on rounds of 600 ms for 2 s | It is bounded by its minimum and the latest delay sample. With faster probing after a deep fall, the worst second of a 1 s spike went from 5,878 to 2,571 ms |
+| The sender's smoothed round trip remembers a spike | Probing ran on rounds of 600 ms for 2 s | It is bounded by its minimum and the latest delay sample. With faster probing after a deep fall, the worst second of a 1 s spike went from 5,878 to 2,571 ms. A bound that outlasted a change of paths raised the p99 of `peak-cuts` from 77 to 83 ms |
 | One page fault | See "A mode that never ended" | |
 
 ## Probing
@@ -67,6 +67,11 @@ its sockets until no grant had waited for a second, which never happens under a 
 apart. A pause of 100 ms with `--io-threads 4 --packet-cost 2500` reproduces it: p99 by second 285, 105, 87. The reply
 interval now follows only the packets that wait for a thread, and the first backlog of a second is forgotten when it ends:
 229, 61, 62. The former estimators gave 302, 78, 63. One thread at 3 µs per packet carries 387 MB/s, against 385.
+
+Real sockets then showed that the rate still stayed low after a socket overflow, whose gaps appear when the backlog has gone, and
+after a stall of the emulator. Loss is now ignored after a backlog, one delay against a configured rate is undone when it ends, and an idle
+receiver returns to its peak delivery rate. Near a limit of the threads the step is a constant 6%: the accelerating one first lingered and
+then overflowed the socket, and `OverloadTest` passes from 4 to 8%.
 
 ## Beside a TCP flow
 

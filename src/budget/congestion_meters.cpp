@@ -72,6 +72,17 @@ void LossMeter::add_sample(const SenderSample& sample, Instant start_time) {
   }
 }
 
+void LossMeter::ignore_until(Instant time) {
+  start_round(valid_time_ = std::max(valid_time_, time));
+}
+
+void LossMeter::start_round(Instant time) {
+  entries_.clear();
+  arrived_bytes_ = 0;
+  lost_bytes_ = 0;
+  start_time_ = time;
+}
+
 std::optional<LossMeter::Round> LossMeter::finish_round(Instant now, Duration round_trip_time,
                                                         double base_loss) {
   if (now < start_time_ + round_trip_time / 2) {
@@ -94,10 +105,7 @@ std::optional<LossMeter::Round> LossMeter::finish_round(Instant now, Duration ro
   if (!is_excessive && kLossTolerance * packet_count < static_cast<double>(kMinSenderCount)) {
     return std::nullopt;
   }
-  entries_.clear();
-  arrived_bytes_ = 0;
-  lost_bytes_ = 0;
-  start_time_ = now;
+  start_round(now);
   return Round{lost_count / packet_count, is_excessive};
 }
 

@@ -48,14 +48,16 @@ class LossMeter {
   void add_sample(const SenderSample& sample, Instant start_time);
   /// Returns the round if it has lasted half a round trip and has enough packets for a verdict.
   std::optional<Round> finish_round(Instant now, Duration round_trip_time, double base_loss);
-  /// Ignores the samples that begin before `time`.
-  void ignore_until(Instant time) { valid_time_ = start_time_ = time; }
+  /// Discards the round in progress, and ignores the samples that begin before `time`.
+  void ignore_until(Instant time);
 
  private:
   struct Entry {
     const void* sender;
     std::int64_t lost_bytes;
   };
+
+  void start_round(Instant time);
 
   std::vector<Entry> entries_;
   std::uint64_t arrived_bytes_ = 0;

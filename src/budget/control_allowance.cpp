@@ -24,7 +24,8 @@ Duration get_control_interval(std::size_t session_count, double link_rate) {
 }
 
 void ReplyPacer::update_interval(Instant now, const LinkObservation& observation,
-                                 std::size_t session_count, std::size_t shard_count) {
+                                 bool is_rate_limited, std::size_t session_count,
+                                 std::size_t shard_count) {
   read_packet_count_ += observation.read_packet_count;
   late_packet_count_ += observation.min_socket_wait > 1ms ? observation.read_packet_count : 0;
   send_time_ += observation.send_time;
@@ -43,7 +44,7 @@ void ReplyPacer::update_interval(Instant now, const LinkObservation& observation
     const Duration max_interval =
         is_backlogged ? kMaxReplyInterval : std::max(interval_, kMinTimeout);
     interval_ = std::min({useful_interval, max_interval, 2 * interval_ + kMinTimeout / 2});
-  } else {
+  } else if (!is_rate_limited) {
     // A faster decrease would restore the overload.
     interval_ = std::max(Duration(), interval_ - interval_ / 8 - kMinTimeout / 8);
   }

@@ -14,8 +14,9 @@ class ReplyPacer {
  public:
   /// Returns the time that a session should leave between control packets that are not urgent.
   Duration get_interval() const { return interval_; }
-  void update_interval(Instant now, const LinkObservation& observation, std::size_t session_count,
-                       std::size_t shard_count);
+  /// With `is_rate_limited`, the sockets may be empty only because the rate has been lowered.
+  void update_interval(Instant now, const LinkObservation& observation, bool is_rate_limited,
+                       std::size_t session_count, std::size_t shard_count);
 
  private:
   Duration interval_{};

@@ -29,6 +29,8 @@ constexpr double kGrowthAcceleration = 1.7;
 constexpr double kMaxGrowth = 0.5;
 /// The limit on that increase where the link's capacity is close.
 constexpr double kCautiousGrowth = 0.01;
+/// The increase near a limit that has shown only as delay, such as that of the I/O threads.
+constexpr double kSteadyGrowth = 0.06;
 /// Two measurements of one rate differ by this factor.
 constexpr double kRateTolerance = 1.05;
 /// A signal is independent of the rate if it keeps half of its maximum while the delivery rate
@@ -118,6 +120,11 @@ std::optional<Duration> LinkController::update_rate(Instant now, std::size_t sha
       queue_meter_.finish_measurement(now, load_.round_trip_time);
   network_delay_ = measured_delay.value_or(network_delay_);
   socket_wait_ = update_socket_wait(now, shard_index, observation.min_socket_wait);
+  if (observation.min_socket_wait != Duration::max() &&
+      observation.min_socket_wait > kMinTargetDelay) {
+    // The gaps that show in the next round trips may be drops at the socket.
+    loss_meter_.ignore_until(now + get_measurement_timeout(load_.round_trip_time));
+  }
   const Duration delay = std::max(Duration(), network_delay_ - base_delay_) + socket_wait_;
 
   interval_.bytes += static_cast<double>(observation.data_bytes + observation.control_bytes);
@@ -167,7 +174,7 @@ void LinkController::finish_interval(Instant now) {
     decrease_rate(now, seconds, overflow_loss);
     check_episode(now, overflow_loss);
   } else {
-    end_socket_limit(now);
+    restore_rate(now);
     if (now >= hold_end_time_) {
       increase_rate(now, seconds, delivery_rate);
     }
@@ -196,6 +203,7 @@ double LinkController::detect_overflow(Instant now) {
   if (!is_random && round->is_excessive &&
       (has_queue || heavy_round_count_ >= kPolicerRoundCount)) {
     loss_meter_.ignore_until(now + load_.round_trip_time + max_delay);
+    restore_rate_.reset();
     const bool is_rate_used = mean_delivery_rate_ > (1 - round->loss) * get_rate() / 2;
     if (is_rate_used && has_queue) {
       // Receivers that all took each other's queue for a foreign one would keep the buffer full.
@@ -221,11 +229,6 @@ double LinkController::get_confirmed_rate() const {
 }
 
 void LinkController::set_rate(double rate, double expected_rate) {
-  if (network_delay_ - base_delay_ > std::max(socket_wait_, get_target_delay())) {
-    network_rate_.reset();
-  } else if (socket_wait_ > get_target_delay() / 2 && !network_rate_) {
-    network_rate_ = get_rate();
-  }
   rate_ = max_delivery_rate_ = std::max<double>(rate, kMinLinkRate);
   is_rate_known_ = true;
   congested_peak_rate_ = expected_rate > 4 * peak_delivery_rate_ ? 0 : peak_delivery_rate_;
@@ -242,6 +245,13 @@ void LinkController::decrease_rate(Instant now, double seconds, double overflow_
                 .round_trip_time = load_.round_trip_time,
                 .previous_rate = get_rate(),
                 .confirmed_rate = get_confirmed_rate()};
+  }
+  // Delay alone, in the sockets or against a configured rate, may be a stall of some host.
+  if (!restore_rate_ && overflow_loss == 0 &&
+      (socket_wait_ > network_delay_ || rate_ == static_cast<double>(config_.link_rate))) {
+    restore_rate_ = get_rate();
+    is_delay_repeated_ =
+        interval_.start_time < restore_time_ + 2 * get_measurement_timeout(load_.round_trip_time);
   }
   Episode& episode = *episode_;
   const double decay = get_decay_factor(seconds, load_.round_trip_time);
@@ -292,19 +302,16 @@ void LinkController::check_episode(Instant now, double overflow_loss) {
   episode_.reset();
 }
 
-void LinkController::end_socket_limit(Instant now) {
-  if (!network_rate_ || socket_wait_ > 0s) {
-    return;
-  }
-  // One backlog is a page fault or a preemption, and an old one says little about the present load.
-  const bool is_first_backlog = now < hold_end_time_ && now > socket_overload_end_time_;
-  const bool has_load_passed = std::max(load_.grant_wait_time, hold_end_time_) < now - 1s;
-  if (now < hold_end_time_) {
-    socket_overload_end_time_ = now + 1s;
-  }
-  if (is_first_backlog || has_load_passed || rate_ >= *network_rate_) {
-    rate_ = std::max(rate_, *std::exchange(network_rate_, std::nullopt));
+void LinkController::restore_rate(Instant now) {
+  const bool is_idle = std::max(load_.grant_wait_time, hold_end_time_) < now - 1s;
+  if (restore_rate_ && socket_wait_ == 0s &&
+      (!is_delay_repeated_ || is_idle || rate_ >= *restore_rate_)) {
+    rate_ = std::max(rate_, *std::exchange(restore_rate_, std::nullopt));
+    restore_time_ = now;
     episode_.reset();
+  } else if (is_idle && is_rate_known_) {
+    // An old congestion says less about the next burst than what the link has delivered.
+    rate_ = std::max(rate_, peak_delivery_rate_);
   }
 }
 
@@ -340,6 +347,10 @@ void LinkController::probe_rate(double seconds) {
                                  rate_ > (kRateTolerance + growth_) * peak_delivery_rate_);
   growth_ = std::min(growth_ * std::pow(kGrowthAcceleration, round_count),
                      is_near_capacity ? kCautiousGrowth : kMaxGrowth);
+  if (restore_rate_ && !is_near_capacity && 3 * rate_ > 2 * peak_delivery_rate_) {
+    // What a thread can read rises with its batches, so the rate must neither linger nor overshoot.
+    growth_ = kSteadyGrowth;
+  }
   rate_ = std::max(rate_, std::min(rate_ * (1 + round_count * growth_), 2 * max_delivery_rate_));
 }
 

@@ -76,8 +76,9 @@ void SessionCredit::handle_status(Instant now, const StatusFrame& status) {
   round_trip_time_ = status.round_trip_time;
   unsent_time_ = now - std::min<Duration>(status.unsent_age, kReceiverIdleTimeout);
   if (std::exchange(reply_path_, status.reply_path) != status.reply_path) {
-    // The sender has changed paths, so the former minimum is no bound.
-    min_round_trip_time_ = {};
+    // Another path may be several times as long as the former one.
+    const Duration former_minimum = std::exchange(min_round_trip_time_, {}).get_minimum();
+    min_round_trip_time_.add_sample(now, 4 * std::min(former_minimum, kMaxRoundTripTime));
   }
   min_round_trip_time_.add_sample(now, status.round_trip_time);
 }

@@ -316,6 +316,25 @@ TEST_F(LinkControllerTest, OneBacklogInTheSocketsIsForgottenAtOnce) {
   EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
 }
 
+TEST_F(LinkControllerTest, OneDelaySpikeAndOneSocketOverflowLeaveAConfiguredRate) {
+  FluidReceiver& receiver = add_receiver(kTrueRate);
+  receiver.demand = kCapacity / 5;
+  run_for(1s);
+  path_delay_ = 30ms;
+  run_for(40ms);
+  path_delay_ = 0s;
+  run_for(20ms);
+  EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
+  run_for(1s);
+  is_socket_queue_ = true;
+  buffer_bytes_ = kCapacity / 1000;
+  capacity_ = kCapacity / 50;
+  run_for(60ms);
+  capacity_ = 2 * kCapacity;
+  run_for(60ms);
+  EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
+}
+
 TEST(ControlAllowanceTest, AllSessionsTogetherTakeATwentiethOfTheLink) {
   for (const std::size_t session_count : {10, 2000}) {
     const double packet_rate =
@@ -331,7 +350,7 @@ TEST(ControlAllowanceTest, RepliesAreSpacedOnlyDuringAnOverload) {
     for (int step = 0; step < 100 * seconds; ++step) {
       pacer.update_interval(
           now += 10ms, {.read_packet_count = 3200, .min_socket_wait = is_overloaded ? 5ms : 0ms},
-          1000, 1);
+          false, 1000, 1);
     }
     return to_seconds(pacer.get_interval());
   };
