@@ -48,6 +48,16 @@ double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }
 
+void add_health(const HealthStatistics& source, FamilyBuilder& builder) {
+  builder.add_series("certificate_expiry_timestamp_seconds",
+                     "The first expiry in the local certificate chain.",
+                     source.certificate_expiry_time);
+  builder.add_series("storage_failing", "1 while a storage request fails or hangs.",
+                     source.storage_failing);
+  builder.add_series("storage_faults_total", "Storage failures, hangs and reports of damage.",
+                     source.storage_faults);
+}
+
 void add_totals(const SenderStatistics& source, FamilyBuilder& builder) {
   builder.add_series("packets_sent_total", "Datagrams sent.", source.packets_sent);
   builder.add_series("packets_received_total", "Datagrams received.", source.packets_received);
@@ -71,6 +81,10 @@ void add_totals(const ReceiverStatistics& source, FamilyBuilder& builder) {
       {"failed_handshakes_total", "Failed handshakes.", source.failed_handshakes},
       {"consumed_messages_total", "Messages the application consumed.", source.consumed_messages},
       {"rejected_messages_total", "Messages the application rejected.", source.rejected_messages},
+      {"failing_deliveries_total", "Reports of a message that keeps being released.",
+       source.health.failing_deliveries},
+      {"unacknowledged_reports", "Loss reports that wait for the application.",
+       source.unacknowledged_reports},
       {"connections", "Open connections.", source.connection_count},
       {"unconsumed_bytes", "Memory reserved for unsettled messages.", source.unconsumed_bytes},
       {"memory_budget_bytes", "The bound on unconsumed bytes.", source.memory_budget},
@@ -161,6 +175,7 @@ class Collector final : public prometheus::Collectable {
     Statistics statistics = get_statistics_();
     FamilyBuilder builder(kIsSender ? "pullwire_sender_" : "pullwire_receiver_");
     add_totals(statistics, builder);
+    add_health(statistics.health, builder);
     for (const auto& [name, peer] : group_connections(std::move(statistics.connections))) {
       add_peer(name, peer, builder);
       for (const PathStatistics& path : peer.paths) {

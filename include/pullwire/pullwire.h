@@ -167,6 +167,7 @@ typedef struct pullwire_path_statistics {
   uint64_t packets;
   uint64_t bytes;
   uint64_t lost_packets;
+  const char* uplink;
 } pullwire_path_statistics;
 
 typedef struct pullwire_connection_statistics {
@@ -184,6 +185,14 @@ typedef struct pullwire_connection_statistics {
   size_t path_count;
 } pullwire_connection_statistics;
 
+typedef struct pullwire_health_statistics {
+  /* Seconds since 1970. */
+  int64_t certificate_expiry_time;
+  bool storage_failing;
+  uint64_t storage_faults;
+  uint64_t failing_deliveries;
+} pullwire_health_statistics;
+
 typedef struct pullwire_sender_statistics {
   uint64_t packets_sent;
   uint64_t packets_received;
@@ -191,6 +200,7 @@ typedef struct pullwire_sender_statistics {
   uint64_t retransmitted_bytes;
   const pullwire_connection_statistics* const* connections;
   size_t listed_connection_count;
+  pullwire_health_statistics health;
 } pullwire_sender_statistics;
 
 typedef struct pullwire_receiver_statistics {
@@ -214,6 +224,8 @@ typedef struct pullwire_receiver_statistics {
   } credit;
   const pullwire_connection_statistics* const* connections;
   size_t listed_connection_count;
+  pullwire_health_statistics health;
+  uint64_t unacknowledged_reports;
 } pullwire_receiver_statistics;
 
 void pullwire_sender_statistics_free(pullwire_sender_statistics* statistics);

@@ -36,7 +36,8 @@ struct PathStatistics {
   std::string uplink;
 };
 
-/// One connection, as seen from either end.
+/// One connection, as seen from either end. At a receiver, `buffered_bytes`, `reconnects` and the
+/// delivered and rejected counts cover the peer's name, and appear in only one of its connections.
 struct ConnectionStatistics {
   std::string peer_name;
   bool connected = false;
@@ -65,12 +66,24 @@ struct CreditStatistics {
   std::uint64_t late = 0;
 };
 
+struct HealthStatistics {
+  /// The first expiry in this endpoint's certificate chain, in seconds since 1970.
+  std::int64_t certificate_expiry_time = 0;
+  /// Whether an EventKind::storage_failed still lacks its EventKind::storage_recovered.
+  bool storage_failing = false;
+  /// Counts EventKind::storage_failed and EventKind::storage_damaged.
+  std::uint64_t storage_faults = 0;
+  /// Counts EventKind::delivery_failing.
+  std::uint64_t failing_deliveries = 0;
+};
+
 struct SenderStatistics {
   std::uint64_t packets_sent = 0;
   std::uint64_t packets_received = 0;
   std::uint64_t invalid_packets = 0;
   std::uint64_t retransmitted_bytes = 0;
   std::vector<ConnectionStatistics> connections;
+  HealthStatistics health;
 };
 
 struct ReceiverStatistics {
@@ -95,6 +108,9 @@ struct ReceiverStatistics {
   CreditStatistics credit;
   /// Empty unless requested.
   std::vector<ConnectionStatistics> connections;
+  HealthStatistics health;
+  /// Reports of EventKind::receipts_lost and EventKind::outbox_behind.
+  std::uint64_t unacknowledged_reports = 0;
 };
 
 }  // namespace pullwire

@@ -11,10 +11,25 @@ namespace pullwire {
 /// The pause before a failed commit is tried again.
 inline constexpr Duration kStorageRetryInterval = 100ms;
 
+/// A request that takes longer is reported as `storage_failed`.
+inline constexpr std::chrono::seconds kStorageStallTime{5};
+
 class StorageHealth {
  public:
+  /// The request ends with `report_result`.
+  void begin_request(Instant now) { stall_time_ = now + kStorageStallTime; }
+  /// Reports a request to the receipt store that has hung.
+  void check_stall(Instant now, std::vector<Event>& events) {
+    if (now >= stall_time_) {
+      report_result(
+          Error{ErrorCode::storage, "a request to the receipt store has not finished after " +
+                                        std::to_string(kStorageStallTime.count()) + " s"},
+          events);
+    }
+  }
   /// Appends an event if `status` differs in kind from the previous one.
   void report_result(const Status& status, std::vector<Event>& events) {
+    stall_time_ = kNever;
     if (std::exchange(has_failed_, !status) == !status) {
       return;
     }
@@ -25,6 +40,7 @@ class StorageHealth {
 
  private:
   bool has_failed_ = false;
+  Instant stall_time_ = kNever;
 };
 
 }  // namespace pullwire

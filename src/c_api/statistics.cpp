@@ -31,7 +31,8 @@ class ConnectionList {
                         .mtu = path.mtu,
                         .packets = path.packets,
                         .bytes = path.bytes,
-                        .lost_packets = path.lost_packets});
+                        .lost_packets = path.lost_packets,
+                        .uplink = path.uplink.c_str()});
       path_pointers.push_back(&paths_.back());
     }
     connections_.push_back({.peer_name = source.peer_name.c_str(),
@@ -67,6 +68,11 @@ struct Snapshot : Statistics {
   ConnectionList list;
 };
 
+pullwire_health_statistics export_health(const HealthStatistics& health) {
+  return {health.certificate_expiry_time, health.storage_failing, health.storage_faults,
+          health.failing_deliveries};
+}
+
 }  // namespace
 
 pullwire_sender_statistics* export_statistics(SenderStatistics statistics) {
@@ -74,7 +80,8 @@ pullwire_sender_statistics* export_statistics(SenderStatistics statistics) {
       {.packets_sent = statistics.packets_sent,
        .packets_received = statistics.packets_received,
        .invalid_packets = statistics.invalid_packets,
-       .retransmitted_bytes = statistics.retransmitted_bytes},
+       .retransmitted_bytes = statistics.retransmitted_bytes,
+       .health = export_health(statistics.health)},
       std::move(statistics.connections));
 }
 
@@ -97,7 +104,9 @@ pullwire_receiver_statistics* export_statistics(ReceiverStatistics statistics) {
        .memory_budget = statistics.memory_budget,
        .link_estimate = statistics.link_estimate,
        .credit = {credit.granted, credit.arrived, credit.lost, credit.written_off, credit.expired,
-                  credit.outstanding, credit.late}},
+                  credit.outstanding, credit.late},
+       .health = export_health(statistics.health),
+       .unacknowledged_reports = statistics.unacknowledged_reports},
       std::move(statistics.connections));
 }
 

@@ -153,6 +153,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(
   if (const Status status = context->load_identity(pem, sources); !status) {
     return status.error();
   }
+  context->expiry_time_ = context->find_expiry_time();
   return {std::move(context)};
 }
 
@@ -209,13 +210,26 @@ Status TlsContext::check_succession(const TlsContext& previous) const {
   return trust_store_.get_revocations().check_succession(previous.trust_store_.get_revocations());
 }
 
-Status TlsContext::verify_local_chain() const {
+Result<VerifiedChain> TlsContext::verify_own_certificates() const {
   std::vector<X509*> presented;
   for (const auto& certificate : chain_) {
     presented.push_back(certificate.get());
   }
-  const ChainVerification verification = trust_store_.verify_certificates(presented, {});
-  return verification.chain ? Status() : verification.chain.error();
+  return trust_store_.verify_certificates(presented, {}).chain;
+}
+
+Status TlsContext::verify_local_chain() const {
+  const Result<VerifiedChain> chain = verify_own_certificates();
+  return chain ? Status() : chain.error();
+}
+
+std::time_t TlsContext::find_expiry_time() const {
+  if (const Result<VerifiedChain> chain = verify_own_certificates()) {
+    return chain->expiry_time;
+  }
+  std::tm expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(chain_.front().get()), &expiry);
+  return timegm(&expiry);
 }
 
 }  // namespace pullwire

@@ -24,6 +24,8 @@ class TlsContext {
   SSL_CTX* get_handle() const { return handle_.get(); }
   const std::string& get_name() const { return name_; }
   const TrustStore& get_trust_store() const { return trust_store_; }
+  /// Returns the first expiry on the path to an authority, or the leaf's if there is no such path.
+  std::time_t get_expiry_time() const { return expiry_time_; }
   /// Depends only on the private key.
   const Secret& get_reset_secret() const { return reset_secret_; }
 
@@ -36,12 +38,15 @@ class TlsContext {
 
  private:
   Status load_identity(const CredentialPem& pem, const CredentialFiles& sources);
+  Result<VerifiedChain> verify_own_certificates() const;
+  std::time_t find_expiry_time() const;
 
   std::string name_;
   Certificates chain_;
   TrustStore trust_store_;
   OpenSslPointer<SSL_CTX> handle_;
   Secret reset_secret_{};
+  std::time_t expiry_time_ = 0;
 };
 
 /// Every SSL object of a TlsContext has one of these as its application data.

@@ -202,6 +202,7 @@ std::unique_ptr<StoreRequest> AttachQueue::read_incarnation() {
 }
 
 std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
+  storage_health_.check_stall(now, context_.events);
   if (is_request_out_) {
     return nullptr;
   }
@@ -225,6 +226,7 @@ std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
     return nullptr;
   }
   is_request_out_ = true;
+  storage_health_.begin_request(now);
   return make_store_request(
       attach_connections, std::move(operations),
       [this](Instant time, const std::vector<AttachOperation>& executed, auto& results) {

@@ -92,6 +92,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// Whether nothing is admitted, because the sender has asked for a drain or waits for the
   /// application to acknowledge EventKind::receipts_lost.
   bool is_held() const { return is_held_ || is_drain_requested_; }
+  bool has_loss_report() const { return is_held_; }
   void set_held(bool is_held);
   bool has_evicted_messages() const { return !evicted_.empty(); }
   /// Also drains an ownership that has neither a sender nor a message.

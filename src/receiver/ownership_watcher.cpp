@@ -32,6 +32,7 @@ void apply_check(Instant now, ConnectionRecord& record, const CheckResult& resul
 }  // namespace
 
 std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
+  storage_health_.check_stall(now, context_.events);
   if (now < watch_time_ || !context_.queue.is_store_shared()) {
     return nullptr;
   }
@@ -54,6 +55,7 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
     return nullptr;
   }
   is_request_out_ = true;
+  storage_health_.begin_request(now);
   return make_store_request(
       check_ownerships, std::move(operations),
       [this, records = std::move(records)](Instant time, const auto& /*operations*/,

@@ -13,6 +13,7 @@ ReceiptWriter::~ReceiptWriter() {
 }
 
 std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::vector<Event>& events) {
+  storage_health_.check_stall(now, events);
   if (is_request_out_ || now < retry_time_) {
     return nullptr;
   }
@@ -35,6 +36,7 @@ std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::vect
     return nullptr;
   }
   is_request_out_ = true;
+  storage_health_.begin_request(now);
   return make_store_request(
       write_receipts, std::move(operations),
       [this, &events](Instant time, std::vector<WriteOperation>& written, auto& results) {

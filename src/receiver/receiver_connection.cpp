@@ -167,6 +167,7 @@ void ReceiverConnection::revoke_window(Instant now) {
 ConnectionWindowFrame ReceiverConnection::make_window(Instant now) {
   ConnectionWindowFrame window{.connection_id = id_};
   admission_.fill_window(now, window);
+  window.has_loss_report = record_->has_loss_report();
   const SenderPolicy& policy = sender_.policy;
   const bool is_quota_used =
       policy.memory_quota != 0 && sender_.reserved_bytes > policy.memory_quota / 2;
@@ -179,8 +180,9 @@ ConnectionWindowFrame ReceiverConnection::make_window(Instant now) {
 ConnectionStatistics ReceiverConnection::get_statistics(Instant now) const {
   const std::uint64_t admitted_sequence = reassembly_.get_admitted_sequence();
   const bool is_confirmed =
-      reported_.find_absent(0) >= admitted_sequence && status_.limiter != Limiter::memory &&
-      status_.limiter != Limiter::storage && status_.completed_sequence < reported_.find_absent(0);
+      !record_->has_loss_report() && reported_.find_absent(0) >= admitted_sequence &&
+      status_.limiter != Limiter::memory && status_.limiter != Limiter::storage &&
+      status_.completed_sequence < reported_.find_absent(0);
   const bool has_pending = status_.limiter != Limiter::none && !is_confirmed;
   const bool is_silent =
       now > session_.get_receive_time() + 5 * kMaxPollInterval + session_.get_round_trip_time();
@@ -190,12 +192,14 @@ ConnectionStatistics ReceiverConnection::get_statistics(Instant now) const {
       .connected = true,
       .limiter = has_pending ? limiter : Limiter::none,
       .oldest_unconfirmed_age =
-          has_pending ? status_.oldest_age + (now - status_time_) : Duration(),
-      .buffered_bytes = sender_.reserved_bytes,
-      .delivered_messages = sender_.consumed_count,
-      .rejected_messages = sender_.rejected_count,
-      .delivered_bytes = sender_.consumed_bytes,
-      .reconnects = sender_.reconnect_count};
+          has_pending ? status_.oldest_age + (now - status_time_) : Duration()};
+  if (sender_.connections.front() == this) {
+    statistics.buffered_bytes = sender_.reserved_bytes;
+    statistics.delivered_messages = sender_.consumed_count;
+    statistics.rejected_messages = sender_.rejected_count;
+    statistics.delivered_bytes = sender_.consumed_bytes;
+    statistics.reconnects = sender_.reconnect_count;
+  }
   statistics.pending_messages =
       admitted_sequence - reported_.intersect({0, admitted_sequence}).count_values();
   statistics.paths = session_.get_path_statistics(now);

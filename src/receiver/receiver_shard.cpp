@@ -323,6 +323,7 @@ void ReceiverShard::add_statistics(Instant now, bool include_connections,
                              &Total::consumed_messages, &Total::rejected_messages}) {
     statistics.*counter += own.*counter;
   }
+  statistics.unacknowledged_reports += context_->reports.count_reports();
   using Credit = CreditStatistics;
   for (const auto term : {&Credit::granted, &Credit::arrived, &Credit::lost, &Credit::written_off,
                           &Credit::expired, &Credit::outstanding, &Credit::late}) {

@@ -21,6 +21,7 @@ class ReportTracker {
   bool has_report(const ConnectionKey& key, EventKind kind) const {
     return reports_.contains({key, kind});
   }
+  std::size_t count_reports() const { return reports_.size(); }
   /// Acknowledges the sender's reports of `kind` that were raised until `raise_time`.
   void acknowledge_reports(const std::string& sender_name, EventKind kind, Instant raise_time);
 

@@ -47,7 +47,17 @@ void merge_event(Event& queued, Event added) {
 
 }  // namespace
 
+void EventQueue::count_event(EventKind kind) {
+  failing_storage_count_ += kind == EventKind::storage_failed ? 1 : 0;
+  failing_storage_count_ -= kind == EventKind::storage_recovered ? 1 : 0;
+  health_.storage_failing = failing_storage_count_ != 0;
+  health_.storage_faults +=
+      kind == EventKind::storage_failed || kind == EventKind::storage_damaged ? 1 : 0;
+  health_.failing_deliveries += kind == EventKind::delivery_failing ? 1 : 0;
+}
+
 void EventQueue::push_event(Event event) {
+  count_event(event.kind);
   has_unseen_event_ = true;
   if (is_state_event(event.kind)) {
     if (state_events_.size() == kMaxStateEventCount) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "pullwire/statistics.hpp"
 #include "pullwire/types.hpp"
 
 namespace pullwire {
@@ -24,6 +25,8 @@ class EventQueue {
   /// Whether an event came since the last `mark_seen` or `take_events`.
   bool has_unseen_event() const { return has_unseen_event_; }
   void mark_seen() { has_unseen_event_ = false; }
+  /// Returns what the events so far imply, which excludes `certificate_expiry_time`.
+  const HealthStatistics& get_health() const { return health_; }
 
  private:
   struct Entry {
@@ -31,6 +34,10 @@ class EventQueue {
     Event event;
   };
 
+  void count_event(EventKind kind);
+
+  HealthStatistics health_;
+  std::uint64_t failing_storage_count_ = 0;
   std::deque<Entry> state_events_;
   std::map<std::pair<EventKind, std::string>, Entry> merged_events_;
   std::uint64_t next_position_ = 0;

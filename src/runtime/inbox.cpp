@@ -75,6 +75,11 @@ DeliveryList Inbox::wait_for_deliveries(Instant deadline, std::size_t max_count,
   return handed;
 }
 
+HealthStatistics Inbox::get_health() {
+  const std::lock_guard lock(mutex_);
+  return events_.get_health();
+}
+
 std::vector<Event> Inbox::take_events() {
   const std::lock_guard lock(mutex_);
   std::vector<Event> events = events_.take_events();

@@ -40,6 +40,7 @@ class Inbox : public ProcessBound {
   /// each arrival of events.
   DeliveryList wait_for_deliveries(Instant deadline, std::size_t max_count, bool stops_at_event);
   std::vector<Event> take_events();
+  HealthStatistics get_health();
   int observe_descriptor();
 
   /// Moves settled deliveries to their shards, reordering `deliveries`.

@@ -313,6 +313,9 @@ ReceiverStatistics ReceiverRuntime::get_statistics(bool include_connections) {
       shard.add_statistics(now, include_connections, statistics);
     });
   }
+  statistics.health = inbox_->get_health();
+  statistics.health.certificate_expiry_time =
+      engine_.get_credentials().context()->get_expiry_time();
   statistics.handshakes = handshake_count_;
   statistics.failed_handshakes += failed_handshake_count_;
   const std::lock_guard lock(mutex_);

@@ -1,6 +1,8 @@
 // Queries of the kernel's routes, through netlink. None needs a privilege or sends a packet.
 #pragma once
 
+#include <linux/netlink.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,8 +10,6 @@
 #include "base/address.hpp"
 #include "pullwire/result.hpp"
 #include "runtime/system.hpp"
-
-struct nlmsghdr;
 
 namespace pullwire {
 

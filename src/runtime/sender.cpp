@@ -141,10 +141,7 @@ Status Sender::set_credentials(Credentials credentials) {
 }
 
 SenderStatistics Sender::get_statistics() const {
-  return call_unless_inherited(*runtime_, [&] {
-    return runtime_->inspect_core(
-        [](const SenderCore& core) { return core.get_statistics(read_clock()); });
-  });
+  return call_unless_inherited(*runtime_, [&] { return runtime_->get_statistics(); });
 }
 
 Status Sender::flush(Duration timeout) {

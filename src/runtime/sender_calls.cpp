@@ -1,6 +1,7 @@
 // The methods of SenderRuntime that run on application threads.
 #include <fmt/core.h>
 
+#include "crypto/tls_context.hpp"
 #include "runtime/options.hpp"
 #include "runtime/sender_runtime.hpp"
 
@@ -317,6 +318,15 @@ void SenderRuntime::acknowledge_reports() noexcept {
 int SenderRuntime::observe_descriptor() {
   const std::lock_guard lock(mutex_);
   return signal_.observe_descriptor();
+}
+
+SenderStatistics SenderRuntime::get_statistics() {
+  const std::lock_guard lock(mutex_);
+  SenderStatistics statistics = core_.get_statistics(read_clock());
+  statistics.health = events_.get_health();
+  statistics.health.certificate_expiry_time =
+      engine_.get_credentials().context()->get_expiry_time();
+  return statistics;
 }
 
 Status SenderRuntime::add_uplink(const Uplink& uplink) {

@@ -65,6 +65,7 @@ class SenderRuntime : public ProcessBound {
   std::vector<Event> take_events() noexcept;
   void acknowledge_reports() noexcept;
   int observe_descriptor();
+  SenderStatistics get_statistics();
 
   Status add_uplink(const Uplink& uplink);
   Status remove_uplink(const Uplink& uplink);

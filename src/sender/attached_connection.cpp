@@ -44,7 +44,7 @@ Limiter AttachedConnection::get_limiter(Limiter session_limiter) const {
     return Limiter::application;
   }
   if (!window_.is_open && window_.admitted_sequence <= first_sequence) {
-    return Limiter::memory;
+    return window_.has_loss_report ? Limiter::application : Limiter::memory;
   }
   return session_limiter;
 }

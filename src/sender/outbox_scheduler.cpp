@@ -3,12 +3,6 @@
 #include <fmt/core.h>
 
 namespace pullwire {
-namespace {
-
-/// A request that takes longer is reported as `storage_failed`.
-constexpr std::chrono::seconds kStallTime{5};
-
-}  // namespace
 
 OutboxScheduler::OutboxScheduler(SenderContext& context, RecoveredOutbox recovered)
     : context_(context),
@@ -130,19 +124,21 @@ bool OutboxScheduler::is_finished() const {
 }
 
 Instant OutboxScheduler::run_timers(Instant now) {
-  if (request_time_ && now >= *request_time_ + kStallTime) {
+  if (request_time_ && now >= *request_time_ + kStorageStallTime) {
     context_.storage_health.report_result(
         Error{ErrorCode::storage,
               fmt::format("a {} of the outbox has not finished after {} s",
-                          request_.read ? "read" : "write", kStallTime.count())},
+                          request_.read ? "read" : "write", kStorageStallTime.count())},
         context_.events);
     return kNever;
   }
   if (request_time_) {
-    return *request_time_ + kStallTime;
+    return *request_time_ + kStorageStallTime;
   }
   // What is due now is taken before the next call.
-  const auto get_next_time = [now](Instant time) { return time > now ? time : now + kStallTime; };
+  const auto get_next_time = [now](Instant time) {
+    return time > now ? time : now + kStorageStallTime;
+  };
   Instant deadline = get_next_time(context_.outbox.get_due_time());
   for (const auto& [index, retry_time] : read_retry_times_) {
     deadline = std::min(deadline, get_next_time(retry_time));

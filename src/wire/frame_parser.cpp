@@ -138,6 +138,7 @@ void read_connection_window(ByteReader& reader, ConnectionWindowFrame& frame) {
   const std::uint64_t flags = read_field(reader);
   frame.is_open = (flags & kOpenFlag) != 0;
   frame.is_throttled = (flags & kThrottledFlag) != 0;
+  frame.has_loss_report = (flags & kLossReportFlag) != 0;
   frame.admitted_sequence = read_field(reader, 2 * kMaxCounter);
   frame.window_epoch = read_field(reader, kMaxCounter);
   frame.revoked_sequence = read_field(reader, 2 * kMaxCounter);

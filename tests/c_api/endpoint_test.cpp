@@ -36,10 +36,13 @@ TEST_F(CApi, SettlementsReachTheSender) {
   EXPECT_EQ(sent->connections[0]->delivered_messages, 2U);
   ASSERT_EQ(sent->connections[0]->path_count, 1U);
   EXPECT_EQ(sent->connections[0]->paths[0]->remote_address, address);
+  EXPECT_STREQ(sent->connections[0]->paths[0]->uplink, "lo");
+  EXPECT_GT(sent->health.certificate_expiry_time, std::time(nullptr));
   pullwire_sender_statistics_free(sent);
   pullwire_receiver_statistics* received = nullptr;
   ASSERT_OK(pullwire_receiver_get_statistics(receiver, true, &received));
   EXPECT_EQ(received->rejected_messages, 1U);
+  EXPECT_GT(received->health.certificate_expiry_time, std::time(nullptr));
   ASSERT_EQ(received->listed_connection_count, 1U);
   EXPECT_STREQ(received->connections[0]->peer_name, "node");
   pullwire_receiver_statistics_free(received);

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import re
 import socket
+import ssl
 import threading
 from collections.abc import Callable
 
@@ -22,6 +23,42 @@ METRICS = "--metrics=127.0.0.1:0"
 
 def get_metrics_address(process: Process) -> str:
     return f"127.0.0.1:{process.wait_for_record('metrics')['port']}"
+
+
+def fetch_metrics(process: Process) -> str:
+    with contextlib.closing(http.client.HTTPConnection(get_metrics_address(process))) as connection:
+        connection.request("GET", "/metrics")
+        lines = connection.getresponse().read().decode().splitlines(keepends=True)
+    return "".join(line for line in lines if "pullwire_" in line)
+
+
+def read_metric(process: Process, name: str) -> float:
+    """Returns the sum of the metric's series."""
+    lines = re.findall(rf"^pullwire_{name}[ {{].*", fetch_metrics(process), re.MULTILINE)
+    return sum(float(line.split()[-1]) for line in lines)
+
+
+class RestartTest(CommandCase):
+    def restart_gateway(self, *arguments: str) -> Process:
+        """Kills a gateway after one file, and starts another for a second. Returns the receiver."""
+        receiver = self.start_receiver(METRICS, "--directory=inbox")
+        self.write_file("spool/first", b"x")
+        sender = self.start_sender("--watch", "--remove", "spool", *arguments)
+        wait_until(lambda: read_metric(receiver, "receiver_consumed_messages_total") == 1)
+        wait_until(lambda: not any((self.directory / "spool").iterdir()))
+        sender.kill()
+        self.write_file("spool/second", b"y")
+        self.start_sender("--watch", "--remove", "spool", *arguments)
+        wait_until(lambda: read_metric(receiver, "receiver_consumed_messages_total") == 2)
+        return receiver
+
+    def test_peer_counters_do_not_double_beside_the_old_session(self) -> None:
+        receiver = self.restart_gateway()
+        self.assertEqual(read_metric(receiver, "receiver_peer_delivered_messages_total"), 2)
+
+    def test_restart_logs_no_error(self) -> None:
+        errors = self.restart_gateway("--outbox=outbox").read_errors()
+        self.assertNotRegex(errors, "superseded|warning")
 
 
 class MetricsTest(CommandCase):
@@ -52,18 +89,30 @@ class MetricsTest(CommandCase):
             self.assertNotIn(expected_peer, self.run_command(*arguments, "--peer=x*").stdout)
 
     def test_metrics_pass_promtool_and_cover_the_alerts(self) -> None:
-        text = ""
-        for process in (self.receiver, self.sender):
-            connection = http.client.HTTPConnection(get_metrics_address(process))
-            self.addCleanup(connection.close)
-            connection.request("GET", "/metrics")
-            lines = connection.getresponse().read().decode().splitlines(keepends=True)
-            text += "".join(line for line in lines if "pullwire_" in line)
+        text = fetch_metrics(self.receiver) + fetch_metrics(self.sender)
         self.run_program("promtool", "check", "metrics", stdin=text)
         alerts = SOURCE_DIRECTORY / "tools/prometheus/alerts.yml"
         self.run_program("promtool", "check", "rules", alerts)
         exported = set(re.findall(r"^pullwire_\w+", text, re.MULTILINE))
         self.assertEqual(set(re.findall(r"pullwire_\w+", alerts.read_text())) - exported, set())
+
+    def test_alerts_fire_as_specified(self) -> None:
+        self.run_program("promtool", "test", "rules", SOURCE_DIRECTORY / "tests/command/alerts.yml")
+
+    def test_certificate_expiry_is_exported(self) -> None:
+        for process, role, name in (
+            (self.receiver, "receiver", "agg"),
+            (self.sender, "sender", "gw1"),
+        ):
+            path = self.list_pem_files(name)[0]
+            text = self.run_program("openssl", "x509", "-noout", "-enddate", "-in", path).stdout
+            expected = ssl.cert_time_to_seconds(text.strip().removeprefix("notAfter="))
+            metric = f"{role}_certificate_expiry_timestamp_seconds"
+            self.assertEqual(read_metric(process, metric), expected)
+
+    def test_message_that_keeps_failing_is_counted(self) -> None:
+        self.assertEqual(read_metric(self.receiver, "receiver_storage_faults_total"), 0)
+        wait_until(lambda: read_metric(self.receiver, "receiver_failing_deliveries_total"))
 
 
 class DoctorTest(CommandCase):

@@ -49,6 +49,11 @@ TEST_F(ReceiverPathTest, ANewAddressGetsThreeTimesItsOwnBytes) {
   EXPECT_EQ(path.get_send_allowance(), 0);
 }
 
+TEST_F(ReceiverPathTest, RepliesThroughTwoInterfacesShareTheAllowance) {
+  receive_packet({.remote = new_route.remote, .reply_interface_index = 3});
+  EXPECT_EQ(path.get_send_allowance(), 150 - 28);
+}
+
 TEST_F(ReceiverPathTest, AllowanceDoesNotCarryOverToAnotherAddress) {
   for (int index = 0; index < 10; ++index) {
     receive_packet(old_route);

@@ -4,6 +4,7 @@ import array
 import ast
 import gc
 import threading
+import time
 import unittest.mock
 from pathlib import Path
 from typing import Any
@@ -42,9 +43,12 @@ class ConnectedTest(EndpointCase):
         [connection] = self.sender.get_statistics().connections
         self.assertEqual((connection.peer_name, connection.delivered_bytes), ("agg", 5))
         self.assertTrue(connection.paths[0].usable)
+        self.assertEqual(connection.paths[0].uplink, "lo")
         statistics = self.receiver.get_statistics(include_connections=True)
         self.assertEqual((statistics.consumed_messages, statistics.rejected_messages), (1, 1))
         self.assertEqual(statistics.connections[0].peer_name, "gw1")
+        for health in (statistics.health, self.sender.get_statistics().health):
+            self.assertGreater(health.certificate_expiry_time, time.time())
 
     def test_views_outlive_settlement_buffer_reuse_and_the_receiver(self) -> None:
         views = []

@@ -39,8 +39,8 @@ EXPECTED_FRAMES = [
     "window flags=65 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
     " standing_credit=4 conditional_credit=5 conditional_delay_us=6 early_rate=77"
     " latency_target_us=10 output_delay_us=11 control_interval_us=12 max_rate=13 max_burst=14",
-    "connection_window connection=2 flags=65 open=1 throttled=0 admitted_sequence=7 window_epoch=8"
-    " revoked_sequence=9",
+    "connection_window connection=2 flags=69 open=1 throttled=0 loss_report=1"
+    " admitted_sequence=7 window_epoch=8 revoked_sequence=9",
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",
     "outcomes connection=4 first_index=10 index_count=3 run_count=2"
     " verdict=1 sequence=20 message_count=5"
@@ -119,6 +119,7 @@ class DissectorTest(CommandCase):
         )
         sampled_flags = ["Unordered", "MayRepeat", "UnorderedRun", "Repair", "Extensions"]
         sampled_flags += ["Cancelled", "Open", "Throttled", "Congested", "Drain", "Grease"]
+        sampled_flags += ["LossReport"]
         self.assertCountEqual(re.findall(r"\bk(\w+)Flag =", codec), sampled_flags)
 
     def test_damaged_packets_stay_encrypted(self) -> None:

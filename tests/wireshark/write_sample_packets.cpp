@@ -101,7 +101,8 @@ void print_receiver_frames(PacketPrinter& printer) {
                                             .admitted_sequence = 7,
                                             .is_open = true,
                                             .window_epoch = 8,
-                                            .revoked_sequence = 9});
+                                            .revoked_sequence = 9,
+                                            .has_loss_report = true});
   printer.print_frame(AckFrame{.path_index = 2,
                                .delay = microseconds(3),
                                .ranges = {{{490, 500}, {400, 420}}},

@@ -52,3 +52,34 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} rejects messages"
+      - alert: PullwireCertificateExpiring
+        expr: >
+          (pullwire_sender_certificate_expiry_timestamp_seconds
+          or pullwire_receiver_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate chain of {{ $labels.instance }} expires within 30 days"
+      - alert: PullwireStorageFailing
+        expr: pullwire_sender_storage_failing == 1 or pullwire_receiver_storage_failing == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its disk or database"
+      - alert: PullwireStorageFaults
+        expr: >
+          increase(pullwire_sender_storage_faults_total[1h]) > 0
+          or increase(pullwire_receiver_storage_faults_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} had a storage fault; its log names the cause"
+      - alert: PullwireLossReportUnacknowledged
+        expr: pullwire_receiver_unacknowledged_reports > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} waits for the acknowledgement of a loss report"
+      - alert: PullwireMessageKeepsFailing
+        expr: increase(pullwire_receiver_failing_deliveries_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A message keeps failing at {{ $labels.instance }}; its log names the sender"

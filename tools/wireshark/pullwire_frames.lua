@@ -90,8 +90,8 @@ local FRAMES = {
             fields = "connection outcome_index completed_sequence window_epoch oldest_age_ms "
                      .. "limiter flags requests_drain:flag"},
   [0x0f] = {name = "connection_window",
-            fields = "connection flags open:flag throttled:flag admitted_sequence "
-                     .. "window_epoch revoked_sequence"},
+            fields = "connection flags open:flag throttled:flag loss_report:flag "
+                     .. "admitted_sequence window_epoch revoked_sequence"},
   [0x10] = {name = "attach",
             fields = "connection received_size payload_size offset size bytes:bytes"},
   [0x11] = {name = "detach", value_names = {error = ERRORS},

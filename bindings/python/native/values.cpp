@@ -19,7 +19,7 @@ py::list convert_connections(const std::vector<ConnectionStatistics>& connection
     for (const PathStatistics& path : source.paths) {
       paths.append(get_type("PathStatistics")(
           path.index, path.remote_address, path.usable, convert_duration(path.round_trip_time),
-          path.rate, path.mtu, path.packets, path.bytes, path.lost_packets));
+          path.rate, path.mtu, path.packets, path.bytes, path.lost_packets, path.uplink));
     }
     result.append(get_type("ConnectionStatistics")(
         source.peer_name, source.connected, get_type("Limiter")(to_string(source.limiter)),
@@ -28,6 +28,11 @@ py::list convert_connections(const std::vector<ConnectionStatistics>& connection
         source.delivered_bytes, source.reconnects, paths));
   }
   return result;
+}
+
+py::object convert_health(const HealthStatistics& health) {
+  return get_type("HealthStatistics")(health.certificate_expiry_time, health.storage_failing,
+                                      health.storage_faults, health.failing_deliveries);
 }
 
 }  // namespace
@@ -82,7 +87,8 @@ py::list convert_events(const std::vector<Event>& events) {
 py::object convert_statistics(const SenderStatistics& statistics) {
   return get_type("SenderStatistics")(statistics.packets_sent, statistics.packets_received,
                                       statistics.invalid_packets, statistics.retransmitted_bytes,
-                                      convert_connections(statistics.connections));
+                                      convert_connections(statistics.connections),
+                                      convert_health(statistics.health));
 }
 
 py::object convert_statistics(const ReceiverStatistics& statistics) {
@@ -95,7 +101,8 @@ py::object convert_statistics(const ReceiverStatistics& statistics) {
       statistics.peak_unconsumed_bytes, statistics.memory_budget, statistics.link_estimate,
       get_type("CreditStatistics")(credit.granted, credit.arrived, credit.lost, credit.written_off,
                                    credit.expired, credit.outstanding, credit.late),
-      convert_connections(statistics.connections));
+      convert_connections(statistics.connections), convert_health(statistics.health),
+      statistics.unacknowledged_reports);
 }
 
 }  // namespace pullwire::python

@@ -166,6 +166,7 @@ class PathStatistics:
     packets: int
     bytes: int
     lost_packets: int
+    uplink: str
 
 
 @dataclass(frozen=True)
@@ -195,12 +196,21 @@ class CreditStatistics:
 
 
 @dataclass(frozen=True)
+class HealthStatistics:
+    certificate_expiry_time: int
+    storage_failing: bool
+    storage_faults: int
+    failing_deliveries: int
+
+
+@dataclass(frozen=True)
 class SenderStatistics:
     packets_sent: int
     packets_received: int
     invalid_packets: int
     retransmitted_bytes: int
     connections: list[ConnectionStatistics]
+    health: HealthStatistics
 
 
 @dataclass(frozen=True)
@@ -222,6 +232,8 @@ class ReceiverStatistics:
     link_estimate: int
     credit: CreditStatistics
     connections: list[ConnectionStatistics]
+    health: HealthStatistics
+    unacknowledged_reports: int
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,99 @@
+# For `promtool test rules`.
+rule_files: [../../tools/prometheus/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_sender_certificate_expiry_timestamp_seconds{instance="host"}'
+        values: 2592600+0x20 9000000+0x9  # 30 days and 10 minutes, then renewed
+    alert_rule_test:
+      - {alertname: PullwireCertificateExpiring, eval_time: 9m, exp_alerts: []}
+      - {alertname: PullwireCertificateExpiring, eval_time: 25m, exp_alerts: []}
+      - alertname: PullwireCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: ticket}
+            exp_annotations: {summary: "The certificate chain of host expires within 30 days"}
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_sender_storage_failing{instance="host"}'
+        values: 0 1 0 1 1 1 1 0
+    alert_rule_test:
+      - {alertname: PullwireStorageFailing, eval_time: 1m, exp_alerts: []}
+      - {alertname: PullwireStorageFailing, eval_time: 7m, exp_alerts: []}
+      - alertname: PullwireStorageFailing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: page}
+            exp_annotations: {summary: "host cannot use its disk or database"}
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_sender_storage_faults_total{instance="host"}'
+        values: 0+0x4 1+0x70
+    alert_rule_test:
+      - {alertname: PullwireStorageFaults, eval_time: 4m, exp_alerts: []}
+      - {alertname: PullwireStorageFaults, eval_time: 70m, exp_alerts: []}
+      - alertname: PullwireStorageFaults
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: ticket}
+            exp_annotations: {summary: "host had a storage fault; its log names the cause"}
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_receiver_certificate_expiry_timestamp_seconds{instance="host"}'
+        values: 2592600+0x20 9000000+0x9  # 30 days and 10 minutes, then renewed
+    alert_rule_test:
+      - {alertname: PullwireCertificateExpiring, eval_time: 9m, exp_alerts: []}
+      - {alertname: PullwireCertificateExpiring, eval_time: 25m, exp_alerts: []}
+      - alertname: PullwireCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: ticket}
+            exp_annotations: {summary: "The certificate chain of host expires within 30 days"}
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_receiver_storage_failing{instance="host"}'
+        values: 0 1 0 1 1 1 1 0
+    alert_rule_test:
+      - {alertname: PullwireStorageFailing, eval_time: 1m, exp_alerts: []}
+      - {alertname: PullwireStorageFailing, eval_time: 7m, exp_alerts: []}
+      - alertname: PullwireStorageFailing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: page}
+            exp_annotations: {summary: "host cannot use its disk or database"}
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_receiver_storage_faults_total{instance="host"}'
+        values: 0+0x4 1+0x70
+    alert_rule_test:
+      - {alertname: PullwireStorageFaults, eval_time: 4m, exp_alerts: []}
+      - {alertname: PullwireStorageFaults, eval_time: 70m, exp_alerts: []}
+      - alertname: PullwireStorageFaults
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: ticket}
+            exp_annotations: {summary: "host had a storage fault; its log names the cause"}
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_receiver_unacknowledged_reports{instance="host"}'
+        values: 0 1 0 1+0x7 0
+    alert_rule_test:
+      - {alertname: PullwireLossReportUnacknowledged, eval_time: 2m, exp_alerts: []}
+      - {alertname: PullwireLossReportUnacknowledged, eval_time: 11m, exp_alerts: []}
+      - alertname: PullwireLossReportUnacknowledged
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: page}
+            exp_annotations: {summary: "host waits for the acknowledgement of a loss report"}
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_receiver_failing_deliveries_total{instance="host"}'
+        values: 0+0x4 1+0x70
+    alert_rule_test:
+      - {alertname: PullwireMessageKeepsFailing, eval_time: 4m, exp_alerts: []}
+      - {alertname: PullwireMessageKeepsFailing, eval_time: 70m, exp_alerts: []}
+      - alertname: PullwireMessageKeepsFailing
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: ticket}
+            exp_annotations: {summary: "A message keeps failing at host; its log names the sender"}
