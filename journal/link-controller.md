@@ -89,6 +89,9 @@ which read as no queue, and no path minima that absorb a standing queue.
 
 ## What remains
 
+Of the fresh seeds 100,000 to 100,299, 39 fail and one collapses, against 91 and 15 before this work on both ends.
+
+- Eight receivers still take each other's queue for a foreign one at times: seeds 31 to 33 drop 0.19, 0.48 and 1.96%.
 - With fewer than four senders there is no signal, and senders that take turns give a weak one. Most networks that still
   fail drop 1 to 8% in buffers of 16 to 60 KB with a missing or wrong `link_rate`.
 - A wrong `link_rate` loses the first round trips of a burst: 13,000 packets in `narrow-link`. A version that
