@@ -23,7 +23,9 @@ void write_files(FuzzInput& input, lab::FakeDisk& disk) {
   const auto directory = *disk.open_directory(kDirectory, DirectoryAccess::exclusive);
   std::vector<std::unique_ptr<File>> files;
   for (const auto& [path, bytes] : image) {
-    files.push_back(*directory->create_file(path.filename()));
+    if (path.extension() == ".log") {
+      files.push_back(*directory->create_file(path.filename()));
+    }
   }
   const FrameHeader first_header = parse_frame_header(image.begin()->second, 0).value();
   PW_CHECK(files.size() == 2);

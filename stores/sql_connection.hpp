@@ -30,6 +30,8 @@ class Connection {
   virtual Result<std::vector<Row>> run_statements(std::span<const Statement> statements,
                                                   const WaitCallback& handle_wait) = 0;
   virtual void* get_native_handle() = 0;
+  /// For a database whose `read_rows` returns none.
+  virtual std::uint64_t get_incarnation() const { return 0; }
 
   Result<std::vector<Row>> run_statement(const Statement& statement) {
     return run_statements({&statement, 1}, {});

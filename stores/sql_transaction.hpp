@@ -39,7 +39,7 @@ class RowTransaction : public ReceiptTransaction {
   const Dialect& dialect_;
   Connection& connection_;
   std::vector<Statement> statements_;
-  std::uint64_t incarnation_ = 0;
+  std::uint64_t incarnation_ = connection_.get_incarnation();
   bool has_failed_ = false;
 };
 

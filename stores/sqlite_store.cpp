@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <map>
@@ -105,6 +107,15 @@ ErrorCode convert_code(int code) {
              : ErrorCode::storage;
 }
 
+/// A file that replaces the database has another inode or another time of birth.
+std::uint64_t identify_file(const char* path) {
+  struct statx attributes {};
+  ::statx(AT_FDCWD, path, 0, STATX_INO | STATX_BTIME, &attributes);
+  const auto birth_time = static_cast<std::uint64_t>(attributes.stx_btime.tv_sec * 1'000'000'000 +
+                                                     attributes.stx_btime.tv_nsec);
+  return birth_time ^ (attributes.stx_ino << 32U);
+}
+
 class SqliteConnection final : public sql::Connection {
  public:
   SqliteConnection(DatabaseHandle database, Duration busy_timeout)
@@ -127,6 +138,7 @@ class SqliteConnection final : public sql::Connection {
   }
 
   void* get_native_handle() override { return database_.get(); }
+  std::uint64_t get_incarnation() const override { return incarnation_; }
 
  private:
   Status run_until_not_busy(const sql::Statement& statement, const sql::Row& columns,
@@ -202,6 +214,7 @@ class SqliteConnection final : public sql::Connection {
 
   DatabaseHandle database_;
   Duration busy_timeout_;
+  std::uint64_t incarnation_ = identify_file(sqlite3_db_filename(database_.get(), "main"));
   /// By text.
   std::map<std::string, StatementHandle> prepared_;
 };

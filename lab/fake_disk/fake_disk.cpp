@@ -24,6 +24,7 @@ class FakeDisk::FakeFile final : public File {
         inode_(std::move(inode)) {}
 
   Result<std::uint64_t> get_size() override { return inode_->cached_bytes.size(); }
+  Result<std::uint64_t> get_change_stamp() override { return inode_->number; }
 
   Status read_bytes(std::uint64_t offset, std::span<std::byte> output) override {
     if (Status status = disk_.check_handle(process_index_); !status) {
@@ -160,7 +161,8 @@ class FakeDisk::FakeDirectory final : public Directory {
     if (Status status = disk_.begin_change(process_index_); !status) {
       return status.error();
     }
-    add_history_entry()[path_ / name] = std::make_shared<Inode>();
+    add_history_entry()[path_ / name] =
+        std::make_shared<Inode>(Inode{.number = ++disk_.inode_count_});
     return open_file(name);
   }
 
@@ -255,7 +257,7 @@ void FakeDisk::restore_snapshot(const DiskImage& image) {
   kill_process();
   entry_history_.assign(1, {});
   for (const auto& [path, bytes] : image) {
-    entry_history_.back()[path] = std::make_shared<Inode>(Inode{bytes, bytes, {}});
+    entry_history_.back()[path] = std::make_shared<Inode>(Inode{bytes, bytes, {}, ++inode_count_});
   }
 }
 

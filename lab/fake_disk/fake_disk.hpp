@@ -71,6 +71,7 @@ class FakeDisk final : public FileSystem {
     std::vector<std::byte> cached_bytes;
     std::vector<std::byte> durable_bytes;
     std::set<std::size_t> dirty_sectors;
+    std::uint64_t number = 0;
   };
   using Entries = std::map<std::filesystem::path, std::shared_ptr<Inode>>;
 
@@ -88,6 +89,7 @@ class FakeDisk final : public FileSystem {
   bool has_crashed_ = false;
   std::uint64_t process_index_ = 0;
   std::uint64_t sync_count_ = 0;
+  std::uint64_t inode_count_ = 0;
   std::set<std::filesystem::path> locked_directories_;
   /// The durable entries, then the entries after each unsynced change.
   std::vector<Entries> entry_history_{1};

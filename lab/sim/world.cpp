@@ -235,10 +235,6 @@ void World::restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapsho
   kill_receiver(receiver);
   receivers_[receiver].get_host().get_disk().restore_snapshot(snapshot.image);
   oracle_.get_store(receiver).record_rollback();
-  // The backup may have a drain record, and a directory has no incarnations that would void it.
-  if (config_.has_clone_host && !snapshot.image.empty()) {
-    oracle_.record_undetectable_rollback();
-  }
 }
 
 void World::restore_database(std::uint32_t aggregator, RowMap backup, bool ends_incarnation) {

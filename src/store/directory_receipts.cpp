@@ -23,11 +23,18 @@ void merge_rows(RowMap& newer, RowMap& rows) {
 /// transaction may therefore read rows that are not durable yet; its commit then covers them.
 class DirectoryReceiptStore final : public ReceiptStore {
  public:
-  DirectoryReceiptStore(Log log, DirectoryRows rows, std::size_t max_logged_row_count)
+  DirectoryReceiptStore(Log log, DirectoryRows rows, const Incarnation& incarnation,
+                        std::size_t max_logged_row_count)
       : id_(log.get_id()),
+        incarnation_(incarnation.number),
         max_logged_row_count_(max_logged_row_count),
         log_(std::move(log)),
-        rows_(std::move(rows)) {}
+        rows_(std::move(rows)),
+        changes_{.incarnation = incarnation} {
+    // If this fails, as on a full disk, the next commit records the incarnation.
+    std::unique_lock lock(mutex_);
+    std::ignore = sync_queued_rows(lock);
+  }
 
   UniqueId get_id() const override { return id_; }
   bool is_durable() const override { return true; }
@@ -55,7 +62,7 @@ class DirectoryReceiptStore final : public ReceiptStore {
 
   Status commit_queued_rows(std::unique_lock<std::mutex>& lock) {
     merge_rows(queued_rows_, changes_.rows);
-    if (changes_.rows.empty()) {
+    if (changes_.rows.empty() && !changes_.incarnation) {
       return {};
     }
     if (changes_.pages.empty()) {
@@ -66,7 +73,7 @@ class DirectoryReceiptStore final : public ReceiptStore {
     }
     lock.unlock();
     FrameBody body;
-    encode_changes(changes_.pages, changes_.rows, body);
+    encode_changes(changes_.pages, changes_.rows, changes_.incarnation, body);
     Status status = log_.commit_changes(body, rows_.estimate_state_size(),
                                         [this](FrameBody& state) { rows_.encode_state(state); });
     lock.lock();
@@ -77,6 +84,7 @@ class DirectoryReceiptStore final : public ReceiptStore {
   }
 
   UniqueId id_;
+  std::uint64_t incarnation_;
   std::size_t max_logged_row_count_;
   /// Used only by the thread that commits.
   Log log_;
@@ -144,6 +152,8 @@ class DirectoryReceiptStore::Transaction final : public ReceiptTransaction {
     return status;
   }
 
+  std::uint64_t get_incarnation() const override { return store_.incarnation_; }
+
  private:
   Result<VersionedValue> find_row(const std::string& key) {
     for (const RowMap* layer : layers_) {
@@ -204,11 +214,12 @@ Result<std::shared_ptr<ReceiptStore>> open_directory_receipts(
     rows.encode_state(state);
     status = log->upgrade_format(state);
   }
-  if (!status) {
-    return status.error();
+  const auto incarnation = status ? rows.renew_incarnation(log->get_directory()) : status.error();
+  if (!incarnation) {
+    return incarnation.error();
   }
   return std::shared_ptr<ReceiptStore>(std::make_shared<DirectoryReceiptStore>(
-      std::move(*log), std::move(rows), max_logged_row_count));
+      std::move(*log), std::move(rows), *incarnation, max_logged_row_count));
 }
 
 Result<ReceiptInspection> inspect_receipts(FileSystem& file_system,

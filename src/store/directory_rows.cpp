@@ -18,8 +18,10 @@ enum class RecordType : std::uint8_t {
   row = 3,
   /// Precedes the rows of its frame.
   page = 4,
+  incarnation = 5,
 };
 
+constexpr const char* kStampFileName = "receipts.stamp";
 constexpr std::size_t kMaxCachedRowCount = 32768;
 /// Bounds the delay of a commit, however many pages there are.
 constexpr std::size_t kMaxRewrittenPageCount = 128;
@@ -31,7 +33,12 @@ std::uint64_t estimate_record_size(const RowMap::value_type& row) {
 
 }  // namespace
 
-void encode_changes(const PageMap& pages, const RowMap& rows, FrameBody& body) {
+void encode_changes(const PageMap& pages, const RowMap& rows,
+                    const std::optional<Incarnation>& incarnation, FrameBody& body) {
+  if (incarnation) {
+    body.write_fixed(RecordType::incarnation);
+    body.write_fixed(*incarnation);
+  }
   for (const auto& [first_key, page] : pages) {
     body.write_fixed(RecordType::page);
     body.write_string(first_key);
@@ -59,6 +66,8 @@ void DirectoryRows::replay_frame(FrameKind kind, ByteReader& body) {
       PageLocation& page = changes.pages[std::string(body.read_string(kMaxRowKeySize))];
       page = {body.read_varint(INT64_MAX), body.read_varint(UINT32_MAX),
               body.read_fixed<std::uint32_t>()};
+    } else if (type == RecordType::incarnation) {
+      changes.incarnation = body.read_fixed<Incarnation>();
     } else if (type == RecordType::legacy_receipt) {
       replay_legacy_receipt(body);
     } else if (type == RecordType::legacy_erasure) {
@@ -111,7 +120,26 @@ Status DirectoryRows::finish_replay(Directory& directory) {
   return pages_.open_file(directory);
 }
 
+Result<Incarnation> DirectoryRows::renew_incarnation(Directory& directory) const {
+  const auto former_file = directory.open_file(kStampFileName);
+  if (!former_file) {
+    return former_file.error();
+  }
+  const Result<std::uint64_t> former_stamp = *former_file ? (*former_file)->get_change_stamp() : 0;
+  const auto file = former_stamp ? directory.create_file(kStampFileName) : former_stamp.error();
+  Status status = file ? (*file)->sync_data() : file.error();
+  status = status ? directory.sync_entries() : status;
+  const Result<std::uint64_t> stamp = status ? (*file)->get_change_stamp() : status.error();
+  if (!stamp) {
+    return stamp.error();
+  }
+  const bool continues = incarnation_ && incarnation_->stamp == *former_stamp;
+  return Incarnation{
+      continues ? incarnation_->number : incarnation_.value_or(Incarnation()).number + 1, *stamp};
+}
+
 void DirectoryRows::apply_changes(RowChanges changes) {
+  incarnation_ = changes.incarnation ? changes.incarnation : incarnation_;
   pages_.replace_pages(changes.pages);
   for (const auto& [first_key, page] : changes.pages) {
     const auto next = pages_.get_pages().upper_bound(first_key);
@@ -135,7 +163,7 @@ void DirectoryRows::apply_changes(RowChanges changes) {
 }
 
 void DirectoryRows::encode_state(FrameBody& body) const {
-  encode_changes(pages_.get_pages(), logged_rows_, body);
+  encode_changes(pages_.get_pages(), logged_rows_, incarnation_, body);
 }
 
 std::uint64_t DirectoryRows::estimate_state_size() const {

@@ -7,15 +7,24 @@
 
 namespace pullwire {
 
+/// An incarnation of a directory lasts until it is restored or copied.
+struct Incarnation {
+  std::uint64_t number = 0;
+  /// Of the stamp file, which each open creates again. No backup can bring that stamp back.
+  std::uint64_t stamp = 0;
+};
+
 /// What one commit of the log changes, in this order.
 struct RowChanges {
   /// They contain the rows that the log held in their ranges.
   PageMap pages;
   /// An empty value, with version 0, deletes a row.
   RowMap rows;
+  std::optional<Incarnation> incarnation;
 };
 
-void encode_changes(const PageMap& pages, const RowMap& rows, FrameBody& body);
+void encode_changes(const PageMap& pages, const RowMap& rows,
+                    const std::optional<Incarnation>& incarnation, FrameBody& body);
 
 /// Recently written rows are in the log and in memory, and all others in pages. Not thread-safe.
 class DirectoryRows {
@@ -24,6 +33,9 @@ class DirectoryRows {
   void replay_frame(FrameKind kind, ByteReader& body);
   /// Follows the replay. Migrates the receipts of a log of version 1 or 2, in memory.
   Status finish_replay(Directory& directory);
+
+  /// Renews the stamp file, and returns the incarnation that the next commit must record.
+  Result<Incarnation> renew_incarnation(Directory& directory) const;
 
   void apply_changes(RowChanges changes);
   /// Writes records that rebuild this object.
@@ -50,6 +62,7 @@ class DirectoryRows {
   void replay_legacy_receipt(ByteReader& body);
   void replay_legacy_erasure(ByteReader& body);
 
+  std::optional<Incarnation> incarnation_;
   RowPages pages_;
   RowMap logged_rows_;
   std::uint64_t logged_size_ = 0;

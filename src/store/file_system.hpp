@@ -30,6 +30,9 @@ class File {
  public:
   virtual ~File() = default;
   virtual Result<std::uint64_t> get_size() = 0;
+  /// Returns a number that changes when the file is created again, also from a backup. It may
+  /// change at any write.
+  virtual Result<std::uint64_t> get_change_stamp() = 0;
   /// Fills `output`. Reading past the end of the file is an error.
   virtual Status read_bytes(std::uint64_t offset, std::span<std::byte> output) = 0;
   /// Writes the concatenation of `pieces`. A failure may leave any prefix written.

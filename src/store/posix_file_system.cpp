@@ -77,6 +77,16 @@ class PosixFile final : public File, Handle {
     return static_cast<std::uint64_t>(attributes.st_size);
   }
 
+  Result<std::uint64_t> get_change_stamp() override {
+    struct stat attributes {};
+    if (::fstat(get_descriptor(), &attributes) < 0) {
+      return describe_errno("stat", get_path());
+    }
+    const auto change_time = static_cast<std::uint64_t>(attributes.st_ctim.tv_sec * 1'000'000'000 +
+                                                        attributes.st_ctim.tv_nsec);
+    return change_time ^ (attributes.st_ino << 32U);
+  }
+
   Status read_bytes(std::uint64_t offset, std::span<std::byte> output) override {
     while (!output.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(

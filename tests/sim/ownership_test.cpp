@@ -79,6 +79,25 @@ TEST_F(OwnershipTest, CloneBetweenADrainAndARestoreCausesAFlag) {
   EXPECT_EQ(get_messages().back().flagged_count, 2U);
 }
 
+TEST_F(OwnershipTest, CloneBetweenADrainAndARestoreOfADirectoryCausesAFlag) {
+  config_.receipt_mode = ReceiptMode::directory;
+  start_world();
+  get_receiver().get_host().begin_drain(10s);
+  world_->run_for(1s);
+  const DiskSnapshot backup{.image = get_receiver().get_host().get_disk().take_snapshot()};
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->start_receiver(kPrimary);
+  send_messages(kOriginal, 1, 2_KiB);
+  start_clone();
+  world_->run_for(2s);
+  world_->kill_sender(kClone);
+  world_->restore_receipts(kPrimary, backup);
+  world_->start_receiver(kPrimary);
+  isolate_pairs({});
+  world_->finish_work(10s);
+  EXPECT_EQ(get_messages().back().flagged_count, 2U);
+}
+
 TEST_F(OwnershipTest, BacklogOnDiskThatACloneDeliveredIsFlagged) {
   config_.receipt_mode = ReceiptMode::memory;
   config_.deployment.max_message_size = 16_KiB;

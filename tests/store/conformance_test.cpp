@@ -97,6 +97,52 @@ TYPED_TEST(Conformance, KeepsItsIdAndRowsIfItIsDurable) {
   EXPECT_EQ(list_all_rows(*this->store_).size(), TypeParam::kIsDurable ? 1U : 0U);
 }
 
+/// Returns whether a drain record holds after `change_files`, which gets the path of a backup.
+template <typename Backend>
+bool keeps_drain_record(const Backend& backend, const std::filesystem::path& directory,
+                        const std::function<void(const std::filesystem::path&)>& change_files) {
+  TestConnection connection;
+  connection.request.owner_token =
+      connection.attach(*require_value(backend.open_store())).ownership.owner_token;
+  run_write(*require_value(backend.open_store()),
+            {connection.key, connection.ownership, {}, {}, IntervalSet()});
+  const TemporaryDirectory backup;
+  std::filesystem::copy(directory, backup.get_path());
+  // File times may advance only every 10 ms.
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  require_value(backend.open_store());
+  change_files(backup.get_path());
+  return connection.attach(*require_value(backend.open_store())).drained_sequences.has_value();
+}
+
+TEST(Restore, VoidsTheDrainRecordOfADirectoryEvenIfOnlyItsLogsAreOverwritten) {
+  for (const bool restores : {false, true}) {
+    const DirectoryBackend backend;
+    const std::filesystem::path directory = backend.directory.get_path();
+    const auto restore_logs = [&](const std::filesystem::path& backup) {
+      for (const char* name : {"receipts.0.log", "receipts.1.log"}) {
+        std::filesystem::copy(backup / name, directory / name,
+                              restores ? std::filesystem::copy_options::overwrite_existing
+                                       : std::filesystem::copy_options::skip_existing);
+      }
+    };
+    EXPECT_EQ(keeps_drain_record(backend, directory, restore_logs), !restores);
+  }
+}
+
+TEST(Restore, VoidsTheDrainRecordOfASqliteFileThatIsReplaced) {
+  for (const bool restores : {false, true}) {
+    const SqliteBackend backend;
+    const auto restore_file = [&](const std::filesystem::path& backup) {
+      if (restores) {
+        std::filesystem::rename(backup / "ledger.db", backend.get_path());
+      }
+    };
+    EXPECT_EQ(keeps_drain_record(backend, backend.get_path().parent_path(), restore_file),
+              !restores);
+  }
+}
+
 TYPED_TEST(Conformance, PurgeLeavesTombstones) {
   TestConnection retired;
   TestConnection other("gw2");
