@@ -26,6 +26,10 @@ outside every budget, and their loss caused more of them. All figures here are s
 | `lossy-path`, worst-second p99, seeds 101 to 103 | 987 (seed 1) | 201 to 224 |
 | `control-storm` with the link controller, seed 101: p99; drops | 9,807; 55% | 445; 0 |
 
+Of ten more seeds of `brownout`, nine stayed under 535 ms and seed 201 took 754 ms, where the floor is 731.
+On real sockets through the emulator, `brownout` (12 s) took at most 373 ms, and the worst second of `lossy-path`
+(11 s, time dilation 3) had a p99 of 218 ms. Without dilation that run was invalid on the loaded machine, with 549 ms.
+
 ## Each part by itself
 
 p99 in ms of the first version, with one part switched off. `satellite` ran for 15 s, `unreliable-paths` for 10 s.

@@ -38,6 +38,10 @@ The second row is from two commits a few minutes apart. Both rows leave out seed
 mistake of the judge: an eighth of a small shared buffer is below the 4,096 bytes that a receiver
 accepts, so no receiver started and I counted a collapse. The lab now raises the share to that minimum.
 
+On fresh seeds, 632 of 3,600 failed with 11 collapses at commit 8b74e5e (seeds from 100000), and 428 of 2,600
+with 12 collapses at 6b91b36 (seeds from 200000). Nine of the first 11 collapses had several receivers on one
+narrow link. I did not run the release on these seeds.
+
 ## What the failures taught
 
 - The largest kind had no fault and no burst: a fast uplink sends one 100 KB message at 200 Mbit/s into

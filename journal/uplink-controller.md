@@ -9,7 +9,7 @@ Figures are simulated unless marked.
 ## BBRv3 lost
 
 Commit f226732 has BBRv3, written from the IETF draft, behind the same interface, with the model's initial
-window and rate and without the draft's undo of spurious losses. The next commit on the sender removed it.
+window and rate and without the draft's undo of spurious losses. Commit bbb515d removed it.
 
 | p99 in ms, seed 1 | Model | BBRv3 |
 | --- | --- | --- |
