@@ -33,7 +33,7 @@ that format independently.
 | 3 stalls of 25 to 35 s | A restarted sender cannot attach | It waits four round trips of the dead instance, which a delay had raised above the attach's own timeout. Each attempt began the wait anew. | The silence counts across attempts. |
 | 1 of 48,000 | An unflagged repeat | A standby that had had no attach took the database's incarnation for as old as itself, so after a wipe it was a first owner with a long exclusive time. The Spin model sets that time at the rollback itself, and so assumed what the code lacked. | A shard reads the incarnation when it starts. |
 | 1 of 48,000 | No `outbox_behind` | Two unnamed outboxes that attach before either has a receipt get the same stream index. The previous design had had the same bug. | An equal index counts as later. |
-| 1 of 80,000 | `outbox_behind` reaches only the sender | The evidence was a message that the application held. The attach fenced it, and a power cut came before the report was synced. The Spin model keeps the epoch there, and so kept the evidence. | The receiver repeats the tag to an instance that has no further message. |
+| 1 of 80,000 | `outbox_behind` reaches only the sender | The evidence was a message that the application held. The attach fenced it, and a power cut came before the report was synced. The Spin model keeps the epoch there, and so kept the evidence. | The receiver repeats the tag to an instance that has no further message. My first version took the last stream of a first attach for empty, which a copy of a running sender disproves: a false report at 1 seed in 140,000. |
 | 11 of 25,000 | `unknown` at close, then recovered as pending | The known fault of a full outbox disk. The old oracle had exempted it. | The new outbox. |
 
 The stalls were no failures: the limit is 60 s. They came from reading every seed that stalls for

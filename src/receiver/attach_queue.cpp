@@ -40,10 +40,11 @@ std::optional<std::uint64_t> find_unreported_tag(const AttachState& state,
     const auto found = std::ranges::find(streams, stream.stream_id, &StreamRange::stream_id);
     return found != streams.end() && stream.sequences.end <= found->sequences.end;
   };
-  // The last stream of a first attach is new.
+  // The last stream of a first attach is new, but a copy may have sent what it has stored.
   return state.succession && request.is_first_attach && request.has_durable_outbox &&
                  request.owner_token == state.succession->owner_token &&
-                 std::all_of(request.streams.begin(), request.streams.end() - 1, was_listed)
+                 std::all_of(request.streams.begin(), request.streams.end() - 1, was_listed) &&
+                 request.exposed_sequence <= request.streams.back().sequences.begin
              ? state.succession->unlisted_tag
              : std::nullopt;
 }
