@@ -14,6 +14,12 @@ no library thread is inside OpenSSL, so that the child can open endpoints of its
 found that my first version had missed the UDP sockets; the other tests passed without them. The connections
 of libpq and SQLite are not covered: a child never uses them, but it holds their descriptors until it execs.
 
+A shared mutex first kept `fork` from seeing a descriptor that was open but not yet listed. glibc lets only the
+locking thread id unlock it, so the child constructed it again. ThreadSanitizer does not see that, and reported a
+read lock of a write-locked mutex in every child that opened an endpoint. Now a plain mutex, which the child can
+unlock, protects a count of such descriptors, and `fork` waits for zero. Holding that mutex across `open` and
+`close` would be simpler, but one hanging disk would then block every endpoint.
+
 **Thread limits.** Workers started with their first task, on a library thread, where the only answer to a
 failure is to abort. They now start in `open`, which can fail cleanly. Pools still grow on demand, and a
 task waits for an existing thread if they cannot.

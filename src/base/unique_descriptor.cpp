@@ -5,10 +5,11 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <memory>
+#include <chrono>
 #include <mutex>
+#include <optional>
 #include <set>
-#include <shared_mutex>
+#include <thread>
 
 #include "base/standard_descriptors.hpp"
 
@@ -16,19 +17,47 @@ namespace pullwire {
 namespace {
 
 struct PrivateDescriptors {
-  /// Shared while a descriptor is open but not in `values`, and exclusive during a `fork`.
-  std::shared_mutex fork_mutex;
-  std::mutex values_mutex;
+  /// Held during a `fork`. Unlike a shared mutex, it can be unlocked in the child.
+  std::mutex mutex;
   std::set<int> values;
+  std::size_t fork_guard_count = 0;
 };
 
-PrivateDescriptors& get_private_descriptors();
+// It is never destroyed, as threads and static objects may close descriptors during `exit`.
+PrivateDescriptors& get_private_descriptors() {
+  static PrivateDescriptors& descriptors = *new PrivateDescriptors;  // NOLINT
+  return descriptors;
+}
+
+/// Delays `fork` while a descriptor is open but not in `values`. Guards do not exclude each other,
+/// as a system call may block on a disk.
+class ForkGuard {
+ public:
+  ForkGuard() {
+    const std::lock_guard lock(get_private_descriptors().mutex);
+    ++get_private_descriptors().fork_guard_count;
+  }
+  ForkGuard(const ForkGuard&) = delete;
+  ForkGuard& operator=(const ForkGuard&) = delete;
+  ~ForkGuard() {
+    const std::lock_guard lock(get_private_descriptors().mutex);
+    --get_private_descriptors().fork_guard_count;
+  }
+};
+
+// It polls, because the child would inherit the waiters of a condition variable.
+void lock_descriptors_before_fork() {
+  PrivateDescriptors& descriptors = get_private_descriptors();
+  for (descriptors.mutex.lock(); descriptors.fork_guard_count > 0; descriptors.mutex.lock()) {
+    descriptors.mutex.unlock();
+    std::this_thread::sleep_for(std::chrono::microseconds(100));
+  }
+}
 
 // The numbers stay allocated, so that the child's copies of their owners close no other file.
 void detach_descriptors_in_child() {
   PrivateDescriptors& descriptors = get_private_descriptors();
-  // Only the thread that locked it may unlock it, and this one has another identifier.
-  std::construct_at(&descriptors.fork_mutex);
+  const std::lock_guard lock(descriptors.mutex, std::adopt_lock);
   if (descriptors.values.empty()) {
     return;
   }
@@ -45,27 +74,21 @@ void detach_descriptors_in_child() {
   }
 }
 
-// It is never destroyed, as threads and static objects may close descriptors during `exit`.
-PrivateDescriptors& get_private_descriptors() {
-  static PrivateDescriptors& descriptors = *new PrivateDescriptors;  // NOLINT
-  return descriptors;
-}
-
 [[gnu::constructor(101)]] void register_fork_handlers() {
-  pthread_atfork([] { get_private_descriptors().fork_mutex.lock(); },
-                 [] { get_private_descriptors().fork_mutex.unlock(); },
-                 detach_descriptors_in_child);
+  pthread_atfork(
+      lock_descriptors_before_fork, [] { get_private_descriptors().mutex.unlock(); },
+      detach_descriptors_in_child);
 }
 
 }  // namespace
 
 UniqueDescriptor UniqueDescriptor::open_private(const std::function<int()>& open_descriptor) {
   PrivateDescriptors& descriptors = get_private_descriptors();
-  const std::shared_lock fork_lock(descriptors.fork_mutex);
+  const ForkGuard fork_guard;
   const StandardDescriptorGuard guard;
   UniqueDescriptor descriptor(raise_descriptor(open_descriptor()));
   if (descriptor) {
-    const std::lock_guard lock(descriptors.values_mutex);
+    const std::lock_guard lock(descriptors.mutex);
     descriptors.values.insert(descriptor.get());
     descriptor.is_private_ = true;
   }
@@ -77,11 +100,11 @@ UniqueDescriptor::~UniqueDescriptor() {
     return;
   }
   const int previous_errno = errno;
-  std::shared_lock<std::shared_mutex> fork_lock;
+  std::optional<ForkGuard> fork_guard;
   if (is_private_) {
     PrivateDescriptors& descriptors = get_private_descriptors();
-    fork_lock = std::shared_lock(descriptors.fork_mutex);
-    const std::lock_guard lock(descriptors.values_mutex);
+    fork_guard.emplace();
+    const std::lock_guard lock(descriptors.mutex);
     descriptors.values.erase(value_);
   }
   close(value_);

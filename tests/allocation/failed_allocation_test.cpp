@@ -61,16 +61,12 @@ class FailedAllocationDeathTest : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Allocations, FailedAllocationDeathTest, testing::Range(0, 8));
 
 TEST_P(FailedAllocationDeathTest, InTrySend) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
   const TemporaryDirectory directory;
-  // The child runs this test again, and cannot remove its own directory.
-  setenv("TMPDIR", directory.get_path().c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
   const auto has_no_effect_or_aborts = [](int status) {
     return status == 0 || (WIFSIGNALED(status) && WTERMSIG(status) == SIGABRT);
   };
   EXPECT_EXIT(_exit(is_consistent_after_failure(directory.get_path(), GetParam()) ? 0 : 1),
               has_no_effect_or_aborts, "^$|bad_alloc");
-  setenv("TMPDIR", directory.get_path().parent_path().c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
 }
 
 }  // namespace

@@ -1,8 +1,12 @@
 // What `exit`, `fork` and the limits of a process do to its endpoints.
 #include <pthread.h>
+#include <sys/eventfd.h>
 
 #include <fstream>
+#include <future>
+#include <thread>
 
+#include "base/unique_descriptor.hpp"
 #include "runtime/cpu_quota.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/forked_child.hpp"
@@ -73,6 +77,35 @@ TEST(ProcessTest, AForkedChildKeepsNoPortOrDirectoryOfItsParent) {
   endpoints.reset();
   EXPECT_NO_THROW(open_endpoints());
   EXPECT_TRUE(child.join_child());
+}
+
+// ThreadSanitizer allows threads in a child only if the parent has a single thread at the `fork`.
+TEST(ProcessTest, AForkedChildOpensItsOwnEndpoints) {
+  ForkedChild child([] {
+    EndpointPair pair;
+    send_message(pair.connection, 1);
+    return receive_message(pair.receiver).tag() == 1;
+  });
+  EXPECT_TRUE(child.join_child());
+}
+
+TEST(ProcessTest, AForkWaitsForADescriptorThatIsBeingOpened) {
+  std::promise<int> opened_value;
+  std::packaged_task<UniqueDescriptor()> open_descriptor([&] {
+    return UniqueDescriptor::open_private([&] {
+      const int value = eventfd(0, EFD_CLOEXEC);
+      opened_value.set_value(value);
+      std::this_thread::sleep_for(100ms);
+      return value;
+    });
+  });
+  std::future<UniqueDescriptor> descriptor = open_descriptor.get_future();
+  // ThreadSanitizer would report a joinable thread as leaked by the child.
+  std::thread(std::move(open_descriptor)).detach();
+  const int value = opened_value.get_future().get();
+  ForkedChild child([value] { return eventfd_write(value, 1) != 0; });
+  EXPECT_TRUE(child.join_child());
+  EXPECT_EQ(eventfd_write(descriptor.get().get(), 1), 0);
 }
 
 // A thread's stack of this size cannot be mapped, so no thread starts.
