@@ -43,7 +43,7 @@ Result<GroupLayout> SenderRuntime::connect_group(const GroupOptions& options) no
     config.members.push_back(std::move(parsed->config.receivers[0]));
     member_endpoints.push_back(std::move(parsed->endpoints[0]));
   }
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
   if (state_ != State::open) {
     return Error{ErrorCode::closed, "the sender is closed"};
   }
@@ -59,6 +59,7 @@ Result<GroupLayout> SenderRuntime::connect_group(const GroupOptions& options) no
     }
     register_connection(now, entry.name, endpoints);
   }
+  finish_update(lock);
   return layout;
 }
 

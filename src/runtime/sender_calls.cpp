@@ -40,6 +40,7 @@ Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) noex
   auto index = core_.add_connection(now, parsed->config);
   if (index) {
     register_connection(now, parsed->config.receivers[0].name, parsed->endpoints);
+    finish_update(lock);
   }
   return index;
 }

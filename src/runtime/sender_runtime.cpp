@@ -106,6 +106,8 @@ Result<std::shared_ptr<SenderRuntime>> SenderRuntime::open(SenderOptions options
       return status.error();
     }
   }
+  // The first `poll_events` may precede the I/O thread's first iteration.
+  runtime->collect_output(read_clock());
   if (const Status status = runtime->start_threads(); !status) {
     return status.error();
   }
