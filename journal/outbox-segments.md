@@ -94,3 +94,22 @@ With 2 MiB reads, 5,000,000 messages of 1 KiB (5.3 GB) had a peak RSS of 60 MiB,
 
 The commit path against the release, `pullwire-outbox-benchmark` with 600 outboxes at 3,000 messages/s: p50 1.9, 2.2, 1.3 ms before and 2.5, 1.8, 2.6 after; p99 19, 14, 4 before and
 12, 7, 55 after. The load on the machine hides any difference; it needs a quiet run. A commit now makes about eight more `stat` calls.
+
+## Values that recovery accepted and could not read back
+
+The store fuzzer found outboxes that opened, confirmed a commit, and did not open again. All need a frame with a valid checksum that the
+library does not write, so random damage does not cause them. The common root: the writer continues from a recovered value that nothing had checked.
+
+| Value | Effect | Now |
+| --- | --- | --- |
+| A commit's version or magic | Only the headers at offset 0 were checked, but the next frames copy the *last* header. | Every replayed frame is checked, and has the version of the frames before it. |
+| Generation 2^64 - 1 (9 inputs in 155 s) | The next checkpoint had generation 0 and lost against the stale frames. | No checkpoint follows it. The log appends, as on a full disk, and is refused if it needs a checkpoint. |
+| Sequence 2^62 - 1 (found by reading) | The checkpoint stored a next sequence above the decoder's limit. | A sequence is less than the limit of a range's end. |
+
+A lower limit on the generation in recovery would only move the fault to that limit; the writer has to stop.
+
+## Recovered outcomes after `connect`
+
+A Python test sometimes found no completion after `connect` and `flush`. The core had the recovered outcome, so `flush` returned, but only the
+I/O thread moved it to the queue that `poll_completions` reads. `connect_group` and the damage report of `open` had the same race. All three now
+publish the core's output before they return. With 20 starts each, the tests of all three failed in their first run without that.

@@ -1,5 +1,7 @@
 #include "store/log.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace pullwire {
@@ -182,8 +184,7 @@ Status Log::commit_changes(const FrameBody& changes, std::uint64_t state_size,
   std::vector<ByteSpan> checkpoint_body;
   state.append_pieces(checkpoint_body);
   changes.append_pieces(checkpoint_body);
-  // The additional block is the seal's.
-  Status status = allocate_file(get_spare_file(), get_frame_size(checkpoint_body) + kLogBlockSize);
+  Status status = prepare_checkpoint(checkpoint_body);
   if (status) {
     return write_checkpoint(checkpoint_body);
   }
@@ -193,7 +194,8 @@ Status Log::commit_changes(const FrameBody& changes, std::uint64_t state_size,
 Status Log::upgrade_format(const FrameBody& state) {
   std::vector<ByteSpan> body;
   state.append_pieces(body);
-  return write_checkpoint(body);
+  const Status status = prepare_checkpoint(body);
+  return status ? write_checkpoint(body) : status;
 }
 
 Status Log::reserve_space(std::uint64_t size) {
@@ -217,6 +219,17 @@ Status Log::check_active_size() {
 
 Status Log::allocate_commit(std::span<const ByteSpan> body) {
   return allocate_file(get_active_file(), last_header_.get_next_offset() + get_frame_size(body));
+}
+
+Status Log::prepare_checkpoint(std::span<const ByteSpan> body) {
+  // After an overflow, recovery would prefer the frames of older generations.
+  if (last_header_.generation == kLastLogGeneration) {
+    return Error{ErrorCode::corrupt_storage,
+                 fmt::format("{} has generation {}, which no checkpoint can follow",
+                             log_.path.string(), last_header_.generation)};
+  }
+  // The additional block is the seal's.
+  return allocate_file(get_spare_file(), get_frame_size(body) + kLogBlockSize);
 }
 
 Status Log::write_changes(File& file, FrameHeader& header, std::span<const ByteSpan> body) {

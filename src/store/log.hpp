@@ -54,6 +54,8 @@ class Log {
   /// Notices if the active file was truncated, in which case only a checkpoint can continue.
   Status check_active_size();
   Status allocate_commit(std::span<const ByteSpan> body);
+  /// Changes no frame, so a commit can still be appended after a failure.
+  Status prepare_checkpoint(std::span<const ByteSpan> body);
   Status write_commit(std::span<const ByteSpan> body);
   Status write_checkpoint(std::span<const ByteSpan> body);
   /// Also checks that the written frame is where the next `open` will look.

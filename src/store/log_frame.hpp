@@ -18,6 +18,9 @@ inline constexpr std::uint64_t kLogBlockSize = kFileBlockSize;
 /// From this format version on, the block after a checkpoint is reserved for the seal.
 inline constexpr std::uint16_t kFixedSealVersion = 2;
 
+/// A log of this generation can only be appended to.
+inline constexpr std::uint64_t kLastLogGeneration = UINT64_MAX;
+
 /// Tells the logs of different stores apart.
 struct LogFormat {
   /// The files are `<name>.0.log` and `<name>.1.log`.

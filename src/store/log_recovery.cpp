@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "store/crc32c.hpp"
 
@@ -124,6 +125,17 @@ class LogReader {
     return {};
   }
 
+  Status check_header(std::size_t index, const FrameHeader& header, const UniqueId& log_id) const {
+    if (header.magic != format_.magic || header.log_id != log_id) {
+      return describe_damage(index, "belongs to another store");
+    }
+    if (header.version == 0 || header.version > format_.version) {
+      return describe_damage(index, fmt::format("has format version {}; this build reads 1 to {}",
+                                                header.version, format_.version));
+    }
+    return {};
+  }
+
   Status read_first_headers() {
     std::optional<UniqueId> log_id;
     for (std::size_t index = 0; index < 2; ++index) {
@@ -142,12 +154,8 @@ class LogReader {
       if (!header) {
         continue;
       }
-      if (header->magic != format_.magic || header->log_id != log_id.value_or(header->log_id)) {
-        return describe_damage(index, "belongs to another store");
-      }
-      if (header->version == 0 || header->version > format_.version) {
-        return describe_damage(index, fmt::format("has format version {}; this build reads 1 to {}",
-                                                  header->version, format_.version));
+      if (Status status = check_header(index, *header, log_id.value_or(header->log_id)); !status) {
+        return status;
       }
       log_id = header->log_id;
     }
@@ -199,7 +207,22 @@ class LogReader {
   }
 
   Status replay_last_frame() {
+    // The next frames copy this header, and its version determines the offset of the seal.
     const FrameHeader& last = result_.last_header;
+    if (Status status = check_header(result_.active_index, last, result_.description.log_id);
+        !status) {
+      return status;
+    }
+    if (last.generation == kLastLogGeneration && last.version != format_.version) {
+      return describe_damage(result_.active_index,
+                             fmt::format("cannot be upgraded in generation {}", last.generation));
+    }
+    if (const auto version = std::exchange(replayed_version_, last.version);
+        version && *version != last.version) {
+      return describe_damage(result_.active_index,
+                             fmt::format("has format version {} at offset {}; expected {}",
+                                         last.version, last.offset, *version));
+    }
     ByteReader body(result_.last_body);
     replay_(last.kind, body);
     ++result_.description.frame_count;
@@ -266,6 +289,8 @@ class LogReader {
   /// The kinds of all intact headers other than checkpoints.
   std::array<std::map<LogPosition, FrameKind>, 2> later_headers_;
   std::uint64_t next_offset_ = 0;
+  /// All frames of a generation have the same format version.
+  std::optional<std::uint16_t> replayed_version_;
   Status io_status_;
   RecoveredLog result_;
 };

@@ -37,6 +37,11 @@ constexpr std::uint64_t kDamagedFlag = 2;
 /// Sums of two values up to this cannot overflow.
 constexpr std::uint64_t kMaxStoredCount = UINT64_MAX / 4;
 
+/// A checkpoint stores the next sequence as the end of a range, which must be readable too.
+std::uint64_t read_sequence(ByteReader& body) {
+  return body.read_varint(kMaxStoredCount - 1);
+}
+
 SequenceRange read_range(ByteReader& body) {
   const std::uint64_t begin = body.read_varint(kMaxStoredCount);
   return {begin, begin + body.read_varint(kMaxStoredCount - begin)};
@@ -48,14 +53,14 @@ std::string read_text(ByteReader& body) {
 
 StoredMessage decode_legacy_message(ByteReader& body) {
   // A C caller's `unordered` of 0xFF was stored as 0xFE.
-  return {.sequence = body.read_varint(kMaxStoredCount),
+  return {.sequence = read_sequence(body),
           .tag = body.read_varint(),
           .is_ordered = body.read_varint() == 1,
           .payload = copy_payload(body.read_bytes(body.read_varint(kMessageSizeLimit)))};
 }
 
 MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_offset) {
-  MessageHeader header{.sequence = body.read_varint(kMaxStoredCount), .tag = body.read_varint()};
+  MessageHeader header{.sequence = read_sequence(body), .tag = body.read_varint()};
   const std::uint64_t flags = body.read_varint(kOrderedFlag | kDamagedFlag);
   header.is_ordered = (flags & kOrderedFlag) != 0;
   header.is_damaged = (flags & kDamagedFlag) != 0;
@@ -66,7 +71,7 @@ MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_off
 }
 
 StoredOutcome decode_outcome(ByteReader& body) {
-  return {.sequence = body.read_varint(kMaxStoredCount),
+  return {.sequence = read_sequence(body),
           .tag = body.read_varint(),
           .outcome = static_cast<Outcome>(body.read_varint(static_cast<int>(Outcome::unknown))),
           .rejection_code = static_cast<std::uint32_t>(body.read_varint(UINT32_MAX)),
@@ -82,7 +87,7 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
     case RecordType::outcome:
       return decode_outcome(body);
     case RecordType::acknowledgement:
-      return StoredAcknowledgement{body.read_varint(kMaxStoredCount)};
+      return StoredAcknowledgement{read_sequence(body)};
     case RecordType::receipt_store_id:
       return StoredReceiptStoreId{body.read_fixed<UniqueId>()};
     case RecordType::legacy_position:

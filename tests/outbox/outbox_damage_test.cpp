@@ -72,6 +72,22 @@ class OutboxDamageTest : public ::testing::Test {
     return kMessageCount - kFirstPending - intact_count;
   }
 
+  /// Returns the original files with changed frame headers, whose checksums are valid.
+  lab::DiskImage rewrite_headers(const std::function<void(FrameHeader&)>& change_header) const {
+    lab::DiskImage image = original_;
+    for (auto& [path, bytes] : image) {
+      for (std::size_t offset = 0; offset < bytes.size(); offset += kLogBlockSize) {
+        if (auto header = parse_frame_header(ByteSpan(bytes).subspan(offset), offset)) {
+          change_header(*header);
+          const std::array body{
+              ByteSpan(bytes).subspan(offset + sizeof(FrameHeader), header->body_size)};
+          std::ranges::copy(encode_frame(*header, body).front(), &bytes[offset]);
+        }
+      }
+    }
+    return image;
+  }
+
   std::filesystem::path find_segment() const {
     return std::ranges::find(original_, ".segment",
                              [](const auto& entry) { return entry.first.extension(); })
@@ -154,6 +170,50 @@ TEST_F(OutboxDamageTest, SegmentsWithoutAJournalAreLeftAlone) {
   image.erase(kSecondFile);
   EXPECT_THAT(reopen_outbox(image), fails_with(ErrorCode::corrupt_storage, "has segment files"));
   EXPECT_EQ(disk_.take_snapshot(), image);
+}
+
+TEST_F(OutboxDamageTest, ACommitInAnotherFormatIsRefusedAndNothingIsWritten) {
+  const std::vector<std::function<void(FrameHeader&)>> changes{
+      [](FrameHeader& header) { header.version = 0; },
+      [](FrameHeader& header) { --header.version; }, [](FrameHeader& header) { ++header.version; },
+      [](FrameHeader& header) { header.magic[0] = 'X'; }};
+  for (const auto& change_header : changes) {
+    const lab::DiskImage image = rewrite_headers([&](FrameHeader& header) {
+      if (header.kind == FrameKind::commit) {
+        change_header(header);
+      }
+    });
+    EXPECT_THAT(reopen_outbox(image), fails_with(ErrorCode::corrupt_storage, "outbox.1.log"));
+    EXPECT_EQ(disk_.take_snapshot(), image);
+  }
+}
+
+TEST_F(OutboxDamageTest, TheLastGenerationLosesNoCommit) {
+  const lab::DiskImage image =
+      rewrite_headers([](FrameHeader& header) { header.generation += UINT64_MAX - 2; });
+  const OpenedOutbox outbox = require_value(reopen_outbox(image));
+  // A checkpoint becomes due during these.
+  for (std::uint64_t sequence = kMessageCount; sequence < 3 * kMessageCount; ++sequence) {
+    require_success(outbox.store->commit_records(Records{{"agg", make_message(sequence, 100)}}));
+  }
+  disk_.lose_power();
+  const OpenedOutbox reopened = require_value(open_outbox());
+  EXPECT_EQ(reopened.recovered.damage_report.text, "");
+  EXPECT_EQ(read_contents(reopened)["agg"].messages.size(), 3 * kMessageCount - kFirstPending);
+}
+
+TEST_F(OutboxDamageTest, TheLastGenerationIsRefusedIfItNeedsACheckpoint) {
+  lab::DiskImage image =
+      rewrite_headers([](FrameHeader& header) { header.generation += UINT64_MAX - 2; });
+  image[kSecondFile][0] ^= std::byte{1};
+  EXPECT_THAT(reopen_outbox(image), fails_with(ErrorCode::corrupt_storage, "no checkpoint can"));
+}
+
+TEST_F(OutboxDamageTest, ASequenceThatNoCheckpointCanStoreIsRefused) {
+  require_success(
+      require_value(reopen_outbox(original_))
+          .store->commit_records(Records{{"agg", StoredAcknowledgement{UINT64_MAX / 4}}}));
+  EXPECT_THAT(open_outbox(), fails_with(ErrorCode::corrupt_storage, "malformed record"));
 }
 
 TEST_F(OutboxDamageTest, InspectionReachesTheIntactMessagesAndChangesNothing) {
