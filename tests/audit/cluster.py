@@ -223,12 +223,12 @@ class Cluster:
             self._execute_sqlite(CREATE_LEDGER)
         return SQLITE_FILE
 
-    def start_node(self, node: Node, restart_count: int = 0) -> None:
+    def start_node(self, node: Node, restart_count: int = 0, first_tag: int = 0) -> None:
         """A gateway first starts `restart_count` times, and stores one message each time."""
         if node.process:
             return
         self._start_count += 1
-        node.first_tag = (self.seed * 1000 + self._start_count) * 1_000_000
+        node.first_tag = first_tag or (self.seed * 1000 + self._start_count) * 1_000_000
         credentials = ("untrusted/pki/" if node is self.impostor else "pki/") + node.name
         arguments: list[object] = [node.first_tag, credentials]
         if node.role == "aggregator":

@@ -136,7 +136,7 @@ class DiskRules(History):
         later_tag_set = set(later_tags)
         for tag in submitter.queue if submitter else []:
             message = self.messages[tag]
-            if message.submitter is not submitter:
+            if message.get_stream_id() != stream_id:
                 continue
             if tag <= through_tag or tag in later_tag_set:
                 is_settled = message.verdicts or message.is_evicted
@@ -151,7 +151,8 @@ class DiskRules(History):
         submitters = [self.submitters_by_stream.get(each) for each in process.through_tags]
         process.through_tags.clear()
         for gateway in reversed(self.gateways):
-            if gateway in submitters:
+            # A report covers one connection, which a start of a group may not have used.
+            if gateway in submitters or (gateway.name == process.name and "group" in gateway.flags):
                 break
             if gateway.name == process.name:
                 tags = (tag for tag in gateway.queue if self.messages[tag].submitter is gateway)

@@ -33,8 +33,6 @@ class FaultSchedule:
         self.random = random.Random(cluster.seed)
         self.nodes = [*cluster.aggregators, *cluster.gateways]
         self.durable_nodes = [node for node in self.nodes if node.disk != "memory"]
-        # The rules for `settled_tags` know one connection per outbox.
-        self.restorable_nodes = [node for node in self.durable_nodes if node is not cluster.group]
         self.transient_faults: list[Step] = [self.kill_node, self.drain_node, self.pause_node] * 2
         self.transient_faults += [self.impair_links] * 4
         self.transient_faults += [self.stall_application, self.fill_disk, self.crash_database]
@@ -144,7 +142,7 @@ class FaultSchedule:
 
     def restore_disk(self) -> None:
         """Restores a snapshot from this episode or from an earlier one."""
-        node = self.random.choice(self.restorable_nodes)
+        node = self.random.choice(self.durable_nodes)
         snapshot = f"{node.disk}.snapshot"
         if self.random.random() < 0.5 or not (self.cluster.directory / snapshot).exists():
             self.take_snapshot(node, snapshot)
@@ -152,7 +150,7 @@ class FaultSchedule:
         self.replace_disk(node.disk, snapshot)
 
     def wipe_disk(self) -> None:
-        self.replace_disk(self.random.choice(self.restorable_nodes).disk, None)
+        self.replace_disk(self.random.choice(self.durable_nodes).disk, None)
 
     def roll_back_running_database(self) -> None:
         """Like a failover to an asynchronous replica: the aggregators keep running."""

@@ -4,6 +4,7 @@
 // message. SIGTERM closes it; SIGUSR1 first waits for every outcome. SIGUSR2 stalls the application
 // until the next SIGUSR2. Flags: --outbox_name=NAME, --outbox_size=BYTES (by default SEND_BUFFER),
 // --group=NAME, which makes the receivers the members of a group, and --ignores_reports=1.
+// Other flags are only for the checker.
 #include "node.hpp"
 
 namespace audit {

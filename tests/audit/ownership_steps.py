@@ -14,12 +14,13 @@ class OwnershipSchedule(DirectedSchedule):
         super().__init__(cluster, max_wait, backup_age)
         self.primary, *self.standbys = cluster.aggregators
         self.network_steps += [self.fail_one_message, self.drain_disk_backlog]
+        self.disk_steps += [self.resubmit_after_wipe]
         if cluster.mode != "memory":
             self.network_steps += [self.restart_without_flags]
             self.disk_steps += [self.ignore_lost_receipts, self.ignore_outbox_behind]
         if self.standbys:
             self.network_steps += [self.settle_after_takeover, self.return_from_standby]
-            self.network_steps += [self.change_members]
+            self.network_steps += [self.change_members, self.suspend_one_member]
 
     def wait_for_state(self, condition: Callable[[], object], goal: str) -> None:
         def matches(_: Record) -> bool:
@@ -121,7 +122,7 @@ class OwnershipSchedule(DirectedSchedule):
     def drain_disk_backlog(self) -> None:
         """Kills the gateway before and during the drain, and an aggregator during it."""
         cluster, gateway = self.cluster, self.cluster.gateways[1]
-        if not gateway.flags:
+        if "outbox_size" not in gateway.flags:
             return
         self.accumulate_backlog(gateway)
         self.restart_node(gateway)
@@ -143,6 +144,35 @@ class OwnershipSchedule(DirectedSchedule):
             self.restart_node(group)
             self.set_conditions(Conditions(), group)
             self.cluster.wait_for_progress([group], 100)
+
+    def suspend_one_member(self) -> None:
+        """The group must leave a member that answers while its application hangs."""
+        group, member = self.cluster.group, self.random.choice(self.cluster.aggregators)
+        if not group:
+            return
+        self.wait_for_preferred_owners()
+        self.toggle_suspension(member)
+        self.cluster.wait_for_progress([group], 100)
+        checker = self.update_checker()
+        process = checker.processes[group.get_pid()]
+        tags = set(process.pending_tags)
+        self.wait_for_state(
+            lambda: tags.isdisjoint(process.pending_tags), "a move away from a hung member"
+        )
+        self.toggle_suspension(member)
+
+    def resubmit_after_wipe(self) -> None:
+        """A wiped outbox gets tags below those that have taken effect. They are unused ones, since
+        the checker needs unique tags."""
+        cluster = self.cluster
+        gateway = self.random.choice([node for node in cluster.gateways if node.disk != "memory"])
+        cluster.wait_for_progress([gateway], 20)
+        self.replace_disk(gateway.disk, None)
+        gateway.flags["resubmits"] = 1
+        cluster.start_node(gateway, first_tag=gateway.first_tag - 100_000)
+        del gateway.flags["resubmits"]
+        cluster.wait_for_progress([gateway], 100)
+        cluster.stop_node(gateway)
 
     def ignore_report(self, kind: str, disk: str) -> None:
         """Wipes `disk`. One end or both take the report without acknowledging it and are killed,

@@ -70,6 +70,7 @@ class RepeatRules(DiskRules):
             is_first = not is_repeat and not message.has_unflagged_handover
             self.require(is_first or self.may_lack_flag(tag), "P3 unflagged_repeat", record)
             message.has_unflagged_handover = True
+            self.require("resubmits" not in message.submitter.flags, "P5 unflagged_tag", record)
         elif message.first_handover_time is None and self.unflagged_start_time:
             is_late = self.has_shared_store() and last_call_time - call_time > MAX_CHECK_AGE
             is_earlier = message.submit_time < self.unflagged_start_time

@@ -251,7 +251,11 @@ EDITS_BY_EXTENSION = {
     ),
     DATABASE_CRASH: (("P3 duplicate", "0 database_crash\n", ""),),
     PLANNED_RESTART: (("P3 false_flag", "v:1 other 0", "v:1 other 1"),),
-    GROUP: (("P4 send_order", "1800 1 2", "1800 1 1"), ("P7 send_buffer", "3600", "3599")),
+    GROUP: (
+        ("P5 unflagged_tag", "8 submit 10", "8 flag resubmits 1\n8 submit 10"),
+        ("P4 send_order", "1800 1 2", "1800 1 1"),
+        ("P7 send_buffer", "3600", "3599"),
+    ),
     IGNORED_REPORTS: (
         ("P5 unreported_receipt_loss", "7 receipts_lost agg s 0 3\n", ""),
         ("P5 unreported_receipt_loss", "3 receipts_lost gw s 0 3\n", ""),
