@@ -71,7 +71,9 @@ class Checker(RepeatRules, OrderRules):
     def handle_disconnected(self, record: Record) -> None:
         process = self.processes[record.pid]
         if process.role == "gateway":
-            self.require(not self.expects_connection, "P8 false_disconnect", record)
+            # A group may move its connections away from a slow application.
+            is_move = "group" in process.flags and record.fields[-1] == "drained"
+            self.require(is_move or not self.expects_connection, "P8 false_disconnect", record)
             if " ".join(record.fields[1:]) not in DRAIN_ERRORS:
                 for tag in process.pending_tags:
                     self.messages[tag].is_interrupted = True

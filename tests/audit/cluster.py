@@ -100,9 +100,9 @@ class Database:
 
     def crash_server(self) -> None:
         if self._server:
-            self._journal.write_record(0, "database_crash")
             self._server.send_signal(signal.SIGQUIT)
             self._server.wait()
+            self._journal.write_record(0, "database_crash")
 
     def execute_sql(self, statement: str) -> subprocess.CompletedProcess[str]:
         arguments = ["psql", "-XAt", "-F", " ", "-c", statement, self.connection_string]

@@ -1,7 +1,6 @@
 """Final steps that each construct one case that random faults rarely or never reach."""
 
 import signal
-import time
 from collections.abc import Callable
 
 from checker import Checker
@@ -11,8 +10,6 @@ from faults import FaultSchedule
 from journal import Record
 
 CUT = Conditions(100, 100)
-# Seconds. Longer than any silence after which either end closes a session.
-SUSPENSION_TIME = 32
 
 
 class DirectedSchedule(FaultSchedule):
@@ -82,20 +79,6 @@ class DirectedSchedule(FaultSchedule):
             self.cluster.wait_for_progress(self.cluster.gateways)
             self.cluster.stop_node(aggregator, signal.SIGTERM)
             self.cluster.start_node(aggregator)
-
-    def suspend_applications(self) -> None:
-        """Stalls the applications of the aggregators and of one gateway. No seed draws this step:
-        it is slow, and a starved host can cause a real failover."""
-        cluster = self.cluster
-        self.restart_aggregators()
-        cluster.wait_for_progress(cluster.gateways)
-        cluster.journal.write_record(0, "expect_connection", 1)
-        for duration in (SUSPENSION_TIME, 0):
-            for node in (*cluster.aggregators, self.gateway):
-                self.toggle_suspension(node)
-            time.sleep(duration)
-        cluster.wait_for_progress(cluster.gateways)
-        cluster.journal.write_record(0, "expect_connection", 0)
 
     def take_store_snapshot(self) -> None:
         if self.cluster.mode != "memory":

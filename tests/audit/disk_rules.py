@@ -21,7 +21,7 @@ class DiskRules(History):
         self.erased_tags: set[int] = set()
         self.lost_tags: set[int] = set()
         self.copied_names: set[str] = set()
-        self.outbox_copy_times: dict[str, int] = {}
+        self.outbox_copy_time = 0
         # Tags that were settled after a drain, in a store that was then restored to that drain.
         self.drain_erased_tags: set[int] = set()
         # Reports that are due by the end of the episode: (role, tag) and (role, sender name).
@@ -36,12 +36,13 @@ class DiskRules(History):
             self.rollback_time = record.time
             self.roll_back_receipts(new, confirmed_tags)
             return
+        if not destination.endswith(".snapshot"):
+            self.outbox_copy_time = record.time
         if source == "receipts":
             new.confirmed_tags = confirmed_tags - self.erased_tags
         elif destination != "clone" and not destination.endswith(".snapshot"):
             name = next(each.name for each in self.gateways if each.disk_name == destination)
             self.copied_names.add(name)
-            self.outbox_copy_times[name] = record.time
             if old.confirmed_tags - new.known_tags - self.erased_tags:
                 self.due_behind_reports |= {("gateway", name), ("aggregator", name)}
         self.disks[destination] = new
@@ -161,12 +162,13 @@ class DiskRules(History):
 
     def is_confirmed_before(self, process: Process, tag: int) -> bool:
         """Whether the store had the receipt of `tag` at the attach that the report comes from. A
-        report is stored, so that attach may precede `process`, but not the outbox's replacement."""
+        report is stored, so that attach may precede `process`, but not the latest outbox copy."""
         message = self.messages[tag]
         report_time = process.start_time
-        copy_time = self.outbox_copy_times.get(message.submitter.name, report_time)
+        if message.submitter.name in self.copied_names:
+            report_time = min(report_time, self.outbox_copy_time)
         confirmation_time = message.confirmation_time or report_time
-        return confirmation_time < min(report_time, copy_time) and tag not in self.erased_tags
+        return confirmation_time < report_time and tag not in self.erased_tags
 
     def check_due_reports(self) -> None:
         lost_reports = sorted(self.due_lost_reports)

@@ -8,6 +8,9 @@ from cluster import SEND_BUFFER, Cluster, Conditions, Node
 from directed_steps import CUT, DirectedSchedule
 from journal import Record
 
+# Seconds. Longer than any silence after which either end closes a session.
+SUSPENSION_TIME = 32
+
 
 class OwnershipSchedule(DirectedSchedule):
     def __init__(self, cluster: Cluster, max_wait: float, backup_age: int = 1300) -> None:
@@ -144,6 +147,20 @@ class OwnershipSchedule(DirectedSchedule):
             self.restart_node(group)
             self.set_conditions(Conditions(), group)
             self.cluster.wait_for_progress([group], 100)
+
+    def suspend_applications(self) -> None:
+        """Stalls the applications of the aggregators and of one gateway. No seed draws this step:
+        it is slow, and a starved host can cause a real failover."""
+        cluster = self.cluster
+        self.restart_aggregators()
+        self.wait_for_preferred_owners()
+        cluster.journal.write_record(0, "expect_connection", 1)
+        for duration in (SUSPENSION_TIME, 0):
+            for node in (*cluster.aggregators, self.gateway):
+                self.toggle_suspension(node)
+            time.sleep(duration)
+        cluster.wait_for_progress(cluster.gateways)
+        cluster.journal.write_record(0, "expect_connection", 0)
 
     def suspend_one_member(self) -> None:
         """The group must leave a member that answers while its application hangs."""
