@@ -393,3 +393,57 @@ directed tests catch. Without a planted bug, none failed.
 The same reading pointed out that one documented limit, a late deletion, could apply a message twice. That was then
 reproduced and fixed (47f6817). On that commit, seeds 9200 to 9247 passed (4,006,472 messages). The author of the fix
 started that run, with the unchanged checker; the upgrade check was not repeated.
+
+## After the redesign of ownership
+
+By a model that wrote none of the library or the command. The machine had a load of 50 to 75 on 32 cores.
+
+### What the audit now checks
+
+| Promise | Rule | Step | Planted bug, and failed runs of 2 |
+| --- | --- | --- | --- |
+| The first verdict stands | `fenced_verdict`; `changed_outcome` and `repeat_after_outcome` without their exemptions for standbys | `settle_after_takeover` | `write_is_not_fenced` 2; `hand_over_has_no_check` 2 |
+| A released message delays only what is ordered behind it | `no_progress`, `release_order` | `fail_one_message` | `stuck_senders_keep_their_memory` 0: one stuck sender cannot fill the budget |
+| A planned restart flags nothing | `false_flag` | `restart_without_flags` | `drain_record_is_not_used` 2 |
+| Reports repeat until acknowledged, and the sender waits | `unreported_*`, `unacknowledged_loss` | `ignore_lost_receipts`, `ignore_outbox_behind` | `loss_is_not_kept_for_the_sender`, `..._receiver` and `outbox_behind_is_an_event` 2 each |
+| Resubmissions are flagged | `unflagged_tag` | `resubmit_after_wipe` | none tried |
+| Groups keep a key's order, and leave a hung member | `send_order` by key, `no_progress` | `change_members`, `suspend_one_member` | none tried |
+| A connection returns by itself | `no_progress` | `return_from_standby` | none tried |
+| A backlog on the disk | `lost_message`, `send_order`, `send_buffer` against `max_size` | `drain_disk_backlog` | none tried |
+
+Only streams that an earlier release evicted may still end as `unknown`. The command's audit now also fails on an unexplained
+exit status, on a pipe that is `not_delivered` and taken, and on an unflagged hand-over into a directory after a flagged one.
+
+Not checked: power loss, P6, resident memory, revocation, the transactional consumer, damage to an outbox, which of two copies of an
+outbox wins, and the order of the command's files.
+
+### Exemptions that were added
+
+The unchanged checker failed 9 of seeds 9000 to 9023 on f431091. Each cause is documented behaviour.
+
+| Seeds | Behaviour | Exemption |
+| --- | --- | --- |
+| 9004, 9005, 9016, 9017 | A restart of PostgreSQL fences `consume()`, so a running receiver gets the message again, flagged | Only after a database crash, with a copy of the outbox, or with an owner between the two epochs |
+| 9006 | A receiver that is paused between an empty `receive` and the next hands over a confirmed message, flagged | Consecutive empty calls count as one |
+| 9011, 9015, 9021 | A directory or SQLite store that is restored to a drain does not flag what a clone delivered. ded876b flagged it | That case only |
+| 9007 | A repeated `outbox_behind` has the tags of its first attach | It must cover what was confirmed before the outbox was copied |
+
+### What it found
+
+- **A slow attach flagged every message of its session for seconds** (seeds 20110 and 21007, on dc5ad84). The lease seemed to have ended,
+  because the session clocks started the store's wait apart. Fixed; `SlowAttachTest` covers it.
+- **One failover took 10 s** (seed 26027), for a gateway whose messages the primary held. Its cause was not found.
+- **The audit's own faults:** a crash that was journaled before its signal (26009, 26033); a wait for a hand-over at a standby whose
+  application held 2 MiB (26027); a release that was journaled inside its batch; garbage collection that blocked the journal for a second;
+  and a group's move that counted as a false disconnect (25204).
+
+### Changed tests
+
+| Change | As strict? |
+| --- | --- |
+| The audit's order of released messages (51cb93e) | Yes, once P4 said "ordered". Nothing checked that the others pass; `fail_one_message` does. |
+| The takeover and lease tests in `restart_test.cpp` | Yes. |
+| `SenderLimitsTest` | No: two bounds were widened, and have been tightened since. The store's size is now bounded only by its rate of growth. |
+| `RegressionSeedTest`, the unlisted range of `receipts_lost`, tests of the link estimate | Deleted, then restored. |
+| `CloneBetweenADrainAndARestoreCausesAFlag`; `DrainTest` with receipts in memory | No. They follow two promises that were narrowed. |
+| `outbox.max_size` as the bound of P7 for a directory outbox | No. Nothing there bounds what such a sender holds in memory. |

@@ -69,7 +69,8 @@ class OwnershipSchedule(DirectedSchedule):
             self.primary, lambda: cluster.send_signal(self.primary, signal.SIGHUP), "holding"
         )
         self.sleep_randomly()
-        self.wait_for_kind(standby, lambda: self.set_conditions(CUT, self.primary), "handed")
+        # What the standby holds of a group may fill its memory, so no hand-over is due.
+        self.wait_for_kind(standby, lambda: self.set_conditions(CUT, self.primary), "connected")
         time.sleep(1)
         self.wait_for_kind(
             self.primary,
