@@ -419,13 +419,13 @@ outbox wins, and the order of the command's files.
 
 ### Exemptions that were added
 
-The unchanged checker failed 9 of seeds 9000 to 9023 on f431091. Each cause is documented behaviour.
+The unchanged checker failed 9 of seeds 9000 to 9023 on f431091. Each cause was documented behaviour.
 
 | Seeds | Behaviour | Exemption |
 | --- | --- | --- |
 | 9004, 9005, 9016, 9017 | A restart of PostgreSQL fences `consume()`, so a running receiver gets the message again, flagged | Only after a database crash, with a copy of the outbox, or with an owner between the two epochs |
 | 9006 | A receiver that is paused between an empty `receive` and the next hands over a confirmed message, flagged | Consecutive empty calls count as one |
-| 9011, 9015, 9021 | A directory or SQLite store that is restored to a drain does not flag what a clone delivered. ded876b flagged it | That case only |
+| 9011, 9015, 9021 | A directory or SQLite store that is restored to a drain does not flag what a clone delivered. ded876b flagged it | None: a restore by copying files is now detected. One from a volume snapshot is not, and is not audited |
 | 9007 | A repeated `outbox_behind` has the tags of its first attach | It must cover what was confirmed before the outbox was copied |
 
 ### What it found
@@ -445,5 +445,5 @@ The unchanged checker failed 9 of seeds 9000 to 9023 on f431091. Each cause is d
 | The takeover and lease tests in `restart_test.cpp` | Yes. |
 | `SenderLimitsTest` | No: two bounds were widened, and have been tightened since. The store's size is now bounded only by its rate of growth. |
 | `RegressionSeedTest`, the unlisted range of `receipts_lost`, tests of the link estimate | Deleted, then restored. |
-| `CloneBetweenADrainAndARestoreCausesAFlag`; `DrainTest` with receipts in memory | No. They follow two promises that were narrowed. |
+| `CloneBetweenADrainAndARestoreCausesAFlag`, as first changed; `DrainTest` with receipts in memory | No. They follow two promises that were narrowed. |
 | `outbox.max_size` as the bound of P7 for a directory outbox | No. Nothing there bounds what such a sender holds in memory. |

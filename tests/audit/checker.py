@@ -254,7 +254,6 @@ class Checker(RepeatRules, OrderRules):
         if record.fields[1] != "0":
             message.submitter.rejected_tags.add(tag)
         aggregator.disk.settled_tags.add(tag)
-        aggregator.disk.is_drained = False
 
     def handle_episode_end(self, record: Record) -> None:
         self.check_due_reports()

@@ -22,8 +22,6 @@ class DiskRules(History):
         self.lost_tags: set[int] = set()
         self.copied_names: set[str] = set()
         self.outbox_copy_time = 0
-        # Tags that were settled after a drain, in a store that was then restored to that drain.
-        self.drain_erased_tags: set[int] = set()
         # Reports that are due by the end of the episode: (role, tag) and (role, sender name).
         self.due_lost_reports: set[tuple[str, int]] = set()
         self.due_behind_reports: set[tuple[str, str]] = set()
@@ -52,9 +50,6 @@ class DiskRules(History):
         self.rollback_count += 1
         # A verdict that was journaled before the snapshot may have been stored after it.
         self.erased_tags |= store.settled_tags - snapshot.confirmed_tags
-        if snapshot.is_drained:
-            self.drain_erased_tags |= store.settled_tags - snapshot.settled_tags
-        store.is_drained = snapshot.is_drained
         running = [process for process in self.processes.values() if not process.has_ended]
         for gateway in (process for process in running if process.role == "gateway"):
             for tag in gateway.disk.confirmed_tags - snapshot.settled_tags:

@@ -60,8 +60,6 @@ class Disk:
     confirmed_tags: set[int] = field(default_factory=set)
     # Receipt store: the tags that it may have a receipt for. A snapshot has `confirmed_tags` too.
     settled_tags: set[int] = field(default_factory=set)
-    # Receipt store: whether a drain was its last change.
-    is_drained: bool = False
 
 
 @dataclass(eq=False)

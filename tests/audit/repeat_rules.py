@@ -38,7 +38,6 @@ class RepeatRules(DiskRules):
 
     def handle_drained(self, record: Record) -> None:
         aggregator = self.processes[record.pid]
-        aggregator.disk.is_drained = True
         for tag, action in aggregator.actions.items():
             if action == "settle":
                 self.messages[tag].drain_time = record.time
@@ -53,14 +52,6 @@ class RepeatRules(DiskRules):
             return True
         return self.has_shared_store() and new_epoch > old_epoch + 1
 
-    def may_lack_flag(self, tag: int) -> bool:
-        """A directory or SQLite store that is restored to a drain cannot know of what a copy of the
-        outbox has delivered since; see "Where the promises end"."""
-        message = self.messages[tag]
-        has_copy = any(each.disk is not message.submitter.disk for each in message.gateways)
-        is_exempt = has_copy and tag in self.drain_erased_tags and "postgres" not in self.mode
-        return is_exempt and not message.has_unflagged_handover
-
     def check_handover(self, handover: HandOver) -> None:
         """A paused process journals late, so only a call's start proves a hand-over to be later."""
         record, tag, is_flagged, last_call_time, call_time, epoch = handover
@@ -68,7 +59,7 @@ class RepeatRules(DiskRules):
         if not is_flagged:
             is_repeat = call_time > (message.first_handover_time or call_time)
             is_first = not is_repeat and not message.has_unflagged_handover
-            self.require(is_first or self.may_lack_flag(tag), "P3 unflagged_repeat", record)
+            self.require(is_first, "P3 unflagged_repeat", record)
             message.has_unflagged_handover = True
             self.require("resubmits" not in message.submitter.flags, "P5 unflagged_tag", record)
         elif message.first_handover_time is None and self.unflagged_start_time:

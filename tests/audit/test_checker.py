@@ -176,7 +176,7 @@ RESTORED_DRAIN = """\
 10 settle 10 0
 0 copied new.snapshot receipts
 11 started aggregator agg receipts
-11 handed 10 v:0 other 0 1 NOW
+11 handed 10 v:0 other 1 1 NOW
 11 settle 10 0
 9 outcome 10 v:0 delivered 0
 9 acknowledge 10
@@ -263,10 +263,7 @@ EDITS_BY_EXTENSION = {
     ),
     IGNORED_OUTBOX_BEHIND: (("P5 unreported_outbox", "7 outbox_behind agg\n", ""),),
     RESTORED_DRAIN: (
-        ("P3 unflagged_repeat", "sqlite", "postgres"),
-        ("P3 unflagged_repeat", "3 drained\n", ""),
-        ("P3 unflagged_repeat", "new.snapshot receipts", "empty receipts"),
-        ("P3 unflagged_repeat", "other 1 1", "other 0 1"),
+        ("P3 unflagged_repeat", "11 handed 10 v:0 other 1", "11 handed 10 v:0 other 0"),
     ),
     OLD_LOSS: (
         ("P5 unreported_receipt_loss", " 0 3\n6", " 1 3\n6"),
