@@ -447,3 +447,16 @@ The unchanged checker failed 9 of seeds 9000 to 9023 on f431091. Each cause was 
 | `RegressionSeedTest`, the unlisted range of `receipts_lost`, tests of the link estimate | Deleted, then restored. |
 | `CloneBetweenADrainAndARestoreCausesAFlag`, as first changed; `DrainTest` with receipts in memory | No. They follow two promises that were narrowed. |
 | `outbox.max_size` as the bound of P7 for a directory outbox | No. Nothing there bounds what such a sender holds in memory. |
+
+### Results
+
+| Library | Series | Result |
+| --- | --- | --- |
+| dc5ad84 | Seeds 21000 to 21023; upgrades from ded876b, 22000 to 22011; the command, 23000 to 23015 | 21007 (the slow attach) and 21017 (a repeated report) failed |
+| 4b74c9b | Seeds 26000 to 26047 | Three of the audit's own faults |
+| 77a6e25 | Seeds 30000 to 30011 and 34000 to 34023, `--episodes 4 --max-wait 1`, 2,423,337 submissions | 30010 failed |
+| 77a6e25 | Upgrades, 31002 and 31003; `restore_store_after_drain`, 6 runs; the command, 32000 to 32007 | All passed |
+
+Seed 30010 fails `restart_order`, and is open. A gateway with an unnamed outbox in memory was killed, and its queued messages were
+first handed over after one of its successor's. The two are now different connections, but P4 states no such exception.
+36 seeds are fewer than the hundred that a claim needs, and none ran under a sanitizer.
