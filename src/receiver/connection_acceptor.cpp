@@ -147,11 +147,14 @@ Result<AttachReply> ConnectionAcceptor::add_connection(Instant now, ReceiverSess
   SenderRecord& sender = session->get_sender();
   sender.reconnect_count += request.is_first_attach ? 0 : 1;
   for (ConnectionRecord* other : context_.list_records(sender.name)) {
-    // What a dead predecessor left in the network must not be handed over after newer messages.
-    if (request.is_first_attach && !request.has_durable_outbox &&
-        other->get_connection() != nullptr &&
+    // What a dead predecessor left in the network or in the queue must not be handed over after
+    // newer messages. One that is alive sends it again.
+    if (request.is_first_attach && !request.has_durable_outbox && other != &*accepted.record &&
         other->get_source().key.connection_name == request.connection_name) {
-      other->get_connection()->revoke_window(now);
+      if (other->get_connection() != nullptr) {
+        other->get_connection()->revoke_window(now);
+      }
+      other->drop_queue(now);
     }
   }
   if (!context_.is_store_durable) {

@@ -97,6 +97,22 @@ TEST_F(RestartTest, DrainedReceiverFlagsNothingOfAnOutboxInMemory) {
   consume_across_drains();
 }
 
+TEST_F(RestartTest, QueuedMessageOfALostOutboxDoesNotFollowItsSuccessors) {
+  sender_ = open_sender({.outbox = Outbox::in_memory()});
+  connection_ = connect_sender(*sender_, addresses_);
+  send_message(*connection_, 0);
+  send_message(*connection_, 1);
+  // While the application holds one message, the ownership and its queue outlive the sender.
+  const Message held = receive_message(*receiver_);
+  wait_until([&] { return receiver_->get_statistics().unconsumed_bytes == 2 * 512; });
+  sender_ = open_sender({.outbox = Outbox::in_memory()});
+  connection_ = connect_sender(*sender_, addresses_);
+  wait_for_event(*sender_, EventKind::connected);
+  send_message(*connection_, 2);
+  EXPECT_EQ(receive_message(*receiver_).tag(), 2);
+  EXPECT_FALSE(receiver_->receive(50ms));
+}
+
 TEST_F(RestartTest, HeldMessageIsFlaggedAfterARestart) {
   const MessageId id = send_message(*connection_, 0);
   const Message held = receive_message(*receiver_);
