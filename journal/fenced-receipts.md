@@ -73,3 +73,22 @@ one second, and the destructor waits for it without a limit.
   the attach must refuse it.
 - A verdict that commits between the attach's read and its result must be merged into the reply.
 - Ordering streams by their first receipt misses an `outbox_behind`; they follow the sender's list.
+
+## What the independent check found afterwards
+
+**Order across a restart without an outbox.** An unnamed outbox in memory is a new connection at each
+start. I revoked the dead predecessor's window, and forgot its complete messages in the delivery
+queue; one of 36 audit seeds handed one over after its successor's. The successor's first attach now
+drops that queue too. A predecessor that is alive only sends those messages again. I could have
+documented the case instead, but `ded876b` kept that order. At two different receivers it needs a
+name for the outbox.
+
+## The size of `src/receiver`
+
+The aim was fewer lines than the 4,207 before. It has about 6,000. Eviction, position comparison,
+leases and stream receipts left it (about 600 lines, some to `src/store`). Sessions that carry
+several connections, attaches inside a session, retries with eviction of delayed messages, reports
+as state, drains on request and asynchronous store requests came in. I expected ownership per
+connection to be smaller than ownership per name. The rule is, but every step of it now waits for the
+store and can be overtaken, and that state has to live somewhere. I made no separate attempt to
+shrink it.
