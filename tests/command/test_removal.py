@@ -57,9 +57,18 @@ class RemovalTest(CommandCase):
     def test_reload_does_not_end_a_pipe(self) -> None:
         sender = self.start_sender("-", "--name=x")
         sender.write_input(bytes(MIB))
-        sender.child.send_signal(signal.SIGHUP)
+        reload = self.start_program(str(COMMAND), "reload", str(sender.child.pid))
+        self.assertEqual(reload.wait_for_exit(), 0)
         sender.wait_for_record("reloaded")
         self.assertEqual(sender.wait_for_exit(), 0)
+
+    def test_hangup_publishes_nothing_however_late_the_producer_exits(self) -> None:
+        sender = self.start_sender("-", "--name=x")
+        sender.write_input(bytes(MIB))
+        sender.child.send_signal(signal.SIGHUP)
+        sender.wait_for_record("file")
+        self.assertEqual(sender.wait_for_exit(), 1)
+        self.assertEqual(read_tree(self.inbox), {})
 
     def test_damaged_partial_file_is_not_published(self) -> None:
         sender = self.start_sender("-", "--name=x")

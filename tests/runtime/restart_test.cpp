@@ -109,7 +109,8 @@ TEST_F(RestartTest, QueuedMessageOfALostOutboxDoesNotFollowItsSuccessors) {
   connection_ = connect_sender(*sender_, addresses_);
   wait_for_event(*sender_, EventKind::connected);
   send_message(*connection_, 2);
-  EXPECT_EQ(receive_message(*receiver_).tag(), 2);
+  const Message next = receive_message(*receiver_);
+  EXPECT_EQ(next.tag(), 2);
   EXPECT_FALSE(receiver_->receive(50ms));
 }
 

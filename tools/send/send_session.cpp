@@ -244,26 +244,16 @@ void SendSession::handle_reload_request(const ReloadFunction& reload_settings) {
   if (!tokens) {
     return;
   }
-  if (tokens->empty() && has_input_ended_with_signal()) {
-    stop_reason_ = "the input ended with a SIGHUP, so it may be incomplete";
+  if (tokens->empty() && has_stream_input()) {
+    stop_reason_ = "a SIGHUP may have ended the input early; to reload, use `pullwire reload`";
     return;
   }
   reload_settings(sender_, *tokens);
 }
 
-bool SendSession::has_input_ended_with_signal() {
-  std::vector<pollfd> streams;
-  if (reader_ && !reader_->get_state().version.is_regular) {
-    streams.push_back({.fd = reader_->get_descriptor(), .events = POLLRDHUP});
-  }
-  if (std::ranges::count(inputs_.get_waiting_files(), "-", &InputFile::path) > 0) {
-    streams.push_back({.fd = STDIN_FILENO, .events = POLLRDHUP});
-  }
-  if (streams.empty()) {
-    return false;
-  }
-  wait_for_shared_signal();
-  return poll(streams.data(), streams.size(), 0) > 0;
+bool SendSession::has_stream_input() {
+  return (reader_ && !reader_->get_state().version.is_regular) ||
+         std::ranges::count(inputs_.get_waiting_files(), "-", &InputFile::path) > 0;
 }
 
 void SendSession::run_periodic_tasks() {

@@ -35,8 +35,9 @@ class SendSession {
 
   void handle_results();
   void handle_reload_request(const ReloadFunction& reload_settings);
-  /// A terminal that closes sends SIGHUP to the whole pipeline.
-  bool has_input_ended_with_signal();
+  /// A terminal that closes sends SIGHUP to the whole pipeline, and the producer may take any time
+  /// to exit. Its end would then look like the end of the file.
+  bool has_stream_input();
   void run_periodic_tasks();
   void wait_for_work();
   int close_session();
