@@ -9,6 +9,8 @@ set(environment PULLWIRE_EXTENSION=$<TARGET_FILE:pullwire_python>)
 if(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize=address")
   list(APPEND environment LD_PRELOAD=libasan.so.8:libstdc++.so.6 ASAN_OPTIONS=detect_leaks=0)
 elseif(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize=thread")
-  list(APPEND environment LD_PRELOAD=libtsan.so.2:libstdc++.so.6)
+  # Only a receiver's destructor joins its `authorize` thread.
+  list(APPEND environment LD_PRELOAD=libtsan.so.2:libstdc++.so.6
+       TSAN_OPTIONS=report_thread_leaks=0)
 endif()
 add_python_tests(${environment})

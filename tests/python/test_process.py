@@ -75,6 +75,8 @@ for uses_endpoints in (False, True):
                 held.consume()
                 expect_closed(connection.send, b"child")
                 expect_closed(receiver.receive_batch)
+            # ThreadSanitizer cannot start a thread in the child of a process with threads.
+            if uses_endpoints and "libtsan" not in os.environ.get("LD_PRELOAD", ""):
                 with pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY) as own_sender:
                     own_sender.connect("agg", receiver.get_addresses())
                     while not own_sender.get_statistics().connections[0].connected:
