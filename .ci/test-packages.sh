@@ -56,7 +56,7 @@ done
 
 # The shared library exports the public API and nothing else.
 nm --dynamic --defined-only --demangle --format=just-symbols "$prefix/lib/libpullwire.so" >symbols
-diff <(grep -Po '\bpullwire_\w+(?=\()' "$prefix/include/pullwire/pullwire.h" | sort -u) \
+diff <(grep -hPo '\bpullwire_\w+(?=\()' "$prefix"/include/pullwire/c/*.h | sort -u) \
   <(grep '^pullwire_' symbols | sort)
 if grep -Ev '^((typeinfo|typeinfo name|vtable) for )?pullwire(::|_)' symbols ||
   grep -E '^pullwire::(SenderCore|ReceiverCore|IntervalSet)' symbols; then

@@ -1,8 +1,12 @@
 # Writes pullwire/with_error.h under `output_directory`: a variant of each function of the C ABI
 # that returns its error message to the caller.
-function(generate_with_error_header c_header output_directory)
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${c_header})
-  file(READ ${c_header} text)
+function(generate_with_error_header header_directory output_directory)
+  file(GLOB c_headers CONFIGURE_DEPENDS ${header_directory}/*.h)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${c_headers})
+  foreach(c_header IN LISTS c_headers)
+    file(READ ${c_header} header_text)
+    string(APPEND text "${header_text}")
+  endforeach()
   string(REGEX MATCHALL "\npullwire_status pullwire_[a-z_]+\\([^)]*\\)" declarations "${text}")
   foreach(declaration IN LISTS declarations)
     string(REGEX REPLACE "[ \n]+" " " declaration "${declaration}")

@@ -24,8 +24,7 @@ set_target_properties(pullwire_objects PROPERTIES
   CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
 
 include(${PROJECT_SOURCE_DIR}/cmake/with_error_header.cmake)
-generate_with_error_header(${PROJECT_SOURCE_DIR}/include/pullwire/pullwire.h
-                           ${PROJECT_BINARY_DIR}/include)
+generate_with_error_header(${PROJECT_SOURCE_DIR}/include/pullwire/c ${PROJECT_BINARY_DIR}/include)
 
 foreach(kind shared static)
   string(TOUPPER ${kind} library_type)
