@@ -1,4 +1,4 @@
-// UDP addresses.
+// Addresses and routes.
 #pragma once
 
 #include <array>
@@ -36,7 +36,12 @@ struct Route {
   /// At a multi-homed receiver, the interface of `local` if the kernel's route uses another. Each
   /// reply then leaves through both. Otherwise 0.
   std::uint32_t reply_interface_index = 0;
+  /// Whether the datagrams travel in a TCP connection, each after its length.
+  bool is_tcp = false;
 
+  /// Returns the bytes that the transport adds to a datagram. TCP's header with timestamps and the
+  /// length are 26 bytes more than UDP's header.
+  std::uint32_t get_header_size() const { return remote.get_header_size() + (is_tcp ? 26 : 0); }
   /// Returns how many copies of each datagram are sent.
   std::uint32_t get_copy_count() const { return reply_interface_index == 0 ? 1 : 2; }
   auto operator<=>(const Route&) const = default;

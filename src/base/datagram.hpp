@@ -33,6 +33,16 @@ struct Transmit {
   bool has_probe = false;
 };
 
+/// The back-pressure of a route whose transport has a congestion controller of its own.
+struct SendState {
+  /// Whether the socket takes more data. The core is polled when this becomes true.
+  bool is_writable = false;
+  /// Bytes that were written and have not left the host.
+  std::uint64_t unsent_bytes = 0;
+  /// The bytes per second at which they leave; 0 if that is unknown.
+  double rate = 0;
+};
+
 /// Collects outgoing datagrams, merging consecutive ones into batches that fit one UDP_SEGMENT
 /// send. Storage is reused after `clear`.
 class TransmitQueue {
@@ -49,7 +59,6 @@ class TransmitQueue {
   void move_datagrams(TransmitQueue& source);
 
   std::span<const Transmit> get_transmits() const { return transmits_; }
-  std::span<Transmit> get_mutable_transmits() { return transmits_; }
   std::span<const std::byte> get_bytes(const Transmit& transmit) const {
     return std::span(storage_).subspan(transmit.offset, transmit.size);
   }

@@ -28,12 +28,20 @@ bool is_segmentation_error(int code) {
 
 bool DatagramWriter::write_datagrams(TransmitQueue& queue,
                                      std::span<const UdpSocket* const> sockets) {
+  const bool is_complete = write_transmits(queue, queue.get_transmits(), sockets);
+  queue.clear();
+  return is_complete;
+}
+
+bool DatagramWriter::write_transmits(const TransmitQueue& queue,
+                                     std::span<const Transmit> transmits,
+                                     std::span<const UdpSocket* const> sockets) {
   bool is_complete = true;
   for (std::size_t socket_index = 0; socket_index < sockets.size(); ++socket_index) {
     const UdpSocket* socket = sockets[socket_index];
     batch_.clear();
-    for (const Transmit& transmit : queue.get_transmits()) {
-      if (transmit.route.socket_index != socket_index) {
+    for (const Transmit& transmit : transmits) {
+      if (transmit.route.socket_index != socket_index || transmit.route.is_tcp) {
         continue;
       }
       if (socket == nullptr ||
@@ -52,7 +60,6 @@ bool DatagramWriter::write_datagrams(TransmitQueue& queue,
       is_complete &= write_batch(*socket, queue);
     }
   }
-  queue.clear();
   return is_complete;
 }
 

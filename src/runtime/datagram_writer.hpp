@@ -20,6 +20,9 @@ class DatagramWriter {
   /// A datagram that the kernel refuses is lost, like one that the network drops.
   /// Returns whether there was no such datagram.
   bool write_datagrams(TransmitQueue& queue, std::span<const UdpSocket* const> sockets);
+  /// The same for the UDP routes among `transmits`, whose bytes are in `queue`.
+  bool write_transmits(const TransmitQueue& queue, std::span<const Transmit> transmits,
+                       std::span<const UdpSocket* const> sockets);
 
  private:
   struct Slot {

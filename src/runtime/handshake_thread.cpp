@@ -2,9 +2,9 @@
 
 namespace pullwire {
 
-HandshakeThread::HandshakeThread(TlsEngine& engine, RandomSource& random,
-                                 std::vector<const UdpSocket*> sockets, Callbacks callbacks)
-    : server_(engine, random), sockets_(std::move(sockets)), callbacks_(std::move(callbacks)) {}
+HandshakeThread::HandshakeThread(TlsEngine& engine, RandomSource& random, DatapathList datapaths,
+                                 Callbacks callbacks)
+    : server_(engine, random), datapaths_(std::move(datapaths)), callbacks_(std::move(callbacks)) {}
 
 void HandshakeThread::start() {
   thread_ = start_thread("pullwire-tls", [this] { run_loop(); });
@@ -38,7 +38,6 @@ void HandshakeThread::post_reply(std::uint64_t handshake_id, std::vector<std::by
 }
 
 void HandshakeThread::run_loop() {
-  DatagramWriter writer;
   TransmitQueue output;
   Instant deadline = kNever;
   while (true) {
@@ -66,7 +65,7 @@ void HandshakeThread::run_loop() {
     for (const HandshakeFailure& failure : server_.take_failures()) {
       callbacks_.handle_failure(failure);
     }
-    writer.write_datagrams(output, sockets_);
+    flush_datagrams(now, datapaths_, output);
     for (IncomingHandshake& handshake : server_.take_incoming()) {
       callbacks_.handle_incoming(*this, std::move(handshake));
     }

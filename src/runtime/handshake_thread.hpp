@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "handshake/handshake_server.hpp"
-#include "runtime/datagram_writer.hpp"
+#include "runtime/datapath.hpp"
 #include "runtime/shard_mailbox.hpp"
 
 namespace pullwire {
@@ -19,8 +19,8 @@ class HandshakeThread {
     std::function<void(const HandshakeFailure&)> handle_failure;
   };
 
-  /// `sockets` is indexed by `Route::socket_index`. The references outlive this object.
-  HandshakeThread(TlsEngine& engine, RandomSource& random, std::vector<const UdpSocket*> sockets,
+  /// The references outlive this object.
+  HandshakeThread(TlsEngine& engine, RandomSource& random, DatapathList datapaths,
                   Callbacks callbacks);
 
   void start();
@@ -36,7 +36,7 @@ class HandshakeThread {
   void run_loop();
 
   HandshakeServer server_;
-  const std::vector<const UdpSocket*> sockets_;
+  const DatapathList datapaths_;
   const Callbacks callbacks_;
 
   std::mutex mutex_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/socket_address.hpp"
+#include "runtime/udp_listener.hpp"
 
 namespace pullwire {
 namespace {
@@ -59,19 +60,21 @@ Result<Listeners> Listeners::open(const std::vector<std::string>& listen,
   return listeners;
 }
 
-std::vector<const UdpSocket*> Listeners::get_sockets(std::uint32_t shard_index) const {
+DatapathList Listeners::create_datapaths(std::optional<std::uint32_t> shard_index) const {
   std::vector<const UdpSocket*> sockets;
   sockets.reserve(sockets_.size());
   for (const auto& group : sockets_) {
-    sockets.push_back(&group[shard_index]);
+    sockets.push_back(&group[shard_index.value_or(0)]);
   }
-  return sockets;
+  DatapathList datapaths;
+  datapaths.push_back(std::make_unique<UdpListener>(std::move(sockets), shard_index.has_value()));
+  return datapaths;
 }
 
 std::vector<std::string> Listeners::get_addresses() const {
   std::vector<std::string> addresses;
-  for (const UdpSocket* socket : get_sockets(0)) {
-    addresses.push_back(to_string(socket->get_local_address()));
+  for (const auto& group : sockets_) {
+    addresses.push_back(to_string(group.front().get_local_address()));
   }
   return addresses;
 }

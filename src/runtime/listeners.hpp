@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/datapath.hpp"
 #include "runtime/udp_socket.hpp"
 
 namespace pullwire {
@@ -14,8 +15,8 @@ class Listeners {
   /// Takes `ReceiverOptions::listen`.
   static Result<Listeners> open(const std::vector<std::string>& listen, std::uint32_t shard_count);
 
-  /// Returns the sockets of one shard, indexed by `Route::socket_index`.
-  std::vector<const UdpSocket*> get_sockets(std::uint32_t shard_index) const;
+  /// Returns the datapaths of one thread. Without `shard_index`, they can only write.
+  DatapathList create_datapaths(std::optional<std::uint32_t> shard_index) const;
   std::vector<std::string> get_addresses() const;
   /// Returns the payload bytes that fit into the receive buffers of one listen address, as all
   /// traffic may come to the same one.

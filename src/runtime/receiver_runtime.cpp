@@ -129,7 +129,7 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
   for (std::uint32_t index = 0; index < std::min(count_available_cores(), kMaxHandshakeThreadCount);
        ++index) {
     handshake_threads_.push_back(std::make_unique<HandshakeThread>(
-        engine_, random_, listeners_.get_sockets(0),
+        engine_, random_, listeners_.create_datapaths(std::nullopt),
         HandshakeThread::Callbacks{
             [this, index](HandshakeThread& /*thread*/, IncomingHandshake handshake) {
               attach_sender(index, std::move(handshake));
@@ -146,9 +146,9 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
                                                            std::move(reply.bytes));
       }};
   for (std::uint32_t index = 0; index < shard_count; ++index) {
-    shard_threads_.push_back(std::make_unique<ShardThread>(index, core_.get_shard(index),
-                                                           listeners_.get_sockets(index), *inbox_,
-                                                           executor_, resident_memory_, sinks));
+    shard_threads_.push_back(std::make_unique<ShardThread>(
+        index, core_.get_shard(index), listeners_.create_datapaths(index), *inbox_, executor_,
+        resident_memory_, sinks));
   }
   // With every thread that it needs, an open receiver is not stopped by a limit on threads.
   executor_.start();

@@ -13,7 +13,6 @@
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kReadBufferCount = 32;
 constexpr std::size_t kMaxOutboxNameSize = 253;
 /// How long `close` waits for the disk beyond its timeout.
 constexpr Duration kCloseSyncTime = 1s;
@@ -135,7 +134,6 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       outbox_(std::move(resources.outbox)),
       core_(std::move(resources.config), random_, handshakes_),
       poller_(std::move(resources.poller)),
-      reader_(kReadBufferCount, kMaxDatagramSize),
       signal_(std::move(resources.signal_descriptor)),
       resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)) {}
 
@@ -181,7 +179,7 @@ void SenderRuntime::read_sockets(SenderPoller::ReadySet ready) {
   }
   ready |= std::exchange(unread_sockets_, {});
   for (std::uint32_t index = 0; index < kMaxPathCount; ++index) {
-    unread_sockets_[index] = ready[index] && uplinks_.read_datagrams(index, reader_);
+    unread_sockets_[index] = ready[index] && uplinks_.read_datagrams(index);
   }
 }
 

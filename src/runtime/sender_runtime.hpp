@@ -8,7 +8,6 @@
 #include "crypto/system_random.hpp"
 #include "handshake/handshake_client.hpp"
 #include "handshake/openssl_engine.hpp"
-#include "runtime/datagram_reader.hpp"
 #include "runtime/event_queue.hpp"
 #include "runtime/fair_mutex.hpp"
 #include "runtime/level_signal.hpp"
@@ -153,7 +152,6 @@ class SenderRuntime : public ProcessBound {
   SenderPoller poller_;
   UplinkSet uplinks_{core_, poller_, logger_};
   UplinkDiscovery discovery_{uplinks_, poller_, logger_};
-  DatagramReader reader_;
   TransmitQueue output_;
   std::vector<ConnectionState> connections_;
   State state_ = State::open;

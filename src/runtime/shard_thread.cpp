@@ -5,8 +5,6 @@
 namespace pullwire {
 namespace {
 
-// A larger batch leaves the first-level cache before it is decrypted.
-constexpr std::size_t kReadBufferCount = 16;
 // A busy thread runs once per tick instead of once per input, because a wake-up costs as much as
 // a dozen packets. See journal/receiver-threads.md.
 constexpr Duration kTickInterval = 500us;
@@ -38,19 +36,17 @@ class LoadMeter {
 
 }  // namespace
 
-ShardThread::ShardThread(std::uint32_t index, ReceiverShard& shard,
-                         std::vector<const UdpSocket*> sockets, Inbox& inbox,
-                         StoreExecutor& executor, ResidentMemory& resident_memory,
+ShardThread::ShardThread(std::uint32_t index, ReceiverShard& shard, DatapathList datapaths,
+                         Inbox& inbox, StoreExecutor& executor, ResidentMemory& resident_memory,
                          HandshakeSinks handshake_sinks)
     : index_(index),
-      sockets_(std::move(sockets)),
+      datapaths_(std::move(datapaths)),
       inbox_(inbox),
       mailbox_(inbox.get_mailbox(index)),
       executor_(executor),
       resident_memory_(resident_memory),
       handshake_sinks_(std::move(handshake_sinks)),
-      shard_(shard),
-      reader_(kReadBufferCount, kCoalescedBufferSize) {}
+      shard_(shard) {}
 
 void ShardThread::start() {
   thread_ = start_thread("pullwire-shard", [this] { run_loop(); });
@@ -74,14 +70,16 @@ bool ShardThread::stop() {
     return was_drained;
   });
   inbox_.publish_events(events_);
-  writer_.write_datagrams(output_, sockets_);
+  flush_datagrams(read_clock(), datapaths_, output_);
   return is_drained;
 }
 
 void ShardThread::run_loop() {
   std::vector<pollfd> poll_entries(1);
-  for (const UdpSocket* socket : sockets_) {
-    poll_entries.push_back({.fd = socket->get_descriptor(), .events = POLLIN});
+  for (const auto& datapath : datapaths_) {
+    for (const int descriptor : datapath->list_descriptors()) {
+      poll_entries.push_back({.fd = descriptor, .events = POLLIN});
+    }
   }
   LoadMeter load_meter;
   while (true) {
@@ -132,20 +130,20 @@ std::size_t ShardThread::handle_mailbox() {
 std::size_t ShardThread::read_sockets() {
   const Instant end_time = read_clock() + kTickInterval;
   std::size_t datagram_count = 0;
+  const Datapath::BatchHandler handle_batch = [&](std::span<Datagram> datagrams) {
+    datagram_count += datagrams.size();
+    const std::lock_guard lock(mutex_);
+    shard_.prefetch_sessions(datagrams);
+    const Instant now = read_clock();
+    for (const Datagram& datagram : datagrams) {
+      dispatch_datagram(now, datagram);
+    }
+  };
   bool has_more = true;
   while (has_more && read_clock() < end_time) {
     has_more = false;
-    for (std::uint32_t socket_index = 0; socket_index < sockets_.size(); ++socket_index) {
-      const auto datagrams = reader_.read_datagrams(*sockets_[socket_index], socket_index);
-      reply_router_.assign_interfaces(datagrams);
-      has_more |= reader_.is_full();
-      datagram_count += datagrams.size();
-      const std::lock_guard lock(mutex_);
-      shard_.prefetch_sessions(datagrams);
-      const Instant now = read_clock();
-      for (const Datagram& datagram : datagrams) {
-        dispatch_datagram(now, datagram);
-      }
+    for (const auto& datapath : datapaths_) {
+      has_more |= datapath->read_datagrams(handle_batch);
     }
   }
   return datagram_count;
@@ -195,7 +193,7 @@ Instant ShardThread::produce_output() {
   }
   if (!output_.get_transmits().empty()) {
     const Instant start_time = read_clock();
-    writer_.write_datagrams(output_, sockets_);
+    flush_datagrams(start_time, datapaths_, output_);
     send_time_ = read_clock() - start_time;
   }
   return deadline;

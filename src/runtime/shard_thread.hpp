@@ -5,10 +5,8 @@
 #include <mutex>
 
 #include "receiver/receiver_shard.hpp"
-#include "runtime/datagram_reader.hpp"
-#include "runtime/datagram_writer.hpp"
+#include "runtime/datapath.hpp"
 #include "runtime/inbox.hpp"
-#include "runtime/reply_router.hpp"
 #include "runtime/resident_memory.hpp"
 
 namespace pullwire {
@@ -21,9 +19,9 @@ class ShardThread {
     std::function<void(HandshakeReply)> post_reply;
   };
 
-  /// `sockets` is indexed by `Route::socket_index`. The references outlive this object.
-  ShardThread(std::uint32_t index, ReceiverShard& shard, std::vector<const UdpSocket*> sockets,
-              Inbox& inbox, StoreExecutor& executor, ResidentMemory& resident_memory,
+  /// The references outlive this object.
+  ShardThread(std::uint32_t index, ReceiverShard& shard, DatapathList datapaths, Inbox& inbox,
+              StoreExecutor& executor, ResidentMemory& resident_memory,
               HandshakeSinks handshake_sinks);
 
   void start();
@@ -59,7 +57,7 @@ class ShardThread {
   bool start_store_requests(Instant now);
 
   const std::uint32_t index_;
-  const std::vector<const UdpSocket*> sockets_;
+  const DatapathList datapaths_;
   Inbox& inbox_;
   ShardMailbox& mailbox_;
   StoreExecutor& executor_;
@@ -71,9 +69,6 @@ class ShardThread {
   ReceiverShard& shard_;
 
   // Used by the I/O thread only.
-  DatagramReader reader_;
-  ReplyRouter reply_router_;
-  DatagramWriter writer_;
   TransmitQueue output_;
   DatagramBacklog forwarded_;
   DeliveryList settlements_;

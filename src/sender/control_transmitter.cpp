@@ -165,7 +165,7 @@ void ControlTransmitter::send_mtu_probe(Instant now, SenderPath& path, TransmitQ
       kMinTimeout + 3 * path.get_round_trip_time(state_.paths.get_reply_path());
   if (const std::uint32_t size = path.get_mtu_search().start_probe(now, timeout); size != 0) {
     PacketBuilder builder =
-        writer_.start_packet(path, size - path.get_route().remote.get_header_size(), output);
+        writer_.start_packet(path, size - path.get_route().get_header_size(), output);
     ByteWriter& writer = builder.get_writer();
     std::ranges::fill(writer.claim_bytes(writer.get_remaining()), std::byte{});
     writer_.finish_packet(now, path, builder, {.is_mtu_probe = true});

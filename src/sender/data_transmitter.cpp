@@ -94,7 +94,7 @@ std::uint32_t DataTransmitter::send_data_packet(Instant now, SenderPath& path, b
   ConnectionSet& connections = state_.connections;
   const std::uint64_t credit = state_.credit.get_available();
   const std::uint64_t max_size =
-      std::min<std::uint64_t>(path.get_mtu() - path.get_route().remote.get_header_size(),
+      std::min<std::uint64_t>(path.get_mtu() - path.get_route().get_header_size(),
                               credit - std::min<std::uint64_t>(credit, kPacketCreditOverhead));
   AttachedConnection* connection = nullptr;
   std::uint64_t backlog = 0;

@@ -14,7 +14,7 @@ void SessionWriter::finish_packet(Instant now, SenderPath& path, PacketBuilder& 
   builder.commit_packet(protector_, path.get_route(), packet.is_mtu_probe);
   packet.send_time = now;
   packet.wire_size =
-      static_cast<std::uint32_t>(builder.get_size() + path.get_route().remote.get_header_size());
+      static_cast<std::uint32_t>(builder.get_size() + path.get_route().get_header_size());
   path.add_packet(packet,
                   path.get_ack_timeout(state_.paths.get_reply_path(), state_.get_ack_delay()));
   if (path.is_usable() && !packet.is_mtu_probe) {

@@ -1,0 +1,34 @@
+// A receiver thread's UDP sockets.
+#pragma once
+
+#include "runtime/datagram_reader.hpp"
+#include "runtime/datagram_writer.hpp"
+#include "runtime/datapath.hpp"
+#include "runtime/reply_router.hpp"
+
+namespace pullwire {
+
+class UdpListener final : public Datapath {
+ public:
+  /// `sockets` is indexed by `Route::socket_index`. Without `is_reader`, it can only write.
+  UdpListener(std::vector<const UdpSocket*> sockets, bool is_reader);
+
+  bool read_datagrams(const BatchHandler& handle_batch) override;
+  void write_datagrams(Instant now, const TransmitQueue& queue) override;
+  std::vector<int> list_descriptors() const override;
+
+ private:
+  /// A larger batch leaves the first-level cache before it is decrypted.
+  static constexpr std::size_t kReadBufferCount = 16;
+
+  struct Input {
+    DatagramReader reader{kReadBufferCount, kCoalescedBufferSize};
+    ReplyRouter reply_router;
+  };
+
+  const std::vector<const UdpSocket*> sockets_;
+  const std::unique_ptr<Input> input_;
+  DatagramWriter writer_;
+};
+
+}  // namespace pullwire
