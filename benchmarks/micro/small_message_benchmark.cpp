@@ -1,4 +1,4 @@
-// One-byte messages through one connection on loopback, with a thread for each role.
+// Small messages through one connection on loopback, with a thread for each role.
 #include <benchmark/benchmark.h>
 
 #include <thread>
@@ -8,40 +8,64 @@
 namespace pullwire {
 namespace {
 
-void measure_one_byte_messages(benchmark::State& state) {
-  constexpr std::size_t kMessageCount = 2'000'000;
-  Receiver receiver = open_receiver({.io_threads = 1});
-  Sender sender = open_sender();
-  Connection connection = connect_sender(sender, receiver.get_addresses());
-  const std::array<std::byte, 1> payload{};
-  for ([[maybe_unused]] auto iteration : state) {
-    const std::jthread consumer([&] {
-      for (std::size_t count = 0; count < kMessageCount;) {
-        for (Message& message : receiver.receive_batch(kTestTimeout, 4096)) {
-          message.consume();
-          ++count;
-        }
-      }
-    });
-    const std::jthread collector([&] {
-      for (std::size_t count = 0; count < kMessageCount;) {
-        for (Completion& completion : sender.poll_completions(kTestTimeout)) {
-          completion.acknowledge();
-          ++count;
-        }
-      }
-    });
-    for (std::size_t count = 0; count < kMessageCount; ++count) {
-      unwrap_result(connection.send(payload));
+constexpr std::size_t kMessageCount = 4'000'000;
+
+void consume_stream(Receiver& receiver, bool is_batched) {
+  for (std::size_t count = 0; count < kMessageCount;) {
+    std::vector<Message> messages = receiver.receive_batch(kTestTimeout);
+    for (const Message& message : messages) {
+      PW_CHECK(message.tag() == count);
+      ++count;
     }
+    if (is_batched) {
+      Message::consume_all(messages);
+    } else {
+      std::ranges::for_each(messages, &Message::consume);
+    }
+  }
+}
+
+void acknowledge_stream(Sender& sender, bool is_batched) {
+  for (std::size_t count = 0; count < kMessageCount;) {
+    std::vector<Completion> completions = sender.poll_completions(kTestTimeout);
+    count += std::ranges::count(completions, Outcome::delivered, &Completion::outcome);
+    if (is_batched) {
+      Completion::acknowledge_all(completions);
+    } else {
+      std::ranges::for_each(completions, &Completion::acknowledge);
+    }
+  }
+}
+
+// Arguments: the message size, and whether to use `consume_all` and `acknowledge_all`.
+void stream_messages(benchmark::State& state) {
+  EndpointPair pair({.io_threads = 1});
+  const std::vector<std::byte> payload(state.range(0));
+  const bool is_batched = state.range(1) != 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    std::thread consumer =
+        start_thread("consumer", [&] { consume_stream(pair.receiver, is_batched); });
+    std::thread collector =
+        start_thread("collector", [&] { acknowledge_stream(pair.sender, is_batched); });
+    for (std::uint64_t tag = 0; tag < kMessageCount; ++tag) {
+      unwrap_result(pair.connection.send(payload, {.tag = tag}));
+    }
+    consumer.join();
+    collector.join();
   }
   const auto message_count = state.iterations() * std::int64_t{kMessageCount};
   state.SetItemsProcessed(message_count);
-  state.counters["messages_per_packet"] = static_cast<double>(message_count) /
-                                          static_cast<double>(sender.get_statistics().packets_sent);
+  state.counters["messages_per_packet"] =
+      static_cast<double>(message_count) /
+      static_cast<double>(pair.sender.get_statistics().packets_sent);
 }
 
-BENCHMARK(measure_one_byte_messages)->UseRealTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(stream_messages)
+    ->ArgNames({"size", "batched"})
+    ->ArgsProduct({{1, 2_KiB}, {0, 1}})
+    ->MeasureProcessCPUTime()
+    ->UseRealTime()
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace pullwire

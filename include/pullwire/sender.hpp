@@ -117,6 +117,8 @@ class PULLWIRE_API Completion {
   /// Lets the outbox forget the outcome. Until then it counts against `send_buffer`, and a
   /// durable outbox reports it again after a restart. Further calls do nothing.
   void acknowledge();
+  /// Acknowledges each of `completions`, with less locking than single calls.
+  static void acknowledge_all(std::span<Completion> completions);
 
  private:
   Data data_;

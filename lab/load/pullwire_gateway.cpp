@@ -41,11 +41,12 @@ class PullwireGateway final : public GatewayTransport {
   }
 
   void poll_events(Duration timeout, GatewayListener& listener) override {
-    for (Completion& completion : sender_.poll_completions(timeout)) {
+    std::vector<Completion> completions = sender_.poll_completions(timeout);
+    for (const Completion& completion : completions) {
       listener.handle_outcome(completion.connection_index(), completion.tag(),
                               completion.outcome());
-      completion.acknowledge();
     }
+    Completion::acknowledge_all(completions);
     for (const pullwire::Event& event : sender_.poll_events()) {
       if (const auto found = aggregator_indexes_.find(event.peer_name);
           found != aggregator_indexes_.end()) {

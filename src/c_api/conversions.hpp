@@ -187,4 +187,24 @@ inline const char* find_string(const std::vector<std::string>& strings, std::siz
   return index < strings.size() ? strings[index].c_str() : nullptr;
 }
 
+/// Calls `consume` with the `member` of each handle. Frees the handles, also after an error.
+template <typename Base, typename Handle, typename Value>
+pullwire_status consume_handles(Base* const* handles, std::size_t count, const char* parameter,
+                                Value Handle::*member, void (*consume)(std::span<Value>)) {
+  const pullwire_status status = call_guarded([&] {
+    const std::string element_name = std::string(parameter) + "[]";
+    std::vector<Value> batch;
+    batch.reserve(count);
+    for (Base* handle : read_array(handles, count, parameter)) {
+      batch.push_back(
+          std::move(dereference(static_cast<Handle*>(handle), element_name.c_str()).*member));
+    }
+    consume(batch);
+  });
+  for (Base* handle : std::span(handles, handles == nullptr ? 0 : count)) {
+    delete static_cast<Handle*>(handle);
+  }
+  return status;
+}
+
 }  // namespace pullwire::c_api

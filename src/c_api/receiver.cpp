@@ -208,20 +208,8 @@ pullwire_status pullwire_message_consume(pullwire_message* message) {
 }
 
 pullwire_status pullwire_message_consume_all(pullwire_message* const* messages, size_t count) {
-  const std::span handles(messages, messages == nullptr ? 0 : count);
-  const pullwire_status status = call_guarded([&] {
-    std::vector<Message> batch;
-    batch.reserve(count);
-    for (pullwire_message* handle : read_array(messages, count, "messages")) {
-      batch.push_back(
-          std::move(dereference(static_cast<MessageHandle*>(handle), "messages[]").message));
-    }
-    Message::consume_all(batch);
-  });
-  for (pullwire_message* handle : handles) {
-    delete static_cast<MessageHandle*>(handle);
-  }
-  return status;
+  return consume_handles(messages, count, "messages", &MessageHandle::message,
+                         Message::consume_all);
 }
 
 pullwire_status pullwire_message_reject(pullwire_message* message, uint32_t code,

@@ -408,6 +408,12 @@ pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion)
   return call_guarded([&] { dereference(handle.get(), "completion").completion.acknowledge(); });
 }
 
+pullwire_status pullwire_completion_acknowledge_all(pullwire_completion* const* completions,
+                                                    size_t count) {
+  return consume_handles(completions, count, "completions", &CompletionHandle::completion,
+                         Completion::acknowledge_all);
+}
+
 void pullwire_completion_free(pullwire_completion* completion) {
   delete static_cast<CompletionHandle*>(completion);
 }

@@ -9,9 +9,20 @@ Completion::Completion(Data data, std::shared_ptr<SenderRuntime> runtime)
     : data_(std::move(data)), runtime_(std::move(runtime)) {}
 
 void Completion::acknowledge() {
-  if (const std::shared_ptr<SenderRuntime> runtime = std::move(runtime_);
-      runtime && !runtime->is_inherited()) {
-    runtime->acknowledge_outcome(data_.connection_index, data_.id.sequence);
+  acknowledge_all({this, 1});
+}
+
+void Completion::acknowledge_all(std::span<Completion> completions) {
+  while (!completions.empty()) {
+    const std::shared_ptr<SenderRuntime> runtime = std::move(completions.front().runtime_);
+    std::size_t count = 1;
+    for (; count < completions.size() && completions[count].runtime_ == runtime; ++count) {
+      completions[count].runtime_.reset();
+    }
+    if (runtime && !runtime->is_inherited()) {
+      runtime->acknowledge_outcomes(completions.first(count));
+    }
+    completions = completions.subspan(count);
   }
 }
 

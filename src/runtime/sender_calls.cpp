@@ -154,14 +154,15 @@ void SenderRuntime::announce_message(std::uint32_t connection_index, std::uint64
   }));
 }
 
-void SenderRuntime::acknowledge_outcome(std::uint32_t connection_index,
-                                        std::uint64_t sequence) noexcept {
+void SenderRuntime::acknowledge_outcomes(std::span<const Completion> completions) noexcept {
   Lock lock(mutex_);
   if (state_ == State::shut_down) {
     return;
   }
   const Instant now = read_clock();
-  core_.acknowledge_outcome(now, connection_index, sequence);
+  for (const Completion& completion : completions) {
+    core_.acknowledge_outcome(now, completion.connection_index(), completion.id().sequence);
+  }
   has_progress_ = true;
   if (is_durable_) {
     const bool has_closed = has_closed_;

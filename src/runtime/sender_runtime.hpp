@@ -48,7 +48,7 @@ class SenderRuntime : public ProcessBound {
   Result<MessageId> send_message(std::uint32_t connection_index, Payload payload,
                                  const SendOptions& options, std::optional<Duration> timeout);
   void announce_message(std::uint32_t connection_index, std::uint64_t size, Duration delay);
-  void acknowledge_outcome(std::uint32_t connection_index, std::uint64_t sequence) noexcept;
+  void acknowledge_outcomes(std::span<const Completion> completions) noexcept;
   /// Covers every connection if `connection_index` is empty.
   Status flush(std::optional<std::uint32_t> connection_index, Duration timeout,
                bool is_closing = false);

@@ -48,6 +48,28 @@ TEST_F(CApi, SettlementsReachTheSender) {
   pullwire_receiver_statistics_free(received);
 }
 
+TEST_F(CApi, AcknowledgeAllFreesTheSendBuffer) {
+  using Completions = std::vector<pullwire_completion*>;
+  open_receiver();
+  open_sender();
+  for (const std::uint64_t tag : {1, 2}) {
+    send_text("x", tag);
+    ASSERT_OK(pullwire_message_consume(receive_message()));
+  }
+  ASSERT_OK(pullwire_sender_flush(sender, kTestTimeout));
+  Completions completions;
+  const auto append_completion = [](void* context, pullwire_completion* completion) {
+    static_cast<Completions*>(context)->push_back(completion);
+  };
+  ASSERT_OK(pullwire_sender_poll_completions(sender, 0, append_completion, &completions));
+  ASSERT_EQ(completions.size(), 2U);
+  ASSERT_OK(pullwire_completion_acknowledge_all(completions.data(), completions.size()));
+  pullwire_sender_statistics* statistics = nullptr;
+  ASSERT_OK(pullwire_sender_get_statistics(sender, &statistics));
+  EXPECT_EQ(statistics->connections[0]->buffered_bytes, 0U);
+  pullwire_sender_statistics_free(statistics);
+}
+
 TEST_F(CApi, BorrowedPayloadIsReleasedOncePerCall) {
   sender_options.max_message_size = 1024;
   open_receiver();
@@ -220,7 +242,8 @@ TEST_F(CApi, NullHandlesAndOutputsAreRefusedWithNoEffect) {
         pullwire_message_consume(nullptr), pullwire_message_consume_all(nullptr, 1),
         pullwire_sender_open(&sender_options, nullptr), pullwire_sender_release_outbox(nullptr),
         pullwire_connection_try_send(nullptr, "x", 1, nullptr, nullptr),
-        pullwire_completion_acknowledge(nullptr)}) {
+        pullwire_completion_acknowledge(nullptr),
+        pullwire_completion_acknowledge_all(nullptr, 1)}) {
     EXPECT_EQ(status, PULLWIRE_INVALID_ARGUMENT);
   }
   pullwire_message* message = receive_message();

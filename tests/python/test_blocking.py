@@ -65,6 +65,18 @@ class ConnectedTest(EndpointCase):
         self.assertEqual([set(view) for view in views], [{value} for value in range(20)])
         self.assertTrue(views[0].readonly)
 
+    def test_acknowledge_all_frees_the_buffer_and_keeps_the_attributes(self) -> None:
+        completions: list[pullwire.Completion] = []
+        for tag in (1, 2):
+            self.connection.send(b"x", tag=tag)
+            self.receive_message(self.receiver).reject(tag, "reason")
+            completions += self.sender.poll_completions(TIMEOUT)
+        self.assertGreater(self.sender.get_statistics().connections[0].buffered_bytes, 0)
+        pullwire.acknowledge_all(completions + completions)
+        self.assertEqual(self.sender.get_statistics().connections[0].buffered_bytes, 0)
+        self.assertEqual([c.rejection_reason for c in completions], ["reason", "reason"])
+        self.assertRaises(TypeError, pullwire.acknowledge_all, [None])
+
     def test_settled_message_raises(self) -> None:
         self.connection.send(b"a")
         self.connection.send(b"b")

@@ -249,5 +249,26 @@ TEST(DeliveryTest, ConcurrentSendersAndConsumersSeeEachMessageOnce) {
   EXPECT_EQ(std::ranges::adjacent_find(ids), ids.end());
 }
 
+TEST(Delivery, AcknowledgeAllTakesCompletionsOfSeveralSenders) {
+  std::array pairs{EndpointPair(), EndpointPair()};
+  std::vector<Completion> completions;
+  for (EndpointPair& pair : pairs) {
+    for (std::uint64_t tag = 0; tag < 4; ++tag) {
+      send_message(pair.connection, tag);
+    }
+    consume_messages(pair.receiver, 0, 4);
+    std::ranges::move(collect_completions(pair.sender, 4), std::back_inserter(completions));
+  }
+  const auto get_buffered_bytes = [](const EndpointPair& pair) {
+    return pair.sender.get_statistics().connections.at(0).buffered_bytes;
+  };
+  completions[1].acknowledge();
+  Completion::acknowledge_all(std::span(completions).first(7));
+  EXPECT_EQ(get_buffered_bytes(pairs[0]), 0U);
+  EXPECT_EQ(get_buffered_bytes(pairs[1]), 256U);
+  Completion::acknowledge_all(completions);
+  EXPECT_EQ(get_buffered_bytes(pairs[1]), 0U);
+}
+
 }  // namespace
 }  // namespace pullwire

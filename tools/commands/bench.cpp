@@ -170,13 +170,13 @@ class BenchCommand final : public Command {
   void collect_outcomes(Sender& sender, Duration timeout) {
     std::vector<Completion> completions = sender.poll_completions(timeout);
     const Duration elapsed = read_clock() - start_;
-    for (Completion& completion : completions) {
+    for (const Completion& completion : completions) {
       if (completion.outcome() == Outcome::delivered) {
         latencies_.add_latency(elapsed - Duration(completion.tag()));
       }
       ++completed_count_;
-      completion.acknowledge();
     }
+    Completion::acknowledge_all(completions);
     sender.poll_events();
   }
 

@@ -144,6 +144,19 @@ void flush_target(Target target, Timeout timeout) {
   });
 }
 
+void acknowledge_all(const std::vector<std::reference_wrapper<Completion>>& completions) {
+  std::vector<Completion> batch;
+  batch.reserve(completions.size());
+  for (Completion& completion : completions) {
+    batch.push_back(std::move(completion));
+  }
+  Completion::acknowledge_all(batch);
+  // In reverse, so that an object that is listed twice gets the value of its first entry.
+  for (std::size_t index = batch.size(); index-- != 0;) {
+    completions[index].get() = std::move(batch[index]);
+  }
+}
+
 void bind_completion(py::module_& module) {
   py::class_<Completion>(module, "Completion")
       .def_property_readonly("id", [](const Completion& self) { return convert_id(self.id()); })
@@ -157,6 +170,7 @@ void bind_completion(py::module_& module) {
           [](const Completion& self) { return decode_text(self.rejection_reason()); })
       .def_property_readonly("connection_index", &Completion::connection_index)
       .def("acknowledge", &Completion::acknowledge);
+  module.def("acknowledge_all", acknowledge_all, "completions"_a);
 }
 
 void bind_connection(py::module_& module) {

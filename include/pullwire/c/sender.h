@@ -194,6 +194,9 @@ size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key
 
 /* Lets the outbox forget the outcome, and frees `completion`. */
 pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion);
+/* Does that for each of `completions`, with less locking. If it fails, they are only freed. */
+pullwire_status pullwire_completion_acknowledge_all(pullwire_completion* const* completions,
+                                                    size_t count);
 /* Frees `completion` unacknowledged: it keeps counting against the send buffer. */
 void pullwire_completion_free(pullwire_completion* completion);
 
