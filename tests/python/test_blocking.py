@@ -66,11 +66,11 @@ class ConnectedTest(EndpointCase):
         self.assertTrue(views[0].readonly)
 
     def test_acknowledge_all_frees_the_buffer_and_keeps_the_attributes(self) -> None:
-        completions: list[pullwire.Completion] = []
         for tag in (1, 2):
             self.connection.send(b"x", tag=tag)
             self.receive_message(self.receiver).reject(tag, "reason")
-            completions += self.sender.poll_completions(TIMEOUT)
+        self.sender.flush(TIMEOUT)
+        completions = self.sender.poll_completions(0)
         self.assertGreater(self.sender.get_statistics().connections[0].buffered_bytes, 0)
         pullwire.acknowledge_all(completions + completions)
         self.assertEqual(self.sender.get_statistics().connections[0].buffered_bytes, 0)
