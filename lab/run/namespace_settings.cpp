@@ -64,6 +64,8 @@ NamespaceSettings make_common_settings(const Scenario& scenario, Transport trans
                 get_device_mtu(scenario), kDeviceQueueLength);
   }
   if (transport == Transport::mptcp) {
+    // Some kernels start a namespace with it off.
+    settings.sysctls.emplace_back("mptcp/enabled", "1");
     append_line(settings.ip_commands, "mptcp limits set subflows 8 add_addr_accepted 0");
   }
   return settings;
