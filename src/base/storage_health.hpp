@@ -1,6 +1,7 @@
 // Turns the results of a store's commits into events.
 #pragma once
 
+#include <cstdint>
 #include <utility>
 #include <vector>
 
@@ -20,26 +21,33 @@ class StorageHealth {
   void begin_request(Instant now) { stall_time_ = now + kStorageStallTime; }
   /// Reports a request to the receipt store that has hung.
   void check_stall(Instant now, std::vector<Event>& events) {
-    if (now >= stall_time_) {
-      report_result(
+    if (now >= stall_time_ && !has_failed()) {
+      enter_state(
+          State::stalled,
           Error{ErrorCode::storage, "a request to the receipt store has not finished after " +
                                         std::to_string(kStorageStallTime.count()) + " s"},
           events);
     }
   }
-  /// Appends an event if `status` differs in kind from the previous one.
+  /// Appends an event if `status` differs in kind from the previous one. The error that ends a
+  /// stall is reported too, as only it names the cause.
   void report_result(const Status& status, std::vector<Event>& events) {
-    stall_time_ = kNever;
-    if (std::exchange(has_failed_, !status) == !status) {
-      return;
-    }
-    events.push_back(status ? Event{.kind = EventKind::storage_recovered}
-                            : Event{.kind = EventKind::storage_failed, .error = status.error()});
+    enter_state(status ? State::healthy : State::failed, status, events);
   }
-  bool has_failed() const { return has_failed_; }
+  bool has_failed() const { return state_ != State::healthy; }
 
  private:
-  bool has_failed_ = false;
+  enum class State : std::uint8_t { healthy, stalled, failed };
+
+  void enter_state(State state, const Status& status, std::vector<Event>& events) {
+    stall_time_ = kNever;
+    if (std::exchange(state_, state) != state) {
+      events.push_back(status ? Event{.kind = EventKind::storage_recovered}
+                              : Event{.kind = EventKind::storage_failed, .error = status.error()});
+    }
+  }
+
+  State state_ = State::healthy;
   Instant stall_time_ = kNever;
 };
 
