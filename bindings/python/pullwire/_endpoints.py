@@ -133,7 +133,8 @@ class Sender(_native.Sender):
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        close_on_exit(self, exception_type is not None)
+        if not self._is_closed:
+            close_on_exit(self, exception_type is not None)
 
 
 class Receiver(_native.Receiver):
