@@ -6,7 +6,7 @@ That had been put down to the lab. Most of it was the library.
 
 Figures are from `scenarios/direct/one-connection.toml` and `large-messages.toml` on the shared Zen 5
 development machine, whose speed drifted by up to 1.7 times within minutes. So the profile shares and
-the lateness are sound, and the rates are only indications. `docs/sizing.md` has those of an idle machine.
+the lateness are sound, and the rates are only indications. `docs/figures/sizing.md` has those of an idle machine.
 
 | Step | Its own effect |
 | --- | --- |

@@ -1,7 +1,7 @@
 # The final series
 
 Commit `d982488`, default settings, real sockets, an otherwise idle 32-vCPU AMD EPYC (Zen 3) virtual
-machine with Linux 6.18. The commands are in `docs/performance.md`. Figures are for seeds 1, 2 and 3,
+machine with Linux 6.18. The commands are in `docs/figures/performance.md`. Figures are for seeds 1, 2 and 3,
 in ms. "Reference" is the prototype measured before the project began. No pullwire run had a violation.
 Two later commits changed memory admission under a lagging application; they are not measured here.
 

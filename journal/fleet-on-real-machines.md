@@ -44,7 +44,7 @@ to 0.96% (0.30 to 1.81%). In the quieter series at `f431091` the old code needed
 
 8 aggregators and 24 gateway machines with 2 cores each, PostgreSQL and its synchronous replica with
 8. MTU 1,500, a 30 ms round trip with 0.1% loss. The traffic passes user-space tunnels, and the
-machines' speeds differ by up to a factor of 2. The programs are those of `docs/lab-programs.md`.
+machines' speeds differ by up to a factor of 2. The programs are those of `docs/contributors/lab-programs.md`.
 
 **A group under faults.** 600 gateways with directory outboxes send 5,600 messages/s of the peak's
 sizes (100 MB/s) for 170 s. I did not search for the highest load that the machines hold.

@@ -46,5 +46,5 @@ destructor does not drain. It now does.
 
 A script checked every relative link and anchor, and that each identifier, option and path in the
 docs occurs in the code. It cannot find what the docs omit: reading the frames beside
-`docs/wire-protocol.md` found a window field, the output delay, that the page lacked, and without
+`docs/contributors/wire-protocol.md` found a window field, the output delay, that the page lacked, and without
 which a second implementation would misread every later field.

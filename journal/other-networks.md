@@ -4,7 +4,7 @@
 
 Eleven scenarios of `scenarios/extra`, first simulated against the ideal scheduler's floor, then on real
 sockets beside `tcp-bbr` and `tcp-striped`. Figures here are simulated, seed 1, unless stated.
-[docs/other-networks.md](../docs/other-networks.md) has the final real ones.
+[docs/figures/other-networks.md](../docs/figures/other-networks.md) has the final real ones.
 
 ## Runs of losses idled a sender's only path
 

@@ -9,7 +9,7 @@ written those files. Single scenarios cannot show how often the defaults fail.
 ## Design
 
 `pullwire-lab networks` draws a scenario *document*, so that a failure is a file which `simulate` and
-`run` take, and shrinking is a walk over that document. [docs/networks.md](../docs/networks.md) has
+`run` take, and shrinking is a walk over that document. [docs/contributors/networks.md](../docs/contributors/networks.md) has
 the ranges and limits.
 
 - **The load follows from the network.** Drawing both and rejecting what does not fit would keep

@@ -106,6 +106,6 @@ this machine is about half the sum of the rows above. [af-xdp.md](af-xdp.md) has
 replace the socket. Not tried: AES-GCM with 256-bit VAES, which Zen 3 has and ipsec-mb 1.3 does not
 use. It might save 4 µs, and would be our own cipher code.
 
-**At the end of the round** (`ab74865`, idle Zen 3; `docs/sizing.md` has every run): 51.8 and 49.0 µs
+**At the end of the round** (`ab74865`, idle Zen 3; `docs/figures/sizing.md` has every run): 51.8 and 49.0 µs
 against TCP's 55.2 and 54.8, so 0.92 where the target is 0.6. Without any protocol work the profile of
 that machine would still come to about 0.65.

@@ -1,7 +1,7 @@
 # The series after early rates
 
 Commit `af47df6`, set up as in `final-series.md`. Seeds 1, 2 and 3, in ms. All 48 runs were valid, and none had a
-violation. The runs called `pullwire-lab run` directly, with the options in `docs/performance.md`.
+violation. The runs called `pullwire-lab run` directly, with the options in `docs/figures/performance.md`.
 
 | Target | Measured | Verdict |
 | --- | --- | --- |

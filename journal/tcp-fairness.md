@@ -26,7 +26,7 @@ either flow first. A path counts as unfair if one side gets under a quarter.
 
 A lone sender now loses at most 1.8% of its packets, against 14.6%. It pays for that behind shallow
 buffers: it uses at least 89% of the link (median 99.1%), against 98% (99.9%).
-[docs/other-networks.md](../docs/other-networks.md) has the kernel's figures.
+[docs/figures/other-networks.md](../docs/figures/other-networks.md) has the kernel's figures.
 
 ## Design
 

@@ -1,5 +1,5 @@
-// Simulates a scenario whose load fits, and compares it with the ideal. docs/networks.md has the
-// limits.
+// Simulates a scenario whose load fits, and compares it with the ideal.
+// docs/contributors/networks.md has the limits.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The content of summary.json. docs/lab-output.md defines every key.
+// The content of summary.json. docs/contributors/lab-output.md defines every key.
 // A time that is infinite, and a figure without data, is null.
 #pragma once
 

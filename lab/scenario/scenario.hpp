@@ -1,5 +1,6 @@
-// A scenario with every random draw already made. docs/lab.md describes the file format.
-// Times are offsets from t=0, sizes are bytes, and link rates are bits of IP packets per second.
+// A scenario with every random draw already made. docs/contributors/lab.md describes the file
+// format. Times are offsets from t=0, sizes are bytes, and link rates are bits of IP packets per
+// second.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,5 @@
-// Packet protection with the cipher of the TLS suite, and key updates. See docs/handshake.md.
+// Packet protection with the cipher of the TLS suite, and key updates. See
+// docs/contributors/handshake.md.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// The sender's end of the handshake. See docs/handshake.md.
+// The sender's end of the handshake. See docs/contributors/handshake.md.
 #pragma once
 
 #include "base/random.hpp"

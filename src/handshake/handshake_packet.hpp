@@ -1,4 +1,4 @@
-// The format of handshake datagrams. See docs/handshake.md.
+// The format of handshake datagrams. See docs/contributors/handshake.md.
 #pragma once
 
 #include <array>

@@ -1,4 +1,5 @@
-// The receiver's end of the handshake, without sockets, threads or clocks. See docs/handshake.md.
+// The receiver's end of the handshake, without sockets, threads or clocks. See
+// docs/contributors/handshake.md.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// Which routes a handshake probes, and how often. See docs/handshake.md.
+// Which routes a handshake probes, and how often. See docs/contributors/handshake.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// How a receiver that has lost a session says so. See docs/wire-protocol.md.
+// How a receiver that has lost a session says so. See docs/contributors/wire-protocol.md.
 #pragma once
 
 #include <array>

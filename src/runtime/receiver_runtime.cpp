@@ -11,7 +11,7 @@ namespace pullwire {
 namespace {
 
 constexpr std::uint32_t kMaxIoThreadCount = 64;
-// The share of `link_rate` that one I/O thread carries with headroom. See docs/sizing.md.
+// The share of `link_rate` that one I/O thread carries with headroom. See docs/figures/sizing.md.
 constexpr std::uint64_t kRatePerIoThread = 2_gbit;
 constexpr std::uint32_t kMaxHandshakeThreadCount = 4;
 constexpr Duration kAuthorizationInterval = 3s;

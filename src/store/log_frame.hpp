@@ -1,4 +1,5 @@
-// The unit of writing and checksumming in a log file. docs/storage.md describes the format.
+// The unit of writing and checksumming in a log file. docs/contributors/storage-formats.md
+// describes the format.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The encoding of an outbox's records. docs/storage.md describes the format.
+// The encoding of an outbox's records. docs/contributors/storage-formats.md describes the format.
 #pragma once
 
 #include <functional>

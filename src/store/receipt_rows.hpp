@@ -1,4 +1,5 @@
-// The rows of a receipt store, their keys and their encoding. docs/storage.md has the format.
+// The rows of a receipt store, their keys and their encoding. docs/contributors/storage-formats.md
+// has the format.
 #pragma once
 
 #include <variant>

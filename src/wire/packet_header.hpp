@@ -1,4 +1,4 @@
-// The cleartext start of every datagram. See docs/wire-protocol.md.
+// The cleartext start of every datagram. See docs/contributors/wire-protocol.md.
 #pragma once
 
 #include <array>

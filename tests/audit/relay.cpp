@@ -47,7 +47,7 @@ sockaddr_in make_address(std::uint16_t port) {
 }
 
 /// Whether `bytes` is a `server_data` packet whose `next_index` acknowledges more than the
-/// ClientHello; see docs/handshake.md.
+/// ClientHello; see docs/contributors/handshake.md.
 bool is_attach_reply(std::string_view bytes) {
   constexpr std::size_t kNextIndexOffset = 37;
   return bytes.size() > kNextIndexOffset && bytes[0] == '\x83' && bytes[kNextIndexOffset] > 1;

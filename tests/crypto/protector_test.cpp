@@ -80,7 +80,7 @@ TEST(Protector, BothLibrariesProduceTheSameBytesAtEverySizeAcrossKeyUpdates) {
   }
 }
 
-// The expected values come from Python's `cryptography` package and docs/handshake.md.
+// The expected values come from Python's `cryptography` package and docs/contributors/handshake.md.
 TEST(Protector, MatchesAnIndependentImplementation) {
   const Bytes plaintext(kOverhead + 4, std::byte{0x40});
   const auto seal_first_generations = [&](CipherSuite suite) {

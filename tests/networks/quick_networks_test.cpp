@@ -28,7 +28,7 @@ TEST(QuickNetworksTest, NoneCollapsesAndFewExceedALimit) {
       failures += std::to_string(seed) + ": " + judgement.format_scores(false) + "\n";
     }
   }
-  // docs/networks.md lists the kinds of network that still fail.
+  // docs/contributors/networks.md lists the kinds of network that still fail.
   EXPECT_LE(failure_count, network_count / 6) << failures;
 }
 

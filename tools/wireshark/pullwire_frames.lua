@@ -1,4 +1,4 @@
--- The frames inside protected packets, for pullwire.lua. See docs/wire-protocol.md.
+-- The frames inside protected packets, for pullwire.lua. See docs/contributors/wire-protocol.md.
 local LIMITERS = {[0] = "uplink", "none", "application", "memory", "link_budget", "no_path",
                   "storage"}
 local VERDICTS = {[0] = "forgotten", "consumed", "rejected"}
