@@ -27,7 +27,10 @@ std::vector<CommandEntry> list_commands() {
        "Check this host, its certificates and its paths",
        create_doctor_command,
        {"doctor", "send", "receive"}},
-      {"inspect", "Show or export an outbox or a receipt store", create_inspect_command}};
+      {"inspect", "Show or export an outbox or a receipt store", create_inspect_command},
+      {"ingress install", "Install the rule on an interface", create_ingress_install_command},
+      {"ingress show", "Show the rule and its counters", create_ingress_show_command},
+      {"ingress remove", "Remove the rule", create_ingress_remove_command}};
 }
 
 bool is_positional_list(const Option& option) {
@@ -102,16 +105,19 @@ std::unique_ptr<Command> parse_arguments(std::span<char*> arguments, OutputOptio
   root.set_version_flag("--version", fmt::format("pullwire {} (wire version {})",
                                                  pullwire_version(), kProtocolVersion));
   root.require_subcommand(1);
-  CLI::App* cert = root.add_subcommand("cert", "Create, issue and revoke certificates");
-  cert->require_subcommand(1);
+  root.add_subcommand("cert", "Create, issue and revoke certificates")->require_subcommand(1);
+  root.add_subcommand("ingress", "Manage the ingress rule of a Linux router")
+      ->require_subcommand(1);
 
   const std::vector<CommandEntry> entries = list_commands();
   std::vector<std::pair<CLI::App*, std::unique_ptr<Command>>> commands;
   std::string configuration_path;
   for (const CommandEntry& entry : entries) {
-    CLI::App& parent = entry.name.starts_with("cert ") ? *cert : root;
-    CLI::App* parser =
-        parent.add_subcommand(entry.name.substr(entry.name.find(' ') + 1), entry.description);
+    const std::size_t space_index = entry.name.find(' ');
+    CLI::App& parent = space_index == std::string::npos
+                           ? root
+                           : *root.get_subcommand(entry.name.substr(0, space_index));
+    CLI::App* parser = parent.add_subcommand(entry.name.substr(space_index + 1), entry.description);
     if (!entry.table_names.empty()) {
       parser->add_option("-c,--config", configuration_path, "TOML file; arguments override it")
           ->type_name("PATH");

@@ -12,7 +12,8 @@ import os
 import re
 from pathlib import Path
 
-from command_case import COMMAND, CommandCase, Process, Record, parse_records, wait_until
+from command_case import COMMAND, Process, Record, parse_records, wait_until
+from namespace_case import NamespaceCase
 
 # Each link's subnet number. The host has .2 and ::2, the internet .1 and ::1.
 SUBNETS = {"gateway0": 1, "gateway1": 2, "aggregator0": 3, "aggregator1": 4}
@@ -38,10 +39,9 @@ table inet firewall {
 """
 
 
-class MultihomingTest(CommandCase):
+class MultihomingTest(NamespaceCase):
     def setUp(self) -> None:
         super().setUp()
-        self.process_ids: dict[str, int] = {}
         self.file_count = 0
         self.create_namespace("internet", "unshare", "--map-root-user", "--net")
         for host in ("gateway", "aggregator"):
@@ -65,23 +65,6 @@ class MultihomingTest(CommandCase):
         self.add_default_route("gateway0", 100)
         self.add_default_route("aggregator0", 100)
         (self.directory / "spool").mkdir()
-
-    def create_namespace(self, host: str, *prefix: str) -> None:
-        script = (
-            "ip link set lo up; echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad;"
-            " echo ready; exec cat"
-        )
-        process = self.start_program(*prefix, "sh", "-ec", script)
-        process.wait_for_output(process.read_output)
-        self.process_ids[host] = process.child.pid
-
-    def enter_host(self, host: str) -> list[str]:
-        path = f"PATH={os.environ['PATH']}:/usr/sbin"
-        target = f"--target={self.process_ids[host]}"
-        return ["nsenter", target, "--user", "--net", "--preserve-credentials", "env", path]
-
-    def run_script(self, host: str, *lines: str) -> str:
-        return self.run_program(*self.enter_host(host), "sh", "-ec", "\n".join(lines)).stdout
 
     def create_link(self, link: str) -> None:
         host, interface, subnet = link[:-1], f"wan{link[-1]}", SUBNETS[link]
