@@ -26,16 +26,21 @@ Duration get_retry_delay(const Message& message) {
 class BatchTransaction final : public Transaction {
  public:
   BatchTransaction(RowTransaction& rows, Connection& connection,
-                   std::span<PendingMessage* const> batch)
-      : rows_(rows), connection_(connection), batch_(batch) {}
+                   std::span<PendingMessage* const> batch, std::span<Receipt> receipts)
+      : rows_(rows), connection_(connection), batch_(batch), receipts_(receipts) {}
 
   void reject(const Message& message, std::uint32_t code, std::string_view reason) override {
-    const auto found = std::ranges::find_if(
-        batch_, [&](const PendingMessage* pending) { return &pending->message == &message; });
-    if (found == batch_.end()) {
-      keep_error({ErrorCode::invalid_argument, "the message to reject is not in this batch"});
-    } else if ((*found)->receipt.verdict != Verdict::rejected) {
-      rejections_.emplace_back(*found, message.make_rejection_receipt(code, reason));
+    if (const auto index = find_index(message);
+        index && receipts_[*index].verdict != Verdict::rejected) {
+      rejections_.emplace_back(batch_[*index], message.make_rejection_receipt(code, reason));
+    }
+  }
+
+  void set_reply(const Message& message, std::string_view reply) override {
+    if (const Status status = validate_reply(reply); !status) {
+      keep_error(status.error());
+    } else if (const auto index = find_index(message)) {
+      receipts_[*index].reply = reply;
     }
   }
 
@@ -44,8 +49,7 @@ class BatchTransaction final : public Transaction {
     return rows ? Result(connection_.get_native_handle()) : rows.error();
   }
 
-  /// Returns whether the transaction is committed; after a rejection it is not.
-  Result<bool> apply_and_commit(const ApplyFunction& apply) {
+  void apply_messages(const ApplyFunction& apply) {
     std::vector<const Message*> messages;
     for (const PendingMessage* pending : batch_) {
       if (pending->receipt.verdict != Verdict::rejected) {
@@ -59,6 +63,10 @@ class BatchTransaction final : public Transaction {
     } catch (const std::exception& exception) {
       keep_error({ErrorCode::invalid_argument, std::string("apply threw: ") + exception.what()});
     }
+  }
+
+  /// Returns whether the transaction is committed; after a rejection it is not.
+  Result<bool> commit_transaction() {
     if (rejections_.empty() || (error_ && is_database_at_fault(*error_))) {
       queue_statement("COMMIT", {});
       const auto rows = run_statements();
@@ -83,11 +91,22 @@ class BatchTransaction final : public Transaction {
     return rows;
   }
 
+  std::optional<std::size_t> find_index(const Message& message) {
+    const auto found = std::ranges::find_if(
+        batch_, [&](const PendingMessage* pending) { return &pending->message == &message; });
+    if (found == batch_.end()) {
+      keep_error({ErrorCode::invalid_argument, "message is not in this batch"});
+      return std::nullopt;
+    }
+    return found - batch_.begin();
+  }
+
   void keep_error(const Error& error) { error_ = error_.value_or(error); }
 
   RowTransaction& rows_;
   Connection& connection_;
   std::span<PendingMessage* const> batch_;
+  std::span<Receipt> receipts_;
   std::vector<std::pair<PendingMessage*, Receipt>> rejections_;
   std::optional<Error> error_;
 };
@@ -183,14 +202,20 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
     receipts.push_back(pending->receipt);
   }
   RowTransaction rows(database_.dialect, *connection_, {{database_.dialect.begin_write}});
-  const auto claims = pullwire::claim_receipts(rows, receipts);
+  BatchTransaction transaction(rows, *connection_, batch, receipts);
+  bool is_granted = false;
+  const auto claims =
+      pullwire::claim_receipts(rows, receipts, [&](std::span<const ClaimResult> results) {
+        is_granted = std::ranges::count(results, ClaimResult::granted) == std::ssize(batch);
+        if (is_granted) {
+          transaction.apply_messages(options_.apply);
+        }
+        return Status();
+      });
   if (!claims) {
     return claims.error();
   }
-  Result<bool> is_committed = false;
-  if (std::ranges::count(*claims, ClaimResult::granted) == std::ssize(batch)) {
-    is_committed = BatchTransaction(rows, *connection_, batch).apply_and_commit(options_.apply);
-  }
+  const Result<bool> is_committed = is_granted ? transaction.commit_transaction() : false;
   if (!is_committed || !*is_committed) {
     roll_back_transaction();
   }
@@ -202,7 +227,7 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
       // The receiver finds its verdict in the store. No later message has to wait for that.
       pending.message.release(Duration::zero());
     } else if (is_committed && *is_committed) {
-      pending.message.settle_committed(pending.receipt);
+      pending.message.settle_committed(receipts[index]);
     }
   }
   return is_committed ? Status() : is_committed.error();

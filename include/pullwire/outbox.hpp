@@ -43,6 +43,7 @@ struct OutboxEntry {
   Outcome outcome = Outcome::unknown;
   std::uint32_t rejection_code = 0;
   std::string rejection_reason;
+  std::string reply;
 };
 
 }  // namespace pullwire

@@ -100,6 +100,8 @@ class PULLWIRE_API Completion {
     std::uint32_t rejection_code = 0;
     std::string rejection_reason;
     std::uint32_t connection_index = 0;
+    std::string reply;
+    bool reply_dropped = false;
   };
 
   Completion(Data data, std::shared_ptr<SenderRuntime> runtime);
@@ -111,6 +113,11 @@ class PULLWIRE_API Completion {
   Outcome outcome() const { return data_.outcome; }
   std::uint32_t rejection_code() const { return data_.rejection_code; }
   const std::string& rejection_reason() const { return data_.rejection_reason; }
+  /// What the receiving application gave to `Message::consume`; empty unless `delivered`.
+  const std::string& reply() const { return data_.reply; }
+  /// Whether the receipt store may have had a reply, and has dropped it: a copy of this outbox had
+  /// stored the outcome, or the reply was damaged.
+  bool reply_dropped() const { return data_.reply_dropped; }
   /// Equals `Connection::index()` of the connection that sent the message.
   std::uint32_t connection_index() const { return data_.connection_index; }
 

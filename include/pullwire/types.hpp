@@ -41,6 +41,9 @@ constexpr std::uint64_t operator""_gbit(unsigned long long count) {
 inline constexpr std::uint64_t kMessageSizeLimit = 1024_MiB;
 /// A longer rejection reason is truncated to this many bytes.
 inline constexpr std::size_t kMaxReasonSize = 256;
+inline constexpr std::size_t kMaxReplySize = 1024;
+/// Returns the error that a call which takes `reply` would return for it.
+PULLWIRE_API Status validate_reply(std::string_view reply);
 
 /// The rejection code of a message above the receiver's `max_message_size`.
 inline constexpr std::uint32_t kRejectedTooLarge = UINT32_MAX;

@@ -125,7 +125,10 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
   World world(config);
   trace_world(world);
   SeededSource random(seed, {kRandomStream});
-  const ConsumerBehavior behavior = draw_behavior(random);
+  ConsumerBehavior behavior = draw_behavior(random);
+  // A stream of its own keeps the faults of each seed.
+  SeededSource feature_random(seed, {kRandomStream, 1});
+  behavior.reply_fraction = feature_random.draw_choice({0.0, 0.0, 0.3, 1.0});
   for (ObservedReceiver& receiver : world.get_receivers()) {
     receiver.access_behavior() = behavior;
   }

@@ -42,6 +42,9 @@ struct MessageHistory {
   std::map<UniqueId, bool> is_taken;
   /// What the receiving applications have decided.
   std::set<Verdict> given_verdicts;
+  /// The replies that they have given, and those that a store has had; empty stands for none.
+  std::set<std::string> given_replies;
+  std::set<std::string> stored_replies;
 
   /// What its store has now, since when, and what it has ever had.
   std::optional<Verdict> stored_verdict;

@@ -232,13 +232,20 @@ void ObservedReceiver::settle_message(std::unique_ptr<Delivery> delivery) {
   const std::uint32_t code = is_rejected ? get_rejection_code(tag) : 0;
   const std::string reason = is_rejected ? get_rejection_reason(tag) : "";
   environment_.trace("R{} takes tag {} rejected={}", get_index(), tag, is_rejected);
-  oracle_.record_verdict(tag, verdict);
+  std::string reply;
+  if (!is_rejected && lab::SeededRandom(tag, {0, 1}).draw_chance(behavior_.reply_fraction)) {
+    reply = std::to_string(random_.draw_value<std::uint32_t>());
+    reply.resize(random_.draw_choice<std::size_t>({8, 64, 64, kMaxReplySize}));
+  }
+  oracle_.record_verdict(tag, verdict, reply);
   if (store_ == nullptr) {
+    delivery->reply = reply;
     delivery->settle(Settlement::needs_receipt, verdict, code, reason);
     host_.settle_message(std::move(delivery));
     return;
   }
-  const Receipt receipt = delivery->make_receipt(verdict, code, reason);
+  Receipt receipt = delivery->make_receipt(verdict, code, reason);
+  receipt.reply = reply;
   if (!commit_transaction(receipt) ||
       random_.draw_chance(behavior_.release_after_commit_probability)) {
     release_message(std::move(delivery));

@@ -91,6 +91,8 @@ struct ConsumerBehavior {
   Duration report_delay{};
   bool is_receiving = true;
   bool is_settling = true;
+  /// The share of messages, chosen by their tags, whose every `consume` gives a different reply.
+  double reply_fraction = 0;
 };
 
 class ObservedReceiver final : public ReceiverApplication {

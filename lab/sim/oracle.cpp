@@ -130,6 +130,7 @@ void Oracle::check_outcome(std::uint32_t sender, const Completion::Data& complet
   if (completion.id != message.id || completion.connection_index != message.aggregator) {
     report_violation("P2", tag, "the outcome has another MessageId or connection");
   }
+  check_reply(completion);
   switch (completion.outcome) {
     case Outcome::delivered:
       if (!message.stored_verdicts.contains(Verdict::consumed)) {
@@ -157,6 +158,21 @@ void Oracle::check_outcome(std::uint32_t sender, const Completion::Data& complet
         report_violation("P2", tag, "unknown, without a close or a forgotten verdict");
       }
       break;
+  }
+}
+
+void Oracle::check_reply(const Completion::Data& completion) {
+  const MessageHistory& message = log_.messages[completion.tag];
+  const std::string& reply = completion.reply;
+  if (completion.reply_dropped) {
+    if (!was_rolled_back(message)) {
+      report_violation("P5", completion.tag, "a reply was dropped before the outbox had it");
+    }
+  } else if (completion.outcome != Outcome::delivered
+                 ? !reply.empty()
+                 : !message.given_replies.contains(reply) ||
+                       !(reply.empty() || message.stored_replies.contains(reply))) {
+    report_violation("P1", completion.tag, "the reply is not the committed one");
   }
 }
 

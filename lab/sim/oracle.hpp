@@ -52,7 +52,8 @@ class Oracle {
   /// Returns false if it is no message of this world.
   bool record_hand_over(const HandOver& hand_over);
   void record_release(Tag tag, const UniqueId& owner_token);
-  void record_verdict(Tag tag, Verdict verdict) {
+  void record_verdict(Tag tag, Verdict verdict, const std::string& reply = {}) {
+    log_.messages[tag].given_replies.insert(reply);
     log_.messages[tag].given_verdicts.insert(verdict);
   }
 
@@ -97,6 +98,7 @@ class Oracle {
   void report_violation(std::string_view promise, Tag tag, std::string_view problem);
   bool was_rolled_back(const MessageHistory& message) const;
   void check_outcome(std::uint32_t sender, const Completion::Data& completion);
+  void check_reply(const Completion::Data& completion);
   void check_repeat(const HandOver& hand_over);
   void check_order(const HandOver& hand_over);
 

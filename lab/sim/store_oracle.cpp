@@ -23,6 +23,10 @@ void StoreOracle::record_rows(std::span<const StoredRow> rows, bool is_whole_sto
   }
   for (const StoredRow& row : rows) {
     const auto kind = static_cast<RowKind>(row.key.front());
+    if (kind == RowKind::reply_page && !row.value.empty()) {
+      record_replies(get_key_stream_id(row.key.substr(0, 1 + sizeof(StreamId))),
+                     std::get<ReplyPageRow>(decode_row(row.key, row).value()));
+    }
     if (kind != RowKind::connection && kind != RowKind::stream) {
       continue;
     }
@@ -30,6 +34,7 @@ void StoreOracle::record_rows(std::span<const StoredRow> rows, bool is_whole_sto
     if (const auto* connection = std::get_if<ConnectionRow>(&content)) {
       owner_tokens_[row.key] = connection->ownership.owner_token;
     } else if (const auto* stream = std::get_if<StreamRow>(&content)) {
+      record_replies(get_key_stream_id(row.key), stream->replies.recent);
       VerdictSets& sets = streams[get_key_stream_id(row.key)];
       sets = {};
       for (const OutcomeRun& run : stream->receipts.runs) {
@@ -44,6 +49,12 @@ void StoreOracle::record_rows(std::span<const StoredRow> rows, bool is_whole_sto
   }
   if (is_whole_store && std::exchange(is_rollback_due_, has_second_store_)) {
     rollback_time_ = environment_.get_elapsed();
+  }
+}
+
+void StoreOracle::record_replies(const StreamId& stream_id, const ReplyPageRow& page) {
+  for (const auto& [sequence, bytes] : page.replies) {
+    log_.messages[log_.tags.at({stream_id, sequence})].stored_replies.insert(bytes);
   }
 }
 

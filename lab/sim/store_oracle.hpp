@@ -6,6 +6,7 @@
 #include "base/interval_set.hpp"
 #include "lab/sim/environment.hpp"
 #include "lab/sim/message_history.hpp"
+#include "store/receipt_rows.hpp"
 
 namespace pullwire::sim {
 
@@ -39,6 +40,7 @@ class StoreOracle {
 
   void update_stream(const StreamId& stream_id, VerdictSets sets);
   void change_verdict(Tag tag, std::optional<Verdict> verdict);
+  void record_replies(const StreamId& stream_id, const ReplyPageRow& page);
   /// Returns what is wrong with a change to `verdict` that no rollback has caused.
   const char* find_invalid_change(const MessageHistory& message,
                                   std::optional<Verdict> verdict) const;

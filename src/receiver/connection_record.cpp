@@ -139,14 +139,16 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
   ++(is_consumed ? totals.consumed_messages : totals.rejected_messages);
   sender_.consumed_bytes += is_consumed ? delivery->payload.get_bytes().size() : 0;
   OutcomeRun run{get_sequences(*delivery), delivery->verdict, delivery->rejection_code,
-                 std::move(delivery->rejection_reason)};
+                 std::move(delivery->rejection_reason), std::move(delivery->reply)};
   if (delivery->settlement == Settlement::committed) {
     report_outcome(now, stream, std::move(run));
     free_delivery(std::move(delivery));
   } else {
+    const std::uint64_t charge =
+        std::min(kReceiptCharge + run.reply.size(), delivery->get_charge());
     add_entry(stream, std::move(run), delivery->tag);
-    receipt_charge_ += kReceiptCharge;
-    free_delivery(std::move(delivery), kReceiptCharge);
+    receipt_charge_ += charge;
+    free_delivery(std::move(delivery), charge);
   }
 }
 

@@ -10,10 +10,10 @@ ReceiverConnection* ConnectionTable::find_connection(ConnectionId id) const {
 std::size_t ConnectionTable::count_outcome_runs() const {
   std::size_t count = 0;
   for (const auto& connection : connections_) {
-    count += connection->get_outcome_log().size();
+    count += connection->get_outcome_log().count_entries();
   }
   for (const DetachedConnection& detached : detached_) {
-    count += detached.outcome_log.size();
+    count += detached.outcome_log.count_entries();
   }
   return count;
 }
@@ -123,6 +123,24 @@ bool ConnectionTable::write_connection(Instant now, std::size_t index, ByteWrite
   outcomes.connection_id = detached.frame.connection_id;
   detached.outcome_log.write_runs(now, writer, outcomes);
   return true;
+}
+
+void ConnectionTable::write_unsent_outcomes(Instant now, ByteWriter& writer,
+                                            OutcomesFrame& outcomes) {
+  const auto write_runs = [&](ConnectionId id, OutcomeLog& log) {
+    if (log.has_unsent_runs()) {
+      outcomes.connection_id = id;
+      log.write_runs(now, writer, outcomes);
+    }
+  };
+  for (DetachedConnection& detached : detached_) {
+    write_runs(detached.frame.connection_id, detached.outcome_log);
+  }
+  ++next_write_index_;
+  for (std::size_t offset = 0; offset < connections_.size(); ++offset) {
+    const auto& connection = connections_[(next_write_index_ + offset) % connections_.size()];
+    write_runs(connection->get_id(), connection->get_outcome_log());
+  }
 }
 
 void ConnectionTable::write_frames(Instant now, ByteWriter& writer, OutcomesFrame& outcomes) {

@@ -35,6 +35,10 @@ class ConnectionTable {
   bool has_unsent_frames() const;
   /// Writes the frames of as many connections as fit. `outcomes` is scratch storage.
   void write_frames(Instant now, ByteWriter& writer, OutcomesFrame& outcomes);
+  /// Returns whether this round has written every connection's window.
+  bool is_round_finished() const { return unwritten_count_ == 0; }
+  /// Writes only outcomes. A reply of kMaxReplySize fits a packet that has nothing else.
+  void write_unsent_outcomes(Instant now, ByteWriter& writer, OutcomesFrame& outcomes);
 
  private:
   struct DetachedConnection {

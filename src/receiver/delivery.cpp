@@ -33,9 +33,11 @@ Receipt Delivery::make_receipt(Verdict receipt_verdict, std::uint32_t code,
 bool Delivery::settle_committed(const Receipt& receipt) {
   if (receipt.sender_name != source->key.sender_name || receipt.stream_id != id.stream_id ||
       receipt.sequences != SequenceRange{id.sequence, id.sequence + 1} ||
+      receipt.reply.size() > kMaxReplySize ||
       (receipt.verdict != Verdict::consumed && receipt.verdict != Verdict::rejected)) {
     return false;
   }
+  reply = receipt.verdict == Verdict::consumed ? std::string_view(receipt.reply) : "";
   settle(Settlement::committed, receipt.verdict, receipt.rejection_code, receipt.rejection_reason);
   return true;
 }

@@ -77,6 +77,7 @@ struct Delivery {
   Verdict verdict = Verdict::consumed;
   std::uint32_t rejection_code = 0;
   std::string rejection_reason;
+  std::string reply;
 
   /// Truncates `reason` to kMaxReasonSize.
   void settle(Settlement kind, Verdict new_verdict, std::uint32_t code = 0,

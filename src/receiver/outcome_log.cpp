@@ -6,10 +6,10 @@ namespace {
 /// Paces the repetition of a long log, which a sender that acknowledges nothing would otherwise
 /// get once per round trip. The oldest runs are in every control packet regardless.
 constexpr Duration kRepeatTimePerRun = 500us;
+constexpr std::size_t kMaxRepeatedReplyBytes = 512;
 
 bool try_extend(OutcomeRun& run, const OutcomeRun& next) {
-  if (run.verdict != next.verdict || run.verdict == Verdict::rejected ||
-      run.sequences.end != next.sequences.begin) {
+  if (!run.can_merge_with(next) || run.sequences.end != next.sequences.begin) {
     return false;
   }
   run.sequences.end = next.sequences.end;
@@ -19,6 +19,7 @@ bool try_extend(OutcomeRun& run, const OutcomeRun& next) {
 }  // namespace
 
 void OutcomeLog::append_run(OutcomeRun run) {
+  reply_bytes_ += run.reply.size();
   if (frozen_index_ == get_end_index() || !try_extend(runs_.back(), run)) {
     runs_.push_back(std::move(run));
   }
@@ -26,6 +27,7 @@ void OutcomeLog::append_run(OutcomeRun run) {
 
 void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Duration timeout) {
   for (; first_index_ < std::min(index, frozen_index_); ++first_index_) {
+    reply_bytes_ -= runs_.front().reply.size();
     runs_.pop_front();
     progress_time_ = now;
   }
@@ -56,7 +58,9 @@ void OutcomeLog::fill_frame(std::uint64_t first_index, std::size_t max_size,
 }
 
 void OutcomeLog::write_runs(Instant now, ByteWriter& writer, OutcomesFrame& frame) {
-  fill_frame(first_index_, writer.get_remaining(), frame);
+  // Replies are too large to be repeated in every packet.
+  fill_frame(reply_bytes_ > kMaxRepeatedReplyBytes ? unsent_index_ : first_index_,
+             writer.get_remaining(), frame);
   if (has_unsent_runs() && frame.end_index <= unsent_index_) {
     fill_frame(unsent_index_, writer.get_remaining(), frame);
   }

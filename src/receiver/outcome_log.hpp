@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/ring_buffer.hpp"
+#include "receiver/sender_limits.hpp"
 #include "wire/frames.hpp"
 
 namespace pullwire {
@@ -21,6 +22,8 @@ class OutcomeLog {
   void handle_acknowledgement(Instant now, std::uint64_t index, Duration timeout);
 
   std::size_t size() const { return runs_.size(); }
+  /// Returns what the log counts toward kMaxEntryCount.
+  std::size_t count_entries() const { return runs_.size() + reply_bytes_ / kBytesPerEntry; }
   std::uint64_t get_end_index() const { return first_index_ + runs_.size(); }
   bool has_unsent_runs() const { return unsent_index_ < get_end_index(); }
 
@@ -31,6 +34,7 @@ class OutcomeLog {
   void fill_frame(std::uint64_t first_index, std::size_t max_size, OutcomesFrame& frame) const;
 
   RingBuffer<OutcomeRun> runs_;
+  std::size_t reply_bytes_ = 0;
   std::uint64_t first_index_ = 0;
   std::uint64_t unsent_index_ = 0;
   /// Runs below this were sent at some time, and must not change.

@@ -57,7 +57,7 @@ bool StreamTable::add_entry(StreamRecord& stream, OutcomeRun run,
   std::vector<StreamWrite::Entry>& entries = stream.write.entries;
   // Only the decided prefix may lose its inner tags by merging.
   if (!entries.empty() && run.verdict == Verdict::consumed &&
-      entries.back().run.verdict == Verdict::consumed &&
+      entries.back().run.can_merge_with(run) &&
       entries.back().run.sequences.end == run.sequences.begin &&
       stream.decided.find_absent(0) >= run.sequences.end) {
     entries.back().run.sequences.end = run.sequences.end;

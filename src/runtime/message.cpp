@@ -89,6 +89,15 @@ void Message::consume() {
   });
 }
 
+Status Message::consume(std::string_view reply) {
+  Status status = validate_reply(reply);
+  if (status && delivery_) {
+    delivery_->reply = reply;
+    consume();
+  }
+  return status;
+}
+
 void Message::reject(std::uint32_t code, std::string_view reason) {
   settle_delivery(delivery_, inbox_, [&] {
     delivery_->settle(Settlement::needs_receipt, Verdict::rejected, code, reason);

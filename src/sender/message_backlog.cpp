@@ -45,9 +45,8 @@ void MessageBacklog::add_outcomes(const OutcomeRun& run, std::uint64_t stored_se
       const std::optional<Interval> answered = answered_.find_first({begin, pending.end});
       const Interval sequences{begin, answered ? answered->begin : pending.end};
       // A run covers what is answered since the previous one, so an equal one is extended.
-      if (const auto previous = outcomes_.find(begin); previous != outcomes_.end() &&
-                                                       previous->second.verdict == run.verdict &&
-                                                       run.verdict != Verdict::rejected) {
+      if (const auto previous = outcomes_.find(begin);
+          previous != outcomes_.end() && previous->second.can_merge_with(run)) {
         outcomes_.erase(previous);
       }
       outcomes_[sequences.end] = run;

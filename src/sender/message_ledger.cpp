@@ -203,7 +203,8 @@ void MessageLedger::apply_outcomes(Instant now, const OutcomeRun& run) {
 void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
                                    const OutcomeRun& run) {
   StoredOutcome outcome{message.sequence,   message.tag,          to_outcome(run.verdict),
-                        run.rejection_code, run.rejection_reason, message.is_silent};
+                        run.rejection_code, run.rejection_reason, message.is_silent,
+                        run.reply,          run.is_reply_dropped};
   queue_.mark_answered(outcome.sequence);
   if (context_.is_durable) {
     context_.outbox.add_record(now, connection_index_, {name_, std::move(outcome)});
@@ -214,10 +215,10 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
 
 void MessageLedger::report_outcome(const StoredOutcome& outcome) {
   unacknowledged_.insert_value(outcome.sequence);
-  budget_.add_outcome();
+  budget_.add_outcome(outcome.sequence, outcome.reply.size());
   context_.completions.push_back({get_message_id(outcome.sequence), outcome.tag, outcome.outcome,
                                   outcome.rejection_code, outcome.rejection_reason,
-                                  connection_index_});
+                                  connection_index_, outcome.reply, outcome.is_reply_dropped});
 }
 
 void MessageLedger::complete_message(const StoredOutcome& outcome) {
@@ -243,7 +244,7 @@ void MessageLedger::acknowledge_outcome(Instant now, std::uint64_t sequence) {
     return;
   }
   unacknowledged_.erase({sequence, sequence + 1});
-  budget_.remove_outcome();
+  budget_.remove_outcome(sequence);
   if (context_.is_durable && sequence < stored_sequence_) {
     context_.outbox.add_record(now, connection_index_, {name_, StoredAcknowledgement{sequence}});
   }

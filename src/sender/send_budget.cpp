@@ -16,6 +16,18 @@ void SendBudget::remove_message(std::uint64_t size) {
   window_charge_ -= get_message_charge(size);
 }
 
+void SendBudget::add_outcome(std::uint64_t sequence, std::uint64_t reply_size) {
+  outcome_charge_ += get_message_charge(reply_size);
+  if (reply_size > kMinMessageCharge) {
+    large_outcome_charges_[sequence] = reply_size;
+  }
+}
+
+void SendBudget::remove_outcome(std::uint64_t sequence) {
+  const auto large = large_outcome_charges_.extract(sequence);
+  outcome_charge_ -= large ? large.mapped() : kMinMessageCharge;
+}
+
 std::uint64_t SendBudget::get_free_count() const {
   return kMaxPendingMessages - message_count_;
 }

@@ -16,8 +16,8 @@ class SendBudget {
 
   void add_message(std::uint64_t size);
   void remove_message(std::uint64_t size);
-  void add_outcome() { outcome_charge_ += kMinMessageCharge; }
-  void remove_outcome() { outcome_charge_ -= kMinMessageCharge; }
+  void add_outcome(std::uint64_t sequence, std::uint64_t reply_size);
+  void remove_outcome(std::uint64_t sequence);
   void set_outbox_usage(std::uint64_t usage) { outbox_usage_ = usage; }
 
   /// Returns what counts against `send_buffer` in the window, and what is left of it.
@@ -46,6 +46,8 @@ class SendBudget {
   std::uint64_t message_count_ = 0;
   std::uint64_t window_charge_ = 0;
   std::uint64_t outcome_charge_ = 0;
+  /// By sequence, the outcomes whose replies make them count more than kMinMessageCharge.
+  std::map<std::uint64_t, std::uint64_t> large_outcome_charges_;
   std::uint64_t outbox_usage_ = 0;
   /// The size of the smallest message refused since the last writable flag.
   std::optional<std::uint64_t> blocked_size_;

@@ -7,6 +7,7 @@
 
 #include "store/legacy_receipts.hpp"
 #include "store/rollback_reports.hpp"
+#include "store/stream_replies.hpp"
 
 namespace pullwire {
 namespace {
@@ -21,6 +22,7 @@ struct CachedStream {
 
 /// The rows that one operation uses.
 struct AttachRows {
+  RowCache* cache;
   CachedRow* connection;
   CachedRow* reports;
   CachedRow* horizon;
@@ -85,6 +87,17 @@ void request_former_connections(RowCache& cache, const AttachOperation& operatio
   }
 }
 
+void request_reply_pages(RowCache& cache, const AttachRequest& request, const AttachRows& rows) {
+  IntervalSet sequences;
+  sequences.insert({0, request.is_diagnostic ? 0 : kMaxCounter});
+  sequences = sequences.subtract(request.confirmed);
+  for (const CachedStream& stream : rows.listed_streams) {
+    if (stream.find_row() != nullptr) {
+      StreamReplies(cache, stream.id, *stream.cached).request_pages(sequences);
+    }
+  }
+}
+
 /// Reads the latest streams for a first attach, and for one that must give a stream its index.
 Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
                            std::span<const AttachOperation> operations,
@@ -95,6 +108,7 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
     const AttachOperation& operation = operations[index];
     const std::vector<CachedStream>& listed = rows[index].listed_streams;
     request_former_connections(cache, operation, rows[index]);
+    request_reply_pages(cache, operation.request, rows[index]);
     if (operation.request.is_first_attach ||
         !std::ranges::all_of(listed, &CachedStream::find_row)) {
       for (const ConnectionKey& key : {operation.key, ConnectionKey{operation.key.sender_name}}) {
@@ -259,9 +273,16 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
                                          find_evicted_end(*horizon, stream.id, *stream.find_row()));
       forget_sequences(stream, unconfirmed.intersect({0, end}));
     }
+    std::vector<OutcomeRun> runs;
     for (const Interval& range : unconfirmed) {
-      stream.find_row()->receipts.append_outcomes(range, outcomes);
+      stream.find_row()->receipts.append_outcomes(range, runs);
     }
+    StreamReplies replies(*rows.cache, stream.id, *stream.cached);
+    std::ranges::move(replies.add_to_outcomes(std::move(runs)), std::back_inserter(outcomes));
+    // Only what a first attach confirms is known to be synced in the outbox.
+    replies.compact_replies(request.is_first_attach
+                                ? std::min(request.confirmed.find_absent(0), listed.sequences.end)
+                                : 0);
   }
   return lost_ranges;
 }
@@ -337,7 +358,7 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
           // A lock of a diagnostic attach could end the owner's transaction.
           const auto request_row = operation.request.is_diagnostic ? &RowCache::request_row
                                                                    : &RowCache::request_locked_row;
-          rows.push_back({&(cache.*request_row)(make_row_key(RowKind::connection, key)),
+          rows.push_back({&cache, &(cache.*request_row)(make_row_key(RowKind::connection, key)),
                           &(cache.*request_row)(make_row_key(RowKind::report, key)),
                           &cache.request_row(make_sender_key(RowKind::horizon, key.sender_name))});
           for (const StreamRange& listed : operation.request.streams) {

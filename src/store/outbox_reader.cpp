@@ -100,6 +100,7 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
       entry.outcome = outcome.outcome;
       entry.rejection_code = outcome.rejection_code;
       entry.rejection_reason = outcome.rejection_reason;
+      entry.reply = outcome.reply;
     } else if (message != page->messages.end() && message->sequence == sequence) {
       entry.tag = message->tag;
       entry.ordered = message->is_ordered;

@@ -24,6 +24,8 @@ enum class RecordType : std::uint8_t {
   damage_report = 14,
   segment = 15,
   settlement = 16,
+  /// The fields of `outcome`, and those that formats 1 and 2 lack.
+  extended_outcome = 20,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -86,6 +88,12 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return decode_legacy_message(body);
     case RecordType::outcome:
       return decode_outcome(body);
+    case RecordType::extended_outcome: {
+      StoredOutcome outcome = decode_outcome(body);
+      outcome.reply = read_text(body);
+      outcome.is_reply_dropped = body.read_varint(1) == 1;
+      return outcome;
+    }
     case RecordType::acknowledgement:
       return StoredAcknowledgement{read_sequence(body)};
     case RecordType::receipt_store_id:
@@ -179,12 +187,17 @@ void RecordEncoder::add_record(const StoredOutcome& outcome) {
     add_record(StoredAcknowledgement{outcome.sequence});
     return;
   }
-  records_.write_fixed(RecordType::outcome);
+  const bool is_extended = !outcome.reply.empty() || outcome.is_reply_dropped;
+  records_.write_fixed(is_extended ? RecordType::extended_outcome : RecordType::outcome);
   records_.write_varint(outcome.sequence);
   records_.write_varint(outcome.tag);
   records_.write_fixed(outcome.outcome);
   records_.write_varint(outcome.rejection_code);
   records_.write_string(outcome.rejection_reason);
+  if (is_extended) {
+    records_.write_string(outcome.reply);
+    records_.write_varint(outcome.is_reply_dropped ? 1 : 0);
+  }
 }
 
 void RecordEncoder::add_record(const StoredAcknowledgement& acknowledgement) {

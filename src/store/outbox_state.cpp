@@ -37,7 +37,7 @@ void ConnectionState::apply_record(const StoredOutcome& outcome) {
   apply_record(StoredAcknowledgement{outcome.sequence});
   if (!outcome.is_silent) {
     outcomes_.emplace_hint(outcomes_.end(), outcome.sequence, outcome);
-    reason_bytes_ += outcome.rejection_reason.size();
+    reason_bytes_ += outcome.rejection_reason.size() + outcome.reply.size();
   }
 }
 
@@ -124,7 +124,7 @@ void ConnectionState::erase_residents(SequenceRange sequences) {
 
 void ConnectionState::erase_outcome(std::uint64_t sequence) {
   if (const auto entry = outcomes_.find(sequence); entry != outcomes_.end()) {
-    reason_bytes_ -= entry->second.rejection_reason.size();
+    reason_bytes_ -= entry->second.rejection_reason.size() + entry->second.reply.size();
     outcomes_.erase(entry);
   }
 }

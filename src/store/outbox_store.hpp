@@ -48,6 +48,8 @@ struct StoredOutcome {
   std::string rejection_reason;
   /// The application does not get this outcome, so it counts as acknowledged.
   bool is_silent = false;
+  std::string reply;
+  bool is_reply_dropped = false;
 };
 
 /// Deletes the StoredOutcome with the same sequence.

@@ -1,5 +1,5 @@
 // An operator's purge of one sender name.
-#include "store/row_cache.hpp"
+#include "store/stream_replies.hpp"
 
 namespace pullwire {
 namespace {
@@ -7,7 +7,8 @@ namespace {
 constexpr std::size_t kRowsPerTransaction = 1000;
 
 /// Messages above the last verdict never had one, so they can still be delivered.
-void replace_with_tombstone(CachedRow& cached) {
+void replace_with_tombstone(RowCache& cache, const StreamId& stream_id) {
+  CachedRow& cached = cache.request_row(make_stream_key(stream_id));
   if (cached.is_damaged) {
     cached.delete_content();
   } else if (const auto* row = cached.find_content<StreamRow>();
@@ -15,6 +16,7 @@ void replace_with_tombstone(CachedRow& cached) {
     StreamReceipts& receipts = cached.change_content<StreamRow>().receipts;
     receipts.runs = {{{0, receipts.runs.back().sequences.end}, Verdict::forgotten}};
     receipts.tags.clear();
+    StreamReplies(cache, stream_id, cached).compact_replies(kMaxCounter);
   }
 }
 
@@ -31,11 +33,11 @@ Result<std::size_t> delete_rows(ReceiptStore& store, RowKind kind, const std::st
           return listed.error();
         }
         std::vector<CachedRow*> rows;
-        std::vector<CachedRow*> streams;
+        std::vector<StreamId> streams;
         for (const StoredRow& row : listed->front()) {
           rows.push_back(&cache.request_locked_row(row.key));
           if (kind == RowKind::index) {
-            streams.push_back(&cache.request_row(make_stream_key(get_key_stream_id(row.key))));
+            cache.request_row(make_stream_key(streams.emplace_back(get_key_stream_id(row.key))));
           }
         }
         if (Status loaded = cache.load_rows(); !loaded) {
@@ -44,8 +46,8 @@ Result<std::size_t> delete_rows(ReceiptStore& store, RowKind kind, const std::st
         for (CachedRow* row : rows) {
           row->delete_content();
         }
-        for (CachedRow* stream : streams) {
-          replace_with_tombstone(*stream);
+        for (const StreamId& stream_id : streams) {
+          replace_with_tombstone(cache, stream_id);
         }
         row_count = rows.size();
         return {};

@@ -41,10 +41,17 @@ void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
         row.attach_number, row.attach_id, row.contest_mark, row.drained_sequences,
         row.outbox_behind_id);
 }
+void visit_fields(auto& visit, Is<StoredReply> auto& reply) {
+  visit(reply.sequence, reply.bytes);
+}
+void visit_fields(auto& visit, Is<ReplyPageRow> auto& row) {
+  visit(row.replies);
+}
 void visit_fields(auto& visit, Is<StreamRow> auto& row) {
   visit(row.sender_name, row.outbox_name, row.index, row.trusted_sequence,
         row.receipts.first_sequence, row.receipts.settled_end, row.receipts.max_tag,
-        row.receipts.runs, row.receipts.tags);
+        row.receipts.runs, row.receipts.tags, row.replies.recent, row.replies.pages,
+        row.replies.dropped);
 }
 void visit_fields(auto& /*visit*/, Is<IndexRow> auto& /*row*/) {}
 void visit_fields(auto& /*visit*/, Is<std::monostate> auto& /*row*/) {}
@@ -164,6 +171,8 @@ RowContent make_content(std::string_view key) {
       return HorizonRow();
     case RowKind::index:
       return key.size() > sizeof(StreamId) ? IndexRow() : RowContent();
+    case RowKind::reply_page:
+      return ReplyPageRow();
     case RowKind::report:
       return ReportRow();
     case RowKind::stream:
@@ -184,6 +193,10 @@ std::string make_sender_key(RowKind kind, std::string_view sender_name) {
 
 std::string make_stream_key(const StreamId& stream_id) {
   return make_key(RowKind::stream, stream_id);
+}
+
+std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence) {
+  return make_key(RowKind::reply_page, stream_id, first_sequence);
 }
 
 std::string make_index_prefix(const ConnectionKey& key) {

@@ -15,6 +15,7 @@ enum class RowKind : char {
   connection = 'c',
   horizon = 'h',
   index = 'i',
+  reply_page = 'p',
   report = 'r',
   stream = 's',
 };
@@ -33,6 +34,26 @@ struct ConnectionRow {
   std::optional<UniqueId> outbox_behind_id;
 };
 
+struct StoredReply {
+  std::uint64_t sequence = 0;
+  std::string bytes;
+};
+
+/// Written once, and deleted when the sender has stored all of its replies.
+struct ReplyPageRow {
+  std::vector<StoredReply> replies;
+};
+
+/// See StreamReplies.
+struct ReplyIndex {
+  ReplyPageRow recent;
+  /// The smallest range around each page's sequences, and around all dropped ones.
+  std::vector<SequenceRange> pages;
+  SequenceRange dropped;
+
+  bool is_unused() const { return recent.replies.empty() && pages.empty() && dropped.end == 0; }
+};
+
 /// Created by the first accepted attach that lists the stream.
 struct StreamRow {
   /// Empty if an earlier release stored the stream under several names.
@@ -44,6 +65,7 @@ struct StreamRow {
   /// No earlier release has evicted a receipt at or above this sequence.
   std::uint64_t trusted_sequence = kMaxCounter;
   StreamReceipts receipts;
+  ReplyIndex replies;
 };
 
 /// Has only a key, which orders a stream among the latest ones. Created when a first message is
@@ -69,14 +91,15 @@ struct HorizonRow {
 };
 
 /// `std::monostate` stands for a row that does not exist.
-using RowContent =
-    std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow, HorizonRow>;
+using RowContent = std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow,
+                                HorizonRow, ReplyPageRow>;
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);
 /// The key of a horizon row, and the prefix of a sender's connection, index and report rows.
 std::string make_sender_key(RowKind kind, std::string_view sender_name);
 std::string make_stream_key(const StreamId& stream_id);
+std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence);
 /// Returns the prefix of the index rows that an attach of `key` reads. All unnamed outboxes share
 /// it. Migrated streams have an empty outbox name and connection name.
 std::string make_index_prefix(const ConnectionKey& key);

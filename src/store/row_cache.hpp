@@ -44,6 +44,10 @@ class RowCache {
   Status load_rows();
   /// Writes a row that is known not to exist, without reading it.
   void create_row(std::string key, RowContent content);
+  /// Deletes a row that exists and was written only once, without reading it.
+  void delete_immutable_row(std::string key) {
+    rows_[std::move(key)] = {.version = 1, .is_changed = true};
+  }
   /// Takes a row from `ReceiptTransaction::list_rows`.
   CachedRow& add_row(const StoredRow& row);
   /// Writes the changed rows and empties the cache.

@@ -5,6 +5,7 @@
 
 #include "store/memory_receipts.hpp"
 #include "store/store_requests.hpp"
+#include "store/stream_replies.hpp"
 
 namespace pullwire {
 namespace {
@@ -38,6 +39,9 @@ void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey&
     if (added.empty()) {
       continue;
     }
+    if (!run.reply.empty()) {
+      row.replies.recent.replies.push_back({run.sequences.begin, run.reply});
+    }
     receipts.max_tag = std::max({receipts.max_tag, max_tag, last_tag});
     if (last_tag && added.back().end == run.sequences.end) {
       receipts.add_tag(run.sequences.end - 1, *last_tag);
@@ -52,14 +56,18 @@ void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey&
   }
 }
 
+IntervalSet list_sequences(const StreamWrite& write) {
+  IntervalSet sequences = write.lookups;
+  for (const StreamWrite::Entry& entry : write.entries) {
+    sequences.insert(entry.run.sequences);
+  }
+  return sequences;
+}
+
 std::vector<OutcomeRun> list_written_outcomes(CachedRow& cached, const StreamWrite& write) {
   std::vector<OutcomeRun> outcomes;
   if (const auto* row = cached.find_content<StreamRow>()) {
-    IntervalSet sequences = write.lookups;
-    for (const StreamWrite::Entry& entry : write.entries) {
-      sequences.insert(entry.run.sequences);
-    }
-    for (const Interval& range : sequences) {
+    for (const Interval& range : list_sequences(write)) {
       row->receipts.append_outcomes(range, outcomes);
     }
   }
@@ -84,6 +92,11 @@ WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, const WriteO
     const StreamWrite& write = operation.streams[index];
     apply_stream_write(cache, *rows[index + 1], operation.key, write);
     result.outcomes.push_back(list_written_outcomes(*rows[index + 1], write));
+    if (cache != nullptr) {
+      StreamReplies replies(*cache, write.stream_id, *rows[index + 1]);
+      result.outcomes.back() = replies.add_to_outcomes(std::move(result.outcomes.back()));
+      replies.compact_replies(write.completed_sequence);
+    }
   }
   if (connection->contest_mark && connection->contest_mark == operation.refuted_contest_mark) {
     rows.front()->change_content<ConnectionRow>().contest_mark.reset();
@@ -117,6 +130,35 @@ ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
   return ClaimResult::granted;
 }
 
+/// Loads `rows`, which are as in `apply_write` for each operation, and the replies that they need.
+Status load_written_rows(RowCache& cache, std::span<const WriteOperation> operations,
+                         std::span<CachedRow* const> rows) {
+  if (Status loaded = cache.load_rows(); !loaded) {
+    return loaded;
+  }
+  auto row = rows.begin();
+  for (const WriteOperation& operation : operations) {
+    ++row;
+    for (const StreamWrite& write : operation.streams) {
+      CachedRow& cached = **row++;
+      if (const auto* stream = cached.find_content<StreamRow>();
+          stream != nullptr && !stream->replies.pages.empty()) {
+        StreamReplies(cache, write.stream_id, cached).request_pages(list_sequences(write));
+      }
+    }
+  }
+  return cache.load_rows();
+}
+
+Status store_claimed_reply(RowCache& cache, const Receipt& receipt, CachedRow& stream) {
+  if (!receipt.reply.empty() && receipt.verdict == Verdict::consumed) {
+    stream.change_content<StreamRow>().replies.recent.replies.push_back(
+        {receipt.sequences.begin, receipt.reply});
+  }
+  StreamReplies(cache, receipt.stream_id, stream).compact_replies(receipt.completed_sequence);
+  return validate_reply(receipt.reply);
+}
+
 Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
                                                       std::span<const WriteOperation> operations) {
   std::vector<WriteResult> results;
@@ -131,7 +173,7 @@ Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
             rows.push_back(&cache.request_row(make_stream_key(write.stream_id)));
           }
         }
-        if (Status loaded = cache.load_rows(); !loaded) {
+        if (Status loaded = load_written_rows(cache, operations, rows); !loaded) {
           return loaded;
         }
         std::span remaining_rows(rows);
@@ -155,6 +197,11 @@ std::optional<WriteResult> write_in_place(MemoryReceiptStore& store,
   const auto [lock, connection, stream] =
       store.get_decoded_streams().lock_rows(operation.key, operation.streams.front().stream_id);
   if (stream == nullptr || std::get<StreamRow>(stream->content).receipts.settled_end == 0) {
+    return std::nullopt;
+  }
+  if (!std::get<StreamRow>(stream->content).replies.is_unused() ||
+      std::ranges::any_of(operation.streams.front().entries,
+                          [](const auto& entry) { return !entry.run.reply.empty(); })) {
     return std::nullopt;
   }
   return apply_write(store.get_incarnation(), nullptr, operation, std::array{connection, stream});
@@ -184,6 +231,12 @@ Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
 
 Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
                                                 std::span<const Receipt> receipts) {
+  return claim_receipts(transaction, receipts, {});
+}
+
+Result<std::vector<ClaimResult>> claim_receipts(
+    ReceiptTransaction& transaction, std::span<const Receipt> receipts,
+    const std::function<Status(std::span<const ClaimResult>)>& apply) {
   struct Claim {
     ConnectionKey key;
     CachedRow* connection;
@@ -212,7 +265,13 @@ Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
     results.push_back(
         apply_claim(transaction, cache, receipts[results.size()], key, *connection, *stream));
   }
-  const Status status = cache.write_changes();
+  Status status = apply ? apply(results) : Status();
+  for (std::size_t index = 0; status && index < claims.size(); ++index) {
+    if (results[index] == ClaimResult::granted) {
+      status = store_claimed_reply(cache, receipts[index], *claims[index].stream);
+    }
+  }
+  status = status ? cache.write_changes() : status;
   return status ? Result(std::move(results)) : status.error();
 }
 

@@ -166,6 +166,9 @@ void read_run(ByteReader& reader, OutcomeRun& run) {
   if (run.verdict == Verdict::rejected) {
     run.rejection_code = read_field<std::uint32_t>(reader);
     run.rejection_reason = reader.get_remaining() == 0 ? "" : reader.read_string(kMaxReasonSize);
+  } else if (run.verdict == Verdict::consumed && reader.get_remaining() != 0) {
+    run.is_reply_dropped = (reader.read_varint() & kReplyDroppedFlag) != 0;
+    run.reply = reader.get_remaining() == 0 ? "" : reader.read_string(kMaxReplySize);
   }
 }
 

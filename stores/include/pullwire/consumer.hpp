@@ -55,6 +55,9 @@ class Transaction {
   /// Refuses a message of the batch for good. The transaction is rolled back, and the batch is
   /// applied again without that message.
   virtual void reject(const Message& message, std::uint32_t code, std::string_view reason) = 0;
+  /// Gives a message of the batch its `Completion::reply`, which commits with the transaction. More
+  /// than kMaxReplySize bytes fail the transaction.
+  virtual void set_reply(const Message& message, std::string_view reply) = 0;
   /// Runs the queued statements, and returns the `PGconn*` or the `sqlite3*`.
   virtual Result<void*> get_native_handle() = 0;
 
