@@ -56,6 +56,15 @@ std::vector<pullwire_value> convert_row(const sql::Row& row) {
   return values;
 }
 
+const Message& get_message(pullwire_transaction* transaction, std::size_t message_index) {
+  const auto batch = dereference(transaction, "transaction").messages;
+  if (message_index >= batch.size()) {
+    throw std::invalid_argument("message_index is " + std::to_string(message_index) +
+                                "; expected less than " + std::to_string(batch.size()));
+  }
+  return *batch[message_index];
+}
+
 ConsumerOptions convert_options(const pullwire_consumer_options& source) {
   ConsumerOptions options{.receiver = convert_receiver_options(read_options(source.receiver)),
                           .schema = read_strings(source.schema, source.schema_count, "schema")};
@@ -65,8 +74,9 @@ ConsumerOptions convert_options(const pullwire_consumer_options& source) {
     options.apply = [source](sql::Transaction& transaction,
                              std::span<const Message* const> messages) {
       std::vector<pullwire_message> converted;
+      std::vector<HeaderStorage> storage(messages.size());
       for (const Message* message : messages) {
-        converted.push_back(convert_message(*message));
+        converted.push_back(convert_message(*message, storage[converted.size()]));
       }
       pullwire_transaction handle{transaction, messages};
       return invoke_callback("apply", [&] {
@@ -86,7 +96,8 @@ ConsumerOptions convert_options(const pullwire_consumer_options& source) {
   }
   if (source.handle_failure != nullptr) {
     options.handle_failure = [source](const Message& message, const Error& error) {
-      const pullwire_message converted = convert_message(message);
+      HeaderStorage storage;
+      const pullwire_message converted = convert_message(message, storage);
       source.handle_failure(source.context, &converted, static_cast<pullwire_status>(error.code),
                             error.message.c_str());
     };
@@ -173,13 +184,19 @@ pullwire_status pullwire_transaction_query(pullwire_transaction* transaction, co
 pullwire_status pullwire_transaction_reject(pullwire_transaction* transaction, size_t message_index,
                                             uint32_t code, const char* reason, size_t reason_size) {
   return call_guarded([&] {
-    const auto messages = dereference(transaction, "transaction").messages;
-    if (message_index >= messages.size()) {
-      throw std::invalid_argument("message_index is " + std::to_string(message_index) +
-                                  "; expected less than " + std::to_string(messages.size()));
-    }
-    transaction->transaction.reject(*messages[message_index], code,
-                                    read_reason(reason, reason_size));
+    const Message& message = get_message(transaction, message_index);
+    transaction->transaction.reject(message, code, read_reason(reason, reason_size));
+  });
+}
+
+pullwire_status pullwire_transaction_set_reply(pullwire_transaction* transaction,
+                                               size_t message_index, const char* reply,
+                                               size_t reply_size) {
+  return call_guarded([&] {
+    const Message& message = get_message(transaction, message_index);
+    const std::string bytes = read_bytes({reply, reply_size}, "reply");
+    transaction->transaction.set_reply(message, bytes);
+    return validate_reply(bytes);
   });
 }
 

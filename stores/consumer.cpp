@@ -237,6 +237,7 @@ Result<Consumer> sql::open_consumer(const Database& database, ConsumerOptions op
     }
   }
   options.receiver.receipts = *store;
+  options.receiver.transactional = true;
   auto receiver = Receiver::open(options.receiver);
   if (!receiver) {
     return receiver.error();

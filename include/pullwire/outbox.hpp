@@ -44,6 +44,9 @@ struct OutboxEntry {
   std::uint32_t rejection_code = 0;
   std::string rejection_reason;
   std::string reply;
+  std::vector<Header> headers;
+  /// A pending message that is cancelled has no payload.
+  Cancellation cancellation = Cancellation::none;
 };
 
 }  // namespace pullwire

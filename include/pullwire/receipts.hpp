@@ -17,6 +17,7 @@ enum class Verdict : std::uint8_t {
   consumed = 0,
   rejected = 1,
   forgotten = 2,  ///< Settled, but the verdict is no longer known. Senders hear `unknown`.
+  cancelled = 3,  ///< Withdrawn before any effect. Senders hear `not_delivered`.
 };
 
 /// The unit that one receiver at a time owns in a store.

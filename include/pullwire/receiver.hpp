@@ -66,6 +66,11 @@ struct ReceiverOptions {
   /// Appears in each packet, so that a load balancer can keep a sender's paths on one receiver.
   /// Give each receiver that shares a certificate its own value, and keep it across restarts.
   std::uint8_t server_id = 0;
+  /// The headers that the application understands; see `Header::must_understand`.
+  std::vector<std::string> known_headers;
+  /// Declares that every receiver of the store applies a message only in a transaction that claims
+  /// its receipt. No cancellation then ends as `unknown`. A Consumer sets it.
+  bool transactional = false;
 };
 
 /// One received message. Move-only; may be settled from any thread and outlive its Receiver.
@@ -93,6 +98,8 @@ class PULLWIRE_API Message {
   /// The name of the sender's connection: that of its primary receiver.
   const std::string& connection_name() const;
   std::uint64_t tag() const;
+  /// Returns a copy of the sender's `SendOptions::headers`.
+  std::vector<Header> headers() const;
   /// The sender's `SendOptions::ordered`.
   bool ordered() const;
   /// Counts the hand-overs, this one included, since this receiver took the connection.

@@ -77,6 +77,11 @@ struct SendOptions {
   std::optional<Duration> sync_timeout;
   /// For a Group only: chooses the connection, and with it the order.
   std::optional<std::uint64_t> key;
+  /// At this time of the sender's clock, the message is cancelled as by `Sender::cancel`.
+  std::optional<std::chrono::system_clock::time_point> expires_at;
+  /// They count toward `max_message_size`, with up to 6 more bytes each. A message with headers is
+  /// always copied.
+  std::vector<Header> headers;
 };
 
 /// What a durable outbox held for one connection when the sender was opened.
@@ -102,6 +107,7 @@ class PULLWIRE_API Completion {
     std::uint32_t connection_index = 0;
     std::string reply;
     bool reply_dropped = false;
+    Cancellation cancellation = Cancellation::none;
   };
 
   Completion(Data data, std::shared_ptr<SenderRuntime> runtime);
@@ -118,6 +124,8 @@ class PULLWIRE_API Completion {
   /// Whether the receipt store may have had a reply, and has dropped it: a copy of this outbox had
   /// stored the outcome, or the reply was damaged.
   bool reply_dropped() const { return data_.reply_dropped; }
+  /// For `not_delivered` and `unknown`: whether a cancellation or an expiry has ended the message.
+  Cancellation cancellation() const { return data_.cancellation; }
   /// Equals `Connection::index()` of the connection that sent the message.
   std::uint32_t connection_index() const { return data_.connection_index; }
 
@@ -195,6 +203,12 @@ class PULLWIRE_API Sender {
   /// `name` is connected later. After `timeout` the deletion is still retried.
   Status remove_from_outbox(const std::string& name, std::uint64_t end_sequence,
                             Duration timeout = kNoTimeout);
+
+  /// Stops sending the message, and returns once a durable outbox has synced that; after `timeout`
+  /// the sync is still retried. The completion follows when a receiver has answered:
+  /// `not_delivered` if the message took no effect, otherwise its verdict or `unknown`. Does
+  /// nothing for a message that has an outcome. `id` must be of a connected name.
+  Status cancel(const MessageId& id, Duration timeout = kNoTimeout);
 
   /// Returns the available outcomes, waiting up to `timeout` for one.
   /// Returns early, possibly empty, when an event arrives or the sender closes.

@@ -49,6 +49,22 @@ PULLWIRE_API Status validate_reply(std::string_view reply);
 inline constexpr std::uint32_t kRejectedTooLarge = UINT32_MAX;
 /// The rejection code of a message that reached the receiver's `max_delivery_count`.
 inline constexpr std::uint32_t kRejectedTooManyDeliveries = UINT32_MAX - 1;
+/// The rejection code of a message with a `must_understand` header that its receiver does not know.
+inline constexpr std::uint32_t kRejectedUnknownHeader = UINT32_MAX - 2;
+
+/// The bounds on one message's headers, and on the bytes of their names and values together.
+inline constexpr std::size_t kMaxHeaderCount = 16;
+inline constexpr std::size_t kMaxHeadersSize = 1024;
+
+struct Header {
+  /// 1 to 64 of a-z, 0-9 and '-'. Unique within its message.
+  std::string name;
+  /// Printable ASCII.
+  std::string value;
+  /// If true, a receiver rejects the message unless `name` is among its `known_headers`.
+  bool must_understand = false;
+  bool operator==(const Header&) const = default;
+};
 
 /// A 128-bit identifier. It is random, except that the last 8 bytes of a StreamId are not.
 struct UniqueId {
@@ -77,11 +93,16 @@ struct SequenceRange {
 enum class Outcome : std::uint8_t {
   delivered,      ///< The receiving application took the message.
   rejected,       ///< The receiving application refused it, with a code and a reason.
-  not_delivered,  ///< Never stored and never fully transmitted: safe to resubmit.
+  not_delivered,  ///< It took no effect and never will: safe to resubmit.
   unknown,        ///< The receiving application may or may not have taken it.
 };
 
 PULLWIRE_API std::string_view to_string(Outcome outcome);
+
+/// Why the sender has withdrawn a message. The values are stored and must not change.
+enum class Cancellation : std::uint8_t { none = 0, requested = 1, expired = 2 };
+
+PULLWIRE_API std::string_view to_string(Cancellation cancellation);
 
 /// Immutable bytes that `owner` keeps alive.
 struct SharedPayload {

@@ -32,7 +32,23 @@ PlannedMessage draw_message(SeededSource& random, const WorldConfig& config,
           .is_ordered = !random.draw_chance(unordered_fraction)};
 }
 
-void schedule_load(SeededSource& random, World& world, ObservedSender& sender) {
+void draw_message_options(SeededSource& random, double withdrawn_fraction,
+                          PlannedMessage& message) {
+  constexpr std::uint32_t kHeadersSize = 40;
+  if (random.draw_chance(withdrawn_fraction)) {
+    (random.draw_chance(0.5) ? message.cancel_delay : message.lifetime) =
+        random.draw_chance(0.1) ? 0s : random.draw_log_duration(1ms, 3s);
+  }
+  if (withdrawn_fraction > 0 && message.size >= kHeadersSize && random.draw_chance(0.3)) {
+    message.size -= kHeadersSize;
+    message.headers = {{"known", "", true},
+                       {"trace-id", std::to_string(random.draw_value<std::uint32_t>())}};
+  }
+}
+
+void schedule_load(SeededSource& random, SeededSource& feature_random, World& world,
+                   ObservedSender& sender) {
+  const double withdrawn_fraction = feature_random.draw_choice({0.0, 0.0, 0.0, 0.2, 0.8});
   const double unordered_fraction = random.draw_choice({0.0, 0.0, 0.3, 1.0});
   sender.set_acknowledgement_delay(random.draw_choice<Duration>({0ms, 0ms, 20ms, 1s}));
   sender.set_report_delay(random.draw_choice<Duration>({0ms, 20ms, 1s}));
@@ -43,7 +59,8 @@ void schedule_load(SeededSource& random, World& world, ObservedSender& sender) {
     if (random.draw_chance(0.3)) {
       time = random.draw_duration({}, world.get_config().scenario.duration);
     }
-    const PlannedMessage message = draw_message(random, world.get_config(), unordered_fraction);
+    PlannedMessage message = draw_message(random, world.get_config(), unordered_fraction);
+    draw_message_options(feature_random, withdrawn_fraction, message);
     byte_count += message.size;
     world.get_environment().schedule_at(time, [&sender, message] { sender.send_message(message); });
   }
@@ -99,6 +116,9 @@ void count_observations(World& world, std::map<std::string, std::uint64_t>& coun
   }
   for (const MessageHistory& message : world.get_messages()) {
     ++counts[fmt::format("outcome.{}", message.outcome ? to_string(*message.outcome) : "none")];
+    if (message.outcome && message.is_withdrawn(*message.outcome_time)) {
+      ++counts[fmt::format("withdrawn.{}", to_string(*message.outcome))];
+    }
     counts["unknown_without_hand_over"] +=
         message.outcome == Outcome::unknown && message.handed_count == 0 ? 1 : 0;
     counts["flagged_first_hand_overs"] += message.handed_count == 1 ? message.flagged_count : 0;
@@ -133,7 +153,7 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
     receiver.access_behavior() = behavior;
   }
   for (ObservedSender& sender : world.get_senders()) {
-    schedule_load(random, world, sender);
+    schedule_load(random, feature_random, world, sender);
   }
   FaultResult result;
   FaultInjector injector(world, random, result.counts);

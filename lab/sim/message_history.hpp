@@ -33,6 +33,10 @@ struct MessageHistory {
   /// The ordered message that the accepting process had before this one.
   std::optional<Tag> predecessor;
 
+  std::vector<Header> headers;
+  std::optional<Duration> expiry_time;
+  bool was_cancelled = false;
+
   std::uint32_t handed_count = 0;
   std::uint32_t flagged_count = 0;
   std::optional<Duration> first_handed_time;
@@ -57,6 +61,11 @@ struct MessageHistory {
   /// The first outcome.
   std::optional<Outcome> outcome;
   std::optional<Duration> outcome_time;
+  Cancellation cancellation = Cancellation::none;
+
+  bool is_withdrawn(Duration now) const {
+    return was_cancelled || now >= expiry_time.value_or(Duration::max());
+  }
 };
 
 struct MessageLog {

@@ -41,10 +41,18 @@ void ObservedSender::submit_backlog(Connection& connection) {
   while (!connection.is_blocked && !connection.backlog.empty()) {
     const PlannedMessage message = connection.backlog.front();
     const Tag tag = oracle_.get_next_tag();
+    SharedPayload payload = payloads_.get_payload(make_payload_key(tag), message.size);
+    if (!message.headers.empty()) {
+      payload = *append_headers(payload.bytes, message.headers);
+    }
+    SendOptions options{.tag = tag, .ordered = message.is_ordered, .headers = message.headers};
+    std::optional<Duration> expiry_time;
+    if (message.lifetime) {
+      options.expires_at = host_.read_wall_clock() + *message.lifetime;
+      expiry_time = environment_.get_elapsed() + *message.lifetime - 1us;
+    }
     const Result<MessageId> id = host_.access_core().submit_message(
-        host_.read_clock(), message.aggregator,
-        payloads_.get_payload(make_payload_key(tag), message.size),
-        {.tag = tag, .ordered = message.is_ordered});
+        host_.read_clock(), message.aggregator, std::move(payload), options);
     if (!id) {
       connection.is_blocked = true;
       if (id.error().code != ErrorCode::would_block && id.error().code != ErrorCode::closed) {
@@ -59,9 +67,27 @@ void ObservedSender::submit_backlog(Connection& connection) {
                                .aggregator = message.aggregator,
                                .size = message.size,
                                .is_ordered = message.is_ordered,
-                               .id = *id});
+                               .id = *id,
+                               .headers = message.headers,
+                               .expiry_time = expiry_time});
+    if (message.cancel_delay) {
+      schedule_cancellation(tag, *message.cancel_delay);
+    }
     connection.backlog.pop_front();
   }
+}
+
+void ObservedSender::schedule_cancellation(Tag tag, Duration delay) {
+  // It outlives the process, so that recovered messages are cancelled too.
+  environment_.schedule_at(environment_.get_elapsed() + delay, [this, tag] {
+    host_.get_process().post({}, [this, tag] {
+      if (!host_.is_closing() && !oracle_.get_messages()[tag].outcome &&
+          host_.access_core().cancel_message(host_.read_clock(), oracle_.get_messages()[tag].id)) {
+        environment_.trace("S{} cancels tag {}", get_index(), tag);
+        oracle_.record_cancellation(tag);
+      }
+    });
+  });
 }
 
 std::optional<std::string> ObservedSender::find_unfinished_work() const {
@@ -153,6 +179,10 @@ ObservedReceiver::ObservedReceiver(Environment& environment, ReceiverHostConfig 
       host_(environment, add_store_observer(std::move(config)), *this) {}
 
 ReceiverHostConfig ObservedReceiver::add_store_observer(ReceiverHostConfig config) {
+  config.traits = {.is_transactional = store_ != nullptr, .known_headers = {"known"}};
+  if (store_ != nullptr) {
+    oracle_.set_transactional();
+  }
   config.store_observer =
       std::bind_front(&StoreOracle::record_rows, &oracle_.get_store(aggregator_));
   return config;
@@ -199,7 +229,8 @@ void ObservedReceiver::receive_batch() {
       return;
     }
     if (!payloads_.is_payload_of(make_payload_key(tag), oracle_.get_messages()[tag].size,
-                                 delivery->payload.get_bytes())) {
+                                 delivery->get_payload()) ||
+        delivery->get_headers() != oracle_.get_messages()[tag].headers) {
       environment_.report_violation(fmt::format("P1: the payload differs (tag {})", tag));
     }
     held_bytes_ += delivery->payload.get_bytes().size();

@@ -19,6 +19,10 @@ struct PlannedMessage {
   std::uint32_t size = 0;
   std::uint32_t aggregator = 0;
   bool is_ordered = true;
+  /// From the acceptance to the application's `cancel`, and to `expires_at`.
+  std::optional<Duration> cancel_delay;
+  std::optional<Duration> lifetime;
+  std::vector<Header> headers;
 };
 
 class ObservedSender final : public SenderApplication {
@@ -55,6 +59,7 @@ class ObservedSender final : public SenderApplication {
 
   std::uint32_t get_index() const { return host_.get_config().gateway; }
   void submit_backlog(Connection& connection);
+  void schedule_cancellation(Tag tag, Duration delay);
 
   Environment& environment_;
   Oracle& oracle_;

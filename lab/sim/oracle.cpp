@@ -92,7 +92,19 @@ void Oracle::record_acceptance(MessageHistory message) {
   }
   sender.obligations[tag] = {};
   connection.pending_bytes += message.size;
-  if (connection.pending_bytes > sender.description.send_buffer) {
+  const auto count_withdrawn_bytes = [&] {
+    std::uint64_t bytes = 0;
+    for (const auto& [other, obligation] : sender.obligations) {
+      if (other != tag && !obligation.has_outcome &&
+          log_.messages[other].aggregator == message.aggregator &&
+          log_.messages[other].is_withdrawn(message.accept_time)) {
+        bytes += log_.messages[other].size;
+      }
+    }
+    return bytes;
+  };
+  if (connection.pending_bytes > sender.description.send_buffer &&
+      connection.pending_bytes - count_withdrawn_bytes() > sender.description.send_buffer) {
     report_violation("P7", tag, "the sender accepted more than send_buffer");
   }
   if (!log_.tags.emplace(message.id, tag).second) {
@@ -118,6 +130,7 @@ void Oracle::record_completion(std::uint32_t sender, const Completion::Data& com
   }
   if (!message.outcome) {
     message.outcome = completion.outcome;
+    message.cancellation = completion.cancellation;
     message.outcome_time = environment_.get_elapsed();
   }
 }
@@ -131,6 +144,10 @@ void Oracle::check_outcome(std::uint32_t sender, const Completion::Data& complet
     report_violation("P2", tag, "the outcome has another MessageId or connection");
   }
   check_reply(completion);
+  if (completion.cancellation != Cancellation::none && !is_ended_by_close) {
+    check_cancellation(completion);
+    return;
+  }
   switch (completion.outcome) {
     case Outcome::delivered:
       if (!message.stored_verdicts.contains(Verdict::consumed)) {
@@ -158,6 +175,25 @@ void Oracle::check_outcome(std::uint32_t sender, const Completion::Data& complet
         report_violation("P2", tag, "unknown, without a close or a forgotten verdict");
       }
       break;
+  }
+}
+
+void Oracle::check_cancellation(const Completion::Data& completion) {
+  const Tag tag = completion.tag;
+  const MessageHistory& message = log_.messages[tag];
+  const bool is_certain = completion.outcome == Outcome::not_delivered;
+  if (!message.is_withdrawn(environment_.get_elapsed()) ||
+      (!is_certain && completion.outcome != Outcome::unknown) ||
+      !message.stored_verdicts.contains(is_certain ? Verdict::cancelled : Verdict::forgotten)) {
+    report_violation("P2", tag, "a cancellation that was not requested or not committed");
+  }
+  const bool has_effect =
+      is_transactional_ ? message.stored_verdict == Verdict::consumed : message.handed_count > 0;
+  if (is_certain && has_effect && !are_both_ends_rolled_back(message)) {
+    report_violation("P2", tag, "not_delivered for a cancelled message that took effect");
+  }
+  if (!is_certain && is_transactional_ && !was_rolled_back(message) && !message.was_receipt_lost) {
+    report_violation("P2", tag, "a transactional receiver left a cancellation unknown");
   }
 }
 
@@ -215,7 +251,10 @@ bool Oracle::record_hand_over(const HandOver& hand_over) {
     return false;
   }
   MessageHistory& message = log_.messages[tag];
-  if (message.outcome == Outcome::not_delivered) {
+  // After a cancellation, the claim of a former owner fails.
+  const bool is_harmless = message.stored_verdicts.contains(Verdict::cancelled) &&
+                           (is_transactional_ || are_both_ends_rolled_back(message));
+  if (message.outcome == Outcome::not_delivered && !is_harmless) {
     report_violation("P2", tag, "handed over after not_delivered");
   }
   if (message.handed_count > 0) {
@@ -261,8 +300,16 @@ void Oracle::check_order(const HandOver& hand_over) {
   if (!message.is_ordered) {
     return;
   }
-  if (message.predecessor && log_.messages[*message.predecessor].handed_count == 0) {
-    report_violation("P4", tag, fmt::format("handed over before tag {}", *message.predecessor));
+  const auto is_withdrawn = [&](Tag other) {
+    return log_.messages[other].is_withdrawn(environment_.get_elapsed());
+  };
+  std::optional<Tag> predecessor = message.predecessor;
+  while (predecessor && log_.messages[*predecessor].handed_count == 0 &&
+         is_withdrawn(*predecessor)) {
+    predecessor = log_.messages[*predecessor].predecessor;
+  }
+  if (predecessor && log_.messages[*predecessor].handed_count == 0) {
+    report_violation("P4", tag, fmt::format("handed over before tag {}", *predecessor));
   }
   // A restored outbox may bring back a message that is older than those of a later start.
   const Tag last_tag = std::exchange(last_first_tags_[hand_over.owner_token], tag);
@@ -274,8 +321,8 @@ void Oracle::check_order(const HandOver& hand_over) {
     // The order is that of an outbox which still has both.
     const bool is_pending = senders_[message.sender].obligations.contains(released_tag) &&
                             senders_[message.sender].obligations.contains(tag);
-    if (released_tag < tag && is_pending && released.stored_verdicts.empty() &&
-        released.given_verdicts.empty() &&
+    if (released_tag < tag && is_pending && !is_withdrawn(released_tag) &&
+        released.stored_verdicts.empty() && released.given_verdicts.empty() &&
         !get_store(message.aggregator).is_over_delivery_limit(released)) {
       report_violation("P4", tag, fmt::format("overtook the released tag {}", released_tag));
     }

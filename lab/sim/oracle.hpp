@@ -42,6 +42,7 @@ class Oracle {
   /// The message has the tag `get_next_tag()`.
   void record_acceptance(MessageHistory message);
   void record_completion(std::uint32_t sender, const Completion::Data& completion);
+  void record_cancellation(Tag tag) { log_.messages[tag].was_cancelled = true; }
   void record_acknowledgement(std::uint32_t sender, Tag tag);
   void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event);
   void record_sender_close(std::uint32_t sender) { senders_[sender].is_closing = true; }
@@ -51,6 +52,8 @@ class Oracle {
   // Observations of receiving applications.
   /// Returns false if it is no message of this world.
   bool record_hand_over(const HandOver& hand_over);
+  /// The receiving applications apply a message only in the transaction that claims it.
+  void set_transactional() { is_transactional_ = true; }
   void record_release(Tag tag, const UniqueId& owner_token);
   void record_verdict(Tag tag, Verdict verdict, const std::string& reply = {}) {
     log_.messages[tag].given_replies.insert(reply);
@@ -99,6 +102,11 @@ class Oracle {
   bool was_rolled_back(const MessageHistory& message) const;
   void check_outcome(std::uint32_t sender, const Completion::Data& completion);
   void check_reply(const Completion::Data& completion);
+  void check_cancellation(const Completion::Data& completion);
+  /// Whether a restored outbox may have met a store that had lost the message's verdict.
+  bool are_both_ends_rolled_back(const MessageHistory& message) const {
+    return was_rolled_back(message) && has_lost_store();
+  }
   void check_repeat(const HandOver& hand_over);
   void check_order(const HandOver& hand_over);
 
@@ -109,6 +117,7 @@ class Oracle {
   ReportOracle reports_;
   std::vector<Sender> senders_;
   std::uint64_t hand_over_count_ = 0;
+  bool is_transactional_ = false;
   std::uint64_t undetectable_index_ = 0;
   /// By owner token: the ordered messages that were released and have not come again, and the
   /// latest ordered message that had its first hand-over.

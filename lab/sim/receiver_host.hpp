@@ -25,6 +25,7 @@ struct ReceiverHostConfig {
   std::optional<std::uint32_t> max_delivery_count;
   /// The budget is audited after a shard's iteration once this long has passed.
   Duration audit_interval{};
+  ApplicationTraits traits;
 };
 
 enum class StopCause : std::uint8_t {

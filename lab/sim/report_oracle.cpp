@@ -16,7 +16,7 @@ bool is_listed(const OutboxModel& outbox, const OutboxModel::Message& message) {
 }
 
 bool is_settled(const MessageHistory& message) {
-  return message.stored_verdict.value_or(Verdict::forgotten) != Verdict::forgotten;
+  return message.stored_verdict.value_or(Verdict::forgotten) < Verdict::forgotten;
 }
 
 template <typename Key>

@@ -31,6 +31,7 @@ Status SenderHost::start_process() {
   SenderConfig core_config{.max_message_size = config_.max_message_size,
                            .sender_name = config_.name,
                            .outbox_identity = {.names = names}};
+  core_config.read_wall_clock = std::bind_front(&SenderHost::read_wall_clock, this);
   std::unique_ptr<OutboxStore> outbox;
   if (config_.is_durable) {
     Result<OpenedOutbox> opened =

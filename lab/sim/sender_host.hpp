@@ -45,6 +45,7 @@ class SenderHost final : public Host {
   void kill_process();
   /// Calls SenderCore::close in the next iteration.
   void begin_close();
+  bool is_closing() const { return instance_->is_closing; }
   void set_greed(const Greed& greed) { greed_ = greed; }
   /// Whether the core is closed and its last outbox records are stored.
   bool is_closed() const;
@@ -54,6 +55,9 @@ class SenderHost final : public Host {
   const SenderCore& get_core() const { return instance_->core; }
 
   const SenderHostConfig& get_config() const { return config_; }
+  std::chrono::system_clock::time_point read_wall_clock() const {
+    return std::chrono::system_clock::time_point(24h + environment_.get_elapsed());
+  }
 
   void accept_packet(Packet* packet) override;
 

@@ -115,6 +115,10 @@ const char* StoreOracle::find_invalid_change(const MessageHistory& message,
   if (!verdict) {
     return "P5: the store lost a receipt without a rollback";
   }
+  if (!message.stored_verdict && verdict >= Verdict::forgotten &&
+      message.is_withdrawn(environment_.get_elapsed())) {
+    return nullptr;
+  }
   if (verdict != Verdict::forgotten) {
     if (message.stored_verdict) {
       return "P1: a stored verdict was replaced";
@@ -127,7 +131,8 @@ const char* StoreOracle::find_invalid_change(const MessageHistory& message,
     return nullptr;
   }
   const auto is_rejected = [&](Tag other) {
-    return log_.messages[other].stored_verdicts.contains(Verdict::rejected);
+    return log_.messages[other].stored_verdicts.contains(Verdict::rejected) ||
+           log_.messages[other].stored_verdict >= Verdict::forgotten;
   };
   const std::vector<Tag> later_tags =
       log_.list_tags({message.id.stream_id, {message.id.sequence, UINT64_MAX}});

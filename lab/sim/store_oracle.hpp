@@ -36,7 +36,7 @@ class StoreOracle {
 
  private:
   /// By Verdict.
-  using VerdictSets = std::array<IntervalSet, 3>;
+  using VerdictSets = std::array<IntervalSet, 4>;
 
   void update_stream(const StreamId& stream_id, VerdictSets sets);
   void change_verdict(Tag tag, std::optional<Verdict> verdict);

@@ -20,6 +20,11 @@ std::string_view to_string(Outcome outcome) {
   return kNames.at(static_cast<std::size_t>(outcome));
 }
 
+std::string_view to_string(Cancellation cancellation) {
+  static constexpr std::array kNames = {"none", "requested", "expired"};
+  return kNames.at(static_cast<std::size_t>(cancellation));
+}
+
 std::string_view to_string(EventKind kind) {
   static constexpr std::array kNames = {"connected",         "disconnected",   "connect_failed",
                                         "writable",          "stored",         "storage_failed",

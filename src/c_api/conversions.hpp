@@ -169,8 +169,24 @@ inline Status export_claim_results(const Result<std::vector<ClaimResult>>& claim
   return claims ? Status() : claims.error();
 }
 
-/// The result borrows the payload and the strings of `source`.
-PULLWIRE_API pullwire_message convert_message(const Message& source);
+/// The result borrows the strings of `headers`.
+inline std::vector<pullwire_header> convert_headers(const std::vector<Header>& headers) {
+  std::vector<pullwire_header> converted;
+  converted.reserve(headers.size());
+  for (const Header& header : headers) {
+    converted.push_back({header.name.c_str(), header.value.c_str(), header.must_understand});
+  }
+  return converted;
+}
+
+/// What the headers of a pullwire_message point to.
+struct HeaderStorage {
+  std::vector<Header> headers;
+  std::vector<pullwire_header> converted;
+};
+
+/// The result borrows from `source` and `storage`.
+PULLWIRE_API pullwire_message convert_message(const Message& source, HeaderStorage& storage);
 PULLWIRE_API ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source);
 
 LogCallback wrap_log(pullwire_log_callback log, void* context);

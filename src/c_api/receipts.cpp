@@ -160,7 +160,9 @@ pullwire_receipt convert_receipt(const Receipt& receipt) {
           .incarnation = receipt.ownership.incarnation,
           .first_sequence = receipt.first_sequence,
           .min_watermark = receipt.min_watermark,
-          .completed_sequence = receipt.completed_sequence};
+          .completed_sequence = receipt.completed_sequence,
+          .reply = receipt.reply.c_str(),
+          .reply_size = receipt.reply.size()};
 }
 
 Receipt convert_receipt(const pullwire_receipt& receipt) {
@@ -181,7 +183,8 @@ Receipt convert_receipt(const pullwire_receipt& receipt) {
           .tag = read_bool(receipt.has_tag) ? std::optional(receipt.tag) : std::nullopt,
           .rejection_code = receipt.rejection_code,
           .rejection_reason =
-              std::string(read_reason(receipt.rejection_reason, receipt.rejection_reason_size))};
+              std::string(read_reason(receipt.rejection_reason, receipt.rejection_reason_size)),
+          .reply = read_bytes({receipt.reply, receipt.reply_size}, "reply")};
 }
 
 // GCC does not apply the visibility of the header to a definition in another namespace.

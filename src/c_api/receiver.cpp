@@ -5,10 +5,12 @@ namespace pullwire::c_api {
 namespace {
 
 struct MessageHandle : pullwire_message {
-  explicit MessageHandle(Message source)
-      : pullwire_message(convert_message(source)), message(std::move(source)) {}
+  explicit MessageHandle(Message source) : pullwire_message(), message(std::move(source)) {
+    static_cast<pullwire_message&>(*this) = convert_message(message, header_storage);
+  }
 
   Message message;
+  HeaderStorage header_storage;
   /// Owns the strings of the last exported receipt.
   std::unique_ptr<Receipt> receipt;
 };
@@ -37,7 +39,9 @@ pullwire_status export_receipt(pullwire_message* message, pullwire_receipt* rece
 
 }  // namespace
 
-pullwire_message convert_message(const Message& source) {
+pullwire_message convert_message(const Message& source, HeaderStorage& storage) {
+  storage.headers = source.headers();
+  storage.converted = convert_headers(storage.headers);
   return {.payload = reinterpret_cast<const std::uint8_t*>(source.payload().data()),
           .size = source.payload().size(),
           .id = convert_id(source.id()),
@@ -47,7 +51,9 @@ pullwire_message convert_message(const Message& source) {
           .redelivered = source.redelivered(),
           .ordered = source.ordered(),
           .delivery_count = source.delivery_count(),
-          .connection_name = source.connection_name().c_str()};
+          .connection_name = source.connection_name().c_str(),
+          .headers = storage.converted.data(),
+          .header_count = storage.converted.size()};
 }
 
 ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source) {
@@ -60,6 +66,9 @@ ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source
                           .log = wrap_log(source.log, source.context),
                           .key_log = wrap_key_log(source.key_log, source.context),
                           .server_id = source.server_id};
+  options.known_headers =
+      read_strings(source.known_headers, source.known_header_count, "known_headers");
+  options.transactional = read_bool(source.transactional);
   assign_if_set(options.link_rate, source.link_rate);
   assign_if_set(options.link_buffer, source.link_buffer);
   assign_if_set(options.memory_budget, source.memory_budget);
@@ -205,6 +214,18 @@ void pullwire_receiver_free(pullwire_receiver* receiver) {
 
 pullwire_status pullwire_message_consume(pullwire_message* message) {
   return settle_message(message, [](Message& inner) { inner.consume(); });
+}
+
+pullwire_status pullwire_message_consume_with_reply(pullwire_message* message, const char* reply,
+                                                    size_t reply_size) {
+  auto* handle = static_cast<MessageHandle*>(message);
+  const pullwire_status status = call_guarded([&] {
+    return dereference(handle, "message").message.consume(read_bytes({reply, reply_size}, "reply"));
+  });
+  if (status == PULLWIRE_OK) {
+    delete handle;
+  }
+  return status;
 }
 
 pullwire_status pullwire_message_consume_all(pullwire_message* const* messages, size_t count) {

@@ -46,6 +46,10 @@ struct CompletionHandle : pullwire_completion {
                             .connection_index = source.connection_index()},
         completion(std::move(source)) {
     rejection_reason = completion.rejection_reason().c_str();
+    reply = completion.reply().c_str();
+    reply_size = completion.reply().size();
+    reply_dropped = completion.reply_dropped();
+    cancellation = static_cast<pullwire_cancellation>(completion.cancellation());
   }
 
   Completion completion;
@@ -121,8 +125,24 @@ GroupOptions convert_options(const pullwire_group_options& source) {
   return options;
 }
 
-/// The result borrows from `entry`.
-pullwire_outbox_entry convert_entry(const OutboxEntry& entry) {
+SendOptions convert_options(const pullwire_send_options& source) {
+  SendOptions options{.tag = source.tag,
+                      .ordered = !read_bool(source.unordered),
+                      .key = read_bool(source.has_key) ? std::optional(source.key) : std::nullopt};
+  if (source.expires_at != 0) {
+    options.expires_at.emplace(Duration(source.expires_at));
+  }
+  for (const pullwire_header& header : read_array(source.headers, source.header_count, "headers")) {
+    options.headers.push_back({read_string(header.name, "headers[].name"),
+                               read_string(header.value, "headers[].value"),
+                               read_bool(header.must_understand)});
+  }
+  return options;
+}
+
+/// The result borrows from its arguments.
+pullwire_outbox_entry convert_entry(const OutboxEntry& entry,
+                                    std::span<const pullwire_header> headers) {
   const auto bytes = entry.payload ? entry.payload->bytes : std::span<const std::byte>();
   return {.id = convert_id(entry.id),
           .has_tag = entry.tag.has_value(),
@@ -135,7 +155,12 @@ pullwire_outbox_entry convert_entry(const OutboxEntry& entry) {
           .outcome = static_cast<pullwire_outcome>(entry.outcome),
           .rejection_code = entry.rejection_code,
           .rejection_reason = entry.rejection_reason.c_str(),
-          .rejection_reason_size = entry.rejection_reason.size()};
+          .rejection_reason_size = entry.rejection_reason.size(),
+          .reply = entry.reply.c_str(),
+          .reply_size = entry.reply.size(),
+          .headers = headers.data(),
+          .header_count = headers.size(),
+          .cancellation = static_cast<pullwire_cancellation>(entry.cancellation)};
 }
 
 /// `send` takes a span or a SharedPayload, and the SendOptions.
@@ -150,10 +175,7 @@ pullwire_status send_payload(const void* payload, std::size_t size,
       owner = std::shared_ptr<void>(source.release_context, source.release_payload);
     }
     const auto bytes = read_array(static_cast<const std::byte*>(payload), size, "payload");
-    const SendOptions converted{
-        .tag = source.tag,
-        .ordered = !read_bool(source.unordered),
-        .key = read_bool(source.has_key) ? std::optional(source.key) : std::nullopt};
+    const SendOptions converted = convert_options(source);
     const Result<MessageId> result = source.release_payload != nullptr
                                          ? send(SharedPayload{bytes, std::move(owner)}, converted)
                                          : send(bytes, converted);
@@ -238,7 +260,8 @@ pullwire_status pullwire_sender_read_outbox(const pullwire_sender* sender, const
       return entries.error();
     }
     for (const OutboxEntry& entry : *entries) {
-      const pullwire_outbox_entry converted = convert_entry(entry);
+      const std::vector<pullwire_header> headers = convert_headers(entry.headers);
+      const pullwire_outbox_entry converted = convert_entry(entry, headers);
       callback(context, &converted);
     }
     return {};
@@ -250,6 +273,15 @@ pullwire_status pullwire_sender_remove_from_outbox(pullwire_sender* sender, cons
   return call_guarded([&] {
     return read_sender(sender).remove_from_outbox(read_string(name, "name"), end_sequence,
                                                   read_timeout(timeout));
+  });
+}
+
+pullwire_status pullwire_sender_cancel(pullwire_sender* sender, const pullwire_message_id* id,
+                                       int64_t timeout) {
+  return call_guarded([&] {
+    check_not_null(id, "id");
+    return read_sender(sender).cancel({convert_id(id->stream_id), id->sequence},
+                                      read_timeout(timeout));
   });
 }
 

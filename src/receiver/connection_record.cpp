@@ -15,6 +15,10 @@ constexpr std::size_t kMaxSpareDeliveryCount = 2048;
 /// becomes back-pressure.
 constexpr std::uint64_t kReceiptCharge = 256;
 
+bool is_cancelled(const Delivery& delivery) {
+  return delivery.stream->cancelled.contains(delivery.id.sequence);
+}
+
 Interval get_sequences(const Delivery& delivery) {
   return {delivery.id.sequence, delivery.id.sequence + 1};
 }
@@ -100,6 +104,57 @@ void ConnectionRecord::add_verdict(OutcomeRun run) {
   add_entry(stream, std::move(run), std::nullopt);
 }
 
+void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
+  if (evicted_.find_first(frame.sequences)) {
+    drop_queue(now);
+  }
+  for (Interval range = frame.sequences; range.begin < range.end;) {
+    StreamRecord& stream = streams_.find_stream(range.begin);
+    const std::uint64_t sequence = stream.decided.find_absent(range.begin);
+    range.begin = std::min(sequence + 1, stream.sequences.end);
+    if (sequence >= std::min(range.end, stream.sequences.end)) {
+      continue;
+    }
+    if (!stream.outstanding.contains(sequence)) {
+      const bool was_dequeued = dropped_.contains({stream.write.stream_id, sequence});
+      add_verdict(
+          {{sequence, sequence + 1},
+           context_.queue.get_traits().judge_cancellation(frame.may_repeat || was_dequeued)});
+      continue;
+    }
+    if (frame.may_repeat) {
+      stream.cancelled_with_flag.insert_value(sequence);
+    }
+    if (stream.cancelled.insert({sequence, sequence + 1}) != 0) {
+      source_.cancelled_end = std::max(source_.cancelled_end.load(), sequence + 1);
+      // The queue is searched once for each write, however many cancellations arrive.
+      has_new_cancellations_ = true;
+      schedule_write();
+    }
+  }
+}
+
+void ConnectionRecord::cancel_queued_deliveries() {
+  context_.push_deliveries();
+  DeliveryList removed;
+  context_.queue.remove_selected(source_, is_cancelled, removed);
+  context_.has_queue_changed = true;
+  for (auto& delivery : removed) {
+    cancel_delivery(std::move(delivery));
+  }
+}
+
+void ConnectionRecord::cancel_delivery(std::unique_ptr<Delivery> delivery) {
+  StreamRecord& stream = *delivery->stream;
+  const bool may_be_handed_over = delivery->retry.delivery_count != 0 || delivery->is_redelivered ||
+                                  stream.cancelled_with_flag.contains(delivery->id.sequence);
+  add_entry(stream,
+            {get_sequences(*delivery),
+             context_.queue.get_traits().judge_cancellation(may_be_handed_over)},
+            std::nullopt);
+  free_delivery(std::move(delivery));
+}
+
 void ConnectionRecord::add_entry(StreamRecord& stream, OutcomeRun run,
                                  std::optional<std::uint64_t> tag) {
   sender_.unstored_entry_count += streams_.add_entry(stream, std::move(run), tag) ? 1 : 0;
@@ -166,6 +221,12 @@ void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, Outcome
 }
 
 void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> delivery) {
+  if (is_active() && is_cancelled(*delivery)) {
+    context_.queue.remove_blocker(*delivery);
+    context_.has_queue_changed = true;
+    cancel_delivery(std::move(delivery));
+    return;
+  }
   if (is_active() && delivery->generation == source_.generation) {
     context_.queue.resume_delivery(std::move(delivery));
     context_.has_queue_changed = true;
@@ -180,7 +241,7 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
 }
 
 void ConnectionRecord::discard_delivery(std::unique_ptr<Delivery> delivery) {
-  delivery->stream->outstanding.erase(get_sequences(*delivery));
+  delivery->stream->remove_outstanding(get_sequences(*delivery));
   if (delivery->retry.delivery_count != 0) {
     dropped_[delivery->id] = delivery->retry;
   }
@@ -322,6 +383,9 @@ void ConnectionRecord::refute_contest(const UniqueId& mark) {
 }
 
 WriteOperation ConnectionRecord::take_write() {
+  if (std::exchange(has_new_cancellations_, false) && is_active()) {
+    cancel_queued_deliveries();
+  }
   WriteOperation operation{.key = source_.key,
                            .ownership = source_.ownership,
                            .refuted_contest_mark = std::exchange(refuted_mark_, {})};

@@ -76,6 +76,9 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void add_delivery(std::uint64_t sequence, std::unique_ptr<Delivery> delivery);
   /// Stores a verdict for a message that is not handed over.
   void add_verdict(OutcomeRun run);
+  /// Gives a verdict to those of the frame's messages that have none. One that the application
+  /// holds gets it only if it is released.
+  void cancel_messages(Instant now, const CancelFrame& frame);
   /// Takes back a delivery of this record.
   void settle_delivery(Instant now, std::unique_ptr<Delivery> delivery);
 
@@ -121,6 +124,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
 
   void add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
   void schedule_write();
+  void cancel_queued_deliveries();
+  void cancel_delivery(std::unique_ptr<Delivery> delivery);
   void begin_requested_drain();
   void report_outcome(Instant now, StreamRecord& stream, OutcomeRun run);
   /// For a released delivery that has no verdict in the store.
@@ -155,6 +160,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   std::uint64_t completed_sequence_ = 0;
   bool is_write_due_ = false;
   bool is_write_out_ = false;
+  bool has_new_cancellations_ = false;
   std::optional<UniqueId> refuted_mark_;
   /// Each of these is for the next write, then for the one that is out.
   DeliveryList lookups_;

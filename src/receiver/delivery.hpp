@@ -9,6 +9,7 @@
 #include "base/buffer_pool.hpp"
 #include "base/time.hpp"
 #include "pullwire/receipts.hpp"
+#include "wire/headers.hpp"
 
 namespace pullwire {
 
@@ -27,6 +28,9 @@ struct DeliverySource {
   std::atomic<std::uint32_t> generation = 0;
   /// The latest due time of a released message.
   std::atomic<Instant> retry_time = Instant::min();
+  /// One past the highest sequence whose cancellation had to wait for a delivery. The shard decides
+  /// what follows a release below it.
+  std::atomic<std::uint64_t> cancelled_end = 0;
 };
 
 enum class Settlement : std::uint8_t {
@@ -70,6 +74,8 @@ struct Delivery {
   std::uint32_t generation = 0;
   bool is_ordered = true;
   bool is_redelivered = false;
+  /// Whether `payload` ends with headers, which are then valid.
+  bool has_headers = false;
   /// Whether the application got a receipt for it, which it may have committed.
   bool is_in_doubt = false;
 
@@ -88,6 +94,13 @@ struct Delivery {
   /// Settles it as committed if `receipt` is one that `make_receipt` returned.
   bool settle_committed(const Receipt& receipt);
   std::uint64_t get_charge() const;
+  std::span<const std::byte> get_payload() const {
+    return has_headers ? strip_headers(payload.get_bytes()) : payload.get_bytes();
+  }
+  std::vector<Header> get_headers() const {
+    return has_headers ? parse_headers(payload.get_bytes()).value_or(std::vector<Header>())
+                       : std::vector<Header>();
+  }
 };
 
 using DeliveryList = std::vector<std::unique_ptr<Delivery>>;

@@ -204,7 +204,8 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
   retry.first_release_time = std::min(retry.first_release_time, now);
   retry.due_time = now + std::clamp(delay.value_or(get_retry_delay(retry.failure_count)),
                                     Duration(), kMaxReleaseDelay);
-  if (delivery->is_in_doubt || delivery->generation != delivery->source->generation) {
+  if (delivery->is_in_doubt || delivery->id.sequence < delivery->source->cancelled_end ||
+      delivery->generation != delivery->source->generation) {
     retries_.add_blocker(*delivery);
     delivery->settlement = Settlement::released;
     returned_.push_back(std::move(delivery));
@@ -266,6 +267,20 @@ void DeliveryQueue::remove_blocker(const Delivery& delivery) {
 void DeliveryQueue::remove_deliveries(const SourceSet& sources, DeliveryList& removed) {
   const std::scoped_lock lock(mutex_);
   remove_sources(sources, removed);
+}
+
+void DeliveryQueue::remove_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+                                    DeliveryList& removed) {
+  const std::scoped_lock lock(mutex_);
+  DeliveryList unblocked;
+  retries_.take_selected(source, is_selected, unblocked);
+  merge_ready(unblocked);
+  for (auto& delivery : ready_) {
+    if (delivery->source.get() == &source && is_selected(*delivery)) {
+      memory_.count_fetched(removed.emplace_back(std::move(delivery))->get_charge());
+    }
+  }
+  std::erase(ready_, nullptr);
 }
 
 void DeliveryQueue::remove_sources(const SourceSet& sources, DeliveryList& removed) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/storage_health.hpp"
+#include "receiver/application_traits.hpp"
 #include "receiver/retry_schedule.hpp"
 #include "receiver/store_request.hpp"
 #include "store/store_requests.hpp"
@@ -29,11 +30,14 @@ struct PopRequest {
 class DeliveryQueue {
  public:
   /// A `max_delivery_count` of 0 is unlimited.
-  DeliveryQueue(MemoryLedger& memory, bool is_store_shared, std::uint32_t max_delivery_count)
+  DeliveryQueue(MemoryLedger& memory, bool is_store_shared, std::uint32_t max_delivery_count,
+                ApplicationTraits traits = {})
       : memory_(memory),
+        traits_(std::move(traits)),
         max_delivery_count_(max_delivery_count),
         is_store_shared_(is_store_shared) {}
 
+  const ApplicationTraits& get_traits() const { return traits_; }
   bool is_store_shared() const { return is_store_shared_; }
   /// Call it before a second receiver of this process uses the store.
   void mark_store_shared() { is_store_shared_ = true; }
@@ -72,6 +76,9 @@ class DeliveryQueue {
   void remove_blocker(const Delivery& delivery);
   /// Appends every message of `sources` to `removed`.
   void remove_deliveries(const SourceSet& sources, DeliveryList& removed);
+  /// Does so for those of one source that `is_selected`. The others keep their order and delays.
+  void remove_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+                       DeliveryList& removed);
   /// Returns whether delayed messages hold more than their part of the memory budget.
   bool needs_eviction() const;
   /// See RetrySchedule::evict_deliveries.
@@ -88,6 +95,7 @@ class DeliveryQueue {
                     const Result<std::vector<CheckResult>>& results);
 
   MemoryLedger& memory_;
+  const ApplicationTraits traits_;
   const std::uint32_t max_delivery_count_;
   std::atomic<bool> is_store_shared_;
   std::atomic<Duration> suspended_time_{};

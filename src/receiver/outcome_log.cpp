@@ -27,7 +27,7 @@ void OutcomeLog::append_run(OutcomeRun run) {
 
 void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Duration timeout) {
   for (; first_index_ < std::min(index, frozen_index_); ++first_index_) {
-    reply_bytes_ -= runs_.front().reply.size();
+    reply_bytes_ -= std::exchange(runs_.front().reply, {}).size();
     runs_.pop_front();
     progress_time_ = now;
   }

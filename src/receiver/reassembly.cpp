@@ -101,9 +101,18 @@ void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size) {
 }
 
 void Reassembly::skip_message(OutcomeRun run) {
-  done_.insert(run.sequences);
-  nonblocking_.insert(run.sequences);
+  const SequenceRange sequences = run.sequences;
   record_.add_verdict(std::move(run));
+  skip_messages(sequences);
+}
+
+void Reassembly::skip_messages(SequenceRange sequences) {
+  for (auto slot = slots_.lower_bound(sequences.begin);
+       slot != slots_.end() && slot->first < sequences.end;) {
+    discard_slot(slot++);
+  }
+  done_.insert(sequences);
+  nonblocking_.insert(sequences);
   advance_admitted_sequence();
   deliver_in_order();
 }
@@ -111,12 +120,6 @@ void Reassembly::skip_message(OutcomeRun run) {
 bool Reassembly::add_frame(const DataFrame& frame) {
   const auto found = find_slot(frame.sequence);
   if (found == slots_.end()) {
-    return true;
-  }
-  if (frame.is_cancelled) {
-    discard_slot(found);
-    nonblocking_.insert({frame.sequence - frame.unordered_run, frame.sequence});
-    skip_message({{frame.sequence, frame.sequence + 1}, Verdict::forgotten});
     return true;
   }
   Slot& slot = found->second;
@@ -127,6 +130,7 @@ bool Reassembly::add_frame(const DataFrame& frame) {
   const bool is_complete = slot.contents.is_complete();
   slot.delivery->is_redelivered |= frame.may_repeat;
   slot.delivery->is_ordered = frame.is_ordered;
+  slot.delivery->has_headers = frame.has_headers;
   if (frame.offset == 0) {
     slot.delivery->tag = frame.tag;
   }
@@ -156,13 +160,19 @@ void Reassembly::deliver_in_order() {
 
 void Reassembly::deliver_message(SlotMap::iterator slot) {
   const std::uint64_t sequence = slot->first;
+  done_.insert_value(sequence);
+  nonblocking_.insert_value(sequence);
+  if (const Delivery& complete = *slot->second.delivery; complete.has_headers) {
+    if (auto rejection = context_.queue.get_traits().check_headers(sequence, complete)) {
+      discard_slot(slot);
+      record_.add_verdict(std::move(*rejection));
+      return;
+    }
+  }
   remove_incomplete(slot->second);
   std::unique_ptr<Delivery> delivery = std::move(slot->second.delivery);
   slots_.erase(slot);
   recent_slot_ = slots_.end();
-  done_.insert_value(sequence);
-  nonblocking_.insert_value(sequence);
-
   record_.add_delivery(sequence, std::move(delivery));
 }
 

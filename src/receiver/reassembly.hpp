@@ -43,6 +43,8 @@ class Reassembly {
   /// Requires `!needs_admission(frame.sequence)`. Returns false if the frame contradicts
   /// earlier ones.
   [[nodiscard]] bool add_frame(const DataFrame& frame);
+  /// Drops what has arrived of cancelled messages, and takes them as done.
+  void skip_messages(SequenceRange sequences);
   /// Drops the incomplete messages from `sequence` on, and returns their memory.
   void discard_from(std::uint64_t sequence);
   /// Takes complete messages as missing again. Call `discard_from` for the first one afterwards.

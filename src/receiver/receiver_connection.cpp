@@ -105,6 +105,17 @@ void ReceiverConnection::handle_waiting_list(Instant now, const WaitingFrame& fr
   admission_.handle_waiting_list(frame, get_admission_end());
 }
 
+void ReceiverConnection::handle_cancellation(Instant now, CancelFrame frame) {
+  count_sender_entries(now, 1);
+  // The sender repeats what is ignored.
+  frame.sequences.end = std::min(frame.sequences.end, get_admission_end());
+  if (record_->is_active() && !record_->is_held() && !context_.is_draining &&
+      frame.sequences.begin < frame.sequences.end) {
+    record_->cancel_messages(now, frame);
+    reassembly_.skip_messages(frame.sequences);
+  }
+}
+
 Status ReceiverConnection::handle_data(Instant now, const DataFrame& frame) {
   count_sender_entries(now, 1);
   if (frame.sequence >= get_end_sequence()) {

@@ -29,6 +29,7 @@ class ReceiverConnection {
   Status handle_status(Instant now, const StatusFrame& session_status,
                        const ConnectionStatusFrame& status);
   void handle_waiting_list(Instant now, const WaitingFrame& frame);
+  void handle_cancellation(Instant now, CancelFrame frame);
   Status handle_data(Instant now, const DataFrame& frame);
   /// Until `expiry`, the sender cannot have moved to a receiver with another store.
   void extend_lease(Instant expiry);

@@ -128,8 +128,34 @@ void RetrySchedule::remove_deliveries(const SourceSet& sources, DeliveryList& re
       remove_blocker(*source, kEvictionTicket, removed);
     }
   }
+  take_delayed(
+      std::move(taken),
+      [&](const Delivery& delivery) { return sources.contains(delivery.source.get()); }, removed);
+}
+
+void RetrySchedule::take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+                                  DeliveryList& ready) {
+  DeliveryList taken;
+  if (const auto found = blocked_sources_.find(&source); found != blocked_sources_.end()) {
+    for (auto& [ticket, delivery] : found->second.parked) {
+      if (is_selected(*delivery)) {
+        taken.push_back(std::move(delivery));
+      }
+    }
+    std::erase_if(found->second.parked, [](const auto& entry) { return !entry.second; });
+  }
+  take_delayed(
+      std::move(taken),
+      [&](const Delivery& delivery) {
+        return delivery.source.get() == &source && is_selected(delivery);
+      },
+      ready);
+}
+
+void RetrySchedule::take_delayed(DeliveryList taken, const DeliveryFilter& is_selected,
+                                 DeliveryList& ready) {
   const auto take_delivery = [&](std::unique_ptr<Delivery>& delivery) {
-    if (sources.contains(delivery->source.get())) {
+    if (is_selected(*delivery)) {
       taken.push_back(std::move(delivery));
     }
   };
@@ -138,7 +164,7 @@ void RetrySchedule::remove_deliveries(const SourceSet& sources, DeliveryList& re
   std::erase(singles_, nullptr);
   std::erase_if(delayed_, [](const auto& entry) { return !entry.second; });
   for (auto& delivery : taken) {
-    make_ready(std::move(delivery), removed);
+    make_ready(std::move(delivery), ready);
   }
 }
 

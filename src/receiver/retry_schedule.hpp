@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -11,6 +12,7 @@
 namespace pullwire {
 
 using SourceSet = std::set<const DeliverySource*>;
+using DeliveryFilter = std::function<bool(const Delivery&)>;
 
 /// Returns how long a message waits after its `failure_count`-th release.
 Duration get_retry_delay(std::uint32_t failure_count);
@@ -43,6 +45,9 @@ class RetrySchedule {
   void take_due(Instant now, DeliveryList& ready);
   /// Does the same for one of those, the one that has been due longest. Returns false if none is.
   bool take_single(DeliveryList& ready);
+  /// Does the same for the messages of `source` that `is_selected`, due and blocked or not.
+  void take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+                     DeliveryList& ready);
   bool has_single() const { return !singles_.empty(); }
   Instant get_deadline() const;
 
@@ -61,6 +66,8 @@ class RetrySchedule {
   };
 
   bool has_blocker(const Delivery& delivery) const;
+  /// Makes ready the parked messages in `taken`, and the delayed ones that `is_selected`.
+  void take_delayed(DeliveryList taken, const DeliveryFilter& is_selected, DeliveryList& ready);
   /// Both take a due message that is counted in `bytes_`, and is a blocker if it is ordered.
   void add_single(std::unique_ptr<Delivery> delivery);
   void make_ready(std::unique_ptr<Delivery> delivery, DeliveryList& ready);

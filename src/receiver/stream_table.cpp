@@ -76,7 +76,7 @@ void StreamTable::add_lookup(StreamRecord& stream, std::uint64_t sequence) {
 
 void StreamTable::mark_stored(StreamRecord& stream, SequenceRange sequences) {
   stream.decided.insert(sequences);
-  stream.outstanding.erase(sequences);
+  stream.remove_outstanding(sequences);
   if (stream.write.entries.empty() && !stream.written_watermark) {
     stream.write.min_watermark = stream.decided.find_absent(0);
   }

@@ -19,6 +19,9 @@ struct StreamRecord {
   IntervalSet decided;
   /// The sequences that are queued or with the application, or whose verdict is not yet stored.
   IntervalSet outstanding;
+  /// Those of `outstanding` that the sender has cancelled, and which of them it has flagged.
+  IntervalSet cancelled;
+  IntervalSet cancelled_with_flag;
   /// The highest tag of the messages that were queued.
   std::uint64_t max_tag = 0;
   /// The next write. The store has every verdict below its `min_watermark`.
@@ -26,6 +29,13 @@ struct StreamRecord {
   /// Set while a write is out: the value of `min_watermark` after it.
   std::optional<std::uint64_t> written_watermark;
 
+  void remove_outstanding(SequenceRange range) {
+    outstanding.erase(range);
+    if (!cancelled.empty()) {
+      cancelled.erase(range);
+      cancelled_with_flag.erase(range);
+    }
+  }
   bool has_changes() const { return !write.entries.empty() || !write.lookups.empty(); }
 };
 

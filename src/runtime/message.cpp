@@ -41,7 +41,7 @@ Message::~Message() {
 std::span<const std::byte> Message::payload() const {
   // The hardware prefetcher needs about this much before it has found the stream.
   constexpr std::size_t kPrefetchSize = 2048;
-  const std::span<const std::byte> bytes = get_delivery().payload.get_bytes();
+  const std::span<const std::byte> bytes = get_delivery().get_payload();
   prefetch_objects(bytes.data(), std::min(bytes.size(), kPrefetchSize));
   return bytes;
 }
@@ -60,6 +60,10 @@ const std::string& Message::sender_name() const {
 
 std::uint64_t Message::tag() const {
   return get_delivery().tag;
+}
+
+std::vector<Header> Message::headers() const {
+  return get_delivery().get_headers();
 }
 
 bool Message::redelivered() const {

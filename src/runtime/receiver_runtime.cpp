@@ -58,6 +58,9 @@ Error make_closed_error() {
 
 Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions options) {
   Status status = validate_options(options);
+  for (const std::string& name : options.known_headers) {
+    status = status ? validate_header_name("known_headers", name) : status;
+  }
   if (!status) {
     return status.error();
   }
@@ -104,7 +107,7 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
       logger_(std::move(options.log)),
       engine_(std::move(options.credentials), std::move(options.key_log)),
       core_(read_clock(), config, *options.receipts, random_, options.max_delivery_count,
-            options.server_id),
+            options.server_id, {options.transactional, options.known_headers}),
       executor_(std::move(options.receipts), core_.get_delivery_queue()),
       authorizer_(std::move(options.authorize)),
       addresses_(listeners.get_addresses()),

@@ -121,6 +121,10 @@ Status Sender::remove_from_outbox(const std::string& name, std::uint64_t end_seq
       *runtime_, [&] { return runtime_->remove_from_outbox(name, end_sequence, timeout); });
 }
 
+Status Sender::cancel(const MessageId& id, Duration timeout) {
+  return call_unless_inherited(*runtime_, [&] { return runtime_->cancel_message(id, timeout); });
+}
+
 std::vector<Completion> Sender::poll_completions(Duration timeout) {
   return call_unless_inherited(*runtime_,
                                [&] { return runtime_->wait_for_completions(timeout, runtime_); });

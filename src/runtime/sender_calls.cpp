@@ -4,6 +4,7 @@
 #include "crypto/tls_context.hpp"
 #include "runtime/options.hpp"
 #include "runtime/sender_runtime.hpp"
+#include "wire/headers.hpp"
 
 namespace pullwire {
 namespace {
@@ -61,6 +62,15 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
   const Instant sync_deadline =
       options.sync_timeout ? make_deadline(*options.sync_timeout) : deadline.value_or(kNever);
+  if (!options.headers.empty()) {
+    const auto* shared = std::get_if<SharedPayload>(&payload);
+    auto message =
+        append_headers(shared != nullptr ? shared->bytes : std::get<0>(payload), options.headers);
+    if (!message) {
+      return message.error();
+    }
+    payload = std::move(*message);
+  }
   if (const auto* bytes = std::get_if<std::span<const std::byte>>(&payload)) {
     Lock lock(mutex_);
     if (const Status status = wait_for_capacity(lock, connection_index, bytes->size(), deadline);
@@ -143,6 +153,25 @@ Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uin
     progress_condition_.wait_until(lock, limit);
   }
   return {};
+}
+
+Status SenderRuntime::cancel_message(const MessageId& id, Duration timeout) {
+  const Instant deadline = make_deadline(timeout);
+  const MessageLedger* ledger = nullptr;
+  Status status = update_if_open([&](Instant now) {
+    const Result<std::uint32_t> index = core_.cancel_message(now, id);
+    ledger = index ? &core_.get_outbox().get_ledger(*index) : nullptr;
+    return index ? Status() : index.error();
+  });
+  Lock lock(mutex_);
+  while (ledger != nullptr && ledger->is_cancellation_unsynced(id.sequence)) {
+    if (has_closed_ || read_clock() >= deadline) {
+      return Error{has_closed_ ? ErrorCode::closed : ErrorCode::timeout,
+                   "the outbox has not synced the cancellation"};
+    }
+    progress_condition_.wait_until(lock, deadline);
+  }
+  return status;
 }
 
 void SenderRuntime::announce_message(std::uint32_t connection_index, std::uint64_t size,

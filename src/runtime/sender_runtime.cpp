@@ -66,7 +66,8 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
                                                 .sender_name = names.sender_name,
                                                 .outbox_identity = {.names = names},
                                                 .has_increasing_tags = options.increasing_tags,
-                                                .max_outbox_size = outbox.max_size},
+                                                .max_outbox_size = outbox.max_size,
+                                                .read_wall_clock = std::chrono::system_clock::now},
                                      .poller = std::move(*poller),
                                      .signal_descriptor = std::move(*descriptor)};
   if (outbox.directory) {

@@ -136,6 +136,11 @@ Interval AttachedConnection::write_data_frames(Instant now, ByteWriter& writer,
 }
 
 ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter session_limiter) {
+  // A connection that keeps sending data does not poll.
+  if (now >= cancellation_repeat_time_) {
+    cancellation_repeat_time_ = now + kMaxPollInterval;
+    queue_.repeat_cancellations();
+  }
   has_requested_drain_ = is_draining();
   const std::uint64_t first_sequence = queue_.get_first_sequence();
   return {.connection_id = get_id(),

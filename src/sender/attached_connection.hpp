@@ -56,6 +56,8 @@ class AttachedConnection {
   Interval write_data_frames(Instant now, ByteWriter& writer, const RepairConditions& conditions,
                              bool is_congested);
   ConnectionStatusFrame make_status(Instant now, Limiter session_limiter);
+  bool are_cancellations_due() const { return queue_.has_unsent_cancellations() && can_send(); }
+  void write_cancellations(ByteWriter& writer) { queue_.write_cancel_frames(writer, get_id()); }
   bool is_waiting_list_due() const;
   /// Writes as much of the list as fits.
   void write_waiting_list(ByteWriter& writer);
@@ -80,6 +82,7 @@ class AttachedConnection {
   std::uint64_t outcome_index_ = 0;
   /// The receiver was told the sizes of the messages below this.
   std::uint64_t listed_sequence_ = 0;
+  Instant cancellation_repeat_time_ = Instant::min();
   RingBuffer<Announcement> announcements_;
   std::optional<DetachFrame> detach_;
   Mode mode_ = Mode::active;

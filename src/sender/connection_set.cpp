@@ -143,7 +143,8 @@ bool ConnectionSet::has_due_frames() const {
   return unreported_count_ != 0 || !due_detaches_.empty() ||
          std::ranges::any_of(attaches_, &AttachExchange::is_frame_due) ||
          std::ranges::any_of(connections_, [](const auto& connection) {
-           return connection->is_waiting_list_due() || connection->is_status_due();
+           return connection->is_waiting_list_due() || connection->are_cancellations_due() ||
+                  connection->is_status_due();
          });
 }
 
@@ -158,6 +159,9 @@ void ConnectionSet::write_due_frames(ByteWriter& writer) {
   }
   // The receiver ignores a list until a status has echoed the window epoch.
   for (const auto& connection : connections_) {
+    if (connection->are_cancellations_due()) {
+      connection->write_cancellations(writer);
+    }
     if (unreported_count_ == 0 && connection->is_waiting_list_due()) {
       connection->write_waiting_list(writer);
     }
@@ -165,7 +169,10 @@ void ConnectionSet::write_due_frames(ByteWriter& writer) {
 }
 
 void ConnectionSet::repeat_requests() {
-  std::ranges::for_each(connections_, &AttachedConnection::restart_waiting_list);
+  for (const auto& connection : connections_) {
+    connection->restart_waiting_list();
+    connection->get_queue().repeat_cancellations();
+  }
   std::ranges::for_each(attaches_, &AttachExchange::mark_frame_due);
 }
 

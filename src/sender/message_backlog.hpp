@@ -16,6 +16,7 @@ class MessageBacklog {
   MessageBacklog(Instant now, const RecoveredConnection& recovered);
 
   bool empty() const { return sequences_.empty(); }
+  bool contains(std::uint64_t sequence) const { return sequences_.contains(sequence); }
   /// These three require a message.
   std::uint64_t get_first_sequence() const { return sequences_.front().begin; }
   Instant get_first_submit_time() const { return time_marks_.front().time; }

@@ -18,6 +18,8 @@ Outcome to_outcome(Verdict verdict) {
       return Outcome::delivered;
     case Verdict::rejected:
       return Outcome::rejected;
+    case Verdict::cancelled:
+      return Outcome::not_delivered;
     default:
       return Outcome::unknown;
   }
@@ -85,19 +87,25 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
     return status.error();
   }
   const std::uint64_t sequence = next_sequence_++;
+  const std::uint64_t expiry_time = options.expires_at ? to_expiry_time(*options.expires_at) : 0;
+  const bool has_headers = !options.headers.empty();
   ++statistics_.pending_messages;
   if (context_.is_durable) {
     if (sequence == streams_.back().first_sequence) {
       context_.outbox.add_record(now, connection_index_, {name_, streams_.back()});
     }
-    context_.outbox.add_record(
-        now, connection_index_,
-        {name_, StoredMessage{sequence, options.tag, options.ordered, payload}});
+    context_.outbox.add_record(now, connection_index_,
+                               {name_, StoredMessage{sequence, options.tag, options.ordered,
+                                                     payload, false, has_headers, expiry_time}});
   }
   if (backlog_.empty() && budget_.has_window_room(payload.bytes.size())) {
-    budget_.add_message(payload.bytes.size());
-    queue_.push_message({std::move(payload), options.tag, now, options.ordered,
-                         flagged_tag_ceiling_ && options.tag <= *flagged_tag_ceiling_});
+    queue_message({.payload = std::move(payload),
+                   .tag = options.tag,
+                   .submit_time = now,
+                   .is_ordered = options.ordered,
+                   .may_repeat = flagged_tag_ceiling_ && options.tag <= *flagged_tag_ceiling_,
+                   .has_headers = has_headers,
+                   .expiry_time = expiry_time});
   } else {
     backlog_.add_message(now, sequence);
   }
@@ -105,6 +113,30 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
     handle_stored_sequence(now, nullptr);
   }
   return MessageId{streams_.back().stream_id, sequence};
+}
+
+void MessageLedger::queue_message(OutgoingMessage message) {
+  if (message.expiry_time != 0) {
+    cancellations_.add_expiry(message.expiry_time, queue_.get_next_sequence());
+  }
+  budget_.add_message(message.payload.bytes.size());
+  queue_.push_message(std::move(message));
+}
+
+void MessageLedger::cancel_message(Instant now, std::uint64_t sequence) {
+  if (sequence < queue_.get_next_sequence() || backlog_.contains(sequence)) {
+    cancellations_.cancel_message(now, sequence, Cancellation::requested, stored_sequence_);
+    signal_writable();
+  }
+}
+
+Instant MessageLedger::expire_messages(Instant now) {
+  const std::uint64_t charge = budget_.get_used_charge();
+  const Instant deadline = cancellations_.expire_messages(now);
+  if (budget_.get_used_charge() != charge) {
+    signal_writable();
+  }
+  return deadline;
 }
 
 void MessageLedger::withdraw_message(std::uint64_t sequence) {
@@ -132,7 +164,8 @@ std::optional<OutboxRead> MessageLedger::plan_read() const {
       .connection_name = name_,
       .sequences = {begin, std::min(stored_sequence_, begin + budget_.get_free_count())},
       .max_charge = std::min(kMaxReadCharge, budget_.get_free_charge()),
-      .may_first_exceed_bound = next_read_charge_ != 0};
+      .may_first_exceed_bound = next_read_charge_ != 0,
+      .current_time = context_.read_expiry_clock()};
 }
 
 void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
@@ -177,12 +210,16 @@ void MessageLedger::load_message(Instant now, const StoredMessage* stored) {
                .tag = stored->tag,
                .is_ordered = stored->is_ordered,
                .may_repeat = flagged_tag_ceiling_ && stored->tag <= *flagged_tag_ceiling_,
-               .is_cancelled = stored->is_damaged};
+               .is_cancelled = stored->is_damaged,
+               .has_headers = stored->has_headers,
+               .expiry_time = stored->expiry_time};
   }
   const std::uint64_t sequence = backlog_.get_first_sequence();
   const std::optional<OutcomeRun> outcome = backlog_.take_first_message(message);
-  budget_.add_message(message.payload.bytes.size());
-  queue_.push_message(std::move(message));
+  queue_message(std::move(message));
+  if (stored != nullptr) {
+    cancellations_.handle_queued_message(now, sequence, stored->cancellation);
+  }
   queue_.mark_next_stored();
   queue_.skip_to(backlog_.empty() ? next_sequence_ : backlog_.get_first_sequence());
   if (outcome) {
@@ -205,6 +242,15 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
   StoredOutcome outcome{message.sequence,   message.tag,          to_outcome(run.verdict),
                         run.rejection_code, run.rejection_reason, message.is_silent,
                         run.reply,          run.is_reply_dropped};
+  if (run.verdict >= Verdict::forgotten) {
+    // A copy of the outbox may have cancelled it.
+    outcome.cancellation = run.verdict == Verdict::cancelled && !message.is_cancelled
+                               ? Cancellation::requested
+                               : message.cancellation;
+  }
+  if (message.expiry_time != 0) {
+    cancellations_.remove_expiry(message);
+  }
   queue_.mark_answered(outcome.sequence);
   if (context_.is_durable) {
     context_.outbox.add_record(now, connection_index_, {name_, std::move(outcome)});
@@ -218,7 +264,8 @@ void MessageLedger::report_outcome(const StoredOutcome& outcome) {
   budget_.add_outcome(outcome.sequence, outcome.reply.size());
   context_.completions.push_back({get_message_id(outcome.sequence), outcome.tag, outcome.outcome,
                                   outcome.rejection_code, outcome.rejection_reason,
-                                  connection_index_, outcome.reply, outcome.is_reply_dropped});
+                                  connection_index_, outcome.reply, outcome.is_reply_dropped,
+                                  outcome.cancellation});
 }
 
 void MessageLedger::complete_message(const StoredOutcome& outcome) {
@@ -273,6 +320,8 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
     handle_stored_sequence(now, nullptr);
   } else if (const auto* outcome = std::get_if<StoredOutcome>(&record.change)) {
     complete_message(*outcome);
+  } else if (const auto* request = std::get_if<StoredCancelRequest>(&record.change)) {
+    cancellations_.handle_synced_request(*request);
   } else if (std::holds_alternative<StoredAttachState>(record.change)) {
     --unsynced_attach_state_count_;
   }
@@ -280,6 +329,7 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
 
 void MessageLedger::handle_stored_sequence(Instant now, const StoredMessage* message) {
   const std::uint64_t sequence = stored_sequence_++;
+  cancellations_.handle_stored_message(now, sequence);
   if (sequence < queue_.get_next_sequence()) {
     queue_.mark_next_stored();
   } else if (sequence == queue_.get_next_sequence() && message != nullptr && !context_.is_closed &&
@@ -413,8 +463,10 @@ void MessageLedger::close() {
     sequences.begin = message->sequence + 1;
     const bool may_arrive = message->may_repeat || message->was_transmitted;
     queue_.mark_answered(message->sequence);
-    complete_message(
-        {message->sequence, message->tag, may_arrive ? Outcome::unknown : Outcome::not_delivered});
+    complete_message({.sequence = message->sequence,
+                      .tag = message->tag,
+                      .outcome = may_arrive ? Outcome::unknown : Outcome::not_delivered,
+                      .cancellation = message->cancellation});
   }
 }
 

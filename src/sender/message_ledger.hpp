@@ -1,6 +1,7 @@
 // The life of one connection's messages: acceptance, storage, outcome and acknowledgement.
 #pragma once
 
+#include "sender/cancellation_tracker.hpp"
 #include "sender/message_backlog.hpp"
 #include "sender/send_budget.hpp"
 #include "wire/attach.hpp"
@@ -34,6 +35,17 @@ class MessageLedger {
   bool has_unacknowledged_outcomes() const { return !unacknowledged_.empty(); }
   /// Takes back a message that is not stored yet. It is never sent, and gets no completion.
   void withdraw_message(std::uint64_t sequence);
+  /// Returns whether the connection has accepted `id`, in a stream that it still knows.
+  bool has_accepted(const MessageId& id) const {
+    return id.sequence >= streams_.front().first_sequence && id.sequence < next_sequence_ &&
+           get_message_id(id.sequence) == id;
+  }
+  void cancel_message(Instant now, std::uint64_t sequence);
+  bool is_cancellation_unsynced(std::uint64_t sequence) const {
+    return cancellations_.is_unsynced(sequence);
+  }
+  /// Returns when it should next be called.
+  Instant expire_messages(Instant now);
 
   // For the OutboxScheduler.
   void handle_committed_record(Instant now, const OutboxRecord& record);
@@ -84,6 +96,7 @@ class MessageLedger {
   /// Moves the first message of the backlog to the window, as a cancellation unless `stored` has
   /// its payload.
   void load_message(Instant now, const StoredMessage* stored);
+  void queue_message(OutgoingMessage message);
   void answer_message(Instant now, const OutgoingMessage& message, const OutcomeRun& run);
   void handle_stored_sequence(Instant now, const StoredMessage* message);
   void report_outcome(const StoredOutcome& outcome);
@@ -98,6 +111,7 @@ class MessageLedger {
   /// The backlog starts at the queue's next sequence.
   MessageBacklog backlog_;
   SendQueue queue_;
+  CancellationTracker cancellations_{context_, connection_index_, name_, queue_, budget_};
   std::uint64_t next_sequence_;
   std::uint64_t stored_sequence_;
   std::optional<std::uint64_t> last_stored_tag_;

@@ -25,7 +25,7 @@ DataFrame make_message_frame(const OutgoingMessage& message, std::uint32_t offse
           .unordered_run = message.unordered_run,
           .is_ordered = message.is_ordered,
           .may_repeat = message.may_repeat,
-          .is_cancelled = message.is_cancelled};
+          .has_headers = message.has_headers};
 }
 
 /// Returns the first index below `count` for which `is_before` is false, or `count`.
@@ -144,16 +144,45 @@ void SendQueue::skip_to(std::uint64_t sequence) {
   }
 }
 
-void SendQueue::cancel_message(std::uint64_t sequence) {
+void SendQueue::cancel_message(std::uint64_t sequence, Cancellation cause) {
   OutgoingMessage& message = access_message(sequence);
-  acked_.insert({message.position + kHeaderPositions, get_positions(message).end});
+  mark_acked(get_positions(message));
   message.payload = {};
   message.size = 0;
-  message.is_cancelled = message.is_silent = true;
+  message.is_cancelled = true;
+  message.is_silent |= cause == Cancellation::none;
+  message.cancellation = cause;
+}
+
+void SendQueue::announce_cancellation(std::uint64_t sequence) {
+  if (get_message(sequence).state == OutgoingMessage::State::pending) {
+    cancellations_.insert_value(sequence);
+    unsent_cancellations_.insert_value(sequence);
+  }
+}
+
+void SendQueue::write_cancel_frames(ByteWriter& writer, ConnectionId connection_id) {
+  while (has_unsent_cancellations() && writer.get_remaining() >= kMaxCancelFrameSize) {
+    const auto [begin, max_end] = unsent_cancellations_.front();
+    const bool may_repeat = get_message(begin).may_repeat;
+    std::uint64_t end = begin + 1;
+    while (end < std::min(max_end, begin + kMaxCancelledMessages) &&
+           get_message(end).may_repeat == may_repeat) {
+      ++end;
+    }
+    write_frame(writer, CancelFrame{connection_id, {begin, end}, may_repeat});
+    unsent_cancellations_.erase({begin, end});
+  }
 }
 
 void SendQueue::mark_next_stored() {
   const OutgoingMessage& message = access_message(stored_sequence_++);
+  if (message.is_cancelled) {
+    if (message.is_silent || message.cancellation == Cancellation::none) {
+      announce_cancellation(message.sequence);
+    }
+    return;
+  }
   const Interval positions = get_positions(message);
   const bool may_overtake =
       !message.is_ordered || !unsent_.get_intervals().find_first({0, ordered_end_position_});
@@ -171,6 +200,10 @@ void SendQueue::mark_next_stored() {
 void SendQueue::mark_answered(std::uint64_t sequence) {
   OutgoingMessage& message = access_message(sequence);
   message.state = OutgoingMessage::State::answered;
+  if (message.is_cancelled) {
+    cancellations_.erase({sequence, sequence + 1});
+    unsent_cancellations_.erase({sequence, sequence + 1});
+  }
   message.payload = {};
   mark_acked(get_positions(message));
 }
@@ -269,7 +302,11 @@ std::uint64_t SendQueue::mark_lost(Interval positions) {
 }
 
 void SendQueue::rewind_to(std::uint64_t sequence) {
+  repeat_cancellations();
   visit_pending_messages({sequence, stored_sequence_}, [this](const OutgoingMessage& message) {
+    if (message.is_cancelled) {
+      return;
+    }
     const Interval positions = get_positions(message);
     acked_.erase(positions);
     urgent_.erase(positions);

@@ -27,6 +27,10 @@ struct OutgoingMessage {
   bool is_cancelled = false;
   /// Its outcome is not reported to the application.
   bool is_silent = false;
+  Cancellation cancellation = Cancellation::none;
+  /// These two are as in StoredMessage.
+  bool has_headers = false;
+  std::uint64_t expiry_time = 0;
 
   /// Whether its last byte was transmitted in the current session.
   bool was_transmitted = false;
@@ -78,8 +82,15 @@ class SendQueue {
   void push_message(OutgoingMessage message);
   /// Counts the sequences up to `sequence` as completed. All messages must be stored.
   void skip_to(std::uint64_t sequence);
-  /// Turns a message that is not yet stored into a silent cancellation.
-  void cancel_message(std::uint64_t sequence);
+  /// Stops sending the message and frees its payload. Without a `cause` it must not be stored yet,
+  /// becomes silent, and is announced when it is stored.
+  void cancel_message(std::uint64_t sequence, Cancellation cause = Cancellation::none);
+  /// Lets the receiver hear of a cancelled message, if the queue has it and it is pending.
+  void announce_cancellation(std::uint64_t sequence);
+  bool has_unsent_cancellations() const { return !unsent_cancellations_.empty(); }
+  /// Writes as many of those as fit.
+  void write_cancel_frames(ByteWriter& writer, ConnectionId connection_id);
+  void repeat_cancellations() { unsent_cancellations_ = cancellations_; }
   /// Makes the oldest message that is not yet stored sendable.
   void mark_next_stored();
   /// Stops sending the message and frees its payload.
@@ -143,6 +154,9 @@ class SendQueue {
   PositionSet urgent_;
   PositionSet unsent_;
   IntervalSet acked_;
+  /// The sequences of the announced cancellations without an outcome.
+  IntervalSet cancellations_;
+  IntervalSet unsent_cancellations_;
 };
 
 }  // namespace pullwire

@@ -24,6 +24,11 @@ struct OutboxSpace {
   std::uint64_t connection_count = 0;
 };
 
+/// Returns `time` as a `StoredMessage::expiry_time`.
+inline std::uint64_t to_expiry_time(std::chrono::system_clock::time_point time) {
+  return to_microseconds(std::max<Duration>(time.time_since_epoch(), 1us));
+}
+
 struct SenderContext {
   RandomSource& random;
   ClientHandshakeFactory& handshakes;
@@ -52,6 +57,9 @@ struct SenderContext {
   SenderStatistics statistics;
   /// Storage for the packet being parsed.
   ReceiverPacket packet;
+  WallClock read_wall_clock;
+
+  std::uint64_t read_expiry_clock() const { return to_expiry_time(read_wall_clock()); }
 };
 
 }  // namespace pullwire

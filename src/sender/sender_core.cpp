@@ -18,6 +18,7 @@ SenderCore::SenderCore(SenderConfig config, RandomSource& random,
       outbox_(std::make_unique<OutboxScheduler>(
           *context_, std::move(config.recovered_outbox).value_or(RecoveredOutbox()))) {
   context_->outbox_space.max_size = config.max_outbox_size;
+  context_->read_wall_clock = std::move(config.read_wall_clock);
   context_->has_increasing_tags = config.has_increasing_tags;
   if (!context_->is_durable) {
     context_->outbox_identity.log_id = context_->instance_id;
@@ -173,6 +174,18 @@ Result<MessageId> SenderCore::submit_message(Instant now, std::uint32_t connecti
   return id;
 }
 
+Result<std::uint32_t> SenderCore::cancel_message(Instant now, const MessageId& id) {
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (MessageLedger& ledger = connections_[index]->get_ledger(); ledger.has_accepted(id)) {
+      ledger.cancel_message(now, id.sequence);
+      return index;
+    }
+  }
+  return Error{ErrorCode::invalid_argument,
+               fmt::format("id is {}:{}, which is no message of a connected name",
+                           to_string(id.stream_id), id.sequence)};
+}
+
 void SenderCore::announce_message(Instant now, std::uint32_t connection_index, std::uint64_t size,
                                   Duration delay) {
   if (AttachedConnection* attachment = connections_.at(connection_index)->find_attachment()) {
@@ -198,6 +211,7 @@ void SenderCore::handle_datagram(Instant now, const Datagram& datagram) {
 Instant SenderCore::update_connections(Instant now) {
   Instant deadline = kNever;
   for (const auto& connection : connections_) {
+    deadline = std::min(deadline, connection->get_ledger().expire_messages(now));
     deadline = std::min(deadline, connection->update_state(now));
   }
   for (const auto& group : groups_) {

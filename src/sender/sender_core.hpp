@@ -21,6 +21,8 @@ class OutboxScheduler;
 class SenderConnection;
 struct SenderContext;
 
+using WallClock = std::function<std::chrono::system_clock::time_point()>;
+
 struct SenderConfig {
   std::uint64_t max_message_size = 4_MiB;
   /// Set for a durable outbox.
@@ -32,6 +34,8 @@ struct SenderConfig {
   /// See SenderOptions::increasing_tags.
   bool has_increasing_tags = true;
   std::uint64_t max_outbox_size = Outbox().max_size;
+  /// The clock of `SendOptions::expires_at`.
+  WallClock read_wall_clock = [] { return std::chrono::system_clock::time_point(); };
 };
 
 struct UplinkConfig {
@@ -111,8 +115,11 @@ class SenderCore {
   /// Returns the error that `submit_message` would return for `size` bytes. After
   /// `would_block`, EventKind::writable follows.
   Status check_capacity(std::uint32_t connection_index, std::uint64_t size);
+  /// If `options` has headers, `payload` is the result of `append_headers`.
   Result<MessageId> submit_message(Instant now, std::uint32_t connection_index,
                                    SharedPayload payload, const SendOptions& options);
+  /// Returns the index of the message's connection.
+  Result<std::uint32_t> cancel_message(Instant now, const MessageId& id);
   void announce_message(Instant now, std::uint32_t connection_index, std::uint64_t size,
                         Duration delay);
   void acknowledge_outcome(Instant now, std::uint32_t connection_index, std::uint64_t sequence);

@@ -1,11 +1,27 @@
 #include "store/outbox_reader.hpp"
 
+#include "wire/headers.hpp"
+
 namespace pullwire {
 namespace {
 
 /// Bounds on one page of entries.
 constexpr std::uint64_t kPageCharge = 4_MiB;
 constexpr std::uint64_t kPageSequenceCount = kPageCharge / kMinMessageCharge;
+
+void describe_message(const StoredMessage& message, OutboxEntry& entry) {
+  entry.tag = message.tag;
+  entry.ordered = message.is_ordered;
+  entry.cancellation = message.cancellation;
+  if (message.is_damaged || message.cancellation != Cancellation::none) {
+    return;
+  }
+  SharedPayload& payload = entry.payload.emplace(message.payload);
+  if (message.has_headers) {
+    entry.headers = parse_headers(payload.bytes).value_or(std::vector<Header>());
+    payload.bytes = strip_headers(payload.bytes);
+  }
+}
 
 }  // namespace
 
@@ -38,7 +54,12 @@ Status OutboxReader::visit_messages(const std::string& connection_name, Sequence
   for (auto entry = residents.lower_bound(sequences.begin);
        entry != residents.end() && entry->first < sequences.end; ++entry) {
     const auto size = static_cast<std::uint32_t>(entry->second.payload.bytes.size());
-    if (!visit({.sequence = entry->first, .tag = entry->second.tag, .size = size}, nullptr)) {
+    if (!visit({.sequence = entry->first,
+                .tag = entry->second.tag,
+                .is_ordered = entry->second.is_ordered,
+                .size = size,
+                .expiry_time = entry->second.expiry_time},
+               nullptr)) {
       break;
     }
   }
@@ -46,17 +67,32 @@ Status OutboxReader::visit_messages(const std::string& connection_name, Sequence
 }
 
 Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
-  const auto& residents = state_.get_connection(read.connection_name).get_residents();
+  const ConnectionState& connection = state_.get_connection(read.connection_name);
+  const auto& residents = connection.get_residents();
   OutboxReadResult result{.end_sequence = read.sequences.end};
   std::uint64_t total_charge = 0;
   Status read_status;
   const auto add_message = [&](const MessageHeader& header, const SegmentReader* segment) {
-    total_charge += get_message_charge(header.size);
+    Cancellation cancellation = connection.get_cancellation(header.sequence);
+    if (cancellation == Cancellation::none && header.expiry_time != 0 &&
+        header.expiry_time <= read.current_time) {
+      cancellation = Cancellation::expired;
+    }
+    const std::uint64_t charge =
+        get_message_charge(cancellation == Cancellation::none ? header.size : 0);
+    total_charge += charge;
     if (total_charge > read.max_charge &&
         !(read.may_first_exceed_bound && result.messages.empty())) {
       result.end_sequence = header.sequence;
-      result.next_charge = get_message_charge(header.size);
+      result.next_charge = charge;
       return false;
+    }
+    if (cancellation != Cancellation::none) {
+      result.messages.push_back({.sequence = header.sequence,
+                                 .tag = header.tag,
+                                 .is_ordered = header.is_ordered,
+                                 .cancellation = cancellation});
+      return true;
     }
     Result<StoredMessage> message =
         segment != nullptr ? segment->read_message(header) : residents.at(header.sequence);
@@ -101,11 +137,9 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
       entry.rejection_code = outcome.rejection_code;
       entry.rejection_reason = outcome.rejection_reason;
       entry.reply = outcome.reply;
+      entry.cancellation = outcome.cancellation;
     } else if (message != page->messages.end() && message->sequence == sequence) {
-      entry.tag = message->tag;
-      entry.ordered = message->is_ordered;
-      entry.payload = message->is_damaged ? std::nullopt : std::optional(message->payload);
-      ++message;
+      describe_message(*message++, entry);
     } else if (connection.find_live_sequence(sequence) != sequence) {
       continue;
     }

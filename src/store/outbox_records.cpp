@@ -26,6 +26,7 @@ enum class RecordType : std::uint8_t {
   settlement = 16,
   /// The fields of `outcome`, and those that formats 1 and 2 lack.
   extended_outcome = 20,
+  cancel_request = 21,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -36,6 +37,8 @@ static_assert(static_cast<int>(Outcome::delivered) == 0 &&
 
 constexpr std::uint64_t kOrderedFlag = 1;
 constexpr std::uint64_t kDamagedFlag = 2;
+constexpr std::uint64_t kHeadersFlag = 4;
+constexpr std::uint64_t kExpiryFlag = 8;
 /// Sums of two values up to this cannot overflow.
 constexpr std::uint64_t kMaxStoredCount = UINT64_MAX / 4;
 
@@ -47,6 +50,10 @@ std::uint64_t read_sequence(ByteReader& body) {
 SequenceRange read_range(ByteReader& body) {
   const std::uint64_t begin = body.read_varint(kMaxStoredCount);
   return {begin, begin + body.read_varint(kMaxStoredCount - begin)};
+}
+
+Cancellation read_cancellation(ByteReader& body) {
+  return static_cast<Cancellation>(body.read_varint(static_cast<int>(Cancellation::expired)));
 }
 
 std::string read_text(ByteReader& body) {
@@ -63,11 +70,14 @@ StoredMessage decode_legacy_message(ByteReader& body) {
 
 MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_offset) {
   MessageHeader header{.sequence = read_sequence(body), .tag = body.read_varint()};
-  const std::uint64_t flags = body.read_varint(kOrderedFlag | kDamagedFlag);
+  const std::uint64_t flags =
+      body.read_varint(kOrderedFlag | kDamagedFlag | kHeadersFlag | kExpiryFlag);
   header.is_ordered = (flags & kOrderedFlag) != 0;
   header.is_damaged = (flags & kDamagedFlag) != 0;
   header.size = static_cast<std::uint32_t>(body.read_varint(kMessageSizeLimit));
   header.checksum = body.read_fixed<std::uint32_t>();
+  header.has_headers = (flags & kHeadersFlag) != 0;
+  header.expiry_time = (flags & kExpiryFlag) != 0 ? body.read_varint() : 0;
   header.payload_offset = std::exchange(payload_offset, payload_offset + header.size);
   return header;
 }
@@ -92,6 +102,7 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       StoredOutcome outcome = decode_outcome(body);
       outcome.reply = read_text(body);
       outcome.is_reply_dropped = body.read_varint(1) == 1;
+      outcome.cancellation = read_cancellation(body);
       return outcome;
     }
     case RecordType::acknowledgement:
@@ -110,6 +121,8 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return decode_message_header(body, payload_offset);
     case RecordType::cancellation:
       return StoredCancellation{read_range(body)};
+    case RecordType::cancel_request:
+      return StoredCancelRequest{read_range(body), read_cancellation(body)};
     case RecordType::last_tag:
       return StoredLastTag{read_optional(body)};
     case RecordType::damage_report:
@@ -148,8 +161,10 @@ void decode_outbox_records(
 StoredMessage verify_payload(const MessageHeader& header, SharedPayload payload) {
   const bool is_damaged = header.is_damaged || payload.bytes.size() != header.size ||
                           extend_crc32c(0, payload.bytes) != header.checksum;
-  return {header.sequence, header.tag, header.is_ordered,
-          is_damaged ? SharedPayload() : std::move(payload), is_damaged};
+  return {header.sequence,   header.tag,
+          header.is_ordered, is_damaged ? SharedPayload() : std::move(payload),
+          is_damaged,        header.has_headers,
+          header.expiry_time};
 }
 
 SharedPayload copy_payload(ByteSpan bytes) {
@@ -175,10 +190,14 @@ void RecordEncoder::add_record(const StoredMessage& message) {
   records_.write_fixed(RecordType::message_header);
   records_.write_varint(message.sequence);
   records_.write_varint(message.tag);
-  records_.write_varint((message.is_ordered ? kOrderedFlag : 0) |
-                        (message.is_damaged ? kDamagedFlag : 0));
+  records_.write_varint(
+      (message.is_ordered ? kOrderedFlag : 0) | (message.is_damaged ? kDamagedFlag : 0) |
+      (message.has_headers ? kHeadersFlag : 0) | (message.expiry_time != 0 ? kExpiryFlag : 0));
   records_.write_varint(message.payload.bytes.size());
   records_.write_fixed(extend_crc32c(0, message.payload.bytes));
+  if (message.expiry_time != 0) {
+    records_.write_varint(message.expiry_time);
+  }
   payloads_.push_back(message.payload.bytes);
 }
 
@@ -187,7 +206,8 @@ void RecordEncoder::add_record(const StoredOutcome& outcome) {
     add_record(StoredAcknowledgement{outcome.sequence});
     return;
   }
-  const bool is_extended = !outcome.reply.empty() || outcome.is_reply_dropped;
+  const bool is_extended = !outcome.reply.empty() || outcome.is_reply_dropped ||
+                           outcome.cancellation != Cancellation::none;
   records_.write_fixed(is_extended ? RecordType::extended_outcome : RecordType::outcome);
   records_.write_varint(outcome.sequence);
   records_.write_varint(outcome.tag);
@@ -197,6 +217,7 @@ void RecordEncoder::add_record(const StoredOutcome& outcome) {
   if (is_extended) {
     records_.write_string(outcome.reply);
     records_.write_varint(outcome.is_reply_dropped ? 1 : 0);
+    records_.write_fixed(outcome.cancellation);
   }
 }
 
@@ -208,6 +229,12 @@ void RecordEncoder::add_record(const StoredAcknowledgement& acknowledgement) {
 void RecordEncoder::add_record(const StoredCancellation& cancellation) {
   records_.write_fixed(RecordType::cancellation);
   write_range(cancellation.sequences);
+}
+
+void RecordEncoder::add_record(const StoredCancelRequest& request) {
+  records_.write_fixed(RecordType::cancel_request);
+  write_range(request.sequences);
+  records_.write_fixed(request.cause);
 }
 
 void RecordEncoder::add_record(const StoredLastTag& last_tag) {

@@ -17,6 +17,8 @@ struct MessageHeader {
   std::uint32_t size = 0;
   std::uint32_t checksum = 0;
   std::uint64_t payload_offset = 0;
+  bool has_headers = false;
+  std::uint64_t expiry_time = 0;
 };
 
 /// Moves the messages below `sequences.end` from the journal to a segment file.
@@ -39,10 +41,11 @@ struct LegacyPosition {
   std::optional<std::uint64_t> last_stored_tag;
 };
 
-using DecodedRecord = std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement,
-                                   StoredCancellation, StoredLastTag, StoredReceiptStoreId,
-                                   StoredAttachState, OutboxNames, StoredDamageReport,
-                                   MessageHeader, StoredSegment, StoredSettlement, LegacyPosition>;
+using DecodedRecord =
+    std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement,
+                 StoredCancellation, StoredLastTag, StoredReceiptStoreId, StoredAttachState,
+                 OutboxNames, StoredDamageReport, MessageHeader, StoredSegment, StoredSettlement,
+                 LegacyPosition, StoredCancelRequest>;
 
 /// Calls `handle` for each record up to the end of `body`, or up to a zero byte in the place of a
 /// record type. Marks `body` as invalid at a malformed record.
@@ -65,6 +68,7 @@ class RecordEncoder {
   void add_record(const StoredOutcome& outcome);
   void add_record(const StoredAcknowledgement& acknowledgement);
   void add_record(const StoredCancellation& cancellation);
+  void add_record(const StoredCancelRequest& request);
   void add_record(const StoredLastTag& last_tag);
   void add_record(const StoredReceiptStoreId& store);
   void add_record(const StoredAttachState& state);

@@ -57,9 +57,20 @@ void ConnectionState::apply_record(const StoredCancellation& cancellation) {
   release_messages(cancellation.sequences);
 }
 
+void ConnectionState::apply_record(const StoredCancelRequest& request) {
+  IntervalSet sequences;
+  sequences.insert(request.sequences);
+  for (const Interval& pending : sequences.subtract(settled_)) {
+    (request.cause == Cancellation::expired ? expired_ : requested_).insert(pending);
+  }
+  next_sequence_ = std::max(next_sequence_, request.sequences.end);
+}
+
 void ConnectionState::apply_record(const StoredSettlement& settlement) {
   settled_.insert(settlement.sequences);
-  cancelled_.erase(settlement.sequences);
+  for (IntervalSet* set : {&cancelled_, &requested_, &expired_}) {
+    set->erase(settlement.sequences);
+  }
   release_messages(settlement.sequences);
 }
 
@@ -186,6 +197,12 @@ void ConnectionState::encode_state(RecordEncoder& encoder) const {
   for (const Interval& sequences : cancelled_) {
     encoder.add_record(StoredCancellation{sequences});
   }
+  for (const Interval& sequences : requested_) {
+    encoder.add_record(StoredCancelRequest{sequences, Cancellation::requested});
+  }
+  for (const Interval& sequences : expired_) {
+    encoder.add_record(StoredCancelRequest{sequences, Cancellation::expired});
+  }
   std::ranges::for_each(std::views::values(outcomes_), add_record);
   std::ranges::for_each(std::views::values(segments_), add_record);
   std::ranges::for_each(std::views::values(residents_), add_record);
@@ -196,7 +213,8 @@ void ConnectionState::encode_state(RecordEncoder& encoder) const {
 
 std::uint64_t ConnectionState::estimate_encoded_size() const {
   const std::uint64_t record_count = streams_.size() + settled_.size() + cancelled_.size() +
-                                     outcomes_.size() + segments_.size() + residents_.size();
+                                     requested_.size() + expired_.size() + outcomes_.size() +
+                                     segments_.size() + residents_.size();
   return resident_charge_ + 2 * (kFixedRecordsSize + kRecordSize * record_count + reason_bytes_ +
                                  attach_state_.size());
 }

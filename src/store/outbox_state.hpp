@@ -15,6 +15,7 @@ class ConnectionState {
   void apply_record(const StoredOutcome& outcome);
   void apply_record(const StoredAcknowledgement& acknowledgement);
   void apply_record(const StoredCancellation& cancellation);
+  void apply_record(const StoredCancelRequest& request);
   void apply_record(const StoredLastTag& last_tag) { last_stored_tag_ = last_tag.tag; }
   void apply_record(const StoredReceiptStoreId& store) { receipt_store_id_ = store.id; }
   void apply_record(const StoredAttachState& state) { attach_state_ = state.bytes; }
@@ -32,6 +33,11 @@ class ConnectionState {
   /// Returns the first live sequence from `sequence` on, or one from `get_next_sequence` on.
   std::uint64_t find_live_sequence(std::uint64_t sequence) const;
   MessageId get_message_id(std::uint64_t sequence) const;
+  Cancellation get_cancellation(std::uint64_t sequence) const {
+    return requested_.contains(sequence) ? Cancellation::requested
+           : expired_.contains(sequence) ? Cancellation::expired
+                                         : Cancellation::none;
+  }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   const std::vector<StreamStart>& get_streams() const { return streams_; }
   /// By the end of their sequences.
@@ -59,6 +65,9 @@ class ConnectionState {
   std::vector<std::byte> attach_state_;
   IntervalSet settled_;
   IntervalSet cancelled_;
+  /// The unsettled sequences of StoredCancelRequests, by cause.
+  IntervalSet requested_;
+  IntervalSet expired_;
   std::map<std::uint64_t, StoredSegment> segments_;
   std::map<std::uint64_t, StoredMessage> residents_;
   std::map<std::uint64_t, StoredOutcome> outcomes_;

@@ -37,6 +37,12 @@ struct StoredMessage {
   SharedPayload payload;
   /// The stored payload failed its checksum, and `payload` is empty.
   bool is_damaged = false;
+  /// `payload` ends with headers.
+  bool has_headers = false;
+  /// Microseconds since the Unix epoch; 0 is never.
+  std::uint64_t expiry_time = 0;
+  /// Set only by a read, which then leaves `payload` empty.
+  Cancellation cancellation = Cancellation::none;
 };
 
 /// Replaces the StoredMessage with the same sequence.
@@ -50,6 +56,7 @@ struct StoredOutcome {
   bool is_silent = false;
   std::string reply;
   bool is_reply_dropped = false;
+  Cancellation cancellation = Cancellation::none;
 };
 
 /// Deletes the StoredOutcome with the same sequence.
@@ -61,6 +68,12 @@ struct StoredAcknowledgement {
 /// its receiver must be told to skip it. It may take the place of a message that was never stored.
 struct StoredCancellation {
   SequenceRange sequences;
+};
+
+/// Marks stored messages as never to be sent again. They stay pending, and get completions.
+struct StoredCancelRequest {
+  SequenceRange sequences;
+  Cancellation cause = Cancellation::requested;
 };
 
 /// Replaces the tag of the last stored message, which has been cancelled.
@@ -104,7 +117,7 @@ struct OutboxRecord {
   std::string connection_name;
   std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement, StoredCancellation,
                StoredLastTag, StoredReceiptStoreId, StoredAttachState, OutboxNames,
-               StoredDamageReport>
+               StoredDamageReport, StoredCancelRequest>
       change;
 };
 
@@ -147,6 +160,8 @@ struct OutboxRead {
   /// Bounds the sum of their charges.
   std::uint64_t max_charge = 0;
   bool may_first_exceed_bound = false;
+  /// Messages whose `expiry_time` is not after this read as expired.
+  std::uint64_t current_time = 0;
 };
 
 struct OutboxReadResult {

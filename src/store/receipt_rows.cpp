@@ -120,7 +120,7 @@ class RowDecoder {
     value = static_cast<std::uint32_t>(input_.read_varint(UINT32_MAX));
   }
   void read_field(Verdict& verdict) {
-    verdict = static_cast<Verdict>(input_.read_varint(static_cast<int>(Verdict::forgotten)));
+    verdict = static_cast<Verdict>(input_.read_varint(static_cast<int>(Verdict::cancelled)));
   }
   void read_field(UniqueId& id) { id = input_.read_fixed<UniqueId>(); }
   void read_field(std::string& text) { text = input_.read_string(SIZE_MAX); }

@@ -50,7 +50,7 @@ IntervalSet StreamReceipts::add_run(const OutcomeRun& run) {
       part.rejection_reason = run.rejection_reason.substr(0, kMaxReasonSize);
     }
     insert_run(runs, std::move(part));
-    settled_end = std::max(settled_end, run.verdict == Verdict::forgotten ? 0 : range.end);
+    settled_end = std::max(settled_end, run.verdict >= Verdict::forgotten ? 0 : range.end);
   }
   return added;
 }
@@ -84,7 +84,10 @@ bool StreamReceipts::trim_rejections(const IntervalSet& confirmed) {
   }
   std::ptrdiff_t rejection_count = 0;
   const auto newest = std::find_if(runs.rbegin(), runs.rend(), [&](const OutcomeRun& run) {
-    return run.verdict == Verdict::rejected && confirmed.contains(run.sequences.begin) &&
+    // Cancellations split the runs as rejections do. The first run is what was trimmed before.
+    const bool is_exception = run.verdict == Verdict::forgotten ? &run != &runs.front()
+                                                                : run.verdict != Verdict::consumed;
+    return is_exception && confirmed.contains(run.sequences.begin) &&
            ++rejection_count > kKeptRejectionCount;
   });
   if (newest == runs.rend()) {

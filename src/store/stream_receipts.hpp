@@ -23,8 +23,8 @@ struct StreamReceipts {
   /// Keeps the tags that `get_tags` returns, and that of each run's last message.
   void trim_tags();
   /// Of the `confirmed` sequences, whose outcomes the sender has, those before the latest
-  /// rejections become `forgotten`; only a restored outbox asks for them again. Returns whether
-  /// there were any.
+  /// rejections and cancellations become `forgotten`; only a restored outbox asks for them again.
+  /// Returns whether there were any.
   bool trim_rejections(const IntervalSet& confirmed);
 
   /// Returns the lowest sequence at or above `from` that has no verdict.

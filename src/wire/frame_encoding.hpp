@@ -15,7 +15,7 @@ inline constexpr std::uint8_t kMayRepeatFlag = 2;
 inline constexpr std::uint8_t kUnorderedRunFlag = 4;
 inline constexpr std::uint8_t kRepairFlag = 8;
 inline constexpr std::uint8_t kExtensionsFlag = 16;
-inline constexpr std::uint8_t kCancelledFlag = 32;
+inline constexpr std::uint8_t kHeadersFlag = 32;
 
 /// The flags of the window, connection window and connection status frames.
 inline constexpr std::uint64_t kCongestedFlag = 1;
@@ -39,7 +39,7 @@ inline constexpr std::array kWireErrorCodes = {
     ErrorCode::corrupt_storage,  ErrorCode::storage_locked,    ErrorCode::network,
     ErrorCode::invalid_argument, ErrorCode::message_too_large};
 inline constexpr std::array kWireVerdicts = {Verdict::forgotten, Verdict::consumed,
-                                             Verdict::rejected};
+                                             Verdict::rejected, Verdict::cancelled};
 inline constexpr std::array kWireLimiters = {
     Limiter::uplink,      Limiter::none,    Limiter::application, Limiter::memory,
     Limiter::link_budget, Limiter::no_path, Limiter::storage};

@@ -46,10 +46,9 @@ void read_with_length(ByteReader& reader, const Function& read_fields) {
 void read_data(ByteReader& reader, std::uint8_t type, DataFrame& frame) {
   frame.is_ordered = (type & kUnorderedFlag) == 0;
   frame.may_repeat = (type & kMayRepeatFlag) != 0;
-  frame.is_cancelled = (type & kCancelledFlag) != 0;
+  frame.has_headers = (type & kHeadersFlag) != 0;
   frame.sequence = reader.read_varint(kMaxCounter);
-  frame.message_size =
-      read_bounded<std::uint32_t>(reader, frame.is_cancelled ? 0 : kMessageSizeLimit);
+  frame.message_size = read_bounded<std::uint32_t>(reader, kMessageSizeLimit);
   frame.offset = read_bounded(reader, frame.message_size);
   if (frame.offset == 0) {
     frame.tag = reader.read_varint();
@@ -101,6 +100,13 @@ void read_waiting(ByteReader& reader, WaitingFrame& frame) {
   for (std::uint32_t& size : frame.sizes) {
     size = read_bounded<std::uint32_t>(reader, kMessageSizeLimit);
   }
+}
+
+void read_cancel(ByteReader& reader, CancelFrame& frame) {
+  frame.connection_id = read_field<ConnectionId>(reader);
+  frame.sequences.begin = read_field(reader, kMaxCounter);
+  frame.sequences.end = frame.sequences.begin + read_field(reader, kMaxCancelledMessages);
+  frame.may_repeat = (read_field(reader) & kMayRepeatFlag) != 0;
 }
 
 void read_attach(ByteReader& reader, AttachFrame& frame) {
@@ -192,6 +198,8 @@ void read_frame(ByteReader& reader, FrameType type, SenderPacket& packet) {
     case FrameType::write_off:
       return packet.write_offs.push_back(
           {read_path_index(reader), read_field(reader, kMaxCounter)});
+    case FrameType::cancel:
+      return read_cancel(reader, packet.cancellations.emplace_back());
     case FrameType::waiting:
       return read_waiting(reader, packet.waiting_lists.emplace_back());
     case FrameType::path_response:
@@ -269,6 +277,7 @@ bool parse_packet(std::span<const std::byte> body, SenderPacket& packet) {
   packet.status.reset();
   packet.connection_statuses.clear();
   packet.waiting_lists.clear();
+  packet.cancellations.clear();
   packet.write_offs.clear();
   packet.path_response.reset();
   ConnectionId connection_id = 0;

@@ -17,6 +17,8 @@ inline constexpr Duration kMaxRoundTripTime = 4s;
 inline constexpr std::uint64_t kMaxPendingMessages = 65'536;
 /// Bound on the message sizes that a sender lists ahead of admission.
 inline constexpr std::uint64_t kMaxWaitingMessages = 1024;
+/// Bound on the messages of one cancel frame.
+inline constexpr std::uint64_t kMaxCancelledMessages = 256;
 /// Bound on a session's connections, those included whose detach is not yet acknowledged.
 inline constexpr std::size_t kMaxSessionConnections = 256;
 inline constexpr std::size_t kMaxAttachStreams = 1024;

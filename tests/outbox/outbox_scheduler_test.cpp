@@ -278,7 +278,8 @@ TEST_F(OutboxSchedulerTest, ReportsAWriteThatHangsAndCancelsAMessageWithdrawnDur
   get_ledger().withdraw_message(1);
   core_->handle_outbox_response(now_, execute_request(*store_, *request));
   EXPECT_THAT(take_storage_events(), ElementsAre(EventKind::storage_recovered));
-  EXPECT_TRUE(get_ledger().get_queue().make_frame(1, 0).is_cancelled);
+  EXPECT_TRUE(get_ledger().get_queue().get_message(1).is_cancelled);
+  EXPECT_TRUE(get_ledger().get_queue().has_unsent_cancellations());
   execute_requests();
   start_sender();
   EXPECT_THAT(core_->get_recovered_state(0).pending_tags, ElementsAre(100));

@@ -23,7 +23,8 @@ EXPECTED_FRAMES = [
     "data unordered=1 may_repeat=0 sequence=5 message_size=900 offset=800 size=3 bytes=61:62:63",
     "data unordered=0 may_repeat=0 sequence=6 message_size=9 offset=1 repair_row=2 size=3"
     " repair_bytes=61:62:63",
-    "data unordered=0 may_repeat=0 cancelled=1 sequence=7 message_size=0 offset=0 tag=0 size=0",
+    "data unordered=0 may_repeat=0 has_headers=1 sequence=7 message_size=0 offset=0 tag=0 size=0",
+    "cancel connection=2 sequence=8 message_count=3 message_flags=66",
     "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate=6 round_trip_us=8"
     " reply_path=7 unsent_age_us=13",
     "connection_status connection=3 outcome_index=9 completed_sequence=10 window_epoch=11"
@@ -44,6 +45,7 @@ EXPECTED_FRAMES = [
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",
     "outcomes connection=4 first_index=10 index_count=3 run_count=2"
     " verdict=1 sequence=20 message_count=5"
+    " verdict=1 sequence=25 message_count=1 reply_flags=64 reply_size=2 reply=ok"
     " verdict=2 sequence=30 message_count=1 rejection_code=77 reason_size=4 reason=bad!",
     "trimmed path=1 packet_number=70000",
     "path_challenge token=9",
@@ -118,8 +120,8 @@ class DissectorTest(CommandCase):
             set(re.findall(r'name = "(\w+)"', script)),
         )
         sampled_flags = ["Unordered", "MayRepeat", "UnorderedRun", "Repair", "Extensions"]
-        sampled_flags += ["Cancelled", "Open", "Throttled", "Congested", "Drain", "Grease"]
-        sampled_flags += ["LossReport"]
+        sampled_flags += ["Headers", "Open", "Throttled", "Congested", "Drain", "Grease"]
+        sampled_flags += ["LossReport", "ReplyDropped"]
         self.assertCountEqual(re.findall(r"\bk(\w+)Flag =", codec), sampled_flags)
 
     def test_damaged_packets_stay_encrypted(self) -> None:

@@ -57,7 +57,8 @@ void print_sender_frames(PacketPrinter& printer) {
       .sequence = 5, .message_size = 900, .offset = 800, .is_ordered = false, .bytes = bytes});
   printer.print_frame(
       DataFrame{.sequence = 6, .message_size = 9, .offset = 1, .repair_row = 2, .bytes = bytes});
-  printer.print_frame(DataFrame{.sequence = 7, .is_cancelled = true});
+  printer.print_frame(DataFrame{.sequence = 7, .has_headers = true});
+  printer.print_frame(CancelFrame{2, {8, 11}, true});
   printer.print_frame(StatusFrame{.number = 1,
                                   .timestamp = microseconds(2),
                                   .spent = 400,
@@ -107,11 +108,12 @@ void print_receiver_frames(PacketPrinter& printer) {
                                .delay = microseconds(3),
                                .ranges = {{{490, 500}, {400, 420}}},
                                .range_count = 2});
-  printer.print_frame(OutcomesFrame{
-      .first_index = 10,
-      .end_index = 13,
-      .runs = {{{20, 25}, Verdict::consumed}, {{30, 31}, Verdict::rejected, 77, "bad!"}},
-      .connection_id = 4});
+  printer.print_frame(OutcomesFrame{.first_index = 10,
+                                    .end_index = 13,
+                                    .runs = {{{20, 25}, Verdict::consumed},
+                                             {.sequences = {25, 26}, .reply = "ok"},
+                                             {{30, 31}, Verdict::rejected, 77, "bad!"}},
+                                    .connection_id = 4});
   printer.print_frame(TrimmedFrame{.path_index = 1, .truncated_number = 70000});
   printer.print_frame(FrameType::path_challenge, std::uint64_t{9});
 }

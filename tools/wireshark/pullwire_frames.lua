@@ -1,7 +1,7 @@
 -- The frames inside protected packets, for pullwire.lua. See docs/contributors/wire-protocol.md.
 local LIMITERS = {[0] = "uplink", "none", "application", "memory", "link_budget", "no_path",
                   "storage"}
-local VERDICTS = {[0] = "forgotten", "consumed", "rejected"}
+local VERDICTS = {[0] = "forgotten", "consumed", "rejected", "cancelled"}
 local ERRORS = {[0] = "closed", "protocol", "timeout", "authentication", "unauthorized",
                 "version_mismatch", "limit_exceeded", "superseded", "fenced", "store_mismatch",
                 "store_unavailable", "storage", "corrupt_storage", "storage_locked", "network",
@@ -15,7 +15,7 @@ end
 local function read_data(reader, type_byte)
   reader:add_flags("unordered may_repeat")
   if has_flag(type_byte, 32) then
-    reader:add_flags("cancelled")
+    reader:add_flags("has_headers")
   end
   reader:read_fields("sequence message_size")
   if reader:read_field("offset") == 0 then
@@ -52,7 +52,10 @@ local function read_outcomes(reader)
   reader:read_fields("connection first_index index_count")
   for _ = 1, reader:read_field("run_count") do
     reader:read_with_length(function()
-      reader:read_fields("verdict sequence message_count rejection_code reason_size reason")
+      local is_consumed = reader:read_field("verdict") == 1
+      reader:read_fields("sequence message_count")
+      reader:read_fields(is_consumed and "reply_flags reply_size reply"
+                         or "rejection_code reason_size reason")
     end)
   end
 end
@@ -82,7 +85,8 @@ local FRAMES = {
             read = read_ack},
   [0x0a] = {name = "outcomes", value_names = {verdict = VERDICTS}, read = read_outcomes,
             fields = "connection first_index index_count run_count verdict sequence "
-                     .. "message_count rejection_code reason_size reason:text"},
+                     .. "message_count rejection_code reason_size reason:text reply_flags "
+                     .. "reply_size reply:text"},
   [0x0b] = {name = "trimmed", fields = "path packet_number:4"},
   [0x0c] = {name = "path_challenge", fields = "token:8"},
   [0x0d] = {name = "connection", fields = "connection"},
@@ -96,10 +100,11 @@ local FRAMES = {
             fields = "connection received_size payload_size offset size bytes:bytes"},
   [0x11] = {name = "detach", value_names = {error = ERRORS},
             fields = "connection error message_size message:text final_outcome_index"},
+  [0x18] = {name = "cancel", fields = "connection sequence message_count message_flags"},
   [DATA_TYPE] = {name = "data", read = read_data, has_no_length = true,
                  fields = "unordered:flag may_repeat:flag has_run:flag is_repair:flag "
-                          .. "has_extensions:flag cancelled:flag sequence message_size offset tag "
-                          .. "unordered_run repair_row extensions_size extensions:bytes size:2 "
+                          .. "has_extensions:flag has_headers:flag sequence message_size offset "
+                          .. "tag unordered_run repair_row extensions_size extensions:bytes size:2 "
                           .. "bytes:bytes repair_bytes:bytes"},
   unknown = {name = "unknown", fields = ""},
 }

@@ -241,7 +241,8 @@ py::object convert_receipt(const Receipt& receipt) {
       receipt.rejection_code, py::bytes(receipt.rejection_reason), py::bytes(receipt.outbox_name),
       py::bytes(receipt.connection_name), receipt.ownership.epoch,
       convert_id(receipt.ownership.owner_token), receipt.ownership.incarnation,
-      receipt.first_sequence, receipt.min_watermark, receipt.completed_sequence);
+      receipt.first_sequence, receipt.min_watermark, receipt.completed_sequence,
+      py::bytes(receipt.reply));
 }
 
 Receipt read_receipt(const py::handle& receipt) {
@@ -261,7 +262,8 @@ Receipt read_receipt(const py::handle& receipt) {
           .verdict = read_verdict(receipt),
           .tag = read_field<std::optional<std::uint64_t>>(receipt, "tag"),
           .rejection_code = read_field<std::uint32_t>(receipt, "rejection_code"),
-          .rejection_reason = read_bytes(receipt, "rejection_reason")};
+          .rejection_reason = read_bytes(receipt, "rejection_reason"),
+          .reply = read_bytes(receipt, "reply")};
 }
 
 void bind_receipts(py::module_& module) {

@@ -79,7 +79,15 @@ void bind_message(py::module_& module) {
       .def_property_readonly("ordered", read_field<&Message::ordered>)
       .def_property_readonly("delivery_count", read_field<&Message::delivery_count>)
       .def_property_readonly("connection_name", read_field<&Message::connection_name>)
-      .def("consume", [](Message& self) { check_unsettled(self).consume(); })
+      .def_property_readonly(
+          "headers",
+          [](Message& self) { return convert_headers(read_field<&Message::headers>(self)); })
+      .def(
+          "consume",
+          [](Message& self, std::string_view reply) {
+            check_status(check_unsettled(self).consume(reply));
+          },
+          "reply"_a = py::bytes())
       .def(
           "release",
           [](Message& self, Timeout delay) {
@@ -126,6 +134,14 @@ void call_receiver(Receiver& receiver, Arguments... arguments) {
 
 }  // namespace
 
+py::list convert_headers(const std::vector<Header>& headers) {
+  py::list result;
+  for (const Header& header : headers) {
+    result.append(get_type("Header")(header.name, header.value, header.must_understand));
+  }
+  return result;
+}
+
 ReceiverOptions make_receiver_options(const Credentials& credentials,
                                       const std::vector<std::string>& listen,
                                       const py::dict& limits, const py::object& authorize,
@@ -142,6 +158,8 @@ ReceiverOptions make_receiver_options(const Credentials& credentials,
       throw py::value_error(std::string(name) + " must be a non-negative integer in its range");
     }
   };
+  options.known_headers = limits["known_headers"].cast<std::vector<std::string>>();
+  read_limit("transactional", options.transactional);
   read_limit("link_rate", options.link_rate);
   read_limit("link_buffer", options.link_buffer);
   read_limit("memory_budget", options.memory_budget);

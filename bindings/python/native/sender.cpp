@@ -80,10 +80,34 @@ Group connect_group(Sender& sender, const std::string& name, const py::iterable&
   return get_value(call_without_gil([&] { return sender.connect_group(options); }));
 }
 
+/// The first is a Unix time in seconds. A pullwire.Header is a tuple.
+using ExpiryTime = std::optional<double>;
+using Headers = std::vector<std::tuple<std::string, std::string, bool>>;
+
+SendOptions make_send_options(std::uint64_t tag, bool ordered, ExpiryTime expires_at,
+                              const Headers& headers, std::optional<std::uint64_t> key = {}) {
+  constexpr double kMaxUnixTime = 9e9;
+  SendOptions options{.tag = tag, .ordered = ordered, .key = key};
+  if (expires_at) {
+    if (std::isnan(*expires_at) || *expires_at < 0 || *expires_at > kMaxUnixTime) {
+      throw py::value_error("expires_at is " + std::to_string(*expires_at) +
+                            "; expected a Unix time in seconds");
+    }
+    options.expires_at.emplace(
+        std::chrono::duration_cast<Duration>(std::chrono::duration<double>(*expires_at)));
+  }
+  for (const auto& [name, value, must_understand] : headers) {
+    options.headers.push_back({name, value, must_understand});
+  }
+  return options;
+}
+
 /// `Target` is Connection or Group. Only the latter takes a `key`.
 template <typename Target, typename... Key>
 py::object send_payload(Target& target, const py::buffer& payload, std::uint64_t tag, bool ordered,
-                        Timeout timeout, Key... key) {
+                        Timeout timeout, ExpiryTime expires_at, const Headers& headers,
+                        Key... key) {
+  SendOptions options = make_send_options(tag, ordered, expires_at, headers, key...);
   const BufferView view(payload);
   const Duration limit = convert_timeout(timeout);
   const auto start = std::chrono::steady_clock::now();
@@ -92,7 +116,8 @@ py::object send_payload(Target& target, const py::buffer& payload, std::uint64_t
   return convert_id(get_value(wait_interruptibly(
       timeout,
       [&](Duration interval) {
-        return target.send(view.get_bytes(), {tag, ordered, get_remaining(), key...}, interval);
+        options.sync_timeout = get_remaining();
+        return target.send(view.get_bytes(), options, interval);
       },
       [&](const Result<MessageId>& id) {
         return id || id.error().code != ErrorCode::timeout || get_remaining() <= Duration();
@@ -101,11 +126,11 @@ py::object send_payload(Target& target, const py::buffer& payload, std::uint64_t
 
 template <typename Target, typename... Key>
 py::object try_send_payload(Target& target, const py::buffer& payload, std::uint64_t tag,
-                            bool ordered, Key... key) {
+                            bool ordered, ExpiryTime expires_at, const Headers& headers,
+                            Key... key) {
+  const SendOptions options = make_send_options(tag, ordered, expires_at, headers, key...);
   const BufferView view(payload);
-  auto id = call_without_gil([&] {
-    return target.try_send(view.get_bytes(), {tag, ordered, std::nullopt, key...});
-  });
+  auto id = call_without_gil([&] { return target.try_send(view.get_bytes(), options); });
   if (!id && id.error().code == ErrorCode::would_block) {
     return py::none();
   }
@@ -121,10 +146,11 @@ py::list read_outbox(const Sender& sender, const std::string& name, std::uint64_
       const std::span<const std::byte> bytes = entry.payload->bytes;
       payload = py::bytes(reinterpret_cast<const char*>(bytes.data()), bytes.size());
     }
-    entries.append(
-        get_type("OutboxEntry")(convert_id(entry.id), entry.tag, entry.ordered, entry.pending,
-                                payload, get_type("Outcome")(to_string(entry.outcome)),
-                                entry.rejection_code, decode_text(entry.rejection_reason)));
+    entries.append(get_type("OutboxEntry")(
+        convert_id(entry.id), entry.tag, entry.ordered, entry.pending, payload,
+        get_type("Outcome")(to_string(entry.outcome)), entry.rejection_code,
+        decode_text(entry.rejection_reason), py::bytes(entry.reply), convert_headers(entry.headers),
+        get_type("Cancellation")(to_string(entry.cancellation))));
   }
   return entries;
 }
@@ -135,6 +161,14 @@ void remove_from_outbox(SharedSender sender, std::string name, std::uint64_t end
                      limit = convert_timeout(timeout)] {
     return sender->remove_from_outbox(name, end_sequence, limit);
   });
+}
+
+void cancel_message(Sender& sender, const py::object& id, Timeout timeout) {
+  const MessageId converted{read_id(id.attr("stream_id")),
+                            id.attr("sequence").cast<std::uint64_t>()};
+  check_status(wait_interruptibly(
+      timeout, [&](Duration interval) { return sender.cancel(converted, interval); },
+      [](const Status& status) { return status || status.error().code != ErrorCode::timeout; }));
 }
 
 template <typename Target>
@@ -169,6 +203,13 @@ void bind_completion(py::module_& module) {
           "rejection_reason",
           [](const Completion& self) { return decode_text(self.rejection_reason()); })
       .def_property_readonly("connection_index", &Completion::connection_index)
+      .def_property_readonly("reply",
+                             [](const Completion& self) { return py::bytes(self.reply()); })
+      .def_property_readonly("reply_dropped", &Completion::reply_dropped)
+      .def_property_readonly("cancellation",
+                             [](const Completion& self) {
+                               return get_type("Cancellation")(to_string(self.cancellation()));
+                             })
       .def("acknowledge", &Completion::acknowledge);
   module.def("acknowledge_all", acknowledge_all, "completions"_a);
 }
@@ -177,9 +218,10 @@ void bind_connection(py::module_& module) {
   py::class_<Connection>(module, "Connection")
       .def_property_readonly("index", &Connection::index)
       .def("send", send_payload<Connection>, "payload"_a, py::kw_only(), "tag"_a = 0,
-           "ordered"_a = true, "timeout"_a = py::none())
+           "ordered"_a = true, "timeout"_a = py::none(), "expires_at"_a = py::none(),
+           "headers"_a = py::tuple())
       .def("try_send", try_send_payload<Connection>, "payload"_a, py::kw_only(), "tag"_a = 0,
-           "ordered"_a = true)
+           "ordered"_a = true, "expires_at"_a = py::none(), "headers"_a = py::tuple())
       .def(
           "announce",
           [](Connection& self, std::uint64_t size, double delay) {
@@ -198,9 +240,11 @@ void bind_group(py::module_& module) {
   using Key = std::optional<std::uint64_t>;
   py::class_<Group>(module, "Group")
       .def("send", send_payload<Group, Key>, "payload"_a, py::kw_only(), "tag"_a = 0,
-           "ordered"_a = true, "timeout"_a = py::none(), "key"_a = py::none())
+           "ordered"_a = true, "timeout"_a = py::none(), "expires_at"_a = py::none(),
+           "headers"_a = py::tuple(), "key"_a = py::none())
       .def("try_send", try_send_payload<Group, Key>, "payload"_a, py::kw_only(), "tag"_a = 0,
-           "ordered"_a = true, "key"_a = py::none())
+           "ordered"_a = true, "expires_at"_a = py::none(), "headers"_a = py::tuple(),
+           "key"_a = py::none())
       .def("get_connections", &Group::get_connections, py::return_value_policy::reference_internal)
       .def(
           "get_member_index",
@@ -234,6 +278,7 @@ void bind_sender(py::module_& module) {
            "send_buffer"_a = py::none(), py::keep_alive<0, 1>())
       .def("acknowledge_reports",
            [](Sender& self) { call_without_gil([&] { self.acknowledge_reports(); }); })
+      .def("cancel", cancel_message, "id"_a, "timeout"_a = py::none())
       .def("get_recovered_names", &Sender::get_recovered_names)
       .def("read_outbox", read_outbox, "name"_a, "first_sequence"_a = 0)
       .def("remove_from_outbox", remove_from_outbox, "name"_a, "end_sequence"_a,

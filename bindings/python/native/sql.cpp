@@ -51,10 +51,11 @@ py::list convert_rows(const std::vector<sql::Row>& rows) {
 }
 
 py::object convert_message(const Message& message) {
-  return get_sql_type("BatchMessage")(
-      py::memoryview(py::cast(message.share_payload())), convert_id(message.id()),
-      message.sender_name(), decode_text(message.connection_name()), message.tag(),
-      message.redelivered(), message.ordered(), message.delivery_count());
+  return get_sql_type("BatchMessage")(py::memoryview(py::cast(message.share_payload())),
+                                      convert_id(message.id()), message.sender_name(),
+                                      decode_text(message.connection_name()), message.tag(),
+                                      message.redelivered(), message.ordered(),
+                                      message.delivery_count(), convert_headers(message.headers()));
 }
 
 /// The application may keep this object after `apply` has returned, or pass it to another thread.
@@ -76,17 +77,25 @@ class PythonTransaction {
   }
 
   void reject(const py::object& message, std::uint32_t code, const std::string& reason) {
-    sql::Transaction& transaction = get_transaction();
+    get_transaction().reject(find_message(message), code, reason);
+  }
+
+  void set_reply(const py::object& message, const std::string& reply) {
+    check_status(validate_reply(reply));
+    get_transaction().set_reply(find_message(message), reply);
+  }
+
+ private:
+  const Message& find_message(const py::object& message) const {
     const py::object id = message.attr("id");
     const auto found = std::ranges::find_if(
         messages_, [&](const Message* other) { return convert_id(other->id()).equal(id); });
     if (found == messages_.end()) {
       throw py::value_error("message is not in this batch");
     }
-    transaction.reject(**found, code, reason);
+    return **found;
   }
 
- private:
   sql::Transaction& get_transaction() const {
     if (transaction_ == nullptr || std::this_thread::get_id() != thread_id_) {
       throw py::value_error("a transaction can be used only inside its call of apply");
@@ -199,6 +208,7 @@ void bind_sql(py::module_& module) {
   py::class_<PythonTransaction, std::shared_ptr<PythonTransaction>>(module, "Transaction")
       .def("execute", &PythonTransaction::execute)
       .def("query", &PythonTransaction::query)
+      .def("set_reply", &PythonTransaction::set_reply, "message"_a, "reply"_a)
       .def("reject", &PythonTransaction::reject, "message"_a, "code"_a, "reason"_a);
   py::class_<Consumer, std::shared_ptr<Consumer>>(module, "Consumer")
       .def(py::init(&open_consumer))

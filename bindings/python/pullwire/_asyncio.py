@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Self
 from ._endpoints import Receiver, Sender, close_on_exit
 from ._native import Completion, Connection, Group, Message
 from ._waiting import SharedFlush, start_call, wait_before_cancellation
-from .types import Closed, Event, EventKind, MessageId, ReceiverAddress
+from .types import Closed, Event, EventKind, Header, MessageId, ReceiverAddress
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -148,6 +148,9 @@ class AsyncSender(_Adapter):
     async def flush(self, timeout: float | None = None) -> None:
         await self._flush.wait_for_outcomes(timeout)
 
+    async def cancel(self, message_id: MessageId, timeout: float | None = None) -> None:
+        await asyncio.shield(start_call(lambda: self.sender.cancel(message_id, timeout)))
+
     def _handle_readable(self) -> None:
         for event in self._poll_events():
             if event.kind is EventKind.STORED:
@@ -242,7 +245,13 @@ class AsyncConnection(_AsyncTarget):
         self.connection = connection
 
     async def send(
-        self, payload: "ReadableBuffer", *, tag: int = 0, ordered: bool = True
+        self,
+        payload: "ReadableBuffer",
+        *,
+        tag: int = 0,
+        ordered: bool = True,
+        expires_at: float | None = None,
+        headers: Sequence[Header] = (),
     ) -> MessageId:
         """Waits for buffer space and, with a durable outbox, for the sync.
 
@@ -250,11 +259,19 @@ class AsyncConnection(_AsyncTarget):
         returns its id; a second cancellation forces a CancelledError that has `message_id`.
         """
         return await self._send_message(
-            lambda: self.connection.try_send(payload, tag=tag, ordered=ordered)
+            lambda: self.connection.try_send(
+                payload, tag=tag, ordered=ordered, expires_at=expires_at, headers=headers
+            )
         )
 
     async def deliver(
-        self, payload: "ReadableBuffer", *, tag: int = 0, ordered: bool = True
+        self,
+        payload: "ReadableBuffer",
+        *,
+        tag: int = 0,
+        ordered: bool = True,
+        expires_at: float | None = None,
+        headers: Sequence[Header] = (),
     ) -> Completion:
         """Sends, and returns the outcome for the caller to acknowledge.
 
@@ -262,7 +279,9 @@ class AsyncConnection(_AsyncTarget):
         `message_id`, and the sender's iterator yields its outcome.
         """
         return await self._deliver_message(
-            lambda: self.connection.try_send(payload, tag=tag, ordered=ordered)
+            lambda: self.connection.try_send(
+                payload, tag=tag, ordered=ordered, expires_at=expires_at, headers=headers
+            )
         )
 
 
@@ -279,10 +298,14 @@ class AsyncGroup(_AsyncTarget):
         *,
         tag: int = 0,
         ordered: bool = True,
+        expires_at: float | None = None,
+        headers: Sequence[Header] = (),
         key: int | None = None,
     ) -> MessageId:
         return await self._send_message(
-            lambda: self.group.try_send(payload, tag=tag, ordered=ordered, key=key)
+            lambda: self.group.try_send(
+                payload, tag=tag, ordered=ordered, expires_at=expires_at, headers=headers, key=key
+            )
         )
 
     async def deliver(
@@ -291,8 +314,12 @@ class AsyncGroup(_AsyncTarget):
         *,
         tag: int = 0,
         ordered: bool = True,
+        expires_at: float | None = None,
+        headers: Sequence[Header] = (),
         key: int | None = None,
     ) -> Completion:
         return await self._deliver_message(
-            lambda: self.group.try_send(payload, tag=tag, ordered=ordered, key=key)
+            lambda: self.group.try_send(
+                payload, tag=tag, ordered=ordered, expires_at=expires_at, headers=headers, key=key
+            )
         )

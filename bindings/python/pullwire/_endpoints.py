@@ -162,6 +162,8 @@ class Receiver(_native.Receiver):
         max_delivery_count: int | None = None,
         explicit_acknowledgement: bool = False,
         server_id: int | None = None,
+        known_headers: Sequence[str] = (),
+        transactional: bool = False,
         authorize: Callable[[str], bool] | None = None,
         key_log_file: StrPath | None = None,
     ) -> None:
@@ -178,6 +180,8 @@ class Receiver(_native.Receiver):
             "standing_credit": standing_credit,
             "io_threads": io_threads,
             "server_id": server_id,
+            "known_headers": known_headers,
+            "transactional": transactional,
             "max_connections": max_connections,
             "max_delivery_count": max_delivery_count,
             "explicit_acknowledgement": explicit_acknowledgement,

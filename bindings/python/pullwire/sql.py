@@ -11,7 +11,7 @@ from typing import Any, Self
 
 from . import _native
 from ._endpoints import Receiver, StrPath, _open_logs, close_on_exit
-from .types import Error, Event, MessageId
+from .types import Error, Event, Header, MessageId
 
 if not hasattr(_native, "Consumer"):
     raise ImportError("pullwire was built without SQL; build it with PULLWIRE_BUILD_STORES=ON")
@@ -44,6 +44,7 @@ class BatchMessage:
     redelivered: bool
     ordered: bool
     delivery_count: int
+    headers: list[Header]
 
 
 def open_receipt_store(database: Sqlite | Postgres) -> _native.BuiltInReceiptStore:

@@ -39,7 +39,8 @@ IN_MEMORY: Final = InMemory.IN_MEMORY
 
 REJECTED_TOO_LARGE: Final = 2**32 - 1
 REJECTED_TOO_MANY_DELIVERIES: Final = 2**32 - 2
-"""The rejection code of a message above the receiver's `max_message_size`."""
+REJECTED_UNKNOWN_HEADER: Final = 2**32 - 3
+"""The rejection codes of `max_message_size`, `max_delivery_count` and `known_headers`."""
 
 
 class Outcome(enum.StrEnum):
@@ -47,6 +48,12 @@ class Outcome(enum.StrEnum):
     REJECTED = enum.auto()
     NOT_DELIVERED = enum.auto()
     UNKNOWN = enum.auto()
+
+
+class Cancellation(enum.StrEnum):
+    NONE = enum.auto()
+    REQUESTED = enum.auto()
+    EXPIRED = enum.auto()
 
 
 class EventKind(enum.StrEnum):
@@ -93,6 +100,14 @@ class ClaimResult(enum.IntEnum):
     ALREADY_SETTLED = 2
 
 
+class Header(NamedTuple):
+    """A receiver rejects a `must_understand` header that is not among its `known_headers`."""
+
+    name: str
+    value: str
+    must_understand: bool = False
+
+
 class MessageId(NamedTuple):
     stream_id: bytes
     sequence: int
@@ -131,6 +146,9 @@ class OutboxEntry:
     outcome: Outcome
     rejection_code: int
     rejection_reason: str
+    reply: bytes
+    headers: list[Header]
+    cancellation: Cancellation
 
 
 @dataclass(frozen=True)
@@ -256,6 +274,7 @@ class Receipt:
     first_sequence: int
     min_watermark: int
     completed_sequence: int
+    reply: bytes = b""
 
 
 @dataclass(frozen=True)

@@ -19,6 +19,9 @@ extern "C" {
 #define PULLWIRE_REJECTED_TOO_LARGE UINT32_MAX
 /* The rejection code of a message that reached the receiver's `max_delivery_count`. */
 #define PULLWIRE_REJECTED_TOO_MANY_DELIVERIES (UINT32_MAX - 1)
+/* The rejection code of a message with a `must_understand` header that is not known. */
+#define PULLWIRE_REJECTED_UNKNOWN_HEADER (UINT32_MAX - 2)
+#define PULLWIRE_MAX_REPLY_SIZE 1024
 
 /* ---- Errors and values ---- */
 
@@ -52,6 +55,19 @@ typedef enum pullwire_outcome {
   PULLWIRE_OUTCOME_NOT_DELIVERED,
   PULLWIRE_OUTCOME_UNKNOWN
 } pullwire_outcome;
+
+typedef enum pullwire_cancellation {
+  PULLWIRE_CANCELLATION_NONE,
+  PULLWIRE_CANCELLATION_REQUESTED,
+  PULLWIRE_CANCELLATION_EXPIRED
+} pullwire_cancellation;
+
+/* See Header in types.hpp. */
+typedef struct pullwire_header {
+  const char* name;
+  const char* value;
+  bool must_understand;
+} pullwire_header;
 
 typedef enum pullwire_event_kind {
   PULLWIRE_EVENT_CONNECTED,

@@ -54,6 +54,9 @@ typedef struct pullwire_receipt {
   uint64_t first_sequence;
   uint64_t min_watermark;
   uint64_t completed_sequence;
+  /* The application may set these two before it claims the receipt. */
+  const char* reply;
+  size_t reply_size;
 } pullwire_receipt;
 
 typedef struct pullwire_bytes {

@@ -35,6 +35,9 @@ typedef struct pullwire_receiver_options {
   uint32_t max_delivery_count;
   bool explicit_acknowledgement;
   uint8_t server_id;
+  const char* const* known_headers;
+  size_t known_header_count;
+  bool transactional;
 } pullwire_receiver_options;
 
 typedef struct pullwire_sender_policy {
@@ -57,6 +60,8 @@ typedef struct pullwire_message {
   bool ordered;
   uint32_t delivery_count;
   const char* connection_name;
+  const pullwire_header* headers;
+  size_t header_count;
 } pullwire_message;
 
 pullwire_status pullwire_receiver_open(const pullwire_receiver_options* options,
@@ -104,6 +109,10 @@ pullwire_status pullwire_message_release_after(pullwire_message* message, int64_
 /* `receipt` is the one made for `message` that the application has committed to its own store. */
 pullwire_status pullwire_message_settle_committed(pullwire_message* message,
                                                   const pullwire_receipt* receipt);
+
+/* As pullwire_message_consume, with a reply. If it fails, the message stays unsettled and valid. */
+pullwire_status pullwire_message_consume_with_reply(pullwire_message* message, const char* reply,
+                                                    size_t reply_size);
 
 /* The strings of `*receipt` are valid until `message` is settled or makes another receipt. */
 pullwire_status pullwire_message_make_receipt(pullwire_message* message, pullwire_receipt* receipt);

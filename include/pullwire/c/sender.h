@@ -81,6 +81,10 @@ typedef struct pullwire_send_options {
   /* For a group only. */
   bool has_key;
   uint64_t key;
+  /* Nanoseconds since the Unix epoch; 0 is never. */
+  int64_t expires_at;
+  const pullwire_header* headers;
+  size_t header_count;
 } pullwire_send_options;
 
 typedef struct pullwire_completion {
@@ -92,6 +96,11 @@ typedef struct pullwire_completion {
   const char* rejection_reason;
   size_t rejection_reason_size;
   uint32_t connection_index;
+  /* Arbitrary bytes, followed by a NUL. */
+  const char* reply;
+  size_t reply_size;
+  bool reply_dropped;
+  pullwire_cancellation cancellation;
 } pullwire_completion;
 
 /* Takes ownership of `completion`: acknowledge or free it, now or later. */
@@ -118,6 +127,11 @@ typedef struct pullwire_outbox_entry {
   uint32_t rejection_code;
   const char* rejection_reason;
   size_t rejection_reason_size;
+  const char* reply;
+  size_t reply_size;
+  const pullwire_header* headers;
+  size_t header_count;
+  pullwire_cancellation cancellation;
 } pullwire_outbox_entry;
 
 /* `entry` is valid during the call. */
@@ -140,6 +154,9 @@ pullwire_status pullwire_sender_read_outbox(const pullwire_sender* sender, const
 /* Durably deletes the entries below `end_sequence` of `name`, which must not be connected. */
 pullwire_status pullwire_sender_remove_from_outbox(pullwire_sender* sender, const char* name,
                                                    uint64_t end_sequence, int64_t timeout);
+/* See Sender::cancel. */
+pullwire_status pullwire_sender_cancel(pullwire_sender* sender, const pullwire_message_id* id,
+                                       int64_t timeout);
 /* Waits up to `timeout` for a completion or an event, then calls `callback` per completion. */
 pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_t timeout,
                                                  pullwire_completion_callback callback,

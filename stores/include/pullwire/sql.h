@@ -102,6 +102,9 @@ pullwire_status pullwire_transaction_query(pullwire_transaction* transaction, co
 /* `message_index` is the message's index in the arguments of `apply`. */
 pullwire_status pullwire_transaction_reject(pullwire_transaction* transaction, size_t message_index,
                                             uint32_t code, const char* reason, size_t reason_size);
+pullwire_status pullwire_transaction_set_reply(pullwire_transaction* transaction,
+                                               size_t message_index, const char* reply,
+                                               size_t reply_size);
 pullwire_status pullwire_transaction_get_native_handle(pullwire_transaction* transaction,
                                                        void** handle);
 

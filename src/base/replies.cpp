@@ -1,4 +1,4 @@
-// The checks of an application's replies and headers.
+// The limit on a reply.
 #include <fmt/core.h>
 
 #include "pullwire/types.hpp"

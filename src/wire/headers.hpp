@@ -1,0 +1,20 @@
+// A message's headers, which follow its payload in the same bytes. See docs/wire-protocol.md.
+#pragma once
+
+#include <optional>
+
+#include "pullwire/types.hpp"
+
+namespace pullwire {
+
+/// `parameter` names `name` in the error.
+Status validate_header_name(std::string_view parameter, std::string_view name);
+/// Returns a copy of `payload`, followed by `headers`.
+Result<SharedPayload> append_headers(std::span<const std::byte> payload,
+                                     std::span<const Header> headers);
+/// Returns the payload of what `append_headers` has returned.
+std::span<const std::byte> strip_headers(std::span<const std::byte> message);
+/// Returns nothing unless `append_headers` could have returned `message`.
+std::optional<std::vector<Header>> parse_headers(std::span<const std::byte> message);
+
+}  // namespace pullwire
