@@ -111,7 +111,7 @@ class PULLWIRE_API Message {
   void consume();
   /// As above, and stores `reply`, up to kMaxReplySize arbitrary bytes, in the same commit. The
   /// sender gets it as `Completion::reply`. After an error the message is still unsettled.
-  Status consume(std::string_view reply);
+  Status consume_with_reply(std::string_view reply);
   /// Refuses the message for good. The sender hears `rejected`, with `code` and `reason`.
   void reject(std::uint32_t code, std::string_view reason);
   /// Returns the message, to come again, flagged: at once the first time, and then after a backoff

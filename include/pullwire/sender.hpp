@@ -119,7 +119,7 @@ class PULLWIRE_API Completion {
   Outcome outcome() const { return data_.outcome; }
   std::uint32_t rejection_code() const { return data_.rejection_code; }
   const std::string& rejection_reason() const { return data_.rejection_reason; }
-  /// What the receiving application gave to `Message::consume`; empty unless `delivered`.
+  /// What the receiving application gave to `consume_with_reply`; empty unless `delivered`.
   const std::string& reply() const { return data_.reply; }
   /// Whether the receipt store may have had a reply, and has dropped it: a copy of this outbox had
   /// stored the outcome, or the reply was damaged.

@@ -103,7 +103,11 @@ void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
     environment_.report_violation(fmt::format("{} (tag {})", problem, tag));
   }
   message.stored_verdict = verdict;
-  message.is_receipt_lost &= verdict.value_or(Verdict::forgotten) == Verdict::forgotten;
+  // A cancellation may give `forgotten` again, which a second store's rows then do not change.
+  const bool is_loss_mark =
+      verdict == Verdict::forgotten && !message.is_withdrawn(environment_.get_elapsed());
+  message.is_receipt_lost &= !verdict || is_loss_mark;
+  message.was_receipt_lost |= has_second_store_ && verdict == Verdict::forgotten && !is_loss_mark;
   message.stored_time = environment_.get_elapsed();
   if (verdict) {
     message.stored_verdicts.insert(*verdict);

@@ -220,7 +220,8 @@ pullwire_status pullwire_message_consume_with_reply(pullwire_message* message, c
                                                     size_t reply_size) {
   auto* handle = static_cast<MessageHandle*>(message);
   const pullwire_status status = call_guarded([&] {
-    return dereference(handle, "message").message.consume(read_bytes({reply, reply_size}, "reply"));
+    return dereference(handle, "message")
+        .message.consume_with_reply(read_bytes({reply, reply_size}, "reply"));
   });
   if (status == PULLWIRE_OK) {
     delete handle;

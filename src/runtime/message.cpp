@@ -93,7 +93,7 @@ void Message::consume() {
   });
 }
 
-Status Message::consume(std::string_view reply) {
+Status Message::consume_with_reply(std::string_view reply) {
   Status status = validate_reply(reply);
   if (status && delivery_) {
     delivery_->reply = reply;

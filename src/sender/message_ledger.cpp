@@ -269,7 +269,8 @@ void MessageLedger::report_outcome(const StoredOutcome& outcome) {
 }
 
 void MessageLedger::complete_message(const StoredOutcome& outcome) {
-  const std::uint64_t size = queue_.get_message(outcome.sequence).size;
+  const OutgoingMessage& message = queue_.get_message(outcome.sequence);
+  const std::uint64_t size = message.is_cancelled ? 0 : message.size;
   if (outcome.sequence < queue_.get_next_sequence()) {
     budget_.remove_message(size);
     queue_.mark_completed(outcome.sequence);

@@ -147,8 +147,8 @@ void SendQueue::skip_to(std::uint64_t sequence) {
 void SendQueue::cancel_message(std::uint64_t sequence, Cancellation cause) {
   OutgoingMessage& message = access_message(sequence);
   mark_acked(get_positions(message));
+  // `size` stays, because waiting lists must agree with frames that are still in flight.
   message.payload = {};
-  message.size = 0;
   message.is_cancelled = true;
   message.is_silent |= cause == Cancellation::none;
   message.cancellation = cause;

@@ -15,6 +15,25 @@ class ProgramTest(CommandCase):
         self.assertFalse((self.directory / "injected").exists())
         self.assertEqual(receiver.stop(), 0)
 
+    def test_program_gets_headers_as_data_and_replies(self) -> None:
+        script = 'printf %s "$PULLWIRE_HEADER_TRACE_ID"; cat'
+        receiver = self.start_receiver(
+            "--reply", "--known-header=trace-id", "--", "sh", "-c", script
+        )
+        record = self.send_files("-", "--header=+trace-id=$(exit)", stdin="\x1b")[0]
+        self.assertEqual(record["reply"], "$(exit)\x1b")
+        self.assertEqual(receiver.wait_for_record("file")["headers"], {"trace-id": "$(exit)"})
+        self.assertEqual(self.send_files("-", stdin="x" * 1025)[0]["reply"], "")
+        receiver.wait_for_error("delivered without a reply")
+        self.assertIn("'schema'", self.send_files("-", "--header=+schema=2", status=1)[0]["reason"])
+
+    def test_file_that_expires_in_the_outbox_reaches_no_program(self) -> None:
+        self.start_receiver("--", "touch", "taken")
+        path = self.write_file("x", bytes(3_000_000))
+        record = self.send_files(path, "--outbox=outbox", "--expire-after=0", status=1)[0]
+        self.assertEqual(record["reason"], "it has expired")
+        self.assertFalse((self.directory / "taken").exists())
+
     def test_exit_status_becomes_the_rejection_code(self) -> None:
         self.start_receiver("--", "sh", "-c", "exit 3")
         record = self.send_files("-", status=1)[0]

@@ -77,3 +77,24 @@ class SqlTest(EndpointCase):
         self.receive_message(self.open_receiver(receipts=store)).consume()
         self.assertEqual([c.outcome for c in self.take_completions(self.sender)], ["delivered"])
         self.assertEqual(pullwire.purge_receipts(sql.open_receipt_store(self.database), "gw1"), 1)
+
+    def test_consumer_replies_and_cancels_a_failing_message(self) -> None:
+        failed_tags: list[int] = []
+
+        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            for message in messages:
+                text = "INSERT INTO ledger VALUES ($1, NULL) RETURNING rowid"
+                [(row_id,)] = transaction.query(text, message.tag)
+                transaction.set_reply(message, f"{message.headers[0].value}-{row_id}")
+
+        with self.open_consumer(
+            apply=apply, on_failure=lambda message, _: failed_tags.append(message.tag)
+        ):
+            failing_id = self.connection.send(b"", tag=3)
+            self.connection.send(b"", tag=4, headers=[pullwire.Header("branch", "12")])
+            wait_until(lambda: failed_tags)
+            self.sender.cancel(failing_id)
+            self.assertCountEqual(
+                [(c.tag, c.outcome, c.reply) for c in self.take_completions(self.sender)],
+                [(3, "not_delivered", b""), (4, "delivered", b"12-1")],
+            )

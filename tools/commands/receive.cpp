@@ -44,6 +44,10 @@ class ReceiveCommand final : public Command {
         .is_positional = true;
     options.add_path("directory", directory_,
                      "Store files in <directory>/<sender name>/; with a program, the spool");
+    options.add_flag("reply", sends_replies_,
+                     "Return the program's standard output, up to 1 KiB, to the sender");
+    options.add_list("known_header", "NAME", settings_.receiver.known_headers, std::identity(),
+                     "A header that senders may require to be known; repeatable");
     options.add_flag("overwrite", overwrites_, "Replace a different file of the same name");
     options.add_path("receipts", receipts_directory_,
                      "The receipt store (default <directory>/.receipts, or else memory)");
@@ -83,7 +87,7 @@ class ReceiveCommand final : public Command {
       spool.emplace(std::filesystem::temp_directory_path());
     }
     const auto sink = program_.empty() ? create_directory_sink(overwrites_)
-                                       : create_program_sink(program_, output);
+                                       : create_program_sink(program_, sends_replies_, output);
     while (!run_receiver(spool ? spool->get_path() : directory_, *sink, output)) {
       output.print_diagnostic(LogLevel::warning,
                               fmt::format("{} has been moved or deleted; opening it again",
@@ -97,6 +101,9 @@ class ReceiveCommand final : public Command {
   void check_options() {
     if (directory_.empty() && program_.empty()) {
       throw UsageError("pass --directory DIRECTORY, or a program after --");
+    }
+    if (sends_replies_ && program_.empty()) {
+      throw UsageError("--reply needs a program after --");
     }
     if (job_count_ == 0 || job_count_ > kMaxJobCount) {
       throw UsageError(fmt::format("--jobs is {}; expected 1 to {}", job_count_, kMaxJobCount));
@@ -242,6 +249,7 @@ class ReceiveCommand final : public Command {
   std::filesystem::path receipts_directory_;
   std::atomic<bool> overwrites_ = false;
   bool accepts_lost_receipts_ = false;
+  bool sends_replies_ = false;
   std::atomic<Duration> partial_timeout_{std::chrono::days(7)};
   std::uint32_t job_count_ = 4;
   Duration drain_timeout_ = 5s;

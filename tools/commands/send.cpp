@@ -16,6 +16,15 @@ std::vector<Uplink> list_uplinks(const SenderSettings& settings) {
   return settings.uplinks.empty() ? std::vector{Uplink{}} : settings.uplinks;
 }
 
+Header parse_header(const std::string& text) {
+  const std::size_t separator = text.find('=');
+  if (separator == std::string::npos) {
+    throw UsageError(fmt::format("'{}' is not NAME=VALUE", text));
+  }
+  const std::size_t begin = text.starts_with('+') ? 1 : 0;
+  return {text.substr(begin, separator - begin), text.substr(separator + 1), begin == 1};
+}
+
 class SendCommand final : public Command {
  public:
   SendCommand() {
@@ -34,6 +43,10 @@ class SendCommand final : public Command {
                      "Keep sending the files that appear in the directories; needs --remove");
     options.add_path("outbox", settings_.sender.outbox,
                      "Keep messages in this directory, and resume those of an earlier run");
+    options.add_list("header", "[+]NAME=VALUE", settings_.headers, parse_header,
+                     "A header for each file; with +, the receiver must know it; repeatable");
+    options.add_value("expire_after", "DURATION", settings_.expire_after, parse_duration,
+                      "Withdraw the files that are not delivered this long after the start");
     options.add_value("timeout", "DURATION", settings_.timeout, parse_duration,
                       "Give up after this time (default: never)");
     options.add_value("drain_timeout", "DURATION", settings_.drain_timeout, parse_duration,
@@ -74,6 +87,9 @@ class SendCommand final : public Command {
   void check_paths() const {
     if (settings_.paths.empty() && settings_.sender.outbox.empty()) {
       throw UsageError("nothing to send: name files, directories, or - for standard input");
+    }
+    if (settings_.is_watching && settings_.expire_after) {
+      throw UsageError("--expire-after counts from the start, so it does not work with --watch");
     }
     if (settings_.is_watching && !settings_.removes_files) {
       throw UsageError("--watch needs --remove, or a restart would send every file again");

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "common/errors.hpp"
 #include "files/file_io.hpp"
 
 namespace pullwire::tool {
@@ -72,6 +73,7 @@ class Batch {
     Action action = Action::none;
     bool is_repeat = false;
     std::optional<Rejection> rejection;
+    std::string reply;
 
     bool ends_file() const { return part.is_last || part.is_abort || rejection; }
   };
@@ -116,6 +118,7 @@ class Batch {
     entry.is_repeat = message.redelivered() || record;
     if (record && record->settled_message == part.message_id) {
       entry.rejection = record->rejection;
+      entry.reply = record->reply;
       return;
     }
     UniqueDescriptor file;
@@ -155,7 +158,8 @@ class Batch {
     std::vector<IncomingFile> taken_files;
     for (std::size_t index = 0; index < entries_.size(); ++index) {
       Entry& entry = entries_[index];
-      const IncomingFile file{root_, partial_files_, messages_[index], entry.part, entry.is_repeat};
+      const IncomingFile file{root_,      partial_files_,  messages_[index],
+                              entry.part, entry.is_repeat, entry.reply};
       try {
         if (entry.action == Action::take_file) {
           context_.sink.take_file(file);
@@ -196,8 +200,8 @@ class Batch {
       const bool needs_verdict = entry.part.offset > 0 || !context_.sink.stores_files();
       if (entry.action == Action::take_file && entry.part.history_key &&
           (!is_settled || needs_verdict)) {
-        records.push_back(
-            {*entry.part.history_key, is_settled ? entry.part.message_id : "", entry.rejection});
+        records.push_back({*entry.part.history_key, is_settled ? entry.part.message_id : "",
+                           entry.rejection, entry.reply});
       }
     }
     return records;
@@ -205,7 +209,7 @@ class Batch {
 
   void settle_messages() {
     for (std::size_t index = 0; index < entries_.size(); ++index) {
-      print_entry(entries_[index], messages_[index].sender_name());
+      print_entry(entries_[index], messages_[index]);
     }
     Output::wait_for_results();
     for (const Entry& entry : entries_) {
@@ -216,13 +220,14 @@ class Batch {
         messages_.front().reject(static_cast<std::uint32_t>(entry.rejection->code),
                                  entry.rejection->what());
       } else {
-        messages_.front().consume();
+        check_status(messages_.front().consume_with_reply(entry.reply));
       }
       messages_.pop_front();
     }
   }
 
-  void print_entry(const Entry& entry, const std::string& sender_name) const {
+  void print_entry(const Entry& entry, const Message& message) const {
+    const std::string& sender_name = message.sender_name();
     const IncomingPart& part = entry.part;
     if (entry.rejection) {
       context_.output.print_result(
@@ -232,12 +237,17 @@ class Batch {
            {"reason", entry.rejection->what()}},
           fmt::format("rejected a message of {}: {}", sender_name, entry.rejection->what()));
     } else if (part.is_last) {
+      Json headers = Json::object();
+      for (const Header& header : message.headers()) {
+        headers[header.name] = header.value;
+      }
       context_.output.print_result({{"event", "file"},
                                     {"sender", sender_name},
                                     {"name", part.name},
                                     {"bytes", part.get_end()},
                                     {"id", part.file_id},
-                                    {"redelivered", entry.is_repeat}},
+                                    {"redelivered", entry.is_repeat},
+                                    {"headers", headers}},
                                    fmt::format("received {}/{} ({}){}", sender_name, part.name,
                                                format_size(static_cast<double>(part.get_end())),
                                                entry.is_repeat ? ", possibly again" : ""));

@@ -98,6 +98,9 @@ std::optional<HistoryRecord> FileHistory::find_record(const UniqueId& key) {
   HistoryRecord record{key, select.read_text(0)};
   if (const std::int64_t code = select.read_integer(1); code != 0) {
     record.rejection.emplace(static_cast<RejectionCode>(code), select.read_text(2));
+  } else {
+    // A file that was taken has its reply in the reason's column.
+    record.reply = select.read_text(2);
   }
   return record;
 }
@@ -113,7 +116,7 @@ void FileHistory::store_records(const std::vector<HistoryRecord>& records) {
     for (const HistoryRecord& record : records) {
       insert.run_with(record.key, read_unix_time(), record.settled_message.c_str(),
                       record.rejection ? static_cast<std::int64_t>(record.rejection->code) : 0,
-                      record.rejection ? record.rejection->what() : "");
+                      record.rejection ? record.rejection->what() : record.reply.c_str());
     }
     execute_statements("COMMIT");
   } catch (const std::runtime_error&) {

@@ -19,6 +19,7 @@ struct HistoryRecord {
   std::string settled_message;
   /// That hand-over's verdict.
   std::optional<Rejection> rejection;
+  std::string reply;
 };
 
 /// Thread-safe. Every method throws std::runtime_error.

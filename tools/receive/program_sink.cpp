@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <sysexits.h>
 #include <unistd.h>
@@ -35,6 +36,12 @@ std::vector<std::string> make_environment(const IncomingFile& file) {
                                         "PULLWIRE_MESSAGE_ID=" + file.part.file_id,
                                         fmt::format("PULLWIRE_TAG={}", file.message.tag()),
                                         fmt::format("PULLWIRE_REDELIVERED={:d}", file.is_repeat)};
+  for (Header& header : file.message.headers()) {
+    for (char& character : header.name) {
+      character = character == '-' ? '_' : static_cast<char>(std::toupper(character));
+    }
+    variables.push_back(fmt::format("PULLWIRE_HEADER_{}={}", header.name, header.value));
+  }
   for (char** variable = environ; *variable != nullptr; ++variable) {
     if (!std::string_view(*variable).starts_with("PULLWIRE_")) {
       variables.emplace_back(*variable);
@@ -80,14 +87,19 @@ class DiagnosticPipe {
 
 class ProgramSink final : public Sink {
  public:
-  ProgramSink(std::vector<std::string> arguments, const Output& output)
-      : arguments_(std::move(arguments)), output_(output) {}
+  ProgramSink(std::vector<std::string> arguments, bool sends_replies, const Output& output)
+      : arguments_(std::move(arguments)), sends_replies_(sends_replies), output_(output) {}
 
   bool stores_files() const override { return false; }
 
   void take_file(const IncomingFile& file) override {
-    const pid_t process =
-        spawn_program(make_environment(file), file.partial_files.open_for_reading(file.part));
+    UniqueDescriptor reply_file;
+    if (sends_replies_) {
+      reply_file = UniqueDescriptor(memfd_create("reply", MFD_CLOEXEC));
+      check_call(reply_file.get(), "memfd_create");
+    }
+    const pid_t process = spawn_program(make_environment(file),
+                                        file.partial_files.open_for_reading(file.part), reply_file);
     int status = 0;
     check_call(waitpid(process, &status, 0), "wait");
     if (!WIFEXITED(status)) {
@@ -101,15 +113,37 @@ class ProgramSink final : public Sink {
     if (WEXITSTATUS(status) != 0) {
       throw Rejection(static_cast<RejectionCode>(WEXITSTATUS(status)), reason);
     }
+    if (reply_file) {
+      file.reply = read_reply(reply_file, file);
+    }
   }
 
  private:
-  pid_t spawn_program(std::vector<std::string> environment, const UniqueDescriptor& input) {
+  /// The program has taken the file, so an invalid reply cannot fail it.
+  std::string read_reply(const UniqueDescriptor& reply_file, const IncomingFile& file) const {
+    std::string reply(kMaxReplySize + 1, '\0');
+    reply.resize(static_cast<std::size_t>(
+        std::max<ssize_t>(pread(reply_file.get(), reply.data(), reply.size(), 0), 0)));
+    if (reply.size() <= kMaxReplySize && reply.find('\0') == std::string::npos) {
+      return reply;
+    }
+    output_.print_diagnostic(
+        LogLevel::error,
+        fmt::format(
+            "{} is delivered without a reply: expected at most {} bytes of output, and no NUL",
+            file.part.name, kMaxReplySize));
+    return {};
+  }
+
+  pid_t spawn_program(std::vector<std::string> environment, const UniqueDescriptor& input,
+                      const UniqueDescriptor& reply_file) {
     posix_spawn_file_actions_t actions;
     posix_spawn_file_actions_init(&actions);
     posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
     posix_spawn_file_actions_adddup2(&actions, diagnostics_.get_write_end(), STDERR_FILENO);
-    if (output_.options.is_json) {
+    if (reply_file) {
+      posix_spawn_file_actions_adddup2(&actions, reply_file.get(), STDOUT_FILENO);
+    } else if (output_.options.is_json) {
       posix_spawn_file_actions_adddup2(&actions, diagnostics_.get_write_end(), STDOUT_FILENO);
     }
     // In a session of its own, the program does not get the terminal's signals for the receiver.
@@ -129,15 +163,16 @@ class ProgramSink final : public Sink {
   }
 
   std::vector<std::string> arguments_;
+  bool sends_replies_;
   const Output& output_;
   DiagnosticPipe diagnostics_;
 };
 
 }  // namespace
 
-std::unique_ptr<Sink> create_program_sink(std::vector<std::string> arguments,
+std::unique_ptr<Sink> create_program_sink(std::vector<std::string> arguments, bool sends_replies,
                                           const Output& output) {
-  return std::make_unique<ProgramSink>(std::move(arguments), output);
+  return std::make_unique<ProgramSink>(std::move(arguments), sends_replies, output);
 }
 
 }  // namespace pullwire::tool

@@ -15,6 +15,8 @@ struct IncomingFile {
   const IncomingPart& part;
   /// Whether it may have been handed over before.
   bool is_repeat;
+  /// `take_file` may set it.
+  std::string& reply;
 };
 
 /// Called from several threads, but from one at a time for each sender name. The methods throw
@@ -38,7 +40,8 @@ class Sink {
 std::unique_ptr<Sink> create_directory_sink(const std::atomic<bool>& overwrites);
 
 /// Runs `arguments`, without a shell, with each file as its standard input.
-std::unique_ptr<Sink> create_program_sink(std::vector<std::string> arguments, const Output& output);
+std::unique_ptr<Sink> create_program_sink(std::vector<std::string> arguments, bool sends_replies,
+                                          const Output& output);
 
 /// Runs `step`, and turns an error that the file's name or size causes into a Rejection.
 void reject_permanent_errors(const std::function<void()>& step);

@@ -6,6 +6,7 @@
 
 #include "common/errors.hpp"
 #include "common/signals.hpp"
+#include "wire/headers.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -13,12 +14,39 @@ namespace {
 constexpr std::uint64_t kDefaultPartSize = 1_MiB;
 constexpr Duration kScanInterval = 1s;
 
+SendOptions make_send_options(const SendSettings& settings) {
+  SendOptions options{.headers = settings.headers};
+  if (settings.expire_after) {
+    options.expires_at = std::chrono::system_clock::now() +
+                         std::min<Duration>(*settings.expire_after, std::chrono::years(100));
+  }
+  return options;
+}
+
+std::uint64_t measure_headers(const SendSettings& settings) {
+  if (settings.headers.empty()) {
+    return 0;
+  }
+  const Result<SharedPayload> block = append_headers({}, settings.headers);
+  if (!block) {
+    throw UsageError("--header: " + block.error().message);
+  }
+  if (2 * block->bytes.size() > settings.endpoint.max_message_size) {
+    throw UsageError(
+        fmt::format("--header takes {} bytes; expected at most half of --max-message-size",
+                    block->bytes.size()));
+  }
+  return block->bytes.size();
+}
+
 }  // namespace
 
 SendSession::SendSession(const SendSettings& settings, const Output& output,
                          std::deque<InputFile> inputs)
     : settings_(settings),
       output_(output),
+      send_options_(make_send_options(settings)),
+      headers_size_(measure_headers(settings)),
       results_(settings, inputs_, output),
       ledger_([this](Transfer& transfer) { results_.finish_transfer(transfer); }),
       connect_options_(settings.sender.make_connect_options(settings.endpoint)),
@@ -126,7 +154,7 @@ void SendSession::adopt_inputs(
 }
 
 ReadOptions SendSession::get_read_options() const {
-  const std::uint64_t limit = settings_.endpoint.max_message_size;
+  const std::uint64_t limit = settings_.endpoint.max_message_size - headers_size_;
   return {.message_size = settings_.is_raw ? limit : std::min(limit, kDefaultPartSize),
           .is_raw = settings_.is_raw,
           .checks_closed = settings_.removes_files && !settings_.assumes_closed};
@@ -190,7 +218,10 @@ bool SendSession::send_next_part() {
 
 bool SendSession::submit_part() {
   const OutgoingPart& part = part_.value();
-  const auto id = connection_.value().try_send(part.payload, {.tag = part.tag.get_value()});
+  // The part that aborts a file must arrive whatever has ended the others.
+  SendOptions options = reader_ ? send_options_ : SendOptions();
+  options.tag = part.tag.get_value();
+  const auto id = connection_.value().try_send(part.payload, options);
   if (!id && id.error().code == ErrorCode::would_block) {
     return false;
   }

@@ -44,6 +44,9 @@ class SendSession {
 
   const SendSettings& settings_;
   const Output& output_;
+  /// Those of every part of a file, and what its headers add to it.
+  SendOptions send_options_;
+  std::uint64_t headers_size_;
   InputQueue inputs_;
   TransferResults results_;
   TransferLedger ledger_;

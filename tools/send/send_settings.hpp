@@ -16,6 +16,8 @@ struct SendSettings {
   bool removes_files = false;
   bool assumes_closed = false;
   bool is_watching = false;
+  std::vector<Header> headers;
+  std::optional<Duration> expire_after;
   Duration timeout = kNoTimeout;
   Duration drain_timeout = std::chrono::seconds(5);
 };

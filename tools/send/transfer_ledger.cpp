@@ -32,12 +32,15 @@ void TransferLedger::handle_completion(const Completion& completion) {
   Transfer& transfer = *part.transfer;
   if (completion.outcome() == Outcome::delivered) {
     delivered_bytes_ += part.data_size;
+    transfer.reply += completion.reply();
   } else if (!transfer.has_failed()) {
     transfer.rejection_code = completion.rejection_code();
     const bool is_unknown =
         RejectionCode{transfer.rejection_code} == RejectionCode::unknown_outcome;
     transfer.set_failure(to_string(is_unknown ? Outcome::unknown : completion.outcome()),
-                         completion.rejection_reason());
+                         completion.cancellation() == Cancellation::expired
+                             ? "it has expired"
+                             : completion.rejection_reason());
   }
   finish_part(part);
 }

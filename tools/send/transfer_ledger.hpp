@@ -25,6 +25,7 @@ struct Transfer {
   std::string outcome = "delivered";
   std::uint32_t rejection_code = 0;
   std::string reason;
+  std::string reply;
 
   std::size_t pending_count = 0;
   bool expects_parts = true;

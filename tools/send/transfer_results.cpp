@@ -122,15 +122,17 @@ void TransferResults::print_transfer(const Transfer& transfer) const {
   const std::string label =
       input.path.empty() ? (input.name.empty() ? "a file" : input.name) + " of an earlier run"
                          : input.path.native();
-  output_.print_result({{"event", "file"},
-                        {"path", input.path.native()},
-                        {"name", input.name},
-                        {"bytes", transfer.size},
-                        {"outcome", transfer.outcome},
-                        {"rejection_code", transfer.rejection_code},
-                        {"reason", transfer.reason}},
-                       fmt::format("{} {}{}{}", transfer.outcome, label,
-                                   transfer.reason.empty() ? "" : ": ", transfer.reason));
+  const std::string& text = transfer.reason.empty() ? transfer.reply : transfer.reason;
+  output_.print_result(
+      {{"event", "file"},
+       {"path", input.path.native()},
+       {"name", input.name},
+       {"bytes", transfer.size},
+       {"outcome", transfer.outcome},
+       {"rejection_code", transfer.rejection_code},
+       {"reason", transfer.reason},
+       {"reply", transfer.reply}},
+      fmt::format("{} {}{}{}", transfer.outcome, label, text.empty() ? "" : ": ", text));
 }
 
 }  // namespace pullwire::tool

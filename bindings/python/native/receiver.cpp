@@ -85,7 +85,7 @@ void bind_message(py::module_& module) {
       .def(
           "consume",
           [](Message& self, std::string_view reply) {
-            check_status(check_unsettled(self).consume(reply));
+            check_status(check_unsettled(self).consume_with_reply(reply));
           },
           "reply"_a = py::bytes())
       .def(

@@ -1,0 +1,41 @@
+// Replies, cancellation, expiry and headers through the C ABI.
+#include "tests/c_api/c_api_fixture.hpp"
+
+namespace pullwire {
+namespace {
+
+TEST_F(CApi, CarriesHeadersRepliesAndCancellations) {
+  const pullwire_header header{"schema", "2", true};
+  receiver_options.known_headers = &header.name;
+  receiver_options.known_header_count = 1;
+  open_receiver();
+  open_sender();
+  const pullwire_send_options options{
+      .struct_size = sizeof options, .tag = 1, .headers = &header, .header_count = 1};
+  ASSERT_OK(pullwire_connection_try_send(connection, "a", 1, &options, nullptr));
+  pullwire_message* message = receive_message();
+  ASSERT_EQ(message->header_count, 1U);
+  EXPECT_STREQ(message->headers[0].value, "2");
+  const std::string reply(PULLWIRE_MAX_REPLY_SIZE + 1, 'r');
+  ASSERT_EQ(pullwire_message_consume_with_reply(message, reply.data(), reply.size()),
+            PULLWIRE_INVALID_ARGUMENT);
+  ASSERT_OK(pullwire_message_consume_with_reply(message, reply.data(), 2));
+
+  const pullwire_send_options expired{.struct_size = sizeof expired, .tag = 2, .expires_at = 1};
+  ASSERT_OK(pullwire_connection_try_send(connection, "b", 1, &expired, nullptr));
+  pullwire_message_id id{};
+  send_text("c", 3, &id);
+  ASSERT_OK(pullwire_sender_cancel(sender, &id, kTestTimeout));
+  ASSERT_OK(pullwire_sender_flush(sender, kTestTimeout));
+  Outcomes outcomes;
+  const auto record_completion = [](void* context, pullwire_completion* completion) {
+    (*static_cast<Outcomes*>(context))[completion->tag] =
+        std::to_string(completion->cancellation) + completion->reply;
+    pullwire_completion_acknowledge(completion);
+  };
+  ASSERT_OK(pullwire_sender_poll_completions(sender, 0, record_completion, &outcomes));
+  EXPECT_EQ(outcomes, (Outcomes{{1, "0rr"}, {2, "2"}, {3, "1"}}));
+}
+
+}  // namespace
+}  // namespace pullwire
