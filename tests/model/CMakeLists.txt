@@ -71,3 +71,11 @@ add_mutant_test(OUTBOX_DROPS_REPORT_EARLY 1 1 RESTORE)
 add_mutant_test(NO_UNLISTED_TAG 1 1 RESTORE)
 add_mutant_test(UNLISTED_STAY_QUEUED 1 1 RESTORE)
 add_mutant_test(INDEX_FOLLOWS_FIRST_RECEIPT 2 2 RESTORE|RESTART)
+
+add_model_test(Cancellation -DMODEL=cancellation -DFAULT_COUNT=4)
+add_model_test(CancellationTransactional -DMODEL=cancellation -DFAULT_COUNT=4 -DTRANSACTIONAL)
+foreach(name CANCELLATION_IGNORES_FLAG CANCELLATION_IGNORES_DEQUEUE CANCELLED_STAYS_QUEUED
+             CANCELLED_IS_NOT_FLAGGED)
+  add_mutant_test(${name} 1 1 MOVE -DMODEL=cancellation)
+endforeach()
+add_mutant_test(CLAIM_IS_UNCONDITIONAL 1 1 MOVE -DMODEL=cancellation -DTRANSACTIONAL)

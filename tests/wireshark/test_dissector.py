@@ -43,7 +43,7 @@ EXPECTED_FRAMES = [
     "connection_window connection=2 flags=69 open=1 throttled=0 loss_report=1"
     " admitted_sequence=7 window_epoch=8 revoked_sequence=9",
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",
-    "outcomes connection=4 first_index=10 index_count=3 run_count=2"
+    "outcomes connection=4 first_index=10 index_count=3 run_count=3"
     " verdict=1 sequence=20 message_count=5"
     " verdict=1 sequence=25 message_count=1 reply_flags=64 reply_size=2 reply=ok"
     " verdict=2 sequence=30 message_count=1 rejection_code=77 reason_size=4 reason=bad!",
