@@ -41,6 +41,7 @@ class BatchTransaction final : public Transaction {
       keep_error(status.error());
     } else if (const auto index = find_index(message)) {
       receipts_[*index].reply = reply;
+      has_replies_ = true;
     }
   }
 
@@ -49,7 +50,8 @@ class BatchTransaction final : public Transaction {
     return rows ? Result(connection_.get_native_handle()) : rows.error();
   }
 
-  void apply_messages(const ApplyFunction& apply) {
+  /// Returns whether the transaction is committed; after a rejection it is not.
+  Result<bool> apply_and_commit(const ApplyFunction& apply) {
     std::vector<const Message*> messages;
     for (const PendingMessage* pending : batch_) {
       if (pending->receipt.verdict != Verdict::rejected) {
@@ -63,10 +65,12 @@ class BatchTransaction final : public Transaction {
     } catch (const std::exception& exception) {
       keep_error({ErrorCode::invalid_argument, std::string("apply threw: ") + exception.what()});
     }
-  }
-
-  /// Returns whether the transaction is committed; after a rejection it is not.
-  Result<bool> commit_transaction() {
+    // The application's statements run first, so that their failure is not taken for an outage.
+    if (has_replies_ && rejections_.empty() && run_statements()) {
+      if (const Status status = store_replies(rows_, receipts_); !status) {
+        keep_error(status.error());
+      }
+    }
     if (rejections_.empty() || (error_ && is_database_at_fault(*error_))) {
       queue_statement("COMMIT", {});
       const auto rows = run_statements();
@@ -107,6 +111,7 @@ class BatchTransaction final : public Transaction {
   Connection& connection_;
   std::span<PendingMessage* const> batch_;
   std::span<Receipt> receipts_;
+  bool has_replies_ = false;
   std::vector<std::pair<PendingMessage*, Receipt>> rejections_;
   std::optional<Error> error_;
 };
@@ -202,20 +207,15 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
     receipts.push_back(pending->receipt);
   }
   RowTransaction rows(database_.dialect, *connection_, {{database_.dialect.begin_write}});
-  BatchTransaction transaction(rows, *connection_, batch, receipts);
-  bool is_granted = false;
-  const auto claims =
-      pullwire::claim_receipts(rows, receipts, [&](std::span<const ClaimResult> results) {
-        is_granted = std::ranges::count(results, ClaimResult::granted) == std::ssize(batch);
-        if (is_granted) {
-          transaction.apply_messages(options_.apply);
-        }
-        return Status();
-      });
+  const auto claims = pullwire::claim_receipts(rows, receipts);
   if (!claims) {
     return claims.error();
   }
-  const Result<bool> is_committed = is_granted ? transaction.commit_transaction() : false;
+  Result<bool> is_committed = false;
+  if (std::ranges::count(*claims, ClaimResult::granted) == std::ssize(batch)) {
+    is_committed =
+        BatchTransaction(rows, *connection_, batch, receipts).apply_and_commit(options_.apply);
+  }
   if (!is_committed || !*is_committed) {
     roll_back_transaction();
   }

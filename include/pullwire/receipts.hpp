@@ -176,11 +176,10 @@ enum class ClaimResult : std::uint8_t {
 /// which this call does not commit. Returns one result for each. After an error, roll back.
 PULLWIRE_API Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
                                                              std::span<const Receipt> receipts);
-/// As above, for replies that applying the messages produces. Calls `apply` with the results before
-/// it writes, and stores each `Receipt::reply` as `apply` has left it. Returns an error of `apply`.
-PULLWIRE_API Result<std::vector<ClaimResult>> claim_receipts(
-    ReceiptTransaction& transaction, std::span<const Receipt> receipts,
-    const std::function<Status(std::span<const ClaimResult>)>& apply);
+/// For replies that only applying the messages produces: stores those of `receipts`, whose claims
+/// `transaction` was granted without a reply. After an error, roll back.
+PULLWIRE_API Status store_replies(ReceiptTransaction& transaction,
+                                  std::span<const Receipt> receipts);
 
 /// Stores `receipts`, which must be all those of their sender names, in one transaction. This is
 /// the upgrade of a store of an earlier release, while no receiver uses it. It can be repeated.

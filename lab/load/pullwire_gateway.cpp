@@ -9,6 +9,13 @@
 namespace pullwire::lab {
 namespace {
 
+/// The aggregator returns it as the reply.
+std::string make_trace_id(std::uint64_t index) {
+  std::string id = std::to_string(index);
+  id.resize(64, '-');
+  return id;
+}
+
 /// A message's tag is its index.
 class PullwireGateway final : public GatewayTransport {
  public:
@@ -27,6 +34,9 @@ class PullwireGateway final : public GatewayTransport {
                   const SharedPayload& payload) override {
     Peer& peer = peers_[aggregator];
     SendOptions options{.tag = index, .ordered = scenario_.load.ordered};
+    if (scenario_.load.replies) {
+      options.headers = {{"content-type", "application/xml"}, {"trace-id", make_trace_id(index)}};
+    }
     if (group_) {
       options.key = group_->keys.get_key(aggregator, index);
     }
@@ -43,8 +53,11 @@ class PullwireGateway final : public GatewayTransport {
   void poll_events(Duration timeout, GatewayListener& listener) override {
     std::vector<Completion> completions = sender_.poll_completions(timeout);
     for (const Completion& completion : completions) {
+      const bool is_reply_wrong = scenario_.load.replies &&
+                                  completion.outcome() == Outcome::delivered &&
+                                  completion.reply() != make_trace_id(completion.tag());
       listener.handle_outcome(completion.connection_index(), completion.tag(),
-                              completion.outcome());
+                              is_reply_wrong ? Outcome::unknown : completion.outcome());
     }
     Completion::acknowledge_all(completions);
     for (const pullwire::Event& event : sender_.poll_events()) {

@@ -147,6 +147,9 @@ class SqlAggregator final : public AggregatorTransport {
     std::vector<SeenMessage*> batch;
     for (const Message* message : messages) {
       batch.push_back(record_hand_over(*message, now));
+      if (const std::vector<Header> headers = message->headers(); !headers.empty()) {
+        transaction.set_reply(*message, headers.back().value);
+      }
     }
     for (std::size_t index = 0; index < batch.size(); ++index) {
       if (batch[index] == nullptr) {

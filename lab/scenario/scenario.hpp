@@ -113,6 +113,8 @@ struct LoadSpec {
   std::vector<SizeBand> sizes;
   Duration notice{};
   bool ordered = true;
+  /// Whether each message has two headers, and gets a reply from the transactional consumer.
+  bool replies = false;
 };
 
 enum class EventKind : std::uint8_t {

@@ -87,6 +87,7 @@ LoadSpec parse_load(TableReader table) {
   read_number(table, "zipf", {0, 10}, 1, load.zipf);
   read_number(table, "notice_ms", kMilliseconds, kMillisecond, load.notice);
   read_boolean(table, "ordered", load.ordered);
+  read_boolean(table, "replies", load.replies);
   for (TableReader& band : table.get_tables("sizes", kMaxTableCount)) {
     load.sizes.push_back(parse_size_band(band));
   }

@@ -231,12 +231,6 @@ Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
 
 Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
                                                 std::span<const Receipt> receipts) {
-  return claim_receipts(transaction, receipts, {});
-}
-
-Result<std::vector<ClaimResult>> claim_receipts(
-    ReceiptTransaction& transaction, std::span<const Receipt> receipts,
-    const std::function<Status(std::span<const ClaimResult>)>& apply) {
   struct Claim {
     ConnectionKey key;
     CachedRow* connection;
@@ -265,7 +259,7 @@ Result<std::vector<ClaimResult>> claim_receipts(
     results.push_back(
         apply_claim(transaction, cache, receipts[results.size()], key, *connection, *stream));
   }
-  Status status = apply ? apply(results) : Status();
+  Status status;
   for (std::size_t index = 0; status && index < claims.size(); ++index) {
     if (results[index] == ClaimResult::granted) {
       status = store_claimed_reply(cache, receipts[index], *claims[index].stream);
@@ -273,6 +267,27 @@ Result<std::vector<ClaimResult>> claim_receipts(
   }
   status = status ? cache.write_changes() : status;
   return status ? Result(std::move(results)) : status.error();
+}
+
+Status store_replies(ReceiptTransaction& transaction, std::span<const Receipt> receipts) {
+  RowCache cache(transaction);
+  std::vector<std::pair<const Receipt*, CachedRow*>> replies;
+  for (const Receipt& receipt : receipts) {
+    if (!receipt.reply.empty()) {
+      replies.emplace_back(&receipt, &cache.request_row(make_stream_key(receipt.stream_id)));
+    }
+  }
+  Status status = cache.load_rows();
+  for (auto reply = replies.begin(); status && reply != replies.end(); ++reply) {
+    const auto* row = reply->second->find_content<StreamRow>();
+    const std::uint64_t sequence = reply->first->sequences.begin;
+    if (row == nullptr || row->receipts.find_unsettled(sequence) == sequence) {
+      return Error{ErrorCode::invalid_argument,
+                   fmt::format("the transaction has no claim for sequence {}", sequence)};
+    }
+    status = store_claimed_reply(cache, *reply->first, *reply->second);
+  }
+  return status ? cache.write_changes() : status;
 }
 
 Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,

@@ -157,6 +157,26 @@ TYPED_TEST(ConsumerTest, AnIgnoredErrorOrARollbackIsNoCommit) {
   EXPECT_EQ(this->query_value("SELECT count(*) FROM ledger"), "1");
 }
 
+TYPED_TEST(ConsumerTest, OnlyTheCommittedReplyArrives) {
+  this->open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    const bool is_first_attempt = messages.front()->delivery_count() == 1;
+    for (const Message* message : messages) {
+      transaction.set_reply(*message, std::string(kMaxReplySize, is_first_attempt ? 'x' : '\0'));
+    }
+    if (is_first_attempt) {
+      std::ignore = transaction.query("ROLLBACK");
+    }
+    return is_first_attempt ? Status() : insert_messages(transaction, messages);
+  }});
+  for (std::uint64_t tag = 0; tag < 10; ++tag) {
+    send_message(this->connection_, tag);
+  }
+  for (const Completion& completion : collect_completions(this->sender_, 10)) {
+    EXPECT_EQ(completion.reply(), std::string(kMaxReplySize, '\0'));
+  }
+  EXPECT_EQ(this->query_value("SELECT count(*) FROM ledger"), "10");
+}
+
 TYPED_TEST(ConsumerTest, ValuesKeepTheirTypes) {
   std::vector<sql::Row> rows;
   this->open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
