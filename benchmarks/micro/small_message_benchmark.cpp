@@ -8,7 +8,7 @@
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kMessageCount = 4'000'000;
+constexpr std::size_t kMessageCount = 1'000'000;
 
 void consume_stream(Receiver& receiver, bool is_batched) {
   for (std::size_t count = 0; count < kMessageCount;) {
@@ -63,6 +63,7 @@ void stream_messages(benchmark::State& state) {
 BENCHMARK(stream_messages)
     ->ArgNames({"size", "batched"})
     ->ArgsProduct({{1, 2_KiB}, {0, 1}})
+    ->MinTime(2)
     ->MeasureProcessCPUTime()
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);

@@ -6,9 +6,13 @@
 
 namespace pullwire {
 
-/// Appends `source` to `target` and leaves it empty with its capacity.
+/// Appends `source` to `target` and leaves it empty. Neither capacity is freed.
 template <typename T>
 void move_elements(std::vector<T>& source, std::vector<T>& target) {
+  if (target.empty()) {
+    target.swap(source);
+    return;
+  }
   target.insert(target.end(), std::make_move_iterator(source.begin()),
                 std::make_move_iterator(source.end()));
   source.clear();

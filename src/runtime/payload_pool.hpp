@@ -5,8 +5,25 @@
 
 #include "base/buffer_pool.hpp"
 #include "base/time.hpp"
+#include "store/outbox_store.hpp"
 
 namespace pullwire {
+
+/// Copies tiny payloads into shared blocks. Not thread-safe.
+class PayloadPacker {
+ public:
+  static constexpr std::size_t kMaxSize = kMinMessageCharge / 4;
+
+  /// Requires at most kMaxSize bytes.
+  SharedPayload copy_payload(std::span<const std::byte> bytes);
+
+ private:
+  /// A message that keeps a block alive by itself is charged as much against `send_buffer`.
+  using Block = std::array<std::byte, kMinMessageCharge>;
+
+  std::shared_ptr<Block> block_;
+  std::span<std::byte> free_bytes_;
+};
 
 /// Thread-safe. Outlives the payloads that it returns.
 class PayloadPool {

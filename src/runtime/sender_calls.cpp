@@ -71,35 +71,38 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
     }
     payload = std::move(*message);
   }
-  if (const auto* bytes = std::get_if<std::span<const std::byte>>(&payload)) {
-    Lock lock(mutex_);
-    if (const Status status = wait_for_capacity(lock, connection_index, bytes->size(), deadline);
-        !status) {
-      return status.error();
+  if (const auto* bytes = std::get_if<std::span<const std::byte>>(&payload);
+      bytes != nullptr && bytes->size() > PayloadPacker::kMaxSize) {
+    // A refused message wastes its copy, which for a short one costs less than the lock.
+    if (bytes->size() > kMaxDatagramSize) {
+      Lock lock(mutex_);
+      if (const Status status = wait_for_capacity(lock, connection_index, bytes->size(), deadline);
+          !status) {
+        return status.error();
+      }
     }
-    lock.unlock();
     payload = payload_pool_.copy_payload(*bytes);
   }
-  return submit_message(connection_index, std::get<SharedPayload>(std::move(payload)), options,
-                        deadline, sync_deadline);
+  return submit_message(connection_index, std::move(payload), options, deadline, sync_deadline);
 }
 
-Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index,
-                                                SharedPayload payload, const SendOptions& options,
+Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index, Payload&& payload,
+                                                const SendOptions& options,
                                                 std::optional<Instant> deadline,
                                                 Instant sync_deadline) noexcept {
   Lock lock(mutex_);
-  if (const Status status =
-          wait_for_capacity(lock, connection_index, payload.bytes.size(), deadline);
-      !status) {
+  const auto* bytes = std::get_if<std::span<const std::byte>>(&payload);
+  SharedPayload shared = bytes != nullptr ? payload_packer_.copy_payload(*bytes)
+                                          : std::get<SharedPayload>(std::move(payload));
+  const std::size_t size = shared.bytes.size();
+  if (const Status status = wait_for_capacity(lock, connection_index, size, deadline); !status) {
     return status.error();
   }
   const Instant now = read_clock();
-  // A poll that is about to happen sends a short message with its neighbours.
-  const bool joins_next_poll = !is_durable_ && payload.bytes.size() < kBaseDatagramSize &&
-                               poller_.get_timer() <= now + kCoalescingTime;
-  auto id = core_.submit_message(now, connection_index, std::move(payload), options);
-  if (joins_next_poll && id) {
+  auto id = core_.submit_message(now, connection_index, std::move(shared), options);
+  if (id && !is_durable_ && batcher_.try_defer_message(now, size)) {
+    poll_time_ = std::min(poll_time_, batcher_.get_deadline());
+    poller_.set_timer(poll_time_);
     return id;
   }
   finish_update(lock);
@@ -312,13 +315,12 @@ std::vector<Completion> SenderRuntime::wait_for_completions(
   }
   events_.mark_seen();
   signal_.set_level(!events_.empty());
-  std::vector<Completion::Data> outcomes = std::exchange(completions_, {});
-  lock.unlock();
   std::vector<Completion> completions;
-  completions.reserve(outcomes.size());
-  for (Completion::Data& outcome : outcomes) {
+  completions.reserve(completions_.size());
+  for (Completion::Data& outcome : completions_) {
     completions.emplace_back(std::move(outcome), self);
   }
+  completions_.clear();
   return completions;
 }
 

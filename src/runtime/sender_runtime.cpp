@@ -158,6 +158,11 @@ void SenderRuntime::run_loop() {
 }
 
 void SenderRuntime::run_io_once(Lock& lock, Instant deadline) {
+  if (batcher_.has_deferred_messages()) {
+    poll_core();
+    advance_timer();
+    return;
+  }
   poller_.set_timer(poll_time_);
   is_application_polling_ = is_application_asleep_ = true;
   lock.unlock();
@@ -187,6 +192,7 @@ void SenderRuntime::read_sockets(SenderPoller::ReadySet ready) {
 void SenderRuntime::poll_core() {
   const Instant now = read_clock();
   has_new_connection_ = false;
+  batcher_.finish_batch();
   poll_time_ = core_.poll_transmit(now, output_);
   if (unread_sockets_.any()) {
     poll_time_ = now;

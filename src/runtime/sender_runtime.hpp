@@ -13,6 +13,7 @@
 #include "runtime/level_signal.hpp"
 #include "runtime/name_resolver.hpp"
 #include "runtime/payload_pool.hpp"
+#include "runtime/send_batcher.hpp"
 #include "runtime/uplink_discovery.hpp"
 #include "runtime/worker.hpp"
 #include "sender/outbox_scheduler.hpp"
@@ -122,7 +123,7 @@ class SenderRuntime : public ProcessBound {
                                           std::optional<Instant> deadline) noexcept;
   Status wait_for_capacity(Lock& lock, std::uint32_t connection_index, std::uint64_t size,
                            std::optional<Instant> deadline);
-  Result<MessageId> submit_message(std::uint32_t connection_index, SharedPayload payload,
+  Result<MessageId> submit_message(std::uint32_t connection_index, Payload&& payload,
                                    const SendOptions& options, std::optional<Instant> deadline,
                                    Instant sync_deadline) noexcept;
   /// Withdraws the message if it is not stored by `deadline`.
@@ -154,6 +155,8 @@ class SenderRuntime : public ProcessBound {
   UplinkSet uplinks_{core_, poller_, logger_};
   UplinkDiscovery discovery_{uplinks_, poller_, logger_};
   TransmitQueue output_;
+  SendBatcher batcher_;
+  PayloadPacker payload_packer_;
   std::vector<ConnectionState> connections_;
   State state_ = State::open;
   /// When the core or `unread_sockets_` next need attention.

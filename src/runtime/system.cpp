@@ -58,6 +58,9 @@ Duration read_suspended_time() {
 }
 
 Instant make_deadline(Duration timeout) {
+  if (timeout == kNoTimeout) {
+    return kNever;
+  }
   const Instant now = read_clock();
   return timeout >= kNever - now ? kNever : now + std::max(timeout, Duration::zero());
 }
