@@ -86,7 +86,7 @@ void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, Deliv
 void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryList& handed) {
   // An I/O thread wrote these last, so each would be a cache miss.
   for (std::size_t index = 0; index < std::min(ready_.size(), request.max_count); ++index) {
-    prefetch_objects(ready_[index].get());
+    prefetch_for_write(ready_[index].get());
   }
 
   const bool needs_check = is_store_shared_;

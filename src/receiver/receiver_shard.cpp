@@ -80,12 +80,14 @@ void ReceiverShard::handle_datagram(Instant now, const Datagram& datagram, Trans
 }
 
 void ReceiverShard::handle_settlements(Instant now, DeliveryList& deliveries) {
-  for (const auto& delivery : deliveries) {
-    prefetch_objects(delivery.get());
-  }
-  for (auto& delivery : deliveries) {
-    // The delivery may be the last owner of its record.
-    const std::shared_ptr<DeliverySource> source = delivery->source;
+  // A delivery may be the last owner of its record.
+  std::shared_ptr<DeliverySource> source;
+  for (std::size_t index = 0; index < deliveries.size(); ++index) {
+    prefetch_ahead(deliveries, index, deliveries.size());
+    std::unique_ptr<Delivery>& delivery = deliveries[index];
+    if (source != delivery->source) {
+      source = delivery->source;
+    }
     ConnectionRecord& record = *delivery->stream->connection;
     record.settle_delivery(now, std::move(delivery));
   }
