@@ -1,6 +1,7 @@
 // Little-endian integers, LEB128 varints and byte strings.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -40,10 +41,11 @@ class ByteWriter {
   }
 
   void write_varint(std::uint64_t value) {
+    std::byte* next = claim_bytes(get_varint_size(value)).data();
     for (; value >= 0x80; value >>= 7U) {
-      write_fixed(static_cast<std::uint8_t>(value | 0x80U));
+      *next++ = static_cast<std::byte>(value | 0x80U);
     }
-    write_fixed(static_cast<std::uint8_t>(value));
+    *next = static_cast<std::byte>(value);
   }
 
   /// Writes a varint length and the bytes.
@@ -95,11 +97,13 @@ class ByteReader {
   /// A value above `maximum` is a failed read.
   std::uint64_t read_varint(std::uint64_t maximum = UINT64_MAX) {
     std::uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64; shift += 7) {
-      const auto byte = read_fixed<std::uint8_t>();
-      value |= static_cast<std::uint64_t>(byte & 0x7fU) << shift;
+    const std::size_t max_size = std::min(bytes_.size(), kMaxVarintSize);
+    for (std::size_t index = 0; index < max_size; ++index) {
+      const auto byte = static_cast<std::uint64_t>(bytes_[index]);
+      value |= (byte & 0x7fU) << (7 * index);
       if (byte < 0x80) {
-        if (value <= maximum && is_valid_) {
+        if (value <= maximum) {
+          bytes_ = bytes_.subspan(index + 1);
           return value;
         }
         break;

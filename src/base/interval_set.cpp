@@ -4,14 +4,7 @@
 
 namespace pullwire {
 
-std::uint64_t IntervalSet::insert(Interval interval) {
-  if (interval.begin >= interval.end) {
-    return 0;
-  }
-  if (!intervals_.empty() && intervals_.back().end == interval.begin) {
-    intervals_.back().end = interval.end;
-    return interval.end - interval.begin;
-  }
+std::uint64_t IntervalSet::merge_interval(Interval interval) {
   const auto first = std::ranges::lower_bound(intervals_, interval.begin, {}, &Interval::end);
   auto last = first;
   std::uint64_t merged_count = 0;
@@ -50,11 +43,6 @@ void IntervalSet::erase(Interval interval) {
     last->begin = std::max(last->begin, interval.end);
   }
   intervals_.erase(first, last);
-}
-
-std::uint64_t IntervalSet::find_absent(std::uint64_t from) const {
-  const auto found = std::ranges::upper_bound(intervals_, from, {}, &Interval::end);
-  return found != intervals_.end() && found->begin <= from ? found->end : from;
 }
 
 std::optional<Interval> IntervalSet::find_first(Interval interval) const {

@@ -11,10 +11,8 @@ namespace pullwire {
 template <typename T>
 class RingBuffer {
  public:
-  T& operator[](std::size_t index) { return items_[(head_ + index) & (items_.size() - 1)]; }
-  const T& operator[](std::size_t index) const {
-    return items_[(head_ + index) & (items_.size() - 1)];
-  }
+  T& operator[](std::size_t index) { return items_[(head_ + index) & index_mask_]; }
+  const T& operator[](std::size_t index) const { return items_[(head_ + index) & index_mask_]; }
   T& front() { return (*this)[0]; }
   const T& front() const { return (*this)[0]; }
   T& back() { return (*this)[size_ - 1]; }
@@ -28,6 +26,7 @@ class RingBuffer {
         larger[index] = std::move((*this)[index]);
       }
       items_ = std::move(larger);
+      index_mask_ = items_.size() - 1;
       head_ = 0;
     }
     (*this)[size_++] = std::move(item);
@@ -45,6 +44,7 @@ class RingBuffer {
 
  private:
   std::vector<T> items_;
+  std::size_t index_mask_ = 0;
   std::size_t head_ = 0;
   std::size_t size_ = 0;
 };

@@ -43,6 +43,9 @@ std::uint64_t SendQueue::PositionSet::count_within(Interval positions) const {
       (positions.begin <= intervals_.front().begin && positions.end >= intervals_.back().end)) {
     return count_;
   }
+  if (positions.end <= intervals_.front().begin) {
+    return 0;
+  }
   std::uint64_t count = 0;
   for (auto part = std::ranges::upper_bound(intervals_, positions.begin, {}, &Interval::end);
        part != intervals_.end() && part->begin < positions.end; ++part) {
