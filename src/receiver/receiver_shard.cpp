@@ -94,6 +94,14 @@ void ReceiverShard::handle_settlements(Instant now, DeliveryList& deliveries) {
   deliveries.clear();
 }
 
+std::size_t ReceiverShard::count_new_deliveries() const {
+  return context_->deliveries.size();
+}
+
+void ReceiverShard::push_deliveries() {
+  context_->push_deliveries();
+}
+
 void ReceiverShard::exchange_with_budget(Instant now) {
   for (const std::uint32_t number : context_->changed_sessions) {
     if (ReceiverSession* session = sessions_->find_session(number)) {
@@ -142,6 +150,7 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
     schedule.pop();
     if (is_current) {
       session->send_control(now, output);
+      round_trip_time_ += (session->get_round_trip_time() - round_trip_time_) / 64;
       ++context_->report.observation.sent_packet_count;
     }
   }

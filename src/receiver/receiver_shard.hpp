@@ -46,6 +46,13 @@ class ReceiverShard {
   /// Runs timers, exchanges with the budget, queues datagrams and returns the next call's time.
   Instant poll_transmit(Instant now, TransmitQueue& output);
 
+  /// Returns how many complete messages wait for `push_deliveries` or `poll_transmit`.
+  std::size_t count_new_deliveries() const;
+  /// Optional. Passes them to the delivery queue.
+  void push_deliveries();
+  /// Returns a moving average over the sessions that were sent packets.
+  Duration get_round_trip_time() const { return round_trip_time_; }
+
   /// Takes the time spent sending the output. If that is much, control packets are spaced out.
   void add_send_time(Duration duration);
 
@@ -102,6 +109,7 @@ class ReceiverShard {
   Instant previous_read_time_;
   /// The last batch with a datagram that no earlier read had left in the socket.
   Instant backlog_start_time_;
+  Duration round_trip_time_{};
   Instant check_time_;
   Instant eviction_time_;
   std::uint32_t reset_hint_allowance_ = 0;

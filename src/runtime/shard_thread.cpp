@@ -6,11 +6,15 @@ namespace pullwire {
 namespace {
 
 // A busy thread runs once per tick instead of once per input, because a wake-up costs as much as
-// a dozen packets. See journal/receiver-threads.md.
-constexpr Duration kTickInterval = 500us;
-// The application's threads then poll too, because a wake-up from another CPU costs more than a
-// timer's. They settle in time for the next tick.
-constexpr Duration kApplicationPollInterval = kTickInterval / 2;
+// a dozen packets. A message waits for about two ticks, so a tick is a small part of the round
+// trip. See journal/receiver-threads.md.
+constexpr Duration kMaxTickInterval = 500us;
+constexpr int kTicksPerRoundTrip = 16;
+// A shorter tick would save few wake-ups.
+constexpr Duration kMinTickInterval = 100us;
+// One read can hold a whole window of tiny messages. Passing them on in parts keeps their memory
+// in the cache, and lets the application work at the same time.
+constexpr std::size_t kMaxNewDeliveryCount = 512;
 
 /// Tells whether inputs come often enough for ticks to save wake-ups.
 class LoadMeter {
@@ -27,7 +31,7 @@ class LoadMeter {
 
  private:
   static constexpr Duration kWindow = 10ms;
-  static constexpr std::size_t kBusyInputCount = 4 * kWindow / kTickInterval;
+  static constexpr std::size_t kBusyInputCount = 4 * kWindow / kMaxTickInterval;
 
   Instant window_end_;
   std::size_t input_count_ = 0;
@@ -98,13 +102,18 @@ void ShardThread::run_loop() {
       continue;
     }
     const bool is_busy = load_meter.record_inputs(start_time, input_count);
-    poll_interval_ = is_busy ? kApplicationPollInterval : 0s;
+    const Duration tick_interval =
+        std::min(round_trip_time_ / kTicksPerRoundTrip, kMaxTickInterval);
+    const bool uses_ticks = is_busy && tick_interval >= kMinTickInterval;
+    // The application's threads then poll too, because a wake-up from another CPU costs more than
+    // a timer's. They settle in time for the next tick.
+    poll_interval_ = uses_ticks ? tick_interval / 2 : 0s;
     const Instant deadline = produce_output();
     if (deadline <= start_time) {
       continue;
     }
-    if (is_busy && input_count > 0) {
-      std::this_thread::sleep_until(start_time + kTickInterval);
+    if (uses_ticks && input_count > 0) {
+      std::this_thread::sleep_until(start_time + tick_interval);
     } else {
       mailbox_.wait_for_input(poll_entries, deadline);
     }
@@ -128,15 +137,13 @@ std::size_t ShardThread::handle_mailbox() {
 }
 
 std::size_t ShardThread::read_sockets() {
-  const Instant end_time = read_clock() + kTickInterval;
+  const Instant end_time = read_clock() + kMaxTickInterval;
   std::size_t datagram_count = 0;
   const Datapath::BatchHandler handle_batch = [&](std::span<Datagram> datagrams) {
     datagram_count += datagrams.size();
-    const std::lock_guard lock(mutex_);
-    shard_.prefetch_sessions(datagrams);
-    const Instant now = read_clock();
-    for (const Datagram& datagram : datagrams) {
-      dispatch_datagram(now, datagram);
+    while (!(datagrams = dispatch_datagrams(datagrams)).empty()) {
+      inbox_.notify_application(poll_interval_);
+      datagram_count += handle_mailbox();
     }
   };
   bool has_more = true;
@@ -147,6 +154,20 @@ std::size_t ShardThread::read_sockets() {
     }
   }
   return datagram_count;
+}
+
+std::span<Datagram> ShardThread::dispatch_datagrams(std::span<Datagram> datagrams) {
+  const std::lock_guard lock(mutex_);
+  shard_.prefetch_sessions(datagrams);
+  const Instant now = read_clock();
+  for (; !datagrams.empty(); datagrams = datagrams.subspan(1)) {
+    if (shard_.count_new_deliveries() >= kMaxNewDeliveryCount) {
+      shard_.push_deliveries();
+      break;
+    }
+    dispatch_datagram(now, datagrams.front());
+  }
+  return datagrams;
 }
 
 void ShardThread::dispatch_datagram(Instant now, const Datagram& datagram) {
@@ -178,6 +199,7 @@ Instant ShardThread::produce_output() {
     start_store_requests(now);
     const Instant next_time = shard.poll_transmit(now, output_);
     const bool has_new_input = start_store_requests(now);
+    round_trip_time_ = shard.get_round_trip_time();
     has_queue_changed = shard.take_queue_change();
     replies = shard.take_handshake_replies();
     shard.take_events(events_);

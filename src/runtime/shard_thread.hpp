@@ -50,6 +50,8 @@ class ShardThread {
   /// Both return the number of inputs.
   std::size_t handle_mailbox();
   std::size_t read_sockets();
+  /// Returns the datagrams that remain after it has queued many messages.
+  std::span<Datagram> dispatch_datagrams(std::span<Datagram> datagrams);
   void dispatch_datagram(Instant now, const Datagram& datagram);
   /// Passes on the complete messages, and returns the time of the next call.
   Instant produce_output();
@@ -74,6 +76,7 @@ class ShardThread {
   DeliveryList settlements_;
   std::vector<Event> events_;
   Duration send_time_{};
+  Duration round_trip_time_{};
   /// For `Inbox::notify_application`.
   Duration poll_interval_{};
 
