@@ -49,11 +49,14 @@ void BufferPool::recycle_buffer(Buffer buffer) {
       cached_bytes_ + size_class.capacity > kMaxCachedBytes) {
     return;
   }
-  if (buffer.storage_.use_count() > 1) {
-    return;
+  // The reference count is in the payload's first cache line, which another core has read.
+  if (buffer.was_shared_) {
+    if (buffer.storage_.use_count() > 1) {
+      return;
+    }
+    // use_count() is a relaxed load; this decrement synchronises with the last other owner's.
+    buffer.share_ownership().reset();
   }
-  // use_count() is a relaxed load; this decrement synchronises with the last other owner's.
-  buffer.share_ownership().reset();
   free_lists_.resize(std::max(free_lists_.size(), size_class.index + 1));
   free_lists_[size_class.index].push_back(std::move(buffer.storage_));
   cached_bytes_ += size_class.capacity;

@@ -1,6 +1,7 @@
 // Reuse of message buffers, which saves the page faults of fresh allocations.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <span>
@@ -15,13 +16,18 @@ class Buffer {
  public:
   std::span<std::byte> get_bytes() const { return {storage_.get(), storage_ ? size_ : 0}; }
   /// Keeps the bytes alive. The pool does not reuse a buffer that has another owner.
-  std::shared_ptr<const void> share_ownership() const { return storage_; }
+  std::shared_ptr<const void> share_ownership() {
+    // Calls of Message::share_payload may overlap.
+    std::atomic_ref(was_shared_).store(true, std::memory_order_relaxed);
+    return storage_;
+  }
 
  private:
   friend class BufferPool;
   std::shared_ptr<std::byte[]> storage_;
   std::size_t size_ = 0;
   bool is_from_arena_ = false;
+  bool was_shared_ = false;
 };
 
 /// Free lists by size class for small buffers; large ones come from `arena`. Not thread-safe.

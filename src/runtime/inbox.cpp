@@ -143,7 +143,7 @@ void Inbox::pop_deliveries(const PopRequest& request, DeliveryList& handed) {
     queue_.set_suspended_time(read_suspended_time());
     queue_.pop_deliveries(read_clock(), request, handed);
     std::unique_ptr<StoreRequest> check =
-        handed.empty() ? queue_.take_check(read_clock()) : nullptr;
+        handed.empty() && queue_.is_store_shared() ? queue_.take_check(read_clock()) : nullptr;
     if (check) {
       check = executor_.execute_request(std::move(check), finish_check);
     }
