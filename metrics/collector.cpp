@@ -137,6 +137,7 @@ void add_path(const std::string& name, const PathStatistics& path, bool is_sende
   builder.add_series("path_info", "1; the labels name the path's uplink and the peer's address.", 1,
                      route_labels);
   builder.add_series("path_usable", "1 while the path works.", path.usable, labels);
+  builder.add_series("path_tcp", "1 if the path runs over TCP instead of UDP.", path.tcp, labels);
   builder.add_series("path_round_trip_seconds", "Smoothed round-trip time.",
                      convert_to_seconds(path.round_trip_time), labels);
   builder.add_series("path_packets_total", "Datagrams in this session.", path.packets, labels);

@@ -71,6 +71,9 @@ struct ReceiverOptions {
   /// Declares that every receiver of the store applies a message only in a transaction that claims
   /// its receipt. No cancellation then ends as `unknown`. A Consumer sets it.
   bool transactional = false;
+  /// Without it, each listen address also takes its TCP port, or logs a warning if that is in use.
+  /// TCP connections use at most half of RLIMIT_NOFILE.
+  bool udp_only = false;
 };
 
 /// One received message. Move-only; may be settled from any thread and outlive its Receiver.

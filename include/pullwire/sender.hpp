@@ -43,6 +43,8 @@ struct SenderOptions {
   /// After EventKind::outbox_behind, a message is flagged as a possible repeat if its tag is at
   /// most the highest that had taken effect. Set it to false if tags are hashes or start again.
   bool increasing_tags = true;
+  /// Without it, a route whose UDP is blocked, throttled or too small also gets a TCP path.
+  bool udp_only = false;
 };
 
 struct ReceiverAddress {

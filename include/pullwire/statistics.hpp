@@ -34,6 +34,8 @@ struct PathStatistics {
   std::uint64_t lost_packets = 0;
   /// Sender: the interface that the path leaves through, or else its uplink's `local_address`.
   std::string uplink;
+  /// Whether the path runs over TCP instead of UDP.
+  bool tcp = false;
 };
 
 /// One connection, as seen from either end. At a receiver, `buffered_bytes`, `reconnects` and the

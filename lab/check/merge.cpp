@@ -167,6 +167,7 @@ GatewayTotals merge_gateway_totals(const std::vector<GatewayTotals>& totals) {
   for (const GatewayTotals& other : totals) {
     merged.cpu_ns += other.cpu_ns;
     merged.reconnects += other.reconnects;
+    merged.max_connect_ns = std::max(merged.max_connect_ns, other.max_connect_ns);
     merged.max_rss_bytes = std::max(merged.max_rss_bytes, other.max_rss_bytes);
     if (other.max_send_buffer_bytes > merged.max_send_buffer_bytes) {
       merged.max_send_buffer_bytes = other.max_send_buffer_bytes;

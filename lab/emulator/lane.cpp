@@ -104,7 +104,7 @@ void Lane::transmit_frame(Frame& frame, const std::shared_ptr<std::byte>& owner,
       ++statistics_.offered_packets;
       statistics_.offered_bytes += packet.get_ip_size();
     }
-    const Transit transit = link->transmit(now, packet.get_ip_size(), binding);
+    const Transit transit = link->transmit(now, packet.get_ip_size(), binding, packet.is_udp);
     // TCP's checksum would discard a corrupt segment. A corrupt datagram is delivered, as if it
     // had no checksum, so that it tests the transport's own authentication.
     if (transit.copy_count == 0 || (transit.corruption && !packet.is_udp)) {

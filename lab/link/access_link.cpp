@@ -31,7 +31,8 @@ AccessLink::AccessLink(const Scenario& scenario, std::uint32_t gateway, std::uin
       random_(scenario.seed,
               {kRandomStream, gateway, path, static_cast<std::uint64_t>(direction)}) {}
 
-Transit AccessLink::transmit(Instant now, std::uint32_t ip_size, std::uint32_t binding) {
+Transit AccessLink::transmit(Instant now, std::uint32_t ip_size, std::uint32_t binding,
+                             bool is_udp) {
   const PathState& state = get_state(now);
   const PathSpec& spec = state.spec;
   const bool is_up = direction_ == Direction::up;
@@ -43,7 +44,7 @@ Transit AccessLink::transmit(Instant now, std::uint32_t ip_size, std::uint32_t b
 
   ++counters_.packets;
   counters_.bytes += ip_size;
-  if (is_up ? state.is_up_cut : state.is_down_cut) {
+  if ((is_up ? state.is_up_cut : state.is_down_cut) || (is_udp && spec.block_udp)) {
     return drop(counters_.cut_drops);
   }
   if (!is_up && binding != state.binding) {

@@ -20,6 +20,7 @@ struct AccessCounters {
   std::uint64_t bytes = 0;
   std::uint64_t buffer_drops = 0;
   std::uint64_t random_losses = 0;
+  /// Includes what `block_udp` drops.
   std::uint64_t cut_drops = 0;
   std::uint64_t mtu_drops = 0;
   /// Packets addressed to a NAT binding that no longer exists.
@@ -52,7 +53,8 @@ class AccessLink {
 
   /// Offers a packet of `ip_size` bytes. `now` never decreases. A `down` packet carries the
   /// `binding` that its destination port belongs to, and is dropped unless that is current.
-  Transit transmit(Instant now, std::uint32_t ip_size, std::uint32_t binding = 0);
+  Transit transmit(Instant now, std::uint32_t ip_size, std::uint32_t binding = 0,
+                   bool is_udp = true);
 
   /// Returns the NAT binding, from which the caller derives an `up` packet's source port.
   std::uint32_t get_binding(Instant now) const { return get_state(now).binding; }

@@ -31,6 +31,7 @@ class GatewayApplication final : public GatewayListener {
     if (context_.get_scenario().cold_start) {
       wait_for_start(stop);
     }
+    connect_time_ = std::chrono::steady_clock::now();
     if (Status status = transport_.connect_all(); !status) {
       return status;
     }
@@ -55,6 +56,10 @@ class GatewayApplication final : public GatewayListener {
   }
 
   void handle_connected(std::uint32_t aggregator) override {
+    if (!flows_[aggregator].was_connected()) {
+      const Duration elapsed = std::chrono::steady_clock::now() - connect_time_;
+      totals_.max_connect_ns = std::max(totals_.max_connect_ns, elapsed.count());
+    }
     flows_[aggregator].handle_connected();
     if (std::ranges::all_of(flows_, &MessageFlow::was_connected)) {
       context_.get_control().mark_gateway_ready(gateway_);
@@ -165,6 +170,7 @@ class GatewayApplication final : public GatewayListener {
   std::uint32_t gateway_;
   GatewayTransport& transport_;
   GatewayTotals& totals_;
+  Instant connect_time_;
   /// By aggregator.
   std::vector<MessageFlow> flows_;
   std::uint64_t published_count_ = 0;

@@ -111,6 +111,8 @@ struct GatewayTotals {
   std::uint64_t cpu_ns = 0;
   /// Sessions lost after having been established. Added over records.
   std::uint64_t reconnects = 0;
+  /// The longest time from a gateway's start to the first session of one of its connections.
+  std::int64_t max_connect_ns = 0;
   std::uint64_t max_rss_bytes = 0;
   /// The largest amount of unconfirmed data on one connection.
   std::uint64_t max_send_buffer_bytes = 0;

@@ -64,6 +64,7 @@ Json summarize_verdict(const SummaryInput& input) {
 }
 
 Json summarize_throughput(const SummaryInput& input, const MessageTotals& totals) {
+  const std::int64_t connect_ns = input.run.gateway_totals.max_connect_ns;
   const double window_s = to_seconds(input.scenario.duration - input.scenario.warmup);
   const std::uint64_t offered_count = input.run.messages.size();
   return {{"messages",
@@ -76,7 +77,8 @@ Json summarize_throughput(const SummaryInput& input, const MessageTotals& totals
           {"confirmed_per_s", to_ratio(totals.window_confirmed_count, window_s)},
           {"offered_mb_s", to_ratio(totals.window_offered_bytes, window_s * 1e6)},
           {"goodput_mb_s", to_ratio(totals.window_confirmed_bytes, window_s * 1e6)},
-          {"reconnects", input.run.gateway_totals.reconnects}};
+          {"reconnects", input.run.gateway_totals.reconnects},
+          {"max_connect_ms", to_milliseconds(connect_ns == 0 ? kNoTime : connect_ns)}};
 }
 
 Json summarize_network(const SummaryInput& input, const MessageTotals& totals) {

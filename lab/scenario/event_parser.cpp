@@ -182,6 +182,7 @@ PathChange draw_path_keys(TableReader& table, SeededRandom random) {
   draw_key("mtu", {576, 9000}, 1, change.mtu);
   draw_key("policer_kib", {0, 1 << 20}, kKibibyte, change.policer_bytes);
   change.backup = table.get_boolean("backup");
+  change.block_udp = table.get_boolean("block_udp");
   return change;
 }
 

@@ -105,6 +105,7 @@ PathSpec apply_path_change(PathSpec path, const PathChange& change) {
   path.mtu = change.mtu.value_or(path.mtu);
   path.policer_bytes = change.policer_bytes.value_or(path.policer_bytes);
   path.backup = change.backup.value_or(path.backup);
+  path.block_udp = change.block_udp.value_or(path.block_udp);
   return path;
 }
 

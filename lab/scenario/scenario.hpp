@@ -35,6 +35,7 @@ struct PathSpec {
   std::uint32_t mtu = 1500;
   /// If not 0, a token bucket this deep limits the upward rate, and there is no queue.
   std::uint32_t policer_bytes = 0;
+  bool block_udp = false;
 };
 
 /// The keys that a `set_path` event replaces.
@@ -51,6 +52,7 @@ struct PathChange {
   std::optional<double> corrupt;
   std::optional<std::uint32_t> mtu;
   std::optional<std::uint32_t> policer_bytes;
+  std::optional<bool> block_udp;
   std::optional<bool> backup;
 };
 

@@ -7,7 +7,7 @@
 #include "base/datagram.hpp"
 #include "lab/link/network.hpp"
 #include "lab/sim/event_loop.hpp"
-#include "lab/sim/packet.hpp"
+#include "lab/sim/tcp_model.hpp"
 
 namespace pullwire::sim {
 
@@ -49,6 +49,9 @@ class Fabric {
   void send_from_gateway(std::uint32_t gateway, std::uint32_t port_index, TransmitQueue& queue);
   void send_from_receiver(std::uint32_t receiver, TransmitQueue& queue);
 
+  SendState get_tcp_state(std::uint32_t gateway, std::uint32_t port_index,
+                          const Route& route) const;
+
   /// Every host uses this queue, which keeps it in the CPU's cache.
   TransmitQueue& get_transmit_queue() { return transmit_queue_; }
   PacketPool& get_pool() { return pool_; }
@@ -60,6 +63,7 @@ class Fabric {
   void send_datagram(const Flow& flow, lab::Direction direction, std::span<const std::byte> bytes,
                      Duration extra_delay);
   void enter_ingress(Packet* packet);
+  TcpModel::Links make_tcp_links();
 
   EventLoop& loop_;
   lab::Network network_;
@@ -68,6 +72,7 @@ class Fabric {
   TransmitQueue transmit_queue_;
   Filter filter_;
   Observer observer_;
+  TcpModel tcp_{loop_, network_, make_tcp_links()};
   std::vector<Endpoint*> gateways_;
   std::vector<Endpoint*> receivers_;
 };

@@ -21,6 +21,8 @@ struct DeploymentOptions {
   /// Empty for unnamed outboxes.
   std::string outbox_name;
   std::optional<std::uint32_t> max_delivery_count;
+  /// Without it, only gateways on which `block_udp` is ever set have TCP paths.
+  bool uses_tcp = false;
 };
 
 std::string make_sender_name(std::uint32_t index);

@@ -20,6 +20,9 @@ struct Flow {
   /// The index of the receiver host.
   std::uint32_t receiver = 0;
   bool is_ipv6 = false;
+  bool is_tcp = false;
+  /// Distinguishes successive TCP connections.
+  std::uint32_t connection_number = 0;
 };
 
 struct Packet {

@@ -91,6 +91,30 @@ void add_lasting_faults(SeededSource& random, lab::Scenario& scenario, std::uint
   }
 }
 
+/// Blocks UDP on some paths, from the start or later, for a while or for good.
+void add_udp_blocks(SeededSource& random, lab::Scenario& scenario) {
+  const double chance = random.draw_choice({0.0, 0.5, 1.0});
+  for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {
+    for (std::uint32_t path = 0; path < scenario.gateways[gateway].paths.size(); ++path) {
+      const bool is_blocked = random.draw_chance(chance);
+      scenario.gateways[gateway].paths[path].block_udp = is_blocked;
+      if (random.draw_chance(0.5)) {
+        const Duration at = random.draw_duration({}, scenario.duration);
+        const Duration length =
+            std::min(draw_fault_length(random, scenario), scenario.duration - at);
+        scenario.events.push_back(
+            {.kind = lab::EventKind::set_path,
+             .at = at,
+             .length = random.draw_choice<std::optional<Duration>>({std::nullopt, length}),
+             .gateways = {gateway},
+             .path = path,
+             .path_changes = {{.block_udp = !is_blocked}}});
+      }
+    }
+  }
+  std::ranges::stable_sort(scenario.events, {}, &lab::Event::at);
+}
+
 /// A second address may lead to a receiver with another store. Only a lease then protects the
 /// flags, and not from a copy of the outbox.
 bool may_have_standby(const WorldConfig& config) {
@@ -174,6 +198,10 @@ WorldConfig draw_world_config(std::uint64_t seed) {
   if (config.deployment.has_mutual_standbys && !aggregators.standby && random.draw_chance(0.5)) {
     config.deployment.has_mutual_standbys = false;
     config.scenario.aggregators.group = true;
+  }
+  config.deployment.uses_tcp = random.draw_chance(0.4);
+  if (config.deployment.uses_tcp) {
+    add_udp_blocks(random, config.scenario);
   }
   return config;
 }

@@ -24,6 +24,9 @@ SenderHost::SenderHost(Environment& environment, SenderHostConfig config,
       socket_(environment.get_fabric().get_pool(),
               environment.get_host_model().sender_socket_buffer) {
   environment.get_fabric().add_gateway(*this);
+  for (std::uint32_t path = 0; config_.uses_tcp && path < config_.uplinks.size(); ++path) {
+    config_.uplinks[path].get_tcp_state = std::bind_front(&SenderHost::get_tcp_state, this, path);
+  }
 }
 
 Status SenderHost::start_process() {
@@ -68,6 +71,16 @@ Status SenderHost::start_process() {
     thread_.wake();
   });
   return {};
+}
+
+SendState SenderHost::get_tcp_state(std::uint32_t path, const Address& remote) {
+  SendState state =
+      environment_.get_fabric().get_tcp_state(config_.gateway, get_port_index(), {path, remote});
+  if (!state.is_writable) {
+    thread_.wake_at(state.drain_time);
+  }
+  state.drain_time = process_.to_local_time(state.drain_time);
+  return state;
 }
 
 Status SenderHost::add_uplinks_and_connections() {

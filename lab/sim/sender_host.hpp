@@ -17,6 +17,7 @@ struct SenderHostConfig {
   /// The index of the scenario's gateway whose paths this host uses.
   std::uint32_t gateway = 0;
   std::vector<UplinkConfig> uplinks;
+  bool uses_tcp = false;
   std::vector<ConnectionConfig> connections;
   /// Whether the primaries of `connections` are the members of one group.
   bool is_group = false;
@@ -75,6 +76,7 @@ class SenderHost final : public Host {
   };
 
   Status add_uplinks_and_connections();
+  SendState get_tcp_state(std::uint32_t path, const Address& remote);
   std::uint32_t get_port_index() const;
   Instant run_iteration();
   Instant transmit_packets(Instant now);

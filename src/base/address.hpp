@@ -26,6 +26,9 @@ struct Address {
 /// Returns "a.b.c.d:port" or "[ipv6]:port".
 std::string to_string(const Address& address);
 
+/// By how much TCP's header with timestamps, and a datagram's length, exceed UDP's header.
+inline constexpr std::uint32_t kTcpHeaderExcess = 26;
+
 /// The way that a datagram came or goes.
 struct Route {
   /// The uplink's index at a sender; the listen address's index at a receiver.
@@ -39,9 +42,10 @@ struct Route {
   /// Whether the datagrams travel in a TCP connection, each after its length.
   bool is_tcp = false;
 
-  /// Returns the bytes that the transport adds to a datagram. TCP's header with timestamps and the
-  /// length are 26 bytes more than UDP's header.
-  std::uint32_t get_header_size() const { return remote.get_header_size() + (is_tcp ? 26 : 0); }
+  /// Returns the bytes that the transport adds to a datagram.
+  std::uint32_t get_header_size() const {
+    return remote.get_header_size() + (is_tcp ? kTcpHeaderExcess : 0);
+  }
   /// Returns how many copies of each datagram are sent.
   std::uint32_t get_copy_count() const { return reply_interface_index == 0 ? 1 : 2; }
   auto operator<=>(const Route&) const = default;

@@ -37,10 +37,10 @@ struct Transmit {
 struct SendState {
   /// Whether the socket takes more data. The core is polled when this becomes true.
   bool is_writable = false;
-  /// Bytes that were written and have not left the host.
-  std::uint64_t unsent_bytes = 0;
-  /// The bytes per second at which they leave; 0 if that is unknown.
-  double rate = 0;
+  /// In bytes per second. The default is an initial window per 50 ms.
+  double rate = 240'000;
+  /// When all that was written is expected to have left the host.
+  Instant drain_time;
 };
 
 /// Collects outgoing datagrams, merging consecutive ones into batches that fit one UDP_SEGMENT

@@ -69,6 +69,7 @@ ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source
   options.known_headers =
       read_strings(source.known_headers, source.known_header_count, "known_headers");
   options.transactional = read_bool(source.transactional);
+  options.udp_only = read_bool(source.udp_only);
   assign_if_set(options.link_rate, source.link_rate);
   assign_if_set(options.link_buffer, source.link_buffer);
   assign_if_set(options.memory_budget, source.memory_budget);

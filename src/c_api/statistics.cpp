@@ -32,7 +32,8 @@ class ConnectionList {
                         .packets = path.packets,
                         .bytes = path.bytes,
                         .lost_packets = path.lost_packets,
-                        .uplink = path.uplink.c_str()});
+                        .uplink = path.uplink.c_str(),
+                        .tcp = path.tcp});
       path_pointers.push_back(&paths_.back());
     }
     connections_.push_back({.peer_name = source.peer_name.c_str(),

@@ -14,6 +14,8 @@ constexpr Duration kMaxTimeout = 300ms;
 constexpr Duration kFullServerTimeout = 800ms;
 // Covers the receiver's TLS work and its read of the receipt store.
 constexpr Duration kProcessingAllowance = 25ms;
+// The second timeout of an unanswered hello comes after this.
+constexpr Duration kUdpHeadStart = 200ms;
 constexpr double kJitterFraction = 0.2;
 // A receiver that answered and then is silent for this long, plus some round trips, is gone.
 constexpr Duration kSilenceTimeout = 2s;
@@ -47,7 +49,8 @@ bool ClientAttempt::handle_datagram(Instant now, const Datagram& datagram) {
   }
   const auto route = std::ranges::find_if(routes_, [&](const ClientRoute& candidate) {
     return candidate.route.socket_index == datagram.route.socket_index &&
-           candidate.route.remote == datagram.route.remote;
+           candidate.route.remote == datagram.route.remote &&
+           candidate.route.is_tcp == datagram.route.is_tcp;
   });
   if (route == routes_.end() || is_finished_) {
     return true;
@@ -225,7 +228,18 @@ void ClientAttempt::restart_timer(Instant now) {
       now + from_seconds(to_seconds(timeout) * (1 - kJitterFraction * random_->draw_fraction()));
 }
 
+bool ClientAttempt::is_stalled(Instant now) const {
+  // A server that is full, or that waits for its store, answers without progress.
+  const bool expects_progress =
+      state_id_ != 0 && !(exchange_.is_established() && channel_.is_acknowledged());
+  return now >= (expects_progress ? progress_time_ : response_time_.value_or(start_time_)) +
+                    (has_response() ? 2 * (kMaxTimeout + round_trip_time_) : kUdpHeadStart);
+}
+
 void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQueue& output) {
+  if (route.route.is_tcp && !route.is_contacted && !is_stalled(now)) {
+    return;
+  }
   HandshakePacket packet{.type = std::exchange(route.is_probe_due, false)
                                      ? HandshakePacketType::client_probe
                                      : HandshakePacketType::client_data,

@@ -49,6 +49,8 @@ class ClientAttempt {
   void process_input();
   void handle_timeout(Instant now);
   void restart_timer(Instant now);
+  /// Whether UDP has had its time, so that the TCP routes may be used.
+  bool is_stalled(Instant now) const;
   void transmit_packets(Instant now, ClientRoute& route, TransmitQueue& output);
   void finish_with_error(ErrorCode code, std::string_view predicate);
   std::uint32_t get_timestamp(Instant time) const;

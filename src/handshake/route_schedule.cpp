@@ -74,7 +74,7 @@ bool RouteSchedule::is_preferred(const Route& route) const {
 
 bool RouteSchedule::is_deferred(Instant now, const Entry& entry) const {
   return std::ranges::any_of(entries_, [&](const Entry& other) {
-    return other.rank < entry.rank &&
+    return other.rank < entry.rank && other.route.is_tcp == entry.route.is_tcp &&
            other.record->silence_start >
                now - kFirstHeadStart * (1U << (entry.rank - other.rank - 1)) &&
            other.rank == get_best_rank();

@@ -18,6 +18,12 @@ class MtuSearch {
   /// Returns whether the path seems to drop even packets of the base size. It then carries no
   /// data while another path can, so its probes follow a timer.
   bool is_below_base() const { return is_below_base_; }
+  /// Assumes that until a probe of the base size has arrived.
+  void require_base_probe() {
+    is_below_base_ = true;
+    largest_lost_size_ = base_mtu_;
+    probe_time_ = Instant::min();
+  }
   /// Without `needs_data`, a probe does not have to be earned.
   Instant get_probe_time(bool needs_data = true) const;
   /// Returns the size of the probe to send now, or 0 if the search has ended.

@@ -58,7 +58,9 @@ void ReceiverShard::observe_socket_wait(Instant now, Instant arrival_time) {
 }
 
 void ReceiverShard::handle_datagram(Instant now, const Datagram& datagram, TransmitQueue& output) {
-  observe_socket_wait(now, datagram.arrival_time);
+  if (!datagram.route.is_tcp) {
+    observe_socket_wait(now, datagram.arrival_time);
+  }
   if (get_packet_kind(datagram.bytes) != PacketKind::protected_packet ||
       datagram.bytes.size() > kMaxDatagramSize) {
     ++context_->statistics.invalid_packets;

@@ -29,7 +29,8 @@ bool SessionCredit::record_packet(const SenderPacket& packet, const Datagram& da
   const auto wire_size = static_cast<std::uint32_t>(datagram.bytes.size() + kPacketCreditOverhead);
   path_delays_.resize(std::max<std::size_t>(path_delays_.size(), path_index + 1));
   PathDelay& path_delay = path_delays_[path_index];
-  if (packet.status) {
+  // The delay of a TCP path includes retransmissions and the wait in the sender's socket.
+  if (packet.status && !datagram.route.is_tcp) {
     const Instant send_time = session_start + packet.status->timestamp;
     add_delay_sample(
         path_delay.add_sample(datagram.arrival_time, datagram.arrival_time - send_time, wire_size));
@@ -43,12 +44,15 @@ bool SessionCredit::record_packet(const SenderPacket& packet, const Datagram& da
     if (!ledger_.record_arrival(path_index, *packet.truncated_spend, wire_size)) {
       return false;
     }
-    sample_.arrived_bytes += wire_size;
+    sample_.arrived_bytes += datagram.route.is_tcp ? 0 : wire_size;
     // A long run of losses is typical of one sender's burst into its uplink, and counts as a short
     // one.
-    sample_.lost_bytes += std::min<std::int64_t>(
-        static_cast<std::int64_t>(counters.lost - counters.late - previous_lost),
-        2 * kBaseDatagramSize);
+    sample_.lost_bytes +=
+        datagram.route.is_tcp
+            ? 0
+            : std::min<std::int64_t>(
+                  static_cast<std::int64_t>(counters.lost - counters.late - previous_lost),
+                  2 * kBaseDatagramSize);
   }
   return std::ranges::all_of(packet.write_offs,
                              [&](const WriteOffFrame& frame) {

@@ -11,6 +11,8 @@ namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxListenCount = 16;
+/// For port 0, the attempts at a port that is free in both transports.
+constexpr int kMaxBindAttempts = 16;
 
 Result<std::vector<Address>> parse_listen_addresses(const std::vector<std::string>& listen) {
   if (listen.empty() || listen.size() > kMaxListenCount) {
@@ -39,25 +41,61 @@ Result<std::vector<Address>> parse_listen_addresses(const std::vector<std::strin
 
 }  // namespace
 
-Result<Listeners> Listeners::open(const std::vector<std::string>& listen,
-                                  std::uint32_t shard_count) {
+Result<Listeners> Listeners::open(const std::vector<std::string>& listen, std::uint32_t shard_count,
+                                  bool is_udp_only) {
   const auto addresses = parse_listen_addresses(listen);
   if (!addresses) {
     return addresses.error();
   }
   Listeners listeners;
+  if (!is_udp_only) {
+    auto server = TcpServer::open(shard_count);
+    if (!server) {
+      return server.error();
+    }
+    listeners.tcp_server_ = std::move(*server);
+  }
   for (const Address& address : *addresses) {
     // "[::]:port" also takes IPv4, unless another entry does.
     const bool is_ipv6_only = std::ranges::any_of(*addresses, [&](const Address& other) {
       return other.is_ipv4() && other.port == address.port;
     });
+    if (const Status status = listeners.add_address(address, is_ipv6_only, shard_count); !status) {
+      return status.error();
+    }
+  }
+  return listeners;
+}
+
+Status Listeners::add_address(const Address& address, bool is_ipv6_only,
+                              std::uint32_t shard_count) {
+  for (int attempt = 1;; ++attempt) {
     auto sockets = UdpSocket::open_listeners(address, is_ipv6_only, shard_count);
     if (!sockets) {
       return sockets.error();
     }
-    listeners.sockets_.push_back(std::move(*sockets));
+    const Status status =
+        tcp_server_ ? tcp_server_->add_listener(sockets->front().get_local_address(), is_ipv6_only)
+                    : Status();
+    if (!status && address.port == 0 && attempt < kMaxBindAttempts) {
+      continue;
+    }
+    if (!status) {
+      tcp_errors_.push_back(status.error());
+    }
+    sockets_.push_back(std::move(*sockets));
+    return {};
   }
-  return listeners;
+}
+
+void Listeners::start(const Logger& logger) {
+  for (const Error& error : tcp_errors_) {
+    logger.write_line(LogLevel::warning,
+                      "senders whose UDP is blocked cannot connect: " + error.message);
+  }
+  if (tcp_server_) {
+    tcp_server_->start(logger);
+  }
 }
 
 DatapathList Listeners::create_datapaths(std::optional<std::uint32_t> shard_index) const {
@@ -68,6 +106,9 @@ DatapathList Listeners::create_datapaths(std::optional<std::uint32_t> shard_inde
   }
   DatapathList datapaths;
   datapaths.push_back(std::make_unique<UdpListener>(std::move(sockets), shard_index.has_value()));
+  if (tcp_server_) {
+    datapaths.push_back(tcp_server_->get_connections().create_datapath(shard_index));
+  }
   return datapaths;
 }
 

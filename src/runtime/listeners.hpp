@@ -4,16 +4,20 @@
 #include <string>
 #include <vector>
 
-#include "runtime/datapath.hpp"
+#include "runtime/tcp_server.hpp"
 #include "runtime/udp_socket.hpp"
 
 namespace pullwire {
 
-/// One socket for each listen address and shard.
+/// One UDP socket for each listen address and shard, and a TCP listener on the same port.
 class Listeners {
  public:
-  /// Takes `ReceiverOptions::listen`.
-  static Result<Listeners> open(const std::vector<std::string>& listen, std::uint32_t shard_count);
+  /// Takes `ReceiverOptions::listen`. An address whose TCP port is in use has only UDP.
+  static Result<Listeners> open(const std::vector<std::string>& listen, std::uint32_t shard_count,
+                                bool is_udp_only);
+  /// Logs the addresses without TCP, and accepts connections on the others. `logger` outlives this
+  /// object. Throws std::system_error if a thread cannot be created.
+  void start(const Logger& logger);
 
   /// Returns the datapaths of one thread. Without `shard_index`, they can only write.
   DatapathList create_datapaths(std::optional<std::uint32_t> shard_index) const;
@@ -24,8 +28,13 @@ class Listeners {
   std::uint64_t read_drop_count() const;
 
  private:
+  Status add_address(const Address& address, bool is_ipv6_only, std::uint32_t shard_count);
+
   /// By listen address, then by shard.
   std::vector<std::vector<UdpSocket>> sockets_;
+  /// Null for `ReceiverOptions::udp_only`.
+  std::unique_ptr<TcpServer> tcp_server_;
+  std::vector<Error> tcp_errors_;
 };
 
 }  // namespace pullwire

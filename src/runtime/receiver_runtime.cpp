@@ -74,7 +74,7 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
   if (status = ReceiverCore::validate_config(config); !status) {
     return status.error();
   }
-  auto listeners = Listeners::open(options.listen, config.shard_count);
+  auto listeners = Listeners::open(options.listen, config.shard_count, options.udp_only);
   if (!listeners) {
     return listeners.error();
   }
@@ -156,6 +156,7 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
   // With every thread that it needs, an open receiver is not stopped by a limit on threads.
   executor_.start();
   authorizer_.start();
+  listeners_.start(logger_);
   resident_memory_.start();
   std::ranges::for_each(handshake_threads_, &HandshakeThread::start);
   std::ranges::for_each(shard_threads_, &ShardThread::start);

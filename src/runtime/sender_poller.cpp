@@ -22,8 +22,8 @@ Status add_descriptor(const UniqueDescriptor& epoll, int descriptor, std::uint32
 
 SenderPoller::ReadySet to_ready_set(const EventArray& events, int count) {
   SenderPoller::ReadySet ready;
-  if (count < 0) {
-    return ready.set();  // Interrupted, so any event may have been missed.
+  if (count < 0 || count == std::ssize(events)) {
+    return ready.set();  // Interrupted or full, so any event may have been missed.
   }
   for (const epoll_event& event : std::span(events).first(count)) {
     if (event.data.u32 != kWakeIndex) {
@@ -60,11 +60,11 @@ Result<SenderPoller> SenderPoller::open() {
   return poller;
 }
 
-Status SenderPoller::add_socket(int descriptor, std::uint32_t uplink_index) {
+Status SenderPoller::add_socket(int descriptor, std::uint32_t uplink_index, bool is_stream) {
   // An exclusive event goes to the first epoll instance, in this order, that has a waiter.
-  const Status status =
-      add_descriptor(application_epoll_, descriptor, EPOLLEXCLUSIVE, uplink_index);
-  return status ? add_descriptor(thread_epoll_, descriptor, EPOLLEXCLUSIVE, uplink_index) : status;
+  const std::uint32_t flags = EPOLLEXCLUSIVE | (is_stream ? EPOLLOUT | EPOLLET : 0U);
+  const Status status = add_descriptor(application_epoll_, descriptor, flags, uplink_index);
+  return status ? add_descriptor(thread_epoll_, descriptor, flags, uplink_index) : status;
 }
 
 void SenderPoller::remove_socket(int descriptor) {

@@ -22,7 +22,8 @@ class SenderPoller {
 
   static Result<SenderPoller> open();
 
-  Status add_socket(int descriptor, std::uint32_t uplink_index);
+  /// A stream is reported once for each change, also when it has become writable.
+  Status add_socket(int descriptor, std::uint32_t uplink_index, bool is_stream = false);
   void remove_socket(int descriptor);
   /// From `deadline` on, the waits return at once.
   void set_timer(Instant deadline);

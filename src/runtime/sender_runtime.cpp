@@ -135,6 +135,7 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       outbox_(std::move(resources.outbox)),
       core_(std::move(resources.config), random_, handshakes_),
       poller_(std::move(resources.poller)),
+      uplinks_(core_, poller_, logger_, options.udp_only),
       signal_(std::move(resources.signal_descriptor)),
       resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)) {}
 

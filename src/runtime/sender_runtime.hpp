@@ -152,7 +152,7 @@ class SenderRuntime : public ProcessBound {
   FairMutex mutex_;
   SenderCore core_;
   SenderPoller poller_;
-  UplinkSet uplinks_{core_, poller_, logger_};
+  UplinkSet uplinks_;
   UplinkDiscovery discovery_{uplinks_, poller_, logger_};
   TransmitQueue output_;
   SendBatcher batcher_;

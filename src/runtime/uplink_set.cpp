@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "runtime/tcp_uplink.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -46,11 +48,19 @@ Status UplinkSet::add_uplink(Instant now, const Uplink& uplink,
     find_name = [name = uplink.interface.empty() ? uplink.local_address : uplink.interface](
                     const Address&) { return std::optional(name); };
   }
-  const auto index =
-      core_.add_uplink(now, {.is_backup = uplink.backup,
-                             .supports_ipv4 = !local_address || local_address->is_ipv4(),
-                             .supports_ipv6 = !local_address || !local_address->is_ipv4(),
-                             .find_name = std::move(find_name)});
+  UplinkConfig config{.is_backup = uplink.backup,
+                      .supports_ipv4 = !local_address || local_address->is_ipv4(),
+                      .supports_ipv6 = !local_address || !local_address->is_ipv4(),
+                      .find_name = std::move(find_name)};
+  // A retired path of the core may outlive the datapath.
+  const auto send_states = std::make_shared<TcpUplink::SendStates>();
+  if (!is_udp_only_) {
+    config.get_tcp_state = [send_states](const Address& remote) {
+      const auto entry = send_states->find(remote);
+      return entry == send_states->end() ? SendState() : entry->second;
+    };
+  }
+  const auto index = core_.add_uplink(now, config);
   if (!index) {
     return index.error();
   }
@@ -58,6 +68,9 @@ Status UplinkSet::add_uplink(Instant now, const Uplink& uplink,
   Entry& entry = entries_[*index];
   entry.uplink = uplink;
   entry.datapaths.push_back(std::make_unique<UdpUplink>(binding, poller_, reader_, logger_));
+  if (!is_udp_only_) {
+    entry.datapaths.push_back(std::make_unique<TcpUplink>(binding, poller_, send_states));
+  }
   return {};
 }
 

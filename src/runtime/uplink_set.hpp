@@ -15,8 +15,8 @@ Error make_uplink_error(const Uplink& uplink, std::string_view cause);
 /// Connects the core to the datapaths of each uplink. Not thread-safe.
 class UplinkSet {
  public:
-  UplinkSet(SenderCore& core, SenderPoller& poller, const Logger& logger)
-      : core_(core), poller_(poller), logger_(logger) {}
+  UplinkSet(SenderCore& core, SenderPoller& poller, const Logger& logger, bool is_udp_only)
+      : core_(core), poller_(poller), logger_(logger), is_udp_only_(is_udp_only) {}
 
   /// Without `find_name`, the uplink serves every destination of its IP versions.
   Status add_uplink(Instant now, const Uplink& uplink,
@@ -44,6 +44,7 @@ class UplinkSet {
   SenderCore& core_;
   SenderPoller& poller_;
   const Logger& logger_;
+  const bool is_udp_only_;
   DatagramReader reader_{kReadBufferCount, kMaxDatagramSize};
   std::array<Entry, kMaxPathCount> entries_;
 };

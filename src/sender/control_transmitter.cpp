@@ -6,6 +6,7 @@ namespace {
 /// A session counts as active for this long after its last data. One that waits repeats its
 /// requests at least this often.
 constexpr Duration kActivityInterval = 1s;
+constexpr Duration kIdleMtuProbeDelay = 30s;
 
 }  // namespace
 
@@ -109,10 +110,15 @@ ControlTransmitter::Task ControlTransmitter::find_next_task(Instant now) const {
     }
     add_task({path->get_probe_time(urgency, paths.get_reply_path(), state_.get_ack_delay()),
               Task::Kind::probe, path.get()});
-    if (const bool is_diagnostic = state_.context.is_diagnostic;
-        path->is_usable() && (is_active || is_diagnostic)) {
-      add_task({path->get_mtu_search().get_probe_time(!is_diagnostic), Task::Kind::mtu_probe,
-                path.get()});
+    if (!path->is_usable() || path->get_route().is_tcp) {
+      continue;
+    }
+    const bool is_diagnostic = state_.context.is_diagnostic;
+    const Instant probe_time = path->get_mtu_search().get_probe_time(!is_diagnostic);
+    if (is_active || is_diagnostic) {
+      add_task({probe_time, Task::Kind::mtu_probe, path.get()});
+    } else if (path->drops_full_packets()) {
+      add_task({probe_time + kIdleMtuProbeDelay, Task::Kind::mtu_probe, path.get()});
     }
   }
   return next;

@@ -55,6 +55,11 @@ std::vector<Route> ReceiverEndpoint::list_routes(std::size_t max_count) const {
   return routes;
 }
 
+bool ReceiverEndpoint::has_tcp_uplinks() const {
+  return std::ranges::any_of(
+      context_.uplinks, [](const auto& uplink) { return uplink && uplink->config.get_tcp_state; });
+}
+
 void ReceiverEndpoint::set_addresses(const std::vector<Address>& addresses) {
   have_addresses_changed_ |= std::exchange(addresses_, addresses) != addresses;
 }
@@ -62,7 +67,8 @@ void ReceiverEndpoint::set_addresses(const std::vector<Address>& addresses) {
 void ReceiverEndpoint::update_routes(Instant now) {
   have_addresses_changed_ = false;
   if (session_) {
-    session_->set_routes(now, list_routes(kMaxPathCount));
+    const std::vector<Route> routes = list_routes(kMaxPathCount);
+    session_->set_routes(now, tcp_fallback_ ? tcp_fallback_->select_routes(routes) : routes);
   }
   if (handshake_) {
     handshake_->attachment->id.reset();
@@ -207,6 +213,11 @@ void ReceiverEndpoint::start_handshake(Instant now) {
   if (routes.empty()) {
     return;
   }
+  if (has_tcp_uplinks()) {
+    for (const Route& route : std::vector(routes)) {
+      routes.push_back(select_transport(route, true));
+    }
+  }
   attachment.id = 0;
   handshake_ = {context_.handshakes.start_handshake(
                     now, receiver_.name, std::move(routes),
@@ -235,6 +246,9 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
   parameters_ = *reply->session;
   expiry_time_ = now + result->peer.valid_for;
   reset_detector_ = {};
+  if (has_tcp_uplinks()) {
+    tcp_fallback_.emplace(result->peer.route);
+  }
   session_ = std::make_unique<SenderSession>(now, context_, std::move(*result), *reply->session);
   handle_reply(now, attachment, std::move(attach_reply));
   update_routes(now);
@@ -304,6 +318,9 @@ Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
       if (!attachment->id) {
         attachment->id = session_->get_connections().start_attach(attachment->make_request());
       }
+    }
+    if (tcp_fallback_ && tcp_fallback_->update_state(now, *session_)) {
+      update_routes(now);
     }
     deadline = session_->poll_transmit(now, output);
     deadline = std::min(deadline, check_session(now));

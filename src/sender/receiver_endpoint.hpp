@@ -3,6 +3,7 @@
 
 #include "sender/attachment.hpp"
 #include "sender/reset_detector.hpp"
+#include "sender/tcp_fallback.hpp"
 
 namespace pullwire {
 
@@ -54,8 +55,9 @@ class ReceiverEndpoint {
     Attachment* attachment;
   };
 
-  /// Returns up to `max_count` routes, those to the session's address first.
+  /// Returns up to `max_count` UDP routes, those to the session's address first.
   std::vector<Route> list_routes(std::size_t max_count) const;
+  bool has_tcp_uplinks() const;
   void handle_packet(Instant now, const ReceiverPacket& packet);
   void handle_reply(Instant now, Attachment& attachment, Result<AttachReply> reply);
   /// The receiver has refused or detached `attachment`. With `needs_other_host`, a session that
@@ -90,6 +92,7 @@ class ReceiverEndpoint {
   Instant detach_time_;
   bool is_silent_ = false;
   ResetDetector reset_detector_;
+  std::optional<TcpFallback> tcp_fallback_;
   /// Close frames that wait for the next `poll_transmit`.
   TransmitQueue close_packets_;
 };

@@ -46,6 +46,8 @@ struct UplinkConfig {
   std::function<std::optional<std::string>(const Address&)> find_name = [](const Address&) {
     return std::optional(std::string());
   };
+  /// Describes the TCP connection to a destination. Set for all uplinks, or else for none.
+  std::function<SendState(const Address&)> get_tcp_state;
 };
 
 struct ResolvedReceiver {

@@ -76,8 +76,8 @@ class DoctorCommand final : public Command {
       });
       if (is_routed && endpoint_.has_credentials()) {
         run_check("handshake", [&] {
-          return check_connection(endpoint_.load_credentials(), uplink, {name, {address}},
-                                  timeout_);
+          return check_connection(endpoint_.load_credentials(), uplink, {name, {address}}, timeout_,
+                                  endpoint_.is_udp_only);
         });
       }
     }

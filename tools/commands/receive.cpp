@@ -131,12 +131,13 @@ class ReceiveCommand final : public Command {
                         ? ReceiptStore::in_memory()
                         : get_value(ReceiptStore::in_directory(receipts_directory));
     FileHistory history(receipts_directory);
+    MetricsServer metrics_port(metrics_);
     Receiver receiver =
         settings_.open_receiver(endpoint_, credentials_, std::move(receipts), output);
     settings_.receiver.listen = receiver.get_addresses();
     set_policies({}, policies_, receiver);
     const MetricsServer metrics(
-        metrics_,
+        std::move(metrics_port),
         make_receiver_collector([&] { return receiver.get_statistics(true); }, metrics_.limits),
         output);
     print_addresses(receiver, credentials_, output);

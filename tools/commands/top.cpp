@@ -50,6 +50,7 @@ Json describe_peer(const Scrape::value_type& entry, const PeerMetrics& previous,
     paths.push_back({{"path", label},
                      {"uplink", uplink},
                      {"address", address},
+                     {"tcp", path.get_gauge("tcp") > 0},
                      {"usable", path.get_gauge("usable") > 0},
                      {"round_trip_seconds", path.get_gauge("round_trip_seconds")},
                      {"bytes_per_second", path.get_rate("bytes_total")},
@@ -81,9 +82,9 @@ std::vector<std::string> format_table(const Json& peers) {
         format_size(peer["bytes_per_second"]) + "/s"));
     for (const Json& path : peer["paths"]) {
       const std::string uplink = path["uplink"];
-      const std::string route =
-          fmt::format("{} {}{}{}", path["path"].get<std::string>(), uplink,
-                      uplink.empty() ? "" : " to ", path["address"].get<std::string>());
+      const std::string route = fmt::format(
+          "{} {}{}{}{}", path["path"].get<std::string>(), uplink, uplink.empty() ? "" : " to ",
+          path["address"].get<std::string>(), path["tcp"].get<bool>() ? " tcp" : "");
       std::string detail = "rtt " + format_seconds(path["round_trip_seconds"]);
       if (peer["role"] == "sender") {
         detail += fmt::format(", {:.0f} lost/s", path["lost_packets_per_second"].get<double>());

@@ -19,6 +19,7 @@ void EndpointSettings::add_options(OptionSet& options) {
   options.add_path("revocation_list", files_.revocation_list, "PEM certificate revocation list");
   options.add_value("max_message_size", "SIZE", max_message_size, parse_size,
                     "Largest message (default 4 MiB)");
+  options.add_flag("udp_only", is_udp_only, "Do not use TCP where UDP is blocked or throttled");
   options.add_path("key_log", key_log_, "Append session secrets to this file, for Wireshark");
 }
 
@@ -85,7 +86,8 @@ Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Crede
                                  .max_message_size = endpoint.max_message_size,
                                  .log = output.make_log_callback(),
                                  .key_log = endpoint.open_key_log(output),
-                                 .increasing_tags = false}));
+                                 .increasing_tags = false,
+                                 .udp_only = endpoint.is_udp_only}));
 }
 
 ConnectOptions SenderSettings::make_connect_options(const EndpointSettings& endpoint) const {
@@ -137,6 +139,7 @@ Receiver ReceiverSettings::open_receiver(const EndpointSettings& endpoint,
   options.credentials = credentials;
   options.receipts = std::move(receipts);
   options.max_message_size = endpoint.max_message_size;
+  options.udp_only = endpoint.is_udp_only;
   options.log = output.make_log_callback();
   options.key_log = endpoint.open_key_log(output);
   options.authorize = std::bind_front(&AllowList::admit_name, allow_list);

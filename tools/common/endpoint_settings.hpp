@@ -23,6 +23,7 @@ class EndpointSettings {
   KeyLogCallback open_key_log(const Output& output) const;
 
   std::uint64_t max_message_size = SenderOptions().max_message_size;
+  bool is_udp_only = false;
 
  private:
   std::filesystem::path directory_;

@@ -14,10 +14,7 @@ void MetricsSettings::add_options(OptionSet& options) {
                     "Peer names that get their own series (default 1000)");
 }
 
-MetricsServer::MetricsServer(const MetricsSettings& settings,
-                             std::shared_ptr<prometheus::Collectable> collector,
-                             const Output& output)
-    : collector_(std::move(collector)) {
+MetricsServer::MetricsServer(const MetricsSettings& settings) {
   if (settings.address.empty()) {
     return;
   }
@@ -27,6 +24,15 @@ MetricsServer::MetricsServer(const MetricsSettings& settings,
     throw std::runtime_error(
         fmt::format("cannot serve metrics on {}: the port is in use or the address is not local",
                     settings.address));
+  }
+}
+
+MetricsServer::MetricsServer(MetricsServer&& server,
+                             std::shared_ptr<prometheus::Collectable> collector,
+                             const Output& output)
+    : collector_(std::move(collector)), exposer_(std::move(server.exposer_)) {
+  if (!exposer_) {
+    return;
   }
   exposer_->RegisterCollectable(collector_);
   const int port = exposer_->GetListeningPorts().at(0);

@@ -17,10 +17,13 @@ struct MetricsSettings {
   MetricsOptions limits;
 };
 
-/// Serves /metrics, if an address is set, until it is destroyed.
+/// Serves /metrics, if an address is set, until it is destroyed. Create it before a receiver, which
+/// would take the TCP port if it has the same number.
 class MetricsServer {
  public:
-  MetricsServer(const MetricsSettings& settings, std::shared_ptr<prometheus::Collectable> collector,
+  explicit MetricsServer(const MetricsSettings& settings);
+  /// Takes over the port of `server`. Destroy the result before the endpoint of `collector`.
+  MetricsServer(MetricsServer&& server, std::shared_ptr<prometheus::Collectable> collector,
                 const Output& output);
   ~MetricsServer();
 

@@ -30,6 +30,6 @@ Findings check_route(const Uplink& uplink, const Address& destination);
 Findings check_certificates(const CredentialFiles& files);
 /// Over `uplink` alone, makes a diagnostic attach and sends full-size packets on each path.
 Findings check_connection(const Credentials& credentials, const Uplink& uplink,
-                          const ReceiverAddress& receiver, Duration timeout);
+                          const ReceiverAddress& receiver, Duration timeout, bool is_udp_only);
 
 }  // namespace pullwire::tool

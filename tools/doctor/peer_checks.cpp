@@ -72,10 +72,10 @@ Finding wait_for_connection(Sender& sender, const std::string& label, const std:
       }
     }
   }
-  return {Severity::failure, "handshake",
-          fmt::format("{}: no answer in {}", label, format_seconds(to_seconds(timeout))),
-          "the receiver is not running, UDP to this port is blocked, the path drops datagrams of "
-          "1,200 bytes, or a firewall passes only the handshake"};
+  return {
+      Severity::failure, "handshake",
+      fmt::format("{}: no answer in {}", label, format_seconds(to_seconds(timeout))),
+      "the receiver is not running, this port is blocked, or a firewall passes only the handshake"};
 }
 
 /// A path's MTU rises only when the receiver acknowledges an encrypted packet of that size.
@@ -85,7 +85,7 @@ std::vector<PathStatistics> wait_for_mtu_search(Sender& sender, Duration timeout
     std::vector<PathStatistics> paths = sender.get_statistics().connections.at(0).paths;
     const Duration elapsed = read_clock() - start;
     if (std::ranges::all_of(paths, [&](const PathStatistics& path) {
-          return path.mtu >= kEthernetMtu ||
+          return path.tcp || path.mtu >= kEthernetMtu ||
                  elapsed > std::max(timeout, kMtuSearchRoundTrips * path.round_trip_time);
         })) {
       return paths;
@@ -95,15 +95,24 @@ std::vector<PathStatistics> wait_for_mtu_search(Sender& sender, Duration timeout
   }
 }
 
-Finding judge_path(const Uplink& uplink, const PathStatistics& path) {
+Finding judge_path(const Uplink& uplink, const PathStatistics& path, bool has_tcp_path) {
   const std::string label = fmt::format(
       "{} to {}", uplink == Uplink() && !path.uplink.empty() ? path.uplink : format_uplink(uplink),
       path.remote_address);
   const Address remote =
       parse_numeric_address(get_value(parse_host_and_port(path.remote_address))).value();
+  if (path.tcp) {
+    return {path.usable ? Severity::ok : Severity::warning, "tcp",
+            label + (path.usable ? ": the session runs over TCP" : ": TCP has stopped answering")};
+  }
   if (path.mtu > kBaseDatagramSize + remote.get_header_size()) {
     return {Severity::ok, "data",
             fmt::format("{}: a packet of {} bytes was acknowledged", label, path.mtu)};
+  }
+  if (has_tcp_path) {
+    return {Severity::warning, "data",
+            label + (path.usable ? ": UDP passes only small packets" : ": UDP gets no answer"),
+            "TCP has a higher latency; allow UDP to this port, with packets of 1,280 bytes"};
   }
   if (!path.usable) {
     // Another address of the same host name has answered.
@@ -134,18 +143,21 @@ Findings check_certificates(const CredentialFiles& files) {
 }
 
 Findings check_connection(const Credentials& credentials, const Uplink& uplink,
-                          const ReceiverAddress& receiver, Duration timeout) {
+                          const ReceiverAddress& receiver, Duration timeout, bool is_udp_only) {
   const std::string label =
       fmt::format("{} to {}", format_uplink(uplink), fmt::join(receiver.addresses, ", "));
   Sender sender = get_value(Sender::open({.credentials = credentials,
                                           .uplinks = {{uplink.interface, uplink.local_address}},
-                                          .outbox = Outbox::in_memory()}));
+                                          .outbox = Outbox::in_memory(),
+                                          .udp_only = is_udp_only}));
   get_value(
       sender.connect({.name = receiver.name, .addresses = receiver.addresses, .diagnostic = true}));
   Findings findings = {wait_for_connection(sender, label, receiver.name, timeout)};
   if (findings.front().severity == Severity::ok) {
-    for (const PathStatistics& path : wait_for_mtu_search(sender, timeout)) {
-      findings.push_back(judge_path(uplink, path));
+    const std::vector<PathStatistics> paths = wait_for_mtu_search(sender, timeout);
+    for (const PathStatistics& path : paths) {
+      findings.push_back(
+          judge_path(uplink, path, std::ranges::any_of(paths, &PathStatistics::tcp)));
     }
     if (findings.size() == 1) {
       findings.push_back({Severity::failure, "data", label + ": the session ended at once"});

@@ -167,6 +167,7 @@ ReceiverOptions make_receiver_options(const Credentials& credentials,
   read_limit("standing_credit", options.standing_credit);
   read_limit("io_threads", options.io_threads);
   read_limit("server_id", options.server_id);
+  read_limit("udp_only", options.udp_only);
   read_limit("max_connections", options.max_connections);
   read_limit("max_delivery_count", options.max_delivery_count);
   read_limit("explicit_acknowledgement", options.explicit_acknowledgement);

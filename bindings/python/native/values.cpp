@@ -19,7 +19,7 @@ py::list convert_connections(const std::vector<ConnectionStatistics>& connection
     for (const PathStatistics& path : source.paths) {
       paths.append(get_type("PathStatistics")(
           path.index, path.remote_address, path.usable, convert_duration(path.round_trip_time),
-          path.rate, path.mtu, path.packets, path.bytes, path.lost_packets, path.uplink));
+          path.rate, path.mtu, path.packets, path.bytes, path.lost_packets, path.uplink, path.tcp));
     }
     result.append(get_type("ConnectionStatistics")(
         source.peer_name, source.connected, get_type("Limiter")(to_string(source.limiter)),

@@ -89,6 +89,7 @@ class Sender(_native.Sender):
         key_log_file: StrPath | None = None,
         explicit_acknowledgement: bool = False,
         increasing_tags: bool = True,
+        udp_only: bool = False,
     ) -> None:
         directory = None if isinstance(outbox, InMemory) else os.fspath(outbox)
         self._directory: str | None = None if directory is None else os.path.realpath(directory)
@@ -109,6 +110,7 @@ class Sender(_native.Sender):
                 key_log,
                 explicit_acknowledgement,
                 increasing_tags,
+                udp_only,
             )
         self.is_durable = directory is not None
         _open_endpoints.add(self)
@@ -164,6 +166,7 @@ class Receiver(_native.Receiver):
         server_id: int | None = None,
         known_headers: Sequence[str] = (),
         transactional: bool = False,
+        udp_only: bool = False,
         authorize: Callable[[str], bool] | None = None,
         key_log_file: StrPath | None = None,
     ) -> None:
@@ -182,6 +185,7 @@ class Receiver(_native.Receiver):
             "server_id": server_id,
             "known_headers": known_headers,
             "transactional": transactional,
+            "udp_only": udp_only,
             "max_connections": max_connections,
             "max_delivery_count": max_delivery_count,
             "explicit_acknowledgement": explicit_acknowledgement,

@@ -114,6 +114,7 @@ class Sender:
         key_log_descriptor: int | None,
         explicit_acknowledgement: bool,
         increasing_tags: bool,
+        udp_only: bool,
         /,
     ) -> None: ...
     def connect(

@@ -185,6 +185,7 @@ class PathStatistics:
     bytes: int
     lost_packets: int
     uplink: str
+    tcp: bool
 
 
 @dataclass(frozen=True)

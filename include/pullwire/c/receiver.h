@@ -38,6 +38,7 @@ typedef struct pullwire_receiver_options {
   const char* const* known_headers;
   size_t known_header_count;
   bool transactional;
+  bool udp_only;
 } pullwire_receiver_options;
 
 typedef struct pullwire_sender_policy {

@@ -40,6 +40,7 @@ typedef struct pullwire_sender_options {
   bool explicit_acknowledgement;
   /* The negation of SenderOptions::increasing_tags. */
   bool arbitrary_tags;
+  bool udp_only;
 } pullwire_sender_options;
 
 typedef struct pullwire_receiver_address {

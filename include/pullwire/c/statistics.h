@@ -21,6 +21,7 @@ typedef struct pullwire_path_statistics {
   uint64_t bytes;
   uint64_t lost_packets;
   const char* uplink;
+  bool tcp;
 } pullwire_path_statistics;
 
 typedef struct pullwire_connection_statistics {

@@ -1,0 +1,91 @@
+#include "runtime/tcp_stream.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "wire/protocol_limits.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kReadBufferSize = 64_KiB;
+constexpr std::size_t kMaxPendingSize = 64_KiB;
+
+}  // namespace
+
+bool set_socket_option(const UniqueDescriptor& socket, int level, int name, int value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
+bool set_socket_option(const UniqueDescriptor& socket, int level, int name,
+                       std::string_view value) {
+  return setsockopt(socket.get(), level, name, value.data(), value.size()) == 0;
+}
+
+Result<UniqueDescriptor> open_stream_socket(const Address& address,
+                                            std::string_view congestion_control) {
+  auto result = open_private_descriptor("TCP socket", [&] {
+    return socket(address.is_ipv4() ? AF_INET : AF_INET6,
+                  SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  });
+  if (!result) {
+    return result.error();
+  }
+  set_socket_option(*result, IPPROTO_TCP, TCP_CONGESTION, congestion_control);
+  // The user timeout also bounds how long the kernel keeps the output of a closed connection.
+  if (!set_socket_option(*result, IPPROTO_TCP, TCP_NODELAY, 1) ||
+      !set_socket_option(*result, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize) ||
+      !set_socket_option(*result, IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxRoundTripTime / 1ms)) {
+    return make_errno_error("setsockopt on a TCP socket");
+  }
+  return result;
+}
+
+void TcpStream::read_datagrams(StreamInput& input) {
+  input.datagrams.clear();
+  input.buffer.resize(kReadBufferSize);
+  const std::span<std::byte> space = splitter_.get_read_space(input.buffer);
+  const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+  input.has_more = size == std::ssize(space);
+  if (size <= 0) {
+    record_error(size == 0 ? ESHUTDOWN : errno);
+    return;
+  }
+  const auto add_datagram = [&, now = read_clock()](std::span<std::byte> bytes) {
+    input.datagrams.push_back({route_, bytes, now});
+  };
+  if (!splitter_.split_input(input.buffer, size, std::cref(add_datagram))) {
+    record_error(EPROTO);
+  }
+}
+
+void TcpStream::queue_transmit(const TransmitQueue& queue, const Transmit& transmit) {
+  if (output_.size() >= kMaxPendingSize) {
+    return;
+  }
+  for (auto bytes = queue.get_bytes(transmit); !bytes.empty();) {
+    const auto datagram = bytes.first(std::min(transmit.segment_size, bytes.size()));
+    append_framed_datagram(datagram, output_);
+    bytes = bytes.subspan(datagram.size());
+  }
+}
+
+void TcpStream::flush_output() {
+  if (output_.empty()) {
+    return;
+  }
+  const ssize_t size = send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
+  if (size < 0) {
+    record_error(errno);
+  } else {
+    output_.erase(output_.begin(), output_.begin() + size);
+  }
+}
+
+void TcpStream::record_error(int code) {
+  if (error_ == 0 && code != EAGAIN && code != EINTR) {
+    error_ = code;
+  }
+}
+
+}  // namespace pullwire
