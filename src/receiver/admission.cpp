@@ -29,7 +29,7 @@ bool Admission::should_open() const {
   return context_.budget_state.is_memory_open && !is_suspended() && !sender_.has_excess_entries &&
          echoed_epoch_ == epoch_ && (quota == 0 || sender_.reserved_bytes <= quota / 2) &&
          sender_.incomplete_bytes <= context_.memory.get_incomplete_limit() / 2 &&
-         waiting_sizes_.empty();
+         waiting_sizes_.empty() && reassembly_.get_admitted_sequence() >= reopening_sequence_;
 }
 
 bool Admission::fits_sender_limits(std::uint64_t charge) const {
@@ -125,7 +125,7 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
     return false;
   }
   if (sender_.has_excess_entries) {
-    revoke_from(reassembly_.get_admitted_sequence());
+    trim_frame();
     return false;
   }
   if (frame.message_size > context_.budget.get_max_message_size()) {
@@ -143,8 +143,13 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
     reassembly_.admit_message(frame.sequence, frame.message_size, transfer_class);
     return true;
   }
-  revoke_from(reassembly_.get_admitted_sequence());
+  trim_frame();
   return false;
+}
+
+void Admission::trim_frame() {
+  revoke_from(reassembly_.get_admitted_sequence());
+  reopening_sequence_ = reassembly_.get_admitted_sequence() + 1;
 }
 
 void Admission::revoke_from(std::uint64_t sequence) {
@@ -212,8 +217,8 @@ std::uint64_t Admission::apply_grant(Instant now, Instant receive_time,
   return admitted_bytes;
 }
 
-void Admission::check_progress(Instant now, Instant receive_time, std::uint64_t credit_limit) {
-  measure_progress(now, credit_limit);
+void Admission::check_progress(Instant now, Instant receive_time, const SessionProgress& session) {
+  measure_progress(now, session);
   double rate = estimate_rate();
   if (is_silent(now, receive_time)) {
     // What was measured across the start of a pause does not hold after its end.
@@ -225,7 +230,7 @@ void Admission::check_progress(Instant now, Instant receive_time, std::uint64_t 
   }
 }
 
-void Admission::measure_progress(Instant now, std::uint64_t credit_limit) {
+void Admission::measure_progress(Instant now, const SessionProgress& session) {
   const std::uint64_t incomplete_bytes = reassembly_.get_incomplete_bytes();
   const Duration elapsed = now - progress_time_;
   if (incomplete_bytes != 0 &&
@@ -234,11 +239,12 @@ void Admission::measure_progress(Instant now, std::uint64_t credit_limit) {
     return;
   }
   const auto progress = static_cast<double>(reassembly_.get_received_bytes() - progress_bytes_);
-  const auto new_credit = static_cast<double>(credit_limit - progress_credit_limit_);
+  const SessionProgress previous = std::exchange(session_progress_, session);
+  const std::uint64_t new_credit = session.credit_limit - previous.credit_limit;
+  const std::uint64_t session_bytes = session.received_bytes - previous.received_bytes;
   const bool has_admitted = reassembly_.get_admitted_sequence() != progress_admitted_sequence_;
   progress_time_ = now;
   progress_bytes_ = reassembly_.get_received_bytes();
-  progress_credit_limit_ = credit_limit;
   progress_admitted_sequence_ = reassembly_.get_admitted_sequence();
   const bool was_idle = !std::exchange(had_incomplete_bytes_, incomplete_bytes != 0);
   if (incomplete_bytes == 0) {
@@ -251,10 +257,9 @@ void Admission::measure_progress(Instant now, std::uint64_t credit_limit) {
   const double rate = progress / to_seconds(elapsed);
   const bool is_slow = classify_transfer(incomplete_bytes, rate) == TransferClass::slow;
   // A sender that uses the little credit it gets is held back by this receiver, not by itself.
-  const bool wastes_credit = progress < new_credit / 4;
-  const auto held_credit = credit_limit - std::min(credit_limit, spent_credit_);
-  const bool lacks_credit =
-      !wastes_credit && backlog_ > held_credit && static_cast<double>(held_credit) < progress;
+  const bool wastes_credit = 4 * session_bytes < new_credit;
+  const auto held_credit = session.credit_limit - std::min(session.credit_limit, spent_credit_);
+  const bool lacks_credit = !wastes_credit && backlog_ > held_credit && held_credit < session_bytes;
   slow_rate_ = is_slow && !lacks_credit && progress != 0 ? std::optional(std::max(rate, kMinRate))
                                                          : std::nullopt;
   const bool is_stalled = rate < kMinRate / (1U << stall_count_) &&

@@ -6,6 +6,13 @@
 
 namespace pullwire {
 
+/// Link credit belongs to a session, so only the totals of its connections can be compared with it.
+struct SessionProgress {
+  std::uint64_t credit_limit = 0;
+  /// The payload bytes that were new.
+  std::uint64_t received_bytes = 0;
+};
+
 /// While memory is plentiful the window is open, and a message is admitted when its first frame
 /// arrives. Otherwise the sender lists its messages' sizes and waits for the budget's round robin.
 /// A frame that finds no room is trimmed: the receiver revokes the window, which voids the packet
@@ -39,8 +46,7 @@ class Admission {
   std::uint64_t apply_grant(Instant now, Instant receive_time, const MemoryRequest& grant);
 
   /// Reclassifies or revokes reservations that make too little progress.
-  /// `credit_limit` is the session's cumulative link credit.
-  void check_progress(Instant now, Instant receive_time, std::uint64_t credit_limit);
+  void check_progress(Instant now, Instant receive_time, const SessionProgress& session);
   void revoke_from(std::uint64_t sequence);
 
  private:
@@ -49,6 +55,7 @@ class Admission {
   /// Returns whether the sender's quota and its bound on incomplete messages leave room.
   bool fits_sender_limits(std::uint64_t charge) const;
   void drop_admitted_entries();
+  void trim_frame();
   bool is_silent(Instant now, Instant receive_time) const;
   /// Returns the bytes per second at which the sender is expected to transmit.
   double estimate_rate() const;
@@ -56,7 +63,7 @@ class Admission {
   std::uint64_t get_lead_bytes() const;
   TransferClass classify_message(std::uint64_t size) const;
   /// Measures the sender's rate, and revokes its reservations if that is below the minimum.
-  void measure_progress(Instant now, std::uint64_t credit_limit);
+  void measure_progress(Instant now, const SessionProgress& session);
 
   ShardContext& context_;
   SenderRecord& sender_;
@@ -70,6 +77,9 @@ class Admission {
   std::uint64_t epoch_ = 0;
   std::uint64_t echoed_epoch_ = 0;
   std::uint64_t revoked_sequence_ = 0;
+  /// After a trimmed frame, the window stays closed until this sequence is reached. Frames of the
+  /// open window may arrive after the echo of its revocation, and would revoke each new one.
+  std::uint64_t reopening_sequence_ = 0;
   /// What the sender was last told, and since when it has been told "closed".
   std::uint64_t advertised_epoch_ = 0;
   bool is_advertised_open_ = false;
@@ -84,7 +94,7 @@ class Admission {
   /// The state at the start of the current measurement of progress.
   Instant progress_time_;
   std::uint64_t progress_bytes_ = 0;
-  std::uint64_t progress_credit_limit_ = 0;
+  SessionProgress session_progress_;
   std::uint64_t progress_admitted_sequence_ = 0;
   std::uint32_t stall_count_ = 0;
   bool had_incomplete_bytes_ = false;

@@ -27,6 +27,7 @@ ReceiverConnection& ConnectionTable::add_connection(
 void ConnectionTable::remove_connection(Instant now, ReceiverConnection& connection,
                                         const Error& error) {
   connection.handle_detach(now, error);
+  former_received_bytes_ += connection.get_received_bytes();
   if (requester_ == &connection) {
     requester_ = nullptr;
     has_open_request_ = false;
@@ -93,6 +94,19 @@ std::uint64_t ConnectionTable::apply_memory_grant(Instant now, Instant receive_t
     return 0;
   }
   return requester_->get_admission().apply_grant(now, receive_time, grant);
+}
+
+bool ConnectionTable::check_progress(Instant now, Instant receive_time,
+                                     std::uint64_t credit_limit) {
+  SessionProgress progress{credit_limit, former_received_bytes_};
+  for (const auto& connection : connections_) {
+    progress.received_bytes += connection->get_received_bytes();
+  }
+  for (const auto& connection : connections_) {
+    connection->get_admission().check_progress(now, receive_time, progress);
+  }
+  return std::ranges::any_of(connections_, &Admission::is_window_outdated,
+                             &ReceiverConnection::get_admission);
 }
 
 bool ConnectionTable::has_unsent_frames() const {

@@ -30,6 +30,9 @@ class ConnectionTable {
   std::uint64_t apply_memory_grant(Instant now, Instant receive_time, const MemoryRequest& grant,
                                    MemoryLedger& memory);
 
+  /// Calls `Admission::check_progress`, and returns whether a connection's window is outdated.
+  bool check_progress(Instant now, Instant receive_time, std::uint64_t credit_limit);
+
   /// From now on, `has_unsent_frames` holds until every connection has been written.
   void start_round() { unwritten_count_ = connections_.size() + detached_.size(); }
   bool has_unsent_frames() const;
@@ -54,6 +57,8 @@ class ConnectionTable {
 
   std::vector<std::unique_ptr<ReceiverConnection>> connections_;
   std::vector<DetachedConnection> detached_;
+  /// The part of `SessionProgress::received_bytes` from connections that were removed.
+  std::uint64_t former_received_bytes_ = 0;
   /// The connection that made the latest memory request, and whether that is still unanswered.
   ReceiverConnection* requester_ = nullptr;
   bool has_open_request_ = false;

@@ -24,6 +24,7 @@ class ReceiverConnection {
   OutcomeLog& get_outcome_log() { return outcome_log_; }
   /// Returns the size of the oldest incomplete message, or 0.
   std::uint64_t get_oldest_size() const { return reassembly_.get_oldest_size(); }
+  std::uint64_t get_received_bytes() const { return reassembly_.get_received_bytes(); }
 
   /// These take the connection's frames from its session. An error ends the session.
   Status handle_status(Instant now, const StatusFrame& session_status,

@@ -73,7 +73,9 @@ LossVerdict UplinkLossClassifier::classify_round(const UplinkRound& round, bool 
   const double decay = std::exp(-to_seconds(round.round_trip_time) / to_seconds(kMemoryTime));
   buffer_seconds_ = std::max(to_seconds(round.get_mean_excess_delay()), buffer_seconds_ * decay);
   random_loss_ *= decay;
-  recent_ = {recent_.total * kCountDecay, recent_.lost * kCountDecay};
+  // A back-off has answered the earlier losses, which would outnumber the packets of many rounds.
+  const double count_decay = std::exchange(was_recovery_, round.is_recovery) ? 0 : kCountDecay;
+  recent_ = {recent_.total * count_decay, recent_.lost * count_decay};
   recent_.add_round(round);
   update_random_loss(round, is_uncongested);
   if (detect_heavy_loss(round)) {

@@ -56,6 +56,7 @@ class UplinkLossClassifier {
   Counts interval_;
   Counts uncongested_;
   bool was_heavy_ = false;
+  bool was_recovery_ = false;
 };
 
 /// This much loss is an overflow at any delay, as the buffer may have shrunk or be a policer.

@@ -223,6 +223,10 @@ void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
       back_off(1 - losses_.get_heavy_loss());
       buffer_time_ = std::clamp(round.max_excess_delay, kMinTargetDelay, buffer_time_);
     }
+  } else if (!estimate_.is_saturated && competing_window_.is_bulk() && round.lost_count != 0 &&
+             losses_.is_loss_excessive()) {
+    // At a guess that is far too high, a tiny buffer passes too few packets for a heavy verdict.
+    estimate_.rate = std::max({kMinRate, estimate_.proven_rate, estimate_.rate / 2});
   } else if (!round.is_recovery) {
     // A sender whose runs are too short for a sample still sees that its queue does not form.
     const bool has_spare_capacity = round.was_limited && !competing_window_.is_upper_bound() &&

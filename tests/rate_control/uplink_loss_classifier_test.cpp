@@ -36,6 +36,17 @@ TEST(UplinkLossClassifierTest, LossThatOutlastsBackoffsStopsBeingHeavy) {
   EXPECT_EQ(losses.classify_round(make_round(80, 0ms), false), LossVerdict::heavy);
 }
 
+TEST(UplinkLossClassifierTest, ForgetsAnOverflowAfterItsRecoveryRound) {
+  UplinkLossClassifier losses;
+  UplinkRound round = make_round(190, 0ms);
+  EXPECT_EQ(losses.classify_round(round, false), LossVerdict::heavy);
+  round.is_recovery = true;
+  losses.classify_round(round, false);
+  EXPECT_TRUE(losses.is_loss_excessive());
+  losses.classify_round(make_round(20, 0ms), false);
+  EXPECT_FALSE(losses.is_loss_excessive());
+}
+
 TEST(PacingGainTest, RecoversMoreSlowlyAfterEachHeavyLossAndAcceleratesOnlyOnSpareCapacity) {
   PacingGain gain;
   const auto count_recovery_rounds = [&] {
