@@ -238,6 +238,8 @@ class PULLWIRE_API Sender {
   /// outbox, or gets `not_delivered` or `unknown`; `poll_completions` and `acknowledge` still
   /// work afterwards. Returns `timeout` if anything was left, also for a name that is not
   /// connected. It waits at most 1 s more for a disk that hangs; the destructor waits for it.
+  /// After a `storage` error, a message whose sync failed may have no outcome: as after a crash,
+  /// the next `get_recovered_state` tells whether the disk kept it.
   /// The outbox directory is unlocked once every outcome has been acknowledged.
   Status close(Duration timeout);
   /// Closes with no time to drain, and unlocks the outbox directory at once. Outcomes that are

@@ -126,7 +126,7 @@ enum class EventKind : std::uint8_t {
   receipts_lost,      ///< The receipt store lacks `ranges`, which it had confirmed.
   outbox_behind,      ///< The outbox is older than the receipts, or empty; see `settled_tags`.
   delivery_failing,   ///< Receiver: the message in `ranges` keeps being released.
-  storage_damaged,    ///< Sender: part of the outbox is damaged. `ranges` cannot be sent any more.
+  storage_damaged,    ///< An outbox or a stored report is damaged. `ranges` cannot be sent.
 };
 
 PULLWIRE_API std::string_view to_string(EventKind kind);

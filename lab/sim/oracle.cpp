@@ -53,13 +53,9 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
                                  const std::vector<Completion::Data>& recovered_outcomes) {
   Sender& state = senders_[sender];
   const std::map<Tag, Obligation> previous = std::exchange(state.obligations, {});
-  const bool was_close_interrupted = std::exchange(state.is_closing, false);
+  state.is_closing = false;
   for (const Tag tag : pending_tags) {
-    MessageHistory& message = log_.messages.at(tag);
-    // A commit in doubt may have stored it, and only a close that ends has taken that back.
-    if (was_close_interrupted && message.outcome == Outcome::unknown && message.handed_count == 0) {
-      message.outcome.reset();
-    }
+    const MessageHistory& message = log_.messages.at(tag);
     if (message.is_ordered) {
       state.connections[message.aggregator].last_ordered_tag = tag;
     }

@@ -30,25 +30,6 @@ bool continues_ownership(ConnectionRecord& record, const AttachRequest& request)
           request.owner_token == state.succession->owner_token);
 }
 
-/// Returns the `unlisted_tag` of an instance that died before it had synced its report, if
-/// `request` has no message that the instance lacked. The ownership that held those messages has
-/// ended.
-std::optional<std::uint64_t> find_unreported_tag(const AttachState& state,
-                                                 const AttachRequest& request) {
-  const auto was_listed = [&](const StreamRange& stream) {
-    const std::vector<StreamRange>& streams = state.succession->streams;
-    const auto found = std::ranges::find(streams, stream.stream_id, &StreamRange::stream_id);
-    return found != streams.end() && stream.sequences.end <= found->sequences.end;
-  };
-  // The last stream of a first attach is new, but a copy may have sent what it has stored.
-  return state.succession && request.is_first_attach && request.has_durable_outbox &&
-                 request.owner_token == state.succession->owner_token &&
-                 std::all_of(request.streams.begin(), request.streams.end() - 1, was_listed) &&
-                 request.exposed_sequence <= request.streams.back().sequences.begin
-             ? state.succession->unlisted_tag
-             : std::nullopt;
-}
-
 }  // namespace
 
 Status AttachQueue::add_attach(Instant now, SenderRecord& sender, AttachRequest request,
@@ -161,11 +142,12 @@ std::optional<AttachOperation> AttachQueue::prepare_operation(Instant now, const
     }
     if (!is_same_instance || !continues_ownership(*record, request)) {
       record->drop_queue(now);
-      attach.unlisted_tag = std::max({attach.unlisted_tag, record->find_unlisted_tag(request),
-                                      find_unreported_tag(record->get_attach_state(), request)});
+      if (auto message = record->find_unlisted_message(request)) {
+        attach.unlisted_message = message;
+      }
     }
     operation.keeps_ownership =
-        record->is_active() && continues_ownership(*record, request) && !attach.unlisted_tag;
+        record->is_active() && continues_ownership(*record, request) && !attach.unlisted_message;
     if (!operation.keeps_ownership) {
       record->revoke_messages(now);
       // A new epoch would fence the verdicts that the application has already given.
@@ -176,6 +158,7 @@ std::optional<AttachOperation> AttachQueue::prepare_operation(Instant now, const
     operation.own_ownership = record->get_source().ownership;
   }
   operation.request = request;
+  operation.unlisted_message = attach.unlisted_message;
   operation.random_id = context_.random.draw_value<UniqueId>();
   if (attach.contest_mark && now >= attach.contest_time.value_or(now) + kContestTimeout) {
     operation.expired_contest_mark = attach.contest_mark;
@@ -273,10 +256,10 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
       record->handle_end(now);
     }
     record = &context_.replace_record(*attach.sender, operation.key, result.ownership);
+    record->get_source().start_count = result.start_count;
     record->get_attach_state().succession = {
         request.owner_token, std::move(result.drained_sequences),
-        result.is_first_owner ? std::optional(incarnation_time_) : std::nullopt,
-        attach.unlisted_tag, attach.unlisted_tag ? request.streams : std::vector<StreamRange>()};
+        result.is_first_owner ? std::optional(incarnation_time_) : std::nullopt};
   } else if (record == nullptr || !record->is_active()) {
     // A token that continues promises that its owner remembers every hand-over.
     return lost_error;
@@ -300,11 +283,11 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
 
   AttachReply reply{.owner_token = result.ownership.owner_token,
                     .positions = std::move(result.positions),
+                    .unlisted_tag = result.unlisted_tag,
                     .receipts_lost = std::move(result.receipts_lost)};
   if (state.succession) {
     reply.drained_sequences = state.succession->drained_sequences;
     reply.exclusive_time = now - state.succession->exclusive_since.value_or(now);
-    reply.unlisted_tag = state.succession->unlisted_tag;
   }
   return AcceptedAttach{record, std::move(reply), std::move(*done), std::move(result.outcomes)};
 }

@@ -52,7 +52,7 @@ class AttachQueue {
     /// Since when the attached instance has been asked to answer, or the store has had `mark`.
     std::optional<Instant> contest_time;
     std::optional<UniqueId> contest_mark;
-    std::optional<std::uint64_t> unlisted_tag;
+    std::optional<UnlistedMessage> unlisted_message;
   };
   using AttachMap = std::map<ConnectionKey, std::deque<Attach>>;
 

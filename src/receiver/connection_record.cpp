@@ -44,9 +44,8 @@ void ConnectionRecord::set_held(bool is_held) {
 std::optional<IntervalSet> ConnectionRecord::adopt_streams(const AttachRequest& request,
                                                            std::vector<OutcomeRun>& outcomes) {
   for (auto& [stream_id, run] : std::exchange(recent_outcomes_, {})) {
-    const auto listed = std::ranges::find(request.streams, stream_id, &StreamRange::stream_id);
-    if (listed != request.streams.end() && run.sequences.begin < listed->sequences.end) {
-      run.sequences.end = std::min(run.sequences.end, listed->sequences.end);
+    run.sequences.end = std::min(run.sequences.end, request.get_listed_end(stream_id));
+    if (run.sequences.begin < run.sequences.end) {
       outcomes.push_back(std::move(run));
     }
   }
@@ -65,19 +64,20 @@ std::optional<IntervalSet> ConnectionRecord::adopt_streams(const AttachRequest& 
   return done;
 }
 
-std::optional<std::uint64_t> ConnectionRecord::find_unlisted_tag(
+std::optional<UnlistedMessage> ConnectionRecord::find_unlisted_message(
     const AttachRequest& request) const {
-  std::optional<std::uint64_t> tag;
+  std::optional<UnlistedMessage> message;
   for (const auto& [id, stream] : streams_.get_streams()) {
-    const auto listed = std::ranges::find(request.streams, id, &StreamRange::stream_id);
-    const std::uint64_t end = listed == request.streams.end() ? 0 : listed->sequences.end;
-    const auto dropped = dropped_.lower_bound({id, end});
-    if (stream.outstanding.find_first({end, kMaxCounter}) ||
-        (dropped != dropped_.end() && dropped->first.stream_id == id)) {
-      tag = std::max(tag.value_or(0), stream.max_tag);
+    std::uint64_t end = stream.outstanding.empty() ? 0 : stream.outstanding.back().end;
+    if (const auto next = dropped_.lower_bound({id, kMaxCounter});
+        next != dropped_.lower_bound({id, end})) {
+      end = std::prev(next)->first.sequence + 1;
+    }
+    if (end > request.get_listed_end(id) && (!message || stream.max_tag > message->max_tag)) {
+      message = {{id, end - 1}, stream.max_tag};
     }
   }
-  return tag;
+  return message;
 }
 
 void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Delivery> delivery) {

@@ -27,9 +27,6 @@ struct AttachState {
     std::optional<UniqueId> owner_token;
     std::optional<IntervalSet> drained_sequences;
     std::optional<Instant> exclusive_since;
-    std::optional<std::uint64_t> unlisted_tag;
-    /// With `unlisted_tag`, the streams that the request listed.
-    std::vector<StreamRange> streams;
   };
   std::optional<Succession> succession;
   /// Since when the attached instance has been asked to answer, because another one attaches.
@@ -66,10 +63,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// was rolled back.
   std::optional<IntervalSet> adopt_streams(const AttachRequest& request,
                                            std::vector<OutcomeRun>& outcomes);
-  /// Returns the highest tag of a stream with a message that the application has had, that has no
-  /// stored verdict and that `request` does not list. Call `drop_queue` first.
-  std::optional<std::uint64_t> find_unlisted_tag(const AttachRequest& request) const;
-
+  /// Call `drop_queue` first.
+  std::optional<UnlistedMessage> find_unlisted_message(const AttachRequest& request) const;
   std::size_t count_streams() const { return streams_.get_streams().size(); }
 
   /// Queues the complete message `sequence` for the application.

@@ -26,6 +26,8 @@ struct DeliverySource {
   std::atomic<Duration> suspended_time{};
   /// A message of an earlier generation is discarded when it is released.
   std::atomic<std::uint32_t> generation = 0;
+  /// `CheckResult::start_count` when its queue was last empty. Only the queue changes it later.
+  std::uint64_t start_count = 0;
   /// The latest due time of a released message.
   std::atomic<Instant> retry_time = Instant::min();
   /// One past the highest sequence whose cancellation had to wait for a delivery. The shard decides

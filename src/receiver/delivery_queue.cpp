@@ -154,6 +154,25 @@ std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now) {
       });
 }
 
+void DeliveryQueue::return_outdated_queue(DeliverySource& source, std::uint64_t start_count) {
+  const auto first = std::ranges::find_if(ready_, [&](const auto& delivery) {
+    return delivery->source.get() == &source && delivery->is_ordered;
+  });
+  if (first != ready_.end()) {
+    source.start_count = start_count;
+    memory_.count_fetched((*first)->get_charge());
+    --(*first)->generation;
+    return_released(std::move(*first));
+    ready_.erase(first);
+  }
+}
+
+void DeliveryQueue::return_released(std::unique_ptr<Delivery> delivery) {
+  retries_.add_blocker(*delivery);
+  delivery->settlement = Settlement::released;
+  returned_.push_back(std::move(delivery));
+}
+
 void DeliveryQueue::finish_check(Instant now, const CheckedSources& sources,
                                  std::uint64_t last_ticket,
                                  const Result<std::vector<CheckResult>>& results) {
@@ -167,6 +186,9 @@ void DeliveryQueue::finish_check(Instant now, const CheckedSources& sources,
   SourceSet fenced_sources;
   for (std::size_t index = 0; index < sources.size(); ++index) {
     ((*results)[index].is_fenced ? fenced_sources : owned_sources).insert(sources[index].get());
+    if ((*results)[index].start_count > sources[index]->start_count) {
+      return_outdated_queue(*sources[index], (*results)[index].start_count);
+    }
   }
   if (!fenced_sources.empty()) {
     DeliveryList fenced;
@@ -206,9 +228,7 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
                                     Duration(), kMaxReleaseDelay);
   if (delivery->is_in_doubt || delivery->id.sequence < delivery->source->cancelled_end ||
       delivery->generation != delivery->source->generation) {
-    retries_.add_blocker(*delivery);
-    delivery->settlement = Settlement::released;
-    returned_.push_back(std::move(delivery));
+    return_released(std::move(delivery));
   } else {
     retries_.delay_delivery(std::move(delivery));
     delayed_bytes_ = retries_.get_bytes();

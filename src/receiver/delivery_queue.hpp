@@ -91,6 +91,10 @@ class DeliveryQueue {
   void merge_ready(DeliveryList& deliveries);
   void pop_ready(Instant now, const PopRequest& request, DeliveryList& handed);
   void remove_sources(const SourceSet& sources, DeliveryList& removed);
+  /// A dead sender's messages must not follow those of its successor at another receiver. This has
+  /// the shard drop them; a sender that is alive sends them again.
+  void return_outdated_queue(DeliverySource& source, std::uint64_t start_count);
+  void return_released(std::unique_ptr<Delivery> delivery);
   void finish_check(Instant now, const CheckedSources& sources, std::uint64_t last_ticket,
                     const Result<std::vector<CheckResult>>& results);
 

@@ -5,6 +5,12 @@
 namespace pullwire {
 
 void ReportTracker::add_reports(Instant now, const PendingReports& reports) {
+  if (reports.is_damaged) {
+    events_.push_back(
+        {.kind = EventKind::storage_damaged,
+         .error = Error{ErrorCode::corrupt_storage,
+                        "a stored receipts_lost or outbox_behind report is damaged"}});
+  }
   add_report(now, reports.key, EventKind::receipts_lost, reports.receipts_lost);
   add_report(now, reports.key, EventKind::outbox_behind, reports.outbox_behind);
 }

@@ -57,7 +57,7 @@ bool OutboxWriter::cancel_message(std::uint32_t connection_index, std::uint64_t 
 }
 
 Instant OutboxWriter::get_due_time() const {
-  // A message that got an outcome at `close` must not be recovered from a failed batch.
+  // The messages of a failed batch get their outcomes once a commit has replaced it.
   Instant due_time = is_closed_ && has_doubtful_batch_ ? Instant() : kNever;
   for (const Queue& queue : queues_) {
     if (!queue.entries.empty()) {
@@ -145,10 +145,15 @@ std::vector<OutboxWriter::Entry> OutboxWriter::close() {
   is_closed_ = true;
   std::vector<Entry> messages;
   for (Entry& entry : std::exchange(queues_[message_queue].entries, {})) {
-    if (find_message(entry.record) != nullptr) {
+    if (const StoredMessage* message = find_message(entry.record)) {
       release_charge(entry);
-      messages.push_back(std::move(entry));
+      const bool is_doubtful =
+          message->sequence < progress_[entry.connection_index].doubtful_sequence;
+      (is_doubtful ? doubtful_messages_ : messages).push_back(std::move(entry));
     }
+  }
+  if (!has_doubtful_batch_) {
+    std::ranges::move(std::exchange(doubtful_messages_, {}), std::back_inserter(messages));
   }
   return messages;
 }

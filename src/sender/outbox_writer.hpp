@@ -52,7 +52,8 @@ class OutboxWriter {
   Progress get_progress(std::uint32_t connection_index) const;
   std::uint64_t get_unstored_charge() const { return unstored_charge_; }
 
-  /// Makes all records due from now on. Removes and returns the messages that are not in a batch.
+  /// Makes all records due from now on. Removes and returns the messages that are not in a batch
+  /// and cannot be recovered from a failed one. Call it again after each batch.
   std::vector<Entry> close();
 
  private:
@@ -79,6 +80,8 @@ class OutboxWriter {
   std::uint64_t unstored_charge_ = 0;
   /// A failed batch may be on the disk, and no later commit has replaced it.
   bool has_doubtful_batch_ = false;
+  /// Its messages, after `close`.
+  std::vector<Entry> doubtful_messages_;
   bool is_closed_ = false;
 };
 

@@ -26,6 +26,9 @@ struct AttachRows {
   CachedRow* connection;
   CachedRow* reports;
   CachedRow* horizon;
+  /// Null unless the outbox is unnamed and the store is shared.
+  CachedRow* start_count = nullptr;
+  bool has_damaged_index = false;
   std::vector<CachedStream> listed_streams;
   /// The latest streams that the request does not list.
   std::vector<CachedStream> other_streams;
@@ -125,6 +128,7 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
     AttachRows& reader = *readers[index];
     for (const StoredRow& row : (*index_rows)[index]) {
       const StreamId id = get_key_stream_id(row.key);
+      reader.has_damaged_index |= !decode_row(row.key, row);
       if (std::ranges::count(reader.listed_streams, id, &CachedStream::id) == 0 &&
           std::ranges::count(reader.other_streams, id, &CachedStream::id) == 0) {
         reader.other_streams.push_back({id, &cache.request_row(make_stream_key(id))});
@@ -143,6 +147,10 @@ Status verify_rows(const AttachOperation& operation, const AttachRows& rows,
   };
   if (rows.connection->is_damaged || rows.reports->is_damaged || rows.horizon->is_damaged) {
     return make_damage_error("connection, report or horizon row");
+  }
+  // These may be the only evidence that the outbox is behind.
+  if (rows.has_damaged_index || !std::ranges::all_of(rows.other_streams, &CachedStream::find_row)) {
+    return make_damage_error("row for one of the latest streams");
   }
   for (const CachedStream& stream : rows.listed_streams) {
     if (stream.cached->is_damaged) {
@@ -205,6 +213,32 @@ void take_ownership(const AttachOperation& operation, std::uint64_t incarnation,
   row.contest_mark.reset();
   row.drained_sequences.reset();
   result.ownership = row.ownership;
+}
+
+/// Returns `AttachReply::unlisted_tag`. Call it before `take_ownership`.
+std::optional<std::uint64_t> update_unlisted_message(const AttachOperation& operation,
+                                                     ConnectionRow& row) {
+  const AttachRequest& request = operation.request;
+  std::optional<UnlistedMessage>& message = row.unlisted_message;
+  // An outbox syncs a reply's token together with its report.
+  const bool is_reported =
+      request.is_first_attach && request.owner_token == row.ownership.owner_token;
+  if (message && (is_reported || message->id.sequence < request.streams.front().sequences.begin ||
+                  message->id.sequence < request.get_listed_end(message->id.stream_id))) {
+    message.reset();
+  }
+  if (const auto& added = operation.unlisted_message) {
+    message = {added->id, std::max(added->max_tag, message.value_or(*added).max_tag)};
+  }
+  return message ? std::optional(message->max_tag) : std::nullopt;
+}
+
+/// Returns `AttachResult::start_count`.
+std::uint64_t count_start(const AttachRequest& request, CachedRow& cached) {
+  if (request.is_first_attach && !request.has_durable_outbox) {
+    cached.change_content<ConnectionRow>();
+  }
+  return cached.version + (cached.is_changed ? 1 : 0);
 }
 
 /// Creates the missing rows of the listed streams. A new stream precedes the next listed one that
@@ -330,6 +364,8 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   result.is_first_owner =
       stored == nullptr && std::ranges::none_of(rows.listed_streams, &CachedStream::find_row);
   auto& row = rows.connection->change_content<ConnectionRow>();
+  result.unlisted_tag = update_unlisted_message(operation, row);
+  result.start_count = rows.start_count != nullptr ? count_start(request, *rows.start_count) : 0;
   take_ownership(operation, incarnation, row, result);
   register_streams(operation, rows);
   update_reports(operation, compare_streams(operation, rows, result.outcomes), row, *rows.reports,
@@ -364,6 +400,10 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
           for (const StreamRange& listed : operation.request.streams) {
             rows.back().listed_streams.push_back(
                 {listed.stream_id, &cache.request_row(make_stream_key(listed.stream_id))});
+          }
+          if (auto count_key = make_start_count_key(key);
+              count_key && !operation.is_only_receiver) {
+            rows.back().start_count = &(cache.*request_row)(std::move(*count_key));
           }
         }
         Status loaded = cache.load_rows();

@@ -21,6 +21,8 @@ enum class RecordType : std::uint8_t {
   incarnation = 5,
 };
 
+/// Stands for the rows of a damaged page, and fails their checksum.
+constexpr const char* kDamagedValue = "damaged";
 constexpr const char* kStampFileName = "receipts.stamp";
 constexpr std::size_t kMaxCachedRowCount = 32768;
 /// Bounds the delay of a commit, however many pages there are.
@@ -212,7 +214,7 @@ Result<VersionedValue> DirectoryRows::find_row(const std::string& key) {
     return page.error();
   }
   if (page->is_damaged) {
-    return VersionedValue{1, "damaged"};
+    return VersionedValue{1, kDamagedValue};
   }
   const auto found = std::ranges::lower_bound(page->rows, key, {}, &RowView::key);
   if (found == page->rows.end() || found->key != key) {
@@ -243,10 +245,15 @@ Result<std::vector<StoredRow>> DirectoryRows::list_rows(const RowRange& range,
     if (row != page.rows.end()) {
       lowest = row->key < lowest.key ? *row : lowest;
     } else if (next_page != pages_.get_pages().end() && next_page->first < lowest.key) {
-      auto loaded = pages_.read_page((next_page++)->second);
+      auto loaded = pages_.read_page(next_page->second);
       if (!loaded) {
         return loaded.error();
       }
+      if (loaded->is_damaged) {
+        rows.push_back({std::max(from, next_page->first), 1, kDamagedValue});
+        loaded->rows.clear();
+      }
+      ++next_page;
       page = std::move(*loaded);
       continue;
     }

@@ -49,7 +49,8 @@ class DirectoryRows {
 
   /// A key in a damaged page has a row that fails its checksum.
   Result<VersionedValue> find_row(const std::string& key);
-  /// `layers` are changes that have not been applied yet, the newest first.
+  /// `layers` are changes that have not been applied yet, the newest first. A damaged page
+  /// yields one such row.
   Result<std::vector<StoredRow>> list_rows(const RowRange& range,
                                            std::vector<const RowMap*> layers) const;
   /// Returns all rows, or `corrupt_storage` if a page is damaged.

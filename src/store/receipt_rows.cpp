@@ -36,10 +36,14 @@ void visit_fields(auto& visit, Is<OutcomeRun> auto& run) {
 void visit_fields(auto& visit, Is<StreamReceipts::Tag> auto& tag) {
   visit(tag.sequence, tag.value);
 }
+void visit_fields(auto& visit, Is<UnlistedMessage> auto& message) {
+  visit(message.id.stream_id, message.id.sequence, message.max_tag);
+}
+
 void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
   visit(row.ownership.epoch, row.ownership.owner_token, row.ownership.incarnation, row.instance_id,
         row.attach_number, row.attach_id, row.contest_mark, row.drained_sequences,
-        row.outbox_behind_id);
+        row.outbox_behind_id, row.unlisted_message);
 }
 void visit_fields(auto& visit, Is<StoredReply> auto& reply) {
   visit(reply.sequence, reply.bytes);
@@ -185,6 +189,14 @@ RowContent make_content(std::string_view key) {
 
 std::string make_row_key(RowKind kind, const ConnectionKey& key) {
   return make_key(kind, key.sender_name, key.outbox_name, key.connection_name);
+}
+
+std::optional<std::string> make_start_count_key(const ConnectionKey& key) {
+  if (!key.outbox_name.starts_with(kUnnamedOutboxPrefix)) {
+    return std::nullopt;
+  }
+  // No outbox has an empty name.
+  return make_row_key(RowKind::connection, {key.sender_name, "", key.connection_name});
 }
 
 std::string make_sender_key(RowKind kind, std::string_view sender_name) {

@@ -20,6 +20,13 @@ enum class RowKind : char {
   stream = 's',
 };
 
+/// A message that an application has had, without a verdict, when an outbox attached that lacks it.
+struct UnlistedMessage {
+  MessageId id;
+  /// The highest tag of all such messages.
+  std::uint64_t max_tag = 0;
+};
+
 /// Changes only at an attach, a contest or a drain. Every write locks it.
 struct ConnectionRow {
   Ownership ownership;
@@ -32,6 +39,8 @@ struct ConnectionRow {
   std::optional<IntervalSet> drained_sequences;
   /// The last `outbox_behind` report that was stored.
   std::optional<UniqueId> outbox_behind_id;
+  /// Kept until an outbox lists it, or has synced its report.
+  std::optional<UnlistedMessage> unlisted_message;
 };
 
 struct StoredReply {
@@ -96,6 +105,9 @@ using RowContent = std::variant<std::monostate, ConnectionRow, StreamRow, IndexR
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);
+/// For an unnamed outbox, returns the key of a connection row that nobody owns. Its version counts
+/// the starts of the sender's unnamed outboxes in memory with that connection name.
+std::optional<std::string> make_start_count_key(const ConnectionKey& key);
 /// The key of a horizon row, and the prefix of a sender's connection, index and report rows.
 std::string make_sender_key(RowKind kind, std::string_view sender_name);
 std::string make_stream_key(const StreamId& stream_id);

@@ -108,8 +108,11 @@ Result<std::vector<PendingReports>> exchange_reports(
           return rows.error();
         }
         for (const StoredRow& row : rows->front()) {
-          const auto* reports = cache.add_row(row).find_content<ReportRow>();
-          if (reports != nullptr && (reports->receiver_loss || reports->outbox_behind)) {
+          CachedRow& cached = cache.add_row(row);
+          const auto* reports = cached.find_content<ReportRow>();
+          if (cached.is_damaged) {
+            pending.push_back({.is_damaged = true});
+          } else if (reports != nullptr && (reports->receiver_loss || reports->outbox_behind)) {
             pending.push_back({reports->key, reports->receiver_loss, reports->outbox_behind});
           }
         }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "pullwire/receipts.hpp"
+#include "store/receipt_rows.hpp"
 #include "wire/attach.hpp"
 #include "wire/frames.hpp"
 
@@ -16,6 +17,8 @@ struct PendingReports {
   ConnectionKey key;
   std::optional<RollbackReport> receipts_lost;
   std::optional<RollbackReport> outbox_behind;
+  /// The row cannot be read, so nothing else is set.
+  bool is_damaged = false;
 };
 
 struct AttachOperation {
@@ -32,6 +35,7 @@ struct AttachOperation {
   bool is_only_receiver = false;
   /// The contest mark that has stayed for the timeout. If the store still has it, the attach wins.
   std::optional<UniqueId> expired_contest_mark;
+  std::optional<UnlistedMessage> unlisted_message;
 };
 
 struct AttachResult {
@@ -47,6 +51,9 @@ struct AttachResult {
   std::vector<StreamPosition> positions;
   std::optional<RollbackReport> receipts_lost;
   PendingReports pending_reports;
+  /// See AttachReply::unlisted_tag and CheckResult::start_count.
+  std::optional<std::uint64_t> unlisted_tag;
+  std::uint64_t start_count = 0;
 };
 
 /// The part of a write that concerns one stream. The fields are as in Receipt.
@@ -94,6 +101,8 @@ struct CheckResult {
   bool is_fenced = false;
   std::optional<UniqueId> contest_mark;
   std::uint64_t incarnation = 0;
+  /// Rises when a sender attaches that may be the successor of this connection's.
+  std::uint64_t start_count = 0;
 };
 
 /// The receiving application has acknowledged the report `report_id`. Needs no ownership.

@@ -297,7 +297,10 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
       store, TransactionKind::read,
       [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
         std::vector<CachedRow*> rows;
+        std::vector<CachedRow*> start_counts;
         for (const CheckOperation& operation : operations) {
+          auto count_key = make_start_count_key(operation.key);
+          start_counts.push_back(count_key ? &cache.request_row(std::move(*count_key)) : nullptr);
           rows.push_back(&cache.request_row(make_row_key(RowKind::connection, operation.key)));
         }
         if (Status loaded = cache.load_rows(); !loaded) {
@@ -310,6 +313,8 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
                                 ? CheckResult{.is_fenced = true}
                                 : CheckResult{.contest_mark = row->contest_mark});
           results.back().incarnation = transaction.get_incarnation();
+          results.back().start_count =
+              start_counts[index] != nullptr ? start_counts[index]->version : 0;
         }
         return {};
       });

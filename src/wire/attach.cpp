@@ -227,6 +227,11 @@ RollbackReport read_rollback_report(ByteReader& reader) {
   return report;
 }
 
+std::uint64_t AttachRequest::get_listed_end(const StreamId& stream_id) const {
+  const auto listed = std::ranges::find(streams, stream_id, &StreamRange::stream_id);
+  return listed == streams.end() ? 0 : listed->sequences.end;
+}
+
 std::vector<std::byte> encode_attach_request(const AttachRequest& request) {
   ParameterWriter<RequestType> writer;
   writer.add_parameter(RequestType::outbox_name, request.outbox_name);

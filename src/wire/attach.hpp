@@ -43,6 +43,9 @@ struct StreamPosition {
 };
 
 struct AttachRequest {
+  /// Returns the end of the stream's listed sequences, or 0 if it is not listed.
+  std::uint64_t get_listed_end(const StreamId& stream_id) const;
+
   std::string outbox_name;
   std::string connection_name;
   /// Drawn by each start of a sender.
@@ -88,7 +91,7 @@ struct AttachReply {
   Duration exclusive_time{};
   /// In the reply to a first attach: the listed streams that the store has, and the latest others.
   std::vector<StreamPosition> positions;
-  /// The highest tag of the messages that the application holds and the request does not list.
+  /// The highest tag of the messages that an application has had and the request does not list.
   std::optional<std::uint64_t> unlisted_tag;
   /// Repeated until a request acknowledges it.
   std::optional<RollbackReport> receipts_lost;

@@ -255,17 +255,33 @@ TEST_F(OutboxSchedulerTest, AMessageThatAFullDiskRefusedIsNotDeliveredAndNotReco
   EXPECT_THAT(core_->get_recovered_state(0).pending_tags, IsEmpty());
 }
 
-TEST_F(OutboxSchedulerTest, AMessageWhoseSyncFailedIsErasedAfterItsOutcome) {
+TEST_F(OutboxSchedulerTest, AMessageWhoseSyncFailedIsErasedBeforeItsOutcome) {
   disk_.set_faults({.sync_failure_probability = 1});
   store_messages(1, 100);
   close_sender();
   disk_.set_faults({});
+  EXPECT_THAT(take_completions(), IsEmpty());
+  execute_requests();
   EXPECT_THAT(take_completions(),
               ElementsAre(::testing::Field(&Completion::Data::outcome, Outcome::unknown)));
-  execute_requests();
   EXPECT_FALSE(core_->has_outbox_records());
   start_sender();
   EXPECT_THAT(core_->get_recovered_state(0).pending_tags, IsEmpty());
+}
+
+TEST_F(OutboxSchedulerTest, AMessageThatAFailingDiskKeepsHasItsOnlyOutcomeAtTheNextStart) {
+  disk_.set_faults({.sync_failure_probability = 1});
+  require_value(submit_message(100));
+  const OutboxRequest* request = core_->take_outbox_request(now_);
+  core_->handle_outbox_response(now_, execute_request(*store_, *request));
+  close_sender();
+  // The disk now refuses every write.
+  ASSERT_NE(core_->take_outbox_request(now_), nullptr);
+  core_->handle_outbox_response(now_, {.status = Error{ErrorCode::storage, "read-only"}});
+  EXPECT_THAT(take_completions(), IsEmpty());
+  disk_.set_faults({});
+  start_sender();
+  EXPECT_THAT(drain_outbox(), ElementsAre(100));
 }
 
 TEST_F(OutboxSchedulerTest, ReportsAWriteThatHangsAndCancelsAMessageWithdrawnDuringIt) {

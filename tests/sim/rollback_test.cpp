@@ -215,6 +215,78 @@ TEST_F(RollbackTest, HeldMessageIsReportedAgainIfTheOutboxLosesTheReport) {
   run_until_event(get_receiver(), EventKind::outbox_behind);
 }
 
+TEST_F(RollbackTest, HeldMessageIsReportedAfterBothEndsLosePower) {
+  start_world();
+  const DiskSnapshot backup = take_outbox_snapshot();
+  access_primary().is_settling = false;
+  send_and_wait();
+  world_->restore_outbox(kOriginal, backup);
+  world_->start_sender(kOriginal);
+  run_until_event(get_receiver(), EventKind::connected);
+  world_->kill_receiver(kPrimary);
+  restart_original();
+  ASSERT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 0U);
+  for (int start = 0; start < 2; ++start) {
+    world_->run_for(5s);
+    EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+    restart_original();
+  }
+}
+
+TEST_F(RollbackTest, OutboxThatHasTheHeldMessageIsNotBehind) {
+  start_world();
+  access_primary().is_settling = false;
+  send_and_wait();
+  const DiskSnapshot complete = take_outbox_snapshot();
+  for (const DiskSnapshot& snapshot : {DiskSnapshot(), complete}) {
+    world_->restore_outbox(kOriginal, snapshot);
+    world_->start_sender(kOriginal);
+    world_->run_for(2s);
+    EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+  }
+}
+
+TEST_F(RollbackTest, DamagedReportIsReportedWithoutItsSender) {
+  wipe_outbox_after_a_delivery();
+  access_primary().report_delay = 1h;
+  run_until_event(get_receiver(), EventKind::outbox_behind);
+  world_->kill_sender(kOriginal);
+  world_->kill_receiver(kPrimary);
+  RowMap rows = get_database().take_backup();
+  rows.lower_bound("r")->second.value.back() ^= 1;
+  world_->restore_database(0, std::move(rows));
+  world_->start_receiver(kPrimary);
+  world_->run_for(1s);
+  EXPECT_EQ(get_receiver().get_event_count(EventKind::storage_damaged), 1U);
+}
+
+/// Two senders with unnamed outboxes in memory. The parameter is whether the first one is killed.
+class UnnamedOutboxTest : public StandbyTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnnamedOutboxTest, OnlyALiveSendersQueueFollowsALaterStartAtAnotherReceiver) {
+  config_.scenario.durable = false;
+  config_.deployment.outbox_name.clear();
+  start_world();
+  access_primary().is_receiving = false;
+  send_and_wait();
+  send_and_wait();
+  if (GetParam()) {
+    world_->kill_sender(kOriginal);
+  }
+  isolate_pairs({{kClone, kPrimary}});
+  world_->start_sender(kClone);
+  send_messages(kClone, 1, 100);
+  run_until([&] { return count_delivered() == 1; });
+  access_primary().is_receiving = true;
+  world_->run_for(1s);
+  for (const Tag tag : {0U, 1U}) {
+    EXPECT_EQ(get_messages()[tag].handed_count, GetParam() ? 0U : 1U);
+    EXPECT_EQ(get_messages()[tag].flagged_count, 0U);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Kills, UnnamedOutboxTest, testing::Bool());
+
 TEST_F(RollbackTest, OutboxThatLacksAHeldMessageIsBehind) {
   start_world();
   const DiskSnapshot backup = take_outbox_snapshot();

@@ -51,7 +51,7 @@ TEST_P(StaleDelayTest, PathThatRemembersALongDelayDoesNotHoldUpAFailover) {
   run_steady_load(100ms, 20_KiB);
   // A suspend that the clock does not count shifts the one-way delays of each path in turn.
   for (ObservedSender& sender : world_->get_senders()) {
-    sender.get_host().get_process().suspend();
+    sender.get_host().get_process().begin_suspend();
   }
   world_->run_for(3s);
   for (std::uint32_t sender = 0; sender < 8; ++sender) {

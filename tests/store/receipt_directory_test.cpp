@@ -129,6 +129,22 @@ TEST_F(ReceiptDirectory, ADamagedPageCostsOnlyItsRows) {
   EXPECT_LT(max_refused_count, connections_.size() / 2);
 }
 
+TEST_F(ReceiptDirectory, ADamagedPageHidesNoReceiptFromAnEmptyOutbox) {
+  const lab::DiskImage intact = disk_.take_snapshot();
+  for (std::size_t offset = 9; offset < intact.at(page_path_).size(); offset += 16_KiB) {
+    lab::DiskImage image = intact;
+    image[page_path_][offset] ^= std::byte{1};
+    disk_.restore_snapshot(image);
+    const auto store = require_value(open_store());
+    for (std::size_t index = 0; index < connections_.size(); index += 100) {
+      const auto result = TestConnection(connections_[index].key.sender_name).try_attach(*store);
+      if (!result || result->positions.size() != 1) {
+        ASSERT_THAT(result, fails_with(ErrorCode::corrupt_storage, "damaged"));
+      }
+    }
+  }
+}
+
 TEST_F(ReceiptDirectory, RefusesToOpenWithoutItsPages) {
   lab::DiskImage image = disk_.take_snapshot();
   image.erase(page_path_);

@@ -252,6 +252,21 @@ TEST_F(StoreRequests, NoFlippedBitYieldsAnOutcome) {
 }
 
 // A damaged index may lead a lookup to another row.
+TEST_F(StoreRequests, DamageToAnUnlistedStreamRefusesAnOutboxThatMayBeBehind) {
+  consume_range(0, 20);
+  const RowMap intact = store_.copy_rows();
+  for (const RowKind kind : {RowKind::stream, RowKind::index}) {
+    RowMap rows = intact;
+    rows.lower_bound(std::string(1, static_cast<char>(kind)))->second.value.back() ^= 1;
+    store_.restore_rows(rows);
+    EXPECT_THAT(TestConnection().try_attach(store_),
+                fails_with(ErrorCode::corrupt_storage, "latest streams"));
+    EXPECT_TRUE(TestConnection("other").try_attach(store_));
+    require_value(purge_receipts(store_, "gw"));
+    EXPECT_TRUE(TestConnection().try_attach(store_));
+  }
+}
+
 TEST_F(StoreRequests, ARowUnderAnotherKeyIsDamaged) {
   consume_range(0, 20);
   RowMap rows = store_.copy_rows();
