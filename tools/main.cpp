@@ -27,7 +27,8 @@ std::vector<CommandEntry> list_commands() {
        "Check this host, its certificates and its paths",
        create_doctor_command,
        {"doctor", "send", "receive"}},
-      {"inspect", "Show or export an outbox or a receipt store", create_inspect_command},
+      {"inspect", "Show or export an outbox, a receipt store or an audit log",
+       create_inspect_command},
       {"ingress install", "Install the rule on an interface", create_ingress_install_command},
       {"ingress show", "Show the rule and its counters", create_ingress_show_command},
       {"ingress remove", "Remove the rule", create_ingress_remove_command}};

@@ -14,6 +14,7 @@
 #ifndef PULLWIRE_PULLWIRE_H
 #define PULLWIRE_PULLWIRE_H
 
+#include "pullwire/c/audit.h"
 #include "pullwire/c/common.h"
 #include "pullwire/c/receipts.h"
 #include "pullwire/c/receiver.h"

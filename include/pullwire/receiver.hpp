@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "pullwire/audit.hpp"
 #include "pullwire/credentials.hpp"
 #include "pullwire/receipts.hpp"
 #include "pullwire/statistics.hpp"
@@ -74,6 +75,7 @@ struct ReceiverOptions {
   /// Without it, each listen address also takes its TCP port, or logs a warning if that is in use.
   /// TCP connections use at most half of RLIMIT_NOFILE.
   bool udp_only = false;
+  AuditOptions audit;
 };
 
 /// One received message. Move-only; may be settled from any thread and outlive its Receiver.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "pullwire/audit.hpp"
 #include "pullwire/credentials.hpp"
 #include "pullwire/outbox.hpp"
 #include "pullwire/statistics.hpp"
@@ -45,6 +46,7 @@ struct SenderOptions {
   bool increasing_tags = true;
   /// Without it, a route whose UDP is blocked, throttled or too small also gets a TCP path.
   bool udp_only = false;
+  AuditOptions audit;
 };
 
 struct ReceiverAddress {

@@ -74,6 +74,8 @@ ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source
   assign_if_set(options.link_buffer, source.link_buffer);
   assign_if_set(options.memory_budget, source.memory_budget);
   assign_if_set(options.max_message_size, source.max_message_size);
+  options.audit.directory = read_optional_string(source.audit_directory);
+  assign_if_set(options.audit.max_size, source.audit_max_size);
   assign_if_set(options.max_connections, source.max_connections);
   if (read_bool(source.has_standing_credit)) {
     options.standing_credit = source.standing_credit;

@@ -95,6 +95,8 @@ SenderOptions convert_options(const pullwire_sender_options& source) {
     options.uplinks.push_back(read_uplink(&uplink));
   }
   assign_if_set(options.max_message_size, source.max_message_size);
+  options.audit.directory = read_optional_string(source.audit_directory);
+  assign_if_set(options.audit.max_size, source.audit_max_size);
   return options;
 }
 

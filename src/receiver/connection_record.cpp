@@ -23,6 +23,16 @@ Interval get_sequences(const Delivery& delivery) {
   return {delivery.id.sequence, delivery.id.sequence + 1};
 }
 
+void audit_delivery(AuditSink* audit, const Delivery& delivery, Outcome outcome) {
+  if (audit != nullptr) {
+    const ConnectionKey& key = delivery.source->key;
+    audit->add_record({key.sender_name, key.connection_name, delivery.id, delivery.tag,
+                       delivery.payload.get_bytes().size(), outcome, delivery.rejection_code,
+                       delivery.retry.delivery_count},
+                      delivery.queue_time);
+  }
+}
+
 }  // namespace
 
 ConnectionRecord::ConnectionRecord(ShardContext& context, SenderRecord& sender,
@@ -91,6 +101,9 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   delivery->min_watermark = stream.write.min_watermark;
   delivery->completed_sequence = completed_sequence_;
   delivery->generation = source_.generation;
+  if (context_.audit != nullptr) {
+    delivery->queue_time = context_.audit->read_time();
+  }
   if (auto dropped = dropped_.extract(delivery->id)) {
     delivery->retry = dropped.mapped();
   }
@@ -148,10 +161,11 @@ void ConnectionRecord::cancel_delivery(std::unique_ptr<Delivery> delivery) {
   StreamRecord& stream = *delivery->stream;
   const bool may_be_handed_over = delivery->retry.delivery_count != 0 || delivery->is_redelivered ||
                                   stream.cancelled_with_flag.contains(delivery->id.sequence);
-  add_entry(stream,
-            {get_sequences(*delivery),
-             context_.queue.get_traits().judge_cancellation(may_be_handed_over)},
-            std::nullopt);
+  const Verdict verdict = context_.queue.get_traits().judge_cancellation(may_be_handed_over);
+  // The store may hold an earlier verdict of a message that was handed over.
+  audit_delivery(context_.audit, *delivery,
+                 may_be_handed_over ? Outcome::unknown : Outcome::not_delivered);
+  add_entry(stream, {get_sequences(*delivery), verdict}, std::nullopt);
   free_delivery(std::move(delivery));
 }
 
@@ -183,12 +197,14 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
     }
     return;
   }
+  // The application has acted on the message, even if its receipt can no longer be stored.
+  const bool is_consumed = delivery->verdict == Verdict::consumed;
+  audit_delivery(context_.audit, *delivery, is_consumed ? Outcome::delivered : Outcome::rejected);
   if (!is_active()) {
     discard_delivery(std::move(delivery));
     return;
   }
 
-  const bool is_consumed = delivery->verdict == Verdict::consumed;
   ReceiverStatistics& totals = context_.statistics;
   ++(is_consumed ? sender_.consumed_count : sender_.rejected_count);
   ++(is_consumed ? totals.consumed_messages : totals.rejected_messages);

@@ -73,6 +73,8 @@ struct Delivery {
   /// The latest ownership check that covered it, or 0, and when that check began.
   std::uint64_t check_round = 0;
   Instant check_time;
+  /// Set only with an audit log.
+  Instant queue_time;
   std::uint32_t generation = 0;
   bool is_ordered = true;
   bool is_redelivered = false;

@@ -206,6 +206,10 @@ void ReceiverShard::end_replaced_sessions(Instant now) {
   }
 }
 
+void ReceiverShard::set_audit_sink(AuditSink* audit) {
+  context_->audit = audit;
+}
+
 void ReceiverShard::set_suspended_time(Duration suspended_time) {
   context_->queue.set_suspended_time(suspended_time);
 }

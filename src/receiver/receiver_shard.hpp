@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/audit_sink.hpp"
 #include "base/random.hpp"
 #include "handshake/handshake.hpp"
 #include "pullwire/receiver.hpp"
@@ -58,6 +59,7 @@ class ReceiverShard {
 
   /// See `DeliveryQueue::set_suspended_time`.
   void set_suspended_time(Duration suspended_time);
+  void set_audit_sink(AuditSink* audit);
 
   /// Returns, once, whether the delivery queue may have gained a message.
   bool take_queue_change();

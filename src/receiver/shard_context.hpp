@@ -3,6 +3,7 @@
 
 #include <queue>
 
+#include "base/audit_sink.hpp"
 #include "base/random.hpp"
 #include "budget/budget.hpp"
 #include "handshake/session_reset.hpp"
@@ -63,6 +64,8 @@ struct ShardContext {
   /// Deliveries that have not come back.
   std::size_t unsettled_count = 0;
   std::vector<Event> events;
+  /// Optional.
+  AuditSink* audit = nullptr;
   ReceiptWriter receipt_writer;
   ReportTracker reports{[this](const std::string& sender_name) {
                           return select_shard(sender_name, budget.get_config().shard_count) ==

@@ -33,6 +33,9 @@ Status validate_options(const ReceiverOptions& options) {
     return Error{ErrorCode::invalid_argument, fmt::format("io_threads is {}; expected at most {}",
                                                           options.io_threads, kMaxIoThreadCount)};
   }
+  if (Status status = validate_audit_options(options.audit); !status) {
+    return status;
+  }
   return validate_credentials(options.credentials, EndpointRole::receiver);
 }
 
@@ -79,8 +82,13 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
     return listeners.error();
   }
   config.socket_buffer = listeners->read_receive_capacity();
+  auto audit_log = AuditLog::open(options.audit, options.log);
+  if (!audit_log) {
+    return audit_log.error();
+  }
   auto runtime =
       std::make_unique<ReceiverRuntime>(std::move(options), config, std::move(*listeners));
+  runtime->audit_log_ = std::move(*audit_log);
   if (config.socket_buffer < config.link_buffer) {
     runtime->logger_.write_line(
         LogLevel::warning,
@@ -149,6 +157,7 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
                                                            std::move(reply.bytes));
       }};
   for (std::uint32_t index = 0; index < shard_count; ++index) {
+    core_.get_shard(index).set_audit_sink(audit_log_.get());
     shard_threads_.push_back(std::make_unique<ShardThread>(
         index, core_.get_shard(index), listeners_.create_datapaths(index), *inbox_, executor_,
         resident_memory_, sinks));
@@ -318,6 +327,7 @@ ReceiverStatistics ReceiverRuntime::get_statistics(bool include_connections) {
     });
   }
   statistics.health = inbox_->get_health();
+  statistics.health.storage_faults += audit_log_ ? audit_log_->count_faults() : 0;
   statistics.health.certificate_expiry_time =
       engine_.get_credentials().context()->get_expiry_time();
   statistics.handshakes = handshake_count_;
@@ -373,6 +383,9 @@ Status ReceiverRuntime::close(Duration timeout, Duration min_write_time) {
   }
   inbox_->close();
   executor_.close();
+  if (audit_log_) {
+    audit_log_->close(std::max(drain_deadline_.load(), make_deadline(min_write_time)));
+  }
   close_status_ = is_complete ? Status()
                               : Error{ErrorCode::timeout,
                                       "a message was still unsettled, or its receipt unstored"};

@@ -4,6 +4,7 @@
 #include "crypto/system_random.hpp"
 #include "handshake/openssl_engine.hpp"
 #include "receiver/receiver_core.hpp"
+#include "runtime/audit_log.hpp"
 #include "runtime/authorizer.hpp"
 #include "runtime/handshake_thread.hpp"
 #include "runtime/listeners.hpp"
@@ -51,6 +52,8 @@ class ReceiverRuntime : public ProcessBound {
 
   const bool acknowledges_explicitly_;
   const Logger logger_;
+  /// Null without ReceiverOptions::audit.
+  std::unique_ptr<AuditLog> audit_log_;
   SystemRandom random_;
   OpenSslEngine engine_;
   ReceiverCore core_;

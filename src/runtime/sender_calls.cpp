@@ -357,6 +357,7 @@ SenderStatistics SenderRuntime::get_statistics() {
   const std::lock_guard lock(mutex_);
   SenderStatistics statistics = core_.get_statistics(read_clock());
   statistics.health = events_.get_health();
+  statistics.health.storage_faults += audit_log_ ? audit_log_->count_faults() : 0;
   statistics.health.certificate_expiry_time =
       engine_.get_credentials().context()->get_expiry_time();
   return statistics;

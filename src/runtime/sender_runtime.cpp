@@ -51,6 +51,9 @@ Status validate_options(const SenderOptions& options) {
                  fmt::format("uplinks has {} entries; expected at most {}", options.uplinks.size(),
                              kMaxPathCount)};
   }
+  if (Status status = validate_audit_options(options.audit); !status) {
+    return status;
+  }
   return validate_credentials(options.credentials, EndpointRole::sender);
 }
 
@@ -84,6 +87,12 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
     resources.outbox = std::move(opened->store);
     resources.config.recovered_outbox = std::move(opened->recovered);
   }
+  auto audit_log = AuditLog::open(options.audit, options.log);
+  if (!audit_log) {
+    return audit_log.error();
+  }
+  resources.audit_log = std::move(*audit_log);
+  resources.config.audit = resources.audit_log.get();
   return resources;
 }
 
@@ -129,6 +138,7 @@ Status SenderRuntime::start_threads() {
 
 SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
     : logger_(std::move(options.log)),
+      audit_log_(std::move(resources.audit_log)),
       engine_(std::move(options.credentials), std::move(options.key_log)),
       is_durable_(resources.outbox != nullptr),
       has_explicit_acknowledgement_(options.explicit_acknowledgement),
@@ -360,6 +370,9 @@ Status SenderRuntime::close(Duration timeout) noexcept {
     logger_.write_line(LogLevel::warning, status.error().message);
   }
   thread_.join();
+  if (audit_log_) {
+    audit_log_->close(disk_deadline);
+  }
   resolver_.stop();
   release_finished_outbox();
   close_status_ = commit_status ? drain_status : commit_status;
@@ -376,6 +389,9 @@ void SenderRuntime::shut_down() {
   state_ = State::shut_down;
   lock.unlock();
   outbox_worker_.stop();
+  if (audit_log_) {
+    audit_log_->close(kNever);
+  }
   const std::lock_guard outbox_lock(outbox_mutex_);
   outbox_.reset();
 }

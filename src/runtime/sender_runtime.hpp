@@ -8,6 +8,7 @@
 #include "crypto/system_random.hpp"
 #include "handshake/handshake_client.hpp"
 #include "handshake/openssl_engine.hpp"
+#include "runtime/audit_log.hpp"
 #include "runtime/event_queue.hpp"
 #include "runtime/fair_mutex.hpp"
 #include "runtime/level_signal.hpp"
@@ -31,6 +32,7 @@ class SenderRuntime : public ProcessBound {
     std::unique_ptr<OutboxStore> outbox;
     SenderPoller poller;
     UniqueDescriptor signal_descriptor;
+    std::unique_ptr<AuditLog> audit_log;
   };
 
   /// A payload to copy or to share.
@@ -139,6 +141,8 @@ class SenderRuntime : public ProcessBound {
   void apply_resolution(const NameResolver::Resolution& resolution);
 
   const Logger logger_;
+  /// Null without SenderOptions::audit.
+  const std::unique_ptr<AuditLog> audit_log_;
   SystemRandom random_;
   OpenSslEngine engine_;
   TlsClientHandshakeFactory handshakes_{engine_, random_};

@@ -270,6 +270,12 @@ void MessageLedger::report_outcome(const StoredOutcome& outcome) {
 
 void MessageLedger::complete_message(const StoredOutcome& outcome) {
   const OutgoingMessage& message = queue_.get_message(outcome.sequence);
+  if (AuditSink* audit = context_.audit; audit != nullptr && !outcome.is_silent) {
+    audit->add_record(
+        {context_.sender_name, name_, get_message_id(outcome.sequence), outcome.tag, message.size,
+         outcome.outcome, outcome.rejection_code},
+        outcome.sequence < queue_.get_next_sequence() ? message.submit_time : audit->read_time());
+  }
   const std::uint64_t size = message.is_cancelled ? 0 : message.size;
   if (outcome.sequence < queue_.get_next_sequence()) {
     budget_.remove_message(size);

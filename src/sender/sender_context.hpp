@@ -48,6 +48,7 @@ struct SenderContext {
   OutboxWriter outbox;
   OutboxSpace outbox_space;
   StorageHealth storage_health;
+  AuditSink* audit = nullptr;
   bool is_closed = false;
   /// Whether a connection is diagnostic. Paths then search for their MTU without carrying data.
   bool is_diagnostic = false;

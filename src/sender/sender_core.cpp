@@ -18,6 +18,7 @@ SenderCore::SenderCore(SenderConfig config, RandomSource& random,
       outbox_(std::make_unique<OutboxScheduler>(
           *context_, std::move(config.recovered_outbox).value_or(RecoveredOutbox()))) {
   context_->outbox_space.max_size = config.max_outbox_size;
+  context_->audit = config.audit;
   context_->read_wall_clock = std::move(config.read_wall_clock);
   context_->has_increasing_tags = config.has_increasing_tags;
   if (!context_->is_durable) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/audit_sink.hpp"
 #include "base/random.hpp"
 #include "handshake/handshake.hpp"
 #include "pullwire/sender.hpp"
@@ -34,6 +35,8 @@ struct SenderConfig {
   /// See SenderOptions::increasing_tags.
   bool has_increasing_tags = true;
   std::uint64_t max_outbox_size = Outbox().max_size;
+  /// Optional.
+  AuditSink* audit = nullptr;
   /// The clock of `SendOptions::expires_at`.
   WallClock read_wall_clock = [] { return std::chrono::system_clock::time_point(); };
 };

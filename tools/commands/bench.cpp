@@ -79,6 +79,7 @@ class BenchCommand final : public Command {
     sender_settings_.add_options(options);
     receiver_settings_.add_options(options);
     endpoint_.add_options(options);
+    endpoint_.add_audit_options(options);
   }
 
   int run(const Output& output) override {
@@ -86,6 +87,9 @@ class BenchCommand final : public Command {
     const bool is_server = !receiver_settings_.receiver.listen.empty();
     if (is_client && is_server) {
       throw UsageError("pass --listen on one host and --to on the other, or neither for loopback");
+    }
+    if (!is_client && !is_server && !endpoint_.audit.directory.empty()) {
+      throw UsageError("--audit needs --listen or --to, because each end has its own log");
     }
     install_signal_handlers();
     Output::start_writer_threads(false);

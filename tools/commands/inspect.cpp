@@ -1,8 +1,12 @@
 // `pullwire inspect`. It takes no lock and changes nothing, so the store may be in use.
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "commands/commands.hpp"
+#include "commands/inspect_audit.hpp"
 #include "common/errors.hpp"
+#include "common/values.hpp"
 #include "store/directory_outbox.hpp"
 #include "store/directory_receipts.hpp"
 #include "store/outbox_reader.hpp"
@@ -144,21 +148,45 @@ void print_summary(const ReceiptInspection& store, const Output& output) {
   output.print_result(record, "");
 }
 
+std::uint64_t parse_tag(const std::string& text) {
+  std::uint64_t tag = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), tag);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    throw UsageError(fmt::format("\"{}\" is not an integer from 0 to {}", text, UINT64_MAX));
+  }
+  return tag;
+}
+
 class InspectCommand final : public Command {
  public:
   InspectCommand() {
-    options.add_path("directory", directory_, "An outbox or a receipt store").is_positional = true;
+    options.add_path("directory", directory_, "An outbox, a receipt store or an audit log")
+        .is_positional = true;
     options.add_flag("export", exports_rows_, "Print every record: CSV, or JSON lines with --json");
+    options.add_value("sender", "NAME", query_.sender_name, parse_name,
+                      "Print the audit records of this sender");
+    options.add_value("tag", "NUMBER", query_.tag, parse_tag,
+                      "Print the audit records with this tag");
   }
 
   int run(const Output& output) override {
     if (!is_directory(directory_)) {
       throw UsageError(fmt::format("\"{}\" is not a directory", directory_.native()));
     }
+    const bool has_filter = query_.sender_name || query_.tag;
+    if (print_audit_log(directory_,
+                        has_filter || exports_rows_ ? std::optional(query_) : std::nullopt,
+                        output)) {
+      return 0;
+    }
+    if (has_filter) {
+      throw UsageError(fmt::format("--sender and --tag need an audit log, and {} holds none",
+                                   directory_.native()));
+    }
     if (!print_store(inspect_outbox(get_posix_file_system(), directory_), output) &&
         !print_store(inspect_receipts(get_posix_file_system(), directory_), output)) {
-      throw UsageError(
-          fmt::format("{} holds neither an outbox nor a receipt store", directory_.native()));
+      throw UsageError(fmt::format(
+          "{} holds neither an outbox nor a receipt store nor an audit log", directory_.native()));
     }
     return 0;
   }
@@ -182,6 +210,7 @@ class InspectCommand final : public Command {
 
   std::filesystem::path directory_;
   bool exports_rows_ = false;
+  AuditQuery query_;
 };
 
 }  // namespace

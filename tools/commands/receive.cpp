@@ -61,6 +61,7 @@ class ReceiveCommand final : public Command {
                       "After a signal, keep taking received messages this long (default 5s)");
     settings_.add_options(options);
     endpoint_.add_options(options);
+    endpoint_.add_audit_options(options);
     metrics_.add_options(options);
   }
 

@@ -52,6 +52,7 @@ class SendCommand final : public Command {
     options.add_value("drain_timeout", "DURATION", settings_.drain_timeout, parse_duration,
                       "After a signal, wait this long for outcomes (default 5s)");
     settings_.endpoint.add_options(options);
+    settings_.endpoint.add_audit_options(options);
     settings_.metrics.add_options(options);
   }
 

@@ -23,6 +23,12 @@ void EndpointSettings::add_options(OptionSet& options) {
   options.add_path("key_log", key_log_, "Append session secrets to this file, for Wireshark");
 }
 
+void EndpointSettings::add_audit_options(OptionSet& options) {
+  options.add_path("audit", audit.directory, "Record each message's outcome in this directory");
+  options.add_value("audit_max_size", "SIZE", audit.max_size, parse_size,
+                    "Bound on the audit log (default 1 GiB)");
+}
+
 CredentialFiles EndpointSettings::resolve_files() const {
   CredentialFiles files = files_;
   for (const auto field : {&CredentialFiles::certificate, &CredentialFiles::private_key,
@@ -87,7 +93,8 @@ Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Crede
                                  .log = output.make_log_callback(),
                                  .key_log = endpoint.open_key_log(output),
                                  .increasing_tags = false,
-                                 .udp_only = endpoint.is_udp_only}));
+                                 .udp_only = endpoint.is_udp_only,
+                                 .audit = endpoint.audit}));
 }
 
 ConnectOptions SenderSettings::make_connect_options(const EndpointSettings& endpoint) const {
@@ -140,6 +147,7 @@ Receiver ReceiverSettings::open_receiver(const EndpointSettings& endpoint,
   options.receipts = std::move(receipts);
   options.max_message_size = endpoint.max_message_size;
   options.udp_only = endpoint.is_udp_only;
+  options.audit = endpoint.audit;
   options.log = output.make_log_callback();
   options.key_log = endpoint.open_key_log(output);
   options.authorize = std::bind_front(&AllowList::admit_name, allow_list);

@@ -15,6 +15,7 @@ inline const CredentialFiles kCredentialNames = {"certificate.pem", "private_key
 class EndpointSettings {
  public:
   void add_options(OptionSet& options);
+  void add_audit_options(OptionSet& options);
 
   bool has_credentials() const { return !directory_.empty() || !files_.certificate.empty(); }
   CredentialFiles resolve_files() const;
@@ -24,6 +25,7 @@ class EndpointSettings {
 
   std::uint64_t max_message_size = SenderOptions().max_message_size;
   bool is_udp_only = false;
+  AuditOptions audit;
 
  private:
   std::filesystem::path directory_;

@@ -138,6 +138,7 @@ PYBIND11_MODULE(_native, module) {
   get_type("Error");
   module.attr("version") = pullwire_version();
   bind_credentials(module);
+  bind_audit(module);
   bind_sender(module);
   bind_receipts(module);
   bind_receiver(module);

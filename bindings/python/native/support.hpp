@@ -21,6 +21,7 @@ using py::literals::operator""_a;
 /// Seconds; None never expires.
 using Timeout = std::optional<double>;
 
+void bind_audit(py::module_& module);
 void bind_sender(py::module_& module);
 void bind_receipts(py::module_& module);
 void bind_receiver(py::module_& module);
@@ -150,6 +151,8 @@ void bind_endpoint_methods(py::class_<Endpoint, std::shared_ptr<Endpoint>>& type
 std::shared_ptr<py::object> share_object(py::object object);
 /// `receipts` is None for memory, a directory's path, or a pullwire.ReceiptStore.
 std::shared_ptr<ReceiptStore> open_receipts(const py::object& receipts);
+/// `audit` is a pullwire.AuditOptions or None.
+AuditOptions read_audit_options(const py::handle& audit);
 /// Leaves `receipts` empty.
 ReceiverOptions make_receiver_options(const Credentials& credentials,
                                       const std::vector<std::string>& listen,

@@ -14,12 +14,16 @@ from ._native import (
     consume_all,
     import_legacy_receipts,
     purge_receipts,
+    read_audit_log,
 )
 from .types import (
     IN_MEMORY,
     REJECTED_TOO_LARGE,
     REJECTED_TOO_MANY_DELIVERIES,
     REJECTED_UNKNOWN_HEADER,
+    AuditGap,
+    AuditOptions,
+    AuditRecord,
     Cancellation,
     ClaimResult,
     Closed,
@@ -59,6 +63,9 @@ __all__ = [
     "AsyncGroup",
     "AsyncReceiver",
     "AsyncSender",
+    "AuditGap",
+    "AuditOptions",
+    "AuditRecord",
     "Cancellation",
     "ClaimResult",
     "Closed",
@@ -106,4 +113,5 @@ __all__ = [
     "consume_all",
     "import_legacy_receipts",
     "purge_receipts",
+    "read_audit_log",
 ]

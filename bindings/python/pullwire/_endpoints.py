@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
 from . import _native
-from .types import Closed, Error, InMemory, ReceiptStore, Timeout, Uplink
+from .types import AuditOptions, Closed, Error, InMemory, ReceiptStore, Timeout, Uplink
 
 StrPath = str | os.PathLike[str]
 
@@ -90,6 +90,7 @@ class Sender(_native.Sender):
         explicit_acknowledgement: bool = False,
         increasing_tags: bool = True,
         udp_only: bool = False,
+        audit: AuditOptions | None = None,
     ) -> None:
         directory = None if isinstance(outbox, InMemory) else os.fspath(outbox)
         self._directory: str | None = None if directory is None else os.path.realpath(directory)
@@ -111,6 +112,7 @@ class Sender(_native.Sender):
                 explicit_acknowledgement,
                 increasing_tags,
                 udp_only,
+                audit,
             )
         self.is_durable = directory is not None
         _open_endpoints.add(self)
@@ -168,6 +170,7 @@ class Receiver(_native.Receiver):
         transactional: bool = False,
         udp_only: bool = False,
         authorize: Callable[[str], bool] | None = None,
+        audit: AuditOptions | None = None,
         key_log_file: StrPath | None = None,
     ) -> None:
         if receipts is None:
@@ -176,6 +179,7 @@ class Receiver(_native.Receiver):
         if isinstance(store, os.PathLike):
             store = os.fspath(store)
         limits = {
+            "audit": audit,
             "link_rate": link_rate,
             "link_buffer": link_buffer,
             "memory_budget": memory_budget,

@@ -12,6 +12,10 @@ _Path = str | os.PathLike[str]
 
 version: str
 
+def read_audit_log(
+    directory: _Path, sender_name: str | None = None, tag: int | None = None
+) -> tuple[list[types.AuditRecord], list[types.AuditGap]]: ...
+
 class Credentials:
     @staticmethod
     def load_files(
@@ -115,6 +119,7 @@ class Sender:
         explicit_acknowledgement: bool,
         increasing_tags: bool,
         udp_only: bool,
+        audit: types.AuditOptions | None,
         /,
     ) -> None: ...
     def connect(

@@ -1,6 +1,7 @@
 """Value types. Sizes are in bytes, rates in bytes per second and durations in seconds."""
 
 import enum
+import os
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Final, NamedTuple, Protocol
@@ -341,3 +342,36 @@ class ReceiptStore(Protocol):
 
     def begin_transaction(self, kind: TransactionKind) -> ReceiptTransaction:
         """Several transactions may be open at once, each on its own thread."""
+
+
+@dataclass(frozen=True)
+class AuditOptions:
+    """Where an endpoint records each message's outcome. See pullwire/audit.hpp."""
+
+    directory: str | os.PathLike[str]
+    max_size: int = 2**30
+
+
+@dataclass(frozen=True)
+class AuditRecord:
+    """Times are seconds since 1970."""
+
+    sender_name: str
+    connection_name: str
+    id: MessageId
+    tag: int
+    size: int
+    outcome: Outcome
+    rejection_code: int
+    delivery_count: int
+    start_time: float
+    end_time: float
+
+
+@dataclass(frozen=True)
+class AuditGap:
+    """The log may lack records that ended between these times. None is unlimited."""
+
+    cause: str
+    begin_time: float | None
+    end_time: float | None

@@ -39,6 +39,9 @@ typedef struct pullwire_receiver_options {
   size_t known_header_count;
   bool transactional;
   bool udp_only;
+  /* See AuditOptions. */
+  const char* audit_directory;
+  uint64_t audit_max_size;
 } pullwire_receiver_options;
 
 typedef struct pullwire_sender_policy {

@@ -41,6 +41,9 @@ typedef struct pullwire_sender_options {
   /* The negation of SenderOptions::increasing_tags. */
   bool arbitrary_tags;
   bool udp_only;
+  /* See AuditOptions. */
+  const char* audit_directory;
+  uint64_t audit_max_size;
 } pullwire_sender_options;
 
 typedef struct pullwire_receiver_address {

@@ -1,0 +1,1 @@
+add_test_program(audit_log_tests lab_fake_disk)
