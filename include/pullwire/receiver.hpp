@@ -76,6 +76,11 @@ struct ReceiverOptions {
   /// TCP connections use at most half of RLIMIT_NOFILE.
   bool udp_only = false;
   AuditOptions audit;
+  /// Declares that the queue in front of the ingress link trims or drops unscheduled packets first.
+  /// Senders then transmit their first round trip without a grant, which takes a quarter off p99.
+  /// It is off because a burst would overflow a queue without that rule; the receiver then reports
+  /// EventKind::ingress_rule_missing. See journal/ingress-rule.md.
+  bool ingress_rule = false;
 };
 
 /// One received message. Move-only; may be settled from any thread and outlive its Receiver.

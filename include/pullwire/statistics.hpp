@@ -113,6 +113,11 @@ struct ReceiverStatistics {
   HealthStatistics health;
   /// Reports of EventKind::receipts_lost and EventKind::outbox_behind.
   std::uint64_t unacknowledged_reports = 0;
+  /// Wire bytes that were sent without link credit: those that arrived, and those that did not.
+  std::uint64_t unscheduled_bytes = 0;
+  std::uint64_t lost_unscheduled_bytes = 0;
+  /// Counts EventKind::ingress_rule_missing.
+  std::uint64_t ingress_rule_failures = 0;
 };
 
 }  // namespace pullwire

@@ -127,6 +127,8 @@ enum class EventKind : std::uint8_t {
   outbox_behind,      ///< The outbox is older than the receipts, or empty; see `settled_tags`.
   delivery_failing,   ///< Receiver: the message in `ranges` keeps being released.
   storage_damaged,    ///< An outbox or a stored report is damaged. `ranges` cannot be sent.
+  /// Receiver: unscheduled packets have displaced others, so `ingress_rule` is suspended.
+  ingress_rule_missing,
 };
 
 PULLWIRE_API std::string_view to_string(EventKind kind);

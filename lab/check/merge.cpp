@@ -98,6 +98,7 @@ void merge_sample(TimelineSample& merged, const TimelineSample& other) {
   merged.ingress_packets += other.ingress_packets;
   merged.ingress_bytes += other.ingress_bytes;
   merged.buffer_drops += other.buffer_drops;
+  merged.unscheduled_drops += other.unscheduled_drops;
   merged.socket_drops += other.socket_drops;
   merged.cpu_ns += other.cpu_ns;
   merged.unidentified_messages += other.unidentified_messages;

@@ -1,5 +1,7 @@
 #include "lab/emulator/ingress_stage.hpp"
 
+#include "wire/packet_header.hpp"
+
 namespace pullwire::lab {
 namespace {
 
@@ -43,8 +45,10 @@ void IngressStage::offer_packet(Packet packet, Instant origin) {
   last_offer_time_ = std::max(last_offer_time_, packet.time);
   IngressLink& link = network_.get_ingress_link(packet.aggregator);
   link.set_origin(origin);
-  const IngressResult result = link.offer(last_offer_time_, packet.aggregator, packet.get_ip_size(),
-                                          packet.is_udp ? packet.payload_size : 0);
+  const std::uint32_t udp_payload_size = packet.is_udp ? packet.payload_size : 0;
+  const IngressResult result =
+      link.offer(last_offer_time_, packet.aggregator, packet.get_ip_size(), udp_payload_size,
+                 has_unscheduled_mark({packet.payload, udp_payload_size}));
   if (result.verdict == IngressVerdict::dropped) {
     return;
   }

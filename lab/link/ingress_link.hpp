@@ -20,6 +20,8 @@ struct IngressCounters {
   std::uint64_t bytes = 0;
   std::uint64_t drops = 0;
   std::uint64_t trims = 0;
+  /// With `ingress_rule`, the drops and trims of unscheduled packets, which the above exclude.
+  std::uint64_t unscheduled_drops = 0;
   Duration max_queue_delay{};
 };
 
@@ -43,7 +45,7 @@ class IngressLink {
   /// Offers a packet of `ip_size` bytes for `aggregator`. `now` never decreases.
   /// `udp_payload_size` is 0 for other protocols, which are never trimmed.
   IngressResult offer(Instant now, std::uint32_t aggregator, std::uint32_t ip_size,
-                      std::uint32_t udp_payload_size);
+                      std::uint32_t udp_payload_size, bool is_unscheduled = false);
 
   /// Returns how long the packets that are queued at `now` take to leave.
   Duration measure_queue_delay(Instant now) {
@@ -60,15 +62,20 @@ class IngressLink {
  private:
   void enqueue_cross_traffic(Instant now);
   bool is_full(Instant now, const IngressState& state) const;
+  /// Forwards a header ahead of the queued data, unless the headers would exceed `link_share`.
+  IngressResult enqueue_header(Instant now, const IngressState& state, std::uint32_t size,
+                               double link_share);
   IngressCounters& get_interval_counters(Duration time, std::uint32_t aggregator);
 
   Schedule<IngressState> schedule_;
+  AggregatorSpec spec_;
   double buffer_bytes_;
-  bool is_trimming_;
   Duration interval_;
   Instant origin_ = kNever;
   Serializer serializer_;
   Serializer trimmed_serializer_;
+  /// A leaky bucket for the headers' share of the link.
+  Serializer header_meter_;
   /// The scenario time of the next cross-traffic packet.
   Duration next_cross_time_{};
   std::vector<std::vector<IngressCounters>> timelines_;

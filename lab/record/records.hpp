@@ -94,6 +94,8 @@ struct TimelineSample {
   std::uint64_t ingress_bytes = 0;
   /// Drops and trims at the ingress buffer.
   std::uint64_t buffer_drops = 0;
+  /// With `ingress_rule`, those of unscheduled packets, which `buffer_drops` excludes.
+  std::uint64_t unscheduled_drops = 0;
   /// Drops at the aggregator's sockets.
   std::uint64_t socket_drops = 0;
   std::uint64_t ingress_queue_max_ns = 0;

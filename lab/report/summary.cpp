@@ -87,6 +87,7 @@ Json summarize_network(const SummaryInput& input, const MessageTotals& totals) {
     sum.ingress_packets += sample.ingress_packets;
     sum.ingress_bytes += sample.ingress_bytes;
     sum.buffer_drops += sample.buffer_drops;
+    sum.unscheduled_drops += sample.unscheduled_drops;
     sum.socket_drops += sample.socket_drops;
     sum.ingress_queue_max_ns = std::max(sum.ingress_queue_max_ns, sample.ingress_queue_max_ns);
   }
@@ -99,6 +100,7 @@ Json summarize_network(const SummaryInput& input, const MessageTotals& totals) {
   return {{"ingress_packets", sum.ingress_packets},
           {"ingress_drops", drop_count},
           {"ingress_drop_percent", to_ratio(drop_count * 100, sum.ingress_packets)},
+          {"unscheduled_drops", sum.unscheduled_drops},
           {"ingress_queue_max_us", sum.ingress_queue_max_ns / 1000},
           {"drops_by_queue", drops_by_queue},
           {"payload_bytes", totals.payload_bytes},

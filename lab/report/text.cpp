@@ -100,6 +100,10 @@ void add_resources(const Json& summary, Lines& lines) {
                                 format_number(summary["wire_bytes_per_payload_byte"], 3),
                                 format_number(summary["return_bytes_per_payload_byte"], 3))});
   }
+  if (summary["unscheduled_drops"] > 0) {
+    lines.push_back({"ingress rule", fmt::format("{} unscheduled packets trimmed or dropped",
+                                                 summary["unscheduled_drops"].dump())});
+  }
   lines.push_back({"buffers", fmt::format("unconsumed {}, send buffer {}",
                                           format_mebibytes(summary["max_unconsumed_bytes"]),
                                           format_mebibytes(summary["max_send_buffer_bytes"]))});

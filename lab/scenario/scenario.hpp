@@ -64,6 +64,9 @@ struct GatewaySpec {
 
 enum class StoreKind : std::uint8_t { directory, sqlite, postgres };
 
+/// What an ingress rule does with an unscheduled packet. `none` is a rule that is only declared.
+enum class IngressAction : std::uint8_t { trim, drop, none };
+
 struct AggregatorSpec {
   std::uint32_t count = 1;
   double link_bits_per_second = 8e9;
@@ -75,6 +78,11 @@ struct AggregatorSpec {
   std::uint64_t link_buffer_bytes = 4U << 20U;
   bool shared_link = false;
   bool trimming = false;
+  /// Whether the receivers are told of an ingress rule.
+  bool ingress_rule = false;
+  IngressAction ingress_action = IngressAction::trim;
+  /// The part of the buffer above which the rule acts.
+  double ingress_threshold = 0.25;
   /// Whether the receivers are given `link_rate` and `link_buffer`.
   bool configure_link = true;
   /// 0 is unlimited.
@@ -89,10 +97,11 @@ struct AggregatorSpec {
   /// Whether another process takes over from an aggregator that fails.
   bool has_failover() const { return standby || group; }
 
-  /// Sets `link_rate` and `link_buffer` of a receiver's `options` to its share of the link, unless
-  /// `configure_link` is false.
+  /// Sets `ingress_rule` of a receiver's `options`. Unless `configure_link` is false, also sets
+  /// `link_rate` and `link_buffer` to its share of the link.
   template <typename Options>
   void apply_link_options(Options& options) const {
+    options.ingress_rule = ingress_rule;
     if (configure_link) {
       const std::uint32_t share_count = shared_link ? count : 1;
       options.link_rate = static_cast<std::uint64_t>(link_bits_per_second / 8) / share_count;

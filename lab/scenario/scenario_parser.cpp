@@ -36,6 +36,11 @@ AggregatorSpec parse_aggregators(TableReader table) {
   read_number(table, "link_buffer_kib", {1, 1 << 24}, kKibibyte, spec.link_buffer_bytes);
   read_boolean(table, "shared_link", spec.shared_link);
   read_boolean(table, "trimming", spec.trimming);
+  read_boolean(table, "ingress_rule", spec.ingress_rule);
+  constexpr std::array<std::string_view, 3> kActionNames = {"trim", "drop", "none"};
+  spec.ingress_action =
+      static_cast<IngressAction>(table.get_choice("ingress_action", kActionNames).value_or(0));
+  read_number(table, "ingress_threshold", kProbability, 1, spec.ingress_threshold);
   read_boolean(table, "configure_link", spec.configure_link);
   read_number(table, "consume_per_s", kMessageRate, 1, spec.consume_per_second);
   read_number(table, "consume_delay_ms", kMilliseconds, kMillisecond, spec.consume_delay);

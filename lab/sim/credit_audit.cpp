@@ -39,7 +39,7 @@ std::optional<std::string> CreditAudit::check_statistics(const ReceiverStatistic
     return fmt::format("a credit counter decreased from {} to {}", describe_credit(previous),
                        describe_credit(credit));
   }
-  const std::uint64_t counted_bytes = credit.arrived + credit.late;
+  const std::uint64_t counted_bytes = credit.arrived + credit.late + statistics.unscheduled_bytes;
   if (counted_bytes > crossed_bytes_ || (counted_bytes < crossed_bytes_ && !may_refuse_packets)) {
     return fmt::format("{} bytes of data packets crossed the links, but {}", crossed_bytes_,
                        describe_credit(credit));
@@ -56,6 +56,9 @@ std::vector<std::pair<const char*, std::uint64_t>> list_counters(
           {"unconsumed_bytes", statistics.unconsumed_bytes},
           {"revocations", statistics.revocations},
           {"trimmed_packets", statistics.trimmed_packets},
+          {"unscheduled_bytes", statistics.unscheduled_bytes},
+          {"lost_unscheduled_bytes", statistics.lost_unscheduled_bytes},
+          {"ingress_rule_failures", statistics.ingress_rule_failures},
           {"link_estimate", statistics.link_estimate},
           {"credit_granted", credit.granted},
           {"credit_arrived", credit.arrived},

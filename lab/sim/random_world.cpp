@@ -203,6 +203,10 @@ WorldConfig draw_world_config(std::uint64_t seed) {
   if (config.deployment.uses_tcp) {
     add_udp_blocks(random, config.scenario);
   }
+  config.scenario.aggregators.ingress_rule = random.draw_chance(0.4);
+  config.scenario.aggregators.ingress_action = random.draw_choice(
+      {lab::IngressAction::trim, lab::IngressAction::drop, lab::IngressAction::none});
+  config.scenario.aggregators.ingress_threshold = random.draw_choice({0.0, 0.02, 0.5});
   return config;
 }
 

@@ -226,6 +226,7 @@ class ScenarioSimulation {
              .ingress_packets = counters.packets,
              .ingress_bytes = counters.bytes,
              .buffer_drops = counters.drops + counters.trims,
+             .unscheduled_drops = counters.unscheduled_drops,
              .ingress_queue_max_ns = static_cast<std::uint64_t>(counters.max_queue_delay.count())});
       }
     }

@@ -54,6 +54,12 @@ class TransmitQueue {
   void commit_datagram(const Route& route, std::size_t size, bool is_separate = false);
   /// Sets `Transmit::has_probe` for the last datagram.
   void mark_probe() { transmits_.back().has_probe = true; }
+  /// Datagrams of different classes share no batch, as a router may judge one by its first
+  /// datagram.
+  void set_batch_class(std::uint8_t batch_class) {
+    is_last_open_ &= batch_class_ == batch_class;
+    batch_class_ = batch_class;
+  }
   void push_datagram(const Route& route, std::span<const std::byte> bytes);
   /// Appends and clears `source`.
   void move_datagrams(TransmitQueue& source);
@@ -70,6 +76,7 @@ class TransmitQueue {
   std::size_t used_size_ = 0;
   std::vector<Transmit> transmits_;
   bool is_last_open_ = false;
+  std::uint8_t batch_class_ = 0;
 };
 
 }  // namespace pullwire

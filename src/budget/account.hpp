@@ -33,6 +33,8 @@ struct Demand {
   /// Bytes per second; 0 is unlimited.
   double rate_cap = 0;
   ConditionalOffer offer;
+  /// StatusFrame::unscheduled_target.
+  std::uint64_t unscheduled_target = 0;
 };
 
 struct Account {

@@ -35,6 +35,11 @@ class GrantScheduler {
   void issue_grants(Instant now, std::vector<AccountIndex>& granted);
   /// Corrects the calendar by a measured queueing delay, so that later grants drain that queue.
   void correct_queue(Duration queue_delay) { calendar_.raise_queue(queue_delay); }
+  /// Enters bytes that have just arrived without a reservation, so that later grants make up for
+  /// them.
+  void add_unscheduled_bytes(Instant now, std::uint64_t bytes) {
+    calendar_.force_reserve({now, {}, static_cast<double>(bytes)}, limits_.buffer_bytes);
+  }
   /// Reserves link time for the standing credit and the early rate of every sender, as if each had
   /// sent a message of `message_size` at `start`. Returns the reserved bytes.
   double reserve_burst(Instant start, std::uint64_t message_size);

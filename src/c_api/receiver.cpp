@@ -77,6 +77,7 @@ ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source
   options.audit.directory = read_optional_string(source.audit_directory);
   assign_if_set(options.audit.max_size, source.audit_max_size);
   assign_if_set(options.max_connections, source.max_connections);
+  options.ingress_rule = read_bool(source.ingress_rule);
   if (read_bool(source.has_standing_credit)) {
     options.standing_credit = source.standing_credit;
   }

@@ -107,7 +107,10 @@ pullwire_receiver_statistics* export_statistics(ReceiverStatistics statistics) {
        .credit = {credit.granted, credit.arrived, credit.lost, credit.written_off, credit.expired,
                   credit.outstanding, credit.late},
        .health = export_health(statistics.health),
-       .unacknowledged_reports = statistics.unacknowledged_reports},
+       .unacknowledged_reports = statistics.unacknowledged_reports,
+       .unscheduled_bytes = statistics.unscheduled_bytes,
+       .lost_unscheduled_bytes = statistics.lost_unscheduled_bytes,
+       .ingress_rule_failures = statistics.ingress_rule_failures},
       std::move(statistics.connections));
 }
 

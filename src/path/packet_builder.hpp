@@ -36,6 +36,7 @@ class PacketBuilder {
 
   void commit_packet(PacketProtector& protector, const Route& route, bool is_separate = false) {
     protector.seal_packet(path_index_, packet_number_, bytes_.first(get_size()));
+    output_.set_batch_class(static_cast<std::uint8_t>(bytes_[0]) & kUnscheduledBit);
     output_.commit_datagram(route, get_size(), is_separate);
   }
 

@@ -96,10 +96,15 @@ Instant SentPackets::get_loss_deadline() const {
 
 void SentPackets::declare_lost(std::uint32_t truncated_number, PacketObserver& observer) {
   const std::uint64_t number = expand_truncated(truncated_number, get_next_number());
+  if (number < first_number_ || number >= get_next_number()) {
+    return;
+  }
+  SentPacket& packet = get_packet(number);
   // A packet without data costs no credit. Repeating it at once would keep the link's queue full.
-  if (number >= first_number_ && number < get_next_number() &&
-      get_packet(number).positions.begin != get_packet(number).positions.end) {
-    mark_lost(get_packet(number), observer);
+  if (packet.is_unscheduled || packet.positions.begin != packet.positions.end) {
+    mark_overdue(packet, observer);
+    packet.is_exposed |= packet.is_unscheduled;
+    confirm_loss(packet, observer);
   }
 }
 
@@ -117,7 +122,8 @@ void SentPackets::declare_all_overdue(PacketObserver& observer) {
 const SentPacket* SentPackets::find_oldest_unanswered() const {
   for (std::size_t index = std::max(resolved_end_, acked_end_) - first_number_;
        index < packets_.size(); ++index) {
-    if (packets_[index].state == SentPacket::State::in_flight && !packets_[index].is_mtu_probe) {
+    if (packets_[index].state == SentPacket::State::in_flight && !packets_[index].is_mtu_probe &&
+        !packets_[index].is_expendable()) {
       return &packets_[index];
     }
   }

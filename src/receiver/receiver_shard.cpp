@@ -1,5 +1,7 @@
 #include "receiver/receiver_shard.hpp"
 
+#include <fmt/core.h>
+
 #include "base/containers.hpp"
 #include "base/prefetch.hpp"
 #include "receiver/connection_acceptor.hpp"
@@ -120,6 +122,14 @@ void ReceiverShard::exchange_with_budget(Instant now) {
     } else {
       context_->memory.release_grant(grant.memory, grant.memory.bytes);
     }
+  }
+  if (const Duration time = context_->budget_state.ingress_rule_suspension; time != Duration()) {
+    context_->events.push_back(
+        {.kind = EventKind::ingress_rule_missing,
+         .error = Error{ErrorCode::network,
+                        fmt::format("unscheduled packets displaced other packets in a burst, so "
+                                    "ingress_rule is ignored for {} h",
+                                    time / 1h)}});
   }
   if (was_offering && !context_->budget_state.offers_conditional_credit) {
     for (const auto& [number, session] : *sessions_) {
@@ -341,6 +351,9 @@ void ReceiverShard::add_statistics(Instant now, bool include_connections,
     statistics.*counter += own.*counter;
   }
   statistics.unacknowledged_reports += context_->reports.count_reports();
+  statistics.unscheduled_bytes +=
+      context_->unscheduled_credit.arrived + context_->unscheduled_credit.late;
+  statistics.lost_unscheduled_bytes += count_lost_bytes(context_->unscheduled_credit);
   using Credit = CreditStatistics;
   for (const auto term : {&Credit::granted, &Credit::arrived, &Credit::lost, &Credit::written_off,
                           &Credit::expired, &Credit::outstanding, &Credit::late}) {

@@ -9,6 +9,11 @@ namespace {
 constexpr std::uint64_t kMaxDeferredGrant = 16_KiB;
 constexpr double kLargeMessageSize = 512_KiB;
 constexpr double kMaxSizeWeight = 8;
+constexpr std::uint64_t kTypicalPacketSize = 1500;
+/// One session's unscheduled flight may take these parts of the buffer and of the link, so that
+/// several fit at once. Its early rate is safe even without a rule, and can exceed the latter.
+constexpr double kFlightBufferShare = 0.125;
+constexpr double kFlightLinkShare = 0.0625;
 
 }  // namespace
 
@@ -18,6 +23,7 @@ SessionCredit::SessionCredit(ShardContext& context, SenderRecord& sender,
       sender_(sender),
       account_index_(account.index),
       ledger_(context.statistics.credit),
+      unscheduled_(context.unscheduled_credit),
       charged_counters_{.granted = account.first_window},
       sample_{.sender = &sender},
       standing_credit_(account.first_window) {
@@ -38,7 +44,11 @@ bool SessionCredit::record_packet(const SenderPacket& packet, const Datagram& da
   path_delay.record_arrival(datagram.arrival_time);
   LinkObservation& observation = context_.report.observation;
   (packet.truncated_spend ? observation.data_bytes : observation.control_bytes) += wire_size;
-  if (packet.truncated_spend) {
+  if (packet.truncated_spend && has_unscheduled_mark(datagram.bytes)) {
+    if (!unscheduled_.get_ledger().record_arrival(path_index, *packet.truncated_spend, wire_size)) {
+      return false;
+    }
+  } else if (packet.truncated_spend) {
     const CreditStatistics& counters = ledger_.get_counters();
     const std::uint64_t previous_lost = counters.lost - counters.late;
     if (!ledger_.record_arrival(path_index, *packet.truncated_spend, wire_size)) {
@@ -56,7 +66,10 @@ bool SessionCredit::record_packet(const SenderPacket& packet, const Datagram& da
   }
   return std::ranges::all_of(packet.write_offs,
                              [&](const WriteOffFrame& frame) {
-                               return ledger_.record_write_off(frame.path_index, frame.path_spend);
+                               return ledger_.record_write_off(frame.path_index,
+                                                               frame.path_spend) &&
+                                      unscheduled_.get_ledger().record_write_off(
+                                          frame.path_index, frame.unscheduled_spend);
                              }) &&
          (!packet.status || ledger_.record_forfeited(packet.status->forfeited));
 }
@@ -76,6 +89,8 @@ void SessionCredit::handle_status(Instant now, const StatusFrame& status) {
   has_status_ = true;
   spent_ = status.spent;
   backlog_ = status.backlog;
+  unscheduled_target_ = status.unscheduled_target;
+  unscheduled_.handle_counts(status.burst_counts);
   rate_ = status.rate != 0 ? static_cast<double>(status.rate) : kUnmeasuredRate;
   round_trip_time_ = status.round_trip_time;
   unsent_time_ = now - std::min<Duration>(status.unsent_age, kReceiverIdleTimeout);
@@ -89,6 +104,15 @@ void SessionCredit::handle_status(Instant now, const StatusFrame& status) {
 
 void SessionCredit::add_admitted_bytes(std::uint64_t bytes) {
   backlog_ += bytes + bytes / 16 + kBaseDatagramSize;
+}
+
+void SessionCredit::add_trimmed_packet() {
+  // The header is not authenticated and has no size. The bytes only change their kind.
+  const std::uint64_t resolved = unscheduled_.get_ledger().get_counters().arrived;
+  const std::uint64_t bytes =
+      std::min(kTypicalPacketSize, unscheduled_target_ - std::min(unscheduled_target_, resolved));
+  unscheduled_target_ -= bytes;
+  backlog_ += bytes;
 }
 
 Duration SessionCredit::get_round_trip_time() const {
@@ -120,6 +144,8 @@ AccountUpdate SessionCredit::make_update(Instant now, std::size_t active_count,
   const BudgetState& state = context_.budget_state;
   const double name_share = 1 / static_cast<double>(active_count);
   const double allowance = update_allowance(now);
+  const UnscheduledSample unscheduled = unscheduled_.take_sample();
+  recent_bytes_.add_value(now, static_cast<double>(unscheduled.arrived_bytes));
   const auto max_target = static_cast<std::uint64_t>(std::max(
       0.0, static_cast<double>(ledger_.get_limit()) + std::min(allowance, allowance * name_share)));
   // A large message gets more of the link while memory is short, so that its reservation returns
@@ -138,8 +164,10 @@ AccountUpdate SessionCredit::make_update(Instant now, std::size_t active_count,
                      .name_share = name_share,
                      .rate_cap = static_cast<double>(policy.rate_cap) /
                                  static_cast<double>(sender_.sessions.size()),
-                     .offer = offer_},
-          .sample = std::exchange(sample_, {.sender = &sender_})};
+                     .offer = offer_,
+                     .unscheduled_target = unscheduled_target_},
+          .sample = std::exchange(sample_, {.sender = &sender_}),
+          .unscheduled = unscheduled};
 }
 
 bool SessionCredit::apply_grant(Instant now, const Grant& grant) {
@@ -154,10 +182,31 @@ bool SessionCredit::apply_grant(Instant now, const Grant& grant) {
   return is_awaited;
 }
 
+bool SessionCredit::may_offer() const {
+  return context_.budget_state.offers_conditional_credit && sender_.policy.rate_cap == 0 &&
+         sender_.unearned_credit.get_sum() <= get_max_unearned_credit();
+}
+
+std::uint64_t SessionCredit::get_unscheduled_cap() const {
+  const BudgetState& state = context_.budget_state;
+  if (!state.has_ingress_rule || !has_status_ || !may_offer()) {
+    return 0;
+  }
+  // The limit moves only with the acks.
+  const Duration time = get_round_trip_time() + get_max_ack_delay(get_round_trip_time());
+  const ConditionalOffer safe_offer =
+      state.delay_profile.make_offer(get_round_trip_time(), rate_, recent_bytes_.get_sum());
+  const double link_bytes =
+      kFlightBufferShare * state.buffer_bytes +
+      std::max(static_cast<double>(safe_offer.early_rate), kFlightLinkShare * state.link_rate) *
+          to_seconds(time);
+  return 4 * kTypicalPacketSize +
+         static_cast<std::uint64_t>(std::min(rate_ * to_seconds(time), link_bytes));
+}
+
 ConditionalOffer SessionCredit::make_offer() const {
   const BudgetState& state = context_.budget_state;
-  if (!state.offers_conditional_credit || sender_.policy.rate_cap != 0 ||
-      sender_.unearned_credit.get_sum() > get_max_unearned_credit()) {
+  if (state.has_ingress_rule || !may_offer()) {
     return {};
   }
   // An offer to senders that are already waiting would release them all at once.
@@ -175,6 +224,7 @@ void SessionCredit::fill_window(WindowFrame& window) {
   window.is_congested = is_congested_;
   window.conditional_credit = offer_.credit;
   window.conditional_delay = offer_.delay;
+  window.unscheduled_limit = unscheduled_.make_offer(get_unscheduled_cap());
   window.early_rate = offer_.early_rate;
   window.max_rate = static_cast<std::uint64_t>(context_.budget_state.link_rate);
   window.max_burst = context_.budget_state.max_burst_bytes;

@@ -4,6 +4,7 @@
 #include "budget/credit_ledger.hpp"
 #include "budget/path_delay.hpp"
 #include "receiver/shard_context.hpp"
+#include "receiver/unscheduled_account.hpp"
 
 namespace pullwire {
 
@@ -16,10 +17,12 @@ class SessionCredit {
   SessionCredit& operator=(const SessionCredit&) = delete;
 
   std::uint64_t get_limit() const { return ledger_.get_limit(); }
-  /// Returns whether the sender was last told of any conditional credit.
-  bool has_offer() const { return offer_.credit != 0; }
-  /// Returns whether the next window would give the sender conditional credit that it lacks.
-  bool has_new_offer() const { return !has_offer() && make_offer().credit != 0; }
+  /// Returns whether the sender was last told that it may send anything without a grant.
+  bool has_offer() const { return offer_.credit != 0 || unscheduled_.has_offer(); }
+  /// Returns whether the next window would make the sender an offer that it lacks.
+  bool has_new_offer() const {
+    return !has_offer() && make_offer().credit + get_unscheduled_cap() != 0;
+  }
 
   /// Returns false if the sender has spent credit that it never had. `session_start` is the zero of
   /// the session clock.
@@ -29,6 +32,8 @@ class SessionCredit {
   void handle_status(Instant now, const StatusFrame& status);
   /// Counts messages that were admitted after the newest status as backlog.
   void add_admitted_bytes(std::uint64_t bytes);
+  /// Counts a trimmed packet as backlog, so that its grant leaves with the report.
+  void add_trimmed_packet();
 
   /// `active_count` sessions share the sender name's weight and allowance. `oldest_size` is that of
   /// the largest message which another waits for.
@@ -46,12 +51,16 @@ class SessionCredit {
   double get_max_unearned_credit() const;
   /// Returns how much more credit the sender name may get, which can be negative.
   double update_allowance(Instant now);
+  bool may_offer() const;
   ConditionalOffer make_offer() const;
+  /// Returns the wire bytes of unscheduled packets that may be in flight.
+  std::uint64_t get_unscheduled_cap() const;
 
   ShardContext& context_;
   SenderRecord& sender_;
   AccountIndex account_index_;
   CreditLedger ledger_;
+  UnscheduledAccount unscheduled_;
   /// The counters that SenderRecord::unearned_credit already includes.
   CreditStatistics charged_counters_;
   /// The bytes that arrived in about the last second.
@@ -63,6 +72,7 @@ class SessionCredit {
   bool has_status_ = false;
   std::uint64_t spent_ = 0;
   std::uint64_t backlog_ = 0;
+  std::uint64_t unscheduled_target_ = 0;
   double rate_ = kUnmeasuredRate;
   Duration round_trip_time_{};
   Instant unsent_time_;

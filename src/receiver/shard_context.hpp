@@ -73,6 +73,7 @@ struct ShardContext {
                         },
                         events};
   ReceiverStatistics statistics;
+  CreditStatistics unscheduled_credit;
 
   /// Storage for the frames being parsed and written.
   SenderPacket packet;

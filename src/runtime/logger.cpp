@@ -21,6 +21,7 @@ LogLevel select_level(const Event& event) {
     case EventKind::connect_failed:
     case EventKind::outbox_behind:
     case EventKind::delivery_failing:
+    case EventKind::ingress_rule_missing:
       return LogLevel::warning;
     case EventKind::storage_failed:
     case EventKind::storage_damaged:

@@ -72,6 +72,7 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
                       .memory_budget = options.memory_budget,
                       .max_message_size = options.max_message_size,
                       .standing_credit = options.standing_credit,
+                      .ingress_rule = options.ingress_rule,
                       .max_connections = options.max_connections,
                       .shard_count = select_shard_count(options)};
   if (status = ReceiverCore::validate_config(config); !status) {

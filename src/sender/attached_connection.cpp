@@ -3,18 +3,11 @@
 namespace pullwire {
 namespace {
 
-/// An upper bound on a data packet's wire bytes other than positions, with IPv6 and a status.
-constexpr std::uint64_t kMaxPacketOverhead = 320;
 constexpr std::uint64_t kMaxListedPerPacket = 128;
 constexpr std::size_t kMaxAnnouncements = 4096;
 constexpr Duration kMaxAnnouncementDelay = 1h;
 constexpr Duration kAnnouncementMargin = 5ms;
 constexpr Duration kAnnouncementLifetime = 100ms;
-
-/// Includes the headers of full packets at the smallest MTU.
-constexpr std::uint64_t estimate_wire_size(std::uint64_t position_count) {
-  return position_count == 0 ? 0 : position_count + position_count / 16 + kMaxPacketOverhead;
-}
 
 }  // namespace
 

@@ -5,6 +5,14 @@
 
 namespace pullwire {
 
+/// An upper bound on a data packet's wire bytes other than positions, with IPv6 and a status.
+constexpr std::uint64_t kMaxPacketOverhead = 320;
+
+/// Includes the headers of full packets at the smallest MTU.
+constexpr std::uint64_t estimate_wire_size(std::uint64_t position_count) {
+  return position_count == 0 ? 0 : position_count + position_count / 16 + kMaxPacketOverhead;
+}
+
 /// Lives from an accepted attach to the detach. The queue outlives it.
 class AttachedConnection {
  public:

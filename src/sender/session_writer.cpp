@@ -11,6 +11,9 @@ PacketBuilder SessionWriter::start_packet(const SenderPath& path, std::size_t ma
 
 void SessionWriter::finish_packet(Instant now, SenderPath& path, PacketBuilder& builder,
                                   SentPacket packet) {
+  if (packet.is_unscheduled) {
+    builder.mark_unscheduled();
+  }
   builder.commit_packet(protector_, path.get_route(), packet.is_mtu_probe);
   packet.send_time = now;
   packet.wire_size =
@@ -33,7 +36,12 @@ void SessionWriter::write_status(Instant now, ByteWriter& writer, bool is_probe)
              .rate = static_cast<std::uint64_t>(std::ceil(paths.get_offered_rate())),
              .round_trip_time = paths.get_round_trip_time(),
              .reply_path = paths.get_reply_path().get_index(),
-             .unsent_age = state_.connections.get_unsent_age(now)};
+             .unsent_age = state_.connections.get_unsent_age(now),
+             .unscheduled_target = state_.unscheduled.get_target()};
+  for (const auto& path : paths) {
+    status_.burst_counts.exposed += path->get_exposure().get_counts().exposed;
+    status_.burst_counts.displaced += path->get_exposure().get_counts().displaced;
+  }
   if (status_.number == 1) {
     write_grease_frame(writer, state_.context.random.draw_value<std::uint32_t>());
   }

@@ -81,6 +81,8 @@ void read_status(ByteReader& reader, StatusFrame& frame) {
   frame.round_trip_time = read_duration(reader, to_microseconds(kMaxRoundTripTime));
   frame.reply_path = read_path_index(reader);
   frame.unsent_age = read_duration(reader, kMaxTimestampMicroseconds);
+  frame.unscheduled_target = read_field(reader, kMaxCounter);
+  frame.burst_counts = {read_field(reader, kMaxCounter), read_field(reader, kMaxCounter)};
 }
 
 void read_connection_status(ByteReader& reader, ConnectionStatusFrame& frame) {
@@ -137,6 +139,7 @@ void read_window(ByteReader& reader, WindowFrame& frame) {
   frame.control_interval = read_duration(reader, to_microseconds(kMaxRoundTripTime));
   frame.max_rate = read_field(reader, kMaxCounter);
   frame.max_burst = read_field(reader, kMaxCounter);
+  frame.unscheduled_limit = read_field(reader, kMaxCounter);
 }
 
 void read_connection_window(ByteReader& reader, ConnectionWindowFrame& frame) {
@@ -196,8 +199,8 @@ void read_frame(ByteReader& reader, FrameType type, SenderPacket& packet) {
     case FrameType::connection_status:
       return read_connection_status(reader, packet.connection_statuses.emplace_back());
     case FrameType::write_off:
-      return packet.write_offs.push_back(
-          {read_path_index(reader), read_field(reader, kMaxCounter)});
+      return packet.write_offs.push_back({read_path_index(reader), read_field(reader, kMaxCounter),
+                                          read_field(reader, kMaxCounter)});
     case FrameType::cancel:
       return read_cancel(reader, packet.cancellations.emplace_back());
     case FrameType::waiting:
@@ -221,8 +224,8 @@ void read_frame(ByteReader& reader, FrameType type, ReceiverPacket& packet) {
     case FrameType::outcomes:
       return read_outcomes(reader, packet.outcomes.emplace_back());
     case FrameType::trimmed:
-      return packet.trimmed.push_back(
-          {read_path_index(reader), reader.read_fixed<std::uint32_t>()});
+      return packet.trimmed.push_back({read_path_index(reader), reader.read_fixed<std::uint32_t>(),
+                                       reader.read_fixed<std::uint8_t>()});
     case FrameType::path_challenge:
       packet.path_challenge = reader.read_fixed<std::uint64_t>();
       return;

@@ -47,6 +47,12 @@ inline PacketKind get_packet_kind(std::span<const std::byte> datagram) {
   return first >= 0x80 ? PacketKind::handshake : static_cast<PacketKind>(first & 0x40U);
 }
 
+/// Returns whether an ingress rule matches the UDP payload `datagram`.
+inline bool has_unscheduled_mark(std::span<const std::byte> datagram) {
+  return get_packet_kind(datagram) == PacketKind::protected_packet &&
+         (static_cast<std::uint8_t>(datagram[0]) & kUnscheduledBit) != 0;
+}
+
 /// Names a session in both directions. The receiver assigns it, and may divide it differently in a
 /// later release: a sender only copies and compares it.
 struct SessionId {

@@ -49,6 +49,9 @@ constexpr Duration get_max_ack_delay(Duration round_trip_time) {
   return std::clamp<Duration>(round_trip_time / 6, 1ms, 25ms);
 }
 
+/// At most this part of a sender's exposed flights count as displaced by chance; see BurstCounts.
+inline constexpr double kFalseDisplacementRate = 0.05;
+
 /// An unused early rate accumulates for this long.
 inline constexpr Duration kEarlyBucketTime = 4ms;
 

@@ -21,8 +21,17 @@ using testing::HasSubstr;
 constexpr BudgetConfig kConfig{
     .link_rate = 8_gbit, .link_buffer = 4_MiB, .memory_budget = 32_MiB, .max_message_size = 1_MiB};
 
+BudgetConfig make_config(bool has_ingress_rule) {
+  BudgetConfig config = kConfig;
+  config.ingress_rule = has_ingress_rule;
+  return config;
+}
+
 class SenderLimitsTest : public testing::Test {
  protected:
+  explicit SenderLimitsTest(bool has_ingress_rule = false)
+      : core(now, make_config(has_ingress_rule), *store, random) {}
+
   void add_sessions(Abuse abuse, std::size_t count) {
     while (sessions.size() < count) {
       sessions.emplace_back(abuse, kConfig.max_message_size, random, handshakes, "peer", Route());
@@ -110,7 +119,7 @@ class SenderLimitsTest : public testing::Test {
   TlsClientHandshakeFactory handshakes{engine, random};
   HandshakeServer server{engine, random};
   std::shared_ptr<MemoryReceiptStore> store = std::make_shared<MemoryReceiptStore>(UniqueId{{1}});
-  ReceiverCore core{now, kConfig, *store, random};
+  ReceiverCore core;
   ReceiverShard& shard = core.get_shard(0);
   std::deque<HostileSession> sessions;
   std::set<std::string> errors;
@@ -121,6 +130,19 @@ TEST_F(SenderLimitsTest, OverspendingEndsTheSession) {
   add_sessions(Abuse::ignore_credit, 1);
   run_for(3s);
   EXPECT_THAT(errors, Contains(HasSubstr("spent more link credit than it was granted")));
+}
+
+class IngressRuleLimitsTest : public SenderLimitsTest {
+ protected:
+  IngressRuleLimitsTest() : SenderLimitsTest(true) {}
+};
+
+TEST_F(IngressRuleLimitsTest, TheOfferAllowsNoUnmarkedPacketBeyondTheCredit) {
+  add_sessions(Abuse::ignore_credit, 1);
+  run_for(3s);
+  EXPECT_THAT(errors, Contains(HasSubstr("spent more link credit than it was granted")));
+  EXPECT_EQ(get_statistics().unscheduled_bytes, 0U);
+  EXPECT_EQ(get_statistics().ingress_rule_failures, 0U);
 }
 
 TEST_F(SenderLimitsTest, ForfeitedCreditDriesUpForAllSessionsOfTheName) {

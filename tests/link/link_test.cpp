@@ -116,6 +116,25 @@ TEST(IngressLinkTest, SharedLinkCountsDropsPerAggregator) {
   EXPECT_EQ(network.get_ingress_timeline(1).at(1).max_queue_delay, 11ms);
 }
 
+TEST(IngressLinkTest, ARuleActsOnlyOnUnscheduledPacketsAboveItsThreshold) {
+  for (const auto& [action, expected] :
+       {std::pair("trim", IngressVerdict::trimmed), std::pair("drop", IngressVerdict::dropped),
+        std::pair("none", IngressVerdict::forwarded)}) {
+    IngressLink link = build_network({"aggregators={ingress_rule=true, link_buffer_kib=16}",
+                                      std::string("aggregators.ingress_action=") + action})
+                           .get_ingress_link(0);
+    for (int count = 0; count < 3; ++count) {
+      EXPECT_EQ(link.offer(kOrigin, 0, kSize, kPayloadSize, true).verdict,
+                IngressVerdict::forwarded);
+    }
+    EXPECT_EQ(link.offer(kOrigin, 0, kSize, kPayloadSize, true).verdict, expected);
+    EXPECT_EQ(link.offer(kOrigin, 0, kSize, kPayloadSize).verdict, IngressVerdict::forwarded);
+    const IngressCounters& counters = link.get_timeline(0).at(0);
+    EXPECT_EQ(counters.drops + counters.trims, 0U);
+    EXPECT_EQ(counters.unscheduled_drops, expected == IngressVerdict::forwarded ? 0U : 1U);
+  }
+}
+
 TEST(IngressLinkTest, TrimsOnlyUdpAndForwardsItFirst) {
   IngressLink link = build_network({"aggregators={trimming=true, link_mbit=12, link_buffer_kib=1}"})
                          .get_ingress_link(0);

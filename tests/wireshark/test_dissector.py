@@ -26,11 +26,11 @@ EXPECTED_FRAMES = [
     "data unordered=0 may_repeat=0 has_headers=1 sequence=7 message_size=0 offset=0 tag=0 size=0",
     "cancel connection=2 sequence=8 message_count=3 message_flags=66",
     "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate=6 round_trip_us=8"
-    " reply_path=7 unsent_age_us=13",
+    " reply_path=7 unsent_age_us=13 unscheduled_target=14 exposed_count=16 displaced_count=15",
     "connection_status connection=3 outcome_index=9 completed_sequence=10 window_epoch=11"
     " oldest_age_ms=12 limiter=3 flags=64 requests_drain=0",
     "spend path_spend=4000000000",
-    "write_off path=1 path_spend=2000",
+    "write_off path=1 path_spend=2000 unscheduled_spend=3000",
     "waiting connection=5 first_sequence=1 count=2 size=300 size=4",
     "path_response token=1152921504606846976",
     "close error=8 message_size=3 message=why",
@@ -39,7 +39,8 @@ EXPECTED_FRAMES = [
     "detach connection=6 error=2 message_size=3 message=why final_outcome_index=9",
     "window flags=65 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
     " standing_credit=4 conditional_credit=5 conditional_delay_us=6 early_rate=77"
-    " latency_target_us=10 output_delay_us=11 control_interval_us=12 max_rate=13 max_burst=14",
+    " latency_target_us=10 output_delay_us=11 control_interval_us=12 max_rate=13 max_burst=14"
+    " unscheduled_limit=15",
     "connection_window connection=2 flags=69 open=1 throttled=0 loss_report=1"
     " admitted_sequence=7 window_epoch=8 revoked_sequence=9",
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",
@@ -47,7 +48,7 @@ EXPECTED_FRAMES = [
     " verdict=1 sequence=20 message_count=5"
     " verdict=1 sequence=25 message_count=1 reply_flags=64 reply_size=2 reply=ok"
     " verdict=2 sequence=30 message_count=1 rejection_code=77 reason_size=4 reason=bad!",
-    "trimmed path=1 packet_number=70000",
+    "trimmed path=1 packet_number=70000 packet_count=1",
     "path_challenge token=9",
 ]
 

@@ -67,7 +67,9 @@ void print_sender_frames(PacketPrinter& printer) {
                                   .rate = 6,
                                   .round_trip_time = microseconds(8),
                                   .reply_path = 7,
-                                  .unsent_age = microseconds(13)});
+                                  .unsent_age = microseconds(13),
+                                  .unscheduled_target = 14,
+                                  .burst_counts = {16, 15}});
   printer.print_frame(ConnectionStatusFrame{.connection_id = 3,
                                             .outcome_index = 9,
                                             .completed_sequence = 10,
@@ -75,7 +77,8 @@ void print_sender_frames(PacketPrinter& printer) {
                                             .oldest_age = std::chrono::milliseconds(12),
                                             .limiter = Limiter::memory});
   printer.print_frame(std::uint32_t{4'000'000'000});
-  printer.print_frame(WriteOffFrame{.path_index = 1, .path_spend = 2000});
+  printer.print_frame(
+      WriteOffFrame{.path_index = 1, .path_spend = 2000, .unscheduled_spend = 3000});
   printer.print_frame(WaitingFrame{.first_sequence = 1, .sizes = {300, 4}, .connection_id = 5});
   printer.print_frame(FrameType::path_response, std::uint64_t{1} << 60U);
   printer.print_frame(CloseFrame{.error = {ErrorCode::fenced, "why"}});
@@ -97,7 +100,8 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .is_congested = true,
                                   .control_interval = microseconds(12),
                                   .max_rate = 13,
-                                  .max_burst = 14});
+                                  .max_burst = 14,
+                                  .unscheduled_limit = 15});
   printer.print_frame(ConnectionWindowFrame{.connection_id = 2,
                                             .admitted_sequence = 7,
                                             .is_open = true,

@@ -128,6 +128,8 @@ void ReceiverSettings::add_options(OptionSet& options) {
                     "This receiver's share of its ingress link; measured if omitted");
   options.add_value("link_buffer", "SIZE", receiver.link_buffer, parse_size,
                     "Its share of the buffer in front of that link; estimated if omitted");
+  options.add_flag("ingress_rule", receiver.ingress_rule,
+                   "The queue of that link trims or drops unscheduled packets first");
   options.add_value("memory_budget", "SIZE", receiver.memory_budget, parse_size,
                     "Bound on unconsumed messages (default 256 MiB)");
   options.add_value("standing_credit", "SIZE", receiver.standing_credit, parse_size,

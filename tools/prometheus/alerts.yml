@@ -78,6 +78,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} waits for the acknowledgement of a loss report"
+      - alert: PullwireIngressRuleMissing
+        expr: increase(pullwire_receiver_ingress_rule_failures_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} declares an ingress rule that its link does not apply"
       - alert: PullwireMessageKeepsFailing
         expr: increase(pullwire_receiver_failing_deliveries_total[1h]) > 0
         labels: {severity: ticket}

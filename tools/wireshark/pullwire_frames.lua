@@ -69,9 +69,9 @@ local FRAMES = {
   [0x01] = {name = "ping", fields = ""},
   [0x02] = {name = "status",
             fields = "number timestamp_us spent forfeited backlog rate round_trip_us reply_path "
-                     .. "unsent_age_us"},
+                     .. "unsent_age_us unscheduled_target exposed_count displaced_count"},
   [0x03] = {name = "spend", fields = "path_spend:4", has_no_length = true},
-  [0x04] = {name = "write_off", fields = "path path_spend"},
+  [0x04] = {name = "write_off", fields = "path path_spend unscheduled_spend"},
   [0x05] = {name = "waiting", fields = "connection first_sequence count size", read = read_waiting},
   [0x06] = {name = "path_response", fields = "token:8"},
   [0x07] = {name = "close", value_names = {error = ERRORS},
@@ -80,14 +80,14 @@ local FRAMES = {
             fields = "flags congested:flag timestamp_us echoed_timestamp_us credit_limit "
                      .. "standing_credit conditional_credit conditional_delay_us early_rate "
                      .. "latency_target_us output_delay_us control_interval_us max_rate "
-                     .. "max_burst"},
+                     .. "max_burst unscheduled_limit"},
   [0x09] = {name = "ack", fields = "path delay_us further_range_count end gap length",
             read = read_ack},
   [0x0a] = {name = "outcomes", value_names = {verdict = VERDICTS}, read = read_outcomes,
             fields = "connection first_index index_count run_count verdict sequence "
                      .. "message_count rejection_code reason_size reason:text reply_flags "
                      .. "reply_size reply:text"},
-  [0x0b] = {name = "trimmed", fields = "path packet_number:4"},
+  [0x0b] = {name = "trimmed", fields = "path packet_number:4 packet_count:1"},
   [0x0c] = {name = "path_challenge", fields = "token:8"},
   [0x0d] = {name = "connection", fields = "connection"},
   [0x0e] = {name = "connection_status", value_names = {limiter = LIMITERS},

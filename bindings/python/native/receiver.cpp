@@ -171,6 +171,7 @@ ReceiverOptions make_receiver_options(const Credentials& credentials,
   read_limit("udp_only", options.udp_only);
   read_limit("max_connections", options.max_connections);
   read_limit("max_delivery_count", options.max_delivery_count);
+  read_limit("ingress_rule", options.ingress_rule);
   read_limit("explicit_acknowledgement", options.explicit_acknowledgement);
   return options;
 }

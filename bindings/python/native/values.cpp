@@ -102,7 +102,8 @@ py::object convert_statistics(const ReceiverStatistics& statistics) {
       get_type("CreditStatistics")(credit.granted, credit.arrived, credit.lost, credit.written_off,
                                    credit.expired, credit.outstanding, credit.late),
       convert_connections(statistics.connections), convert_health(statistics.health),
-      statistics.unacknowledged_reports);
+      statistics.unacknowledged_reports, statistics.unscheduled_bytes,
+      statistics.lost_unscheduled_bytes, statistics.ingress_rule_failures);
 }
 
 }  // namespace pullwire::python

@@ -169,6 +169,7 @@ class Receiver(_native.Receiver):
         known_headers: Sequence[str] = (),
         transactional: bool = False,
         udp_only: bool = False,
+        ingress_rule: bool = False,
         authorize: Callable[[str], bool] | None = None,
         audit: AuditOptions | None = None,
         key_log_file: StrPath | None = None,
@@ -193,6 +194,7 @@ class Receiver(_native.Receiver):
             "max_connections": max_connections,
             "max_delivery_count": max_delivery_count,
             "explicit_acknowledgement": explicit_acknowledgement,
+            "ingress_rule": ingress_rule,
         }
         with _open_logs(key_log_file) as (log, key_log):
             super().__init__(credentials, listen, store, limits, authorize, log, key_log)

@@ -69,6 +69,7 @@ class EventKind(enum.StrEnum):
     OUTBOX_BEHIND = enum.auto()
     DELIVERY_FAILING = enum.auto()
     STORAGE_DAMAGED = enum.auto()
+    INGRESS_RULE_MISSING = enum.auto()
 
 
 class Limiter(enum.StrEnum):
@@ -254,6 +255,9 @@ class ReceiverStatistics:
     connections: list[ConnectionStatistics]
     health: HealthStatistics
     unacknowledged_reports: int
+    unscheduled_bytes: int
+    lost_unscheduled_bytes: int
+    ingress_rule_failures: int
 
 
 @dataclass(frozen=True)

@@ -42,6 +42,7 @@ typedef struct pullwire_receiver_options {
   /* See AuditOptions. */
   const char* audit_directory;
   uint64_t audit_max_size;
+  bool ingress_rule;
 } pullwire_receiver_options;
 
 typedef struct pullwire_sender_policy {

@@ -80,6 +80,9 @@ typedef struct pullwire_receiver_statistics {
   size_t listed_connection_count;
   pullwire_health_statistics health;
   uint64_t unacknowledged_reports;
+  uint64_t unscheduled_bytes;
+  uint64_t lost_unscheduled_bytes;
+  uint64_t ingress_rule_failures;
 } pullwire_receiver_statistics;
 
 void pullwire_sender_statistics_free(pullwire_sender_statistics* statistics);
