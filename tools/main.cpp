@@ -15,6 +15,7 @@ namespace {
 std::vector<CommandEntry> list_commands() {
   return {
       {"cert ca", "Create a certificate authority", create_cert_ca_command},
+      {"cert request", "Create a key and a certificate request", create_cert_request_command},
       {"cert issue", "Issue keys and certificates for endpoint names", create_cert_issue_command},
       {"cert revoke", "Add certificates to the revocation list", create_cert_revoke_command},
       {"send", "Send files, directories or standard input", create_send_command, {"send"}},

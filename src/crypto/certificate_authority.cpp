@@ -92,20 +92,62 @@ void add_extensions(X509* certificate, X509* issuer, const std::string& name,
   }
 }
 
-// The result is self-signed if `issuer` is null.
+OpenSslPointer<EVP_PKEY> generate_key() {
+  return adopt_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+}
+
+std::string write_private_key(const EVP_PKEY* key) {
+  return write_pem([&](BIO* stream) {
+    return PEM_write_bio_PrivateKey(stream, key, nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+bool add_common_name(X509_NAME* subject, const std::string& name) {
+  return X509_NAME_add_entry_by_NID(subject, NID_commonName, MBSTRING_UTF8,
+                                    reinterpret_cast<const unsigned char*>(name.data()),
+                                    static_cast<int>(std::min(name.size(), kMaxCommonNameSize)), -1,
+                                    0) == 1;
+}
+
+Status verify_request(X509_REQ* request, const std::string& name) {
+  constexpr int kMinSecurityBits = 112;
+  EVP_PKEY* key = X509_REQ_get0_pubkey(request);
+  if (key == nullptr || X509_REQ_verify(request, key) != 1) {
+    return Error{ErrorCode::authentication,
+                 "the request's signature is invalid: " + take_openssl_error()};
+  }
+  if (EVP_PKEY_get_security_bits(key) < kMinSecurityBits) {
+    return Error{ErrorCode::authentication, "the request's key is weaker than RSA 2048"};
+  }
+  std::array<char, kMaxCommonNameSize + 2> common_name{};
+  X509_NAME_get_text_by_NID(X509_REQ_get_subject_name(request), NID_commonName, common_name.data(),
+                            common_name.size());
+  if (name.substr(0, kMaxCommonNameSize) != common_name.data()) {
+    return Error{ErrorCode::authentication,
+                 "the request is not for " + name + ": its common name is " + common_name.data()};
+  }
+  return validate_peer_name(name);
+}
+
+CertificateRole select_leaf_role(std::optional<EndpointRole> role) {
+  return !role                          ? CertificateRole::sender_and_receiver
+         : role == EndpointRole::sender ? CertificateRole::sender
+                                        : CertificateRole::receiver;
+}
+
+// The result is self-signed if `issuer` is null. A null `public_key` generates a key.
 Result<CredentialPem> generate_certificate(const std::string& name, const Validity& validity,
-                                           CertificateRole role, const KeyPair* issuer) {
+                                           CertificateRole role, const KeyPair* issuer,
+                                           EVP_PKEY* public_key = nullptr) {
   if (const Status status = validate_period(validity); !status) {
     return status.error();
   }
-  const KeyPair subject{adopt_object(X509_new()),
-                        adopt_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
+  const KeyPair subject{adopt_object(X509_new()), public_key != nullptr
+                                                      ? adopt_object(EVP_PKEY_dup(public_key))
+                                                      : generate_key()};
   const KeyPair& signer = issuer != nullptr ? *issuer : subject;
   X509* certificate = subject.certificate.get();
-  if (X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
-                                 reinterpret_cast<const unsigned char*>(name.data()),
-                                 static_cast<int>(std::min(name.size(), kMaxCommonNameSize)), -1,
-                                 0) != 1) {
+  if (!add_common_name(X509_get_subject_name(certificate), name)) {
     return Error{ErrorCode::invalid_argument, "invalid certificate name: " + take_openssl_error()};
   }
   X509_set_version(certificate, X509_VERSION_3);
@@ -121,19 +163,17 @@ Result<CredentialPem> generate_certificate(const std::string& name, const Validi
   }
   return CredentialPem{
       write_pem([&](BIO* stream) { return PEM_write_bio_X509(stream, certificate); }),
-      write_pem([&](BIO* stream) {
-        return PEM_write_bio_PrivateKey(stream, subject.key.get(), nullptr, nullptr, 0, nullptr,
-                                        nullptr);
-      })};
+      public_key != nullptr ? "" : write_private_key(subject.key.get())};
 }
 
 Result<CredentialPem> issue_certificate(const CredentialPem& issuer_pem, const std::string& name,
-                                        const Validity& validity, CertificateRole role) {
+                                        const Validity& validity, CertificateRole role,
+                                        EVP_PKEY* public_key = nullptr) {
   const auto issuer = parse_issuer(issuer_pem);
   if (!issuer) {
     return issuer.error();
   }
-  auto pem = generate_certificate(name, validity, role, &*issuer);
+  auto pem = generate_certificate(name, validity, role, &*issuer, public_key);
   if (pem) {
     pem->authority = issuer_pem.authority;
     if (issuer_pem.certificate != issuer_pem.authority) {
@@ -207,10 +247,34 @@ Result<CredentialPem> CertificateAuthority::issue_leaf(const std::string& name,
   if (const Status status = validate_peer_name(name); !status) {
     return status.error();
   }
-  return issue_certificate(pem_, name, validity,
-                           !role                          ? CertificateRole::sender_and_receiver
-                           : role == EndpointRole::sender ? CertificateRole::sender
-                                                          : CertificateRole::receiver);
+  return issue_certificate(pem_, name, validity, select_leaf_role(role));
+}
+
+Result<CertificateRequest> generate_request(const std::string& name) {
+  const auto key = generate_key();
+  const auto request = adopt_object(X509_REQ_new());
+  if (!add_common_name(X509_REQ_get_subject_name(request.get()), name) ||
+      X509_REQ_set_pubkey(request.get(), key.get()) != 1 ||
+      X509_REQ_sign(request.get(), key.get(), EVP_sha256()) <= 0) {
+    return Error{ErrorCode::invalid_argument,
+                 "cannot create a request for " + name + ": " + take_openssl_error()};
+  }
+  return CertificateRequest{
+      write_pem([&](BIO* stream) { return PEM_write_bio_X509_REQ(stream, request.get()); }),
+      write_private_key(key.get())};
+}
+
+Result<CredentialPem> CertificateAuthority::sign_request(const std::string& request,
+                                                         const std::string& name,
+                                                         const Validity& validity,
+                                                         std::optional<EndpointRole> role) const {
+  const auto parsed = parse_requests(request, "the request");
+  if (const Status status = parsed ? verify_request(parsed->front().get(), name) : parsed.error();
+      !status) {
+    return status.error();
+  }
+  return issue_certificate(pem_, name, validity, select_leaf_role(role),
+                           X509_REQ_get0_pubkey(parsed->front().get()));
 }
 
 Result<Credentials> CertificateAuthority::issue_credentials(const std::string& name,

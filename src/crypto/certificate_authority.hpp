@@ -18,6 +18,14 @@ struct Validity {
   std::chrono::seconds not_before = -std::chrono::hours(1);
 };
 
+struct CertificateRequest {
+  /// PKCS #10.
+  std::string request;
+  std::string private_key;
+};
+
+Result<CertificateRequest> generate_request(const std::string& name);
+
 /// Immutable and thread-safe.
 class CertificateAuthority {
  public:
@@ -32,6 +40,11 @@ class CertificateAuthority {
   /// both roles. Fills every field but `revocation_list`.
   Result<CredentialPem> issue_leaf(const std::string& name, const Validity& validity = {},
                                    std::optional<EndpointRole> role = {}) const;
+  /// As `issue_leaf`, for the key of `request`, whose common name must be `name`. Its extensions
+  /// are ignored. The result has no `private_key`.
+  Result<CredentialPem> sign_request(const std::string& request, const std::string& name,
+                                     const Validity& validity,
+                                     std::optional<EndpointRole> role) const;
   /// `issue_leaf`, then `Credentials::parse_pem`.
   Result<Credentials> issue_credentials(const std::string& name,
                                         const Validity& validity = {}) const;

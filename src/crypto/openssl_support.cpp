@@ -82,6 +82,11 @@ Result<std::vector<OpenSslPointer<X509_CRL>>> parse_revocation_lists(std::string
   return parse_objects(pem, source, "revocation list", PEM_read_bio_X509_CRL);
 }
 
+Result<std::vector<OpenSslPointer<X509_REQ>>> parse_requests(std::string_view pem,
+                                                             std::string_view source) {
+  return parse_objects(pem, source, "certificate request", PEM_read_bio_X509_REQ);
+}
+
 Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem, std::string_view source) {
   OpenSslPointer<EVP_PKEY> key(
       PEM_read_bio_PrivateKey(open_pem(pem).get(), nullptr, refuse_passphrase, nullptr));

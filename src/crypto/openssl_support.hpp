@@ -40,6 +40,7 @@ struct OpenSslDeleter {
   static void free_object(X509* object) { X509_free(object); }
   static void free_object(X509_CRL* object) { X509_CRL_free(object); }
   static void free_object(X509_EXTENSION* object) { X509_EXTENSION_free(object); }
+  static void free_object(X509_REQ* object) { X509_REQ_free(object); }
   static void free_object(X509_STORE_CTX* object) { X509_STORE_CTX_free(object); }
 };
 
@@ -65,6 +66,8 @@ std::string_view get_asn1_bytes(const ASN1_STRING* value);
 Result<Certificates> parse_certificates(std::string_view pem, std::string_view source);
 Result<std::vector<OpenSslPointer<X509_CRL>>> parse_revocation_lists(std::string_view pem,
                                                                      std::string_view source);
+Result<std::vector<OpenSslPointer<X509_REQ>>> parse_requests(std::string_view pem,
+                                                             std::string_view source);
 Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem, std::string_view source);
 
 /// Returns the first DNS subject alternative name, if `validate_peer_name` accepts it.

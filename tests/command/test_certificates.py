@@ -75,3 +75,20 @@ class CertificateTest(CommandCase):
         self.start_receiver("--directory=inbox", "--allow=*1")
         self.send_files("-")
         self.assertIn("unauthorized", self.send_refused("gw2"))
+
+    def test_signed_request_keeps_the_private_key_on_its_host(self) -> None:
+        request = ["cert", "request", "gw3", "--directory=host"]
+        self.run_command(*request)
+        self.assertIn("exists", self.run_command(*request, status=1).stderr)
+        issue = ["cert", "issue", "--role=sender", "--request=host/request.pem"]
+        self.assertIn("is not for gw4", self.run_command(*issue, "gw4", status=1).stderr)
+        self.assertIn("one name", self.run_command(*issue, "gw3", "gw4", status=2).stderr)
+        result = self.run_command("cert", "issue", "gw3", "--request=pki/authority.pem", status=1)
+        self.assertIn("no valid PEM certificate request", result.stderr)
+        self.run_command(*issue, "gw3")
+        key_path = self.directory / "pki/gw3/private_key.pem"
+        self.assertFalse(key_path.exists())
+        (self.directory / "host/private_key.pem").rename(key_path)
+        self.assertEqual(key_path.stat().st_mode & 0o777, 0o600)
+        self.start_receiver("--directory=inbox")
+        self.send_files(self.write_file("batch", b"content"), name="gw3")

@@ -1,4 +1,4 @@
-// `pullwire cert ca`, `issue` and `revoke`. No command overwrites or deletes a key.
+// `pullwire cert ca`, `request`, `issue` and `revoke`. No command overwrites or deletes a key.
 #include <fcntl.h>
 #include <fmt/format.h>
 
@@ -24,6 +24,16 @@ constexpr const char* kAuthorityKeyName = "authority_key.pem";
 constexpr const char* kIssuedNamesDirectory = ".issued";
 constexpr mode_t kPublicMode = 0644;
 constexpr mode_t kPrivateMode = 0600;
+
+void check_absent(std::initializer_list<fs::path> paths, std::string_view content) {
+  for (const fs::path& path : paths) {
+    if (exists(symlink_status(path))) {
+      throw std::runtime_error(
+          fmt::format("{} exists and is left as it is; pass another --directory for a new {}",
+                      path.native(), content));
+    }
+  }
+}
 
 class CertCommand : public Command {
  protected:
@@ -71,13 +81,7 @@ class CaCommand final : public CertCommand {
   int run(const Output& output) override {
     const fs::path key_path = directory_ / kAuthorityKeyName;
     const fs::path certificate_path = directory_ / kCredentialNames.authority;
-    for (const fs::path& path : {key_path, certificate_path}) {
-      if (exists(symlink_status(path))) {
-        throw std::runtime_error(fmt::format(
-            "{} exists and is left as it is; pass another --directory for a new authority",
-            path.native()));
-      }
-    }
+    check_absent({key_path, certificate_path}, "authority");
     const auto authority = get_value(CertificateAuthority::generate_root(name_, get_validity()));
     const UniqueDescriptor directory = open_or_create_directory(directory_);
     write_new_file(key_path, authority.get_private_key(), kPrivateMode);
@@ -133,11 +137,15 @@ class IssueCommand final : public CertCommand {
     options.add_value("role", "ROLE", role_, parse_role,
                       "sender, receiver or both (default: as before a renewal, otherwise both)");
     options.add_flag("renew", is_renewal_, "Move existing credentials to NAME~1, NAME~2, ...");
+    options.add_path("request", request_path_, "Sign this certificate request; generate no key");
   }
 
   int run(const Output& output) override {
     if (names_.empty()) {
       throw UsageError("name at least one endpoint, such as gw1.example");
+    }
+    if (!request_path_.empty() && names_.size() != 1) {
+      throw UsageError(fmt::format("--request needs one name, but has {}", names_.size()));
     }
     const CertificateAuthority authority = load_authority();
     for (const std::string& name : names_) {
@@ -197,11 +205,16 @@ class IssueCommand final : public CertCommand {
   /// The directory appears complete or not at all.
   void issue_credentials(const CertificateAuthority& authority, const std::string& name,
                          RoleLimit role, const Output& output) const {
-    const CredentialPem pem = get_value(authority.issue_leaf(name, get_validity(), role));
+    const CredentialPem pem =
+        get_value(request_path_.empty() ? authority.issue_leaf(name, get_validity(), role)
+                                        : authority.sign_request(read_text_file(request_path_),
+                                                                 name, get_validity(), role));
     const TemporaryDirectory staging(directory_);
     const fs::path staged = staging.get_path() / name;
     const UniqueDescriptor staged_directory = open_or_create_directory(staged);
-    write_new_file(staged / kCredentialNames.private_key, pem.private_key, kPrivateMode);
+    if (!pem.private_key.empty()) {
+      write_new_file(staged / kCredentialNames.private_key, pem.private_key, kPrivateMode);
+    }
     write_new_file(staged / kCredentialNames.certificate, pem.certificate, kPublicMode);
     write_new_file(staged / kCredentialNames.authority, pem.authority, kPublicMode);
     if (const std::string list = read_revocation_list(); !list.empty()) {
@@ -228,7 +241,41 @@ class IssueCommand final : public CertCommand {
 
   std::vector<std::string> names_;
   std::optional<RoleLimit> role_;
+  fs::path request_path_;
   bool is_renewal_ = false;
+};
+
+class RequestCommand final : public Command {
+ public:
+  RequestCommand() {
+    options.add_value("name", "NAME", name_, parse_name, "This host's DNS name").is_positional =
+        true;
+    options.add_path("directory", directory_, "The new credentials directory (default: NAME)");
+  }
+
+  int run(const Output& output) override {
+    if (name_.empty()) {
+      throw UsageError("name this endpoint, such as gw1.example");
+    }
+    const fs::path destination = directory_.empty() ? fs::path(name_) : directory_;
+    const fs::path key_path = destination / kCredentialNames.private_key;
+    const fs::path request_path = destination / "request.pem";
+    check_absent({key_path, request_path}, "key");
+    const CertificateRequest generated = get_value(generate_request(name_));
+    const UniqueDescriptor directory = open_or_create_directory(destination);
+    write_new_file(key_path, generated.private_key, kPrivateMode);
+    write_new_file(request_path, generated.request, kPublicMode);
+    sync_file(directory);
+    output.print_result(
+        {{"request", request_path.native()}, {"private_key", key_path.native()}},
+        fmt::format("created {}; sign it with `pullwire cert issue {} --request FILE`",
+                    request_path.native(), name_));
+    return 0;
+  }
+
+ private:
+  std::string name_;
+  fs::path directory_;
 };
 
 class RevokeCommand final : public CertCommand {
@@ -274,6 +321,10 @@ class RevokeCommand final : public CertCommand {
 
 std::unique_ptr<Command> create_cert_ca_command() {
   return std::make_unique<CaCommand>();
+}
+
+std::unique_ptr<Command> create_cert_request_command() {
+  return std::make_unique<RequestCommand>();
 }
 
 std::unique_ptr<Command> create_cert_issue_command() {

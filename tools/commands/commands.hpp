@@ -6,6 +6,7 @@
 namespace pullwire::tool {
 
 std::unique_ptr<Command> create_cert_ca_command();
+std::unique_ptr<Command> create_cert_request_command();
 std::unique_ptr<Command> create_cert_issue_command();
 std::unique_ptr<Command> create_cert_revoke_command();
 std::unique_ptr<Command> create_send_command();
