@@ -20,5 +20,6 @@
 #include "pullwire/c/receiver.h"
 #include "pullwire/c/sender.h"
 #include "pullwire/c/statistics.h"
+#include "pullwire/c/testing.h"
 
 #endif /* PULLWIRE_PULLWIRE_H */

@@ -33,9 +33,9 @@ pullwire_status pullwire_read_audit_log(const char* directory, const char* sende
     const auto gaps = read_audit_log(read_string(directory, "directory"), query, visit);
     for (std::size_t index = 0; gaps && gap_callback != nullptr && index < gaps->size(); ++index) {
       const AuditGap& source = (*gaps)[index];
+      const std::string cause(to_string(source.cause));
       const pullwire_audit_gap gap{
-          to_string(source.cause).data(),
-          source.begin_time.value_or(SystemTime::min()).time_since_epoch().count(),
+          cause.c_str(), source.begin_time.value_or(SystemTime::min()).time_since_epoch().count(),
           source.end_time.value_or(SystemTime::max()).time_since_epoch().count()};
       gap_callback(context, &gap);
     }

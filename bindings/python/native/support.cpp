@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "pullwire/pullwire.h"
+#include "pullwire/testing.hpp"
 
 namespace pullwire::python {
 namespace {
@@ -138,6 +139,15 @@ PYBIND11_MODULE(_native, module) {
   get_type("Error");
   module.attr("version") = pullwire_version();
   bind_credentials(module);
+  py::class_<TestNetwork>(module, "TestNetwork")
+      .def(py::init([] { return get_value(TestNetwork::open()); }))
+      .def_readonly("sender_credentials", &TestNetwork::sender_credentials)
+      .def_readonly("receiver_credentials", &TestNetwork::receiver_credentials)
+      .def("start_relay",
+           [](TestNetwork& self, const std::string& address) {
+             return get_value(self.start_relay(address));
+           })
+      .def("set_outage", &TestNetwork::set_outage);
   bind_audit(module);
   bind_sender(module);
   bind_receipts(module);
