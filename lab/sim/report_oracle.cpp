@@ -168,8 +168,9 @@ void ReportOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggre
   bool lacks_message = false;
   for (Tag tag = 0; tag < log_.messages.size() && !lacks_message; ++tag) {
     const MessageHistory& message = log_.messages[tag];
-    lacks_message =
-        message.aggregator == aggregator && message.handed_count > 0 && is_missing(state, tag);
+    // A cancelled message has a verdict without a hand-over.
+    lacks_message = message.aggregator == aggregator && is_missing(state, tag) &&
+                    (message.handed_count > 0 || !message.stored_verdicts.empty());
   }
   if (!lacks_message) {
     environment_.report_violation(
