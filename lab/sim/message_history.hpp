@@ -55,6 +55,8 @@ struct MessageHistory {
   Duration stored_time{};
   std::set<Verdict> stored_verdicts;
   bool was_receipt_lost = false;
+  /// Whether later rejections have made its verdict `forgotten`.
+  bool was_verdict_trimmed = false;
   /// Whether the latest rollback that concerns it took its verdict, and it has not had one again.
   bool is_receipt_lost = false;
 

@@ -82,6 +82,14 @@ void StoreOracle::update_stream(const StreamId& stream_id, VerdictSets sets) {
       }
     }
   }
+  if (is_rollback_due_) {
+    // A backup from before a loss has a trimmed verdict again, and so lacks nothing.
+    for (const Interval& range : sets[static_cast<std::size_t>(Verdict::forgotten)]) {
+      for (const Tag tag : log_.list_tags({stream_id, range})) {
+        log_.messages[tag].is_receipt_lost &= !log_.messages[tag].was_verdict_trimmed;
+      }
+    }
+  }
   previous = std::move(sets);
   // Later messages first, because their rejections let an earlier verdict be forgotten.
   for (const auto& [tag, verdict] : std::views::reverse(changes)) {
@@ -102,6 +110,8 @@ void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
   } else if (const char* problem = find_invalid_change(message, verdict)) {
     environment_.report_violation(fmt::format("{} (tag {})", problem, tag));
   }
+  message.was_verdict_trimmed |=
+      !is_rollback_due_ && message.stored_verdict && verdict == Verdict::forgotten;
   message.stored_verdict = verdict;
   // A cancellation may give `forgotten` again, which a second store's rows then do not change.
   const bool is_loss_mark =

@@ -223,11 +223,15 @@ std::optional<std::uint64_t> update_unlisted_message(const AttachOperation& oper
   // An outbox syncs a reply's token together with its report.
   const bool is_reported =
       request.is_first_attach && request.owner_token == row.ownership.owner_token;
-  if (message && (is_reported || message->id.sequence < request.streams.front().sequences.begin ||
-                  message->id.sequence < request.get_listed_end(message->id.stream_id))) {
+  // A message before the first listed stream may have had its outcome from another store.
+  const auto is_known = [&](const UnlistedMessage& other) {
+    return other.id.sequence < std::max(request.streams.front().sequences.begin,
+                                        request.get_listed_end(other.id.stream_id));
+  };
+  if (message && (is_reported || is_known(*message))) {
     message.reset();
   }
-  if (const auto& added = operation.unlisted_message) {
+  if (const auto& added = operation.unlisted_message; added && !is_known(*added)) {
     message = {added->id, std::max(added->max_tag, message.value_or(*added).max_tag)};
   }
   return message ? std::optional(message->max_tag) : std::nullopt;

@@ -267,6 +267,17 @@ TEST_F(StoreRequests, DamageToAnUnlistedStreamRefusesAnOutboxThatMayBeBehind) {
   }
 }
 
+TEST_F(StoreRequests, AHeldMessageBeforeTheFirstListedStreamIsNotUnlisted) {
+  for (const std::uint64_t sequence : {9U, 10U}) {
+    TestConnection connection(fmt::format("gw{}", sequence));
+    connection.request.streams[0].sequences.begin = 10;
+    AttachOperation operation = connection.make_attach();
+    operation.unlisted_message = {{draw_id(), sequence}, 7};
+    EXPECT_EQ(require_value(connection.try_attach(store_, operation)).unlisted_tag.has_value(),
+              sequence == 10);
+  }
+}
+
 TEST_F(StoreRequests, ARowUnderAnotherKeyIsDamaged) {
   consume_range(0, 20);
   RowMap rows = store_.copy_rows();
