@@ -40,3 +40,28 @@ Seeds 1 to 100,000 at commit a95cfef: no failure, and five stalls of 20 s or mor
 one (15849) is on a path of 600 ms with 10% loss and a one-packet buffer; I did not read the other four.
 These seeds include 40,000 that the fixes were made on, and three wider runs found 11, 1 and 1 failures
 in 180,000, about 160,000 and 100,000 seeds, so another range may well find more.
+
+## After the redesign
+
+Of 180,000 new seeds at 3d62e82, two waited 60 s and ten more over 20 s.
+
+| Cause | Seed | Fix |
+| --- | --- | --- |
+| A livelock. The echo of a revocation took a fast backup path and reopened the window. Frames from before it then arrived on a slow path, and revoked again. | 245920 | After a trim, the window stays closed until one more message is admitted. |
+| The first burst lost hundreds of packets, which outnumbered those of the next 30 rounds. The loss stayed "excessive", so random loss counted as overflow, and the window stayed at four packets. | 228278, 266806 | Recent loss is forgotten after a recovery round. |
+| A rate guess ten times too high, with a buffer of one packet: too few packets passed for a heavy verdict. | 349685 | A bulk sender halves an unmeasured rate while its loss is excessive. |
+| One path kept a delay of seconds from a suspend, and a failover waited for its third timeout. | 277322, 396640 | After 4 s without an answer, one timeout suffices if another path is in an outage. |
+| A standby behind a second address sends resets all the time, so two timeouts on the only good path ended the session. | 228278 | A path without its own reset needs three. This has no directed test. |
+| Admission compared one connection's progress with its session's credit, and revoked connections that shared it. | by reading | It compares the session's totals. |
+
+The uplink causes are rare, so I drew 3,000 worlds with mostly 600 ms, 10% loss, 1 to 20 Mbit/s and 256 KiB messages:
+
+| Simulated | Waits of 16 to 32 s | Longer |
+| --- | --- | --- |
+| Before | 73 | 15 |
+| Forgetting the overflow | 19 | 4 |
+| That, and the minimum window counts as backed off; removed | 16 | 5 |
+| The fixes of the table | 20 | 3 |
+
+Halving the guess gains nothing there. It does on a path without loss, which `LongPathTest` shows. The slow run that I read
+afterwards is no stall: with a buffer below one packet and 10% loss, 256 KiB moves at a steady 5 KB/s.
