@@ -36,3 +36,9 @@ backoff. A frame for selective repeats would remove that; it is not built.
 **Lookups.** Only a message for which `make_receipt` was called can have a receipt that the receiver
 does not know. Only those are looked up at a release, in the shard's next fenced write, which also
 waits for a commit in doubt and makes the answer durable.
+
+## A failing row, on an idle machine
+
+`benchmarks/receipts.py failing-row --seconds 12` on an 8-core VM with its disk, three alternating runs. The other gateways' p99
+was 4.2, 3.8 and 11.0 ms without the row, and 8.1, 5.5 and 4.8 ms with it; p50 was 2.0 to 2.3 ms in all. The runs differ by more than the
+10% that was to be shown.

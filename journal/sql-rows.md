@@ -33,7 +33,8 @@ load average of 50 to 97.
 | No locks | 22, 27, 24, 30 |
 | Paused in four transactions with 160 locks | 45, 37, 45, 44 |
 
-The goal was 20 ms, and a prototype of the old scheme took 811. It is missed here; an idle machine was not available.
+The goal was 20 ms, and a prototype of the old scheme took 811. It is missed here, and on an idle 8-core VM too: 23 ms
+without locks and 32 ms with them, in each of three runs.
 The time without locks is more than the prototype's 4 ms for one statement, because an attach here reads 2,400 keys.
 
 ## Synchronous replicas

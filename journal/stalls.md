@@ -63,5 +63,6 @@ The uplink causes are rare, so I drew 3,000 worlds with mostly 600 ms, 10% loss,
 | That, and the minimum window counts as backed off; removed | 16 | 5 |
 | The fixes of the table | 20 | 3 |
 
-Halving the guess gains nothing there. It does on a path without loss, which `LongPathTest` shows. The slow run that I read
+Halving the guess gains nothing there. It did on a path without loss in `LongPathTest`, which after later changes to the
+transport passes without it too. The slow run that I read
 afterwards is no stall: with a buffer below one packet and 10% loss, 256 KiB moves at a steady 5 KB/s.
