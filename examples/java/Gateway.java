@@ -1,0 +1,134 @@
+// Sends each line of standard input, tagged with its number. After a crash, run it on the same input.
+// java -cp /usr/share/java/jna.jar Gateway.java CERTIFICATE KEY AUTHORITY OUTBOX NAME ADDRESS
+import com.sun.jna.Callback;
+import com.sun.jna.NativeLibrary;
+import com.sun.jna.Pointer;
+import com.sun.jna.StringArray;
+import com.sun.jna.Structure;
+import com.sun.jna.Structure.FieldOrder;
+import com.sun.jna.ptr.PointerByReference;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+
+// Each structure declares a prefix of its C fields. A C bool is a byte: JNA's boolean has 4 bytes.
+public class Gateway {
+  @FieldOrder({"structSize", "credentials", "uplinks", "uplinkCount", "outboxDirectory"})
+  public static class SenderOptions extends Structure {
+    public long structSize, uplinkCount;
+    public Pointer credentials, uplinks;
+    public String outboxDirectory;
+  }
+
+  @FieldOrder({"structSize", "name", "addresses", "addressCount"})
+  public static class ConnectOptions extends Structure {
+    public long structSize, addressCount;
+    public String name;
+    public Pointer addresses;
+  }
+
+  @FieldOrder({"structSize", "tag"})
+  public static class SendOptions extends Structure {
+    public long structSize, tag;
+  }
+
+  @FieldOrder({"pendingTags", "pendingTagCount", "hasLastStoredTag", "lastStoredTag"})
+  public static class RecoveredState extends Structure {
+    public Pointer pendingTags;
+    public long pendingTagCount, lastStoredTag;
+    public byte hasLastStoredTag;
+  }
+
+  @FieldOrder({"streamId", "sequence", "tag", "outcome"})
+  public static class Completion extends Structure {
+    public byte[] streamId = new byte[16];
+    public long sequence, tag;
+    public int outcome;
+
+    public Completion(Pointer pointer) {
+      super(pointer);
+      read();
+    }
+  }
+
+  // A Structure parameter would be written back after the callback has freed it.
+  public interface CompletionCallback extends Callback {
+    void invoke(Pointer context, Pointer completion);
+  }
+
+  static final long NO_TIMEOUT = -1;
+  static final int WOULD_BLOCK = 2;
+  static final NativeLibrary LIBRARY = NativeLibrary.getInstance("pullwire");
+
+  static int callFunction(String name, Object... arguments) {
+    return LIBRARY.getFunction("pullwire_" + name).invokeInt(arguments);
+  }
+
+  static String getString(String name, Object... arguments) {
+    return LIBRARY.getFunction("pullwire_" + name).invokeString(arguments, false);
+  }
+
+  static void checkStatus(int status) {
+    if (status != 0) {
+      throw new IllegalStateException(getString("get_last_error"));
+    }
+  }
+
+  static final CompletionCallback PRINT_OUTCOME = (context, pointer) -> {
+    var completion = new Completion(pointer);
+    String outcome = getString("get_outcome_name", completion.outcome);
+    System.out.print("line " + completion.tag + ": " + outcome + "\n");
+    checkStatus(callFunction("completion_acknowledge", pointer));
+  };
+
+  static void printOutcomes(Pointer sender, long timeout) {
+    checkStatus(callFunction("sender_poll_completions", sender, timeout, PRINT_OUTCOME, null));
+    checkStatus(callFunction("sender_poll_events", sender, null, null));
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    if (arguments.length != 6) {
+      throw new IllegalArgumentException("expected CERTIFICATE KEY AUTHORITY OUTBOX NAME ADDRESS");
+    }
+    var handle = new PointerByReference();
+    checkStatus(callFunction(
+        "credentials_load_files", arguments[0], arguments[1], arguments[2], null, handle));
+    var options = new SenderOptions();
+    options.structSize = options.size();
+    options.credentials = handle.getValue();
+    options.outboxDirectory = arguments[3];
+    checkStatus(callFunction("sender_open", options, handle));
+    Pointer sender = handle.getValue();
+
+    var target = new ConnectOptions();
+    target.structSize = target.size();
+    target.name = arguments[4];
+    target.addresses = new StringArray(new String[] {arguments[5]});
+    target.addressCount = 1;
+    checkStatus(callFunction("sender_connect", sender, target, handle));
+    Pointer connection = handle.getValue();
+    var recovered = (RecoveredState) LIBRARY.getFunction("pullwire_connection_get_recovered_state")
+        .invoke(RecoveredState.class, new Object[] {connection});
+
+    var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    var message = new SendOptions();
+    message.structSize = message.size();
+    for (String line; (line = input.readLine()) != null; ) {
+      if (++message.tag <= recovered.lastStoredTag && recovered.hasLastStoredTag != 0) {
+        continue;
+      }
+      byte[] payload = line.getBytes(StandardCharsets.UTF_8);
+      int status;
+      while ((status = callFunction("connection_try_send", connection, payload,
+          (long) payload.length, message, null)) == WOULD_BLOCK) {
+        printOutcomes(sender, NO_TIMEOUT);
+      }
+      checkStatus(status);
+      printOutcomes(sender, 0);
+    }
+    checkStatus(callFunction("sender_close", sender, NO_TIMEOUT));
+    printOutcomes(sender, 0);
+    LIBRARY.getFunction("pullwire_sender_free").invokeVoid(new Object[] {sender});
+  }
+}
