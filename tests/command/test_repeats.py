@@ -5,7 +5,15 @@ import shutil
 import signal
 from pathlib import Path
 
-from command_case import TIMEOUT, CommandCase, Process, inject_faults, read_tree, wait_until
+from command_case import (
+    COMMAND,
+    TIMEOUT,
+    CommandCase,
+    Process,
+    inject_faults,
+    read_tree,
+    wait_until,
+)
 
 MIB = 2**20
 FIXTURES = Path(__file__).parent / "fixtures"
@@ -170,13 +178,11 @@ class RepeatTest(CommandCase):
 class OutboxTest(CommandCase):
     def kill_sender_in_file(self) -> None:
         self.write_file("large", bytes(40 * MIB))
-        sender = self.start_sender("large", "--outbox=out", "--send-buffer=4MiB")
-        self.wait_for_pending_messages()
-        sender.kill()
-
-    def wait_for_pending_messages(self) -> None:
-        wait_until(lambda: any(path.stat().st_size > MIB for path in self.directory.glob("out/*")))
-        wait_until(lambda: "pending" in self.run_command("inspect", "--export", "out").stdout)
+        # Opening takes 2 syncs, and the file at least one for each of its 10 send buffers.
+        command = [*inject_faults("fdatasync:10:kill_after"), COMMAND, "send", "large"]
+        options = [*self.list_sender_options(), "--outbox=out", "--send-buffer=4MiB"]
+        self.run_program(*map(str, command), *options, status=-signal.SIGKILL)
+        self.assertIn("pending", self.run_command("inspect", "--export", "out").stdout)
 
     def test_drain_reports_a_file_that_was_cut_off(self) -> None:
         self.kill_sender_in_file()
