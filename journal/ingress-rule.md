@@ -16,6 +16,14 @@ threshold of half the buffer unless stated. They predate the merge with TCP path
 | The same on 100 Mbit/s | 45.0 / 78.0 / 106 | 25.0 / 40.8 / 71 |
 | `shared-ingress`, p99 | 2,798 | 8,330; 5,602 at a quarter |
 
+On **real sockets** (`f18a887`, 32 idle cores, `peak` for 11 s, a threshold of a quarter), with the maximum and the worst gateway's p99:
+
+| Seed | With the rule | `tcp-striped` |
+| --- | --- | --- |
+| 31 | 20.1 / 48.3 / 99.6; 205; 183 | 19.2 / 62.6 / 137.7; 372; 274 |
+| 32 | 20.1 / 47.3 / 99.0; 214; 191 | 19.4 / 65.3 / 148.6; 310; 277 |
+| 33 | 20.7 / 48.8 / 108.1; 217; 196 | 19.8 / 64.0 / 148.3; 326; 277 |
+
 ## Design
 
 **A ledger of their own.** My first plan was conditional credit with no delay. Grants would then repay marked
