@@ -85,7 +85,8 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
   status_time_ = now;
   completed_sequence_ =
       std::clamp(status.completed_sequence, completed_sequence_, reported_.find_absent(0));
-  record_->set_completed_sequence(completed_sequence_);
+  // `completed_sequence_` starts at what the attach confirmed, which may not be synced.
+  record_->set_completed_sequence(std::min(status.completed_sequence, completed_sequence_));
   while (!rejection_sizes_.empty() && rejection_sizes_.begin()->first < completed_sequence_) {
     rejection_bytes_ -= rejection_sizes_.extract(rejection_sizes_.begin()).mapped();
   }
