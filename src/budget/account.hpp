@@ -53,6 +53,8 @@ struct Account {
   /// Whether its fair share of the link, rather than its own rate, limits its grants.
   bool is_congested = false;
 
+  /// Bytes per second at which the sender may transmit its latest grant.
+  double pacing_rate = 0;
   /// When the data of its grants so far will have arrived.
   Instant arrival_end_time;
   /// When its latest reservation becomes a grant.

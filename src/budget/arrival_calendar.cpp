@@ -71,6 +71,8 @@ Instant ArrivalCalendar::reserve_first_fit(const Arrival& arrival, Instant max_s
 
 void ArrivalCalendar::force_reserve(const Arrival& arrival, double buffer_bytes) {
   const double max_queue = buffer_bytes / bytes_per_tick_;
+  booked_index_ = std::max(booked_index_, static_cast<double>(current_index_)) +
+                  arrival.bytes / bytes_per_tick_;
   visit_changes(arrival, [&](std::int64_t index, Slot& changed) {
     Slot& slot = get_slot(index);
     // A measured queue can exceed `buffer_bytes`.
@@ -78,6 +80,12 @@ void ArrivalCalendar::force_reserve(const Arrival& arrival, double buffer_bytes)
     slot = changed = {changed.arrivals - overflow, changed.queue - overflow};
     return true;
   });
+}
+
+double ArrivalCalendar::get_spare_rate(Instant time) {
+  const Slot& slot = get_slot(std::clamp(time.time_since_epoch() / kGrantTick + 1, current_index_,
+                                         current_index_ + kSlotCount / 2));
+  return (1 - slot.arrivals) * bytes_per_tick_ / to_seconds(kGrantTick);
 }
 
 void ArrivalCalendar::raise_queue(Duration queue_delay) {

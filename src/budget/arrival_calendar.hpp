@@ -31,6 +31,10 @@ class ArrivalCalendar {
   Instant reserve_first_fit(const Arrival& arrival, Instant max_start, double max_queue_bytes);
   /// Reserves `arrival` whatever the queue becomes. What overflows `buffer_bytes` delays nothing.
   void force_reserve(const Arrival& arrival, double buffer_bytes);
+  /// Returns the bytes per second that the reservations leave at `time`.
+  double get_spare_rate(Instant time);
+  /// Returns whether the recent reservations add up to less link time than has passed.
+  bool is_underbooked() const { return booked_index_ <= static_cast<double>(current_index_); }
   /// Adds what is needed for the present queue to last at least `queue_delay`.
   void raise_queue(Duration queue_delay);
 
@@ -51,6 +55,8 @@ class ArrivalCalendar {
   double bytes_per_tick_ = 1;
   std::vector<Slot> slots_;
   std::int64_t current_index_ = 0;
+  /// When the link would finish if each reservation had arrived at the time it was made.
+  double booked_index_ = 0;
 };
 
 }  // namespace pullwire

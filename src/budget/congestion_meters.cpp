@@ -10,8 +10,11 @@ namespace {
 
 /// A measurement of the queue ends early once it has this many senders.
 constexpr std::size_t kFullSenderCount = 16;
-/// Loss up to this much above the base loss is not congestion.
-constexpr double kLossTolerance = 0.02;
+/// A train is long enough to outlast the batches of a network card.
+constexpr double kMinTrainBytes = 8 * kBaseDatagramSize;
+constexpr Duration kMinTrainTime = 2ms;
+/// The part of the peak rate above which the link is busy.
+constexpr double kBusyFraction = 0.75;
 
 /// Returns the entry of `initial.sender`, which is added if it is new, or nullptr if `entries`
 /// is full; further senders would only lengthen the search.
@@ -26,87 +29,100 @@ Entry* find_or_add_entry(std::vector<Entry>& entries, const Entry& initial) {
 
 }  // namespace
 
+double get_decay_factor(Duration elapsed, Duration time_constant) {
+  return std::exp(-to_seconds(elapsed) / to_seconds(time_constant));
+}
+
 Duration get_measurement_timeout(Duration round_trip_time) {
   return std::max<Duration>(100ms, 2 * round_trip_time);
 }
 
-void QueueMeter::add_sample(const void* sender, Duration delay) {
-  if (delay == Duration::max()) {
+void QueueMeter::add_sample(const SenderSample& sample) {
+  if (sample.min_queue_delay == Duration::max()) {
     return;
   }
-  if (Entry* entry = find_or_add_entry(entries_, {sender, delay})) {
-    entry->min_delay = std::min(entry->min_delay, delay);
+  if (Entry* entry = find_or_add_entry(entries_, {sample.sender, sample.min_queue_delay})) {
+    entry->min_delay = std::min(entry->min_delay, sample.min_queue_delay);
+    if (sample.has_independent_delay && !std::exchange(entry->is_independent, true)) {
+      ++independent_count_;
+    }
   }
 }
 
 std::optional<Duration> QueueMeter::finish_measurement(Instant now, Duration round_trip_time) {
   const std::size_t count = entries_.size();
-  const Duration length = count >= kFullSenderCount  ? round_trip_time / 32
-                          : count >= kMinSenderCount ? round_trip_time / 2
-                                                     : get_measurement_timeout(round_trip_time);
+  const bool is_valid = independent_count_ >= kMinSenderCount;
+  const Duration length = is_valid ? round_trip_time / (count >= kFullSenderCount ? 32 : 2)
+                                   : get_measurement_timeout(round_trip_time);
   if (now < start_time_ + length) {
     return std::nullopt;
   }
   Duration delay{};
-  if (count >= kMinSenderCount) {
+  if (is_valid) {
     std::ranges::sort(entries_, {}, &Entry::min_delay);
     // The line through the 12.5th and 50th percentiles, extended to the 0th.
     const Duration low_delay = entries_[count / 8].min_delay;
     delay = std::max(Duration(), low_delay - (entries_[count / 2].min_delay - low_delay) / 3);
   }
   entries_.clear();
+  independent_count_ = 0;
   start_time_ = now;
   return delay;
 }
 
-void LossMeter::add_sample(const SenderSample& sample, Instant start_time) {
-  if (start_time < valid_time_) {
+void CapacityMeter::add_observation(const LinkObservation& observation) {
+  const auto bytes = static_cast<double>(observation.data_bytes + observation.control_bytes);
+  if (bytes == 0) {
     return;
   }
-  arrived_bytes_ += sample.arrived_bytes;
-  lost_bytes_ += sample.lost_bytes;
-  if (sample.lost_bytes != 0) {
-    if (Entry* entry = find_or_add_entry(entries_, {sample.sender, 0})) {
-      entry->lost_bytes += sample.lost_bytes;
-    }
+  // The observations of several shards overlap in time.
+  const Instant end_time = std::max(train_end_time_, observation.last_arrival_time);
+  const double gap_seconds = to_seconds(end_time - std::exchange(train_end_time_, end_time));
+  virtual_queue_bytes_ =
+      std::clamp(virtual_queue_bytes_ + bytes - kBusyFraction * peak_rate_ * gap_seconds, 0.0,
+                 kMinTrainBytes + peak_rate_ * to_seconds(kMinTrainTime));
+  train_bytes_ += bytes * std::clamp(to_seconds(observation.last_arrival_time - train_start_time_) /
+                                         to_seconds(observation.last_arrival_time -
+                                                    observation.first_arrival_time + 1ns),
+                                     0.0, 1.0);
+  const Duration duration = end_time - train_start_time_;
+  if (duration < kMinTrainTime) {
+    return;
+  }
+  const double rate = train_bytes_ / to_seconds(duration);
+  if (train_bytes_ >= kMinTrainBytes || rate < peak_rate_) {
+    peak_rate_ *= get_decay_factor(end_time - std::exchange(peak_time_, end_time), kLinkMemoryTime);
+    peak_rate_ = std::max(peak_rate_, rate);
+    train_start_time_ = end_time;
+    train_bytes_ = 0;
   }
 }
 
-void LossMeter::ignore_until(Instant time) {
-  start_round(valid_time_ = std::max(valid_time_, time));
+bool CapacityMeter::is_link_busy() const {
+  return virtual_queue_bytes_ > kMinTrainBytes * 0.4;
 }
 
-void LossMeter::start_round(Instant time) {
-  entries_.clear();
-  arrived_bytes_ = 0;
-  lost_bytes_ = 0;
-  start_time_ = time;
-}
-
-std::optional<LossMeter::Round> LossMeter::finish_round(Instant now, Duration round_trip_time,
-                                                        double base_loss) {
-  if (now < start_time_ + round_trip_time / 2) {
-    return std::nullopt;
+void LossMeter::add_loss(const void* sender, double bytes) {
+  excess_bytes_ += bytes;
+  if (Entry* entry = find_or_add_entry(entries_, {sender, 0})) {
+    entry->lost_bytes += bytes;
   }
-  std::int64_t max_lost_bytes = 0;
-  std::size_t sender_count = 0;
+}
+
+bool LossMeter::detect_excess(std::size_t sender_count, double threshold_bytes) {
+  double max_lost_bytes = 0;
+  std::size_t affected_count = 0;
   for (const Entry& entry : entries_) {
     max_lost_bytes = std::max(max_lost_bytes, entry.lost_bytes);
-    sender_count += entry.lost_bytes > 0 ? 1 : 0;
+    affected_count += entry.lost_bytes > 0 ? 1 : 0;
   }
-  const double lost_count =
-      std::max(0.0, static_cast<double>(lost_bytes_ - max_lost_bytes) / kBaseDatagramSize);
-  const double packet_count = lost_count + static_cast<double>(arrived_bytes_) / kBaseDatagramSize;
-  // Random loss comes in runs, so its count varies more than a Poisson count does.
-  const double base_count = base_loss * packet_count;
   const bool is_excessive =
-      sender_count >= kMinSenderCount &&
-      lost_count > 1.5 * base_count + 3 * std::sqrt(base_count) + kLossTolerance * packet_count;
-  if (!is_excessive && kLossTolerance * packet_count < static_cast<double>(kMinSenderCount)) {
-    return std::nullopt;
+      affected_count >= std::min(kMinSenderCount, sender_count / 2 + 1) &&
+      excess_bytes_ - (sender_count >= kMinSenderCount ? max_lost_bytes : 0) > threshold_bytes;
+  if (is_excessive || excess_bytes_ <= 0) {
+    *this = {};
   }
-  start_round(now);
-  return Round{lost_count / packet_count, is_excessive};
+  return is_excessive;
 }
 
 }  // namespace pullwire

@@ -13,6 +13,12 @@ namespace pullwire {
 /// their uplink controllers.
 inline constexpr std::size_t kMinSenderCount = 4;
 
+/// The time constant with which measurements of the link are forgotten.
+inline constexpr Duration kLinkMemoryTime = 20s;
+
+/// Returns the part of a value that remains after `elapsed`.
+double get_decay_factor(Duration elapsed, Duration time_constant);
+
 /// Returns the time after which a measurement ends, however few packets it has.
 Duration get_measurement_timeout(Duration round_trip_time);
 
@@ -20,8 +26,7 @@ Duration get_measurement_timeout(Duration round_trip_time);
 /// So it is the lower edge of the distribution of the senders' minimum delays.
 class QueueMeter {
  public:
-  /// Ignores a `delay` of Duration::max().
-  void add_sample(const void* sender, Duration delay);
+  void add_sample(const SenderSample& sample);
   /// Returns the queueing delay if a measurement ends at `now`; 0 if too few senders were heard.
   std::optional<Duration> finish_measurement(Instant now, Duration round_trip_time);
 
@@ -29,41 +34,51 @@ class QueueMeter {
   struct Entry {
     const void* sender;
     Duration min_delay;
+    bool is_independent = false;
   };
 
   std::vector<Entry> entries_;
+  /// The entries with a sample that the sender's own packets have not delayed.
+  std::size_t independent_count_ = 0;
   Instant start_time_;
 };
 
-/// Measures the fraction of lost bytes in rounds, without the sender that lost most.
+/// No train of packets arrives faster than the link carries it, and one that has queued arrives
+/// exactly as fast. So the fastest train measures the link, even under a light load.
+class CapacityMeter {
+ public:
+  void add_observation(const LinkObservation& observation);
+  /// Returns the bytes per second of the fastest recent train.
+  double get_peak_rate() const { return peak_rate_; }
+  /// Returns whether the latest packets have arrived at nearly that rate.
+  bool is_link_busy() const;
+
+ private:
+  double peak_rate_ = 0;
+  Instant peak_time_;
+  Instant train_start_time_;
+  Instant train_end_time_;
+  double train_bytes_ = 0;
+  /// The queue of a link that is a little slower than `peak_rate_`.
+  double virtual_queue_bytes_ = 0;
+};
+
+/// A cumulative sum of the lost bytes beyond a tolerance.
 class LossMeter {
  public:
-  struct Round {
-    double loss = 0;
-    /// Whether `loss` is significantly above the base loss, and spread over several senders.
-    bool is_excessive = false;
-  };
-
-  /// The sample's packets arrived, or were lost, after `start_time`.
-  void add_sample(const SenderSample& sample, Instant start_time);
-  /// Returns the round if it has lasted half a round trip and has enough packets for a verdict.
-  std::optional<Round> finish_round(Instant now, Duration round_trip_time, double base_loss);
-  /// Discards the round in progress, and ignores the samples that begin before `time`.
-  void ignore_until(Instant time);
+  void add_loss(const void* sender, double bytes);
+  void add_tolerance(double bytes) { excess_bytes_ -= bytes; }
+  /// Returns whether the excess is significant, and common to enough of `sender_count` senders.
+  bool detect_excess(std::size_t sender_count, double threshold_bytes);
 
  private:
   struct Entry {
     const void* sender;
-    std::int64_t lost_bytes;
+    double lost_bytes;
   };
 
-  void start_round(Instant time);
-
   std::vector<Entry> entries_;
-  std::uint64_t arrived_bytes_ = 0;
-  std::int64_t lost_bytes_ = 0;
-  Instant start_time_;
-  Instant valid_time_;
+  double excess_bytes_ = 0;
 };
 
 }  // namespace pullwire

@@ -67,8 +67,11 @@ void GrantScheduler::update_demand(Instant now, AccountIndex index, const Demand
   // Nor must grants that have expired, or are spent faster than they were reserved.
   const auto unspent_bytes =
       static_cast<double>(account.reserved_limit - std::min(account.reserved_limit, demand.spent));
-  const Instant latest_arrival = std::max(now, account.release_time) + demand.round_trip_time +
-                                 from_seconds(unspent_bytes / get_arrival_rate(demand));
+  const Instant latest_arrival =
+      std::max(now, account.release_time) + demand.round_trip_time +
+      from_seconds(unspent_bytes /
+                   std::min(get_arrival_rate(demand),
+                            std::max(account.pacing_rate, limits_.min_pacing_rate)));
   if (account.arrival_end_time > latest_arrival) {
     account.arrival_end_time = latest_arrival;
     account.schedule_time = kNever;
@@ -129,7 +132,8 @@ void GrantScheduler::reserve_conditional_credit(Instant now, AccountIndex index)
     return;
   }
   const double unspent_bytes = get_unspent_bytes(account, bytes);
-  const Duration duration = from_seconds(unspent_bytes / get_arrival_rate(demand));
+  const Duration duration =
+      from_seconds(unspent_bytes / std::min(limits_.min_pacing_rate, get_arrival_rate(demand)));
   const Instant start = std::max(account.arrival_end_time,
                                  now + std::min(demand.round_trip_time, demand.offer.delay));
   calendar_.force_reserve({start, duration, unspent_bytes}, limits_.buffer_bytes);
@@ -172,24 +176,39 @@ bool GrantScheduler::is_light(AccountIndex index) const {
          queue_.is_within_share(index);
 }
 
-std::uint64_t GrantScheduler::choose_grant_size(const Account& account) const {
+std::uint64_t GrantScheduler::choose_grant_size(const Account& account, double arrival_rate) const {
   const double rate = std::min(get_equal_share(), get_max_rate(account.demand));
+  // Among thousands of senders, a share of that time would be a grant for every few packets.
+  const double min_batch_rate = std::min(get_max_rate(account.demand), limits_.rate / 200);
   const double preferred_bytes = std::max(
-      std::min(kBatchBytes, rate * to_seconds(kMaxBatchTime)),
+      std::min(kBatchBytes, std::max(rate, min_batch_rate) * to_seconds(kMaxBatchTime)),
       rate * to_seconds(std::max(get_grant_interval(account.demand), limits_.min_grant_interval)));
-  // A sender may transmit a grant at once, whatever its mean rate.
-  const double bytes = std::clamp(preferred_bytes, kMinGrantBytes, limits_.max_queue_bytes);
+  // A grant that arrives at the link's rate must fit the queue; a slower one may be larger.
+  const double bytes =
+      std::clamp(preferred_bytes, kMinGrantBytes,
+                 limits_.max_queue_bytes * std::min(4.0, limits_.rate / arrival_rate));
   // A remainder of less than half a grant is not worth a control packet of its own.
   const std::uint64_t needed_bytes = account.get_unreserved_demand();
   return static_cast<double>(needed_bytes) <= 1.5 * bytes ? needed_bytes
                                                           : static_cast<std::uint64_t>(bytes);
 }
 
+double GrantScheduler::choose_pacing_rate(Instant now, const Account& account, Instant start) {
+  // A lasting transfer grows into its share even if the others leave no spare rate.
+  const double claimed_rate = account.arrival_end_time > now ? 1.25 * account.pacing_rate : 0;
+  const double rate = std::max(calendar_.get_spare_rate(start), claimed_rate);
+  return std::max(limits_.min_pacing_rate,
+                  std::min({rate, get_equal_share(), limits_.max_pacing_rate}));
+}
+
 bool GrantScheduler::serve_next_account(Instant now) {
   const AccountIndex index = queue_.find_next();
   Account& account = accounts_[index];
   const Demand& demand = account.demand;
-  const std::uint64_t bytes = choose_grant_size(account);
+  const Instant earliest_start = std::max(account.arrival_end_time, now + demand.round_trip_time);
+  const double pacing_rate = choose_pacing_rate(now, account, earliest_start);
+  const double arrival_rate = std::min(pacing_rate, get_arrival_rate(demand));
+  const std::uint64_t bytes = choose_grant_size(account, arrival_rate);
   if (bytes == 0) {
     queue_.pop_next(0, 1);
     return true;
@@ -199,16 +218,19 @@ bool GrantScheduler::serve_next_account(Instant now) {
   const double unspent_bytes =
       std::max(get_unspent_bytes(account, bytes),
                static_cast<double>(demand.offer.credit != 0 ? std::min(bytes, backlog) : 0));
-  const Duration duration = from_seconds(unspent_bytes / get_arrival_rate(demand));
-  const Instant earliest_start = std::max(account.arrival_end_time, now + demand.round_trip_time);
+  const Duration duration = from_seconds(unspent_bytes / arrival_rate);
+  // A later horizon reacts later to a queue that nobody predicted. It is used only when the wait of
+  // this account would leave the link idle.
+  const Instant horizon = calendar_.is_underbooked()
+                              ? earliest_start + limits_.distant_round_trip_time
+                              : now + limits_.distant_round_trip_time / 2;
   // A light sender may queue deeper, so that it passes the reservations of the backlogs.
-  // A later horizon fills the link better, but reacts later to a queue that nobody predicted.
-  const Instant start = calendar_.reserve_first_fit(
-      {earliest_start, duration, unspent_bytes}, now + limits_.distant_round_trip_time / 2,
-      limits_.max_queue_bytes * (is_light(index) ? 2 : 1));
+  const Instant start =
+      calendar_.reserve_first_fit({earliest_start, duration, unspent_bytes}, horizon,
+                                  limits_.max_queue_bytes * (is_light(index) ? 2 : 1));
   // The grants of a sender that is faster than the link wait for it before the calendar is full.
   if (start != earliest_start ||
-      (start > now + demand.round_trip_time && get_arrival_rate(demand) == limits_.rate)) {
+      (start > now + demand.round_trip_time && arrival_rate < demand.rate)) {
     wait_time_ = now;
   }
   if (start == kNever) {
@@ -222,6 +244,7 @@ bool GrantScheduler::serve_next_account(Instant now) {
            : std::min(get_grant_interval(demand),
                       from_seconds(limits_.max_queue_bytes / 2 / get_arrival_rate(demand))));
   account.arrival_end_time = start + duration;
+  account.pacing_rate = pacing_rate;
   account.is_congested =
       std::min(get_equal_share(), get_max_rate(demand)) < get_arrival_rate(demand);
   queue_.pop_next(static_cast<double>(bytes), demand.weight);

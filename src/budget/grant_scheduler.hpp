@@ -13,6 +13,9 @@ struct LinkLimits {
   double buffer_bytes = 0;
   /// The queue that grants may cause.
   double max_queue_bytes = 0;
+  /// The pacing rate at which the buffer absorbs a sender's errors in arrival time.
+  double min_pacing_rate = 0;
+  double max_pacing_rate = 0;
   Duration distant_round_trip_time{};
   /// Each grant is large enough for this much time of its account's share.
   Duration min_grant_interval{};
@@ -47,6 +50,7 @@ class GrantScheduler {
   /// Returns whether a later `issue_grants` may grant to the account without a new demand.
   bool is_pending(AccountIndex index) const;
   Instant get_deadline(Instant now) const;
+  double get_min_pacing_rate() const { return limits_.min_pacing_rate; }
   /// Returns when a grant last waited for the link.
   Instant get_wait_time() const { return wait_time_; }
   /// Returns how long the link needs for the demand that only the link holds back.
@@ -69,7 +73,10 @@ class GrantScheduler {
   double get_equal_share() const;
   /// Returns whether the account has a small backlog and has had no more than its share.
   bool is_light(AccountIndex index) const;
-  std::uint64_t choose_grant_size(const Account& account) const;
+  /// Senders that take turns at the link's rate overflow a shallow buffer whenever two overlap. So
+  /// they send side by side, each at its share.
+  double choose_pacing_rate(Instant now, const Account& account, Instant start);
+  std::uint64_t choose_grant_size(const Account& account, double arrival_rate) const;
   void set_schedule_time(AccountIndex index, Instant time);
   /// Queues the account if it can use a grant now, or else sets its `schedule_time`.
   void queue_account(Instant now, AccountIndex index);

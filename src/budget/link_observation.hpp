@@ -12,6 +12,11 @@ struct LinkObservation {
   /// Wire bytes of the packets that spend credit, and of those that do not.
   std::uint64_t data_bytes = 0;
   std::uint64_t control_bytes = 0;
+  /// Credit that senders have given up.
+  std::uint64_t expired_bytes = 0;
+  /// When the first and the last of those packets reached the host.
+  Instant first_arrival_time = kNever;
+  Instant last_arrival_time = Instant::min();
   /// Datagrams of any kind.
   std::uint64_t read_packet_count = 0;
   std::uint64_t sent_packet_count = 0;
@@ -24,9 +29,9 @@ struct LinkObservation {
 struct SenderSample {
   /// Identifies the sender name, so that its sessions count once. It is only compared.
   const void* sender = nullptr;
-  /// The smallest PathDelay::Sample, and the smallest independent one.
+  /// The smallest PathDelay::Sample, and whether any sample was independent.
   Duration min_queue_delay = Duration::max();
-  Duration min_independent_delay = Duration::max();
+  bool has_independent_delay = false;
   std::uint64_t arrived_bytes = 0;
   /// The gaps in its spending, less the gaps that reordered packets have filled.
   std::int64_t lost_bytes = 0;

@@ -9,8 +9,9 @@ namespace {
 // An address of rank 1 waits this long. Each further rank doubles it, up to 4 s.
 constexpr Duration kFirstHeadStart = 250ms;
 constexpr std::uint32_t kMaxRank = 5;
-// After this much silence, probes shrink to a header, at the cost of one round trip.
-constexpr Duration kHelloPeriod = 10s;
+// After this much silence, probes shrink to a header, at the cost of one round trip. The cause may
+// be a link that the hellos of many senders have overloaded.
+constexpr Duration kHelloPeriod = 50ms;
 // After this much, the routes take turns at one probe per kRareProbeInterval. With IPv6 headers,
 // that is at most 13.4 MB a day.
 constexpr Duration kFrequentProbePeriod = 2min;

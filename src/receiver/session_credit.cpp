@@ -44,6 +44,8 @@ bool SessionCredit::record_packet(const SenderPacket& packet, const Datagram& da
   path_delay.record_arrival(datagram.arrival_time);
   LinkObservation& observation = context_.report.observation;
   (packet.truncated_spend ? observation.data_bytes : observation.control_bytes) += wire_size;
+  observation.first_arrival_time = std::min(observation.first_arrival_time, datagram.arrival_time);
+  observation.last_arrival_time = std::max(observation.last_arrival_time, datagram.arrival_time);
   if (packet.truncated_spend && has_unscheduled_mark(datagram.bytes)) {
     if (!unscheduled_.get_ledger().record_arrival(path_index, *packet.truncated_spend, wire_size)) {
       return false;
@@ -79,9 +81,7 @@ void SessionCredit::add_delay_sample(const PathDelay::Sample& sample) {
   // The first samples of a path are their own minimum.
   if (latest_queue_delay_ > Duration()) {
     sample_.min_queue_delay = std::min(sample_.min_queue_delay, latest_queue_delay_);
-    if (sample.is_independent) {
-      sample_.min_independent_delay = std::min(sample_.min_independent_delay, latest_queue_delay_);
-    }
+    sample_.has_independent_delay |= sample.is_independent;
   }
 }
 
@@ -134,6 +134,7 @@ double SessionCredit::update_allowance(Instant now) {
   const auto arrived =
       static_cast<double>(counters.arrived + counters.late - previous.arrived - previous.late);
   recent_bytes_.add_value(now, arrived);
+  context_.report.observation.expired_bytes += counters.expired - previous.expired;
   return get_max_unearned_credit() -
          sender_.unearned_credit.add_value(now, granted - kCreditPerArrivedByte * arrived);
 }
@@ -179,6 +180,8 @@ bool SessionCredit::apply_grant(Instant now, const Grant& grant) {
   update_allowance(now);
   standing_credit_ = grant.standing_credit;
   is_congested_ = grant.is_congested;
+  pacing_rate_ = grant.pacing_rate;
+  pacing_end_time_ = grant.pacing_end_time;
   return is_awaited;
 }
 
@@ -216,7 +219,7 @@ ConditionalOffer SessionCredit::make_offer() const {
   return state.delay_profile.make_offer(get_round_trip_time(), rate_, recent_bytes_.get_sum());
 }
 
-void SessionCredit::fill_window(WindowFrame& window) {
+void SessionCredit::fill_window(Instant now, WindowFrame& window) {
   offer_ = make_offer();
   ledger_.allow_overdraft(offer_.credit);
   window.credit_limit = ledger_.get_limit();
@@ -226,7 +229,9 @@ void SessionCredit::fill_window(WindowFrame& window) {
   window.conditional_delay = offer_.delay;
   window.unscheduled_limit = unscheduled_.make_offer(get_unscheduled_cap());
   window.early_rate = offer_.early_rate;
-  window.max_rate = static_cast<std::uint64_t>(context_.budget_state.link_rate);
+  window.max_rate = static_cast<std::uint64_t>(
+      std::max(context_.budget_state.min_pacing_rate,
+               now < pacing_end_time_ || backlog_ > kMaxDeferredGrant ? pacing_rate_ : 0));
   window.max_burst = context_.budget_state.max_burst_bytes;
   window.control_interval = context_.budget_state.control_interval;
   // About what a distant sender needs for a message that waits for conditional credit.

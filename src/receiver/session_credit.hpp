@@ -41,7 +41,7 @@ class SessionCredit {
   /// Returns whether the sender is waiting for this grant.
   bool apply_grant(Instant now, const Grant& grant);
   /// Sets the credit fields of `window`, which the sender is about to be told.
-  void fill_window(WindowFrame& window);
+  void fill_window(Instant now, WindowFrame& window);
 
  private:
   void add_delay_sample(const PathDelay::Sample& sample);
@@ -83,6 +83,8 @@ class SessionCredit {
   /// From the latest grant and window.
   std::uint64_t standing_credit_;
   bool is_congested_ = false;
+  double pacing_rate_ = 0;
+  Instant pacing_end_time_;
   ConditionalOffer offer_;
 };
 

@@ -43,10 +43,12 @@ Instant ControlTransmitter::send_control(Instant now, TransmitQueue& output) {
       send_probe(now, *path, output);
     }
   }
+  // One packet of every session takes half of the link for a tenth of the interval.
+  const Duration offset = from_seconds(phase_ * to_seconds(state_.window.control_interval) / 10);
   while (true) {
     const Task task = find_next_task(now);
-    const Instant send_time =
-        std::max(task.time, allowance_.get_send_time(state_.window.control_interval));
+    const Instant send_time = std::max(task.time == kNever ? kNever : task.time + offset,
+                                       allowance_.get_send_time(state_.window.control_interval));
     if (send_time > now) {
       return std::min(request_time, send_time);
     }

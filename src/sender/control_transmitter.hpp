@@ -47,6 +47,8 @@ class ControlTransmitter {
   SessionState& state_;
   SessionWriter& writer_;
   ControlAllowance allowance_;
+  /// From 0 to 1. Sessions whose packets were lost together must not repeat them together.
+  double phase_ = state_.context.random.draw_fraction();
   Instant progress_time_;
   Instant poll_time_;
   std::uint32_t poll_count_ = 0;

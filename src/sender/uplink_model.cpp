@@ -210,6 +210,12 @@ void UplinkModel::finish_round(Instant now, const UplinkFeedback& feedback) {
   round.round_trip_time = now - feedback.send_time;
   round.queue_delay = feedback.queue_delay;
   round.jitter = feedback.jitter;
+  // A receiver's pacing can keep every run too short for a sample, and the window must still grow.
+  if (round.was_limited && round.lost_count < kMinWindowBytes / kFullPacketBytes) {
+    const double acked_rate =
+        static_cast<double>(round.acked_bytes) / to_seconds(now - round.start_time + 1ms);
+    estimate_.proven_rate = std::max(estimate_.proven_rate, std::min(acked_rate, estimate_.rate));
+  }
   const bool sees_congestion = competing_window_.sees_congestion(round);
   const LossVerdict verdict =
       losses_.classify_round(round, competing_window_.is_backed_off() && !sees_congestion);

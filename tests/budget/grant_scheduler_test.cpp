@@ -49,7 +49,7 @@ class GrantSchedulerTest : public testing::Test {
     const AccountTable initial = accounts_;
     std::vector<AccountIndex> granted;
     for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
-      scheduler_.set_limits(now_, {kLinkRate, 1e6, 200e3, 100ms});
+      scheduler_.set_limits(now_, {kLinkRate, 1e6, 200e3, kLinkRate, kLinkRate, 100ms});
       for (AccountIndex index = 0; index < senders_.size(); ++index) {
         Demand& demand = senders_[index].demand;
         demand.spent = std::min(demand.target, accounts_[index].credit_limit);

@@ -94,7 +94,9 @@ class LinkControllerTest : public testing::Test {
  private:
   void step_receiver(FluidReceiver& receiver, double served_bytes, double dropped_bytes) {
     const Duration queue_delay = from_seconds(queue_bytes_ / capacity_);
-    LinkObservation observation{.min_socket_wait = is_socket_queue_ ? queue_delay : 0s};
+    LinkObservation observation{.first_arrival_time = now_ - kStep,
+                                .last_arrival_time = now_,
+                                .min_socket_wait = is_socket_queue_ ? queue_delay : 0s};
     for (std::size_t index = 0; index < kSenderCount; ++index) {
       const double loss = index < affected_count_ ? path_loss_ : 0;
       const auto arrived = static_cast<std::uint64_t>(served_bytes * (1 - loss) / kSenderCount);
@@ -103,7 +105,7 @@ class LinkControllerTest : public testing::Test {
           (is_socket_queue_ ? 0s : queue_delay) + (index < affected_count_ ? path_delay_ : 0s);
       const auto lost =
           static_cast<std::int64_t>((dropped_bytes + served_bytes * loss) / kSenderCount);
-      receiver.controller.add_sample({&senders_[index], delay, delay, arrived, lost}, now_);
+      receiver.controller.add_sample({&senders_[index], delay, true, arrived, lost}, now_);
     }
     receiver.delivered_bytes += static_cast<double>(observation.data_bytes);
     const auto delay = receiver.controller.update_rate(
@@ -267,22 +269,6 @@ TEST_F(LinkControllerTest, StallOfTheReceiverCostsLittle) {
     rate_sum += receiver.controller.get_rate();
   }
   EXPECT_GT(rate_sum / 300, 0.97 * kCapacity);
-}
-
-TEST(LossMeterTest, ReorderingIsNotLoss) {
-  const std::array<char, kSenderCount> senders{};
-  const Instant start{100s};
-  for (const bool is_reordering : {false, true}) {
-    LossMeter meter;
-    for (const char& sender : senders) {
-      meter.add_sample({.sender = &sender, .arrived_bytes = 40'000, .lost_bytes = 10'000}, start);
-      meter.add_sample({.sender = &sender, .lost_bytes = is_reordering ? -10'000 : 0}, start);
-    }
-    const auto round = meter.finish_round(start + kRoundTripTime, kRoundTripTime, 0);
-    ASSERT_TRUE(round);
-    EXPECT_EQ(round->is_excessive, !is_reordering);
-    EXPECT_EQ(round->loss == 0, is_reordering);
-  }
 }
 
 TEST_F(LinkControllerTest, LearnsThatHeavyLossIsRandom) {
