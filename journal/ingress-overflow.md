@@ -1,0 +1,54 @@
+# Finding the ingress and its overflows
+
+All figures are simulated, one run each. Seeds 1 to 1,200 of `pullwire-lab networks` were the tuning set.
+"The subset" is its 238 failures and 124 passes.
+
+## Problem
+
+238 of those networks failed, 10 by collapse. Traces of about 50 of them showed these causes.
+
+| Cause | Evidence | State |
+| --- | --- | --- |
+| The controller never learned the rate | It needed 2% of loss from four senders within half a round trip. A buffer of 16 KB drops 1 to 10% when just two senders overlap. 140 networks failed by drops, and three collapses had at most three senders | Mostly fixed |
+| Handshakes | 2,400 connections repeated hellos of 1,200 bytes on three routes every 300 ms into 13 Mbit/s. Five collapses began before the first message | Reduced |
+| A sender's window never grew | Paced in bursts of two packets, no run was long enough for a rate sample, so 128 KiB stayed in flight on a path of 140 ms. p99 11.7 s; now 0.5 | Fixed |
+| A path that gains 700 ms | One measurement entered that delay into the calendar, and stopped all grants | Fixed |
+| Several receivers are each told their part of one link | `link_rate` is a ceiling, while the ideal gives a large message the whole link. 23 networks | Open |
+| Unconfigured receivers share a shallow buffer | None of them sees the link busy, so each takes the drops for random loss | Open |
+| One repair row for a message of 5 KiB | 1.31 wire bytes per byte; 1.27 without repair | Open |
+| New senders overflow slow uplinks; a route change of all senders; fair shares at 80% load against an ideal that serves in order | Latency | Open |
+
+## Design
+
+No train of packets arrives faster than the link, and one that has queued arrives exactly as fast. In the traces
+the fastest train of eight packets was 0 to 12% above the true rate, even at a quarter of the load. That gives a
+rate to fall to at the first overflow, and a test of whether the link was busy when a packet was lost. Loss at other
+times is the base. A cumulative sum of the rest replaces the rounds, so light loss from senders that take turns adds up.
+
+I did not bound the granted bytes in flight. The failing buffers are a small part of the bandwidth-delay product,
+so such a bound is never reached before they overflow.
+
+| Change, each on top of the previous | Failures of the subset |
+| --- | --- |
+| Senders pace at their share, not in turns at the link's rate (with half the repair, which was not kept) | 209 |
+| Trains and the cumulative sum; headers as handshake probes after 200 ms | 198 |
+| Slower probing after an overflow, a smaller assumed buffer, no conditional credit in small buffers | 156 |
+
+Of 109 networks that still dropped too much, 95 failed in one version. Without conditional credit 83 did; with a
+buffer estimate that falls faster too, 77; with steps of 400 packets instead of 128, 69.
+
+Headroom of at least 2.5% was the whole regression of `shared-ingress`, whose load is 97% of its link. In proportion
+to the bandwidth-delay product over the buffer, and with expired credit granted again, its p50 and p99 fell from 201
+and 926 ms to 136 and 633, and `narrow-link` with the true rate recovers in second 10 instead of 11.
+
+## Wrong guesses
+
+| Option | Result |
+| --- | --- |
+| An account keeps its turn for 128 KB, to approach the ideal's order | 153 failures against 151; `shared-ingress` unchanged |
+| Reservations reach further ahead, and grants are twice as large | 158 against 151 |
+| 15% of headroom instead of 8% | No change in 72 networks with the true rate |
+| A first buffer estimate of 32 KB | 71 of 109 against 69 |
+| An unknown rate rises to 90% of the fastest train | Eight receivers each take the whole link: 0.6 to 0.9% dropped, against 0.4 to 0.7% at 60% |
+| A load is not light while grants wait | Jitter pauses the grants, so a false alarm sustains itself |
+| Handshake timeouts double up to 900 ms | Fewer collapses, but only 573 of 600 senders return within a second of a restart |
