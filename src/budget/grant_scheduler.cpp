@@ -220,8 +220,8 @@ bool GrantScheduler::serve_next_account(Instant now) {
                static_cast<double>(demand.offer.credit != 0 ? std::min(bytes, backlog) : 0));
   const Duration duration = from_seconds(unspent_bytes / arrival_rate);
   // A later horizon reacts later to a queue that nobody predicted. It is used only when the wait of
-  // this account would leave the link idle.
-  const Instant horizon = calendar_.is_underbooked()
+  // this account would leave the link idle while others wait.
+  const Instant horizon = calendar_.is_underbooked() && queue_.size() > 1
                               ? earliest_start + limits_.distant_round_trip_time
                               : now + limits_.distant_round_trip_time / 2;
   // A light sender may queue deeper, so that it passes the reservations of the backlogs.

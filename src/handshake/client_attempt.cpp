@@ -256,12 +256,12 @@ void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQu
     return;
   }
   route.is_contacted = true;
-  // Once there is a current route, only that one carries fragments.
-  std::size_t remaining_count =
-      &route == current_route_ ? kFragmentWindowSize : kMaxHelloFragmentCount;
-  auto fragment = size == ProbeSize::header || (has_response() && &route != current_route_)
-                      ? std::nullopt
-                      : channel_.find_fragment(route.next_fragment_index);
+  // Only the current route gets a whole window.
+  std::size_t remaining_count = &route == current_route_ ? kFragmentWindowSize
+                                : state_id_ == 0         ? kMaxHelloFragmentCount
+                                                         : 1;
+  auto fragment =
+      size == ProbeSize::header ? std::nullopt : channel_.find_fragment(route.next_fragment_index);
   if (!fragment) {
     queue_handshake_packet(packet, route.route, output);
   }
