@@ -39,7 +39,8 @@ buffer estimate that falls faster too, 77; with steps of 400 packets instead of 
 
 Headroom of at least 2.5% was the whole regression of `shared-ingress`, whose load is 97% of its link. In proportion
 to the bandwidth-delay product over the buffer, and with expired credit granted again, its p50 and p99 fell from 201
-and 926 ms to 136 and 633, and `narrow-link` with the true rate recovers in second 10 instead of 11.
+and 926 ms to 136 and 633, and `narrow-link` with the true rate recovers in second 10 instead of 11. But weights
+of 3 and 1 then gave 2.1 to 1, and 2.4 to 1 with 1% of headroom. I did not find the cause, so the 2.5% stays.
 
 ## Wrong guesses
 
@@ -51,4 +52,5 @@ and 926 ms to 136 and 633, and `narrow-link` with the true rate recovers in seco
 | A first buffer estimate of 32 KB | 71 of 109 against 69 |
 | An unknown rate rises to 90% of the fastest train | Eight receivers each take the whole link: 0.6 to 0.9% dropped, against 0.4 to 0.7% at 60% |
 | A load is not light while grants wait | Jitter pauses the grants, so a false alarm sustains itself |
+| Once a route has answered, the others send only headers | A route that passes only small packets holds the handshake for good |
 | Handshake timeouts double up to 900 ms | Fewer collapses, but only 573 of 600 senders return within a second of a restart |
