@@ -109,3 +109,24 @@ use. It might save 4 µs, and would be our own cipher code.
 **At the end of the round** (`ab74865`, idle Zen 3; `docs/figures/sizing.md` has every run): 51.8 and 49.0 µs
 against TCP's 55.2 and 54.8, so 0.92 where the target is 0.6. Without any protocol work the profile of
 that machine would still come to about 0.65.
+
+## The tick follows the round trip
+
+`lan.toml` before its first burst, on an 8-vCPU Zen 3 whose host was busier in the second run:
+
+| Tick | p50, ms | p99, ms | Aggregator, µs per message |
+| --- | --- | --- | --- |
+| 500 µs | 1.93, 2.30 | 4.7, 6.4 | 56, 56 |
+| 100 µs, and the application is woken | 1.42, 1.97 | 5.9, 9.3 | 77, 71 |
+| None | 1.38, 1.90 | 5.4, 8.0 | 91, 79 |
+| `tcp-bbr`, invalid runs | 1.16, 1.82 | 6.4, 11.3 | 59, 58 |
+
+The tick is now a sixteenth of the mean round trip, at most 500 µs, and off below 100 µs. That buys
+0.5 ms of the median for about half more CPU. p99 was worse in both runs. The gateways had three CPUs,
+so it needs a repeat on a larger machine.
+
+**Open: stolen CPU time.** `benchmarks/steal_cpu.py` takes a quarter of the time in bursts of 5 to
+20 ms. With 60 of peak's gateways, 3,000 messages/s and 600 Mbit/s on that machine, pullwire's p99 went
+from 208, 219 and 626 ms to 672, 5,450 and 4,903, and two runs lost a quarter of their goodput.
+`tcp-striped` went from 505, 1,552 and 1,291 to 829, 2,569 and 1,865. Ten of the twelve runs were
+invalid, so they only suggest that pullwire is the more sensitive one. The cause is not known.
