@@ -54,3 +54,22 @@ of 3 and 1 then gave 2.1 to 1, and 2.4 to 1 with 1% of headroom. I did not find 
 | A load is not light while grants wait | Jitter pauses the grants, so a false alarm sustains itself |
 | Once a route has answered, the others send only headers | A route that passes only small packets holds the handshake for good |
 | Handshake timeouts double up to 900 ms | Fewer collapses, but only 573 of 600 senders return within a second of a restart |
+
+## Result
+
+Of the 2,600 seeds from 200,000, 305 fail and 3 collapse, against 428 and 12; other changes of the sender are included.
+Two earlier versions without the minimum headroom failed 645 and 688 of 5,000 fresh seeds, with 9 and 12 collapses.
+
+Some scenarios got worse, and the first two vary widely between nearly equal versions.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `link-dip`: p99 in ms; drops | 2,864; 0.45% | 3,209; 8.0% |
+| `delay-spike`: the same | 2,147; 0.26% | 3,470; 1.8% |
+| `large-burst` in ms | 3,951 | 4,127 |
+| `shared-fleet`, burst in ms | 801 | 947 |
+| Unconfigured `incast`, cold burst in ms | 1,167 | 1,334 |
+| Unconfigured `narrow-link`, p50 in ms | 43 | 56 |
+| `eight-receivers`, drops of three seeds | 0.45, 0.43 and 1.96% | 0.63, 0.56 and 0.79% |
+
+The new controller has not been measured on real sockets or beside TCP.
