@@ -31,6 +31,8 @@ ip link add router type veth peer name host address 02:00:00:00:00:02
 ip link set router up
 ip link set host up
 sysctl -q net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.host.rp_filter=0
+# The kernel does not forward a TCP segment that it has already matched to a local socket.
+sysctl -q net.ipv4.ip_early_demux=0
 ip neighbour add 10.64.0.1 lladdr 02:00:00:00:00:02 dev router
 ip route add 10.64.0.1 dev router table 10
 $queue_command

@@ -8,7 +8,8 @@ One (sender, tag) must be found among 100 million records in under 1 s, and reco
   per segment was rejected because the command's tags are hashes, and a global index because deletion would need compaction.
 
 `pullwire-audit-benchmark DIRECTORY 100000000` (600 senders, a busy 32-core host) took 342 ns of CPU and 75 bytes per
-record, which is 1.4% of a core at 40,000/s. It wrote 667,000 records/s, and the log reported one gap.
+record, which is 1.4% of a core at 40,000/s. It wrote 667,000 records/s, and the log reported one gap, whose cause was not kept.
+A second run took 318 ns, had no gap, and answered a cold lookup in 92 ms.
 
 | `pullwire inspect` on that log | Time |
 | --- | --- |
