@@ -113,3 +113,29 @@ A lower limit on the generation in recovery would only move the fault to that li
 A Python test sometimes found no completion after `connect` and `flush`. The core had the recovered outcome, so `flush` returned, but only the
 I/O thread moved it to the queue that `poll_completions` reads. `connect_group` and the damage report of `open` had the same race. All three now
 publish the core's output before they return. With 20 starts each, the tests of all three failed in their first run without that.
+
+## 20 GB on an idle machine
+
+`pullwire-backlog-benchmark` on a 6-core VM, built at 3ac8cea, one run each.
+
+| | 1,150,000 × 17,500 bytes | 5,000,000 × 1,024 bytes |
+| --- | --- | --- |
+| Peak RSS, fill; drain | 54; 33 MiB | 62; 61 MiB |
+| Opening after the kill | 43 ms | 35 ms |
+| Drain; a plain read; unordered from memory | 307; 267; 178 MB/s | 137; 336; 32 MB/s |
+| On the disk afterwards | 32 MiB | 32 MiB |
+| Messages/s with none held; with the first held | 10,178; 10,378 | 31,201; 31,852 |
+
+`dd` read 4 GB from that disk at 918 MB/s, so the disk's limit is uncertain.
+
+## A disk of 100 operations per second
+
+The same VM, 200 messages/s, p99 in ms of three alternating runs. The baseline is `benchmarks/journal_baseline.py`, which writes one block per
+commit and no payload.
+
+| | pullwire | Baseline | Release 0.1.0 |
+| --- | --- | --- | --- |
+| The outbox alone (`pullwire-outbox-benchmark`) | 168, 176, 168 | 98, 99, 99 | |
+| Both stores on that disk (`scenarios/direct/slow-disk.toml`) | 527, 398, 394 | 405, 387, 393, the sum of two journals' p99 | 349, 388, 299 |
+
+The outbox takes 1.7 times the baseline, against a limit of 1.5, and the whole path is slower than the release's. I did not look for the cause. Receipts were not timed alone.

@@ -130,3 +130,8 @@ so it needs a repeat on a larger machine.
 from 208, 219 and 626 ms to 672, 5,450 and 4,903, and two runs lost a quarter of their goodput.
 `tcp-striped` went from 505, 1,552 and 1,291 to 829, 2,569 and 1,865. Ten of the twelve runs were
 invalid, so they only suggest that pullwire is the more sensitive one. The cause is not known.
+
+## The cost of handling packets at once on a LAN
+
+`scenarios/extra/lan.toml` without its bursts, seeds 1 to 3, on 8 cores at b5bdec4. Without the tick, p50 was 0.93, 1.41 and 0.97 ms against `tcp-bbr`'s 0.81, 1.07 and 0.84, and
+p99 3.71, 6.12 and 3.49 against 2.59, 4.93 and 2.57. The aggregator's CPU per message rose from 45-53 µs to 86-92; TCP takes 52-56.
