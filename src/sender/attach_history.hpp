@@ -31,6 +31,10 @@ class AttachHistory {
     return !has_unsynced_report_;
   }
   bool has_reply() const { return has_reply_; }
+  /// Makes the next attach a first one, whose reply is checked for `outbox_behind`. Requires that
+  /// the outbox has synced every outcome by then.
+  void restart_attaches() { has_reply_ = false; }
+  void skip_attach_numbers(std::uint64_t count) { attach_number_ += count; }
 
   /// Returns whether tags tell the messages that may be resubmissions.
   bool flags_resubmissions() const;

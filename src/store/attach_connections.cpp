@@ -365,6 +365,9 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
     result.contest_mark = mark_contest(operation, *rows.connection);
     return result;
   }
+  if (stored != nullptr && stored->instance_id == request.instance_id) {
+    result.previous_attach_number = stored->attach_number;
+  }
   result.is_first_owner =
       stored == nullptr && std::ranges::none_of(rows.listed_streams, &CachedStream::find_row);
   auto& row = rows.connection->change_content<ConnectionRow>();

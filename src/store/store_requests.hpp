@@ -54,6 +54,9 @@ struct AttachResult {
   /// See AttachReply::unlisted_tag and CheckResult::start_count.
   std::optional<std::uint64_t> unlisted_tag;
   std::uint64_t start_count = 0;
+  /// These two are as in AttachReply.
+  std::optional<std::uint64_t> previous_attach_number;
+  std::uint64_t completed_sequence = 0;
 };
 
 /// The part of a write that concerns one stream. The fields are as in Receipt.

@@ -38,6 +38,9 @@ enum class ReplyType : std::uint64_t {
   position = 8,
   unlisted_tag = 9,
   receipts_lost = 10,
+  previous_attach_number = 11,
+  received_sequence = 12,
+  completed_sequence = 13,
 };
 enum class ReportType : std::uint64_t { id = 1, lost_ranges = 2, settled_tags = 3 };
 enum class PositionType : std::uint64_t {
@@ -291,6 +294,9 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
     writer.add_parameter(ReplyType::position, encode_position(position));
   }
   writer.add_parameter(ReplyType::unlisted_tag, reply->unlisted_tag);
+  writer.add_parameter(ReplyType::previous_attach_number, reply->previous_attach_number);
+  writer.add_parameter(ReplyType::received_sequence, reply->received_sequence);
+  writer.add_parameter(ReplyType::completed_sequence, reply->completed_sequence);
   if (reply->receipts_lost) {
     writer.add_parameter(ReplyType::receipts_lost, encode_rollback_report(*reply->receipts_lost));
   }
@@ -341,6 +347,15 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
         break;
       case ReplyType::receipts_lost:
         reply.receipts_lost = read_rollback_report(value);
+        break;
+      case ReplyType::previous_attach_number:
+        reply.previous_attach_number = value.read_varint(kMaxCounter);
+        break;
+      case ReplyType::received_sequence:
+        reply.received_sequence = value.read_varint(kMaxCounter);
+        break;
+      case ReplyType::completed_sequence:
+        reply.completed_sequence = value.read_varint(kMaxCounter);
         break;
     }
   });

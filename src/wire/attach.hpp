@@ -95,6 +95,13 @@ struct AttachReply {
   std::optional<std::uint64_t> unlisted_tag;
   /// Repeated until a request acknowledges it.
   std::optional<RollbackReport> receipts_lost;
+  /// The remaining fields let a sender notice that its memory was reverted to a snapshot.
+  /// The number of the connection's previous attach in the store, if this instance made it.
+  std::optional<std::uint64_t> previous_attach_number;
+  /// One past the highest unconfirmed sequence that the receiver holds or has a verdict for.
+  std::uint64_t received_sequence = 0;
+  /// The highest ConnectionStatusFrame::completed_sequence stored for the last listed stream.
+  std::uint64_t completed_sequence = 0;
 };
 
 std::vector<std::byte> encode_rollback_report(const RollbackReport& report);
