@@ -94,6 +94,7 @@ struct RecoveredState {
   /// Tags of messages without an outcome, in send order. For a backlog above 64 MiB they are read
   /// from the disk by each call, and lack those whose outcomes have been acknowledged since.
   std::vector<std::uint64_t> pending_tags;
+  /// The highest tag that was ever stored; without `increasing_tags`, that of the latest message.
   std::optional<std::uint64_t> last_stored_tag;
   /// Set if that read failed; `pending_tags` is then empty.
   std::optional<Error> error;

@@ -94,9 +94,10 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
     if (sequence == streams_.back().first_sequence) {
       context_.outbox.add_record(now, connection_index_, {name_, streams_.back()});
     }
-    context_.outbox.add_record(now, connection_index_,
-                               {name_, StoredMessage{sequence, options.tag, options.ordered,
-                                                     payload, false, has_headers, expiry_time}});
+    context_.outbox.add_record(
+        now, connection_index_,
+        {name_, StoredMessage{sequence, options.tag, options.ordered, payload, false, has_headers,
+                              expiry_time, Cancellation::none, context_.has_increasing_tags}});
   }
   if (backlog_.empty() && budget_.has_window_room(payload.bytes.size())) {
     queue_message({.payload = std::move(payload),
@@ -315,14 +316,15 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
   const auto* cancellation = std::get_if<StoredCancellation>(&record.change);
   if (const auto* message = std::get_if<StoredMessage>(&record.change)) {
     const SequenceRange sequences{message->sequence, message->sequence + 1};
-    is_last_stored_tag_withdrawn_ = withdrawn_.contains(message->sequence);
-    if (is_last_stored_tag_withdrawn_) {
+    const bool is_withdrawn = withdrawn_.contains(message->sequence);
+    if (is_withdrawn) {
+      is_last_stored_tag_withdrawn_ = true;
       withdrawn_.erase(sequences);
       context_.outbox.add_record(now, connection_index_, {name_, StoredCancellation{sequences}});
-    } else {
+    } else if (!context_.has_increasing_tags || last_stored_tag_ < message->tag) {
       last_stored_tag_ = message->tag;
     }
-    handle_stored_sequence(now, is_last_stored_tag_withdrawn_ ? nullptr : message);
+    handle_stored_sequence(now, is_withdrawn ? nullptr : message);
   } else if (cancellation != nullptr && cancellation->sequences.begin == stored_sequence_) {
     handle_stored_sequence(now, nullptr);
   } else if (const auto* outcome = std::get_if<StoredOutcome>(&record.change)) {

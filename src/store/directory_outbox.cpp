@@ -31,19 +31,32 @@ struct Addition {
   std::optional<StreamStart> stream;
   /// If not empty, these hold `messages`, which then bypass the journal.
   std::vector<StoredSegment> segments;
+  /// The connection's `last_stored_tag` after the commit.
+  std::optional<std::uint64_t> last_tag;
 };
 
 using Additions = std::map<std::string, Addition>;
 
-Additions collect_additions(std::span<const OutboxRecord> records) {
+Additions collect_additions(std::span<const OutboxRecord> records, const OutboxState& state) {
   Additions additions;
+  const auto get_addition = [&](const std::string& name) -> Addition& {
+    const auto [entry, is_new] = additions.try_emplace(name);
+    if (is_new) {
+      entry->second.last_tag = state.get_connection(name).get_last_stored_tag();
+    }
+    return entry->second;
+  };
   for (const OutboxRecord& record : records) {
     if (const auto* message = std::get_if<StoredMessage>(&record.change)) {
-      Addition& addition = additions[record.connection_name];
+      Addition& addition = get_addition(record.connection_name);
       addition.messages.push_back(message);
       addition.charge += get_message_charge(message->payload.bytes.size());
+      addition.last_tag =
+          std::max(message->tag, message->keeps_higher_tag ? addition.last_tag.value_or(0) : 0);
     } else if (const auto* start = std::get_if<StreamStart>(&record.change)) {
-      additions[record.connection_name].stream = *start;
+      get_addition(record.connection_name).stream = *start;
+    } else if (const auto* last_tag = std::get_if<StoredLastTag>(&record.change)) {
+      get_addition(record.connection_name).last_tag = last_tag->tag;
     }
   }
   return additions;
@@ -63,6 +76,9 @@ void visit_journal_records(std::span<const OutboxRecord> records, const Addition
   for (const auto& [name, addition] : additions) {
     for (const StoredSegment& segment : addition.segments) {
       handle(name, segment);
+    }
+    if (!addition.messages.empty() && addition.last_tag != addition.messages.back()->tag) {
+      handle(name, StoredLastTag{addition.last_tag});
     }
   }
 }
@@ -117,7 +133,7 @@ class DirectoryOutbox final : public OutboxStore {
       return status;
     }
     may_hold_failed_commit_ = false;
-    Additions additions = collect_additions(records);
+    Additions additions = collect_additions(records, state_);
     Status status = write_segments(additions);
     if (status) {
       status = commit_to_journal(records, additions);

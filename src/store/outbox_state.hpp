@@ -39,6 +39,7 @@ class ConnectionState {
                                          : Cancellation::none;
   }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
+  std::optional<std::uint64_t> get_last_stored_tag() const { return last_stored_tag_; }
   const std::vector<StreamStart>& get_streams() const { return streams_; }
   /// By the end of their sequences.
   const std::map<std::uint64_t, StoredSegment>& get_segments() const { return segments_; }

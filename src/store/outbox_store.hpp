@@ -43,6 +43,8 @@ struct StoredMessage {
   std::uint64_t expiry_time = 0;
   /// Set only by a read, which then leaves `payload` empty.
   Cancellation cancellation = Cancellation::none;
+  /// Used only by a commit, which then does not lower `last_stored_tag` to `tag`.
+  bool keeps_higher_tag = false;
 };
 
 /// Replaces the StoredMessage with the same sequence.
