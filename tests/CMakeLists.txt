@@ -13,18 +13,30 @@ function(add_test_program name)
 endfunction()
 
 # Adds a test for each test_*.py of the current directory. Further arguments are environment
-# variables, as NAME=value.
+# variables, as NAME=value. With PER_CASE, each test method becomes a test of its own.
 function(add_python_tests)
+  cmake_parse_arguments(argument PER_CASE "" "" ${ARGN})
   find_program(Python_EXECUTABLE python3 HINTS /usr/bin REQUIRED)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME suite_name)
   set(environment PYTHONDONTWRITEBYTECODE=1 PULLWIRE_BIN_DIRECTORY=${PROJECT_BINARY_DIR}/bin
-      PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_BINARY_DIR}/python ${ARGN})
+      PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support:${PROJECT_BINARY_DIR}/python
+      ${argument_UNPARSED_ARGUMENTS})
   file(GLOB modules CONFIGURE_DEPENDS test_*.py)
   foreach(module IN LISTS modules)
     cmake_path(GET module STEM name)
-    add_test(NAME ${suite_name}.${name} COMMAND ${Python_EXECUTABLE} -m unittest --verbose ${name}
-             WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-    set_tests_properties(${suite_name}.${name} PROPERTIES TIMEOUT 300 ENVIRONMENT "${environment}")
+    set(prefixes ${name})
+    if(argument_PER_CASE)
+      set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${module})
+      file(STRINGS ${module} prefixes REGEX "^    def test_")
+      list(TRANSFORM prefixes REPLACE "^    def ([A-Za-z0-9_]+).*" "\\1")
+    endif()
+    foreach(prefix IN LISTS prefixes)
+      add_test(NAME ${suite_name}.${prefix}
+               COMMAND ${Python_EXECUTABLE} -m unittest --verbose -k ${prefix} ${name}
+               WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+      set_tests_properties(${suite_name}.${prefix} PROPERTIES TIMEOUT 300
+                           ENVIRONMENT "${environment}")
+    endforeach()
   endforeach()
 endfunction()
 
