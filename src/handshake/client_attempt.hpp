@@ -48,7 +48,11 @@ class ClientAttempt {
   void select_route(ClientRoute& route, const HandshakePacket& packet, Instant arrival_time);
   void process_input();
   void handle_timeout(Instant now);
+  Duration get_timeout() const;
+  void record_response(Instant now);
   void restart_timer(Instant now);
+  /// Applies once the server has answered.
+  ProbeSize choose_probe_size(const ClientRoute& route) const;
   /// Whether UDP has had its time, so that the TCP routes may be used.
   bool is_stalled(Instant now) const;
   void transmit_packets(Instant now, ClientRoute& route, TransmitQueue& output);
@@ -75,6 +79,9 @@ class ClientAttempt {
   std::optional<Instant> response_time_;
   Duration round_trip_time_{};
   unsigned timeout_count_ = 0;
+  /// The timeouts of fragments since the first answer, less the answers that made progress.
+  unsigned backoff_count_ = 0;
+  Instant silence_end_time_ = kNever;
 
   std::optional<Result<CompletedHandshake>> result_;
   bool is_request_exposed_ = false;

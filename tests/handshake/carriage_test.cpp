@@ -200,6 +200,22 @@ TEST_F(Carriage, AFleetReturnsWithinASecondOfARestartUnderLoss) {
             594);
 }
 
+TEST_F(Carriage, BacksOffWhileAnOverloadedLinkDropsItsFragments) {
+  // A full queue still has room for a header.
+  network.tamper_with_datagram = [](std::vector<std::byte>& bytes) {
+    bytes.resize(bytes.size() > kHandshakeHeaderSize ? 0 : bytes.size());
+  };
+  const TestClient& client = network.add_client(client_engine, "receiver", {}, 3);
+  network.run_for(1s);
+  const std::size_t early_size = client.sent_size;
+  network.run_for(10s);
+  EXPECT_TRUE(client.handshake->has_response());
+  EXPECT_LT(client.sent_size - early_size, 16 * kBaseDatagramSize);
+  network.tamper_with_datagram = {};
+  network.run_for(6s);
+  EXPECT_TRUE(has_succeeded(client));
+}
+
 TEST_F(Carriage, VersionMismatchIsNamedAtBothEnds) {
   constexpr std::size_t kVersionOffset = 9;
   network.conditions.dead_uplinks = {0};
