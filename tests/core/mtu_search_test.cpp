@@ -57,6 +57,14 @@ TEST(MtuSearchTest, PathBelowTheBaseSizeIsProbedUntilAFullPacketPasses) {
   EXPECT_FALSE(search.is_below_base());
 }
 
+TEST(MtuSearchTest, SearchResumesAsSoonAsTheBaseSizePasses) {
+  MtuSearch search(kHeaderSize);
+  lose_in_three_episodes(search, kBaseMtu);
+  search.handle_packet_acked(Instant(3s), search.start_probe(Instant(3s), 20ms), true);
+  ack_data(search, 41);
+  EXPECT_EQ(search.get_probe_time(), Instant(3s));
+}
+
 TEST(MtuSearchTest, LateAckOfAProbeResumesAnEndedSearch) {
   MtuSearch search(kHeaderSize);
   const std::uint32_t first_size = search.start_probe(Instant(), 20ms);
