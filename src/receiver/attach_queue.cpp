@@ -14,6 +14,8 @@ constexpr Duration kAttachTimeout = 15s;
 /// An attached instance loses its connection to another after this many silent round trips.
 constexpr int kSilentRoundTripCount = 4;
 constexpr Duration kMinSilence = 100ms;
+/// Beyond one round trip, whose last report may be from a time of long delays.
+constexpr Duration kMaxExtraSilence = 2s;
 /// Another receiver needs two watches, a round trip to its sender and a write to refute a contest.
 constexpr Duration kContestTimeout = 1250ms;
 constexpr Duration kContestPollInterval = 100ms;
@@ -116,7 +118,8 @@ bool AttachQueue::contest_connection(Instant now, Attach& attach, ConnectionReco
     finish_attach(now, attach, make_live_owner_error());
     return false;
   }
-  const Duration silence = std::max(kMinSilence, kSilentRoundTripCount * round_trip_time);
+  const Duration silence = std::clamp(kSilentRoundTripCount * round_trip_time, kMinSilence,
+                                      round_trip_time + kMaxExtraSilence);
   if (now >= start_time + silence) {
     return true;
   }

@@ -9,8 +9,6 @@ constexpr Duration kWaitCheckInterval = 100ms;
 /// A connection moves after this wait, if that of another member is this many times shorter.
 constexpr Duration kMinSlowWait = 600ms;
 constexpr int kSlowWaitFactor = 4;
-/// An idle member has not shown that it is fast, and all may wait for their common store.
-constexpr Duration kMinWaitForIdleMember = 5s;
 
 }  // namespace
 
@@ -91,15 +89,20 @@ Instant ConnectionGroup::update_state(Instant now) {
 }
 
 bool ConnectionGroup::is_much_faster(Instant now, const ReceiverEndpoint& endpoint,
-                                     Duration wait) const {
+                                     const WaitMeter& slow_meter) const {
+  const Duration wait = slow_meter.get_wait(now);
   bool has_evidence = false;
   for (SenderConnection* connection : connections_) {
     if (connection->find_active_endpoint() != &endpoint) {
       continue;
     }
     const WaitMeter& meter = connection->get_wait_meter();
-    if (kSlowWaitFactor * meter.get_wait(now) > wait ||
-        connection->find_attachment()->get_window().is_throttled) {
+    // A throttled connection's wait is not measured, but its recent outcome is better than none.
+    const bool is_faster = connection->find_attachment()->get_window().is_throttled
+                               ? slow_meter.get_outcome_time() <= now - wait &&
+                                     meter.get_outcome_time() > now - wait / kSlowWaitFactor
+                               : kSlowWaitFactor * meter.get_wait(now) <= wait;
+    if (!is_faster) {
       return false;
     }
     has_evidence |= meter.get_outcome_time() > now - wait / 2 || wait >= kMinWaitForIdleMember;
@@ -128,7 +131,7 @@ Instant ConnectionGroup::check_waits(Instant now) {
         connection->find_active_endpoint() ? connection->get_wait_meter().get_wait(now) : 0s;
     for (std::size_t index = 0; wait >= kMinSlowWait && index < connection->count_receivers();
          ++index) {
-      if (is_much_faster(now, connection->get_endpoint(index), wait)) {
+      if (is_much_faster(now, connection->get_endpoint(index), connection->get_wait_meter())) {
         connection->move_from_slow_receiver(now, index);
         has_slow_connection = true;
         break;

@@ -60,6 +60,7 @@ class SenderConnection {
   /// Returns the index of the first other receiver whose session is open and answers.
   std::optional<std::size_t> find_open_alternative() const;
   void detach_from_receiver(Instant now, const Error& error);
+  bool may_leave_slow_receiver();
   void begin_drain(Instant now, std::size_t target_index, bool is_forced);
   void postpone_return(Instant now);
   Duration draw_jitter(Duration maximum);
@@ -93,6 +94,9 @@ class SenderConnection {
   std::uint32_t failure_count_ = 0;
   /// Counts the short attachments in a row that another receiver has fenced.
   std::uint32_t fenced_count_ = 0;
+  /// Counts the short attachments in a row that silence has ended before this sequence's outcome.
+  std::uint32_t silence_count_ = 0;
+  std::uint64_t silence_sequence_ = 0;
 
   /// At a standby: the diagnostic attach that asks whether the primary can take the connection.
   std::optional<Attachment> return_probe_;
@@ -105,7 +109,7 @@ class SenderConnection {
   /// When a drain is abandoned or, if it is forced, becomes a takeover.
   Instant drain_deadline_;
   bool is_drain_forced_ = false;
-  /// The message whose wait has caused the latest move.
+  /// The message whose wait has caused the move to this receiver.
   std::optional<std::uint64_t> slow_sequence_;
 };
 

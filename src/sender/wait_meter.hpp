@@ -5,6 +5,9 @@
 
 namespace pullwire {
 
+/// An idle member has not shown that it is fast, and all may wait for their common store.
+inline constexpr Duration kMinWaitForIdleMember = 5s;
+
 /// A wait begins when the receiver has all of a message, or refuses to admit it, so a backlog at
 /// the sender does not count. It ends with any outcome of that message or a later one, so neither
 /// does one unordered message that others overtake.

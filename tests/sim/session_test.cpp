@@ -61,6 +61,16 @@ TEST_F(SharedSessionTest, TakeoverNeedsNoHandshakeAndOnlyAFewRoundTrips) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::disconnected), 1U);
 }
 
+TEST_F(SharedSessionTest, TakeoverSkipsAStandbyThatHasFailedToo) {
+  start_world();
+  run_load_on_all(500ms);
+  world_->kill_receiver(1);
+  world_->kill_receiver(2);
+  get_sender().send_message({.size = 100, .aggregator = 1});
+  world_->finish_work(1s);
+  EXPECT_LT(get_max_latency(), 300ms);
+}
+
 TEST_F(SharedSessionTest, ShortOutageOfTheUplinksMovesNothing) {
   start_world();
   Fabric& fabric = world_->get_environment().get_fabric();
@@ -164,6 +174,47 @@ TEST_F(SlowMemberTest, MemberThatLagsLosesItsConnectionAndLaterGetsItBack) {
   run_load_on_all(20s);
   EXPECT_EQ(count_moves(), 2U);
   EXPECT_EQ(get_receiver(1).get_host().collect_statistics(true).connections.size(), 1U);
+}
+
+TEST_F(SlowMemberTest, MemberThatHangsWithAllConnectionsLosesThem) {
+  config_.scenario.aggregators.count = 2;
+  start_world();
+  get_receiver(0).access_behavior().is_settling = false;
+  run_load_on_all(2s);
+  ASSERT_EQ(count_moves(), 1U);
+  get_receiver(0).access_behavior().is_settling = true;
+  get_receiver(1).access_behavior().is_settling = false;
+  const std::size_t last_tag = get_messages().size() + 10;
+  run_load_on_all(8s);
+  EXPECT_TRUE(get_messages()[last_tag - 1].outcome);
+  EXPECT_TRUE(get_messages()[last_tag].outcome);
+  EXPECT_EQ(count_moves(), 3U);
+}
+
+TEST_F(SlowMemberTest, HungMemberLosesItsConnectionToOneThatReleasesMessages) {
+  start_world();
+  get_receiver(0).access_behavior().release_probability = 0.04;
+  get_receiver(2).access_behavior().release_probability = 0.04;
+  run_load_on_all(1s);
+  get_receiver(1).access_behavior().is_settling = false;
+  run_load_on_all(1200ms);
+  EXPECT_EQ(count_moves(), 1U);
+}
+
+TEST_F(SlowMemberTest, ConnectionLeavesAHungMemberAgainAfterItsReturn) {
+  config_.scenario.aggregators.count = 2;
+  start_world();
+  get_receiver(0).access_behavior().is_settling = false;
+  get_receiver(1).access_behavior().release_probability = 1;
+  send_messages(0, 1, 100);
+  // The message moves, and returns while it waits for its retry.
+  for (int step = 0; step < 600 && count_moves() < 2; ++step) {
+    world_->run_for(100ms);
+  }
+  ASSERT_EQ(count_moves(), 2U);
+  get_receiver(1).access_behavior().release_probability = 0;
+  world_->run_for(10s);
+  EXPECT_EQ(count_delivered(), 1U);
 }
 
 TEST_F(SlowMemberTest, NothingMovesWhenAllAreSlow) {

@@ -1,0 +1,18 @@
+# A group's connection stayed at a hung member
+
+**Found by** an independent checker (a model) of groups, twice, and an independent tester (a model) of the receiver.
+
+**Symptom.** Messages waited without limit at a member whose application hung, while another member was healthy.
+
+**Cause.** Three rules each forbade the move. A member that had recently released a message counted as throttled, and so
+was no target. A member that had all connections left no other wait to compare with, and never finished the drain for a
+return. And a message may cause only one move, which stayed spent after the automatic return had undone it.
+
+**Fix.** A throttled member is a target if it has a recent outcome and the slow one has none. After a wait of 5 s at a
+standby, the return needs no drain. A return or failover gives the message its move back. A receiver that reports its
+own wait would avoid the return to a hung member, but needs a new field on the wire.
+
+**Test.** `SlowMemberTest.HungMemberLosesItsConnectionToOneThatReleasesMessages`,
+`MemberThatHangsWithAllConnectionsLosesThem` and `ConnectionLeavesAHungMemberAgainAfterItsReturn`.
+
+**Cost.** A message that a standby member holds for 5 s comes again at its own member, flagged.

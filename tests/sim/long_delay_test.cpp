@@ -1,0 +1,62 @@
+// Timeouts that were computed during a long delay must not outlast it by much.
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+/// Gateway 0 has only seen round trips of kMaxRoundTripTime when the delay ends.
+class LongDelayTest : public WorldTest {
+ protected:
+  LongDelayTest() {
+    add_gateways(2, {make_path(2ms, 100)});
+    config_.deployment.outbox_name = "ledger";
+  }
+
+  void set_delay(std::optional<Duration> delay) {
+    world_->get_environment().get_fabric().set_filter(
+        [delay](const Flow& flow) { return flow.gateway == 0 ? delay : Duration(); });
+  }
+  void connect_with_delay() {
+    start_world();
+    world_->close_sender(0);
+    world_->run_for(100ms);
+    set_delay(kMaxRoundTripTime / 2);
+    world_->start_sender(0);
+    send_messages(0, 1, 100);
+    world_->finish_work();
+    world_->run_for(10s);
+  }
+};
+
+TEST_F(LongDelayTest, RestartedSenderWaitsForOneRoundTripOfItsPredecessor) {
+  connect_with_delay();
+  world_->kill_sender(0);
+  world_->run_for(kMaxRoundTripTime / 2);
+  set_delay(0s);
+  world_->start_sender(0);
+  send_messages(0, 1, 100);
+  expect_all_delivered_once(7s);
+}
+
+TEST_F(LongDelayTest, SenderWithAStandbyConnects) {
+  config_.receipt_mode = ReceiptMode::database;
+  config_.scenario.aggregators.standby = true;
+  connect_with_delay();
+  EXPECT_EQ(count_delivered(), 1U);
+}
+
+TEST_F(LongDelayTest, SenderLeavesAPausedReceiver) {
+  config_.receipt_mode = ReceiptMode::database;
+  config_.scenario.aggregators.standby = true;
+  connect_with_delay();
+  world_->run_for(30s);
+  get_receiver().get_host().get_process().pause();
+  world_->run_for(kMaxRoundTripTime / 2);
+  set_delay(0s);
+  send_messages(0, 1, 100);
+  expect_all_delivered_once(6s);
+  get_receiver().get_host().get_process().resume();
+}
+
+}  // namespace
+}  // namespace pullwire::sim
