@@ -101,6 +101,16 @@ class TcpTest(NetworkCase):
         self.assertIn("UDP gets no answer", output)
         self.assertIn("no answer in", self.run_doctor(1, "--udp-only"))
 
+    def test_doctor_tries_tcp_after_a_handshake_that_ended_on_udp(self) -> None:
+        self.start_aggregator()
+        self.address = "10.0.3.2:7500"
+        # A first byte below 128 marks a protected packet.
+        self.set_filter("udp length > 1000 @th,64,8 < 128 drop")
+        output = self.run_doctor(status=0)
+        self.assertIn("UDP passes only small packets", output)
+        self.assertIn("the session runs over TCP", output)
+        self.assertIn("no full-size packet", self.run_doctor(1, "--udp-only"))
+
     def test_idle_connections_do_not_exhaust_the_receiver(self) -> None:
         self.set_filter("meta l4proto udp drop")
         self.address = "[::]:7500"

@@ -1,6 +1,8 @@
 // Checks of the certificates and of the way to a receiver.
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/datagram.hpp"
 #include "common/errors.hpp"
 #include "common/signals.hpp"
@@ -18,6 +20,8 @@ constexpr int kExpiryWarningDays = 30;
 constexpr std::uint32_t kEthernetMtu = 1500;
 /// Enough for several sizes to fail repeatedly.
 constexpr int kMtuSearchRoundTrips = 30;
+/// How much longer a TCP path, a new session or the end of a path's timeout is awaited.
+constexpr Duration kPathRecoveryTimeout = 10s;
 
 /// Returns the days from now to `time`, rounded down.
 int count_days_until(const ASN1_TIME* time) {
@@ -79,15 +83,38 @@ Finding wait_for_connection(Sender& sender, const std::string& label, const std:
 }
 
 /// A path's MTU rises only when the receiver acknowledges an encrypted packet of that size.
+bool has_passed_full_packet(const PathStatistics& path) {
+  const Address remote =
+      parse_numeric_address(get_value(parse_host_and_port(path.remote_address))).value();
+  return path.mtu > kBaseDatagramSize + remote.get_header_size();
+}
+
+/// Returns the paths once the search has had its time and one of them carries data. A late ack
+/// makes a path unusable for a moment, and can end the session, so such a state must last.
 std::vector<PathStatistics> wait_for_mtu_search(Sender& sender, Duration timeout) {
   const Instant start = read_clock();
+  Instant search_start = start;
+  std::set<std::uint32_t> answered_indexes;
   while (true) {
     std::vector<PathStatistics> paths = sender.get_statistics().connections.at(0).paths;
-    const Duration elapsed = read_clock() - start;
-    if (std::ranges::all_of(paths, [&](const PathStatistics& path) {
-          return path.tcp || path.mtu >= kEthernetMtu ||
-                 elapsed > std::max(timeout, kMtuSearchRoundTrips * path.round_trip_time);
-        })) {
+    const Instant now = read_clock();
+    if (paths.empty()) {
+      search_start = now;
+      answered_indexes.clear();
+    }
+    Duration search_time = timeout;
+    bool is_complete = true;
+    bool has_data_path = false;
+    for (const PathStatistics& path : paths) {
+      search_time = std::max(search_time, kMtuSearchRoundTrips * path.round_trip_time);
+      if (path.usable) {
+        answered_indexes.insert(path.index);
+      }
+      is_complete &= path.usable || !answered_indexes.contains(path.index);
+      is_complete &= path.tcp || path.mtu >= kEthernetMtu || now - search_start > search_time;
+      has_data_path |= path.tcp || has_passed_full_packet(path);
+    }
+    if ((is_complete && has_data_path) || now - start > search_time + kPathRecoveryTimeout) {
       return paths;
     }
     sender.poll_completions(10ms);
@@ -99,13 +126,11 @@ Finding judge_path(const Uplink& uplink, const PathStatistics& path, bool has_tc
   const std::string label = fmt::format(
       "{} to {}", uplink == Uplink() && !path.uplink.empty() ? path.uplink : format_uplink(uplink),
       path.remote_address);
-  const Address remote =
-      parse_numeric_address(get_value(parse_host_and_port(path.remote_address))).value();
   if (path.tcp) {
     return {path.usable ? Severity::ok : Severity::warning, "tcp",
             label + (path.usable ? ": the session runs over TCP" : ": TCP has stopped answering")};
   }
-  if (path.mtu > kBaseDatagramSize + remote.get_header_size()) {
+  if (has_passed_full_packet(path)) {
     return {Severity::ok, "data",
             fmt::format("{}: a packet of {} bytes was acknowledged", label, path.mtu)};
   }
