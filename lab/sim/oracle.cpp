@@ -260,6 +260,7 @@ bool Oracle::record_hand_over(const HandOver& hand_over) {
     message.first_handed_time = environment_.get_elapsed();
     message.first_hand_over_index = hand_over_count_;
   }
+  check_released_order(hand_over);
   released_tags_[hand_over.owner_token].erase(tag);
   ++hand_over_count_;
   ++message.handed_count;
@@ -312,14 +313,21 @@ void Oracle::check_order(const HandOver& hand_over) {
   if (last_tag > tag && !was_rolled_back(message)) {
     report_violation("P4", tag, fmt::format("first handed over after tag {}", last_tag));
   }
+}
+
+void Oracle::check_released_order(const HandOver& hand_over) {
+  const Tag tag = hand_over.tag;
+  const MessageHistory& message = log_.messages[tag];
+  if (!message.is_ordered) {
+    return;
+  }
   for (const Tag released_tag : released_tags_[hand_over.owner_token]) {
     const MessageHistory& released = log_.messages[released_tag];
     // The order is that of an outbox which still has both.
     const bool is_pending = senders_[message.sender].obligations.contains(released_tag) &&
                             senders_[message.sender].obligations.contains(tag);
-    if (released_tag < tag && is_pending && !is_withdrawn(released_tag) &&
-        released.stored_verdicts.empty() && released.given_verdicts.empty() &&
-        !get_store(message.aggregator).is_over_delivery_limit(released)) {
+    if (released_tag < tag && is_pending && !released.is_withdrawn(environment_.get_elapsed()) &&
+        released.stored_verdicts.empty() && released.given_verdicts.empty()) {
       report_violation("P4", tag, fmt::format("overtook the released tag {}", released_tag));
     }
   }

@@ -109,6 +109,7 @@ class Oracle {
   }
   void check_repeat(const HandOver& hand_over);
   void check_order(const HandOver& hand_over);
+  void check_released_order(const HandOver& hand_over);
 
   Environment& environment_;
   MessageLog log_;

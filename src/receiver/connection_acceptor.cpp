@@ -154,7 +154,7 @@ Result<AttachReply> ConnectionAcceptor::add_connection(Instant now, ReceiverSess
       if (other->get_connection() != nullptr) {
         other->get_connection()->revoke_window(now);
       }
-      other->drop_queue(now);
+      other->revoke_messages(now);
     }
   }
   if (!context_.is_store_durable) {

@@ -120,6 +120,8 @@ void ConnectionRecord::add_verdict(OutcomeRun run) {
 void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
   if (evicted_.find_first(frame.sequences)) {
     drop_queue(now);
+    // The messages that are not cancelled raise it again when they arrive.
+    source_.retry_time = now;
   }
   for (Interval range = frame.sequences; range.begin < range.end;) {
     StreamRecord& stream = streams_.find_stream(range.begin);
@@ -201,6 +203,9 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
   const bool is_consumed = delivery->verdict == Verdict::consumed;
   audit_delivery(context_.audit, *delivery, is_consumed ? Outcome::delivered : Outcome::rejected);
   if (!is_active()) {
+    if (delivery->is_at_delivery_limit) {
+      context_.queue.remove_blocker(source_, delivery->retry.ticket);
+    }
     discard_delivery(std::move(delivery));
     return;
   }
@@ -218,6 +223,9 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
     const std::uint64_t charge =
         std::min(kReceiptCharge + run.reply.size(), delivery->get_charge());
     add_entry(stream, std::move(run), delivery->tag);
+    if (delivery->is_at_delivery_limit) {
+      blocker_tickets_.push_back(delivery->retry.ticket);
+    }
     receipt_charge_ += charge;
     free_delivery(std::move(delivery), charge);
   }
@@ -236,14 +244,27 @@ void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, Outcome
   begin_requested_drain();
 }
 
+bool ConnectionRecord::follows_dropped_message(const Delivery& delivery) const {
+  // An attached connection takes an evicted message for received, and the queue blocks for it.
+  return delivery.is_ordered &&
+         (connection_ == nullptr || connection_->has_gap_before(delivery.id.sequence)) &&
+         std::ranges::any_of(dropped_, [&](const auto& entry) {
+           return entry.second.ticket < delivery.retry.ticket;
+         });
+}
+
 void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> delivery) {
   if (is_active() && is_cancelled(*delivery)) {
-    context_.queue.remove_blocker(*delivery);
+    context_.queue.remove_blocker(source_, delivery->retry.ticket);
     context_.has_queue_changed = true;
     cancel_delivery(std::move(delivery));
     return;
   }
-  if (is_active() && delivery->generation == source_.generation) {
+  if (is_active() && delivery->generation == source_.generation &&
+      !follows_dropped_message(*delivery)) {
+    // A message that has arrived again blocks the later ones only once it is in the queue.
+    context_.push_deliveries();
+    source_.may_have_dropped_messages = !dropped_.empty();
     context_.queue.resume_delivery(std::move(delivery));
     context_.has_queue_changed = true;
     return;
@@ -251,7 +272,7 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
   // Nothing that is ordered behind it may stay in the queue.
   evicted_.insert_value(delivery->id.sequence);
   drop_queue(now);
-  context_.queue.remove_blocker(*delivery);
+  context_.queue.remove_blocker(source_, delivery->retry.ticket);
   discard_delivery(std::move(delivery));
   begin_requested_drain();
 }
@@ -292,11 +313,31 @@ void ConnectionRecord::evict_delivery(std::unique_ptr<Delivery> delivery) {
 }
 
 void ConnectionRecord::drop_queue(Instant now) {
+  source_.may_have_dropped_messages = true;
   context_.push_deliveries();
   DeliveryList removed;
   if (has_evicted_messages() || streams_.has_outstanding_messages()) {
     context_.queue.remove_deliveries({&source_}, removed);
   }
+  pull_evicted_messages(now, std::move(removed));
+}
+
+void ConnectionRecord::pull_due_messages(Instant now) {
+  // A pull restarts the partial messages behind the first evicted one, so one completes before it.
+  const auto partial = connection_ != nullptr ? connection_->find_oldest_partial() : std::nullopt;
+  if (partial && partial <= std::exchange(awaited_sequence_, partial).value_or(*partial)) {
+    return;
+  }
+  source_.may_have_dropped_messages = true;
+  context_.push_deliveries();
+  DeliveryList removed;
+  if (evicted_head_) {
+    context_.queue.remove_behind_evicted(source_, evicted_head_->ticket, removed);
+  }
+  pull_evicted_messages(now, std::move(removed));
+}
+
+void ConnectionRecord::pull_evicted_messages(Instant now, DeliveryList removed) {
   for (auto& delivery : removed) {
     evict_delivery(std::move(delivery));
   }
@@ -306,6 +347,7 @@ void ConnectionRecord::drop_queue(Instant now) {
   evicted_.clear();
   evicted_head_.reset();
   evicted_due_time_ = kNever;
+  awaited_sequence_.reset();
 }
 
 void ConnectionRecord::revoke_messages(Instant now) {
@@ -343,7 +385,7 @@ void ConnectionRecord::verify_identities(Instant now,
 
 void ConnectionRecord::run_timers(Instant now) {
   if (now >= std::min(evicted_due_time_, evicted_head_ ? evicted_head_->due_time : kNever)) {
-    drop_queue(now);
+    pull_due_messages(now);
   }
   if (context_.queue.was_suspended(source_)) {
     // Only a new attach shows that the sender has had no other receiver meanwhile.
@@ -418,6 +460,7 @@ WriteOperation ConnectionRecord::take_write() {
     }
   }
   written_lookups_.swap(lookups_);
+  written_blocker_tickets_.swap(blocker_tickets_);
   written_receipt_charge_ = std::exchange(receipt_charge_, 0);
   is_write_due_ = false;
   is_write_out_ = true;
@@ -441,9 +484,13 @@ void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation
   if (result.is_fenced || operation.drained_sequences) {
     handle_end(now);
   }
+  for (const std::uint64_t ticket : std::exchange(written_blocker_tickets_, {})) {
+    context_.queue.remove_blocker(source_, ticket);
+    context_.has_queue_changed = true;
+  }
   for (auto& delivery : std::exchange(written_lookups_, {})) {
     if (delivery->stream->decided.contains(delivery->id.sequence)) {
-      context_.queue.remove_blocker(*delivery);
+      context_.queue.remove_blocker(source_, delivery->retry.ticket);
       context_.has_queue_changed = true;
       free_delivery(std::move(delivery));
     } else {

@@ -123,6 +123,12 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void cancel_delivery(std::unique_ptr<Delivery> delivery);
   void begin_requested_drain();
   void report_outcome(Instant now, StreamRecord& stream, OutcomeRun run);
+  /// Returns whether a message that was handed over before `delivery` has yet to arrive again.
+  bool follows_dropped_message(const Delivery& delivery) const;
+  /// Pulls the evicted messages again, and what is ordered behind them.
+  void pull_due_messages(Instant now);
+  /// Frees `removed`, and pulls those and the evicted messages again.
+  void pull_evicted_messages(Instant now, DeliveryList removed);
   /// For a released delivery that has no verdict in the store.
   void finish_release(Instant now, std::unique_ptr<Delivery> delivery);
   /// Returns the message to its sender's care.
@@ -150,6 +156,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// When the first evicted ordered message is due, and the earliest unordered one.
   std::optional<RetryState> evicted_head_;
   Instant evicted_due_time_ = kNever;
+  /// The partial message whose completion the due evicted ones wait for.
+  std::optional<std::uint64_t> awaited_sequence_;
 
   /// The sender has durable outcomes below this.
   std::uint64_t completed_sequence_ = 0;
@@ -160,6 +168,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// Each of these is for the next write, then for the one that is out.
   DeliveryList lookups_;
   DeliveryList written_lookups_;
+  std::vector<std::uint64_t> blocker_tickets_;
+  std::vector<std::uint64_t> written_blocker_tickets_;
   std::uint64_t receipt_charge_ = 0;
   std::uint64_t written_receipt_charge_ = 0;
 };

@@ -26,9 +26,12 @@ struct DeliverySource {
   std::atomic<Duration> suspended_time{};
   /// A message of an earlier generation is discarded when it is released.
   std::atomic<std::uint32_t> generation = 0;
+  /// While it is set, the shard decides what follows a release, because an earlier message may be
+  /// missing from the queue until the sender transmits it again.
+  std::atomic<bool> may_have_dropped_messages = false;
   /// `CheckResult::start_count` when its queue was last empty. Only the queue changes it later.
   std::uint64_t start_count = 0;
-  /// The latest due time of a released message.
+  /// The latest due time of a released message that has not been cancelled.
   std::atomic<Instant> retry_time = Instant::min();
   /// One past the highest sequence whose cancellation had to wait for a delivery. The shard decides
   /// what follows a release below it.
@@ -82,6 +85,8 @@ struct Delivery {
   bool has_headers = false;
   /// Whether the application got a receipt for it, which it may have committed.
   bool is_in_doubt = false;
+  /// Set at `max_delivery_count`. It blocks the later ordered messages until its verdict is stored.
+  bool is_at_delivery_limit = false;
 
   Settlement settlement = Settlement::unsettled;
   Verdict verdict = Verdict::consumed;

@@ -10,6 +10,7 @@
 #include "base/containers.hpp"
 #include "base/prefetch.hpp"
 #include "budget/memory_ledger.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
@@ -74,13 +75,13 @@ void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, Deliv
     DeliveryList due;
     retries_.take_due(now, due);
     // Failing messages take turns with the others, and do not count as a backlog while they wait.
-    if (((ready_.empty() && due.empty()) || is_retry_turn_) && retries_.take_single(due)) {
+    if (((ready_.empty() && due.empty()) || is_retry_turn_) &&
+        retries_.take_retry_batch(request.max_count, due)) {
       is_retry_turn_ = false;
     }
     merge_ready(due);
     pop_ready(now, request, handed);
-  } while (handed.empty() && ready_.empty() && retries_.has_single());
-  is_retry_turn_ |= !handed.empty() && !needs_own_batch(*handed.front());
+  } while (handed.empty() && ready_.empty() && retries_.has_due_retry() && request.max_count != 0);
 }
 
 void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryList& handed) {
@@ -109,6 +110,10 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
       delivery.is_redelivered |= now > delivery.check_time + kMaxPollPause ||
                                  suspended_time_.load() > check_suspended_time_ + kMinSuspension;
     }
+    is_retry_turn_ |= !needs_retry_turn(delivery);
+    // The sender may have moved during a pause of this call, while the shard renewed the lease.
+    delivery.is_redelivered |= needs_check && now > delivery.check_time + kReceiverLease &&
+                               delivery.source->lease_expiry.load() != kNever;
     delivery.is_redelivered |= delivery.retry.delivery_count++ != 0 ||
                                now > delivery.source->lease_expiry.load() ||
                                was_suspended(*delivery.source);
@@ -217,6 +222,8 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
                      fmt::format("the message was released {} times, which is the receiver's "
                                  "max_delivery_count",
                                  max_delivery_count_));
+    delivery->is_at_delivery_limit = true;
+    retries_.add_blocker(*delivery);
     returned_.push_back(std::move(delivery));
     return;
   }
@@ -227,7 +234,8 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
   retry.due_time = now + std::clamp(delay.value_or(get_retry_delay(retry.failure_count)),
                                     Duration(), kMaxReleaseDelay);
   if (delivery->is_in_doubt || delivery->id.sequence < delivery->source->cancelled_end ||
-      delivery->generation != delivery->source->generation) {
+      delivery->generation != delivery->source->generation ||
+      delivery->source->may_have_dropped_messages) {
     return_released(std::move(delivery));
   } else {
     retries_.delay_delivery(std::move(delivery));
@@ -277,10 +285,10 @@ void DeliveryQueue::resume_delivery(std::unique_ptr<Delivery> delivery) {
   delayed_bytes_ = retries_.get_bytes();
 }
 
-void DeliveryQueue::remove_blocker(const Delivery& delivery) {
+void DeliveryQueue::remove_blocker(const DeliverySource& source, std::uint64_t ticket) {
   const std::scoped_lock lock(mutex_);
   DeliveryList unblocked;
-  retries_.remove_blocker(*delivery.source, delivery.retry.ticket, unblocked);
+  retries_.remove_blocker(source, ticket, unblocked);
   merge_ready(unblocked);
 }
 
@@ -289,9 +297,32 @@ void DeliveryQueue::remove_deliveries(const SourceSet& sources, DeliveryList& re
   remove_sources(sources, removed);
 }
 
-void DeliveryQueue::remove_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+void DeliveryQueue::remove_selected(DeliverySource& source, const DeliveryFilter& is_selected,
                                     DeliveryList& removed) {
   const std::scoped_lock lock(mutex_);
+  take_selected(source, is_selected, removed);
+  const auto has_retry_time = [&](const auto& delivery) {
+    return delivery->retry.due_time == source.retry_time.load();
+  };
+  if (std::ranges::any_of(removed, has_retry_time)) {
+    source.retry_time = retries_.find_latest_due_time(source);
+  }
+}
+
+void DeliveryQueue::remove_behind_evicted(const DeliverySource& source, std::uint64_t ticket,
+                                          DeliveryList& removed) {
+  const std::scoped_lock lock(mutex_);
+  take_selected(
+      source,
+      [&](const Delivery& delivery) {
+        return delivery.is_ordered && delivery.retry.ticket > ticket;
+      },
+      removed);
+  retries_.unblock_evicted(source, removed);
+}
+
+void DeliveryQueue::take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+                                  DeliveryList& removed) {
   DeliveryList unblocked;
   retries_.take_selected(source, is_selected, unblocked);
   merge_ready(unblocked);
@@ -320,9 +351,10 @@ bool DeliveryQueue::needs_eviction() const {
   return delayed_bytes_ > std::min(budget / 4, budget - memory_.get_incomplete_limit());
 }
 
-void DeliveryQueue::evict_deliveries(std::uint32_t shard_index, DeliveryList& removed) {
+void DeliveryQueue::evict_deliveries(Instant now, const DeliveryFilter& is_selected,
+                                     DeliveryList& removed) {
   const std::scoped_lock lock(mutex_);
-  retries_.evict_deliveries(shard_index, removed);
+  retries_.evict_deliveries(now, is_selected, removed);
   delayed_bytes_ = retries_.get_bytes();
 }
 

@@ -73,16 +73,20 @@ class DeliveryQueue {
   void push_deliveries(DeliveryList& deliveries);
   /// A delivery that went to its shard as released either comes again, or stops blocking.
   void resume_delivery(std::unique_ptr<Delivery> delivery);
-  void remove_blocker(const Delivery& delivery);
+  void remove_blocker(const DeliverySource& source, std::uint64_t ticket);
   /// Appends every message of `sources` to `removed`.
   void remove_deliveries(const SourceSet& sources, DeliveryList& removed);
   /// Does so for those of one source that `is_selected`. The others keep their order and delays.
-  void remove_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+  void remove_selected(DeliverySource& source, const DeliveryFilter& is_selected,
                        DeliveryList& removed);
   /// Returns whether delayed messages hold more than their part of the memory budget.
   bool needs_eviction() const;
   /// See RetrySchedule::evict_deliveries.
-  void evict_deliveries(std::uint32_t shard_index, DeliveryList& removed);
+  void evict_deliveries(Instant now, const DeliveryFilter& is_selected, DeliveryList& removed);
+  /// Appends the messages that are ordered behind the first evicted one, which has `ticket` and
+  /// then stops blocking.
+  void remove_behind_evicted(const DeliverySource& source, std::uint64_t ticket,
+                             DeliveryList& removed);
 
  private:
   using CheckedSources = std::vector<std::shared_ptr<DeliverySource>>;
@@ -91,6 +95,8 @@ class DeliveryQueue {
   void merge_ready(DeliveryList& deliveries);
   void pop_ready(Instant now, const PopRequest& request, DeliveryList& handed);
   void remove_sources(const SourceSet& sources, DeliveryList& removed);
+  void take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+                     DeliveryList& removed);
   /// A dead sender's messages must not follow those of its successor at another receiver. This has
   /// the shard drop them; a sender that is alive sends them again.
   void return_outdated_queue(DeliverySource& source, std::uint64_t start_count);

@@ -26,6 +26,14 @@ class Reassembly {
   std::uint64_t get_oldest_size() const {
     return slots_.empty() ? 0 : slots_.begin()->second.delivery->payload.get_bytes().size();
   }
+  /// Returns the sequence of that message.
+  std::optional<std::uint64_t> find_oldest_partial() const {
+    return slots_.empty() ? std::nullopt : std::optional(slots_.begin()->first);
+  }
+  /// Returns whether a missing message would hold back the ordered message `sequence`.
+  bool has_gap_before(std::uint64_t sequence) const {
+    return nonblocking_.find_absent(0) < sequence;
+  }
   /// Returns the payload bytes that were new, in total.
   std::uint64_t get_received_bytes() const { return received_bytes_; }
   /// Returns whether a message beyond `get_admitted_sequence` holds memory.

@@ -185,6 +185,7 @@ ConnectionWindowFrame ReceiverConnection::make_window(Instant now) {
       policy.memory_quota != 0 && sender_.reserved_bytes > policy.memory_quota / 2;
   window.is_throttled = policy.paused || policy.rate_cap != 0 || is_quota_used ||
                         context_.memory.is_paused() || record_->is_held() ||
+                        record_->has_evicted_messages() ||
                         now - kRetryMargin < record_->get_source().retry_time.load();
   return window;
 }

@@ -24,6 +24,10 @@ class ReceiverConnection {
   OutcomeLog& get_outcome_log() { return outcome_log_; }
   /// Returns the size of the oldest incomplete message, or 0.
   std::uint64_t get_oldest_size() const { return reassembly_.get_oldest_size(); }
+  std::optional<std::uint64_t> find_oldest_partial() const {
+    return reassembly_.find_oldest_partial();
+  }
+  bool has_gap_before(std::uint64_t sequence) const { return reassembly_.has_gap_before(sequence); }
   std::uint64_t get_received_bytes() const { return reassembly_.get_received_bytes(); }
 
   /// These take the connection's frames from its session. An error ends the session.

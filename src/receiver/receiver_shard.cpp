@@ -200,7 +200,12 @@ void ReceiverShard::evict_delayed_messages(Instant now) {
   }
   eviction_time_ = now + kEvictionInterval;
   DeliveryList evicted;
-  context_->queue.evict_deliveries(context_->shard_index, evicted);
+  context_->queue.evict_deliveries(
+      now,
+      [&](const Delivery& delivery) {
+        return delivery.source->shard_index == context_->shard_index;
+      },
+      evicted);
   for (auto& delivery : evicted) {
     ConnectionRecord& record = *delivery->stream->connection;
     record.evict_delivery(std::move(delivery));

@@ -12,8 +12,6 @@ constexpr double kRetryDelayFactor = 1.5;
 constexpr Duration kMaxRetryDelay = 5s;
 /// A shorter series of retries is not worth transmitting the message again.
 constexpr Duration kMinEvictionWait = 250ms;
-/// Blocks every ordered message of a source.
-constexpr std::uint64_t kEvictionTicket = 0;
 
 }  // namespace
 
@@ -38,7 +36,7 @@ void RetrySchedule::remove_blocker(const DeliverySource& source, std::uint64_t t
   if (found == blocked_sources_.end()) {
     return;
   }
-  auto& [tickets, parked] = found->second;
+  auto& [tickets, parked, eviction_ticket] = found->second;
   tickets.erase(ticket);
   while (!parked.empty() && (tickets.empty() || parked.begin()->first < *tickets.begin())) {
     ready.push_back(std::move(parked.extract(parked.begin()).mapped()));
@@ -46,8 +44,8 @@ void RetrySchedule::remove_blocker(const DeliverySource& source, std::uint64_t t
   }
   if (tickets.empty()) {
     blocked_sources_.erase(found);
-  } else if (auto single = parked.extract(*tickets.begin())) {
-    singles_.push_back(std::move(single.mapped()));
+  } else if (auto next = parked.extract(*tickets.begin())) {
+    due_retries_.push_back(std::move(next.mapped()));
   }
 }
 
@@ -72,12 +70,12 @@ void RetrySchedule::park_delivery(std::unique_ptr<Delivery> delivery) {
   slot = std::move(delivery);
 }
 
-void RetrySchedule::add_single(std::unique_ptr<Delivery> delivery) {
+void RetrySchedule::add_due_retry(std::unique_ptr<Delivery> delivery) {
   if (is_blocked(*delivery)) {
     bytes_ -= delivery->get_charge();
     park_delivery(std::move(delivery));
   } else {
-    singles_.push_back(std::move(delivery));
+    due_retries_.push_back(std::move(delivery));
   }
 }
 
@@ -90,29 +88,32 @@ void RetrySchedule::make_ready(std::unique_ptr<Delivery> delivery, DeliveryList&
 void RetrySchedule::take_due(Instant now, DeliveryList& ready) {
   while (!delayed_.empty() && delayed_.begin()->first <= now) {
     std::unique_ptr<Delivery> delivery = std::move(delayed_.extract(delayed_.begin()).mapped());
-    if (needs_own_batch(*delivery)) {
-      add_single(std::move(delivery));
+    if (needs_retry_turn(*delivery)) {
+      add_due_retry(std::move(delivery));
     } else {
       make_ready(std::move(delivery), ready);
     }
   }
 }
 
-bool RetrySchedule::take_single(DeliveryList& ready) {
-  while (!singles_.empty()) {
-    std::unique_ptr<Delivery> delivery = std::move(singles_.front());
-    singles_.pop_front();
-    if (!is_blocked(*delivery)) {
+bool RetrySchedule::take_retry_batch(std::size_t max_count, DeliveryList& ready) {
+  std::size_t count = 0;
+  while (!due_retries_.empty() && count < max_count &&
+         (count == 0 || !needs_own_batch(*due_retries_.front()))) {
+    std::unique_ptr<Delivery> delivery = std::move(due_retries_.front());
+    due_retries_.pop_front();
+    if (is_blocked(*delivery)) {
+      add_due_retry(std::move(delivery));
+    } else {
+      count = needs_own_batch(*delivery) ? max_count : count + 1;
       make_ready(std::move(delivery), ready);
-      return true;
     }
-    add_single(std::move(delivery));
   }
-  return false;
+  return count != 0;
 }
 
 Instant RetrySchedule::get_deadline() const {
-  if (has_single()) {
+  if (has_due_retry()) {
     return Instant::min();
   }
   return delayed_.empty() ? kNever : delayed_.begin()->first;
@@ -125,7 +126,7 @@ void RetrySchedule::remove_deliveries(const SourceSet& sources, DeliveryList& re
       for (auto& [ticket, delivery] : std::exchange(found->second.parked, {})) {
         taken.push_back(std::move(delivery));
       }
-      remove_blocker(*source, kEvictionTicket, removed);
+      unblock_evicted(*source, removed);
     }
   }
   take_delayed(
@@ -133,9 +134,8 @@ void RetrySchedule::remove_deliveries(const SourceSet& sources, DeliveryList& re
       [&](const Delivery& delivery) { return sources.contains(delivery.source.get()); }, removed);
 }
 
-void RetrySchedule::take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
-                                  DeliveryList& ready) {
-  DeliveryList taken;
+void RetrySchedule::take_parked(const DeliverySource& source, const DeliveryFilter& is_selected,
+                                DeliveryList& taken) {
   if (const auto found = blocked_sources_.find(&source); found != blocked_sources_.end()) {
     for (auto& [ticket, delivery] : found->second.parked) {
       if (is_selected(*delivery)) {
@@ -144,12 +144,25 @@ void RetrySchedule::take_selected(const DeliverySource& source, const DeliveryFi
     }
     std::erase_if(found->second.parked, [](const auto& entry) { return !entry.second; });
   }
+}
+
+void RetrySchedule::take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+                                  DeliveryList& ready) {
+  DeliveryList taken;
+  take_parked(source, is_selected, taken);
   take_delayed(
       std::move(taken),
       [&](const Delivery& delivery) {
         return delivery.source.get() == &source && is_selected(delivery);
       },
       ready);
+}
+
+Instant RetrySchedule::find_latest_due_time(const DeliverySource& source) const {
+  const auto found = std::find_if(delayed_.rbegin(), delayed_.rend(), [&](const auto& entry) {
+    return entry.second->source.get() == &source;
+  });
+  return found == delayed_.rend() ? Instant::min() : found->first;
 }
 
 void RetrySchedule::take_delayed(DeliveryList taken, const DeliveryFilter& is_selected,
@@ -159,38 +172,59 @@ void RetrySchedule::take_delayed(DeliveryList taken, const DeliveryFilter& is_se
       taken.push_back(std::move(delivery));
     }
   };
-  std::ranges::for_each(singles_, take_delivery);
+  std::ranges::for_each(due_retries_, take_delivery);
   std::ranges::for_each(std::views::values(delayed_), take_delivery);
-  std::erase(singles_, nullptr);
+  std::erase(due_retries_, nullptr);
   std::erase_if(delayed_, [](const auto& entry) { return !entry.second; });
   for (auto& delivery : taken) {
     make_ready(std::move(delivery), ready);
   }
 }
 
-void RetrySchedule::evict_deliveries(std::uint32_t shard_index, DeliveryList& removed) {
-  SourceSet sources;
-  SourceSet ordered_sources;
+void RetrySchedule::evict_deliveries(Instant now, const DeliveryFilter& is_selected,
+                                     DeliveryList& removed) {
+  // A message that is due would be pulled again at once, and a busy application might never get it.
+  const auto has_long_wait = [&](const Delivery& delivery) {
+    return delivery.retry.due_time > now &&
+           delivery.retry.due_time - kMinEvictionWait > delivery.retry.first_release_time;
+  };
+  std::unordered_map<const DeliverySource*, std::uint64_t> first_tickets;
   for (const auto& [source, blocked] : blocked_sources_) {
-    if (blocked.blocker_tickets.contains(kEvictionTicket) && source->shard_index == shard_index) {
-      sources.insert(source);
-      ordered_sources.insert(source);
+    if (blocked.eviction_ticket) {
+      first_tickets[source] = *blocked.eviction_ticket;
     }
   }
   for (const auto& [due_time, delivery] : delayed_) {
-    if (delivery->source->shard_index == shard_index &&
-        due_time > delivery->retry.first_release_time + kMinEvictionWait) {
-      sources.insert(delivery->source.get());
+    if (delivery->is_ordered && has_long_wait(*delivery) && is_selected(*delivery)) {
+      std::uint64_t& ticket =
+          first_tickets.try_emplace(delivery->source.get(), UINT64_MAX).first->second;
+      ticket = std::min(ticket, delivery->retry.ticket);
     }
   }
-  remove_deliveries(sources, removed);
-  for (const auto& delivery : removed) {
-    if (delivery->is_ordered) {
-      ordered_sources.insert(delivery->source.get());
-    }
+  const auto is_evicted = [&](const Delivery& delivery) {
+    const auto first = first_tickets.find(delivery.source.get());
+    return is_selected(delivery) &&
+           (delivery.is_ordered
+                ? first != first_tickets.end() && delivery.retry.ticket >= first->second
+                : has_long_wait(delivery));
+  };
+  DeliveryList taken;
+  for (const auto& [source, ticket] : first_tickets) {
+    take_parked(*source, is_evicted, taken);
   }
-  for (const DeliverySource* source : ordered_sources) {
-    blocked_sources_[source].blocker_tickets.insert(kEvictionTicket);
+  take_delayed(std::move(taken), is_evicted, removed);
+  for (const auto& [source, ticket] : first_tickets) {
+    BlockedSource& blocked = blocked_sources_[source];
+    blocked.blocker_tickets.erase(std::exchange(blocked.eviction_ticket, ticket).value_or(ticket));
+    blocked.blocker_tickets.insert(ticket);
+  }
+}
+
+void RetrySchedule::unblock_evicted(const DeliverySource& source, DeliveryList& ready) {
+  if (const auto found = blocked_sources_.find(&source); found != blocked_sources_.end()) {
+    if (const auto ticket = std::exchange(found->second.eviction_ticket, {})) {
+      remove_blocker(source, *ticket, ready);
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <unordered_map>
 
@@ -21,6 +22,11 @@ Duration get_retry_delay(std::uint32_t failure_count);
 /// failed twice lets the others succeed.
 inline bool needs_own_batch(const Delivery& delivery) {
   return delivery.retry.failure_count >= 2;
+}
+
+/// A message that was released twice takes turns with newer ones, whatever its delays were.
+inline bool needs_retry_turn(const Delivery& delivery) {
+  return delivery.retry.delivery_count >= 2;
 }
 
 /// An ordered message *blocks* the ordered messages of its source with higher tickets from its
@@ -41,40 +47,49 @@ class RetrySchedule {
   void park_delivery(std::unique_ptr<Delivery> delivery);
 
   /// Appends what has become due to `ready`, with the messages that it blocked. A message that
-  /// needs its own batch stays until `take_single`.
+  /// `needs_retry_turn` stays until `take_retry_batch`.
   void take_due(Instant now, DeliveryList& ready);
-  /// Does the same for one of those, the one that has been due longest. Returns false if none is.
-  bool take_single(DeliveryList& ready);
+  /// Does the same for one batch of up to `max_count` of those, in the order in which they became
+  /// due. Returns false if none is due.
+  bool take_retry_batch(std::size_t max_count, DeliveryList& ready);
   /// Does the same for the messages of `source` that `is_selected`, due and blocked or not.
   void take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
                      DeliveryList& ready);
-  bool has_single() const { return !singles_.empty(); }
+  bool has_due_retry() const { return !due_retries_.empty(); }
   Instant get_deadline() const;
+  /// Returns `Instant::min()` if `source` has no delayed message.
+  Instant find_latest_due_time(const DeliverySource& source) const;
 
   /// Returns the memory charges of all delayed and parked messages.
   std::uint64_t get_bytes() const { return bytes_; }
   /// Appends the delayed and parked messages of `sources` to `removed`.
   void remove_deliveries(const SourceSet& sources, DeliveryList& removed);
-  /// Does so for the sources on one shard with a message that has failed for long, or will wait
-  /// long. One that loses an ordered message stays blocked until `remove_deliveries`.
-  void evict_deliveries(std::uint32_t shard_index, DeliveryList& removed);
+  /// Of the messages that `is_selected`, appends those that are not due and have failed for
+  /// long or will wait long, and those parked behind them. The position of the first evicted
+  /// ordered message stays blocked until `unblock_evicted` or `remove_deliveries`.
+  void evict_deliveries(Instant now, const DeliveryFilter& is_selected, DeliveryList& removed);
+  void unblock_evicted(const DeliverySource& source, DeliveryList& ready);
 
  private:
   struct BlockedSource {
     std::set<std::uint64_t> blocker_tickets;
     std::map<std::uint64_t, std::unique_ptr<Delivery>> parked;
+    /// The entry of `blocker_tickets` that stands for the evicted ordered messages.
+    std::optional<std::uint64_t> eviction_ticket;
   };
 
   bool has_blocker(const Delivery& delivery) const;
+  void take_parked(const DeliverySource& source, const DeliveryFilter& is_selected,
+                   DeliveryList& taken);
   /// Makes ready the parked messages in `taken`, and the delayed ones that `is_selected`.
   void take_delayed(DeliveryList taken, const DeliveryFilter& is_selected, DeliveryList& ready);
   /// Both take a due message that is counted in `bytes_`, and is a blocker if it is ordered.
-  void add_single(std::unique_ptr<Delivery> delivery);
+  void add_due_retry(std::unique_ptr<Delivery> delivery);
   void make_ready(std::unique_ptr<Delivery> delivery, DeliveryList& ready);
 
   std::multimap<Instant, std::unique_ptr<Delivery>> delayed_;
-  /// Due messages that need their own batches.
-  std::deque<std::unique_ptr<Delivery>> singles_;
+  /// Due messages that wait for a retry turn.
+  std::deque<std::unique_ptr<Delivery>> due_retries_;
   std::unordered_map<const DeliverySource*, BlockedSource> blocked_sources_;
   std::uint64_t bytes_ = 0;
 };

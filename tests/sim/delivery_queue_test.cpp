@@ -42,6 +42,17 @@ class DeliveryQueueTest : public testing::Test {
     check->complete(now_);
   }
 
+  /// A call that waits for its check.
+  DeliveryList receive_deliveries(std::size_t max_count) {
+    const PopRequest request{queue_.begin_receive(), max_count};
+    EXPECT_TRUE(pop_deliveries(request).empty());
+    if (const std::unique_ptr<StoreRequest> check = queue_.take_check(now_)) {
+      check->execute(store_);
+      check->complete(now_);
+    }
+    return pop_deliveries(request);
+  }
+
   /// A call with no timeout, which starts a check and gets nothing.
   void poll_and_check(std::size_t max_count) {
     ASSERT_TRUE(pop_deliveries({queue_.begin_receive(), max_count, true}).empty());
@@ -87,6 +98,60 @@ TEST_F(DeliveryQueueTest, PollLongAfterItsCheckIsFlagged) {
   poll_and_check(1);
   now_ += 1s;
   EXPECT_TRUE(pop_deliveries({queue_.begin_receive(), 1, true}).at(0)->is_redelivered);
+}
+
+TEST_F(DeliveryQueueTest, PauseAfterTheCheckIsFlaggedWithinALongLease) {
+  source_->lease_expiry = now_ + 8s;
+  const PopRequest request{queue_.begin_receive(), 1};
+  ASSERT_TRUE(pop_deliveries(request).empty());
+  run_check();
+  now_ += 1s;
+  take_ownership();
+  EXPECT_TRUE(pop_deliveries(request).at(0)->is_redelivered);
+}
+
+TEST_F(DeliveryQueueTest, NoMessageOvertakesADiscardedOneThatTheShardHasNotSeen) {
+  DeliveryList handed = receive_deliveries(1);
+  ++source_->generation;
+  queue_.release_delivery(now_, std::move(handed.at(0)), 0s);
+  EXPECT_TRUE(receive_deliveries(2).empty());
+}
+
+TEST_F(DeliveryQueueTest, DelayedReleasesTakeTurnsWithNewMessages) {
+  for (auto& delivery : receive_deliveries(2)) {
+    delivery->is_ordered = false;
+    queue_.release_delivery(now_, std::move(delivery), 10ms);
+  }
+  // Each attempt takes longer than the delay, so a retry is always due.
+  std::vector<std::uint64_t> sequences;
+  for (int attempt = 0; attempt < 6; ++attempt) {
+    now_ += 20ms;
+    DeliveryList handed = receive_deliveries(1);
+    sequences.push_back(handed.at(0)->id.sequence);
+    queue_.release_delivery(now_, std::move(handed[0]), 10ms);
+  }
+  EXPECT_NE(std::ranges::count(sequences, 2U), 0);
+}
+
+TEST_F(DeliveryQueueTest, DelayedReleasesComeAgainInOneBatch) {
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    DeliveryList handed = receive_deliveries(3);
+    ASSERT_EQ(handed.size(), 3U);
+    for (std::uint64_t sequence = 0; sequence < 3; ++sequence) {
+      EXPECT_EQ(handed[sequence]->id.sequence, sequence);
+      queue_.release_delivery(now_, std::move(handed[sequence]), 0s);
+    }
+  }
+}
+
+TEST_F(DeliveryQueueTest, RemovedMessageNoLongerCountsInTheRetryTime) {
+  DeliveryList handed = receive_deliveries(2);
+  queue_.release_delivery(now_, std::move(handed.at(0)), 1h);
+  queue_.release_delivery(now_, std::move(handed.at(1)), 1s);
+  DeliveryList removed;
+  queue_.remove_selected(
+      *source_, [](const Delivery& delivery) { return delivery.id.sequence == 0; }, removed);
+  EXPECT_EQ(source_->retry_time.load(), now_ + 1s);
 }
 
 }  // namespace

@@ -97,6 +97,19 @@ TEST_P(RetryTest, SmallFailingMessageLeavesRoomForALargestOne) {
   EXPECT_EQ(count_delivered(1), 1U);
 }
 
+TEST_P(RetryTest, EvictedMessageThatIsDueWaitsForABusyApplication) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.deployment.max_message_size = 64_KiB;
+  config_.deployment.max_delivery_count = 20;
+  config_.scenario.aggregators.memory_budget_bytes = 64_KiB;
+  start_world();
+  get_receiver().access_behavior().batch_interval = 1s;
+  fail_messages(0);
+  send_messages(0, 1, 100);
+  world_->finish_work(60s);
+  EXPECT_LE(get_statistics().revocations, get_messages()[0].handed_count);
+}
+
 TEST_P(RetryTest, DeliveryLimitEndsInARejection) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.deployment.max_delivery_count = 5;
