@@ -3,6 +3,11 @@
 #include "lab/sim/random_world.hpp"
 
 namespace pullwire::sim {
+namespace {
+
+constexpr std::uint64_t kPolicyStream = 0x51504f4c;
+
+}  // namespace
 
 FaultInjector::FaultInjector(World& world, SeededSource& random,
                              std::map<std::string, std::uint64_t>& counts)
@@ -135,6 +140,30 @@ void FaultInjector::heal_world() {
     undos_.extract(undos_.begin()).mapped()();
   }
   leave_lasting_faults();
+  leave_lasting_policy();
+}
+
+void FaultInjector::leave_lasting_policy() {
+  const WorldConfig& config = world_.get_config();
+  // A stream of its own keeps the other faults of each seed.
+  SeededSource random(config.scenario.seed, {kPolicyStream});
+  if (!random.draw_chance(0.2)) {
+    return;
+  }
+  // A largest message then takes up to 8 s.
+  const std::uint64_t rate_cap =
+      std::max<std::uint64_t>(2'000, config.deployment.max_message_size / 8);
+  const SenderPolicy policy{.rate_cap = random.draw_chance(0.7) ? rate_cap : 0,
+                            .memory_quota = random.draw_choice({0U, 1U, 20'000U})};
+  const std::string name = make_sender_name(0);
+  world_.get_environment().trace("{} keeps rate_cap={} memory_quota={}", name, policy.rate_cap,
+                                 policy.memory_quota);
+  for (ObservedReceiver& receiver : world_.get_receivers()) {
+    ReceiverHost& host = receiver.get_host();
+    host.get_process().post({}, [&host, name, policy] {
+      host.access_shard(name).set_sender_policy(host.read_clock(), name, policy);
+    });
+  }
 }
 
 void FaultInjector::leave_lasting_faults() {

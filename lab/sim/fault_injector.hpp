@@ -63,6 +63,8 @@ class FaultInjector {
   void make_sender_greedy();
   void set_failing_share(std::uint32_t sender, double share);
   void leave_lasting_faults();
+  /// May leave a rate cap or a memory quota on the first sender name, which a clone shares.
+  void leave_lasting_policy();
 
   bool kill_sender();
   bool close_sender();

@@ -9,6 +9,8 @@ constexpr std::uint64_t kTurnBytes = 64_KiB;
 constexpr double kMinRate = 128_mbit / 1000.0;
 /// Each revocation of a sender that made some progress halves its kMinRate, this often at most.
 constexpr std::uint32_t kMaxStallCount = 3;
+/// Less credit than this says nothing about a sender: a few packets may be lost or in flight.
+constexpr std::uint64_t kMinJudgedCredit = 16_KiB;
 
 }  // namespace
 
@@ -33,16 +35,56 @@ bool Admission::should_open() const {
 }
 
 bool Admission::fits_sender_limits(std::uint64_t charge) const {
+  std::uint64_t earlier_charge = 0;
+  for (const LimitWaiter& waiter : sender_.limit_waiters) {
+    if (waiter.record == &reassembly_.get_record()) {
+      break;
+    }
+    earlier_charge += waiter.charge;
+  }
   const std::uint64_t quota = sender_.policy.memory_quota;
-  return (quota == 0 || sender_.reserved_bytes == 0 || sender_.reserved_bytes + charge <= quota) &&
-         sender_.incomplete_bytes + charge <= context_.memory.get_incomplete_limit();
+  const std::uint64_t reserved_bytes = sender_.reserved_bytes + earlier_charge;
+  return (quota == 0 || reserved_bytes == 0 || reserved_bytes + charge <= quota) &&
+         sender_.incomplete_bytes + earlier_charge + charge <=
+             context_.memory.get_incomplete_limit();
 }
 
-bool Admission::is_silent(Instant now, Instant receive_time) const {
+void Admission::remove_limit_waiter() {
+  std::erase_if(sender_.limit_waiters, [&](const LimitWaiter& waiter) {
+    return waiter.record == &reassembly_.get_record();
+  });
+}
+
+void Admission::update_limit_waiter(Instant now, Instant receive_time) {
+  drop_admitted_entries();
+  if (!is_ready_for_memory(now, receive_time)) {
+    remove_limit_waiter();
+    return;
+  }
+  const LimitWaiter waiter{&reassembly_.get_record(), get_memory_charge(waiting_sizes_.front())};
+  const auto found = std::ranges::find(sender_.limit_waiters, waiter.record, &LimitWaiter::record);
+  if (found != sender_.limit_waiters.end()) {
+    *found = waiter;
+  } else if (!fits_sender_limits(waiter.charge)) {
+    sender_.limit_waiters.push_back(waiter);
+  }
+}
+
+bool Admission::is_ready_for_memory(Instant now, Instant receive_time) const {
+  return !waiting_sizes_.empty() && !is_suspended() && !is_silent(now, receive_time) &&
+         (reassembly_.get_missing_bytes() <= get_lead_bytes() ||
+          reassembly_.has_unordered_reservations());
+}
+
+Duration Admission::get_silence_timeout() const {
   const BudgetState& state = context_.budget_state;
   const Duration poll_interval =
       std::max(kMaxPollInterval, state.control_interval) + 2 * state.reply_interval;
-  return now > receive_time + 3 * poll_interval + round_trip_time_;
+  return 3 * poll_interval + round_trip_time_;
+}
+
+bool Admission::is_silent(Instant now, Instant receive_time) const {
+  return now > receive_time + get_silence_timeout();
 }
 
 double Admission::estimate_rate() const {
@@ -163,15 +205,12 @@ void Admission::revoke_from(std::uint64_t sequence) {
 }
 
 MemoryRequest Admission::take_request(Instant now, Instant receive_time) {
-  drop_admitted_entries();
-  if (!needs_request() || is_suspended() || is_silent(now, receive_time)) {
+  update_limit_waiter(now, receive_time);
+  if (!needs_request() || !is_ready_for_memory(now, receive_time)) {
     return {};
   }
   const std::uint64_t lead_bytes = get_lead_bytes();
   const std::uint64_t missing_bytes = reassembly_.get_missing_bytes();
-  if (missing_bytes > lead_bytes && !reassembly_.has_unordered_reservations()) {
-    return {};
-  }
   const std::uint64_t turn_bytes = context_.budget_state.is_memory_open
                                        ? context_.memory.get_budget() / 16
                                        : kTurnBytes * sender_.policy.weight;
@@ -213,12 +252,19 @@ std::uint64_t Admission::apply_grant(Instant now, Instant receive_time,
     admitted_bytes += size + 32;
     reassembly_.admit_message(waiting_sequence_, size, transfer_class);
   }
+  if (admitted_bytes != 0) {
+    remove_limit_waiter();
+  }
   context_.memory.release_grant(grant, unused_bytes);
   return admitted_bytes;
 }
 
 void Admission::check_progress(Instant now, Instant receive_time, const SessionProgress& session) {
-  measure_progress(now, session);
+  update_limit_waiter(now, receive_time);
+  if (get_held_credit(session) < std::min(backlog_, kMinJudgedCredit)) {
+    credit_wait_time_ = now;
+  }
+  measure_progress(now, session, is_silent(now, receive_time));
   double rate = estimate_rate();
   if (is_silent(now, receive_time)) {
     // What was measured across the start of a pause does not hold after its end.
@@ -230,12 +276,26 @@ void Admission::check_progress(Instant now, Instant receive_time, const SessionP
   }
 }
 
-void Admission::measure_progress(Instant now, const SessionProgress& session) {
+std::uint64_t Admission::get_held_credit(const SessionProgress& session) const {
+  return session.credit_limit - std::min(session.credit_limit, spent_credit_);
+}
+
+bool Admission::check_credit_waste(const SessionProgress& previous,
+                                   const SessionProgress& session) {
+  const std::uint64_t credit = previous.credit_limit - judged_progress_.credit_limit;
+  return credit >= kMinJudgedCredit &&
+         4 * (session.received_bytes - std::exchange(judged_progress_, previous).received_bytes) <
+             credit;
+}
+
+void Admission::measure_progress(Instant now, const SessionProgress& session,
+                                 bool is_sender_silent) {
   const std::uint64_t incomplete_bytes = reassembly_.get_incomplete_bytes();
   const Duration elapsed = now - progress_time_;
-  if (incomplete_bytes != 0 &&
-      elapsed < 500ms + std::min(8 * round_trip_time_ + 4 * context_.budget_state.reply_interval,
-                                 3 * kMaxRoundTripTime)) {
+  const Duration interval =
+      500ms + std::min(8 * round_trip_time_ + 4 * context_.budget_state.reply_interval,
+                       3 * kMaxRoundTripTime);
+  if (incomplete_bytes != 0 && elapsed < (is_sender_silent ? 1ms : interval)) {
     return;
   }
   const auto progress = static_cast<double>(reassembly_.get_received_bytes() - progress_bytes_);
@@ -248,6 +308,7 @@ void Admission::measure_progress(Instant now, const SessionProgress& session) {
   progress_admitted_sequence_ = reassembly_.get_admitted_sequence();
   const bool was_idle = !std::exchange(had_incomplete_bytes_, incomplete_bytes != 0);
   if (incomplete_bytes == 0) {
+    judged_progress_ = session;
     if (was_idle && progress != 0) {
       // The transfer was too short to be measured.
       slow_rate_.reset();
@@ -258,17 +319,24 @@ void Admission::measure_progress(Instant now, const SessionProgress& session) {
   const bool is_slow = classify_transfer(incomplete_bytes, rate) == TransferClass::slow;
   // A sender that uses the little credit it gets is held back by this receiver, not by itself.
   const bool wastes_credit = 4 * session_bytes < new_credit;
-  const auto held_credit = session.credit_limit - std::min(session.credit_limit, spent_credit_);
+  const std::uint64_t held_credit = get_held_credit(session);
   const bool lacks_credit = !wastes_credit && backlog_ > held_credit && held_credit < session_bytes;
   slow_rate_ = is_slow && !lacks_credit && progress != 0 ? std::optional(std::max(rate, kMinRate))
                                                          : std::nullopt;
-  const bool is_stalled = rate < kMinRate / (1U << stall_count_) &&
-                          (new_credit == 0 ? progress == 0 || is_slow : wastes_credit);
+  bool is_stalled = new_credit == 0 ? progress == 0 || is_slow : wastes_credit;
+  // Grants can be further apart than a measurement lasts, and the last one may need a repair.
+  if (!is_sender_silent && credit_wait_time_ >= now - elapsed - get_silence_timeout()) {
+    is_stalled = check_credit_waste(previous, session);
+  } else {
+    judged_progress_ = session;
+  }
+  is_stalled &= rate < kMinRate / (1U << stall_count_);
   if (rate >= kMinRate) {
     stall_count_ = 0;
   }
   // The budget sees no request from a connection that waits for its name's limits.
-  if (is_stalled && (context_.budget_state.has_memory_waiter() || sender_.connections.size() > 1)) {
+  if (is_stalled && (context_.budget_state.has_memory_waiter() ||
+                     sender_.has_other_waiter(reassembly_.get_record()))) {
     // Otherwise a sender just below kMinRate would start the same message again for ever.
     stall_count_ = std::min(kMaxStallCount, stall_count_ + (progress != 0 ? 1 : 0));
     revoke_from(0);

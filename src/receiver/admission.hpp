@@ -25,6 +25,7 @@ class Admission {
   Admission(Instant now, ShardContext& context, SenderRecord& sender, Reassembly& reassembly);
   Admission(const Admission&) = delete;
   Admission& operator=(const Admission&) = delete;
+  ~Admission() { remove_limit_waiter(); }
 
   /// Sets the fields of `window`, which the sender is about to be told.
   void fill_window(Instant now, ConnectionWindowFrame& window);
@@ -52,10 +53,17 @@ class Admission {
  private:
   bool is_suspended() const;
   bool should_open() const;
-  /// Returns whether the sender's quota and its bound on incomplete messages leave room.
+  /// Returns whether the sender's quota and its bound on incomplete messages leave room, after the
+  /// connections that have waited longer.
   bool fits_sender_limits(std::uint64_t charge) const;
+  /// Enters or leaves `SenderRecord::limit_waiters`.
+  void update_limit_waiter(Instant now, Instant receive_time);
+  void remove_limit_waiter();
+  /// Returns whether a waiting message would be admitted now if there were room.
+  bool is_ready_for_memory(Instant now, Instant receive_time) const;
   void drop_admitted_entries();
   void trim_frame();
+  Duration get_silence_timeout() const;
   bool is_silent(Instant now, Instant receive_time) const;
   /// Returns the bytes per second at which the sender is expected to transmit.
   double estimate_rate() const;
@@ -63,7 +71,11 @@ class Admission {
   std::uint64_t get_lead_bytes() const;
   TransferClass classify_message(std::uint64_t size) const;
   /// Measures the sender's rate, and revokes its reservations if that is below the minimum.
-  void measure_progress(Instant now, const SessionProgress& session);
+  void measure_progress(Instant now, const SessionProgress& session, bool is_sender_silent);
+  /// For a sender that waits for credit: returns whether it has wasted what it had been granted at
+  /// `previous`. It judges only once enough has been granted.
+  bool check_credit_waste(const SessionProgress& previous, const SessionProgress& session);
+  std::uint64_t get_held_credit(const SessionProgress& session) const;
 
   ShardContext& context_;
   SenderRecord& sender_;
@@ -96,6 +108,10 @@ class Admission {
   std::uint64_t progress_bytes_ = 0;
   SessionProgress session_progress_;
   std::uint64_t progress_admitted_sequence_ = 0;
+  /// The session's state when `check_credit_waste` last judged or was not needed.
+  SessionProgress judged_progress_;
+  /// When the sender last had a backlog for which this receiver had granted no credit.
+  Instant credit_wait_time_ = Instant::min();
   std::uint32_t stall_count_ = 0;
   bool had_incomplete_bytes_ = false;
   /// Bytes per second. Set while the sender is measured to be slow, whatever it reports.

@@ -20,6 +20,14 @@ constexpr std::uint32_t kResetHintsPerInterval = 1000;
 /// How long a sender name's counters outlast its last session.
 constexpr Duration kSenderRetention = 10min;
 
+bool holds_contended_quota(const Delivery& delivery) {
+  const ConnectionRecord& record = *delivery.stream->connection;
+  const SenderRecord& sender = record.get_sender();
+  // What its own connection has behind an ordered message would only be evicted in turn.
+  return sender.policy.memory_quota != 0 &&
+         (delivery.is_ordered ? sender.has_other_waiter(record) : !sender.limit_waiters.empty());
+}
+
 }  // namespace
 
 ReceiverShard::ReceiverShard(Instant now, std::uint32_t index, Budget& budget, DeliveryQueue& queue,
@@ -192,20 +200,22 @@ void ReceiverShard::run_checks(Instant now) {
     return sender.sessions.empty() && now > sender.active_time + kSenderRetention &&
            sender.use_count + sender.reserved_bytes + sender.unstored_entry_count == 0;
   });
+  has_limit_waiters_ = std::ranges::any_of(
+      context_->senders, [](const auto& entry) { return !entry.second.limit_waiters.empty(); });
 }
 
 void ReceiverShard::evict_delayed_messages(Instant now) {
-  if (now < eviction_time_ || !context_->queue.needs_eviction()) {
+  const bool needs_eviction = context_->queue.needs_eviction();
+  if (now < eviction_time_ || !(needs_eviction || has_limit_waiters_)) {
     return;
   }
   eviction_time_ = now + kEvictionInterval;
+  const auto is_selected = [&](const Delivery& delivery) {
+    return delivery.source->shard_index == context_->shard_index &&
+           (needs_eviction || holds_contended_quota(delivery));
+  };
   DeliveryList evicted;
-  context_->queue.evict_deliveries(
-      now,
-      [&](const Delivery& delivery) {
-        return delivery.source->shard_index == context_->shard_index;
-      },
-      evicted);
+  context_->queue.evict_deliveries(now, is_selected, evicted);
   for (auto& delivery : evicted) {
     ConnectionRecord& record = *delivery->stream->connection;
     record.evict_delivery(std::move(delivery));

@@ -114,6 +114,8 @@ class ReceiverShard {
   Duration round_trip_time_{};
   Instant check_time_;
   Instant eviction_time_;
+  /// Whether a connection waited for the limits of its name at the latest check.
+  bool has_limit_waiters_ = false;
   std::uint32_t reset_hint_allowance_ = 0;
   bool has_ended_ownerships_ = false;
 };

@@ -1,6 +1,7 @@
 // What a receiver knows of one sender name, across its sessions and connections.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -9,8 +10,15 @@
 
 namespace pullwire {
 
+class ConnectionRecord;
 class ReceiverConnection;
 class ReceiverSession;
+
+/// A connection whose next message its name's limits on memory have refused.
+struct LimitWaiter {
+  const ConnectionRecord* record = nullptr;
+  std::uint64_t charge = 0;
+};
 
 struct SenderRecord {
   std::string name;
@@ -22,6 +30,8 @@ struct SenderRecord {
   /// All memory that its messages hold, and the part for those not yet in the delivery queue.
   std::uint64_t reserved_bytes = 0;
   std::uint64_t incomplete_bytes = 0;
+  /// Oldest first. Every connection leaves room in the name's limits for those ahead of it.
+  std::vector<LimitWaiter> limit_waiters;
   /// Verdicts that wait for the store, and have no memory charge.
   std::size_t unstored_entry_count = 0;
   Instant active_time;
@@ -38,6 +48,11 @@ struct SenderRecord {
   std::uint64_t rejected_count = 0;
   std::uint64_t consumed_bytes = 0;
   std::uint64_t reconnect_count = 0;
+
+  bool has_other_waiter(const ConnectionRecord& record) const {
+    return std::ranges::any_of(limit_waiters,
+                               [&](const LimitWaiter& waiter) { return waiter.record != &record; });
+  }
 };
 
 }  // namespace pullwire

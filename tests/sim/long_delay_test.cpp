@@ -58,5 +58,18 @@ TEST_F(LongDelayTest, SenderLeavesAPausedReceiver) {
   get_receiver().get_host().get_process().resume();
 }
 
+TEST_F(LongDelayTest, DeadSenderLosesItsMemoryOnceItIsSilent) {
+  config_.deployment.max_message_size = config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
+  connect_with_delay();
+  send_messages(0, 1, 1_MiB);
+  for (int step = 0; step < 3000 && get_statistics().unconsumed_bytes == 0; ++step) {
+    world_->run_for(10ms);
+  }
+  world_->kill_sender(0);
+  world_->run_for(kMaxRoundTripTime / 2);
+  send_messages(1, 1, 1_MiB);
+  EXPECT_LT(world_->finish_work() / 1ms, 6'000);
+}
+
 }  // namespace
 }  // namespace pullwire::sim

@@ -1,0 +1,116 @@
+// A healthy sender keeps its partial messages, however long their transfer takes.
+#include "tests/sim/manual_receive_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+using NarrowLinkTest = WorldTest;
+
+TEST_F(NarrowLinkTest, FleetThatWaitsForCreditKeepsItsReservations) {
+  constexpr std::size_t kSenderCount = 80;
+  add_gateways(kSenderCount, {make_path(10ms, 100)});
+  config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
+  config_.deployment.max_message_size = 64_KiB;
+  start_world();
+  ASSERT_TRUE(get_receiver().get_host().access_core().set_link_rate(1_mbit));
+  world_->run_for(10s);
+  for (std::size_t sender = 0; sender < kSenderCount; ++sender) {
+    send_messages(sender, 2, 20'000);
+  }
+  world_->finish_work(45s);
+}
+
+/// Two programs with one certificate and different outboxes.
+class SiblingTest : public ManualReceiveTest {
+ protected:
+  SiblingTest() {
+    config_.receipt_mode = ReceiptMode::directory;
+    config_.scenario.durable = false;
+    config_.deployment.outbox_name.clear();
+  }
+
+  void start_both_programs(const SenderPolicy& policy = {}) {
+    start_world();
+    set_policy(kOriginal, policy);
+    world_->clone_outbox({});
+    world_->start_sender(kClone);
+    world_->run_for(1s);
+  }
+};
+
+TEST_F(SiblingTest, LowRateCapRevokesNothing) {
+  start_both_programs({.rate_cap = 6'000});
+  send_messages(kOriginal, 1, 400'000);
+  send_messages(kClone, 1, 400'000);
+  world_->run_for(160s);
+  EXPECT_EQ(count_delivered(), 2U);
+}
+
+TEST_F(SiblingTest, OutagesBesideAnIdleProgramDoNotRestartAMessage) {
+  config_.scenario.gateways[kOriginal].paths = {make_path(20ms, 2)};
+  start_both_programs();
+  send_messages(kOriginal, 1, 2'000'000);
+  for (int outage = 0; outage < 4; ++outage) {
+    world_->run_for(5s);
+    isolate_pairs({{kOriginal, kPrimary}});
+    world_->run_for(2s);
+    isolate_pairs({});
+  }
+  EXPECT_EQ(count_delivered(), 1U);
+}
+
+TEST_F(SiblingTest, BacklogDoesNotKeepALargerMessageOutOfTheQuota) {
+  start_both_programs({.memory_quota = 500'000});
+  get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 10ms};
+  send_messages(kClone, 1000, 20'000);
+  world_->run_for(1s);
+  send_messages(kOriginal, 1, 200'000);
+  world_->run_for(2s);
+  EXPECT_EQ(count_delivered(kOriginal), 1U);
+}
+
+TEST_F(SiblingTest, BacklogOfSmallMessagesDoesNotStarveALargestMessage) {
+  config_.scenario.aggregators.memory_budget_bytes = 4_MiB;
+  config_.deployment.max_message_size = 1_MiB;
+  start_both_programs();
+  send_messages(kClone, 1200, 30'000);
+  world_->run_for(300ms);
+  send_messages(kOriginal, 1, 1_MiB);
+  world_->run_for(1s);
+  EXPECT_EQ(count_delivered(kOriginal), 1U);
+}
+
+TEST_F(SiblingTest, SilentProgramLosesItsTurnInTheQuota) {
+  start_both_programs({.memory_quota = 100'000});
+  get_receiver().access_behavior().is_settling = false;
+  send_messages(kOriginal, 1, 50'000);
+  world_->run_for(200ms);
+  send_messages(kClone, 1, 100'000);
+  world_->run_for(200ms);
+  world_->kill_sender(kClone);
+  send_messages(kOriginal, 1, 1'000);
+  world_->run_for(2s);
+  EXPECT_EQ(get_messages().back().handed_count, 1U);
+}
+
+TEST_F(SiblingTest, FailingMessageDoesNotKeepAnotherProgramOutOfTheQuota) {
+  start_both_programs({.memory_quota = 200'000});
+  get_receiver().access_behavior().is_receiving = false;
+  send_messages(kClone, 20, 20'000);
+  release_delivery(receive_deliveries(1).at(0), 30s);
+  EXPECT_EQ(receive_tags(1, 1s), Tags());
+  send_messages(kOriginal, 1, 20'000);
+  EXPECT_EQ(receive_tags(1), Tags{20});
+}
+
+TEST_F(SiblingTest, FailingUnorderedMessagesDoNotFillTheQuotaOfTheirConnection) {
+  start_both_programs({.memory_quota = 40'000});
+  get_receiver().access_behavior().is_receiving = false;
+  get_sender().send_message({.size = 40'000, .is_ordered = false});
+  release_delivery(receive_deliveries(1).at(0), 30s);
+  send_messages(kOriginal, 1, 20'000);
+  EXPECT_EQ(receive_tags(1), Tags{1});
+}
+
+}  // namespace
+}  // namespace pullwire::sim
