@@ -44,6 +44,7 @@ class Environment {
   EventLoop& get_loop() { return loop_; }
   Fabric& get_fabric() { return fabric_; }
   const HostModel& get_host_model() const { return model_; }
+  void set_disk_delay(DurationRange delay) { model_.disk_delay = delay; }
   /// Returns the time since t=0.
   Duration get_elapsed() const { return loop_.get_time() - origin_; }
   Instant get_origin() const { return origin_; }

@@ -43,6 +43,8 @@ class Fabric {
   void add_gateway(Endpoint& endpoint) { gateways_.push_back(&endpoint); }
   void add_receiver(Endpoint& endpoint) { receivers_.push_back(&endpoint); }
   void set_filter(Filter filter) { filter_ = std::move(filter); }
+  /// Drops each UDP datagram to a gateway whose payload exceeds `size` bytes.
+  void set_max_return_size(std::size_t size) { max_return_size_ = size; }
   void set_observer(Observer observer) { observer_ = std::move(observer); }
 
   /// Both send and clear `queue`.
@@ -71,6 +73,7 @@ class Fabric {
   PacketPool pool_;
   TransmitQueue transmit_queue_;
   Filter filter_;
+  std::size_t max_return_size_ = SIZE_MAX;
   Observer observer_;
   TcpModel tcp_{loop_, network_, make_tcp_links()};
   std::vector<Endpoint*> gateways_;

@@ -66,6 +66,28 @@ void schedule_load(SeededSource& random, SeededSource& feature_random, World& wo
   }
 }
 
+void schedule_burst(World& world, Duration time, std::uint32_t message_count) {
+  world.get_environment().schedule_at(time, [&world, message_count] {
+    for (std::uint32_t index = 0; index < message_count; ++index) {
+      world.get_senders().front().send_message({.size = 200});
+    }
+  });
+}
+
+void schedule_variant(SeededSource& random, World& world, WorldVariant variant) {
+  const WorldConfig& config = world.get_config();
+  Environment& environment = world.get_environment();
+  if (variant == WorldVariant::reply_backlog) {
+    schedule_burst(world, config.scenario.duration, 5000);
+  } else if (variant == WorldVariant::slow_syncs) {
+    schedule_burst(world, random.draw_duration({}, config.scenario.duration), 400);
+    environment.set_disk_delay({50us, 1s});
+    environment.schedule_at(config.scenario.duration, [&environment, &config] {
+      environment.set_disk_delay(config.host_model.disk_delay);
+    });
+  }
+}
+
 void trace_world(World& world) {
   const WorldConfig& config = world.get_config();
   const lab::AggregatorSpec& spec = config.scenario.aggregators;
@@ -149,12 +171,18 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
   // A stream of its own keeps the faults of each seed.
   SeededSource feature_random(seed, {kRandomStream, 1});
   behavior.reply_fraction = feature_random.draw_choice({0.0, 0.0, 0.3, 1.0});
+  if (get_world_variant(seed) == WorldVariant::reply_backlog) {
+    behavior.reply_fraction = 1;
+    // The application must consume the whole burst within the limit of the final budget check.
+    behavior.batch_size = ConsumerBehavior().batch_size;
+  }
   for (ObservedReceiver& receiver : world.get_receivers()) {
     receiver.access_behavior() = behavior;
   }
   for (ObservedSender& sender : world.get_senders()) {
     schedule_load(random, feature_random, world, sender);
   }
+  schedule_variant(feature_random, world, get_world_variant(seed));
   FaultResult result;
   FaultInjector injector(world, random, result.counts);
   injector.schedule_faults();

@@ -143,7 +143,8 @@ lab::Scenario draw_scenario(SeededSource& random, const WorldConfig& config, std
                            (config.has_clone_host ? 1 : 0));
   const std::uint64_t send_buffer = max_size * random.draw_choice({1U, 3U, 16U});
   for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {
-    scenario.gateways[gateway].send_buffer_bytes = send_buffer;
+    scenario.gateways[gateway].send_buffer_bytes =
+        get_world_variant(seed) == WorldVariant::none ? send_buffer : 16_MiB;
     for (std::uint32_t count = random.draw_between(1, 3); count > 0; --count) {
       scenario.gateways[gateway].paths.push_back(draw_path(random));
     }
@@ -164,6 +165,13 @@ Duration draw_fault_length(SeededSource& random, const lab::Scenario& scenario) 
   }
   return random.draw_chance(0.15) ? random.draw_duration(3s, 45s)
                                   : random.draw_log_duration(2ms, 3s);
+}
+
+WorldVariant get_world_variant(std::uint64_t seed) {
+  const std::uint64_t percentile = seed % 1000 / 10;
+  return percentile == 96   ? WorldVariant::reply_backlog
+         : percentile == 97 ? WorldVariant::slow_syncs
+                            : WorldVariant::none;
 }
 
 WorldConfig draw_world_config(std::uint64_t seed) {

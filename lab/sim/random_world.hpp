@@ -9,6 +9,16 @@ namespace pullwire::sim {
 /// working path, and the others may stay cut.
 WorldConfig draw_world_config(std::uint64_t seed);
 
+/// Loads that cost too much time for every seed. Of each 1,000 seeds, ten have either.
+enum class WorldVariant : std::uint8_t {
+  none,
+  /// When the faults end, a gateway with the default send buffer sends a burst that gets replies.
+  reply_backlog,
+  /// Until the faults end, a call of a disk takes up to 1 s, and a burst waits for it.
+  slow_syncs,
+};
+WorldVariant get_world_variant(std::uint64_t seed);
+
 /// Returns a time for which a fault lasts: from much less to more than every protocol timeout.
 Duration draw_fault_length(SeededSource& random, const lab::Scenario& scenario);
 

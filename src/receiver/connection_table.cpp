@@ -56,10 +56,12 @@ void ConnectionTable::handle_detach(Instant now, const DetachFrame& frame) {
 Status ConnectionTable::handle_status(Instant now, const StatusFrame& session_status,
                                       const ConnectionStatusFrame& status) {
   if (ReceiverConnection* connection = find_connection(status.connection_id)) {
+    connection->get_outcome_log().acknowledge_later_runs(status.later_outcomes);
     return connection->handle_status(now, session_status, status);
   }
   for (DetachedConnection& detached : detached_) {
     if (detached.frame.connection_id == status.connection_id) {
+      detached.outcome_log.acknowledge_later_runs(status.later_outcomes);
       detached.outcome_log.handle_acknowledgement(
           now, status.outcome_index, get_outcome_timeout(session_status.round_trip_time));
     }
@@ -114,6 +116,13 @@ bool ConnectionTable::has_unsent_frames() const {
          std::ranges::any_of(connections_, &OutcomeLog::has_unsent_runs,
                              &ReceiverConnection::get_outcome_log) ||
          std::ranges::any_of(detached_, &OutcomeLog::has_unsent_runs,
+                             &DetachedConnection::outcome_log);
+}
+
+bool ConnectionTable::has_overdue_outcomes() const {
+  return std::ranges::any_of(connections_, &OutcomeLog::is_oldest_run_overdue,
+                             &ReceiverConnection::get_outcome_log) ||
+         std::ranges::any_of(detached_, &OutcomeLog::is_oldest_run_overdue,
                              &DetachedConnection::outcome_log);
 }
 

@@ -36,6 +36,8 @@ class ConnectionTable {
   /// From now on, `has_unsent_frames` holds until every connection has been written.
   void start_round() { unwritten_count_ = connections_.size() + detached_.size(); }
   bool has_unsent_frames() const;
+  /// See OutcomeLog::is_oldest_run_overdue.
+  bool has_overdue_outcomes() const;
   /// Writes the frames of as many connections as fit. `outcomes` is scratch storage.
   void write_frames(Instant now, ByteWriter& writer, OutcomesFrame& outcomes);
   /// Returns whether this round has written every connection's window.

@@ -3,9 +3,8 @@
 namespace pullwire {
 namespace {
 
-/// Paces the repetition of a long log, which a sender that acknowledges nothing would otherwise
-/// get once per round trip. The oldest runs are in every control packet regardless.
-constexpr Duration kRepeatTimePerRun = 500us;
+/// What may be sent per timeout without any acknowledgement.
+constexpr std::int64_t kMinAllowance = 4_KiB;
 constexpr std::size_t kMaxRepeatedReplyBytes = 512;
 
 bool try_extend(OutcomeRun& run, const OutcomeRun& next) {
@@ -25,27 +24,67 @@ void OutcomeLog::append_run(OutcomeRun run) {
   }
 }
 
-void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Duration timeout) {
-  for (; first_index_ < std::min(index, frozen_index_); ++first_index_) {
-    reply_bytes_ -= std::exchange(runs_.front().reply, {}).size();
-    runs_.pop_front();
-    progress_time_ = now;
+std::int64_t OutcomeLog::count_bytes(Interval indexes) const {
+  std::size_t bytes = 0;
+  for (std::uint64_t index = indexes.begin; index < indexes.end; ++index) {
+    bytes += get_max_size(runs_[index - first_index_]);
   }
-  unsent_index_ = std::max(unsent_index_, first_index_);
-  // Each poll brings the oldest runs, so an idle session makes slow progress past a loss for ever.
-  if (now > std::max(std::min(progress_time_, send_time_) + timeout, rewind_time_)) {
-    rewind_time_ =
-        now + kRepeatTimePerRun * static_cast<std::int64_t>(unsent_index_ - first_index_);
-    unsent_index_ = first_index_;
+  return static_cast<std::int64_t>(bytes);
+}
+
+Interval OutcomeLog::find_missing(Interval indexes) const {
+  indexes.begin = std::min(acked_indexes_.find_absent(indexes.begin), indexes.end);
+  if (indexes.begin != indexes.end) {
+    const std::optional<Interval> acked = acked_indexes_.find_first(indexes);
+    indexes.end = acked ? acked->begin : indexes.end;
+  }
+  return indexes;
+}
+
+void OutcomeLog::mark_acked(Interval indexes) {
+  indexes.end = std::min(indexes.end, frozen_index_);
+  for (Interval range = find_missing(indexes); range.begin != range.end;
+       range = find_missing(indexes)) {
+    // The rate grows by half per round trip, and a full downlink drops at most a third.
+    allowance_ = std::min(allowance_ + count_bytes(range) * 3 / 2, kMaxAllowance);
+    acked_indexes_.insert(range);
+    lost_indexes_.erase(range);
   }
 }
 
-void OutcomeLog::fill_frame(std::uint64_t first_index, std::size_t max_size,
-                            OutcomesFrame& frame) const {
+void OutcomeLog::acknowledge_later_runs(Interval indexes) {
+  if (acked_indexes_.size() < kMaxOutcomeGaps) {
+    mark_acked(indexes);
+  }
+}
+
+void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Duration timeout) {
+  mark_acked({first_index_, index});
+  for (; first_index_ < acked_indexes_.find_absent(0); ++first_index_) {
+    reply_bytes_ -= std::exchange(runs_.front().reply, {}).size();
+    runs_.pop_front();
+    oldest_loss_count_ = 0;
+  }
+  for (; !sent_frames_.empty(); sent_frames_.pop_front()) {
+    const auto [indexes, send_time] = sent_frames_.front();
+    for (Interval range = find_missing(indexes); range.begin != range.end;
+         range = find_missing({range.end, indexes.end})) {
+      if (now <= send_time + timeout) {
+        return;
+      }
+      lost_indexes_.insert(range);
+      oldest_loss_count_ += range.begin == first_index_ ? 1 : 0;
+      allowance_ = std::min(allowance_, std::max(allowance_ / 2, kMinAllowance));
+    }
+  }
+  allowance_ = std::max(allowance_, kMinAllowance);
+}
+
+void OutcomeLog::fill_frame(Interval indexes, std::size_t max_size, OutcomesFrame& frame) const {
   frame.runs.clear();
-  frame.first_index = first_index;
+  frame.first_index = indexes.begin;
   std::size_t size = kMaxOutcomesHeaderSize;
-  for (frame.end_index = first_index; frame.end_index < get_end_index(); ++frame.end_index) {
+  for (frame.end_index = indexes.begin; frame.end_index < indexes.end; ++frame.end_index) {
     const OutcomeRun& run = runs_[frame.end_index - first_index_];
     if (frame.runs.empty() || !try_extend(frame.runs.back(), run)) {
       size += get_max_size(run);
@@ -58,23 +97,24 @@ void OutcomeLog::fill_frame(std::uint64_t first_index, std::size_t max_size,
 }
 
 void OutcomeLog::write_runs(Instant now, ByteWriter& writer, OutcomesFrame& frame) {
+  const Interval unsent =
+      lost_indexes_.empty() ? Interval{frozen_index_, get_end_index()} : lost_indexes_.front();
   // Replies are too large to be repeated in every packet.
-  fill_frame(reply_bytes_ > kMaxRepeatedReplyBytes ? unsent_index_ : first_index_,
+  fill_frame({first_index_, reply_bytes_ > kMaxRepeatedReplyBytes ? first_index_ : get_end_index()},
              writer.get_remaining(), frame);
-  if (has_unsent_runs() && frame.end_index <= unsent_index_) {
-    fill_frame(unsent_index_, writer.get_remaining(), frame);
+  if (has_unsent_runs() && frame.end_index <= unsent.begin) {
+    fill_frame(unsent, writer.get_remaining(), frame);
   }
   if (frame.runs.empty()) {
     return;
   }
-  if (unsent_index_ == first_index_) {
-    progress_time_ = now;
+  if (frame.end_index > unsent.begin) {
+    const Interval indexes{unsent.begin, frame.end_index};
+    sent_frames_.push_back({indexes, now});
+    allowance_ -= count_bytes(indexes);
+    lost_indexes_.erase(indexes);
+    frozen_index_ = std::max(frozen_index_, indexes.end);
   }
-  if (frame.end_index > unsent_index_) {
-    unsent_index_ = frame.end_index;
-    send_time_ = now;
-  }
-  frozen_index_ = std::max(frozen_index_, frame.end_index);
   write_frame(writer, frame);
 }
 

@@ -217,7 +217,13 @@ Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Durat
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     if (connection_index.value_or(index) == index) {
       targets.emplace_back(index, core_.get_progress(index).next_sequence);
+      core_.get_outbox().get_ledger(index).begin_flush();
     }
+  }
+  if (is_durable_ && state_ < State::closed) {
+    // The I/O thread starts the reads that this allows.
+    poll_time_ = read_clock();
+    advance_timer();
   }
   for (const auto& [index, next_sequence] : targets) {
     while (core_.get_progress(index).completed_sequence < next_sequence) {

@@ -3,6 +3,8 @@
 namespace pullwire {
 namespace {
 
+/// Two full packets. The receiver may wait for their acknowledgement before it sends more.
+constexpr std::size_t kOutcomeBytesPerStatus = 1500;
 constexpr std::uint64_t kMaxListedPerPacket = 128;
 constexpr std::size_t kMaxAnnouncements = 4096;
 constexpr Duration kMaxAnnouncementDelay = 1h;
@@ -52,10 +54,31 @@ std::optional<std::uint64_t> AttachedConnection::apply_window(const ConnectionWi
   return queue_.get_position(window.revoked_sequence);
 }
 
-void AttachedConnection::count_outcomes(const OutcomesFrame& frame) {
-  if (frame.first_index <= outcome_index_) {
-    outcome_index_ = std::max(outcome_index_, frame.end_index);
+bool AttachedConnection::count_outcomes(const OutcomesFrame& frame, bool is_retained) {
+  has_dropped_outcomes_ |= !is_retained;
+  if (!is_retained) {
+    return false;
   }
+  latest_outcome_index_ = frame.first_index;
+  if ((frame.first_index > get_outcome_index() && received_outcomes_.size() >= kMaxOutcomeGaps) ||
+      received_outcomes_.insert({frame.first_index, frame.end_index}) == 0) {
+    return false;
+  }
+  for (const OutcomeRun& run : frame.runs) {
+    unreported_outcome_bytes_ += run.reply.size() + run.rejection_reason.size();
+  }
+  return true;
+}
+
+bool AttachedConnection::are_outcomes_unreported() const {
+  return latest_outcome_index_ > get_outcome_index() ||
+         unreported_outcome_bytes_ >= kOutcomeBytesPerStatus;
+}
+
+Interval AttachedConnection::find_later_outcomes() const {
+  const Interval* range =
+      std::ranges::upper_bound(received_outcomes_, latest_outcome_index_, {}, &Interval::end);
+  return range != received_outcomes_.end() && range->begin != 0 ? *range : Interval();
 }
 
 void AttachedConnection::handle_detach(const DetachFrame& frame) {
@@ -63,8 +86,9 @@ void AttachedConnection::handle_detach(const DetachFrame& frame) {
 }
 
 const DetachFrame* AttachedConnection::find_final_detach() const {
-  const bool is_final =
-      detach_ && (outcome_index_ >= detach_->final_outcome_index || !queue_.has_stored_messages());
+  // The next attach brings the outcomes that the ledger could not retain.
+  const bool is_final = detach_ && (get_outcome_index() >= detach_->final_outcome_index ||
+                                    has_dropped_outcomes_ || !queue_.has_stored_messages());
   return is_final ? &*detach_ : nullptr;
 }
 
@@ -135,16 +159,18 @@ ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter sessi
     queue_.repeat_cancellations();
   }
   has_requested_drain_ = is_draining();
+  unreported_outcome_bytes_ = 0;
   const std::uint64_t first_sequence = queue_.get_first_sequence();
   return {.connection_id = get_id(),
-          .outcome_index = outcome_index_,
+          .outcome_index = get_outcome_index(),
           .completed_sequence = first_sequence,
           .window_epoch = window_.window_epoch,
           .oldest_age = first_sequence == queue_.get_next_sequence()
                             ? Duration()
                             : now - queue_.get_message(first_sequence).submit_time,
           .limiter = get_limiter(session_limiter),
-          .requests_drain = is_draining()};
+          .requests_drain = is_draining(),
+          .later_outcomes = find_later_outcomes()};
 }
 
 bool AttachedConnection::is_waiting_list_due() const {

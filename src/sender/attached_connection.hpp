@@ -27,7 +27,7 @@ class AttachedConnection {
   SendQueue& get_queue() const { return queue_; }
   RepairQueue& get_repairs() { return repairs_; }
   const ConnectionWindowFrame& get_window() const { return window_; }
-  std::uint64_t get_outcome_index() const { return outcome_index_; }
+  std::uint64_t get_outcome_index() const { return received_outcomes_.find_absent(0); }
   void set_mode(Mode mode) { mode_ = mode; }
   bool is_draining() const { return mode_ == Mode::draining; }
   /// Returns whether it has begun or ceased to drain since its last status.
@@ -43,8 +43,11 @@ class AttachedConnection {
 
   /// Takes the newest window. Returns the position from which it voids all acks, if it does.
   std::optional<std::uint64_t> apply_window(const ConnectionWindowFrame& window);
-  /// Advances the outcome index if `frame` leaves no gap. Its runs are for the caller to apply.
-  void count_outcomes(const OutcomesFrame& frame);
+  /// Acknowledges `frame` if the ledger has retained all of its runs; otherwise the receiver
+  /// repeats it. Returns whether that acknowledges a new run.
+  bool count_outcomes(const OutcomesFrame& frame, bool is_retained);
+  /// Returns whether the receiver may be waiting for a status before it sends further outcomes.
+  bool are_outcomes_unreported() const;
   /// From now on it sends no data.
   void handle_detach(const DetachFrame& frame);
   /// Returns the receiver's detach frame once no outcome that precedes it is missing, or null.
@@ -80,6 +83,8 @@ class AttachedConnection {
 
   /// Returns the end of the positions that the receiver lets the sender transmit.
   std::uint64_t get_sendable_end() const;
+  /// Returns ConnectionStatusFrame::later_outcomes.
+  Interval find_later_outcomes() const;
   bool can_send() const { return mode_ == Mode::active && !detach_; }
 
   SendQueue& queue_;
@@ -87,7 +92,13 @@ class AttachedConnection {
   RepairQueue repairs_;
   /// Scratch storage of `write_data_frames`.
   std::vector<std::uint64_t> finished_sequences_;
-  std::uint64_t outcome_index_ = 0;
+  /// Indexes of the receiver's outcome log.
+  IntervalSet received_outcomes_;
+  /// The first index of the latest frame.
+  std::uint64_t latest_outcome_index_ = 0;
+  /// The replies and rejection reasons that have arrived since the last status.
+  std::size_t unreported_outcome_bytes_ = 0;
+  bool has_dropped_outcomes_ = false;
   /// The receiver was told the sizes of the messages below this.
   std::uint64_t listed_sequence_ = 0;
   Instant cancellation_repeat_time_ = Instant::min();

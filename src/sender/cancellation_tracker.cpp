@@ -3,8 +3,10 @@
 namespace pullwire {
 
 void CancellationTracker::stop_message(std::uint64_t sequence, Cancellation cause) {
-  budget_.remove_message(queue_.get_message(sequence).size);
-  budget_.add_message(0);
+  if (const OutgoingMessage& message = queue_.get_message(sequence); !message.is_cancelled) {
+    budget_.remove_message(message.size);
+    budget_.add_message(0);
+  }
   queue_.cancel_message(sequence, cause);
 }
 

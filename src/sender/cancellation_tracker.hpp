@@ -23,6 +23,8 @@ class CancellationTracker {
   /// `sequence` is pending, in the queue or behind it, and stored if it is below `stored_sequence`.
   void cancel_message(Instant now, std::uint64_t sequence, Cancellation cause,
                       std::uint64_t stored_sequence);
+  /// Frees the payload of a message in the queue, and refunds its charge unless that was done.
+  void stop_message(std::uint64_t sequence, Cancellation cause);
   bool is_unsynced(std::uint64_t sequence) const {
     return !unsynced_.empty() && unsynced_.contains(sequence);
   }
@@ -43,8 +45,6 @@ class CancellationTracker {
   Instant expire_messages(Instant now);
 
  private:
-  void stop_message(std::uint64_t sequence, Cancellation cause);
-
   SenderContext& context_;
   std::uint32_t connection_index_;
   const std::string& name_;

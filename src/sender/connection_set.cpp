@@ -3,7 +3,7 @@
 namespace pullwire {
 namespace {
 
-/// These take at most a third of a packet.
+/// These take at most half of a packet.
 constexpr std::size_t kMaxStatusesPerPacket = 8;
 
 }  // namespace
@@ -60,14 +60,6 @@ ConnectionSet::Effects ConnectionSet::handle_frames(const ReceiverPacket& packet
   Effects effects;
   for (const ConnectionWindowFrame& window : packet.connection_windows) {
     detach_if_unknown(window.connection_id);
-  }
-  for (const OutcomesFrame& frame : packet.outcomes) {
-    if (AttachedConnection* connection = find_connection(frame.connection_id)) {
-      const std::uint64_t previous_index = connection->get_outcome_index();
-      connection->count_outcomes(frame);
-      effects.needs_status |= frame.first_index > previous_index;
-      effects.has_progress |= connection->get_outcome_index() > previous_index;
-    }
   }
   if (packet.attach) {
     AttachExchange* attach = find_attach(packet.attach->connection_id);
@@ -173,6 +165,10 @@ void ConnectionSet::repeat_requests() {
     connection->restart_waiting_list();
     connection->get_queue().repeat_cancellations();
   }
+  repeat_attaches();
+}
+
+void ConnectionSet::repeat_attaches() {
   std::ranges::for_each(attaches_, &AttachExchange::mark_frame_due);
 }
 

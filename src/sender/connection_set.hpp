@@ -37,7 +37,7 @@ class ConnectionSet final : public PacketObserver {
   /// Ends a connection or its attach, and tells the receiver `error`.
   void remove_connection(ConnectionId id, const Error& error);
 
-  /// Takes every frame of the connections but their windows.
+  /// Takes every frame of the connections but their windows and outcomes.
   Effects handle_frames(const ReceiverPacket& packet);
   void handle_packet_acked(const SentPacket& packet) override;
   void handle_packet_lost(const SentPacket& packet) override;
@@ -58,8 +58,11 @@ class ConnectionSet final : public PacketObserver {
   bool has_due_frames() const;
   /// Writes the due detach, attach and waiting frames that fit.
   void write_due_frames(ByteWriter& writer);
-  /// Makes the requests due again that the receiver may have missed.
+  /// Makes the requests due again that the receiver may have missed. They can fill many
+  /// packets, so a loss must not cause this call: those packets would cause the next loss.
   void repeat_requests();
+  /// Makes one frame of each attach due again.
+  void repeat_attaches();
 
  private:
   AttachExchange* find_attach(ConnectionId id);

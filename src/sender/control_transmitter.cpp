@@ -130,10 +130,11 @@ void ControlTransmitter::run_task(Instant now, const Task& task, TransmitQueue& 
   switch (task.kind) {
     case Task::Kind::poll:
       ++poll_count_;
-      [[fallthrough]];
-    case Task::Kind::status:
       poll_time_ = now;
       state_.connections.repeat_requests();
+      [[fallthrough]];
+    case Task::Kind::status:
+      state_.connections.repeat_attaches();
       writer_.request_status();
       send_due_frames(now, output);
       break;

@@ -4,7 +4,7 @@ namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxTimeMarkCount = 1024;
-/// More than a receiver keeps rejections and gaps for. The others come with their duplicates.
+/// More than a receiver keeps rejections and gaps for. The receiver repeats the others.
 constexpr std::size_t kMaxOutcomeRunCount = 4 * kMaxPendingMessages;
 
 }  // namespace
@@ -36,12 +36,14 @@ void MessageBacklog::add_message(Instant now, std::uint64_t sequence) {
   }
 }
 
-void MessageBacklog::add_outcomes(const OutcomeRun& run, std::uint64_t stored_sequence) {
+bool MessageBacklog::add_outcomes(const OutcomeRun& run, std::uint64_t stored_sequence) {
   const Interval stored{run.sequences.begin, std::min(run.sequences.end, stored_sequence)};
   for (const Interval& pending : sequences_.intersect(stored)) {
-    for (std::uint64_t begin = answered_.find_absent(pending.begin);
-         begin < pending.end && outcomes_.size() < kMaxOutcomeRunCount;
+    for (std::uint64_t begin = answered_.find_absent(pending.begin); begin < pending.end;
          begin = answered_.find_absent(begin)) {
+      if (outcomes_.size() >= kMaxOutcomeRunCount) {
+        return false;
+      }
       const std::optional<Interval> answered = answered_.find_first({begin, pending.end});
       const Interval sequences{begin, answered ? answered->begin : pending.end};
       // A run covers what is answered since the previous one, so an equal one is extended.
@@ -53,6 +55,7 @@ void MessageBacklog::add_outcomes(const OutcomeRun& run, std::uint64_t stored_se
       answered_.insert(sequences);
     }
   }
+  return true;
 }
 
 std::optional<OutcomeRun> MessageBacklog::take_first_message(OutgoingMessage& message) {

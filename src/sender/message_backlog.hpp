@@ -28,8 +28,9 @@ class MessageBacklog {
   void add_message(Instant now, std::uint64_t sequence);
   void cancel_message(std::uint64_t sequence) { cancelled_.insert_value(sequence); }
   void erase_message(std::uint64_t sequence) { sequences_.erase({sequence, sequence + 1}); }
-  /// Keeps outcomes until their messages, whose tags they need, have been read.
-  void add_outcomes(const OutcomeRun& run, std::uint64_t stored_sequence);
+  /// Keeps outcomes until their messages, whose tags they need, have been read. Returns false if
+  /// it has no room for a part of `run`.
+  bool add_outcomes(const OutcomeRun& run, std::uint64_t stored_sequence);
   /// Removes the first message, and sets the submit time and the flag of `message`, which has its
   /// tag. Returns its outcome, if that has arrived.
   std::optional<OutcomeRun> take_first_message(OutgoingMessage& message);

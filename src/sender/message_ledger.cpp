@@ -144,9 +144,7 @@ void MessageLedger::withdraw_message(std::uint64_t sequence) {
   PW_CHECK(sequence >= stored_sequence_);
   --statistics_.pending_messages;
   if (sequence < queue_.get_next_sequence()) {
-    budget_.remove_message(queue_.get_message(sequence).size);
-    budget_.add_message(0);
-    queue_.cancel_message(sequence);
+    cancellations_.stop_message(sequence, Cancellation::none);
   } else {
     backlog_.cancel_message(sequence);
   }
@@ -156,15 +154,21 @@ void MessageLedger::withdraw_message(std::uint64_t sequence) {
   signal_writable();
 }
 
+SendBudget::Scope MessageLedger::get_backlog_scope() const {
+  return queue_.get_next_sequence() < flush_sequence_ ? SendBudget::Scope::messages
+                                                      : SendBudget::Scope::messages_and_outcomes;
+}
+
 std::optional<OutboxRead> MessageLedger::plan_read() const {
   const std::uint64_t begin = queue_.get_next_sequence();
-  if (begin >= stored_sequence_ || !budget_.has_window_room(next_read_charge_)) {
+  if (begin >= stored_sequence_ ||
+      !budget_.has_window_room(next_read_charge_, get_backlog_scope())) {
     return std::nullopt;
   }
   return OutboxRead{
       .connection_name = name_,
       .sequences = {begin, std::min(stored_sequence_, begin + budget_.get_free_count())},
-      .max_charge = std::min(kMaxReadCharge, budget_.get_free_charge()),
+      .max_charge = std::min(kMaxReadCharge, budget_.get_free_charge(get_backlog_scope())),
       .may_first_exceed_bound = next_read_charge_ != 0,
       .current_time = context_.read_expiry_clock()};
 }
@@ -183,7 +187,7 @@ void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
                                                                                      : nullptr;
     if (const std::uint64_t charge =
             get_message_charge(stored != nullptr ? stored->payload.bytes.size() : 0);
-        !budget_.has_window_room(charge)) {
+        !budget_.has_window_room(charge, get_backlog_scope())) {
       next_read_charge_ = charge;
       break;
     }
@@ -228,14 +232,16 @@ void MessageLedger::load_message(Instant now, const StoredMessage* stored) {
   }
 }
 
-void MessageLedger::apply_outcomes(Instant now, const OutcomeRun& run) {
+bool MessageLedger::apply_outcomes(Instant now, const OutcomeRun& run) {
   Interval sequences{run.sequences.begin,
                      std::min(run.sequences.end, queue_.get_stored_sequence())};
   while (const OutgoingMessage* message = queue_.find_pending_message(sequences)) {
     sequences.begin = message->sequence + 1;
     answer_message(now, *message, run);
   }
-  backlog_.add_outcomes(run, stored_sequence_);
+  return backlog_.add_outcomes(run, stored_sequence_) &&
+         std::max(run.sequences.begin, stored_sequence_) >=
+             std::min(run.sequences.end, next_sequence_);
 }
 
 void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,

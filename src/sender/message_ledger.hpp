@@ -30,9 +30,13 @@ class MessageLedger {
 
   Status check_capacity(std::uint64_t size);
   Result<MessageId> submit_message(Instant now, SharedPayload payload, const SendOptions& options);
-  void apply_outcomes(Instant now, const OutcomeRun& run);
+  /// Returns false if `run` must be applied again, as for a message that is not stored yet.
+  bool apply_outcomes(Instant now, const OutcomeRun& run);
   void acknowledge_outcome(Instant now, std::uint64_t sequence);
   bool has_unacknowledged_outcomes() const { return !unacknowledged_.empty(); }
+  /// Lets the messages accepted so far enter the window although unacknowledged outcomes fill it,
+  /// because a caller that waits for them may acknowledge nothing meanwhile.
+  void begin_flush() { flush_sequence_ = next_sequence_; }
   /// Takes back a message that is not stored yet. It is never sent, and gets no completion.
   void withdraw_message(std::uint64_t sequence);
   /// Returns whether the connection has accepted `id`, in a stream that it still knows.
@@ -96,6 +100,8 @@ class MessageLedger {
   /// Moves the first message of the backlog to the window, as a cancellation unless `stored` has
   /// its payload.
   void load_message(Instant now, const StoredMessage* stored);
+  /// Returns what counts against the window for the first message of the backlog.
+  SendBudget::Scope get_backlog_scope() const;
   void queue_message(OutgoingMessage message);
   void answer_message(Instant now, const OutgoingMessage& message, const OutcomeRun& run);
   void handle_stored_sequence(Instant now, const StoredMessage* message);
@@ -114,6 +120,8 @@ class MessageLedger {
   CancellationTracker cancellations_{context_, connection_index_, name_, queue_, budget_};
   std::uint64_t next_sequence_;
   std::uint64_t stored_sequence_;
+  /// The end of the messages that `begin_flush` has covered.
+  std::uint64_t flush_sequence_ = 0;
   std::optional<std::uint64_t> last_stored_tag_;
   /// Withdrawn messages that are in the commit that is out.
   IntervalSet withdrawn_;

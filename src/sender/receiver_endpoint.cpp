@@ -155,10 +155,12 @@ void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) 
   for (const OutcomesFrame& frame : packet.outcomes) {
     const auto found = std::ranges::find(attachments_, frame.connection_id, &Attachment::id);
     if (found != attachments_.end() && (*found)->connection != nullptr) {
+      bool is_retained = true;
       for (const OutcomeRun& run : frame.runs) {
-        (*found)->ledger->apply_outcomes(now, run);
+        is_retained &= (*found)->ledger->apply_outcomes(now, run);
         (*found)->wait_meter.record_outcome(now, run.sequences.end);
       }
+      session_->count_outcomes(now, *(*found)->connection, frame, is_retained);
     }
   }
   if (packet.attach) {

@@ -32,9 +32,9 @@ std::uint64_t SendBudget::get_free_count() const {
   return kMaxPendingMessages - message_count_;
 }
 
-bool SendBudget::has_window_room(std::uint64_t size) const {
+bool SendBudget::has_window_room(std::uint64_t size, Scope scope) const {
   // A recovered message may be larger than `send_buffer`.
-  return (get_message_charge(size) <= get_free_charge() || get_used_charge() == 0) &&
+  return (get_message_charge(size) <= get_free_charge(scope) || get_used_charge(scope) == 0) &&
          get_free_count() != 0;
 }
 

@@ -8,6 +8,9 @@ namespace pullwire {
 /// Counts the messages in the connection's window, and its unacknowledged outcomes.
 class SendBudget {
  public:
+  /// What counts against the window.
+  enum class Scope : std::uint8_t { messages_and_outcomes, messages };
+
   SendBudget(const SenderContext& context, std::uint32_t connection_index,
              std::uint64_t send_buffer)
       : context_(context),
@@ -21,13 +24,15 @@ class SendBudget {
   void set_outbox_usage(std::uint64_t usage) { outbox_usage_ = usage; }
 
   /// Returns what counts against `send_buffer` in the window, and what is left of it.
-  std::uint64_t get_used_charge() const { return window_charge_ + outcome_charge_; }
-  std::uint64_t get_free_charge() const {
-    return send_buffer_ - std::min(send_buffer_, get_used_charge());
+  std::uint64_t get_used_charge(Scope scope = Scope::messages_and_outcomes) const {
+    return window_charge_ + (scope == Scope::messages ? 0 : outcome_charge_);
+  }
+  std::uint64_t get_free_charge(Scope scope) const {
+    return send_buffer_ - std::min(send_buffer_, get_used_charge(scope));
   }
   /// Returns how many more messages the window takes, whatever their size.
   std::uint64_t get_free_count() const;
-  bool has_window_room(std::uint64_t size) const;
+  bool has_window_room(std::uint64_t size, Scope scope = Scope::messages_and_outcomes) const;
 
   /// Returns `would_block` unless a new message of `size` bytes can be accepted.
   Status check_acceptance(std::uint64_t size);

@@ -1,4 +1,5 @@
 // A directory outbox through the public API.
+#include <malloc.h>
 #include <pthread.h>
 
 #include <csignal>
@@ -95,6 +96,23 @@ TEST_F(BacklogTest, HoldsMoreThanItsSendBufferUpToItsMaxSize) {
   EXPECT_EQ(drain_outbox(), list_tags(0, 204));
   EXPECT_EQ(outcomes_.size(), 204U);
   EXPECT_THAT(list_segments(), IsEmpty());
+}
+
+TEST_F(BacklogTest, CloseDrainsMoreMessagesThanItsBufferHoldsOutcomes) {
+  constexpr std::size_t kMessageCount = 1000;
+  for (std::uint64_t tag = 0; tag < kMessageCount; ++tag) {
+    wait_until([&] { return static_cast<bool>(connection_->try_send(make_payload(tag, 10))); });
+  }
+  Receiver receiver = open_receiver({.listen = addresses_});
+  const std::jthread consumer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      if (std::optional<Message> message = receiver.receive(10ms)) {
+        message->consume();
+      }
+    }
+  });
+  EXPECT_THAT(sender_->close(kTestTimeout), IsOk());
+  EXPECT_EQ(sender_->poll_completions(0s).size(), kMessageCount);
 }
 
 TEST_F(BacklogTest, ListsTheTagsOfALongBacklogOnDemand) {
@@ -199,6 +217,28 @@ TEST_F(BacklogTest, AClosedSenderUnlocksItsDirectoryWhenItHasNothingMoreToWrite)
   expect_delivered(*sender_, 1);
   EXPECT_THAT(unwrap_result(open_second_sender()).get_recovered_names(),
               ElementsAre(kReceiverName));
+}
+
+TEST_F(BacklogTest, MemoryDoesNotGrowWithTheBacklog) {
+  max_size_ = 128_MiB;
+  start_sender();
+  const auto get_heap_size = [] {
+    const struct mallinfo2 heap = ::mallinfo2();
+    return heap.uordblks + heap.hblkhd;
+  };
+  const std::size_t initial_size = get_heap_size();
+  if (initial_size == 0) {
+    GTEST_SKIP() << "a sanitizer has replaced the allocator";
+  }
+  // As documented: two send buffers and 8 MiB of the journal. The rest is for buffers of the disk.
+  const std::size_t limit = initial_size + 2 * 100_KiB + 8_MiB + 4_MiB;
+  const std::vector<std::byte> payload = make_payload(1, 90_KiB);
+  for (std::size_t size = 0; size < 96_MiB; size += payload.size()) {
+    ASSERT_THAT(connection_->send(payload, {}, kTestTimeout), IsOk());
+    ASSERT_LT(get_heap_size(), limit) << "with a backlog of " << size;
+  }
+  start_sender();
+  EXPECT_LT(get_heap_size(), limit);
 }
 
 TEST(MemoryOutbox, TheErrorAtItsMessageLimitNamesThatLimit) {

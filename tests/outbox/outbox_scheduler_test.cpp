@@ -13,6 +13,7 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 
 constexpr std::uint64_t kSendBuffer = 64_KiB;
+constexpr std::chrono::system_clock::time_point kWallTime{1000s};
 
 class OutboxSchedulerTest : public ::testing::Test, private ClientHandshakeFactory {
  protected:
@@ -27,7 +28,8 @@ class OutboxSchedulerTest : public ::testing::Test, private ClientHandshakeFacto
     store_ = std::move(outbox.store);
     core_ = std::make_unique<SenderCore>(SenderConfig{.max_message_size = kSendBuffer,
                                                       .recovered_outbox = outbox.recovered,
-                                                      .max_outbox_size = max_outbox_size_},
+                                                      .max_outbox_size = max_outbox_size_,
+                                                      .read_wall_clock = [] { return kWallTime; }},
                                          random_, static_cast<ClientHandshakeFactory&>(*this));
     for (std::size_t index = 0; index < connection_count; ++index) {
       require_value(core_->add_connection(
@@ -302,6 +304,67 @@ TEST_F(OutboxSchedulerTest, ReportsAWriteThatHangsAndCancelsAMessageWithdrawnDur
   EXPECT_EQ(core_->get_recovered_state(0).last_stored_tag, 100);
   EXPECT_THAT(drain_outbox(), ElementsAre(100));
   EXPECT_EQ(get_ledger().get_progress().completed_sequence, 2U);
+}
+
+TEST_F(OutboxSchedulerTest, MessageThatExpiresAndIsThenWithdrawnLeavesTheWindowOpen) {
+  require_value(
+      core_->submit_message(now_, 0, make_message(0, 10'000).payload, {.expires_at = kWallTime}));
+  get_ledger().expire_messages(now_);
+  get_ledger().withdraw_message(0);
+  store_messages(1, 100);
+  EXPECT_EQ(get_ledger().get_queue().get_stored_sequence(), 2U);
+  EXPECT_EQ(get_ledger().get_statistics(now_).buffered_bytes, 2 * kMinMessageCharge);
+}
+
+TEST_F(OutboxSchedulerTest, AnyOrderOfExpiryCancellationAndWithdrawalRefundsAMessageOnce) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    std::set<std::uint64_t> expected_tags;
+    const OutboxRequest* request = nullptr;
+    for (int step = 0; step < 100 || request != nullptr; ++step) {
+      MessageLedger& ledger = get_ledger();
+      const std::uint64_t next_sequence = ledger.get_progress().next_sequence;
+      const std::uint64_t sequence = next_sequence - 1 - random() % 3;
+      const std::uint64_t choice = random() % 10;
+      if (choice < 4) {
+        SendOptions options{.tag = next_sequence};
+        options.expires_at = choice == 0 ? std::optional(kWallTime) : std::nullopt;
+        if (core_->submit_message(now_, 0, make_message(0, random() % 12'000).payload, options)) {
+          expected_tags.insert(next_sequence);
+        }
+      } else if (choice == 4) {
+        ledger.expire_messages(now_);
+      } else if (choice == 5 && expected_tags.contains(sequence)) {
+        ledger.cancel_message(now_, sequence);
+      } else if (choice == 6 && sequence >= ledger.get_progress().stored_sequence &&
+                 expected_tags.erase(sequence) != 0) {
+        ledger.withdraw_message(sequence);
+      } else if (request == nullptr) {
+        request = core_->take_outbox_request(now_ += 1s);
+      } else {
+        core_->handle_outbox_response(
+            now_, random() % 8 == 0 ? OutboxResponse{.status = Error{ErrorCode::storage, "failed"}}
+                                    : execute_request(*store_, *request));
+        request = nullptr;
+      }
+      ASSERT_LE(ledger.get_statistics(now_).buffered_bytes, kSendBuffer);
+    }
+    if (seed % 2 == 0) {
+      execute_requests(1s);
+      execute_requests(1s);
+      start_sender();
+    }
+    std::vector<std::uint64_t> tags;
+    for (int round = 0; round < 50; ++round) {
+      execute_requests(1s);
+      get_ledger().apply_outcomes(now_, {{0, get_ledger().get_queue().get_stored_sequence()}});
+      std::ranges::transform(take_completions(), std::back_inserter(tags), &Completion::Data::tag);
+    }
+    ASSERT_THAT(tags, testing::UnorderedElementsAreArray(expected_tags));
+    ASSERT_EQ(get_ledger().get_statistics(now_).buffered_bytes, 0U);
+    ASSERT_EQ(get_ledger().count_pending_messages(), 0U);
+  }
 }
 
 TEST_F(OutboxSchedulerTest, KeepsItsAttachStateAndTellsWhenItIsSynced) {

@@ -36,7 +36,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
                                          171129, 192952, 224089, 264821, 269544, 275278, 375680,
                                          68413, 5413, 17855, 19898, 26114, 44895, 56700, 65169,
                                          78573, 96, 353, 3299, 8386, 11128, 11303, 13420, 14246,
-                                         19571, 71830, 72026),
+                                         19571, 71830, 72026, 3962, 4968, 6967),
+                         testing::PrintToStringParamName());
+
+// See WorldVariant.
+INSTANTIATE_TEST_SUITE_P(Variants, RegressionSeedTest, testing::Range<std::uint64_t>(960, 980),
                          testing::PrintToStringParamName());
 
 TEST(FaultSimulationTest, SeedDeterminesTheRun) {

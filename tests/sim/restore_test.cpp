@@ -40,6 +40,28 @@ TEST_F(RestoreTest, OldOutboxIsReportedAndRepeatsNothing) {
   expect_all_delivered_once(1s);
 }
 
+TEST_F(RestoreTest, ReplyOutlastsAnAttachThatConfirmsItsUnsyncedOutcome) {
+  start_world();
+  get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 1s, .reply_fraction = 1};
+  send_messages(0, 5, 100);
+  world_->run_for(5ms);
+  lab::FakeDisk& disk = get_sender().get_host().get_disk();
+  disk.set_faults({.operations_until_crash = 0});
+  world_->run_for(1500ms);
+  ReceiverHost& host = get_receiver().get_host();
+  const std::string name = make_sender_name(0);
+  host.access_shard(name).disconnect_sender(host.read_clock(), name, {ErrorCode::closed, "test"});
+  world_->run_for(8s);
+  ASSERT_EQ(get_receiver().get_event_count(EventKind::connected), 2U);
+  ASSERT_EQ(get_messages().back().stored_verdict, Verdict::consumed);
+  ASSERT_EQ(count_delivered(), 0U);
+  world_->kill_sender(0);
+  disk.lose_power();
+  world_->start_sender(0);
+  // The oracle requires each reply.
+  expect_all_delivered_once(5s);
+}
+
 TEST_F(RestoreTest, SenderWaitsUntilLostReceiptsAreAcknowledged) {
   start_world();
   deliver_messages(5);
