@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from command_case import CommandCase
+from command_case import COMMAND, TIMEOUT, CommandCase
 
 
 class CertificateTest(CommandCase):
@@ -63,6 +63,38 @@ class CertificateTest(CommandCase):
         receiver.wait_for_record("reloaded")
         self.assertIn("revoked", self.send_refused("gw2"))
         self.send_files("-")
+
+    def expect_revoked(self, *names: str) -> None:
+        shutil.copy(self.directory / "pki/revocation_list.pem", self.directory / "pki/agg")
+        self.start_receiver("--directory=inbox")
+        for name in names:
+            self.assertIn("revoked", self.send_refused(name))
+        self.send_files("-")
+
+    def test_concurrent_revocations_all_apply(self) -> None:
+        names = [f"branch{index}" for index in range(12)]
+        self.run_command("cert", "issue", *names)
+        for process in [self.start_program(COMMAND, "cert", "revoke", name) for name in names]:
+            self.assertEqual(process.child.wait(TIMEOUT), 0)
+        self.expect_revoked(*names)
+
+    def test_revoking_a_name_revokes_each_of_its_certificates(self) -> None:
+        # An authority of an earlier release has no record of its certificates.
+        self.write_file("pki/.issued/gw2", b"")
+        self.run_command("cert", "issue", "--renew", "gw2")
+        (self.directory / "pki/gw2").rename(self.directory / "pki/deployed")
+        self.run_command("cert", "issue", "gw2")
+        self.run_command("cert", "revoke", "gw2")
+        self.expect_revoked("gw2~1", "deployed", "gw2")
+
+    def test_revoking_a_previous_certificate_keeps_the_current_one(self) -> None:
+        self.run_command("cert", "issue", "--renew", "gw1")
+        self.run_command("cert", "revoke", "gw1~1")
+        self.expect_revoked("gw1~1")
+
+    def test_allow_is_case_sensitive(self) -> None:
+        self.start_receiver("--directory=inbox", "--allow=GW1")
+        self.assertIn("unauthorized", self.send_refused("gw1"))
 
     def test_failed_reload_keeps_the_credentials(self) -> None:
         receiver = self.start_receiver("--directory=inbox")

@@ -1,6 +1,7 @@
 // `pullwire cert ca`, `request`, `issue` and `revoke`. No command overwrites or deletes a key.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <cctype>
@@ -12,6 +13,7 @@
 #include "common/values.hpp"
 #include "crypto/certificate_authority.hpp"
 #include "crypto/openssl_support.hpp"
+#include "crypto/peer_name.hpp"
 #include "files/file_io.hpp"
 
 namespace pullwire::tool {
@@ -59,6 +61,13 @@ class CertCommand : public Command {
     return get_value(
         CertificateAuthority::parse_pem(read_text_file(directory_ / kCredentialNames.authority),
                                         read_text_file(directory_ / kAuthorityKeyName)));
+  }
+
+  /// Waits for other commands that use the directory, and excludes them while the result is open.
+  UniqueDescriptor lock_directory() const {
+    UniqueDescriptor directory = open_file(AT_FDCWD, directory_, O_DIRECTORY);
+    check_call(flock(directory.get(), LOCK_EX), "lock", directory_.native());
+    return directory;
   }
 
   std::string read_revocation_list() const {
@@ -148,6 +157,7 @@ class IssueCommand final : public CertCommand {
       throw UsageError(fmt::format("--request needs one name, but has {}", names_.size()));
     }
     const CertificateAuthority authority = load_authority();
+    const UniqueDescriptor lock = lock_directory();
     for (const std::string& name : names_) {
       const auto status = symlink_status(directory_ / name);
       if (exists(status) && !(is_renewal_ && is_directory(status))) {
@@ -202,6 +212,16 @@ class IssueCommand final : public CertCommand {
     sync_file(records_directory);
   }
 
+  /// Lets `cert revoke` find each certificate of a name, wherever its directory has been moved.
+  void record_certificate(const std::string& name, const std::string& certificate) const {
+    const fs::path records = directory_ / kIssuedNamesDirectory;
+    const TemporaryDirectory staging(directory_);
+    write_new_file(staging.get_path() / name, read_text_file(records / name) + certificate,
+                   kPublicMode);
+    rename(staging.get_path() / name, records / name);
+    sync_file(open_file(AT_FDCWD, records, O_DIRECTORY));
+  }
+
   /// The directory appears complete or not at all.
   void issue_credentials(const CertificateAuthority& authority, const std::string& name,
                          RoleLimit role, const Output& output) const {
@@ -209,6 +229,7 @@ class IssueCommand final : public CertCommand {
         get_value(request_path_.empty() ? authority.issue_leaf(name, get_validity(), role)
                                         : authority.sign_request(read_text_file(request_path_),
                                                                  name, get_validity(), role));
+    record_certificate(name, pem.certificate);
     const TemporaryDirectory staging(directory_);
     const fs::path staged = staging.get_path() / name;
     const UniqueDescriptor staged_directory = open_or_create_directory(staged);
@@ -236,7 +257,7 @@ class IssueCommand final : public CertCommand {
     output.print_result(
         {{"name", name}, {"credentials", destination.native()}, {"previous", previous.native()}},
         fmt::format("issued {}{}", destination.native(),
-                    previous.empty() ? "" : "; the previous key is in " + previous.native()));
+                    previous.empty() ? "" : "; the previous files are in " + previous.native()));
   }
 
   std::vector<std::string> names_;
@@ -268,7 +289,7 @@ class RequestCommand final : public Command {
     sync_file(directory);
     output.print_result(
         {{"request", request_path.native()}, {"private_key", key_path.native()}},
-        fmt::format("created {}; sign it with `pullwire cert issue {} --request FILE`",
+        fmt::format("created {}; sign it with `pullwire cert issue {} --role ROLE --request FILE`",
                     request_path.native(), name_));
     return 0;
   }
@@ -283,19 +304,17 @@ class RevokeCommand final : public CertCommand {
   RevokeCommand() : CertCommand(3650) {
     options
         .add_list("certificates", "NAME|FILE", targets_, std::identity(),
-                  "Issued names or PEM files; none signs the list again")
+                  "Issued names (all their certificates) or PEM files; none signs the list again")
         .is_positional = true;
   }
 
   int run(const Output& output) override {
     const CertificateAuthority authority = load_authority();
+    const UniqueDescriptor lock = lock_directory();
     std::vector<std::string> certificates;
     for (const std::string& target : targets_) {
-      const fs::path issued = directory_ / target / kCredentialNames.certificate;
-      if (!exists(issued) && !fs::is_regular_file(target)) {
-        throw UsageError(fmt::format("neither {} nor {} is a file", issued.native(), target));
-      }
-      certificates.push_back(read_text_file(exists(issued) ? issued : fs::path(target)));
+      const std::vector<std::string> found = find_certificates(target, authority);
+      certificates.insert(certificates.end(), found.begin(), found.end());
     }
     const TemporaryDirectory staging(directory_);
     const fs::path staged = staging.get_path() / kCredentialNames.revocation_list;
@@ -314,6 +333,47 @@ class RevokeCommand final : public CertCommand {
   }
 
  private:
+  /// A name stands for all of its certificates: an open session keeps the one that it began with.
+  std::vector<std::string> find_certificates(const std::string& target,
+                                             const CertificateAuthority& authority) const {
+    // Completion in a shell appends a slash to a directory's name.
+    const std::string name = target.substr(0, target.find_last_not_of('/') + 1);
+    std::vector<fs::path> earlier_paths;
+    if (validate_peer_name(name)) {
+      earlier_paths.push_back(directory_ / kIssuedNamesDirectory / name);
+    }
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+      if (entry.path().filename().native().starts_with(name + "~")) {
+        earlier_paths.push_back(entry.path() / kCredentialNames.certificate);
+      }
+    }
+    const Certificates issuers =
+        get_value(parse_certificates(authority.get_certificate(), "authority"));
+    std::vector<std::string> certificates;
+    for (const fs::path& path : earlier_paths) {
+      if (!fs::is_regular_file(path) || fs::is_empty(path)) {
+        continue;
+      }
+      for (const auto& certificate :
+           get_value(parse_certificates(read_text_file(path), path.native()))) {
+        // The directory may have belonged to another authority before.
+        if (X509_check_ca(certificate.get()) == 0 &&
+            is_issued_by(certificate.get(), issuers.front().get())) {
+          certificates.push_back(write_pem(
+              [&](BIO* stream) { return PEM_write_bio_X509(stream, certificate.get()); }));
+        }
+      }
+    }
+    const fs::path issued = directory_ / target / kCredentialNames.certificate;
+    if (exists(issued) || (certificates.empty() && fs::is_regular_file(target))) {
+      certificates.push_back(read_text_file(exists(issued) ? issued : fs::path(target)));
+    }
+    if (certificates.empty()) {
+      throw UsageError(fmt::format("neither {} nor {} is a file", issued.native(), target));
+    }
+    return certificates;
+  }
+
   std::vector<std::string> targets_;
 };
 

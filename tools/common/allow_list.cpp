@@ -29,7 +29,7 @@ std::vector<std::string> AllowList::set_patterns(std::vector<std::string> patter
 
 bool AllowList::matches_name(const std::string& name) const {
   return patterns_.empty() || std::ranges::any_of(patterns_, [&](const std::string& pattern) {
-           return fnmatch(pattern.c_str(), name.c_str(), FNM_CASEFOLD) == 0;
+           return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
          });
 }
 

@@ -1,0 +1,13 @@
+# A renewed gateway survived its revocation
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** After `cert issue --renew`, a reload and `cert revoke NAME`, the gateway went on delivering.
+
+**Cause.** An open session keeps the certificate that it began with, and the command revoked only the newest.
+
+**Fix.** A name stands for all its certificates: those in `NAME` and `NAME~N`, and those that `issue` now records in
+`.issued/NAME`, since a directory is usually moved to its host. Ending the session at each reload would leave the old
+key valid.
+
+**Test.** `test_revoking_a_name_revokes_each_of_its_certificates`.
