@@ -40,15 +40,6 @@ Result<KeyPair> parse_issuer(const CredentialPem& pem) {
   return issuer;
 }
 
-template <typename Writer>
-std::string write_pem(Writer write_object) {
-  const auto stream = adopt_object(BIO_new(BIO_s_mem()));
-  PW_CHECK(write_object(stream.get()) == 1);
-  char* text = nullptr;
-  const long size = BIO_get_mem_data(stream.get(), &text);
-  return {text, static_cast<std::size_t>(size)};
-}
-
 OpenSslPointer<ASN1_TIME> make_time(std::chrono::seconds offset) {
   return adopt_object(ASN1_TIME_set(nullptr, std::time(nullptr) + offset.count()));
 }
@@ -212,6 +203,9 @@ Status add_revocation(const std::string& certificate_pem, const KeyPair& issuer,
   if (X509_verify(certificate, issuer.key.get()) != 1) {
     return Error{ErrorCode::authentication,
                  "this CA did not issue the certificate to revoke: " + take_openssl_error()};
+  }
+  if (X509_CRL_get0_by_serial(list, nullptr, X509_get0_serialNumber(certificate)) != 0) {
+    return {};
   }
   X509_REVOKED* entry = X509_REVOKED_new();
   X509_REVOKED_set_serialNumber(entry, X509_get_serialNumber(certificate));

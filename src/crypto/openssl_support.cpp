@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 
+#include <algorithm>
+
 #include "crypto/peer_name.hpp"
 
 namespace pullwire {
@@ -27,8 +29,22 @@ OpenSslPointer<BIO> open_pem(std::string_view pem) {
   return stream;
 }
 
+/// DER and UTF-16 always contain a zero byte. Those at the end may terminate a C string.
+bool has_binary_part(std::string_view pem) {
+  return pem.substr(0, pem.find_last_not_of('\0')).find('\0') != std::string_view::npos;
+}
+
+std::size_t count_occurrences(std::string_view text, std::string_view pattern) {
+  std::size_t count = 0;
+  for (std::size_t index = text.find(pattern); index != std::string_view::npos;
+       index = text.find(pattern, index + 1)) {
+    ++count;
+  }
+  return count;
+}
+
 Error make_absent_error(std::string_view pem, std::string_view source, std::string_view type) {
-  const bool is_binary = pem.find('\0') != std::string_view::npos;
+  const bool is_binary = has_binary_part(pem);
   return make_pem_error(source,
                         fmt::format("contains no valid PEM {}{}", type,
                                     is_binary ? "; convert DER or UTF-16 to ASCII PEM" : ""));
@@ -56,6 +72,9 @@ Result<std::vector<OpenSslPointer<T>>> parse_objects(std::string_view pem, std::
   if (objects.empty()) {
     return make_absent_error(pem, source, type);
   }
+  if (has_binary_part(pem)) {
+    return make_pem_error(source, "a part of it is not text; convert DER or UTF-16 to ASCII PEM");
+  }
   ERR_clear_error();
   return objects;
 }
@@ -79,7 +98,15 @@ Result<Certificates> parse_certificates(std::string_view pem, std::string_view s
 
 Result<std::vector<OpenSslPointer<X509_CRL>>> parse_revocation_lists(std::string_view pem,
                                                                      std::string_view source) {
-  return parse_objects(pem, source, "revocation list", PEM_read_bio_X509_CRL);
+  auto lists = parse_objects(pem, source, "revocation list", PEM_read_bio_X509_CRL);
+  // OpenSSL takes whatever it does not recognize for a comment.
+  if (lists && (count_occurrences(pem, "CRL--") != 2 * lists->size() ||
+                count_occurrences(pem, "BEGIN PKCS7") + count_occurrences(pem, "BEGIN CMS") != 0)) {
+    return make_pem_error(source, fmt::format("only {} of its lists can be read; each must start "
+                                              "with the unindented line -----BEGIN X509 CRL-----",
+                                              lists->size()));
+  }
+  return lists;
 }
 
 Result<std::vector<OpenSslPointer<X509_REQ>>> parse_requests(std::string_view pem,
@@ -119,6 +146,35 @@ Result<std::string> get_certificate_name(const X509* certificate) {
 bool has_role(X509* certificate, EndpointRole role) {
   return (X509_get_extended_key_usage(certificate) &
           (role == EndpointRole::sender ? XKU_SSL_CLIENT : XKU_SSL_SERVER)) != 0;
+}
+
+bool is_issued_by(X509* certificate, X509* issuer) {
+  ERR_set_mark();
+  const bool is_issued = X509_check_issued(issuer, certificate) == X509_V_OK &&
+                         X509_verify(certificate, X509_get0_pubkey(issuer)) == 1;
+  ERR_pop_to_mark();
+  return is_issued;
+}
+
+std::vector<X509*> list_pointers(const Certificates& certificates) {
+  std::vector<X509*> pointers;
+  for (const auto& certificate : certificates) {
+    pointers.push_back(certificate.get());
+  }
+  return pointers;
+}
+
+std::vector<X509*> list_reachable(X509* first, std::vector<X509*> candidates,
+                                  const std::function<bool(X509*, X509*)>& has_link) {
+  std::erase(candidates, first);
+  std::vector<X509*> reached = {first};
+  for (std::size_t index = 0; index < reached.size(); ++index) {
+    const auto linked = std::ranges::partition(
+        candidates, [&](X509* candidate) { return !has_link(reached[index], candidate); });
+    reached.insert(reached.end(), linked.begin(), linked.end());
+    candidates.erase(linked.begin(), linked.end());
+  }
+  return reached;
 }
 
 }  // namespace pullwire

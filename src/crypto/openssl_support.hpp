@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -55,6 +56,15 @@ OpenSslPointer<T> adopt_object(T* object) {
   return OpenSslPointer<T>(object);
 }
 
+template <typename Writer>
+std::string write_pem(Writer write_object) {
+  const auto stream = adopt_object(BIO_new(BIO_s_mem()));
+  PW_CHECK(write_object(stream.get()) == 1);
+  char* text = nullptr;
+  const long size = BIO_get_mem_data(stream.get(), &text);
+  return {text, static_cast<std::size_t>(size)};
+}
+
 /// Returns the reason of this thread's oldest OpenSSL error and empties the queue.
 std::string take_openssl_error();
 
@@ -62,7 +72,7 @@ std::string take_openssl_error();
 std::string_view get_asn1_bytes(const ASN1_STRING* value);
 
 /// These accept CRLF and byte-order marks, and skip blocks of other types. They fail unless there
-/// is at least one object. `source` names the text in errors.
+/// is at least one object, and if a part is not text. `source` names the text in errors.
 Result<Certificates> parse_certificates(std::string_view pem, std::string_view source);
 Result<std::vector<OpenSslPointer<X509_CRL>>> parse_revocation_lists(std::string_view pem,
                                                                      std::string_view source);
@@ -74,5 +84,12 @@ Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem, std::st
 Result<std::string> get_certificate_name(const X509* certificate);
 /// A certificate without an extended key usage has both roles.
 bool has_role(X509* certificate, EndpointRole role);
+
+/// Checks the names and the signature, but not the dates.
+bool is_issued_by(X509* certificate, X509* issuer);
+std::vector<X509*> list_pointers(const Certificates& certificates);
+/// Returns `first`, and each of `candidates` to which a series of `has_link(from, to)` leads.
+std::vector<X509*> list_reachable(X509* first, std::vector<X509*> candidates,
+                                  const std::function<bool(X509*, X509*)>& has_link);
 
 }  // namespace pullwire

@@ -18,14 +18,25 @@ class RevocationSet {
   static Result<RevocationSet> create_set(std::vector<OpenSslPointer<X509_CRL>> lists,
                                           Certificates signers);
 
-  bool is_revoked(X509* certificate, const X509* issuer) const;
+  /// Takes the result of `encode_pem`.
+  static Result<RevocationSet> parse_pem(std::string_view pem);
+
+  /// Returns the lists and the certificates that are related to their signers, in a fixed order.
+  std::string encode_pem() const;
+  /// Whether any certificate of `path`, which leads from a leaf to an anchor, is revoked.
+  bool is_revoked(const std::vector<X509*>& path) const;
+  bool is_empty() const { return lists_.empty(); }
   /// Whether any list has an entry with the bytes `serial_number`, for whichever issuer.
   bool contains_serial_number(std::string_view serial_number) const {
     return serial_numbers_.contains(serial_number);
   }
   /// Fails if this set drops a revocation of `previous` without a newer list from the same signer.
-  /// Ignores the lists of signers that this set does not know.
+  /// Ignores the lists of signers that have no path to one of this set's certificates.
   Status check_succession(const RevocationSet& previous) const;
+  /// Returns the lists with a revocation that `other` neither has nor lifts by a newer list.
+  RevocationSet subtract_lists(const RevocationSet& other) const;
+  /// Returns the lists of this set, and those of `other` that they do not replace.
+  RevocationSet merge_lists(const RevocationSet& other) const;
 
  private:
   struct SignedList {
@@ -34,6 +45,9 @@ class RevocationSet {
     X509* signer = nullptr;
   };
 
+  void add_list(OpenSslPointer<X509_CRL> list, X509* signer);
+  /// Adds the lists of `source` that `excluded` does not cover.
+  void copy_lists(const RevocationSet& source, const RevocationSet& excluded);
   bool covers_list(const SignedList& previous) const;
 
   Certificates signers_;

@@ -182,8 +182,17 @@ Status TlsContext::load_identity(const CredentialPem& pem, const CredentialFiles
   return is_usable ? Status() : make_source_error(sources.certificate, take_openssl_error());
 }
 
+bool TlsContext::needs_certificate(const std::function<bool(X509*)>& is_unusable,
+                                   const ChainRequirements& requirements) const {
+  const std::vector<X509*> presented = list_pointers(chain_);
+  return is_unusable(presented.front()) ||
+         (std::ranges::any_of(presented, is_unusable) &&
+          !trust_store_.verify_certificates(presented, requirements).chain);
+}
+
 Status TlsContext::check_role(EndpointRole role) const {
-  if (has_role(chain_.front().get(), role)) {
+  if (!needs_certificate([&](X509* certificate) { return !has_role(certificate, role); },
+                         {.role = role, .ignores_time = true})) {
     return {};
   }
   return Error{ErrorCode::authentication,
@@ -192,18 +201,19 @@ Status TlsContext::check_role(EndpointRole role) const {
 }
 
 Status TlsContext::check_succession(const TlsContext& previous) const {
-  // An expired certificate of the chain is harmless if the chain has a path without it.
-  const auto is_expired = [](const auto& certificate) {
-    return X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0;
+  const auto is_expired = [](X509* certificate) {
+    return X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0;
   };
-  if (is_expired(chain_.front()) ||
-      (std::ranges::any_of(chain_, is_expired) && !verify_local_chain())) {
+  const auto is_not_yet_valid = [](X509* certificate) {
+    return X509_cmp_current_time(X509_get0_notBefore(certificate)) > 0;
+  };
+  if (needs_certificate(is_expired, {})) {
     return Error{ErrorCode::authentication,
                  fmt::format("expired certificate: the local chain of {} has expired", name_)};
   }
-  if (X509_cmp_current_time(X509_get0_notBefore(chain_.front().get())) > 0) {
+  if (needs_certificate(is_not_yet_valid, {})) {
     return Error{ErrorCode::authentication,
-                 fmt::format("certificate not yet valid (check the clock): the local certificate "
+                 fmt::format("certificate not yet valid (check the clock): the local chain "
                              "of {}",
                              name_)};
   }
@@ -211,11 +221,7 @@ Status TlsContext::check_succession(const TlsContext& previous) const {
 }
 
 Result<VerifiedChain> TlsContext::verify_own_certificates() const {
-  std::vector<X509*> presented;
-  for (const auto& certificate : chain_) {
-    presented.push_back(certificate.get());
-  }
-  return trust_store_.verify_certificates(presented, {}).chain;
+  return trust_store_.verify_certificates(list_pointers(chain_), {}).chain;
 }
 
 Status TlsContext::verify_local_chain() const {

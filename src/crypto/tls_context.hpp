@@ -29,9 +29,9 @@ class TlsContext {
   /// Depends only on the private key.
   const Secret& get_reset_secret() const { return reset_secret_; }
 
-  /// Fails if the extended key usage of the local certificate excludes `role`.
+  /// Fails if the extended key usage of the local chain excludes `role`.
   Status check_role(EndpointRole role) const;
-  /// Fails if the local certificate is not valid now, or if a revocation of `previous` is lost.
+  /// Fails if the local chain is not valid now, or if a revocation of `previous` is lost.
   Status check_succession(const TlsContext& previous) const;
   /// Verifies the local chain as would a peer with the same authorities and revocation lists.
   Status verify_local_chain() const;
@@ -39,6 +39,9 @@ class TlsContext {
  private:
   Status load_identity(const CredentialPem& pem, const CredentialFiles& sources);
   Result<VerifiedChain> verify_own_certificates() const;
+  /// Whether the local chain has a certificate that `is_unusable`, and no known path without it.
+  bool needs_certificate(const std::function<bool(X509*)>& is_unusable,
+                         const ChainRequirements& requirements) const;
   std::time_t find_expiry_time() const;
 
   std::string name_;

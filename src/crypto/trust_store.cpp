@@ -68,6 +68,33 @@ OpenSslPointer<STACK_OF(X509)> make_stack(std::span<X509* const> certificates) {
   return stack;
 }
 
+/// Certificates that certify each other, with nothing above them, are all topmost.
+bool is_topmost(X509* certificate, const std::vector<X509*>& authorities) {
+  const auto list_issuers = [&](X509* first) {
+    return list_reachable(first, authorities, [](X509* subject, X509* issuer) {
+      return X509_self_signed(subject, 0) != 1 && is_issued_by(subject, issuer);
+    });
+  };
+  return std::ranges::all_of(list_issuers(certificate), [&](X509* issuer) {
+    return issuer == certificate || std::ranges::count(list_issuers(issuer), certificate) != 0;
+  });
+}
+
+Certificates decode_chain(const VerifiedChain& chain) {
+  Certificates certificates;
+  const auto* cursor = reinterpret_cast<const unsigned char*>(chain.encoding.data());
+  for (const auto* end = cursor + chain.encoding.size(); cursor != end;) {
+    certificates.push_back(adopt_object(d2i_X509(nullptr, &cursor, end - cursor)));
+  }
+  return certificates;
+}
+
+bool may_be_revoked(const VerifiedChain& chain, const RevocationSet& revocations) {
+  return std::ranges::any_of(chain.serial_numbers, [&](const std::string& serial_number) {
+    return revocations.contains_serial_number(serial_number);
+  });
+}
+
 }  // namespace
 
 // OpenSSL follows only the first issuer that matches by name, so a cross-certificate or a CA of the
@@ -145,13 +172,10 @@ class TrustStore::PathSearch {
     if (sk_X509_num(X509_STORE_CTX_get0_chain(context.get())) != std::ssize(path_)) {
       return X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY;
     }
-    for (std::size_t index = 0; index < path_.size(); ++index) {
-      if (store_->revocations_.is_revoked(path_[index],
-                                          path_[std::min(index + 1, path_.size() - 1)])) {
-        return X509_V_ERR_CERT_REVOKED;
-      }
-    }
-    return X509_V_OK;
+    const auto& retained = requirements_.retained_revocations;
+    return store_->revocations_.is_revoked(path_) || (retained && retained->is_revoked(path_))
+               ? X509_V_ERR_CERT_REVOKED
+               : X509_V_OK;
   }
 
   const TrustStore* store_;
@@ -165,10 +189,10 @@ class TrustStore::PathSearch {
 
 TrustStore::TrustStore(Certificates authorities, RevocationSet revocations)
     : authorities_(std::move(authorities)), revocations_(std::move(revocations)) {
-  const auto others = std::ranges::stable_partition(authorities_, [](const auto& authority) {
-    return X509_self_signed(authority.get(), 0) == 1;
-  });
-  anchor_count_ = authorities_.size() - (others.size() < authorities_.size() ? others.size() : 0);
+  const std::vector<X509*> candidates = list_pointers(authorities_);
+  const auto others = std::ranges::stable_partition(
+      authorities_, [&](const auto& authority) { return is_topmost(authority.get(), candidates); });
+  anchor_count_ = authorities_.size() - others.size();
   for (const auto& anchor : std::span(authorities_).first(anchor_count_)) {
     anchor_encodings_.insert(encode_certificate(anchor.get()));
   }
@@ -192,22 +216,16 @@ ChainVerification TrustStore::verify_certificates(const std::vector<X509*>& pres
           code};
 }
 
-Status TrustStore::verify_chain(const VerifiedChain& chain) const {
-  const auto is_listed = [this](const std::string& serial_number) {
-    return revocations_.contains_serial_number(serial_number);
-  };
+Status TrustStore::verify_chain(
+    const VerifiedChain& chain,
+    const std::shared_ptr<const RevocationSet>& retained_revocations) const {
   if (anchor_encodings_.contains(std::string_view(chain.encoding).substr(chain.anchor_offset)) &&
-      std::ranges::none_of(chain.serial_numbers, is_listed)) {
+      !may_be_revoked(chain, revocations_) && !may_be_revoked(chain, *retained_revocations)) {
     return {};
   }
-  Certificates certificates;
-  std::vector<X509*> presented;
-  const auto* cursor = reinterpret_cast<const unsigned char*>(chain.encoding.data());
-  for (const auto* end = cursor + chain.encoding.size(); cursor != end;) {
-    certificates.push_back(adopt_object(d2i_X509(nullptr, &cursor, end - cursor)));
-    presented.push_back(certificates.back().get());
-  }
-  const ChainVerification verification = verify_certificates(presented, {.ignores_time = true});
+  const ChainVerification verification =
+      verify_certificates(list_pointers(decode_chain(chain)),
+                          {.ignores_time = true, .retained_revocations = retained_revocations});
   return verification.chain ? Status() : verification.chain.error();
 }
 

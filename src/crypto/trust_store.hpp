@@ -29,6 +29,8 @@ struct ChainRequirements {
   /// Unless empty, one of the leaf's DNS names equals it, ignoring case.
   std::string_view name;
   bool ignores_time = false;
+  /// Unless null, these apply beside the store's own.
+  std::shared_ptr<const RevocationSet> retained_revocations;
 };
 
 struct ChainVerification {
@@ -40,8 +42,8 @@ struct ChainVerification {
 /// Immutable and thread-safe.
 class TrustStore {
  public:
-  /// The self-signed certificates of `authorities` are the trust anchors, so that they can revoke
-  /// the others. Without any, all are anchors.
+  /// The topmost certificates of `authorities` are the trust anchors, so that they can revoke those
+  /// below them.
   TrustStore(Certificates authorities, RevocationSet revocations);
 
   /// `presented` starts with the leaf; the rest is in any order. Accepts it if any path through
@@ -50,7 +52,8 @@ class TrustStore {
                                         const ChainRequirements& requirements) const;
   /// Checks a chain that an earlier store accepted, but not its expiry. Does public-key work only
   /// if `chain` has lost its anchor or may be revoked.
-  Status verify_chain(const VerifiedChain& chain) const;
+  Status verify_chain(const VerifiedChain& chain,
+                      const std::shared_ptr<const RevocationSet>& retained_revocations) const;
 
   const RevocationSet& get_revocations() const { return revocations_; }
 

@@ -24,9 +24,9 @@ struct CertificateIdentity final : PeerIdentity {
 class OpenSslSession final : public TlsSession {
  public:
   /// `server_name` is set at a client.
-  OpenSslSession(std::shared_ptr<const TlsContext> context, KeyLogCallback key_log,
+  OpenSslSession(const OpenSslEngine::Trust& trust, KeyLogCallback key_log,
                  std::optional<std::string> server_name)
-      : context_(std::move(context)),
+      : context_(trust.credentials.context()),
         server_name_(std::move(server_name)),
         callbacks_{std::move(key_log), {.role = EndpointRole::sender}},
         connection_(adopt_object(SSL_new(context_->get_handle()))) {
@@ -41,6 +41,7 @@ class OpenSslSession final : public TlsSession {
     } else {
       SSL_set_accept_state(connection);
     }
+    callbacks_.requirements.retained_revocations = trust.retained_revocations;
   }
 
   Status read_records(std::span<const std::byte> records,
@@ -178,10 +179,16 @@ class OpenSslSession final : public TlsSession {
   OpenSslPointer<SSL> connection_;
 };
 
+const RevocationSet& get_revocations(const Credentials& credentials) {
+  return credentials.context()->get_trust_store().get_revocations();
+}
+
 }  // namespace
 
 OpenSslEngine::OpenSslEngine(Credentials credentials, KeyLogCallback key_log)
-    : credentials_(std::move(credentials)), key_log_(std::move(key_log)) {
+    : credentials_(std::move(credentials)),
+      retained_revocations_(std::make_shared<RevocationSet>()),
+      key_log_(std::move(key_log)) {
   PW_CHECK(credentials_.context() != nullptr);
 }
 
@@ -191,6 +198,10 @@ Status OpenSslEngine::set_credentials(Credentials credentials) {
   const std::scoped_lock lock(mutex_);
   Status status = credentials.context()->check_succession(*credentials_.context());
   if (status) {
+    retained_revocations_ =
+        std::make_shared<RevocationSet>(get_revocations(credentials_)
+                                            .merge_lists(*retained_revocations_)
+                                            .subtract_lists(get_revocations(credentials)));
     credentials_ = std::move(credentials);
   }
   return status;
@@ -201,14 +212,37 @@ Credentials OpenSslEngine::get_credentials() const {
   return credentials_;
 }
 
+OpenSslEngine::Trust OpenSslEngine::get_trust() const {
+  const std::scoped_lock lock(mutex_);
+  return {credentials_, retained_revocations_};
+}
+
+std::string OpenSslEngine::encode_revocations() const {
+  const ExitGuard guard;
+  const auto [credentials, retained_revocations] = get_trust();
+  return get_revocations(credentials).merge_lists(*retained_revocations).encode_pem();
+}
+
+Result<bool> OpenSslEngine::add_revocations(std::string_view encoding) {
+  const ExitGuard guard;
+  const Result<RevocationSet> added = RevocationSet::parse_pem(encoding);
+  if (!added) {
+    return added.error();
+  }
+  const std::scoped_lock lock(mutex_);
+  retained_revocations_ = std::make_shared<RevocationSet>(
+      added->merge_lists(*retained_revocations_).subtract_lists(get_revocations(credentials_)));
+  return !retained_revocations_->is_empty();
+}
+
 std::unique_ptr<TlsSession> OpenSslEngine::create_client(const std::string& server_name) {
   const ExitGuard guard;
-  return std::make_unique<OpenSslSession>(get_credentials().context(), key_log_, server_name);
+  return std::make_unique<OpenSslSession>(get_trust(), key_log_, server_name);
 }
 
 std::unique_ptr<TlsSession> OpenSslEngine::create_server() {
   const ExitGuard guard;
-  return std::make_unique<OpenSslSession>(get_credentials().context(), key_log_, std::nullopt);
+  return std::make_unique<OpenSslSession>(get_trust(), key_log_, std::nullopt);
 }
 
 Status OpenSslEngine::verify_peer(const PeerIdentity& identity) const {
@@ -216,7 +250,9 @@ Status OpenSslEngine::verify_peer(const PeerIdentity& identity) const {
   PW_CHECK(certificate_identity != nullptr);
   const VerifiedChain& chain = certificate_identity->chain;
   const ExitGuard guard;
-  Status status = get_credentials().context()->get_trust_store().verify_chain(chain);
+  const auto [credentials, retained_revocations] = get_trust();
+  Status status =
+      credentials.context()->get_trust_store().verify_chain(chain, retained_revocations);
   if (status && std::time(nullptr) >= chain.expiry_time) {
     return make_session_expiry_error();
   }

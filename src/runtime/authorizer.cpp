@@ -5,6 +5,7 @@
 namespace pullwire {
 namespace {
 
+/// Does not count the threads whose call is blocked.
 constexpr std::size_t kMaxThreadCount = 128;
 /// A further attach of the name is refused, and its sender tries again.
 constexpr std::size_t kMaxWaitingHandlerCount = 128;

@@ -29,6 +29,8 @@ class Authorizer {
   bool has_callback() const { return callback_ != nullptr; }
   /// Calls `handler` on any thread, after the handlers of the name's earlier calls.
   void authorize_sender(const std::string& sender_name, ResultHandler handler);
+  /// Call it periodically, and soon again if it returns true: calls wait for a thread.
+  bool replace_blocked_threads() { return pool_.replace_blocked_threads(); }
   /// No handler runs after it has returned. It does not wait for the callback.
   void close() { pool_.cancel(); }
 

@@ -15,6 +15,8 @@ constexpr std::uint32_t kMaxIoThreadCount = 64;
 constexpr std::uint64_t kRatePerIoThread = 2_gbit;
 constexpr std::uint32_t kMaxHandshakeThreadCount = 4;
 constexpr Duration kAuthorizationInterval = 3s;
+// An `authorize` call that takes this long counts as blocked.
+constexpr Duration kBlockedCallTime = 250ms;
 // What the application settled before `close` must not come again, even with no time to drain.
 constexpr Duration kMinFinalWriteTime = 1s;
 // Anyone can make a handshake fail, so the reports are limited.
@@ -115,6 +117,7 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
     : acknowledges_explicitly_(options.explicit_acknowledgement),
       logger_(std::move(options.log)),
       engine_(std::move(options.credentials), std::move(options.key_log)),
+      revocation_store_(options.receipts, engine_, logger_),
       core_(read_clock(), config, *options.receipts, random_, options.max_delivery_count,
             options.server_id, {options.transactional, options.known_headers}),
       executor_(std::move(options.receipts), core_.get_delivery_queue()),
@@ -166,12 +169,13 @@ Status ReceiverRuntime::start_threads(std::uint32_t shard_count) {
   // With every thread that it needs, an open receiver is not stopped by a limit on threads.
   executor_.start();
   authorizer_.start();
+  revocation_store_.start();
   listeners_.start(logger_);
   resident_memory_.start();
   std::ranges::for_each(handshake_threads_, &HandshakeThread::start);
   std::ranges::for_each(shard_threads_, &ShardThread::start);
   if (authorizer_.has_callback()) {
-    schedule_authorization();
+    schedule_authorization(make_deadline(kAuthorizationInterval));
   }
   is_started_ = true;
   return {};
@@ -184,7 +188,8 @@ void ReceiverRuntime::attach_sender(std::uint32_t server_index, IncomingHandshak
   const std::string name = handshake.peer.name;
   // A handler must be copyable.
   const auto shared = std::make_shared<IncomingHandshake>(std::move(handshake));
-  authorizer_.authorize_sender(name, [this, name, server_index, shared](const Status& status) {
+  authorizer_.authorize_sender(name, [this, name, server_index, shared](const Status& result) {
+    const Status status = result ? revocation_store_.get_load_status() : result;
     get_shard_thread(name).update_shard([&](ReceiverShard& shard, Instant now) {
       if (!status && status.error().code == ErrorCode::unauthorized) {
         shard.disconnect_sender(now, name, status.error());
@@ -209,13 +214,16 @@ void ReceiverRuntime::authorize_senders() {
   }
 }
 
-void ReceiverRuntime::schedule_authorization() {
+void ReceiverRuntime::schedule_authorization(Instant time) {
   authorization_timer_.post_task(
-      [this] {
-        authorize_senders();
-        schedule_authorization();
+      [this, time] {
+        const bool is_due = read_clock() >= time;
+        if (is_due) {
+          authorize_senders();
+        }
+        schedule_authorization(is_due ? make_deadline(kAuthorizationInterval) : time);
       },
-      make_deadline(kAuthorizationInterval));
+      authorizer_.replace_blocked_threads() ? make_deadline(kBlockedCallTime) : time);
 }
 
 void ReceiverRuntime::disconnect_sender(const std::string& sender_name, const Error& error) {
@@ -298,6 +306,7 @@ Status ReceiverRuntime::set_credentials(Credentials credentials) {
     return status;
   }
   update_reset_secret();
+  revocation_store_.synchronize_lists();
   const auto verify = std::bind_front(&OpenSslEngine::verify_peer, &engine_);
   for (const auto& thread : shard_threads_) {
     // The engine caches each success, so checking copies here first keeps the signature
@@ -371,10 +380,10 @@ Status ReceiverRuntime::close(Duration timeout, Duration min_write_time) {
   }
   wait_for_shards(&ReceiverShard::is_drained, [this] { return drain_deadline_.load(); });
   std::ranges::for_each(shard_threads_, &ShardThread::end_ownerships);
+  const Instant write_deadline = make_deadline(min_write_time);
   wait_for_shards(&ReceiverShard::has_finished_writes,
-                  [this, write_deadline = make_deadline(min_write_time)] {
-                    return std::max(drain_deadline_.load(), write_deadline);
-                  });
+                  [&] { return std::max(drain_deadline_.load(), write_deadline); });
+  revocation_store_.close(std::max(drain_deadline_.load(), write_deadline));
   std::ranges::for_each(handshake_threads_, &HandshakeThread::stop);
   executor_.cancel_requests();
   resident_memory_.stop();

@@ -9,6 +9,7 @@
 #include "runtime/handshake_thread.hpp"
 #include "runtime/listeners.hpp"
 #include "runtime/resident_memory.hpp"
+#include "runtime/revocation_store.hpp"
 #include "runtime/shard_thread.hpp"
 
 namespace pullwire {
@@ -43,7 +44,7 @@ class ReceiverRuntime : public ProcessBound {
   void attach_sender(std::uint32_t server_index, IncomingHandshake handshake);
   /// Asks `authorize` again about each sender.
   void authorize_senders();
-  void schedule_authorization();
+  void schedule_authorization(Instant time);
   void update_reset_secret();
   void report_failure(const HandshakeFailure& failure);
   /// Waits until `condition` holds for every shard, or until `get_deadline()`.
@@ -56,6 +57,7 @@ class ReceiverRuntime : public ProcessBound {
   std::unique_ptr<AuditLog> audit_log_;
   SystemRandom random_;
   OpenSslEngine engine_;
+  RevocationStore revocation_store_;
   ReceiverCore core_;
   StoreExecutor executor_;
   Authorizer authorizer_;

@@ -25,6 +25,11 @@ void TaskPool::add_thread() {
   ++state_->idle_count;
 }
 
+bool TaskPool::needs_thread() const {
+  return state_->tasks.size() > state_->idle_count &&
+         threads_.size() - exempt_count_ < max_thread_count_;
+}
+
 void TaskPool::post_task(Task task) {
   {
     const std::lock_guard lock(state_->mutex);
@@ -32,7 +37,7 @@ void TaskPool::post_task(Task task) {
       return;
     }
     state_->tasks.push_back(std::move(task));
-    if (state_->tasks.size() > state_->idle_count && threads_.size() < max_thread_count_) {
+    if (needs_thread()) {
       try {
         add_thread();
       } catch (const std::system_error&) {
@@ -43,6 +48,21 @@ void TaskPool::post_task(Task task) {
     }
   }
   state_->condition.notify_one();
+}
+
+bool TaskPool::replace_blocked_threads() {
+  const std::lock_guard lock(state_->mutex);
+  exempt_count_ = state_->blocked_count;
+  try {
+    while (needs_thread()) {
+      add_thread();
+    }
+  } catch (const std::system_error&) {
+    return true;
+  }
+  ++state_->generation;
+  state_->blocked_count = threads_.size() - state_->idle_count;
+  return state_->tasks.size() > state_->idle_count;
 }
 
 void TaskPool::cancel() {
@@ -57,6 +77,7 @@ void TaskPool::cancel() {
 void TaskPool::run_tasks(State& state) {
   while (true) {
     Task task;
+    std::uint64_t generation = 0;
     {
       std::unique_lock lock(state.mutex);
       state.condition.wait(lock, [&] { return state.is_cancelled || !state.tasks.empty(); });
@@ -66,6 +87,7 @@ void TaskPool::run_tasks(State& state) {
       task = std::move(state.tasks.front());
       state.tasks.pop_front();
       --state.idle_count;
+      generation = state.generation;
     }
     task.work();
     const std::shared_lock completion_lock(state.completion_mutex);
@@ -76,6 +98,7 @@ void TaskPool::run_tasks(State& state) {
       // The completion often causes the next task, which this thread should take.
       const std::lock_guard lock(state.mutex);
       ++state.idle_count;
+      state.blocked_count -= generation != state.generation ? 1 : 0;
     }
     task.completion();
   }

@@ -32,6 +32,9 @@ class TaskPool {
   void start();
   /// Does nothing after `cancel`. If no further thread can be created, the task waits for one.
   void post_task(Task task);
+  /// Exempts the tasks that have run since before its previous call from `max_thread_count`, and
+  /// starts threads in their place. Returns whether tasks still wait for a thread.
+  bool replace_blocked_threads();
   /// Drops the queued tasks. No completion runs after it has returned.
   void cancel();
 
@@ -41,13 +44,18 @@ class TaskPool {
     std::condition_variable condition;
     std::deque<Task> tasks;
     std::size_t idle_count = 0;
+    /// Counts the calls of `replace_blocked_threads`.
+    std::uint64_t generation = 0;
+    /// The running tasks that started in an earlier generation.
+    std::size_t blocked_count = 0;
     /// Held shared during a completion. Changing `is_cancelled` needs both mutexes.
     std::shared_mutex completion_mutex;
     bool is_cancelled = false;
   };
 
-  /// Requires `State::mutex`.
+  /// These two require `State::mutex`.
   void add_thread();
+  bool needs_thread() const;
   static void run_tasks(State& state);
 
   const char* thread_name_;
@@ -55,6 +63,7 @@ class TaskPool {
   const std::shared_ptr<State> state_ = std::make_shared<State>();
   /// Guarded by `State::mutex`.
   std::vector<std::thread> threads_;
+  std::size_t exempt_count_ = 0;
 };
 
 }  // namespace pullwire

@@ -1,0 +1,16 @@
+# A restart readmitted a revoked sender
+
+**Found by** an independent tester (a model) of the documented limits.
+
+**Symptom.** A reload refused credentials with an older list, the operator restarted instead, and the revoked gateway
+delivered.
+
+**Cause.** The list in use was compared only in memory.
+
+**Fix.** A receiver merges its lists with a row of its durable receipt store when it starts and after each reload, and
+admits no sender before it has read that row. Refusing to start would also be safe, but would stop all other senders. A
+receiver with receipts in memory cannot tell a restart from a first start. A sender does not store its lists yet.
+
+**Test.** The `StoredRevocationTest`s.
+
+**Cost.** One more row, `v`. `Receiver::open` reads the store once, and waits up to 5 s for that.
