@@ -21,6 +21,7 @@ constexpr std::chrono::milliseconds kReceiveTimeout{20};
 /// Each receive waits for one ownership check, so a small count would limit the rate.
 constexpr std::size_t kReceiveCount = 8192;
 constexpr std::chrono::milliseconds kOutageRetryInterval{100};
+constexpr std::chrono::milliseconds kMaintenanceInterval{500};
 
 }  // namespace
 
@@ -145,7 +146,14 @@ class Consumer::Runtime {
     });
     std::unique_lock lock(mutex_);
     while (true) {
-      queue.changed.wait(lock, [&] { return !queue.messages.empty() || has_dispatcher_ended_; });
+      if (!queue.changed.wait_for(lock, kMaintenanceInterval, [&] {
+            return !queue.messages.empty() || has_dispatcher_ended_;
+          })) {
+        lock.unlock();
+        worker.maintain_connection();
+        lock.lock();
+        continue;
+      }
       if (queue.messages.empty()) {
         return;
       }
@@ -229,7 +237,7 @@ Result<Consumer> sql::open_consumer(const Database& database, ConsumerOptions op
       statements.push_back({text});
     }
     statements.push_back({"COMMIT"});
-    const auto connection = database.open_connection();
+    const auto connection = database.open_connection(ConnectionPurpose::setup);
     const auto rows =
         connection ? (*connection)->run_statements(statements, {}) : connection.error();
     if (!rows) {

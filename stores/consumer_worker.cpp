@@ -148,6 +148,12 @@ ReturnedMessages ConsumerWorker::apply_messages(std::vector<PendingMessage> mess
   return std::exchange(returned_, {});
 }
 
+void ConsumerWorker::maintain_connection() {
+  if (connection_ && connection_->is_stale()) {
+    connection_.reset();
+  }
+}
+
 void ConsumerWorker::apply_batch(Batch batch) {
   // The later halves of the batches that were split, the next one last.
   std::vector<Batch> batches{std::move(batch)};
@@ -196,7 +202,7 @@ void ConsumerWorker::apply_batch(Batch batch) {
 
 Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
   if (!connection_) {
-    auto connection = database_.open_connection();
+    auto connection = database_.open_connection(ConnectionPurpose::apply);
     if (!connection) {
       return connection.error();
     }

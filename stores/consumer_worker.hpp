@@ -37,6 +37,8 @@ class ConsumerWorker {
 
   /// Settles each of `messages`, or returns it.
   ReturnedMessages apply_messages(std::vector<PendingMessage> messages);
+  /// Call it periodically while there are no messages.
+  void maintain_connection();
 
  private:
   using Batch = std::vector<PendingMessage*>;

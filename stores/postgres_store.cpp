@@ -163,11 +163,12 @@ Result<sql::Database> make_database(const StoreOptions& options) {
     return Error{ErrorCode::invalid_argument,
                  "statement_timeout and takeover_timeout must be positive"};
   }
-  return sql::Database{
-      kDialect,
-      [connector = std::make_shared<Connector>(options.connection_string),
-       timeout = options.statement_timeout] { return open_connection(*connector, timeout); },
-      options.takeover_timeout};
+  return sql::Database{kDialect,
+                       [connector = std::make_shared<Connector>(options.connection_string),
+                        timeout = options.statement_timeout](sql::ConnectionPurpose /*purpose*/) {
+                         return open_connection(*connector, timeout);
+                       },
+                       options.takeover_timeout};
 }
 
 }  // namespace

@@ -32,6 +32,8 @@ class Connection {
   virtual void* get_native_handle() = 0;
   /// For a database whose `read_rows` returns none.
   virtual std::uint64_t get_incarnation() const { return 0; }
+  /// Whether its database was replaced. No new connection opens until it is closed.
+  virtual bool is_stale() const { return false; }
 
   Result<std::vector<Row>> run_statement(const Statement& statement) {
     return run_statements({&statement, 1}, {});
@@ -74,8 +76,16 @@ struct Dialect {
   const char* terminate_blockers;
 };
 
+enum class ConnectionPurpose : std::uint8_t {
+  /// Opens the store, and may create the database.
+  setup,
+  receipts,
+  /// Runs the statements of a consumer's `apply`.
+  apply,
+};
+
 /// Called from several threads.
-using ConnectionFactory = std::function<Result<std::unique_ptr<Connection>>()>;
+using ConnectionFactory = std::function<Result<std::unique_ptr<Connection>>(ConnectionPurpose)>;
 
 struct Database {
   const Dialect& dialect;

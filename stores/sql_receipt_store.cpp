@@ -130,7 +130,7 @@ class SqlReceiptStore final : public ReceiptStore {
       idle_connections_.pop_back();
       return connection;
     }
-    auto connection = database_.open_connection();
+    auto connection = database_.open_connection(ConnectionPurpose::receipts);
     return connection ? adopt_connection(std::move(*connection)) : connection.error();
   }
 
@@ -233,11 +233,12 @@ Result<std::unique_ptr<ReceiptTransaction>> SqlReceiptStore::begin_transaction(
 
 Result<std::shared_ptr<ReceiptStore>> open_receipt_store(Database database) {
   // Opening an existing store needs neither the write lock nor the privilege to create tables.
-  auto connection = database.open_connection();
+  auto connection = database.open_connection(ConnectionPurpose::setup);
   Result<StoreRow> row =
       connection ? read_store_row(**connection, {{kProbeTables}}) : connection.error();
   if (connection && !row) {
-    connection = database.open_connection();  // A connection is not used again after an error.
+    // A connection is not used again after an error.
+    connection = database.open_connection(ConnectionPurpose::setup);
     row = connection ? create_tables(database.dialect, **connection) : connection.error();
   }
   if (!row) {

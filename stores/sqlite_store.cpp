@@ -1,14 +1,12 @@
-#include <fcntl.h>
 #include <sqlite3.h>
-#include <sys/stat.h>
 
-#include <atomic>
 #include <map>
 #include <thread>
 
 #include "pullwire/sqlite.hpp"
 #include "sql_receipt_store.hpp"
 #include "sql_transaction.hpp"
+#include "sqlite_file.hpp"
 
 namespace pullwire::sqlite {
 namespace {
@@ -58,6 +56,9 @@ constexpr sql::Dialect kDialect{
     .delete_legacy_receipts = "DELETE FROM pullwire_receipts WHERE sender_name = $1",
     .find_legacy_streams = "SELECT * FROM pullwire_receipts WHERE stream_id = $1 LIMIT 1"};
 
+constexpr const char* kAttachedWriteMessage =
+    "an attached database file must be read-only, because it does not commit atomically with the "
+    "receipts";
 constexpr std::size_t kMaxPreparedStatementCount = 256;
 
 /// SQLite's own busy handler backs off to 100 ms, and so rarely finds the gap between the
@@ -107,25 +108,53 @@ ErrorCode convert_code(int code) {
              : ErrorCode::storage;
 }
 
-/// A file that replaces the database has another inode or another time of birth.
-std::uint64_t identify_file(const char* path) {
-  struct statx attributes {};
-  ::statx(AT_FDCWD, path, 0, STATX_INO | STATX_BTIME, &attributes);
-  const auto birth_time = static_cast<std::uint64_t>(attributes.stx_btime.tv_sec * 1'000'000'000 +
-                                                     attributes.stx_btime.tv_nsec);
-  return birth_time ^ (attributes.stx_ino << 32U);
+/// Temporary and in-memory databases have no file name.
+bool is_attached_file(sqlite3* database, const char* schema_name) {
+  const char* path = sqlite3_db_filename(database, schema_name);
+  return path != nullptr && *path != 0 && path != sqlite3_db_filename(database, "main");
+}
+
+int refuse_attached_write(void* database, int action, const char* /*table_name*/,
+                          const char* /*column_name*/, const char* schema_name,
+                          const char* /*trigger_name*/) {
+  const bool is_write =
+      action == SQLITE_INSERT || action == SQLITE_UPDATE || action == SQLITE_DELETE;
+  return is_write && is_attached_file(static_cast<sqlite3*>(database), schema_name) ? SQLITE_DENY
+                                                                                    : SQLITE_OK;
 }
 
 class SqliteConnection final : public sql::Connection {
  public:
   SqliteConnection(DatabaseHandle database, Duration busy_timeout)
       : database_(std::move(database)), busy_timeout_(busy_timeout) {}
+  SqliteConnection(const SqliteConnection&) = delete;
+  SqliteConnection& operator=(const SqliteConnection&) = delete;
+
+  ~SqliteConnection() override {
+    // The commits in a deleted WAL would end with its last descriptor.
+    if (is_stale() && incarnation_ == identify_file(sqlite3_db_filename(database_.get(), "main"))) {
+      sqlite3_wal_checkpoint(database_.get(), "main");
+    }
+  }
+
+  /// For a connection of the library's own, once it has opened its WAL.
+  Status register_files() {
+    auto files = DatabaseFiles::register_connection(database_.get());
+    if (!files) {
+      return files.error();
+    }
+    files_ = std::move(*files);
+    return files_->checkpoint_wal(database_.get());
+  }
 
   Result<std::vector<sql::Row>> run_statements(std::span<const sql::Statement> statements,
                                                const sql::WaitCallback& /*handle_wait*/) override {
     std::vector<sql::Row> rows;
     for (const sql::Statement& statement : statements) {
       rows.clear();
+      if (const Status status = statement.text == "COMMIT" ? prepare_commit() : Status(); !status) {
+        return status.error();
+      }
       const sql::Row no_columns;
       for (const sql::Row& columns :
            statement.batch.empty() ? std::span(&no_columns, 1) : std::span(statement.batch)) {
@@ -134,13 +163,22 @@ class SqliteConnection final : public sql::Connection {
         }
       }
     }
-    return rows;
+    const Status status = files_ ? files_->check_paths(database_.get()) : Status();
+    return status ? Result(std::move(rows)) : status.error();
   }
 
   void* get_native_handle() override { return database_.get(); }
   std::uint64_t get_incarnation() const override { return incarnation_; }
+  bool is_stale() const override { return files_ && !files_->check_paths(database_.get()); }
 
  private:
+  Status prepare_commit() {
+    const Status status = files_->check_paths(database_.get());
+    return status && sqlite3_txn_state(database_.get(), "main") == SQLITE_TXN_WRITE
+               ? files_->make_wal_durable(database_.get())
+               : status;
+  }
+
   Status run_until_not_busy(const sql::Statement& statement, const sql::Row& columns,
                             std::vector<sql::Row>& rows) {
     constexpr int kPrimaryCodeMask = 0xff;
@@ -161,10 +199,10 @@ class SqliteConnection final : public sql::Connection {
       message = "a row of pullwire_rows has another version";
     } else if (code == SQLITE_MISUSE) {
       message = "text must be exactly one statement";
+    } else if (code == SQLITE_AUTH) {
+      message = kAttachedWriteMessage;
     }
-    return Error{convert_code(code), std::string("SQLite database ") +
-                                         sqlite3_db_filename(database_.get(), "main") + ": " +
-                                         message};
+    return make_sqlite_error(database_.get(), message, convert_code(code));
   }
 
   /// These two return a result code.
@@ -213,26 +251,36 @@ class SqliteConnection final : public sql::Connection {
   }
 
   DatabaseHandle database_;
+  /// Null for the application's connection. It is destroyed before `database_`.
+  std::shared_ptr<DatabaseFiles> files_;
   Duration busy_timeout_;
   std::uint64_t incarnation_ = identify_file(sqlite3_db_filename(database_.get(), "main"));
   /// By text.
   std::map<std::string, StatementHandle> prepared_;
 };
 
+/// Without `may_create`, it writes nothing to a file that lacks the store, which may be a backup
+/// that is still being copied.
 Result<std::unique_ptr<sql::Connection>> open_connection(const std::filesystem::path& path,
-                                                         Duration busy_timeout) {
+                                                         Duration busy_timeout, bool may_create) {
   sqlite3* handle = nullptr;
   const int code =
-      sqlite3_open_v2(path.c_str(), &handle, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, nullptr);
+      sqlite3_open_v2(path.c_str(), &handle,
+                      SQLITE_OPEN_READWRITE | (may_create ? SQLITE_OPEN_CREATE : 0), nullptr);
   DatabaseHandle database(handle, sqlite3_close_v2);
   if (code != SQLITE_OK) {
     return Error{ErrorCode::storage,
                  "cannot open SQLite database " + path.string() + ": " + sqlite3_errstr(code)};
   }
-  std::unique_ptr<sql::Connection> connection =
-      std::make_unique<SqliteConnection>(std::move(database), busy_timeout);
-  const auto rows = connection->run_statements(
-      std::vector<sql::Statement>{{"PRAGMA synchronous = FULL"}, {"PRAGMA journal_mode = WAL"}},
+  if (const Status status = DatabaseFiles::check_before_use(handle); !status) {
+    return status.error();
+  }
+  sqlite3_set_authorizer(handle, refuse_attached_write, handle);
+  auto connection = std::make_unique<SqliteConnection>(std::move(database), busy_timeout);
+  auto rows = connection->run_statements(
+      std::vector<sql::Statement>{{"PRAGMA synchronous = FULL"},
+                                  {may_create ? "SELECT 1" : "SELECT 1 FROM pullwire_store"},
+                                  {"PRAGMA journal_mode = WAL"}},
       {});
   if (!rows) {
     return rows.error();
@@ -241,23 +289,17 @@ Result<std::unique_ptr<sql::Connection>> open_connection(const std::filesystem::
     return Error{ErrorCode::invalid_argument,
                  "SQLite database '" + path.string() + "' is not a file that supports WAL mode"};
   }
-  return connection;
+  // After a change of the journal mode, the next read opens the WAL.
+  rows = connection->run_statement({"PRAGMA schema_version"});
+  if (const Status status = rows ? connection->register_files() : rows.error(); !status) {
+    return status.error();
+  }
+  return std::unique_ptr<sql::Connection>(std::move(connection));
 }
 
-/// If an earlier process saw a sync fail, its commit is in the page cache but will never reach the
-/// disk, and every commit appended to the WAL would be lost with it. A checkpoint writes it again
-/// and starts a new WAL. While another connection prevents that, each new connection tries again.
 sql::Database make_database(const std::filesystem::path& path, Duration busy_timeout) {
-  return {kDialect, [=, is_checkpointed = std::make_shared<std::atomic<bool>>(false)] {
-            auto connection = open_connection(path, busy_timeout);
-            if (connection && !*is_checkpointed) {
-              const auto rows = (*connection)->run_statement({"PRAGMA wal_checkpoint(TRUNCATE)"});
-              if (!rows) {
-                return decltype(connection)(rows.error());
-              }
-              *is_checkpointed = std::get<std::int64_t>(rows->at(0).at(0)) == 0;
-            }
-            return connection;
+  return {kDialect, [=](sql::ConnectionPurpose purpose) {
+            return open_connection(path, busy_timeout, purpose == sql::ConnectionPurpose::setup);
           }};
 }
 
@@ -291,7 +333,18 @@ Result<std::vector<ClaimResult>> claim_receipts(sqlite3* database,
         ErrorCode::invalid_argument,
         "claim_receipts needs PRAGMA synchronous = FULL, or a power loss can undo a commit"};
   }
-  return sql::claim_receipts(kDialect, connection, {}, claims);
+  const auto schemas = connection.run_statement({"PRAGMA database_list"});
+  if (!schemas) {
+    return schemas.error();
+  }
+  for (const sql::Row& schema : *schemas) {
+    const char* name = std::get<std::string>(schema.at(1)).c_str();
+    if (is_attached_file(database, name) && sqlite3_db_readonly(database, name) == 0) {
+      return make_sqlite_error(database, kAttachedWriteMessage, ErrorCode::invalid_argument);
+    }
+  }
+  const Status status = DatabaseFiles::prepare_borrowed_commit(database);
+  return status ? sql::claim_receipts(kDialect, connection, {}, claims) : status.error();
 }
 
 }  // namespace pullwire::sqlite

@@ -1,0 +1,244 @@
+#include "sqlite_file.hpp"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+namespace pullwire::sqlite {
+namespace {
+
+/// An extended attribute of the WAL, with the results of `identify_file` for the WAL and for its
+/// database. SQLite itself applies a WAL to whichever file has the database's name.
+constexpr const char* kWalOwnerAttribute = "user.pullwire.database";
+using WalOwner = std::array<std::uint64_t, 2>;
+
+struct FileRegistry {
+  /// Held during a `fork`.
+  std::mutex mutex;
+  std::map<std::string, std::weak_ptr<DatabaseFiles>> files_by_path;
+};
+
+// It is never destroyed, as threads may open connections during `exit`.
+FileRegistry& get_file_registry() {
+  static FileRegistry* const registry = new FileRegistry;
+  return *registry;
+}
+
+/// Returns whether a `fork` has created this process since the library was loaded.
+bool is_forked_child() {
+  static const pid_t initial_process_id = getpid();
+  return getpid() != initial_process_id;
+}
+
+[[gnu::constructor(101)]] void register_fork_handlers() {
+  is_forked_child();
+  const auto unlock_registry = [] { get_file_registry().mutex.unlock(); };
+  pthread_atfork([] { get_file_registry().mutex.lock(); }, unlock_registry, unlock_registry);
+}
+
+std::shared_ptr<DatabaseFiles> find_open_files(const std::string& path) {
+  FileRegistry& registry = get_file_registry();
+  const std::scoped_lock lock(registry.mutex);
+  const auto found = registry.files_by_path.find(path);
+  return found != registry.files_by_path.end() ? found->second.lock() : nullptr;
+}
+
+/// The result is absolute, and has no symbolic links.
+std::string get_database_path(sqlite3* database) {
+  return sqlite3_db_filename(database, "main");
+}
+
+bool has_database_moved(sqlite3* database) {
+  int has_moved = 0;
+  sqlite3_file_control(database, "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);
+  return has_moved != 0;
+}
+
+Error make_replacement_error(sqlite3* database) {
+  return make_sqlite_error(
+      database, "the file, its -wal or its -shm was deleted, moved or replaced while it was open");
+}
+
+Error make_fork_error(sqlite3* database) {
+  return make_sqlite_error(database,
+                           "it was open in the parent process at the fork, so SQLite cannot lock "
+                           "it in this one; fork before opening it, or use exec or spawn",
+                           ErrorCode::storage_locked);
+}
+
+/// A child inherits SQLite's record of the parent's locks without the locks, and then takes none.
+/// Opening the file to ask with F_GETLK would release this process's locks on it.
+bool lacks_file_lock(const std::string& path) {
+  std::error_code error;
+  bool is_open = false;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    if (std::filesystem::equivalent(entry.path(), path, error)) {
+      is_open = true;
+      std::ifstream information("/proc/self/fdinfo" / entry.path().filename());
+      for (std::string line; std::getline(information, line);) {
+        if (line.starts_with("lock:")) {
+          return false;
+        }
+      }
+    }
+  }
+  return is_open;
+}
+
+WalOwner read_wal_owner(const std::string& wal_path) {
+  WalOwner owner{};
+  ::getxattr(wal_path.c_str(), kWalOwnerAttribute, owner.data(), sizeof(owner));
+  return owner;
+}
+
+/// The WAL as a connection has it open, whatever its path leads to now.
+struct OpenWal {
+  explicit OpenWal(sqlite3* database)
+      : code(sqlite3_file_control(database, "main", SQLITE_FCNTL_JOURNAL_POINTER, &file)) {
+    if (code == SQLITE_OK && file->pMethods != nullptr) {
+      code = file->pMethods->xFileSize(file, &size);
+    }
+  }
+
+  sqlite3_file* file = nullptr;
+  sqlite3_int64 size = 0;
+  int code;
+};
+
+/// A sync skips the pages whose write-back has failed, unless they are written again.
+Status rewrite_wal(sqlite3* database) {
+  constexpr sqlite3_int64 kChunkSize = 65536;
+  auto [file, size, code] = OpenWal(database);
+  std::vector<char> buffer(kChunkSize);
+  for (sqlite3_int64 offset = 0; code == SQLITE_OK && offset < size; offset += kChunkSize) {
+    const auto count = static_cast<int>(std::min(kChunkSize, size - offset));
+    code = file->pMethods->xRead(file, buffer.data(), count, offset);
+    code = code == SQLITE_OK ? file->pMethods->xWrite(file, buffer.data(), count, offset) : code;
+  }
+  if (code == SQLITE_OK && size > 0) {
+    code = file->pMethods->xSync(file, SQLITE_SYNC_NORMAL);
+  }
+  return code == SQLITE_OK ? Status()
+                           : make_sqlite_error(database, std::string("cannot rewrite the WAL: ") +
+                                                             sqlite3_errstr(code));
+}
+
+}  // namespace
+
+Error make_sqlite_error(sqlite3* database, std::string_view message, ErrorCode code) {
+  return {code, "SQLite database " + get_database_path(database) + ": " + std::string(message)};
+}
+
+std::uint64_t identify_file(const char* path) {
+  struct statx attributes {};
+  ::statx(AT_FDCWD, path, 0, STATX_INO | STATX_BTIME, &attributes);
+  const auto birth_time = static_cast<std::uint64_t>(attributes.stx_btime.tv_sec * 1'000'000'000 +
+                                                     attributes.stx_btime.tv_nsec);
+  return birth_time ^ (attributes.stx_ino << 32U);
+}
+
+DatabaseFiles::DatabaseFiles(std::string path)
+    : path_(std::move(path)),
+      database_id_(identify_file(path_.c_str())),
+      wal_id_(identify_file((path_ + "-wal").c_str())),
+      wal_index_id_(identify_file((path_ + "-shm").c_str())) {}
+
+Status DatabaseFiles::check_before_use(sqlite3* database) {
+  const std::string path = get_database_path(database);
+  if (const auto files = find_open_files(path)) {
+    return files->process_id_ == getpid() ? files->check_paths(database)
+                                          : make_fork_error(database);
+  }
+  const std::string wal_path = path + "-wal";
+  const auto [wal_id, database_id] = read_wal_owner(wal_path);
+  std::error_code error;
+  // SQLite deletes the WAL of an empty database file.
+  if (wal_id != 0 && wal_id == identify_file(wal_path.c_str()) &&
+      database_id != identify_file(path.c_str()) && !std::filesystem::is_empty(path, error)) {
+    return make_sqlite_error(database,
+                             "its -wal belongs to the file that this one replaced. After "
+                             "restoring a backup, delete the -wal and the -shm. If this is an "
+                             "exact copy of the former file, replace the -wal with a copy too",
+                             ErrorCode::corrupt_storage);
+  }
+  return {};
+}
+
+Result<std::shared_ptr<DatabaseFiles>> DatabaseFiles::register_connection(sqlite3* database) {
+  const std::string path = get_database_path(database);
+  if (is_forked_child() && !find_open_files(path) && lacks_file_lock(path)) {
+    return make_fork_error(database);
+  }
+  FileRegistry& registry = get_file_registry();
+  const std::scoped_lock lock(registry.mutex);
+  std::erase_if(registry.files_by_path, [](const auto& entry) { return entry.second.expired(); });
+  if (auto files = registry.files_by_path[path].lock()) {
+    return files;
+  }
+  auto files = std::make_shared<DatabaseFiles>(path);
+  if (files->wal_id_ == 0 || has_database_moved(database)) {
+    return make_replacement_error(database);
+  }
+  // Without the attribute, as on a file system that has none, any WAL is accepted.
+  const WalOwner owner{files->wal_id_, files->database_id_};
+  ::setxattr((path + "-wal").c_str(), kWalOwnerAttribute, owner.data(), sizeof(owner), 0);
+  registry.files_by_path[path] = files;
+  return files;
+}
+
+Status DatabaseFiles::prepare_borrowed_commit(sqlite3* database) {
+  const std::string path = get_database_path(database);
+  // SQLite does not identify its open WAL, but the write lock keeps the size of that constant.
+  std::error_code error;
+  const std::uintmax_t wal_size = std::filesystem::file_size(path + "-wal", error);
+  if (has_database_moved(database) || std::cmp_not_equal(OpenWal(database).size, wal_size)) {
+    return make_replacement_error(database);
+  }
+  const auto files = find_open_files(path);
+  if (!files) {
+    return rewrite_wal(database);
+  }
+  const Status status = check_before_use(database);
+  return status ? files->make_wal_durable(database) : status;
+}
+
+Status DatabaseFiles::check_paths(sqlite3* database) const {
+  const DatabaseFiles current(path_);
+  return current.database_id_ == database_id_ && current.wal_id_ == wal_id_ &&
+                 current.wal_index_id_ == wal_index_id_
+             ? Status()
+             : make_replacement_error(database);
+}
+
+Status DatabaseFiles::checkpoint_wal(sqlite3* database) {
+  const int code = is_wal_durable_
+                       ? SQLITE_OK
+                       : sqlite3_wal_checkpoint_v2(database, "main", SQLITE_CHECKPOINT_TRUNCATE,
+                                                   nullptr, nullptr);
+  if (code == SQLITE_OK) {
+    is_wal_durable_ = true;
+  }
+  return code == SQLITE_OK || code == SQLITE_BUSY
+             ? Status()
+             : make_sqlite_error(database, sqlite3_errmsg(database));
+}
+
+Status DatabaseFiles::make_wal_durable(sqlite3* database) {
+  Status status = is_wal_durable_ ? Status() : rewrite_wal(database);
+  if (status) {
+    is_wal_durable_ = true;
+  }
+  return status;
+}
+
+}  // namespace pullwire::sqlite

@@ -1,0 +1,53 @@
+// The conditions on SQLite's files under which a successful commit is durable.
+#pragma once
+
+#include <sqlite3.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "pullwire/types.hpp"
+
+namespace pullwire::sqlite {
+
+Error make_sqlite_error(sqlite3* database, std::string_view message,
+                        ErrorCode code = ErrorCode::storage);
+
+/// Returns 0 for a missing file. One that replaces it has another inode or another time of birth.
+std::uint64_t identify_file(const char* path);
+
+/// The database file, its WAL and its WAL index, as the library's connections in this process have
+/// them open. Each connection holds a reference, which it drops before it closes. Thread-safe.
+class DatabaseFiles {
+ public:
+  /// Call it before the first statement of a new connection, which would apply the WAL.
+  static Status check_before_use(sqlite3* database);
+  /// For a connection that has opened its WAL.
+  static Result<std::shared_ptr<DatabaseFiles>> register_connection(sqlite3* database);
+  /// For the application's connection, which holds the write lock.
+  static Status prepare_borrowed_commit(sqlite3* database);
+
+  explicit DatabaseFiles(std::string path);
+
+  /// Fails if one of the files was deleted, moved or replaced.
+  Status check_paths(sqlite3* database) const;
+  /// Tries once, without waiting, to move the WAL into the database file.
+  Status checkpoint_wal(sqlite3* database);
+  /// Call it before each commit, with the write lock.
+  Status make_wal_durable(sqlite3* database);
+
+ private:
+  const std::string path_;
+  const std::uint64_t database_id_;
+  const std::uint64_t wal_id_;
+  const std::uint64_t wal_index_id_;
+  const pid_t process_id_ = getpid();
+  /// The first connection to a database recovers the WAL from the page cache. That includes a
+  /// commit whose sync has failed, which will never reach the disk, and every commit appended to it
+  /// would be lost with it. So the WAL must be checkpointed or written again.
+  std::atomic<bool> is_wal_durable_ = false;
+};
+
+}  // namespace pullwire::sqlite

@@ -1,0 +1,235 @@
+// SQLite: nothing is confirmed into files that will not keep it.
+#include <sys/xattr.h>
+
+#include <fstream>
+
+#include "tests/store/consumer_fixture.hpp"
+#include "tests/support/forked_child.hpp"
+
+namespace pullwire {
+namespace {
+
+using DatabaseHandle = std::unique_ptr<sqlite3, decltype(&sqlite3_close)>;
+
+DatabaseHandle open_client(const std::string& path, const std::string& statements) {
+  sqlite3* handle = nullptr;
+  sqlite3_open(path.c_str(), &handle);
+  sqlite3_busy_timeout(handle, 60000);
+  EXPECT_EQ(sqlite3_exec(handle, statements.c_str(), nullptr, nullptr, nullptr), SQLITE_OK);
+  return {handle, sqlite3_close};
+}
+
+void replace_with_copy(const std::string& path) {
+  std::filesystem::copy(path, path + ".copy");
+  std::filesystem::rename(path + ".copy", path);
+}
+
+/// Models one byte of a file whose write-back has failed: it reaches the disk only if SQLite
+/// writes it again, and no longer matters once the file is truncated before it.
+class UnsyncedByte {
+ public:
+  UnsyncedByte(const std::string& path, off_t offset) {
+    get_state() = {std::filesystem::canonical(path), offset};
+    set_system_call("pwrite64", reinterpret_cast<sqlite3_syscall_ptr>(write_file));
+    set_system_call("ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(truncate_file));
+  }
+  UnsyncedByte(const UnsyncedByte&) = delete;
+  UnsyncedByte& operator=(const UnsyncedByte&) = delete;
+  ~UnsyncedByte() { set_system_call(nullptr, nullptr); }
+
+  /// Copies the file as a power loss would leave it.
+  static void copy_from_disk(const std::string& target_path) {
+    std::filesystem::copy(get_state().path, target_path);
+    if (get_state().offset >= 0) {
+      std::fstream file(target_path);
+      const int value = file.seekg(get_state().offset).get();
+      file.seekp(get_state().offset).put(static_cast<char>(~value));
+    }
+  }
+
+ private:
+  struct State {
+    std::filesystem::path path;
+    off_t offset = -1;
+  };
+
+  static State& get_state() {
+    static State state;
+    return state;
+  }
+  static void set_system_call(const char* name, sqlite3_syscall_ptr function) {
+    sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+    EXPECT_EQ(vfs->xSetSystemCall(vfs, name, function), SQLITE_OK);
+  }
+  static void mark_replaced(int descriptor, off_t begin, off_t end) {
+    State& state = get_state();
+    if (begin <= state.offset && state.offset < end &&
+        std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)) == state.path) {
+      state.offset = -1;
+    }
+  }
+  static ssize_t write_file(int descriptor, const void* data, size_t size, off_t offset) {
+    mark_replaced(descriptor, offset, offset + static_cast<off_t>(size));
+    return ::pwrite(descriptor, data, size, offset);
+  }
+  static int truncate_file(int descriptor, off_t size) {
+    mark_replaced(descriptor, size, INT64_MAX);
+    return ::ftruncate(descriptor, size);
+  }
+};
+
+class SqliteFiles : public ::testing::Test {
+ protected:
+  SqliteFiles() { connection_.attach(*store_); }
+
+  Result<std::vector<WriteResult>> write_receipt() {
+    return write_receipts(*store_, std::vector{connection_.make_write({{0, 1}})});
+  }
+
+  /// Closes the store's connections, and leaves the WAL, as a failing disk does.
+  void close_connections_without_checkpoint() {
+    const DatabaseHandle client = open_client(path_, "BEGIN IMMEDIATE");
+    sqlite3_db_config(client.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    ASSERT_THAT(write_receipt(), fails_with(ErrorCode::storage, "locked"));
+  }
+
+  UnsyncedByte fail_last_sync() {
+    close_connections_without_checkpoint();
+    return {wal_path_, static_cast<off_t>(std::filesystem::file_size(wal_path_) - 1)};
+  }
+
+  std::string read_outcomes_after_power_loss() {
+    std::filesystem::copy(path_, path_ + ".disk");
+    UnsyncedByte::copy_from_disk(path_ + ".disk-wal");
+    return connection_.read_outcomes(*require_value(sqlite::open_receipt_store(path_ + ".disk")));
+  }
+
+  Result<std::vector<ClaimResult>> claim_receipt(const DatabaseHandle& client) const {
+    return sqlite::claim_receipts(client.get(), std::vector{make_claim(connection_, 0)});
+  }
+
+  TemporaryDirectory directory_;
+  std::string path_ = directory_.get_path() / "ledger.db";
+  std::string wal_path_ = path_ + "-wal";
+  std::shared_ptr<ReceiptStore> store_ = require_value(sqlite::open_receipt_store(path_, 0s));
+  TestConnection connection_;
+};
+
+TEST_F(SqliteFiles, ACommitAfterAFailedSyncIsDurable) {
+  const UnsyncedByte unsynced = fail_last_sync();
+  ASSERT_THAT(write_receipt(), IsOk());
+  EXPECT_EQ(read_outcomes_after_power_loss(), "0-1 consumed");
+}
+
+TEST_F(SqliteFiles, ACommitAfterAFailedSyncIsDurableBesideAReader) {
+  const UnsyncedByte unsynced = fail_last_sync();
+  const DatabaseHandle reader = open_client(path_, "BEGIN; SELECT * FROM pullwire_rows");
+  store_ = require_value(sqlite::open_receipt_store(path_));
+  ASSERT_THAT(write_receipt(), IsOk());
+  EXPECT_EQ(read_outcomes_after_power_loss(), "0-1 consumed");
+}
+
+TEST_F(SqliteFiles, AClaimAfterAFailedSyncIsDurable) {
+  const UnsyncedByte unsynced = fail_last_sync();
+  const DatabaseHandle client = open_client(path_, "BEGIN IMMEDIATE");
+  ASSERT_THAT(claim_receipt(client), IsOk());
+  ASSERT_EQ(sqlite3_exec(client.get(), "COMMIT", nullptr, nullptr, nullptr), SQLITE_OK);
+  EXPECT_EQ(read_outcomes_after_power_loss(), "0-1 consumed");
+}
+
+TEST_F(SqliteFiles, ADeletedDatabaseFailsWritesAndIsNotCreatedAgain) {
+  std::filesystem::remove(path_);
+  EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
+  EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "cannot open"));
+  EXPECT_FALSE(std::filesystem::exists(path_));
+}
+
+TEST_F(SqliteFiles, ADeletedWalFailsOneWriteAndLosesNoCommit) {
+  ASSERT_THAT(write_receipt(), IsOk());
+  std::filesystem::remove(wal_path_);
+  EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
+  EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+}
+
+TEST_F(SqliteFiles, AClaimIntoADeletedWalFails) {
+  const DatabaseHandle client = open_client(path_, "BEGIN IMMEDIATE");
+  store_.reset();
+  std::filesystem::remove(wal_path_);
+  EXPECT_THAT(claim_receipt(client), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
+}
+
+TEST_F(SqliteFiles, TheWalOfAReplacedFileIsRefusedUnlessItIsCopiedToo) {
+  if (::setxattr(path_.c_str(), "user.test", "", 0, 0) != 0) {
+    GTEST_SKIP() << "the temporary directory's file system has no extended attributes";
+  }
+  ASSERT_THAT(write_receipt(), IsOk());
+  close_connections_without_checkpoint();
+  replace_with_copy(path_);
+  const std::string expected_content = directory_.read_file("ledger.db");
+  EXPECT_THAT(sqlite::open_receipt_store(path_), fails_with(ErrorCode::corrupt_storage, "-wal"));
+  ASSERT_TRUE(directory_.read_file("ledger.db") == expected_content);
+  replace_with_copy(wal_path_);
+  EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+}
+
+TEST_F(SqliteFiles, AClaimRefusesAWritableAttachedFile) {
+  const auto claim_with_attachment = [&](const std::string& name) {
+    return claim_receipt(open_client(path_, "ATTACH '" + name + "' AS books; BEGIN IMMEDIATE"));
+  };
+  EXPECT_THAT(claim_with_attachment(path_ + ".books"),
+              fails_with(ErrorCode::invalid_argument, "attached"));
+  EXPECT_THAT(claim_with_attachment("file:" + path_ + ".books?mode=ro"), IsOk());
+  EXPECT_THAT(claim_with_attachment(":memory:"), IsOk());
+}
+
+TEST_F(SqliteFiles, AForkedChildOpensOnlyADatabaseThatItsParentHadClosed) {
+  const auto is_refused = [&] {
+    const auto store = sqlite::open_receipt_store(path_);
+    return !store && store.error().code == ErrorCode::storage_locked;
+  };
+  EXPECT_TRUE(ForkedChild(is_refused).join_child());
+  DatabaseHandle client = open_client(path_, "SELECT * FROM pullwire_rows");
+  store_.reset();
+  EXPECT_TRUE(ForkedChild(is_refused).join_child());
+  client.reset();
+  EXPECT_TRUE(ForkedChild([&] {
+                return static_cast<bool>(sqlite::open_receipt_store(path_));
+              }).join_child());
+}
+
+using SqliteConsumer = ConsumerTest<SqliteBackend>;
+
+TEST_F(SqliteConsumer, ContinuesInAFileThatIsRestoredWhileItRuns) {
+  open_consumer();
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  const std::string path = backend_.get_path();
+  open_client(path, "VACUUM INTO '" + path + ".backup'");
+  for (const char* suffix : {"", "-wal", "-shm"}) {
+    std::filesystem::remove(path + suffix);
+  }
+  std::filesystem::rename(path + ".backup", path);
+  send_message(connection_, 2);
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(sqlite3_changes(open_client(path, "UPDATE ledger SET tag = tag").get()), 2);
+}
+
+TEST_F(SqliteConsumer, ReadsAnAttachedFileButDoesNotWriteToIt) {
+  const std::string path = backend_.get_path().string() + ".books";
+  open_client(path, "CREATE TABLE entries (tag)");
+  open_consumer({.apply = [&, path](sql::Transaction& transaction, Messages messages) {
+    if (failure_count_ == 0) {
+      transaction.execute("ATTACH $1 AS books", path);
+      transaction.execute("INSERT INTO entries VALUES (1)");
+    }
+    transaction.execute("CREATE TEMP TABLE copied AS SELECT * FROM books.entries");
+    return insert_messages(transaction, messages);
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(failure_count_, 1);
+  EXPECT_TRUE(log_.contains("attached database file must be read-only"));
+}
+
+}  // namespace
+}  // namespace pullwire
