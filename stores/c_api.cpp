@@ -10,6 +10,8 @@ struct pullwire_consumer {
 struct pullwire_transaction {
   pullwire::sql::Transaction& transaction;
   std::span<const pullwire::Message* const> messages;
+  /// Of the first call whose arguments did not reach `transaction`.
+  pullwire_status failure = PULLWIRE_OK;
 };
 // NOLINTEND(readability-identifier-naming)
 
@@ -65,6 +67,16 @@ const Message& get_message(pullwire_transaction* transaction, std::size_t messag
   return *batch[message_index];
 }
 
+/// Like `call_guarded`, but an exception also fails the transaction, as it does in C++.
+template <typename Call>
+pullwire_status call_in_transaction(pullwire_transaction* transaction, Call call) {
+  const pullwire_status status = call_guarded(call);
+  if (transaction != nullptr && transaction->failure == PULLWIRE_OK) {
+    transaction->failure = status;
+  }
+  return status;
+}
+
 ConsumerOptions convert_options(const pullwire_consumer_options& source) {
   ConsumerOptions options{.receiver = convert_receiver_options(read_options(source.receiver)),
                           .schema = read_strings(source.schema, source.schema_count, "schema")};
@@ -79,9 +91,17 @@ ConsumerOptions convert_options(const pullwire_consumer_options& source) {
         converted.push_back(convert_message(*message, storage[converted.size()]));
       }
       pullwire_transaction handle{transaction, messages};
-      return invoke_callback("apply", [&] {
+      Status status = invoke_callback("apply", [&] {
         return source.apply(source.context, &handle, converted.data(), converted.size());
       });
+      if (handle.failure == PULLWIRE_OUT_OF_MEMORY) {
+        throw std::bad_alloc();
+      }
+      if (status && handle.failure != PULLWIRE_OK) {
+        status =
+            Error{ErrorCode::invalid_argument, "a call on the transaction had an invalid argument"};
+      }
+      return status;
     };
   }
   if (source.handle_event != nullptr) {
@@ -156,7 +176,7 @@ void pullwire_consumer_free(pullwire_consumer* consumer) {
 pullwire_status pullwire_transaction_execute(pullwire_transaction* transaction, const char* text,
                                              const pullwire_value* parameters,
                                              size_t parameter_count) {
-  return call_guarded([&] {
+  return call_in_transaction(transaction, [&] {
     dereference(transaction, "transaction")
         .transaction.queue_statement(read_string(text, "text"),
                                      read_values(parameters, parameter_count));
@@ -183,7 +203,7 @@ pullwire_status pullwire_transaction_query(pullwire_transaction* transaction, co
 
 pullwire_status pullwire_transaction_reject(pullwire_transaction* transaction, size_t message_index,
                                             uint32_t code, const char* reason, size_t reason_size) {
-  return call_guarded([&] {
+  return call_in_transaction(transaction, [&] {
     const Message& message = get_message(transaction, message_index);
     transaction->transaction.reject(message, code, read_reason(reason, reason_size));
   });
@@ -192,7 +212,7 @@ pullwire_status pullwire_transaction_reject(pullwire_transaction* transaction, s
 pullwire_status pullwire_transaction_set_reply(pullwire_transaction* transaction,
                                                size_t message_index, const char* reply,
                                                size_t reply_size) {
-  return call_guarded([&] {
+  return call_in_transaction(transaction, [&] {
     const Message& message = get_message(transaction, message_index);
     const std::string bytes = read_bytes({reply, reply_size}, "reply");
     transaction->transaction.set_reply(message, bytes);

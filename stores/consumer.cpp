@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -23,6 +24,22 @@ constexpr std::size_t kReceiveCount = 8192;
 constexpr std::chrono::milliseconds kOutageRetryInterval{100};
 constexpr std::chrono::milliseconds kMaintenanceInterval{500};
 
+/// Blocks all signals in this thread while it exists, and in the threads that start meanwhile.
+class SignalBlocker {
+ public:
+  SignalBlocker() {
+    sigset_t all_signals{};
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals_);
+  }
+  SignalBlocker(const SignalBlocker&) = delete;
+  SignalBlocker& operator=(const SignalBlocker&) = delete;
+  ~SignalBlocker() { pthread_sigmask(SIG_SETMASK, &previous_signals_, nullptr); }
+
+ private:
+  sigset_t previous_signals_{};
+};
+
 }  // namespace
 
 /// One thread receives, and it alone releases the messages that workers return. It does so between
@@ -39,6 +56,7 @@ class Consumer::Runtime {
   ~Runtime() { std::ignore = close(Duration::zero()); }
 
   void start_threads() {
+    const SignalBlocker blocker;
     for (WorkerQueue& queue : queues_) {
       workers_.emplace_back([this, &queue] { run_worker(queue); });
     }
@@ -87,7 +105,8 @@ class Consumer::Runtime {
       release_returned_messages();
       for (const Event& event : events) {
         if (options_.handle_event) {
-          options_.handle_event(receiver_, event);
+          sql::call_handler(options_, "handle_event",
+                            [&] { options_.handle_event(receiver_, event); });
         }
       }
     }

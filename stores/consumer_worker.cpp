@@ -30,8 +30,8 @@ class BatchTransaction final : public Transaction {
       : rows_(rows), connection_(connection), batch_(batch), receipts_(receipts) {}
 
   void reject(const Message& message, std::uint32_t code, std::string_view reason) override {
-    if (const auto index = find_index(message);
-        index && receipts_[*index].verdict != Verdict::rejected) {
+    // After a failed statement every query fails, so further rejections mean nothing.
+    if (const auto index = find_index(message); index && (!error_ || rejections_.empty())) {
       rejections_.emplace_back(batch_[*index], message.make_rejection_receipt(code, reason));
     }
   }
@@ -46,25 +46,26 @@ class BatchTransaction final : public Transaction {
   }
 
   Result<void*> get_native_handle() override {
+    // The rows of the last statement are converted, which fails for some column types.
+    queue_statement("SELECT 1", {});
     const auto rows = run_statements();
     return rows ? Result(connection_.get_native_handle()) : rows.error();
   }
 
   /// Returns whether the transaction is committed; after a rejection it is not.
-  Result<bool> apply_and_commit(const ApplyFunction& apply) {
+  Result<bool> apply_and_commit(const Dialect& dialect, const ApplyFunction& apply) {
     std::vector<const Message*> messages;
     for (const PendingMessage* pending : batch_) {
       if (pending->receipt.verdict != Verdict::rejected) {
         messages.push_back(&pending->message);
       }
     }
-    try {
-      if (const Status status = messages.empty() ? Status() : apply(*this, messages); !status) {
-        keep_error(status.error());
-      }
-    } catch (const std::exception& exception) {
-      keep_error({ErrorCode::invalid_argument, std::string("apply threw: ") + exception.what()});
+    const Status applied = call_application(
+        "apply", [&] { return messages.empty() ? Status() : apply(*this, messages); });
+    if (!applied) {
+      keep_error(applied.error());
     }
+    rows_.queue_statement({dialect.end_apply});
     // The application's statements run first, so that their failure is not taken for an outage.
     if (has_replies_ && rejections_.empty() && run_statements()) {
       if (const Status status = store_replies(rows_, receipts_); !status) {
@@ -72,7 +73,7 @@ class BatchTransaction final : public Transaction {
       }
     }
     if (rejections_.empty() || (error_ && is_database_at_fault(*error_))) {
-      queue_statement("COMMIT", {});
+      rows_.queue_commit();
       const auto rows = run_statements();
       return rows ? Result(true) : rows.error();
     }
@@ -84,6 +85,9 @@ class BatchTransaction final : public Transaction {
 
  private:
   void queue_statement(std::string_view text, Row parameters) override {
+    if (text.find('\0') != std::string_view::npos) {
+      keep_error({ErrorCode::invalid_argument, "the text of a statement has a NUL character"});
+    }
     rows_.queue_statement({std::string(text), std::move(parameters)});
   }
 
@@ -105,7 +109,12 @@ class BatchTransaction final : public Transaction {
     return found - batch_.begin();
   }
 
-  void keep_error(const Error& error) { error_ = error_.value_or(error); }
+  /// Keeps the first error, unless only a later one says that the message is not at fault.
+  void keep_error(const Error& error) {
+    if (!error_ || (is_database_at_fault(error) && !is_database_at_fault(*error_))) {
+      error_ = error;
+    }
+  }
 
   RowTransaction& rows_;
   Connection& connection_;
@@ -116,7 +125,51 @@ class BatchTransaction final : public Transaction {
   std::optional<Error> error_;
 };
 
+bool is_rejected(const PendingMessage* pending) {
+  return pending->receipt.verdict == Verdict::rejected;
+}
+
 }  // namespace
+
+Status call_application(const std::string& name, const std::function<Status()>& callback) {
+  try {
+    return callback();
+  } catch (const std::bad_alloc&) {
+    // The message is not at fault.
+    return Error{ErrorCode::storage, name + " ran out of memory"};
+  } catch (const std::exception& exception) {
+    return Error{ErrorCode::invalid_argument, name + " threw: " + exception.what()};
+  } catch (...) {
+    // The unwinding of `pthread_exit` is no C++ exception, and must continue.
+    if (!std::current_exception()) {
+      throw;
+    }
+    return Error{ErrorCode::invalid_argument, name + " threw an exception of an unknown type"};
+  }
+}
+
+void call_handler(const ConsumerOptions& options, const std::string& name,
+                  const std::function<void()>& handler) {
+  const Status status = call_application(name, [&] {
+    handler();
+    return Status();
+  });
+  if (!status) {
+    log_warning(options, status.error().message);
+  }
+}
+
+void log_warning(const ConsumerOptions& options, std::string text) {
+  // A database's error may quote a peer's text.
+  std::ranges::replace_if(
+      text, [](unsigned char character) { return character < ' ' || character == 0x7f; }, '?');
+  if (options.receiver.log) {
+    std::ignore = call_application("log", [&] {
+      options.receiver.log(LogLevel::warning, text);
+      return Status();
+    });
+  }
+}
 
 PendingMessage::PendingMessage(Message received)
     : message(std::move(received)), receipt(message.make_receipt()) {
@@ -173,7 +226,7 @@ void ConsumerWorker::apply_batch(Batch batch) {
     if (!result) {
       connection_.reset();
       if (!std::exchange(is_in_outage_, true)) {
-        log_warning("the consumer cannot use its database: " + result.error().message);
+        log_warning(options_, "the consumer cannot use its database: " + result.error().message);
       }
       if (!wait_for_retry_()) {
         for (PendingMessage* pending : current) {
@@ -184,13 +237,10 @@ void ConsumerWorker::apply_batch(Batch batch) {
     }
     is_in_outage_ = false;
     if (*result) {
-      continue;
-    }
-    // A rejection may rest on another message of the batch, and so commits only with it.
-    for (PendingMessage* pending : current) {
-      pending->receipt = pending->message.make_receipt();
-    }
-    if (current.size() == 1) {
+      if (current.size() > 1 && std::ranges::any_of(current, is_rejected)) {
+        isolate_rejected_messages(batches);
+      }
+    } else if (current.size() == 1) {
       return_failed_message(*current.front(), result->error());
     } else {
       Batch first_half(current.begin(), current.begin() + std::ssize(current) / 2);
@@ -198,6 +248,21 @@ void ConsumerWorker::apply_batch(Batch batch) {
       batches.push_back(std::move(first_half));
     }
   }
+}
+
+void ConsumerWorker::isolate_rejected_messages(std::vector<Batch>& batches) {
+  std::vector<Batch> parts(1);
+  for (PendingMessage* pending : batches.back()) {
+    if (is_rejected(pending)) {
+      pending->receipt = pending->message.make_receipt();
+      parts.push_back({pending});
+      parts.emplace_back();
+    } else {
+      parts.back().push_back(pending);
+    }
+  }
+  batches.pop_back();
+  batches.insert(batches.end(), parts.rbegin(), parts.rend());
 }
 
 Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
@@ -212,15 +277,18 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
   for (const PendingMessage* pending : batch) {
     receipts.push_back(pending->receipt);
   }
-  RowTransaction rows(database_.dialect, *connection_, {{database_.dialect.begin_write}});
+  RowTransaction rows(database_.dialect, *connection_, {});
+  for (const char* text : database_.dialect.begin_apply) {
+    rows.queue_statement({text});
+  }
   const auto claims = pullwire::claim_receipts(rows, receipts);
   if (!claims) {
     return claims.error();
   }
   Result<bool> is_committed = false;
   if (std::ranges::count(*claims, ClaimResult::granted) == std::ssize(batch)) {
-    is_committed =
-        BatchTransaction(rows, *connection_, batch, receipts).apply_and_commit(options_.apply);
+    is_committed = BatchTransaction(rows, *connection_, batch, receipts)
+                       .apply_and_commit(database_.dialect, options_.apply);
   }
   if (!is_committed || !*is_committed) {
     roll_back_transaction();
@@ -252,10 +320,10 @@ void ConsumerWorker::return_message(PendingMessage& pending, std::optional<Durat
 
 void ConsumerWorker::return_failed_message(PendingMessage& pending, const Error& error) {
   const Message& message = pending.message;
-  log_warning("cannot apply the message with tag " + std::to_string(message.tag()) + " of " +
-              message.sender_name() + ": " + error.message);
+  log_warning(options_, "cannot apply the message with tag " + std::to_string(message.tag()) +
+                            " of " + message.sender_name() + ": " + error.message);
   if (options_.handle_failure) {
-    options_.handle_failure(message, error);
+    call_handler(options_, "handle_failure", [&] { options_.handle_failure(message, error); });
   }
   if (failed_ids_.size() >= kMaxFailedIdCount) {
     failed_ids_.clear();
@@ -263,15 +331,6 @@ void ConsumerWorker::return_failed_message(PendingMessage& pending, const Error&
   failed_ids_.insert(message.id());
   return_message(pending, is_database_at_fault(error) ? std::optional(get_retry_delay(message))
                                                       : std::nullopt);
-}
-
-void ConsumerWorker::log_warning(std::string text) const {
-  // A database's error may quote a peer's text.
-  std::ranges::replace_if(
-      text, [](unsigned char character) { return character < ' ' || character == 0x7f; }, '?');
-  if (options_.receiver.log) {
-    options_.receiver.log(LogLevel::warning, text);
-  }
 }
 
 }  // namespace pullwire::sql

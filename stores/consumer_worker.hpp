@@ -7,6 +7,13 @@
 
 namespace pullwire::sql {
 
+/// Runs the application's callback `name`, and returns an exception as an error.
+Status call_application(const std::string& name, const std::function<Status()>& callback);
+/// Runs the application's callback `name`, and logs an exception.
+void call_handler(const ConsumerOptions& options, const std::string& name,
+                  const std::function<void()>& handler);
+void log_warning(const ConsumerOptions& options, std::string text);
+
 struct PendingMessage {
   explicit PendingMessage(Message received);
 
@@ -44,13 +51,15 @@ class ConsumerWorker {
   using Batch = std::vector<PendingMessage*>;
 
   void apply_batch(Batch batch);
+  /// Splits the last of `batches` so that each rejected message is decided again, alone. A
+  /// rejection inside a batch may rest on effects of other messages that never commit.
+  static void isolate_rejected_messages(std::vector<Batch>& batches);
   /// An outer error is an outage, and an inner one a failure after the claims. Without an error,
   /// the messages that are still in `batch` need another transaction.
   Result<Status> run_transaction(Batch& batch);
   void roll_back_transaction();
   void return_message(PendingMessage& pending, std::optional<Duration> delay);
   void return_failed_message(PendingMessage& pending, const Error& error);
-  void log_warning(std::string text) const;
 
   const Database& database_;
   const ConsumerOptions& options_;

@@ -108,7 +108,7 @@ ConnectionHandle Connector::start_connection(const Host& host) const {
   // The connection string overrides the keywords before "dbname", and those after it override the
   // string. A read-only replica would answer with outdated rows. Without the TCP timeouts, a server
   // that has lost power would be noticed only at `statement_timeout`.
-  const std::array<const char*, 10> keywords{"application_name",
+  const std::array<const char*, 11> keywords{"application_name",
                                              "target_session_attrs",
                                              "tcp_user_timeout",
                                              "keepalives_idle",
@@ -116,8 +116,9 @@ ConnectionHandle Connector::start_connection(const Host& host) const {
                                              "dbname",
                                              "host",
                                              "hostaddr",
-                                             "port"};
-  const std::array<const char*, 10> values{"pullwire",
+                                             "port",
+                                             "client_encoding"};
+  const std::array<const char*, 11> values{"pullwire",
                                            "read-write",
                                            "3000",
                                            "1",
@@ -125,7 +126,8 @@ ConnectionHandle Connector::start_connection(const Host& host) const {
                                            connection_string_.c_str(),
                                            host.name.c_str(),
                                            host.address.c_str(),
-                                           host.port.c_str()};
+                                           host.port.c_str(),
+                                           "UTF8"};
   return {PQconnectStartParams(keywords.data(), values.data(), 1), PQfinish};
 }
 

@@ -142,15 +142,26 @@ std::string_view get_error_field(const PGresult* result, int field) {
   return text != nullptr ? text : "";
 }
 
-Error convert_error(const PGresult* result) {
+/// Returns whether the statement failed because of its values, and not of the database's state.
+bool is_data_error(const PGresult* result) {
   // The SQLSTATE classes of bad values, violated constraints and exceptions that routines raise.
   constexpr std::array<std::string_view, 9> kDataErrorClasses{"21", "22", "23", "27", "2F",
                                                               "38", "44", "54", "P0"};
-  const std::string_view error_class = get_error_field(result, PG_DIAG_SQLSTATE).substr(0, 2);
-  return make_postgres_error(PQresultErrorMessage(result),
-                             std::ranges::count(kDataErrorClasses, error_class) != 0
-                                 ? ErrorCode::invalid_argument
-                                 : ErrorCode::storage);
+  constexpr std::string_view kCheckViolation = "23514";
+  constexpr std::string_view kSequenceExhausted = "2200H";
+  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
+  const std::string_view table_name = get_error_field(result, PG_DIAG_TABLE_NAME);
+  const bool is_partition_missing = state == kCheckViolation && !table_name.empty() &&
+                                    get_error_field(result, PG_DIAG_CONSTRAINT_NAME).empty();
+  return std::ranges::count(kDataErrorClasses, state.substr(0, 2)) != 0 && !is_partition_missing &&
+         state != kSequenceExhausted && table_name != "pullwire_rows" &&
+         table_name != "pullwire_keys";
+}
+
+Error convert_error(const PGresult* result) {
+  return make_postgres_error(PQresultErrorMessage(result), is_data_error(result)
+                                                               ? ErrorCode::invalid_argument
+                                                               : ErrorCode::storage);
 }
 
 }  // namespace

@@ -91,8 +91,28 @@ constexpr std::array kGuardLegacyTables{
 
 constexpr const char* kReplaceRows = "SELECT pullwire_replace_rows($1, $2, $3)";
 
+/// A commit must wait for the disk, and for a synchronous replica if there is one. A value that is
+/// sufficient is set too, so that a reload of the configuration cannot lower it.
+constexpr const char* kRequireDurableCommit = R"(
+  SELECT set_config('synchronous_commit',
+                    CASE WHEN current_setting('synchronous_commit') IN ('off', 'local') THEN 'on'
+                         ELSE current_setting('synchronous_commit') END, true))";
+
+/// A worker's session refuses every write outside the transaction that `kBeginApply` starts.
+constexpr const char* kMakeSessionReadOnly = "SET default_transaction_read_only = on";
+constexpr std::array kBeginApply{"BEGIN READ WRITE",
+                                 // The server's own default still holds: NULL restores it.
+                                 R"(SELECT set_config('transaction_read_only',
+                         set_config('default_transaction_read_only', NULL, true), true))",
+                                 // A commit runs the query of a held cursor, and this one fails.
+                                 R"(DECLARE pullwire_open_transaction CURSOR WITH HOLD FOR
+       SELECT current_setting('apply must not end its transaction'))"};
+
 constexpr sql::Dialect kDialect{
     .begin_write = "BEGIN ISOLATION LEVEL READ COMMITTED",
+    .begin_apply = kBeginApply,
+    .end_apply = "CLOSE pullwire_open_transaction",
+    .prepare_commit = kRequireDurableCommit,
     .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('pullwire_store'))",
     .create_tables = kCreateTables,
     .guard_legacy_tables = kGuardLegacyTables,
@@ -128,20 +148,18 @@ constexpr sql::Dialect kDialect{
                OR holder.backend_xid IN (SELECT xmax FROM pullwire_rows WHERE key = ANY($4))))
       SELECT pg_terminate_backend(pid) FROM holders)"};
 
-/// $1 is 1 to limit the settings to the transaction. A commit must wait for the disk, and for a
-/// synchronous replica if there is one. With the TCP timeouts, the server frees the locks of a
-/// client that has vanished within seconds, not two hours.
+/// $1 is 1 to limit the settings to the transaction. With the TCP timeouts, the server frees the
+/// locks of a client that has vanished within seconds, not two hours.
 constexpr const char* kApplySettings = R"(
-  SELECT CASE WHEN current_setting('synchronous_commit') IN ('off', 'local')
-              THEN set_config('synchronous_commit', 'on', $1 = 1) END,
-         set_config('tcp_keepalives_idle', '2', $1 = 1),
+  SELECT set_config('tcp_keepalives_idle', '2', $1 = 1),
          set_config('tcp_keepalives_interval', '1', $1 = 1),
          set_config('tcp_user_timeout', '10000', $1 = 1))";
 constexpr const char* kApplyOwnSettings = R"(
   SELECT set_config('statement_timeout', $1::text, false),
          set_config('client_min_messages', 'warning', false))";
 
-Result<std::unique_ptr<sql::Connection>> open_connection(Connector& connector, Duration timeout) {
+Result<std::unique_ptr<sql::Connection>> open_connection(Connector& connector, Duration timeout,
+                                                         sql::ConnectionPurpose purpose) {
   auto handle = connector.open_connection();
   if (!handle) {
     return handle.error();
@@ -150,8 +168,11 @@ Result<std::unique_ptr<sql::Connection>> open_connection(Connector& connector, D
   connection->receive_notices();
   const std::int64_t timeout_ms =
       std::min<std::int64_t>(timeout / std::chrono::milliseconds(1), INT32_MAX);
-  const std::vector<sql::Statement> statements{{kApplySettings, {std::int64_t{0}}},
-                                               {kApplyOwnSettings, {timeout_ms}}};
+  std::vector<sql::Statement> statements{{kApplySettings, {std::int64_t{0}}},
+                                         {kApplyOwnSettings, {timeout_ms}}};
+  if (purpose == sql::ConnectionPurpose::apply) {
+    statements.push_back({kMakeSessionReadOnly});
+  }
   if (const auto rows = connection->run_statements(statements, {}); !rows) {
     return rows.error();
   }
@@ -165,8 +186,8 @@ Result<sql::Database> make_database(const StoreOptions& options) {
   }
   return sql::Database{kDialect,
                        [connector = std::make_shared<Connector>(options.connection_string),
-                        timeout = options.statement_timeout](sql::ConnectionPurpose /*purpose*/) {
-                         return open_connection(*connector, timeout);
+                        timeout = options.statement_timeout](sql::ConnectionPurpose purpose) {
+                         return open_connection(*connector, timeout, purpose);
                        },
                        options.takeover_timeout};
 }
@@ -194,7 +215,8 @@ Result<std::vector<ClaimResult>> claim_receipts(pg_conn* connection,
   }
   const auto keep_open = [](PGconn* /*connection*/) {};
   PipelineConnection borrowed(ConnectionHandle(connection, keep_open), timeout);
-  return sql::claim_receipts(kDialect, borrowed, {{kApplySettings, {std::int64_t{1}}}}, claims);
+  return sql::claim_receipts(
+      kDialect, borrowed, {{kApplySettings, {std::int64_t{1}}}, {kRequireDurableCommit}}, claims);
 }
 
 }  // namespace pullwire::postgres

@@ -44,6 +44,12 @@ class Connection {
 struct Dialect {
   /// Begins a transaction in which each statement sees everything committed before it.
   const char* begin_write;
+  /// Begins the transaction of a consumer's `apply`, at the database's default isolation level.
+  /// Nothing can commit until `end_apply`, which fails if that transaction has ended.
+  std::span<const char* const> begin_apply;
+  const char* end_apply;
+  /// Makes the COMMIT that follows it durable. Null if each one is.
+  const char* prepare_commit;
   /// Serialises concurrent schema creation.
   const char* lock_schema;
   /// These two can be repeated. The second is for a database with the tables of schema version 1.

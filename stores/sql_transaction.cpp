@@ -127,8 +127,16 @@ Status RowTransaction::write_rows(std::vector<StoredRow> rows) {
   return {};
 }
 
+void RowTransaction::queue_commit() {
+  if (dialect_.prepare_commit != nullptr) {
+    queue_statement({dialect_.prepare_commit});
+  }
+  queue_statement({"COMMIT"});
+}
+
 Status RowTransaction::commit() {
-  const auto rows = run_query({"COMMIT"});
+  queue_commit();
+  const auto rows = run_own_statements();
   return rows ? Status() : rows.error();
 }
 
@@ -180,6 +188,10 @@ Result<std::vector<Row>> RowTransaction::run_statements() {
 
 Result<std::vector<Row>> RowTransaction::run_query(Statement statement) {
   queue_statement(std::move(statement));
+  return run_own_statements();
+}
+
+Result<std::vector<Row>> RowTransaction::run_own_statements() {
   auto rows = run_statements();
   if (!rows && rows.error().code == ErrorCode::invalid_argument) {
     return Error{ErrorCode::storage, rows.error().message};

@@ -24,6 +24,7 @@ class RowTransaction : public ReceiptTransaction {
       std::span<const std::string> sender_names, std::span<const StreamId> stream_ids) override;
 
   void queue_statement(Statement statement) { statements_.push_back(std::move(statement)); }
+  void queue_commit();
   /// Runs the queued statements, and returns the rows of the last.
   Result<std::vector<Row>> run_statements();
 
@@ -34,6 +35,7 @@ class RowTransaction : public ReceiptTransaction {
 
  private:
   /// Like `run_statements`, with errors that blame the storage.
+  Result<std::vector<Row>> run_own_statements();
   Result<std::vector<Row>> run_query(Statement statement);
 
   const Dialect& dialect_;

@@ -1,7 +1,10 @@
 #include <sqlite3.h>
 
+#include <algorithm>
+#include <cmath>
 #include <map>
 #include <thread>
+#include <utility>
 
 #include "pullwire/sqlite.hpp"
 #include "sql_receipt_store.hpp"
@@ -33,9 +36,13 @@ constexpr std::array kGuardLegacyTables{
            'a newer release of pullwire has migrated this sender; upgrade this receiver');
        END)"};
 
+constexpr std::array kBeginApply{"BEGIN IMMEDIATE", "SELECT pullwire_guard_transaction(1)"};
+
 /// The one write lock of the database serialises everything.
 constexpr sql::Dialect kDialect{
     .begin_write = "BEGIN IMMEDIATE",
+    .begin_apply = kBeginApply,
+    .end_apply = "SELECT pullwire_guard_transaction(0)",
     .lock_schema = "SELECT 1",
     .create_tables = kCreateTables,
     .guard_legacy_tables = kGuardLegacyTables,
@@ -56,6 +63,7 @@ constexpr sql::Dialect kDialect{
     .delete_legacy_receipts = "DELETE FROM pullwire_receipts WHERE sender_name = $1",
     .find_legacy_streams = "SELECT * FROM pullwire_receipts WHERE stream_id = $1 LIMIT 1"};
 
+constexpr const char* kGuardMessage = "apply must not end its transaction";
 constexpr const char* kAttachedWriteMessage =
     "an attached database file must be read-only, because it does not commit atomically with the "
     "receipts";
@@ -64,6 +72,11 @@ constexpr std::size_t kMaxPreparedStatementCount = 256;
 /// SQLite's own busy handler backs off to 100 ms, and so rarely finds the gap between the
 /// transactions of a busy application.
 constexpr std::chrono::microseconds kBusyPollInterval{50};
+
+bool is_nan(const sql::Value& value) {
+  const auto* number = std::get_if<double>(&value);
+  return number != nullptr && std::isnan(*number);
+}
 
 int bind_value(sqlite3_stmt* statement, int index, const sql::Value& value) {
   if (const auto* integer = std::get_if<std::int64_t>(&value)) {
@@ -137,6 +150,29 @@ class SqliteConnection final : public sql::Connection {
     }
   }
 
+  /// For a connection of the library's own. Defines the function of `Dialect::begin_apply`.
+  void install_guard() {
+    const auto guard_transaction = [](sqlite3_context* context, int /*count*/,
+                                      sqlite3_value** arguments) {
+      Guard& guard = *static_cast<Guard*>(sqlite3_user_data(context));
+      const bool is_active = sqlite3_value_int(arguments[0]) != 0;
+      if (!is_active && guard.is_rolled_back) {
+        sqlite3_result_error(context, kGuardMessage, -1);
+        sqlite3_result_error_code(context, SQLITE_CONSTRAINT_COMMITHOOK);
+      } else {
+        guard = {.is_active = is_active};
+      }
+    };
+    sqlite3_create_function(database_.get(), "pullwire_guard_transaction", 1, SQLITE_UTF8, &guard_,
+                            guard_transaction, nullptr, nullptr);
+    sqlite3_commit_hook(
+        database_.get(), [](void* guard) { return static_cast<Guard*>(guard)->is_active ? 1 : 0; },
+        &guard_);
+    sqlite3_rollback_hook(
+        database_.get(), [](void* guard) { static_cast<Guard*>(guard)->is_rolled_back = true; },
+        &guard_);
+  }
+
   /// For a connection of the library's own, once it has opened its WAL.
   Status register_files() {
     auto files = DatabaseFiles::register_connection(database_.get());
@@ -172,6 +208,11 @@ class SqliteConnection final : public sql::Connection {
   bool is_stale() const override { return files_ && !files_->check_paths(database_.get()); }
 
  private:
+  struct Guard {
+    bool is_active = false;
+    bool is_rolled_back = false;
+  };
+
   Status prepare_commit() {
     const Status status = files_->check_paths(database_.get());
     return status && sqlite3_txn_state(database_.get(), "main") == SQLITE_TXN_WRITE
@@ -182,6 +223,11 @@ class SqliteConnection final : public sql::Connection {
   Status run_until_not_busy(const sql::Statement& statement, const sql::Row& columns,
                             std::vector<sql::Row>& rows) {
     constexpr int kPrimaryCodeMask = 0xff;
+    if (std::ranges::any_of(statement.parameters, is_nan)) {
+      return make_sqlite_error(database_.get(),
+                               "a parameter is NaN, which SQLite would store as NULL",
+                               ErrorCode::invalid_argument);
+    }
     const Clock::time_point start = Clock::now();
     int code = run_once(statement, columns, rows) & kPrimaryCodeMask;
     // Outside a transaction, a statement that got SQLITE_BUSY had no effect.
@@ -194,15 +240,33 @@ class SqliteConnection final : public sql::Connection {
         (!statement.must_change_row || sqlite3_changes(database_.get()) == 1)) {
       return {};
     }
-    const char* message = sqlite3_errmsg(database_.get());
+    std::string message = sqlite3_errmsg(database_.get());
     if (code == SQLITE_DONE) {
       message = "a row of pullwire_rows has another version";
     } else if (code == SQLITE_MISUSE) {
       message = "text must be exactly one statement";
     } else if (code == SQLITE_AUTH) {
       message = kAttachedWriteMessage;
+    } else if (code == SQLITE_RANGE) {
+      message = "text must refer to exactly the given parameters, as $1, $2 and so on";
+    } else if (sqlite3_extended_errcode(database_.get()) == SQLITE_CONSTRAINT_COMMITHOOK) {
+      message = kGuardMessage;
+      code = SQLITE_ERROR;
+    } else if (code == SQLITE_ERROR && is_valid_data_statement(statement.text)) {
+      // A function has refused a value, as json_extract does with malformed JSON.
+      code = SQLITE_MISMATCH;
     }
     return make_sqlite_error(database_.get(), message, convert_code(code));
+  }
+
+  /// Returns whether `text` fits the current schema, and returns rows or changes some.
+  bool is_valid_data_statement(const std::string& text) {
+    StatementHandle prepared(nullptr, sqlite3_finalize);
+    // BEGIN IMMEDIATE is the only control statement that does not count as read-only.
+    return prepare_statement(text, prepared) == SQLITE_OK &&
+           (sqlite3_column_count(prepared.get()) > 0 ||
+            (sqlite3_stmt_readonly(prepared.get()) == 0 &&
+             sqlite3_strlike("BEGIN%", text.c_str(), 0) != 0));
   }
 
   /// These two return a result code.
@@ -240,6 +304,10 @@ class SqliteConnection final : public sql::Connection {
     if (code != SQLITE_OK) {
       return code;
     }
+    // SQLite would take a missing parameter for NULL.
+    if (std::cmp_not_equal(number, sqlite3_bind_parameter_count(prepared.get()))) {
+      return SQLITE_RANGE;
+    }
     while ((code = sqlite3_step(prepared.get())) == SQLITE_ROW) {
       sql::Row& row = rows.emplace_back();
       for (int column = 0; column < sqlite3_column_count(prepared.get()); ++column) {
@@ -250,6 +318,8 @@ class SqliteConnection final : public sql::Connection {
     return code;
   }
 
+  /// Closing `database_` calls a hook that writes to it.
+  Guard guard_;
   DatabaseHandle database_;
   /// Null for the application's connection. It is destroyed before `database_`.
   std::shared_ptr<DatabaseFiles> files_;
@@ -277,6 +347,7 @@ Result<std::unique_ptr<sql::Connection>> open_connection(const std::filesystem::
   }
   sqlite3_set_authorizer(handle, refuse_attached_write, handle);
   auto connection = std::make_unique<SqliteConnection>(std::move(database), busy_timeout);
+  connection->install_guard();
   auto rows = connection->run_statements(
       std::vector<sql::Statement>{{"PRAGMA synchronous = FULL"},
                                   {may_create ? "SELECT 1" : "SELECT 1 FROM pullwire_store"},
@@ -297,7 +368,12 @@ Result<std::unique_ptr<sql::Connection>> open_connection(const std::filesystem::
   return std::unique_ptr<sql::Connection>(std::move(connection));
 }
 
-sql::Database make_database(const std::filesystem::path& path, Duration busy_timeout) {
+sql::Database make_database(std::filesystem::path path, Duration busy_timeout) {
+  // A later connection must reach the same file after a change of the working directory.
+  if (!path.empty() && path != ":memory:" && !path.string().starts_with("file:")) {
+    std::error_code error;
+    path = std::filesystem::current_path(error) / path;
+  }
   return {kDialect, [=](sql::ConnectionPurpose purpose) {
             return open_connection(path, busy_timeout, purpose == sql::ConnectionPurpose::setup);
           }};

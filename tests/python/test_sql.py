@@ -1,6 +1,7 @@
 """The SQL stores and the consumer, on SQLite. The C++ tests cover both databases."""
 
 import contextlib
+import ctypes
 import sqlite3
 from typing import Any
 
@@ -59,6 +60,33 @@ class SqlTest(EndpointCase):
             rows = database.execute("SELECT * FROM ledger").fetchall()
         self.assertEqual(rows, [(1, b"x"), (5, b"x")])
         self.assertRaisesRegex(ValueError, "only inside", transactions[0].execute, "SELECT 1")
+
+    def test_a_number_is_stored_unchanged_or_fails_its_message(self) -> None:
+        class Scalar(ctypes.c_int64):
+            def __index__(self) -> int:
+                return self.value
+
+        values: list[Any] = [
+            2**63 - 1,
+            -(2**63),
+            2**63,
+            -(2**63) - 1,
+            float("nan"),
+            Scalar(5),
+        ]
+
+        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            for message in messages:
+                transaction.execute("INSERT INTO ledger VALUES ($1, NULL)", values[message.tag])
+
+        for tag in range(len(values)):
+            self.connection.send(b"x", tag=tag)
+        with self.open_consumer(apply=apply, max_delivery_count=1):
+            tags = [c.tag for c in self.take_completions(self.sender) if c.rejection_code == 0]
+        self.assertEqual(sorted(tags), [0, 1])
+        with contextlib.closing(sqlite3.connect(self.database.path)) as database:
+            rows = database.execute("SELECT tag FROM ledger").fetchall()
+        self.assertEqual(rows, [(values[0],), (values[1],)])
 
     def test_consumer_refuses_bad_options(self) -> None:
         async def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:

@@ -66,9 +66,14 @@ pullwire_status apply_messages(void* context, pullwire_transaction* transaction,
                                  2);
     if (message.tag == 2) {
       pullwire_transaction_reject(transaction, index, 7, "bad", 3);
+    } else if (message.tag == 5) {
+      EXPECT_EQ(pullwire_transaction_reject(transaction, count, 0, "", 0),
+                PULLWIRE_INVALID_ARGUMENT);
+    } else if (message.tag == 6) {
+      EXPECT_EQ(pullwire_transaction_execute(transaction, "SELECT $1", nullptr, 1),
+                PULLWIRE_INVALID_ARGUMENT);
     }
   }
-  EXPECT_EQ(pullwire_transaction_reject(transaction, count, 0, "", 0), PULLWIRE_INVALID_ARGUMENT);
   const auto handle_row = [](void* observations, const pullwire_value* values,
                              std::size_t /*count*/) {
     static_cast<Observations*>(observations)->max_row_count = values[0].integer;
@@ -104,7 +109,8 @@ TYPED_TEST(SqlCApi, ConsumerCommitsRejectsAndIsolates) {
   ASSERT_OK(this->api_.open_consumer(options, &consumer));
   this->address = pullwire_receiver_get_address(pullwire_consumer_get_receiver(consumer), 0);
   this->open_sender();
-  for (std::uint64_t tag = 1; tag <= 4; ++tag) {
+  // With the tags 5 and 6, `apply` ignores the error of a call.
+  for (const std::uint64_t tag : {5, 6, 1, 2, 3, 4}) {
     this->send_text("text", tag);
   }
   auto outcomes = this->take_outcomes();

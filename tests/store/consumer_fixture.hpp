@@ -1,6 +1,9 @@
 // A transactional consumer with a ledger table, and a sender that is connecting to it.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "tests/runtime/endpoints.hpp"
 #include "tests/store/store_backends.hpp"
 
@@ -29,11 +32,54 @@ class ConsumerTest : public ::testing::Test {
         R"(CREATE TABLE IF NOT EXISTS ledger (
                            sender_name TEXT, tag BIGINT, row_index BIGINT, CHECK (tag <> 1000)))"};
     options.apply = options.apply ? options.apply : insert_messages;
-    options.handle_failure = [this](const Message& message, const Error& /*error*/) {
+    options.handle_failure = [this, handler = options.handle_failure](const Message& message,
+                                                                      const Error& error) {
       failed_tag_ = message.tag();
       ++failure_count_;
+      if (handler) {
+        handler(message, error);
+      }
     };
     consumer_ = require_value(backend_.open_consumer(std::move(options)));
+  }
+
+  /// Opens the consumer, and returns while `apply` is blocked in a message with tag 0 and the
+  /// consumer has received the messages with `tags`. Clearing `is_blocked_` lets it continue.
+  void queue_batch(ConsumerOptions options, const std::vector<std::uint64_t>& tags) {
+    options.apply = [this, apply = options.apply](sql::Transaction& transaction,
+                                                  Messages messages) {
+      if (messages.front()->tag() != 0) {
+        return apply(transaction, messages);
+      }
+      is_blocked_ = messages.front()->delivery_count() == 1;
+      wait_until([this] { return !is_blocked_; });
+      return Status();
+    };
+    open_consumer(std::move(options));
+    send_message(connection_, 0);
+    wait_until([this] { return is_blocked_.load(); });
+    const auto get_held_bytes = [this] {
+      return consumer_->get_receiver().get_statistics().unconsumed_bytes;
+    };
+    std::uint64_t message_bytes = 0;
+    wait_until([&] { return (message_bytes = get_held_bytes()) != 0; });
+    for (const std::uint64_t tag : tags) {
+      message_ids_[tag] = send_message(connection_, tag);
+    }
+    wait_until([&] { return get_held_bytes() >= (tags.size() + 1) * message_bytes; });
+    // Nothing shows the step to the worker's queue. If it takes longer, the batches are smaller.
+    std::this_thread::sleep_for(100ms);
+  }
+
+  /// Returns the tags of those of the next `count` completions that have `outcome`.
+  std::set<std::uint64_t> collect_tags(std::size_t count, Outcome outcome) {
+    std::set<std::uint64_t> tags;
+    for (const Completion& completion : collect_completions(sender_, count)) {
+      if (completion.outcome() == outcome) {
+        tags.insert(completion.tag());
+      }
+    }
+    return tags;
   }
 
   std::string query_value(const char* text) { return backend_.query_value(text); }
@@ -42,6 +88,9 @@ class ConsumerTest : public ::testing::Test {
   LogRecorder log_;
   std::atomic<std::uint64_t> failed_tag_ = 0;
   std::atomic<int> failure_count_ = 0;
+  std::atomic<bool> is_blocked_ = false;
+  /// By tag.
+  std::map<std::uint64_t, MessageId> message_ids_;
   std::optional<Consumer> consumer_;
   Sender sender_ = open_sender();
   Connection connection_ = connect_sender(sender_, {get_private_address()});

@@ -144,6 +144,15 @@ TEST_F(SqliteFiles, ADeletedDatabaseFailsWritesAndIsNotCreatedAgain) {
   EXPECT_FALSE(std::filesystem::exists(path_));
 }
 
+TEST_F(SqliteFiles, ARelativePathOutlastsAChangeOfTheWorkingDirectory) {
+  const std::filesystem::path working_directory = std::filesystem::current_path();
+  std::filesystem::current_path(directory_.get_path());
+  store_ = require_value(sqlite::open_receipt_store("ledger.db"));
+  std::filesystem::current_path(working_directory);
+  const auto other = require_value(store_->begin_transaction(TransactionKind::read));
+  EXPECT_THAT(write_receipt(), IsOk());
+}
+
 TEST_F(SqliteFiles, ADeletedWalFailsOneWriteAndLosesNoCommit) {
   ASSERT_THAT(write_receipt(), IsOk());
   std::filesystem::remove(wal_path_);

@@ -14,18 +14,25 @@ py::object get_sql_type(const char* name) {
 
 sql::Row read_parameters(const py::args& parameters) {
   sql::Row row;
+  const auto get_name = [&] { return "$" + std::to_string(row.size() + 1); };
   for (const py::handle value : parameters) {
     if (value.is_none()) {
       row.emplace_back();
     } else if (py::isinstance<py::int_>(value)) {
-      row.push_back(value < py::int_(0) ? sql::make_value(value.cast<std::int64_t>())
-                                        : sql::make_value(value.cast<std::uint64_t>()));
+      if (value < py::int_(INT64_MIN) || value > py::int_(INT64_MAX)) {
+        throw std::overflow_error(get_name() + " is outside the range of BIGINT; pass it as a str");
+      }
+      row.emplace_back(value.cast<std::int64_t>());
     } else if (py::isinstance<py::float_>(value)) {
       row.emplace_back(value.cast<double>());
     } else if (py::isinstance<py::str>(value)) {
       row.emplace_back(value.cast<std::string>());
+    } else if (PyNumber_Check(value.ptr()) != 0 && !py::hasattr(value, "__len__")) {
+      // A NumPy scalar has a buffer, and would be stored as the bytes of its representation.
+      throw py::type_error(get_name() +
+                           " is a number of another type; pass an int, a float or a str");
     } else {
-      row.emplace_back(sql::Blob{read_buffer(value, "$" + std::to_string(row.size() + 1))});
+      row.emplace_back(sql::Blob{read_buffer(value, get_name())});
     }
   }
   return row;
@@ -121,8 +128,9 @@ Status call_apply(const py::object& apply, sql::Transaction& transaction,
     }
     check_completed("apply", apply(handle, converted));
   } catch (const py::error_already_set& error) {
-    const bool is_storage_error = error.matches(get_type("Error")) &&
-                                  py::str(error.value().attr("code")).equal(py::str("storage"));
+    const bool is_storage_error = error.matches(PyExc_MemoryError) ||
+                                  (error.matches(get_type("Error")) &&
+                                   py::str(error.value().attr("code")).equal(py::str("storage")));
     status =
         Error{is_storage_error ? ErrorCode::storage : ErrorCode::invalid_argument, error.what()};
   } catch (const std::exception& error) {

@@ -59,6 +59,7 @@ class Consumer(_native.Consumer):
     refer to their parameters as $1, $2 and so on. After an exception, the batch is split until the
     failing message is alone, which is then retried while the others commit. `schema` runs once.
     `receiver_options` are those of Receiver, without `receipts`. No callback may call `close`.
+    A parameter is None, an int from -2**63 to 2**63 - 1, a float, a str or a bytes-like object.
     """
 
     def __init__(

@@ -19,6 +19,7 @@ struct Blob {
 };
 
 /// NULL, BIGINT, DOUBLE PRECISION, TEXT or BYTEA. In PostgreSQL, cast other types from or to TEXT.
+/// Text is UTF-8, whatever the encoding of the database.
 using Value = std::variant<std::monostate, std::int64_t, double, std::string, Blob>;
 using Row = std::vector<Value>;
 
@@ -37,8 +38,9 @@ Value make_value(const T& value) {
   }
 }
 
-/// The transaction that applies one batch. The consumer begins and ends it. `text` is one
-/// statement, which refers to its parameters as $1, $2 and so on. Any failed statement fails it.
+/// The transaction that applies one batch. The consumer begins it, at the database's default
+/// isolation level, and ends it; a COMMIT or ROLLBACK in `apply` fails it. `text` is one statement,
+/// which refers to its parameters as $1, $2 and so on. Any failed statement fails it.
 class Transaction {
  public:
   virtual ~Transaction() = default;
@@ -52,8 +54,9 @@ class Transaction {
     queue_statement(text, {make_value(parameters)...});
     return run_statements();
   }
-  /// Refuses a message of the batch for good. The transaction is rolled back, and the batch is
-  /// applied again without that message.
+  /// Refuses a message for good. The transaction is rolled back, and the rest of the batch is
+  /// applied again without that message. If the batch had others, `apply` gets the message once
+  /// more, alone, after those before it have committed; only a rejection in that call is final.
   virtual void reject(const Message& message, std::uint32_t code, std::string_view reason) = 0;
   /// Gives a message of the batch its `Completion::reply`, which commits with the transaction. More
   /// than kMaxReplySize bytes fail the transaction.

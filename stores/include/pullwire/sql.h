@@ -89,7 +89,8 @@ pullwire_receiver* pullwire_consumer_get_receiver(pullwire_consumer* consumer);
 pullwire_status pullwire_consumer_close(pullwire_consumer* consumer, int64_t timeout);
 void pullwire_consumer_free(pullwire_consumer* consumer);
 
-/* These two copy their arguments. */
+/* An error of one of the following functions fails the transaction, even if `apply` ignores it.
+ * The first two copy their arguments. */
 pullwire_status pullwire_transaction_execute(pullwire_transaction* transaction, const char* text,
                                              const pullwire_value* parameters,
                                              size_t parameter_count);

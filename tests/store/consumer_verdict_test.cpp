@@ -1,0 +1,281 @@
+// The consumer confirms only what has committed unchanged, and rejects only on committed state.
+#include <csignal>
+
+#include "tests/store/consumer_fixture.hpp"
+
+namespace pullwire {
+namespace {
+
+using ::testing::ElementsAre;
+
+template <typename Backend>
+using ConsumerVerdict = ConsumerTest<Backend>;
+using Backends = ::testing::Types<SqliteBackend, PostgresBackend>;
+TYPED_TEST_SUITE(ConsumerVerdict, Backends, );
+
+/// Inserts each message, and rejects it if that fails or raises the sum of the tags above 100.
+Status reject_above_limit(sql::Transaction& transaction, Messages messages) {
+  for (const Message* const& message : messages) {
+    require_success(insert_messages(transaction, {&message, 1}));
+    const auto rows = transaction.query("SELECT CAST(sum(tag) AS BIGINT) FROM ledger");
+    if (!rows || std::get<std::int64_t>(rows->at(0).at(0)) > 100) {
+      transaction.reject(*message, 1, "refused");
+    }
+  }
+  return {};
+}
+
+TYPED_TEST(ConsumerVerdict, AFailedStatementRejectsOnlyItsOwnMessage) {
+  this->queue_batch({.apply = reject_above_limit}, {1, 1000, 2, 3});
+  this->is_blocked_ = false;
+  EXPECT_THAT(this->collect_tags(5, Outcome::rejected), ElementsAre(1000));
+  EXPECT_EQ(this->query_value("SELECT sum(tag) FROM ledger WHERE tag = row_index + 1"), "6");
+}
+
+TYPED_TEST(ConsumerVerdict, NoRejectionRestsOnTheEffectsOfARejectedMessage) {
+  this->queue_batch({.apply = reject_above_limit}, {500, 1, 2, 98, 3});
+  this->is_blocked_ = false;
+  EXPECT_THAT(this->collect_tags(6, Outcome::rejected), ElementsAre(98, 500));
+  EXPECT_EQ(this->query_value("SELECT sum(tag) FROM ledger WHERE tag = row_index + 1"), "6");
+}
+
+TYPED_TEST(ConsumerVerdict, NoRejectionRestsOnAnEarlierMessageThatNeverCommits) {
+  // The first message is accepted only until the second one has been rejected because of it.
+  const auto apply = [has_run = false](sql::Transaction& transaction, Messages messages) mutable {
+    if (messages.front()->tag() == 100 && (std::exchange(has_run, true) || messages.size() == 1)) {
+      transaction.reject(*messages.front(), 2, "expired");
+      return Status();
+    }
+    return reject_above_limit(transaction, messages);
+  };
+  this->queue_batch({.apply = apply}, {100, 50});
+  this->is_blocked_ = false;
+  EXPECT_THAT(this->collect_tags(3, Outcome::rejected), ElementsAre(100));
+}
+
+TYPED_TEST(ConsumerVerdict, AnApplyFunctionThatEndsItsTransactionCommitsNoRow) {
+  const std::vector<std::vector<const char*>> endings{
+      {"COMMIT"}, {"ROLLBACK"}, {"ROLLBACK", "BEGIN"}, {"COMMIT", "BEGIN"}};
+  this->open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
+    require_success(insert_messages(transaction, messages));
+    if (const std::size_t index = messages.front()->delivery_count() - 1; index < endings.size()) {
+      for (const char* text : endings[index]) {
+        transaction.execute(text);
+      }
+      require_success(insert_messages(transaction, messages));
+      std::ignore = transaction.query("SELECT 1");
+    }
+    return Status();
+  }});
+  send_message(this->connection_, 1);
+  expect_delivered(this->sender_, 1);
+  EXPECT_EQ(this->failure_count_, 4);
+  EXPECT_EQ(this->query_value("SELECT count(*) FROM ledger"), "1");
+  EXPECT_TRUE(this->log_.contains("apply must not end its transaction"));
+}
+
+TYPED_TEST(ConsumerVerdict, TheCodeStorageDoesNotCountAfterAFailedStatementEither) {
+  this->open_consumer({.receiver = {.max_delivery_count = 1},
+                       .apply = [](sql::Transaction& transaction, Messages messages) -> Status {
+                         if (messages.front()->delivery_count() == 1 &&
+                             !transaction.query("INSERT INTO ledger VALUES ('', 1000, 0)")) {
+                           return Error{ErrorCode::storage, "the constraint is outdated"};
+                         }
+                         return {};
+                       }});
+  send_message(this->connection_, 1);
+  expect_delivered(this->sender_, 1);
+}
+
+TYPED_TEST(ConsumerVerdict, AMissingParameterOrTruncatedTextCommitsNothing) {
+  this->open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    if (messages.front()->delivery_count() == 1) {
+      transaction.execute("INSERT INTO ledger VALUES ($1, $2, 0)", "name");
+    } else if (messages.front()->delivery_count() == 2) {
+      transaction.execute(std::string("INSERT INTO ledger SELECT '', 1, 0") + '\0' +
+                          " WHERE 1 = 0");
+    }
+    return Status();
+  }});
+  send_message(this->connection_, 1);
+  expect_delivered(this->sender_, 1);
+  EXPECT_EQ(this->query_value("SELECT count(*) FROM ledger"), "0");
+}
+
+using SqliteVerdict = ConsumerTest<SqliteBackend>;
+
+TEST_F(SqliteVerdict, StatementsAfterAnAutomaticRollbackDoNotCommit) {
+  const auto apply = [](sql::Transaction& transaction, Messages messages) {
+    auto* database = static_cast<sqlite3*>(require_value(transaction.get_native_handle()));
+    for (const Message* message : messages) {
+      const std::string text =
+          fmt::format("INSERT OR ROLLBACK INTO ledger (tag) VALUES ({})", message->tag());
+      if (sqlite3_exec(database, text.c_str(), nullptr, nullptr, nullptr) != SQLITE_OK) {
+        transaction.reject(*message, 1, sqlite3_errmsg(database));
+      }
+    }
+    return Status();
+  };
+  queue_batch({.apply = apply}, {1, 1000, 2, 3});
+  is_blocked_ = false;
+  EXPECT_THAT(collect_tags(5, Outcome::rejected), ElementsAre(1000));
+  EXPECT_EQ(query_value("SELECT group_concat(tag) FROM ledger"), "1,2,3");
+}
+
+TEST_F(SqliteVerdict, AMalformedValueCountsTowardTheDeliveryLimitAndADroppedTableDoesNot) {
+  open_consumer({.receiver = {.max_delivery_count = 1},
+                 .apply = [](sql::Transaction& transaction, Messages messages) {
+                   transaction.execute("INSERT INTO ledger (tag) VALUES (json_extract($1, '$'))",
+                                       messages.front()->tag() == 1 ? "{" : "2");
+                   return Status();
+                 }});
+  send_message(connection_, 1);
+  EXPECT_THAT(collect_tags(1, Outcome::rejected), ElementsAre(1));
+  sqlite3_busy_timeout(backend_.get_handle(), 60000);
+  ASSERT_TRUE(backend_.execute_sql("ALTER TABLE ledger RENAME TO hidden"));
+  send_message(connection_, 2);
+  wait_until([&] { return failed_tag_ == 2; });
+  ASSERT_TRUE(backend_.execute_sql("ALTER TABLE hidden RENAME TO ledger"));
+  expect_delivered(sender_, 1);
+}
+
+TEST_F(SqliteVerdict, NoExceptionOfACallbackEndsTheProcess) {
+  struct CustomError {};
+  open_consumer({.apply =
+                     [](sql::Transaction& transaction, Messages messages) {
+                       if (messages.front()->delivery_count() == 1) {
+                         throw CustomError();
+                       }
+                       return insert_messages(transaction, messages);
+                     },
+                 .handle_event = [](Receiver&, const Event&) { throw CustomError(); },
+                 .handle_failure = [](const Message&,
+                                      const Error&) { throw std::runtime_error("injected"); }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  EXPECT_TRUE(log_.contains("apply threw an exception of an unknown type"));
+  EXPECT_TRUE(log_.contains("handle_failure threw: injected"));
+  wait_until([&] { return log_.contains("handle_event threw"); });
+}
+
+TEST_F(SqliteVerdict, AFailedAllocationDoesNotCountTowardTheDeliveryLimit) {
+  open_consumer({.receiver = {.max_delivery_count = 1},
+                 .apply = [](sql::Transaction& /*transaction*/, Messages messages) {
+                   return messages.front()->delivery_count() == 1 ? throw std::bad_alloc()
+                                                                  : Status();
+                 }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+}
+
+TEST_F(SqliteVerdict, ApplyRunsWithSignalsBlocked) {
+  open_consumer({.apply = [](sql::Transaction& /*transaction*/, Messages /*messages*/) {
+    sigset_t signals{};
+    pthread_sigmask(SIG_BLOCK, nullptr, &signals);
+    EXPECT_EQ(sigismember(&signals, SIGTERM), 1);
+    return Status();
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+}
+
+class PostgresVerdict : public ConsumerTest<PostgresBackend> {
+ protected:
+  /// Returns when new sessions have the setting, and so all others have been signalled.
+  void reload_setting(const std::string& name, const std::string& value) {
+    ASSERT_TRUE(backend_.execute_sql(fmt::format("ALTER SYSTEM SET {} = {}", name, value).c_str()));
+    query_value("SELECT pg_reload_conf()");
+    wait_until([&] {
+      PQreset(backend_.connection.get());
+      return query_value(("SHOW " + name).c_str()) == value;
+    });
+  }
+};
+
+TEST_F(PostgresVerdict, ACommitIsDurableAlthoughTheSessionsSettingWasLowered) {
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    transaction.execute("SET synchronous_commit = off");
+    return insert_messages(transaction, messages);
+  }});
+  // A deferred trigger runs with the settings of the commit.
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE FUNCTION record_setting() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+      UPDATE ledger SET sender_name = current_setting('synchronous_commit'); RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER record_setting AFTER INSERT ON ledger INITIALLY DEFERRED
+      FOR EACH ROW EXECUTE FUNCTION record_setting())"));
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(query_value("SELECT sender_name FROM ledger"), "on");
+}
+
+// A reload changes a setting unless its source is the session.
+TEST_F(PostgresVerdict, AClaimKeepsASufficientSynchronousCommitFromBeingReloaded) {
+  ASSERT_TRUE(backend_.execute_sql("ALTER ROLE test SET synchronous_commit = remote_apply"));
+  PQreset(backend_.connection.get());
+  ASSERT_TRUE(backend_.begin_transaction());
+  ASSERT_THAT(backend_.claim_receipts({}), IsOk());
+  EXPECT_EQ(
+      query_value(
+          "SELECT setting || ' ' || source FROM pg_settings WHERE name = 'synchronous_commit'"),
+      "remote_apply session");
+}
+
+TEST_F(PostgresVerdict, ApplyRunsWithTheDatabasesTransactionDefaults) {
+  reload_setting("default_transaction_isolation", "serializable");
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages /*messages*/) {
+    transaction.execute("INSERT INTO ledger VALUES (current_setting('transaction_isolation'))");
+    return Status();
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(query_value("SELECT sender_name FROM ledger"), "serializable");
+  reload_setting("default_transaction_read_only", "on");
+  send_message(connection_, 2);
+  wait_until([&] { return log_.contains("read-only"); });
+  EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "1");
+}
+
+TEST_F(PostgresVerdict, AMissingPartitionOrAnExhaustedSequenceRejectsNothing) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE SEQUENCE ids MAXVALUE 2 START 2;
+    CREATE TABLE ledger (sender_name TEXT, tag BIGINT, row_index BIGINT,
+                         id BIGINT DEFAULT nextval('ids')) PARTITION BY RANGE (tag))"));
+  open_consumer({.receiver = {.max_delivery_count = 1}});
+  send_message(connection_, 1);
+  wait_until([&] { return log_.contains("no partition") && log_.contains("maximum value"); });
+  ASSERT_TRUE(backend_.execute_sql("CREATE TABLE other_tags PARTITION OF ledger DEFAULT"));
+  ASSERT_TRUE(backend_.execute_sql("ALTER SEQUENCE ids NO MAXVALUE"));
+  expect_delivered(sender_, 1);
+}
+
+TEST_F(PostgresVerdict, TheUnusedResultOfAStatementMayHaveAnyType) {
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    transaction.execute("SELECT 1.5");
+    EXPECT_THAT(transaction.get_native_handle(), IsOk());
+    transaction.execute("SELECT 1.5");
+    transaction.set_reply(*messages.front(), "reference");
+    return Status();
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+}
+
+TEST_F(PostgresVerdict, TextKeepsItsCharactersInALatin1Database) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE DATABASE latin ENCODING LATIN1 TEMPLATE template0"));
+  const auto apply = [](sql::Transaction& transaction, Messages /*messages*/) {
+    const sql::Row expected{std::int64_t{0xfc}, "\u00a3"};
+    EXPECT_THAT(require_value(transaction.query("SELECT ascii($1), chr(163)", "\u00fc")),
+                ElementsAre(expected));
+    return Status();
+  };
+  consumer_ = require_value(
+      postgres::open_consumer({backend_.server.get_connection_string() + " dbname=latin"},
+                              {.receiver = {.credentials = issue_credentials(kReceiverName),
+                                            .listen = {get_private_address()}},
+                               .apply = apply}));
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+}
+
+}  // namespace
+}  // namespace pullwire
