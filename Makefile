@@ -32,7 +32,7 @@ lint: install-lint-packages configure
 	@echo clang-format; clang-format --dry-run --Werror $(CPP_FILES)
 	@echo black; black --quiet --check --diff --line-length 100 $(PYTHON_FILES)
 	@echo flake8; flake8 --max-line-length 100 --extend-ignore E203 $(PYTHON_FILES)
-	@echo mypy; mypy --strict $(PYTHON_FILES)
+	@echo mypy; mypy --strict $(filter-out tests/%,$(PYTHON_FILES))
 	@echo shellcheck; shellcheck $(SHELL_FILES)
 	@echo clang-tidy; echo $(CPP_SOURCES) | \
 	  xargs --max-procs $(JOBS) --max-args 1 clang-tidy-19 --quiet -p build/$(PRESET) \

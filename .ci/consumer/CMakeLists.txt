@@ -7,6 +7,7 @@ if(PULLWIRE_GIT_URL)
   FetchContent_Declare(pullwire GIT_REPOSITORY ${PULLWIRE_GIT_URL} GIT_TAG ${PULLWIRE_GIT_TAG})
   FetchContent_MakeAvailable(pullwire)
 else()
+  # A project that asks for an earlier release must find this one.
   find_package(pullwire 0.1 REQUIRED COMPONENTS ${PULLWIRE_COMPONENTS})
 endif()
 

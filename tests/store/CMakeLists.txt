@@ -13,3 +13,7 @@ foreach(program IN ITEMS durable_gateway sqlite_aggregator postgres_aggregator)
   target_compile_definitions(store_test PRIVATE ${macro_prefix}_PROGRAM="$<TARGET_FILE:${program}>")
   add_dependencies(store_test ${program})
 endforeach()
+
+file(ARCHIVE_EXTRACT INPUT ${CMAKE_CURRENT_SOURCE_DIR}/fixtures/release-6d4566f.tar.xz)
+set_property(SOURCE released_stores_test.cpp PROPERTY COMPILE_DEFINITIONS
+             RELEASED_STORES_DIRECTORY="${CMAKE_CURRENT_BINARY_DIR}/release-6d4566f")
