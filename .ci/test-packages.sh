@@ -54,6 +54,9 @@ for script in postinst prerm postrm; do
   test -x "control/$script"
 done
 
+# A file that is not named after its soname would replace the library of another ABI.
+[[ $(realpath "$prefix/lib/libpullwire.so") == */"$(readlink "$prefix/lib/libpullwire.so")".* ]]
+
 # The shared library exports the public API and nothing else.
 nm --dynamic --defined-only --demangle --format=just-symbols "$prefix/lib/libpullwire.so" >symbols
 diff <(grep -hPo '\bpullwire_\w+(?=\()' "$prefix"/include/pullwire/c/*.h | sort -u) \

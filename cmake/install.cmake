@@ -39,7 +39,7 @@ install(DIRECTORY docs/ TYPE DOC)
 install(FILES cmake/copyright TYPE DOC)
 
 configure_file(cmake/pullwire-config.cmake.in pullwire-config.cmake @ONLY)
-write_basic_package_version_file(pullwire-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(pullwire-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/pullwire-config.cmake
               ${PROJECT_BINARY_DIR}/pullwire-config-version.cmake
         DESTINATION ${package_directory})
