@@ -10,9 +10,9 @@ namespace pullwire::tool {
 namespace {
 
 /// The keys that may stand before the first table, for every command that has them.
-constexpr std::array<std::string_view, 8> kTopLevelKeys = {
-    "credentials",     "certificate",      "private_key", "authority",
-    "revocation_list", "max_message_size", "key_log",     "metrics"};
+constexpr std::array<std::string_view, 9> kTopLevelKeys = {
+    "credentials",      "certificate", "private_key", "authority", "revocation_list",
+    "max_message_size", "key_log",     "udp_only",    "metrics"};
 
 class Configuration {
  public:
@@ -127,7 +127,9 @@ class Configuration {
     } else {
       fail_at(node, key, fmt::format("expected a string or a number ({})", option.value_name));
     }
-    if (option.value_name == "PATH" && !text.empty() && text != "-") {
+    const bool is_program_path =
+        option.starts_with_program && option.values.empty() && text.find('/') != std::string::npos;
+    if (is_program_path || (option.value_name == "PATH" && !text.empty() && text != "-")) {
       text = path_.parent_path() / text;
     }
     try {

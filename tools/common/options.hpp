@@ -25,6 +25,8 @@ struct Option {
   std::function<void(const std::string&)> apply_value;
   bool is_positional = false;
   bool is_set = false;
+  /// The first value names a program, and is a path if it has a "/".
+  bool starts_with_program = false;
   /// Set if an empty array would be misread; it says what to write instead.
   std::string empty_list_advice;
   /// The texts that were applied, for the comparison at a reload.
