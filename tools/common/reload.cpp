@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <random>
@@ -32,6 +34,19 @@ void send_reply(int token, const std::string& error) {
   // A requester that gets no reply reports its timeout.
   sendto(reply.get(), error.data(), error.size(), 0, ReplyAddress(token).get_pointer(),
          sizeof(sockaddr_un));
+}
+
+/// As `sigqueue`, but to the main thread. The kernel would merge a signal for the whole process
+/// with a terminal's SIGHUP, which must stop a `send` that reads a pipe.
+void send_reload_signal(pid_t process, int token) {
+  siginfo_t information{};
+  information.si_signo = SIGHUP;
+  information.si_code = SI_QUEUE;
+  information.si_pid = getpid();
+  information.si_uid = getuid();
+  information.si_value.sival_int = token;
+  check_call(syscall(SYS_rt_tgsigqueueinfo, process, process, SIGHUP, &information),
+             "signal process", std::to_string(process));
 }
 
 std::vector<std::string> list_unapplied_keys(Command& running, Command& next,
@@ -78,13 +93,14 @@ void request_reload(pid_t process, Duration timeout) {
   const int token = std::uniform_int_distribution<int>(1)(random);
   const UniqueDescriptor reply(check_call(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
   check_call(bind(reply.get(), ReplyAddress(token).get_pointer(), sizeof(sockaddr_un)), "bind");
-  check_call(sigqueue(process, SIGHUP, {.sival_int = token}), "signal process",
-             std::to_string(process));
+  send_reload_signal(process, token);
   pollfd request{.fd = reply.get(), .events = POLLIN};
   const timespec limit = to_timespec(timeout);
   if (check_call(ppoll(&request, 1, &limit, nullptr), "poll") == 0) {
-    throw std::runtime_error(fmt::format("process {} has not answered in {}", process,
-                                         format_seconds(to_seconds(timeout))));
+    throw std::runtime_error(
+        fmt::format("process {} has not answered in {}; it must be a `send` or `receive` in this "
+                    "network namespace",
+                    process, format_seconds(to_seconds(timeout))));
   }
   std::array<char, 4096> text{};
   if (const auto size = check_call(recv(reply.get(), text.data(), text.size(), 0), "recv")) {

@@ -15,6 +15,7 @@ constexpr Duration kSignalSkew = 50ms;
 
 std::atomic<bool> has_stop_request = false;
 std::atomic<bool> has_reload_request = false;
+std::atomic<bool> has_hangup = false;
 /// 0 marks a free element.
 std::array<std::atomic<int>, 8> reload_values;
 
@@ -29,6 +30,8 @@ void request_reload(int /*signal*/, siginfo_t* information, void* /*context*/) {
         break;
       }
     }
+  } else {
+    has_hangup = true;
   }
   has_reload_request = true;
 }
@@ -75,6 +78,10 @@ std::optional<std::vector<int>> take_reload_request() {
     }
   }
   return values;
+}
+
+bool take_hangup() {
+  return has_hangup.exchange(false);
 }
 
 void wait_for_shared_signal() {

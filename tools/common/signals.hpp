@@ -17,6 +17,8 @@ bool is_stop_requested();
 /// Returns nothing unless a SIGHUP has come since the last call. The result has the values that
 /// `pullwire reload` processes sent with it.
 std::optional<std::vector<int>> take_reload_request();
+/// Returns whether a SIGHUP that is not from `pullwire reload` has come since the last call.
+bool take_hangup();
 
 /// Called when a pipe's writer has ended. Returns once a signal that was sent to both processes
 /// has reached this one too.
