@@ -28,8 +28,6 @@ class Observation:
     version: Version
     file_id: str = ""
     is_flagged: bool = False
-    # A program can outlive its receiver, and report its start after that of its repeat.
-    may_be_late: bool = False
 
 
 def check_observations(observations: list[Observation]) -> list[tuple[str, Version]]:
@@ -49,12 +47,11 @@ def check_observations(observations: list[Observation]) -> list[tuple[str, Versi
             "crash": kind == "crashed",
         }
         if kind == "handed":
-            is_repeat = version in seen["unflagged" if observation.may_be_late else "handed"]
+            is_repeat = version in seen["handed"]
             rules["unflagged repeat"] = is_repeat and not observation.is_flagged
             file_id = observation.file_id
             rules["one file with two ids"] = file_ids.setdefault(version, file_id) != file_id
             rules["two files with one id"] = versions.setdefault(file_id, version) != version
-            seen["flagged" if observation.is_flagged else "unflagged"].add(version)
         violations += [(rule, version) for rule, is_broken in rules.items() if is_broken]
         seen[kind].add(version)
     return violations + [("denied and taken", item) for item in seen["denied"] & seen["taken"]]

@@ -125,7 +125,7 @@ class ReceiverNode(Node):
     def collect_observations(self) -> Iterator[Observation]:
         for kind, name, digest, *rest in map(str.split, self.program_log.read_lines()):
             file_id, flag = rest or ("", "0")
-            yield Observation(kind, Version(name, digest), file_id, flag == "1", may_be_late=True)
+            yield Observation(kind, Version(name, digest), file_id, flag == "1")
         if self.runs_program:
             return
         for record in self.output.read_records():

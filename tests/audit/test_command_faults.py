@@ -17,10 +17,8 @@ class CheckerTest(unittest.TestCase):
         claims = [Observation("confirmed", FIRST), Observation("removed", FIRST)]
         self.assertEqual(check_observations([WRITTEN, HANDED, repeat, TAKEN, *claims]), [])
 
-    def test_only_a_program_may_report_the_first_hand_over_after_its_repeat(self) -> None:
+    def test_unflagged_hand_over_after_a_flagged_one_fails(self) -> None:
         repeat = Observation("handed", FIRST, "id", is_flagged=True)
-        late = Observation("handed", FIRST, "id", may_be_late=True)
-        self.assertEqual(check_observations([WRITTEN, repeat, late]), [])
         violations = check_observations([WRITTEN, repeat, HANDED])
         self.assertEqual(violations, [("unflagged repeat", FIRST)])
 

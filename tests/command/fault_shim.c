@@ -1,9 +1,10 @@
 // Preloaded into the command, to make file system calls fail or to kill it at one of them.
 //
 // FAULT_RULES is a space-separated list of FUNCTION:CALL:ACTION. CALL counts from 1, and 0 means
-// every call. ACTION is an errno value, "kill" or "stop" (before the call), "kill_after", or
-// "print", which writes FUNCTION and the path of its first argument, a descriptor, to standard
-// output.
+// every call. ACTION is an errno value, "kill", "stop" or "block" (before the call), "kill_after",
+// or "print", which writes FUNCTION and the path of its first argument, a descriptor, to standard
+// output. The rule "statx:0:remap" shows other inode numbers and whole seconds, as sshfs does.
+// The FUNCTION "end_of_file" is a read at the end of a file whose mode has the sticky bit.
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -17,6 +18,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 enum { max_rule_count = 8, max_name_size = 32 };
@@ -68,6 +70,8 @@ static bool apply_rules(const char* function, int file, bool* kills_after) {
       print_call(function, file);
     } else if (strcmp(rule->action, "stop") == 0) {
       raise(SIGSTOP);
+    } else if (strcmp(rule->action, "block") == 0) {
+      pause();
     } else {
       errno = (int)strtol(rule->action, NULL, 10);
       return true;
@@ -99,6 +103,13 @@ ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
   FORWARD_CALL(pwrite, "pwrite", file, file, bytes, size, offset);
 }
 
+ssize_t read(int file, void* bytes, size_t size) {
+  struct stat status;
+  const bool is_at_end = fstat(file, &status) == 0 && (status.st_mode & S_ISVTX) != 0 &&
+                         lseek(file, 0, SEEK_CUR) == status.st_size;
+  FORWARD_CALL(read, is_at_end ? "end_of_file" : "read", file, file, bytes, size);
+}
+
 int rename(const char* source, const char* target) {
   FORWARD_CALL(rename, "rename", -1, source, target);
 }
@@ -115,6 +126,19 @@ int unlink(const char* path) {
 
 int unlinkat(int directory, const char* path, int flags) {
   FORWARD_CALL(unlinkat, "unlinkat", directory, directory, path, flags);
+}
+
+int statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) {
+  const int result =
+      ((__typeof__(&statx))dlsym(RTLD_NEXT, "statx"))(directory, path, flags, mask, status);
+  for (const struct Rule* rule = rules; result == 0 && rule < rules + max_rule_count; ++rule) {
+    if (strcmp(rule->function, "statx") == 0) {
+      ++status->stx_ino;
+      status->stx_mtime.tv_nsec = 0;
+      status->stx_mask &= ~STATX_BTIME;
+    }
+  }
+  return result;
 }
 
 int fcntl(int file, int command, ...) {

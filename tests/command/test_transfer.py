@@ -6,7 +6,7 @@ import random
 import signal
 import struct
 
-from command_case import TIMEOUT, CommandCase, read_tree, wait_until
+from command_case import BIN_DIRECTORY, TIMEOUT, CommandCase, read_tree, wait_until
 
 MIB = 2**20
 MALFORMED_PART, UNUSABLE_NAME, MISSING_PART, FILE_EXISTS = range(1000, 1004)
@@ -25,8 +25,17 @@ class TransferTest(CommandCase):
         self.inbox = self.directory / "inbox/gw1"
 
     def send_message(self, payload: bytes, status: int) -> int:
-        self.write_file("message", payload)
-        return int(self.send_files("--raw", "message", status=status)[0]["rejection_code"])
+        arguments = [
+            *self.list_pem_files("gw1"),
+            "agg",
+            self.address,
+            self.write_file("message", payload),
+        ]
+        return int(
+            self.run_program(
+                BIN_DIRECTORY / "send_message", *map(str, arguments), status=status
+            ).stdout
+        )
 
     def test_directory_arrives_intact(self) -> None:
         generator = random.Random(1)

@@ -12,6 +12,7 @@
 #include "common/reload.hpp"
 #include "common/signals.hpp"
 #include "common/values.hpp"
+#include "crypto/peer_name.hpp"
 #include "files/file_io.hpp"
 #include "receive/dispatcher.hpp"
 #include "receive/expiry_thread.hpp"
@@ -42,6 +43,7 @@ class ReceiveCommand final : public Command {
         .add_list("program", "ARGUMENT", program_, std::identity(),
                   "After --: a program that gets each file as its standard input")
         .is_positional = true;
+    options.find_option("program")->starts_with_program = true;
     options.add_path("directory", directory_,
                      "Store files in <directory>/<sender name>/; with a program, the spool");
     options.add_flag("reply", sends_replies_,
@@ -83,9 +85,12 @@ class ReceiveCommand final : public Command {
     Output::start_writer_threads(true);
     check_options();
     credentials_ = endpoint_.load_credentials();
+    settings_.receiver.known_headers.emplace_back(kKeepExistingHeader);
     std::optional<TemporarySpool> spool;
     if (directory_.empty()) {
-      spool.emplace(std::filesystem::temp_directory_path());
+      spool.emplace(std::filesystem::temp_directory_path(),
+                    fmt::format("{} {}", std::filesystem::current_path().native(),
+                                fmt::join(settings_.receiver.listen, " ")));
     }
     const auto sink = program_.empty() ? create_directory_sink(overwrites_)
                                        : create_program_sink(program_, sends_replies_, output);
@@ -113,6 +118,14 @@ class ReceiveCommand final : public Command {
       throw UsageError(fmt::format("--partial-timeout is {}; expected at least 1 s",
                                    format_seconds(to_seconds(partial_timeout_))));
     }
+    for (const auto& [name, policy] : policies_) {
+      for (const Status& status :
+           {validate_peer_name(name), ReceiverCore::validate_policy(policy)}) {
+        if (!status) {
+          throw UsageError(fmt::format("receive.senders.\"{}\": {}", name, status.error().message));
+        }
+      }
+    }
     if (settings_.receiver.listen.empty()) {
       settings_.receiver.listen = {"0.0.0.0:7400"};
     }
@@ -131,7 +144,9 @@ class ReceiveCommand final : public Command {
     auto receipts = receipts_directory.empty()
                         ? ReceiptStore::in_memory()
                         : get_value(ReceiptStore::in_directory(receipts_directory));
-    FileHistory history(receipts_directory);
+    FileHistory history(receipts_directory,
+                        std::exchange(has_opened_history_, true) || has_received_files(root));
+    PartialFileWriters writers;
     MetricsServer metrics_port(metrics_);
     Receiver receiver =
         settings_.open_receiver(endpoint_, credentials_, std::move(receipts), output);
@@ -142,7 +157,8 @@ class ReceiveCommand final : public Command {
         make_receiver_collector([&] { return receiver.get_statistics(true); }, metrics_.limits),
         output);
     print_addresses(receiver, credentials_, output);
-    const BatchContext context{root, history, sink, compute_batch_size(job_count_), output};
+    const BatchContext context{root,  history, writers, sink, compute_batch_size(job_count_),
+                               output};
     serve_senders(receiver, context);
     if (is_stop_requested()) {
       check_status(receiver.close(drain_timeout_));
@@ -204,9 +220,7 @@ class ReceiveCommand final : public Command {
       policies.try_emplace(name);
     }
     for (const auto& [name, policy] : policies) {
-      if (const Status status = receiver.set_sender_policy(name, policy); !status) {
-        throw UsageError(fmt::format("receive.senders.\"{}\": {}", name, status.error().message));
-      }
+      check_status(receiver.set_sender_policy(name, policy));
     }
   }
 
@@ -214,28 +228,20 @@ class ReceiveCommand final : public Command {
   void apply_settings(ReceiveCommand& next, Receiver& receiver) {
     next.check_options();
     const std::uint64_t link_rate = next.settings_.receiver.link_rate;
-    check_status(ReceiverCore::validate_config({.link_rate = link_rate}));
+    check_status(
+        ReceiverCore::validate_config({.link_rate = link_rate,
+                                       .memory_budget = next.settings_.receiver.memory_budget,
+                                       .max_message_size = endpoint_.max_message_size}));
     const Credentials credentials = next.endpoint_.load_credentials();
-    try {
-      check_status(receiver.set_memory_budget(next.settings_.receiver.memory_budget));
-      set_policies(policies_, next.policies_, receiver);
-      check_status(receiver.set_credentials(credentials));
-    } catch (const std::runtime_error&) {
-      check_status(receiver.set_memory_budget(settings_.receiver.memory_budget));
-      for (const auto& [name, policy] : next.policies_) {
-        // An invalid name was never set.
-        if (!policies_.contains(name)) {
-          static_cast<void>(receiver.set_sender_policy(name, {}));
-        }
-      }
-      set_policies({}, policies_, receiver);
-      throw;
-    }
+    // The last step that can fail. A setting that is undone would have had its effect meanwhile.
+    check_status(receiver.set_credentials(credentials));
     credentials_ = credentials;
     settings_.allowed_patterns = next.settings_.allowed_patterns;
     for (const std::string& name : settings_.allow_list->set_patterns(settings_.allowed_patterns)) {
       receiver.disconnect_sender(name);
     }
+    check_status(receiver.set_memory_budget(next.settings_.receiver.memory_budget));
+    set_policies(policies_, next.policies_, receiver);
     check_status(receiver.set_link_rate(link_rate));
     settings_.receiver.link_rate = link_rate;
     settings_.receiver.memory_budget = next.settings_.receiver.memory_budget;
@@ -252,6 +258,7 @@ class ReceiveCommand final : public Command {
   std::atomic<bool> overwrites_ = false;
   bool accepts_lost_receipts_ = false;
   bool sends_replies_ = false;
+  bool has_opened_history_ = false;
   std::atomic<Duration> partial_timeout_{std::chrono::days(7)};
   std::uint32_t job_count_ = 4;
   Duration drain_timeout_ = 5s;

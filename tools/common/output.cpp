@@ -57,6 +57,14 @@ std::uint64_t print_to_stream(Stream& stream, std::string text, bool is_progress
   return 0;
 }
 
+void forward_bytes(Stream& stream, std::string_view bytes) {
+  const std::lock_guard lock(print_mutex);
+  if (!write_text(stream, std::string(bytes))) {
+    stream.dropped_count += static_cast<std::uint64_t>(std::ranges::count(bytes, '\n'));
+    has_dropped_result = has_dropped_result || &stream == &result_stream;
+  }
+}
+
 std::string format_record(const Json& record) {
   return record.dump(-1, ' ', true, Json::error_handler_t::replace) + '\n';
 }
@@ -104,8 +112,7 @@ bool Output::flush_streams() {
     is_written = result_stream.writer->wait_until_written(kWriteTimeout);
   }
   diagnostic_stream.writer->wait_until_written(kWriteTimeout);
-  const std::lock_guard lock(print_mutex);
-  return is_written && !has_dropped_result && !result_stream.writer->has_failed();
+  return is_written && !has_lost_results();
 }
 
 void Output::print_result(const Json& record, std::string_view text) const {
@@ -116,10 +123,15 @@ void Output::print_result(const Json& record, std::string_view text) const {
              options.is_json ? format_record(record) : escape_text(text) + '\n');
 }
 
-void Output::wait_for_results() {
-  if (result_stream.writer != nullptr) {
-    result_stream.writer->wait_until_written(kPollInterval);
-  }
+bool Output::wait_for_results() {
+  return result_stream.writer == nullptr ||
+         (result_stream.writer->wait_until_written(kPollInterval) && !has_lost_results());
+}
+
+bool Output::has_lost_results() {
+  const std::lock_guard lock(print_mutex);
+  return has_dropped_result ||
+         (result_stream.writer != nullptr && result_stream.writer->has_failed());
 }
 
 void Output::print_diagnostic(LogLevel level, std::string_view text) const {
@@ -129,10 +141,14 @@ void Output::print_diagnostic(LogLevel level, std::string_view text) const {
 }
 
 void Output::forward_diagnostics(std::string_view bytes) {
-  const std::lock_guard lock(print_mutex);
-  if (!write_text(diagnostic_stream, std::string(bytes))) {
-    diagnostic_stream.dropped_count += static_cast<std::uint64_t>(std::ranges::count(bytes, '\n'));
+  forward_bytes(diagnostic_stream, bytes);
+}
+
+void Output::forward_results(std::string_view bytes) {
+  if (result_stream.writer != nullptr) {
+    result_stream.writer->wait_until_written(kWriteTimeout);
   }
+  forward_bytes(result_stream, bytes);
 }
 
 void Output::show_progress(std::string_view text) {

@@ -32,13 +32,19 @@ class Output {
   /// Prints `record` as one line with --json, and otherwise `text` unless it is empty.
   void print_result(const Json& record, std::string_view text) const;
   /// Waits until the results are written, unless their reader has stopped. Call it before
-  /// acknowledging what they report, so that a kill cannot lose a line.
-  static void wait_for_results();
+  /// acknowledging what they report, so that a kill cannot lose a line. Returns whether every
+  /// result has been written.
+  static bool wait_for_results();
+  /// Whether a result has been dropped, or its write has failed.
+  static bool has_lost_results();
   /// Prints a line of text that has no JSON form.
   void print_text(std::string_view text) const { print_result(nullptr, text); }
   void print_diagnostic(LogLevel level, std::string_view text) const;
   /// Copies a child process's output to standard error.
   static void forward_diagnostics(std::string_view bytes);
+  /// Copies a child process's output to standard output, at the pace of a reader that has not
+  /// stopped.
+  static void forward_results(std::string_view bytes);
   /// Replaces the progress line, if standard error is a terminal. The next print erases it.
   static void show_progress(std::string_view text);
   LogCallback make_log_callback() const;

@@ -115,6 +115,20 @@ std::uint64_t PartTag::get_prefix() const {
   return get_identity() >> kContentBits;
 }
 
+std::optional<FilePart> parse_tagged_part(std::span<const std::byte> message, std::uint64_t tag) {
+  const std::optional<PartTag> part_tag = PartTag::parse_value(tag);
+  if (!part_tag || part_tag->get_kind() != PartTag::Kind::whole) {
+    return parse_file_part(message);
+  }
+  // A header that `send` wrote is valid, and the tag is derived from it.
+  try {
+    std::optional<FilePart> part = parse_file_part(message);
+    return part && PartTag::from_part(*part).get_value() == tag ? part : std::nullopt;
+  } catch (const Rejection&) {
+    return std::nullopt;
+  }
+}
+
 UniqueId hash_fields(std::initializer_list<std::string_view> fields) {
   DigestBuilder builder;
   for (const std::string_view field : fields) {

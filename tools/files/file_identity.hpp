@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "base/time.hpp"
 #include "files/file_part.hpp"
 
 namespace pullwire::tool {
@@ -29,6 +30,9 @@ struct FileVersion {
 UniqueId make_transfer_id(std::string_view name, const FileVersion& version);
 /// Whether the sender of `part` read the file with `version`, on this host or through NFS.
 bool is_source_file(const FilePart& part, const FileVersion& version);
+/// Other mounts have their own inode numbers. A receiver whose copy may be the source moves its
+/// modification time back by this much, and a sender that sees the change keeps the file.
+inline constexpr Duration kOwnCopyTimeShift = 2s;
 
 /// The tag of a message of `send`. An outbox keeps it even when the payload is gone.
 class PartTag {
@@ -55,6 +59,10 @@ class PartTag {
 
   std::uint64_t value_;
 };
+
+/// As `parse_file_part`, but returns nothing for a message of `send --raw`, whatever its content.
+/// `tag` is that of the message.
+std::optional<FilePart> parse_tagged_part(std::span<const std::byte> message, std::uint64_t tag);
 
 /// Returns the first 16 bytes of the SHA-256 of `fields`.
 UniqueId hash_fields(std::initializer_list<std::string_view> fields);

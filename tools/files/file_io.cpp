@@ -1,5 +1,6 @@
 #include "files/file_io.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -43,6 +44,27 @@ UniqueDescriptor open_or_create_directory(const std::filesystem::path& path) {
 UniqueDescriptor create_subdirectory(const UniqueDescriptor& parent, const std::string& name) {
   make_directory(parent, name);
   return open_file(parent.get(), name, O_DIRECTORY | O_NOFOLLOW);
+}
+
+UniqueDescriptor open_descendant(UniqueDescriptor directory, const std::filesystem::path& path) {
+  for (const std::filesystem::path& component : path) {
+    directory = open_file(directory.get(), component, O_PATH | O_DIRECTORY | O_NOFOLLOW);
+  }
+  return directory;
+}
+
+std::vector<std::string> list_entry_names(const UniqueDescriptor& directory) {
+  dirent** entries = nullptr;
+  const int count = check_call(scandirat(directory.get(), ".", &entries, nullptr, nullptr), "read");
+  std::vector<std::string> names;
+  for (dirent* entry : std::span(entries, static_cast<std::size_t>(count))) {
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") {
+      names.emplace_back(name);
+    }
+    std::free(entry);
+  }
+  std::free(entries);
+  return names;
 }
 
 bool rename_without_replacing(int old_directory, const std::filesystem::path& old_name,

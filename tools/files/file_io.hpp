@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "runtime/system.hpp"
 
@@ -20,6 +21,11 @@ UniqueDescriptor open_if_exists(int directory, const std::filesystem::path& path
 UniqueDescriptor open_or_create_directory(const std::filesystem::path& path);
 /// Opens the entry `name` of `parent`, durably creating it if needed. Refuses a symbolic link.
 UniqueDescriptor create_subdirectory(const UniqueDescriptor& parent, const std::string& name);
+/// Opens the directory at the relative `path` below `directory`, with O_PATH unless `path` is
+/// empty. Refuses a symbolic link in any component.
+UniqueDescriptor open_descendant(UniqueDescriptor directory, const std::filesystem::path& path);
+/// Returns the names in `directory`, without "." and "..".
+std::vector<std::string> list_entry_names(const UniqueDescriptor& directory);
 
 /// Renames a file or a directory. Returns false if `new_name` exists. On a file system without
 /// RENAME_NOREPLACE, a crash can leave a file under both names.

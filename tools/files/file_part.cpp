@@ -20,6 +20,14 @@ constexpr std::uint64_t kLastPart = 1;
 constexpr std::uint64_t kAbortPart = 2;
 constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 62U;
 
+std::string_view get_reason_suffix(RejectionCode code) {
+  if (code == RejectionCode::same_file) {
+    return " is the receiver's own copy";
+  }
+  return code == RejectionCode::missing_part ? "; send the file again"
+                                             : ", and the file may have been taken before";
+}
+
 }  // namespace
 
 DigestBuilder::DigestBuilder() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
@@ -35,10 +43,13 @@ void DigestBuilder::add_field(std::string_view text) {
   add_bytes(std::as_bytes(std::span(field)));
 }
 
-void DigestBuilder::add_file(const UniqueDescriptor& file, std::uint64_t offset) {
+void DigestBuilder::add_file(const UniqueDescriptor& file, std::uint64_t offset,
+                             std::uint64_t end) {
   std::vector<std::byte> block(64_KiB);
-  while (const auto count = static_cast<std::size_t>(check_call(
-             pread(file.get(), block.data(), block.size(), static_cast<off_t>(offset)), "read"))) {
+  while (const auto count = static_cast<std::size_t>(
+             check_call(pread(file.get(), block.data(), std::min(block.size(), end - offset),
+                              static_cast<off_t>(offset)),
+                        "read"))) {
     add_bytes(std::span(block).first(count));
     offset += count;
   }
@@ -48,6 +59,14 @@ Digest DigestBuilder::finish_digest() {
   Digest digest{};
   PW_CHECK(EVP_DigestFinal(context_.get(), digest.data(), nullptr) == 1);
   return digest;
+}
+
+Rejection make_file_rejection(RejectionCode code, std::string_view subject) {
+  return {code, fmt::format("{}{}", subject, get_reason_suffix(code))};
+}
+
+bool is_file_rejection(RejectionCode code, std::string_view reason) {
+  return reason.ends_with(get_reason_suffix(code));
 }
 
 void check_file_name(std::string_view name) {

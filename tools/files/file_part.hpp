@@ -21,8 +21,9 @@ class DigestBuilder {
   void add_bytes(std::span<const std::byte> bytes);
   /// Adds `text` after its length, so that consecutive fields cannot be confused.
   void add_field(std::string_view text);
-  /// Adds the content from `offset` on.
-  void add_file(const UniqueDescriptor& file, std::uint64_t offset = 0);
+  /// Adds the content from `offset` up to `end`, or to the end of the file.
+  void add_file(const UniqueDescriptor& file, std::uint64_t offset = 0,
+                std::uint64_t end = UINT64_MAX);
   Digest finish_digest();
 
  private:
@@ -46,6 +47,12 @@ struct Rejection : std::runtime_error {
 
   RejectionCode code;
 };
+
+/// `send` acts on `missing_part`, `same_file` and `unknown_outcome`, whose numbers any application
+/// may use. So `receive` ends the reason of each with a fixed text, after `subject`.
+Rejection make_file_rejection(RejectionCode code, std::string_view subject);
+/// Whether `make_file_rejection` can have returned `reason` for `code`.
+bool is_file_rejection(RejectionCode code, std::string_view reason);
 
 struct FilePart {
   /// See file_identity.hpp.

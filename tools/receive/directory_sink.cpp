@@ -42,6 +42,24 @@ void copy_content(const UniqueDescriptor& source, const UniqueDescriptor& target
   sync_file(target);
 }
 
+/// Whether a mount can show a file with `version` as the source of `part`, which is to be deleted.
+/// Such a mount keeps the modification time, but may lower its resolution.
+bool may_be_removed_source(const IncomingPart& part, const FileVersion& version) {
+  static constexpr std::array<Duration, 7> kResolutions = {1ns, 100ns, 1us, 1ms, 10ms, 1s, 2s};
+  const Duration time(version.modification_time);
+  return part.source && part.source->removes_source &&
+         std::ranges::any_of(kResolutions, [&](Duration resolution) {
+           return time - time % resolution == Duration(part.source->modification_time);
+         });
+}
+
+bool try_shift_modification_time(const UniqueDescriptor& file) {
+  const struct stat status = read_status(file);
+  std::array times = {status.st_atim, status.st_mtim};
+  times[1].tv_sec -= kOwnCopyTimeShift / 1s;
+  return futimens(file.get(), times.data()) == 0;
+}
+
 /// The place of one file in the directory.
 class Destination {
  public:
@@ -66,9 +84,9 @@ class Destination {
       return false;
     }
     sync_file(existing);
-    if (is_source_file(file_.part, version)) {
-      throw Rejection(RejectionCode::same_file,
-                      fmt::format("{} is the receiver's own copy", file_.part.name));
+    if (is_source_file(file_.part, version) ||
+        (may_be_removed_source(file_.part, version) && !try_shift_modification_time(existing))) {
+      throw make_file_rejection(RejectionCode::same_file, "the source");
     }
     return true;
   }
@@ -78,9 +96,18 @@ class Destination {
     return version && is_source_file(file_.part, *version);
   }
 
+  bool may_be_source() const {
+    const auto version = FileVersion::read_version(parent_.get(), name_);
+    return version && may_be_removed_source(file_.part, *version);
+  }
+
   /// Returns false if the name exists and `overwrites` is false.
   bool publish_file(bool overwrites) const {
     const UniqueDescriptor& partial_directory = file_.partial_files.get_directory();
+    // A retry may be for lack of room for the copy. The other run then finds the published file.
+    if (file_.is_shared && !file_.part.is_retry) {
+      return publish_copy(overwrites);
+    }
     try {
       if (read_inherited_attributes(partial_directory) == read_inherited_attributes(parent_)) {
         return rename_file(partial_directory, file_.part.partial_name, overwrites);
@@ -104,7 +131,7 @@ class Destination {
 
   /// For a directory on another file system, or with another group or default access list.
   bool publish_copy(bool overwrites) const {
-    const std::string name = ".pullwire-" + file_.part.partial_name;
+    const std::string name = file_.partial_files.record_copy(file_.part);
     const auto remove_copy = [&] { unlinkat(parent_.get(), name.c_str(), 0); };
     remove_copy();
     try {
@@ -133,7 +160,11 @@ class DirectorySink final : public Sink {
   void take_file(const IncomingFile& file) override {
     const Destination destination(file);
     reject_permanent_errors([&] {
-      if (!destination.publish_file(overwrites_ && !destination.is_source()) &&
+      if (destination.may_be_source() && destination.has_expected_content()) {
+        return;
+      }
+      if (!destination.publish_file(overwrites_ && !file.part.keeps_existing &&
+                                    !destination.is_source()) &&
           !destination.has_expected_content()) {
         throw Rejection(RejectionCode::file_exists,
                         fmt::format("a different file is named {}", file.part.name));

@@ -5,13 +5,13 @@
 namespace pullwire::tool {
 namespace {
 
-constexpr Duration kHistoryAge = std::chrono::days(90);
 /// Also the time that senders get to resume their files after a long stop of the receiver.
 constexpr Duration kMaxInterval = 10min;
 
 void remove_expired(const BatchContext& context, Duration partial_timeout,
                     const std::stop_token& stop) {
   try {
+    context.writers.remove_idle_writers(partial_timeout);
     remove_old_partial_files(context.root, partial_timeout, context.output);
     while (!stop.stop_requested() && context.history.remove_old_records(kHistoryAge)) {
       // Lets the workers take the history's lock.

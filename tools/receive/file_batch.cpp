@@ -34,16 +34,18 @@ bool has_digest(const UniqueDescriptor& file, const Digest& digest) {
 
 /// A rejection says that the file had no effect, which is unknown if it `may_be_taken`.
 Rejection make_loss_rejection(std::string_view cause, bool may_be_taken) {
-  if (may_be_taken) {
-    return {RejectionCode::unknown_outcome,
-            fmt::format("{}, and the file may have been taken before", cause)};
-  }
-  return {RejectionCode::missing_part, fmt::format("{}; send the file again", cause)};
+  return make_file_rejection(
+      may_be_taken ? RejectionCode::unknown_outcome : RejectionCode::missing_part, cause);
 }
 
 Rejection make_missing_part_rejection(const Message& message, const IncomingPart& part) {
   return make_loss_rejection(fmt::format("the data before offset {} is missing", part.offset),
                              message.redelivered());
+}
+
+/// A file's record has only its latest verdict. An earlier one moves to this key.
+UniqueId make_verdict_key(const UniqueId& history_key, std::string_view message_id) {
+  return hash_fields({view_bytes(history_key.bytes), message_id});
 }
 
 /// Messages of one sender that share their syncs.
@@ -72,6 +74,10 @@ class Batch {
     IncomingPart part;
     Action action = Action::none;
     bool is_repeat = false;
+    /// Whether another run of `send` needs the partial file.
+    bool is_shared = false;
+    /// The file's record before this hand-over.
+    std::optional<HistoryRecord> record;
     std::optional<Rejection> rejection;
     std::string reply;
 
@@ -86,9 +92,14 @@ class Batch {
       Entry entry;
       try {
         entry.part = read_incoming_part(message);
-        if (ended_files.contains(entry.part.partial_name)) {
+        if (entry.part.is_abort && entry.part.transfer_id == UniqueId()) {
+          // The sender's outbox had only the tag left.
+          entry.part.partial_name = partial_files_.find_file(message.tag());
+        }
+        if (ended_files.contains(entry.part.partial_name) || needs_earlier_verdict(entry.part)) {
           return;
         }
+        entry.is_shared = context_.writers.add_part(message, entry.part);
         write_part(message, entry);
       } catch (const Rejection& rejection) {
         entry.rejection = rejection;
@@ -108,17 +119,41 @@ class Batch {
     }
   }
 
+  /// A repeat must find the first hand-over in the history. And a newer version must not be
+  /// published before the verdict on the older one is stored, or a replay would publish that again.
+  bool needs_earlier_verdict(const IncomingPart& part) const {
+    return part.is_last && std::ranges::any_of(entries_, [&](const Entry& entry) {
+             return entry.part.is_last &&
+                    (entry.part.name == part.name ||
+                     (part.history_key && entry.part.history_key == part.history_key));
+           });
+  }
+
+  /// Returns the record with the verdict on this very message, if there is one.
+  std::optional<HistoryRecord> find_verdict(const Entry& entry) const {
+    if (!entry.record || !entry.part.is_last) {
+      return std::nullopt;
+    }
+    return entry.record->settled_message == entry.part.message_id
+               ? entry.record
+               : context_.history.find_record(
+                     make_verdict_key(entry.record->key, entry.part.message_id));
+  }
+
   void write_part(const Message& message, Entry& entry) {
     const IncomingPart& part = entry.part;
     if (part.is_abort) {
       return;
     }
-    const auto record =
-        part.history_key ? context_.history.find_record(*part.history_key) : std::nullopt;
-    entry.is_repeat = message.redelivered() || record;
-    if (record && record->settled_message == part.message_id) {
-      entry.rejection = record->rejection;
-      entry.reply = record->reply;
+    if (part.history_key) {
+      entry.record = context_.history.find_record(*part.history_key);
+    }
+    entry.is_repeat =
+        message.redelivered() || entry.record ||
+        (part.is_last && part.history_key && context_.history.may_lack_record(part.source));
+    if (const auto verdict = find_verdict(entry)) {
+      entry.rejection = verdict->rejection;
+      entry.reply = verdict->reply;
       return;
     }
     UniqueDescriptor file;
@@ -134,7 +169,7 @@ class Batch {
     if (part.is_last) {
       if (!has_digest(file, part.digest)) {
         throw make_loss_rejection("the received data does not match its SHA-256",
-                                  message.redelivered() && record);
+                                  message.redelivered() && entry.record);
       }
       entry.action = Action::take_file;
     }
@@ -158,8 +193,8 @@ class Batch {
     std::vector<IncomingFile> taken_files;
     for (std::size_t index = 0; index < entries_.size(); ++index) {
       Entry& entry = entries_[index];
-      const IncomingFile file{root_,      partial_files_,  messages_[index],
-                              entry.part, entry.is_repeat, entry.reply};
+      const IncomingFile file{root_,           partial_files_, messages_[index], entry.part,
+                              entry.is_repeat, entry.reply,    entry.is_shared};
       try {
         if (entry.action == Action::take_file) {
           context_.sink.take_file(file);
@@ -183,26 +218,29 @@ class Batch {
     return failure;
   }
 
-  /// They answer a last part that comes again, after a crash, when its partial file is gone.
+  /// They answer a last part that comes again, after a crash, so that its file is not taken again.
   void store_verdicts() {
     try {
       context_.history.store_records(list_records(true));
     } catch (const std::runtime_error& error) {
       // Without them, only a crash before the receipt repeats the file; a retry would for certain.
       context_.output.print_diagnostic(LogLevel::warning, error.what());
+      context_.history.defer_records(list_records(true));
     }
   }
 
   std::vector<HistoryRecord> list_records(bool is_settled) const {
     std::vector<HistoryRecord> records;
     for (const Entry& entry : entries_) {
-      // A stored file of one part can be judged again from its message.
-      const bool needs_verdict = entry.part.offset > 0 || !context_.sink.stores_files();
-      if (entry.action == Action::take_file && entry.part.history_key &&
-          (!is_settled || needs_verdict)) {
-        records.push_back({*entry.part.history_key, is_settled ? entry.part.message_id : "",
-                           entry.rejection, entry.reply});
+      if (entry.action != Action::take_file || !entry.part.history_key) {
+        continue;
       }
+      if (!is_settled && entry.record && !entry.record->settled_message.empty()) {
+        records.push_back(*entry.record);
+        records.back().key = make_verdict_key(entry.record->key, entry.record->settled_message);
+      }
+      records.push_back({*entry.part.history_key, is_settled ? entry.part.message_id : "",
+                         entry.rejection, entry.reply});
     }
     return records;
   }
@@ -213,7 +251,10 @@ class Batch {
     }
     Output::wait_for_results();
     for (const Entry& entry : entries_) {
-      if (entry.ends_file()) {
+      if (entry.ends_file() && entry.is_shared) {
+        context_.writers.remove_writer(messages_.front(), entry.part);
+      } else if (entry.ends_file()) {
+        context_.writers.remove_all_writers(messages_.front(), entry.part);
         partial_files_.remove_file(entry.part);
       }
       if (entry.rejection) {
@@ -238,7 +279,7 @@ class Batch {
           fmt::format("rejected a message of {}: {}", sender_name, entry.rejection->what()));
     } else if (part.is_last) {
       Json headers = Json::object();
-      for (const Header& header : message.headers()) {
+      for (const Header& header : list_user_headers(message.headers())) {
         headers[header.name] = header.value;
       }
       context_.output.print_result({{"event", "file"},

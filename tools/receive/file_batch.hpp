@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "receive/file_history.hpp"
+#include "receive/partial_file_writers.hpp"
 #include "receive/sinks.hpp"
 
 namespace pullwire::tool {
@@ -12,6 +13,7 @@ struct BatchContext {
   /// Opened for each batch, so that it may be replaced.
   std::filesystem::path root;
   FileHistory& history;
+  PartialFileWriters& writers;
   Sink& sink;
   /// Bounds the descriptors that one batch holds.
   std::size_t max_message_count;

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <sqlite3.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "common/errors.hpp"
 
 namespace pullwire::tool {
@@ -12,11 +15,12 @@ namespace {
 // earlier process may have left only in the page cache.
 constexpr const char* kSetup = R"(
   PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-  PRAGMA wal_autocheckpoint = 100;
-  CREATE TABLE IF NOT EXISTS files (
+  PRAGMA wal_autocheckpoint = 100; PRAGMA wal_checkpoint(TRUNCATE);)";
+constexpr const char* kCreateTables = R"(
+  CREATE TABLE files (
     key BLOB NOT NULL UNIQUE, time INTEGER NOT NULL, settled_message TEXT NOT NULL,
     rejection_code INTEGER NOT NULL, rejection_reason TEXT NOT NULL);
-  PRAGMA wal_checkpoint(TRUNCATE);)";
+  CREATE TABLE gaps (end_time INTEGER NOT NULL);)";
 
 void check_result(sqlite3* database, int result) {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) {
@@ -26,7 +30,7 @@ void check_result(sqlite3* database, int result) {
   const bool is_damaged = result == SQLITE_CORRUPT || result == SQLITE_NOTADB;
   throw std::runtime_error(fmt::format(
       "the file history {}: {}{}", path == nullptr ? "" : path, sqlite3_errmsg(database),
-      is_damaged ? "; delete it to go on, without flags for files that were taken before" : ""));
+      is_damaged ? "; delete it to go on, with a flag on every older file" : ""));
 }
 
 class Statement {
@@ -73,11 +77,23 @@ std::int64_t read_unix_time() {
   return std::chrono::system_clock::now().time_since_epoch() / 1s;
 }
 
+/// Reads the clock that gives files their times, in nanoseconds.
+std::int64_t read_file_clock() {
+  timespec time{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &time);
+  return (std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)).count();
+}
+
+bool has_table(sqlite3* database, const char* name) {
+  return Statement(database, "SELECT 1 FROM sqlite_schema WHERE name = ?").run_with(name);
+}
+
 }  // namespace
 
-FileHistory::FileHistory(const std::filesystem::path& directory)
+FileHistory::FileHistory(const std::filesystem::path& directory, bool has_predecessor)
     : path_(directory.empty() ? "" : absolute(directory / "files.db")),
-      database_(nullptr, sqlite3_close) {
+      database_(nullptr, sqlite3_close),
+      gap_end_time_(has_predecessor || path_.empty() ? read_file_clock() : 0) {
   sqlite3* database = nullptr;
   const int result = sqlite3_open(path_.c_str(), &database);
   database_.reset(database);
@@ -85,10 +101,30 @@ FileHistory::FileHistory(const std::filesystem::path& directory)
   if (!path_.empty()) {
     check_call(stat(path_.c_str(), &status_), "stat", path_.native());
   }
+  try {
+    set_up_database();
+  } catch (const std::runtime_error&) {
+    // The first use tries again, and reports the error.
+    return;
+  }
+}
+
+bool FileHistory::may_lack_record(const std::optional<SourceAttributes>& source) {
+  const auto lock = lock_database();
+  const std::int64_t now = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  if (!source) {
+    return !path_.empty() && Duration(now - gap_end_time_) < kHistoryAge;
+  }
+  // A send time in the future shows how far the sender's clock is ahead, at least.
+  const std::int64_t clock_offset = std::max<std::int64_t>(source->send_time - now, 0);
+  return gap_end_time_ != 0 && source->version_time - clock_offset < gap_end_time_;
 }
 
 std::optional<HistoryRecord> FileHistory::find_record(const UniqueId& key) {
   const auto lock = lock_database();
+  if (const auto entry = deferred_records_.find(key); entry != deferred_records_.end()) {
+    return entry->second;
+  }
   Statement select(database_.get(),
                    "SELECT settled_message, rejection_code, rejection_reason FROM files "
                    "WHERE key = ?");
@@ -113,17 +149,27 @@ void FileHistory::store_records(const std::vector<HistoryRecord>& records) {
   try {
     execute_statements("BEGIN");
     Statement insert(database_.get(), "INSERT OR REPLACE INTO files VALUES (?, ?, ?, ?, ?)");
-    for (const HistoryRecord& record : records) {
+    const auto insert_record = [&](const HistoryRecord& record) {
       insert.run_with(record.key, read_unix_time(), record.settled_message.c_str(),
                       record.rejection ? static_cast<std::int64_t>(record.rejection->code) : 0,
                       record.rejection ? record.rejection->what() : record.reply.c_str());
-    }
+    };
+    std::ranges::for_each(std::views::values(deferred_records_), insert_record);
+    std::ranges::for_each(records, insert_record);
     execute_statements("COMMIT");
+    deferred_records_.clear();
   } catch (const std::runtime_error&) {
     // On a full disk, the checkpoint lets the next commit reuse the log's blocks.
     sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
     sqlite3_wal_checkpoint(database_.get(), nullptr);
     throw;
+  }
+}
+
+void FileHistory::defer_records(const std::vector<HistoryRecord>& records) {
+  const std::lock_guard lock(mutex_);
+  for (const HistoryRecord& record : records) {
+    deferred_records_.insert_or_assign(record.key, record);
   }
 }
 
@@ -150,10 +196,29 @@ bool FileHistory::is_displaced() const {
 std::unique_lock<std::mutex> FileHistory::lock_database() {
   std::unique_lock lock(mutex_);
   if (!is_set_up_) {
-    execute_statements(kSetup);
-    is_set_up_ = true;
+    set_up_database();
   }
   return lock;
+}
+
+void FileHistory::set_up_database() {
+  // An earlier attempt may have failed inside its transaction.
+  sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
+  execute_statements(kSetup);
+  if (!has_table(database_.get(), "files")) {
+    execute_statements("BEGIN");
+    execute_statements(kCreateTables);
+    Statement(database_.get(), "INSERT INTO gaps VALUES (?)").run_with(gap_end_time_);
+    execute_statements("COMMIT");
+  } else if (has_table(database_.get(), "gaps")) {
+    Statement select(database_.get(), "SELECT max(end_time) FROM gaps");
+    select.run_with();
+    gap_end_time_ = select.read_integer(0);
+  } else {
+    // An earlier release has created it.
+    gap_end_time_ = 0;
+  }
+  is_set_up_ = true;
 }
 
 void FileHistory::execute_statements(const char* text) {

@@ -4,6 +4,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <charconv>
+
 #include "common/errors.hpp"
 #include "crypto/peer_name.hpp"
 #include "files/file_identity.hpp"
@@ -13,6 +16,52 @@ namespace pullwire::tool {
 namespace {
 
 constexpr const char* kPartialDirectory = ".partial";
+constexpr const char* kCopyPrefix = ".pullwire-";
+/// Follows a partial file's name in that of the file which has the name of its destination.
+constexpr const char* kCopyRecordSuffix = ".copy";
+
+bool is_expired(const FileVersion& version, Duration age) {
+  return std::chrono::system_clock::now().time_since_epoch() - Duration(version.modification_time) >
+         age;
+}
+
+/// Deletes the copy of `partial_name` and its record, unless one was written within `min_age`.
+void remove_copy(const UniqueDescriptor& root, const std::string& sender_name,
+                 const std::string& partial_name, std::optional<Duration> min_age) {
+  const auto is_in_use = [&](const std::optional<FileVersion>& version) {
+    return version && min_age && !is_expired(*version, *min_age);
+  };
+  const auto record_path =
+      std::filesystem::path(kPartialDirectory) / sender_name / (partial_name + kCopyRecordSuffix);
+  const UniqueDescriptor record(openat(root.get(), record_path.c_str(), O_NOFOLLOW | O_CLOEXEC));
+  std::array<char, PATH_MAX> name{};
+  if (!record || is_in_use(FileVersion::read_version(root.get(), record_path)) ||
+      read(record.get(), name.data(), name.size() - 1) < 0) {
+    return;
+  }
+  try {
+    const UniqueDescriptor directory =
+        open_descendant(open_file(root.get(), sender_name, O_DIRECTORY | O_NOFOLLOW),
+                        std::filesystem::path(name.data()).parent_path());
+    const std::string copy_name = kCopyPrefix + partial_name;
+    if (is_in_use(FileVersion::read_version(directory.get(), copy_name))) {
+      return;
+    }
+    check_call(unlinkat(directory.get(), copy_name.c_str(), 0), "unlink");
+  } catch (const std::system_error& error) {
+    if (error.code().value() != ENOENT) {
+      // The record stays for the next expiry.
+      return;
+    }
+  }
+  unlinkat(root.get(), record_path.c_str(), 0);
+}
+
+/// A failure only delays the expiry.
+void restore_write_time(const UniqueDescriptor& file, const struct stat& status) {
+  const std::array times = {status.st_atim, status.st_mtim};
+  futimens(file.get(), times.data());
+}
 
 IncomingPart wrap_raw_message(const Message& message) {
   // The padding makes name order equal send order within a stream.
@@ -28,11 +77,15 @@ IncomingPart wrap_raw_message(const Message& message) {
 }  // namespace
 
 IncomingPart read_incoming_part(const Message& message) {
-  const std::optional<FilePart> header = parse_file_part(message.payload());
+  const std::optional<FilePart> header = parse_tagged_part(message.payload(), message.tag());
   IncomingPart part =
       header ? IncomingPart{*header, to_string(header->transfer_id)} : wrap_raw_message(message);
   part.message_id = fmt::format("{}-{}", to_string(message.id().stream_id), message.id().sequence);
   part.file_id = part.message_id;
+  const std::vector<Header> headers = message.headers();
+  part.source = parse_source_header(headers);
+  part.keeps_existing = std::ranges::count(headers, kKeepExistingHeader, &Header::name) > 0;
+  part.is_retry = message.delivery_count() > 1;
   const bool is_from_send = PartTag::parse_value(message.tag()).has_value();
   if (header || is_from_send) {
     const std::string identity =
@@ -45,7 +98,8 @@ IncomingPart read_incoming_part(const Message& message) {
   return part;
 }
 
-PartialFiles::PartialFiles(const UniqueDescriptor& root, const std::string& sender_name) {
+PartialFiles::PartialFiles(const UniqueDescriptor& root, const std::string& sender_name)
+    : root_(root), sender_name_(sender_name) {
   // The handshake enforces this. A valid name has no "/" and does not start with ".".
   PW_CHECK(static_cast<bool>(validate_peer_name(sender_name)));
   directory_ = create_subdirectory(create_subdirectory(root, kPartialDirectory), sender_name);
@@ -62,11 +116,24 @@ UniqueDescriptor PartialFiles::write_part(const IncomingPart& part) const {
   if (!file && part.offset == 0) {
     file = open_file(directory_.get(), part.partial_name, kFlags | O_CREAT);
   }
-  const auto size = file ? static_cast<std::uint64_t>(read_status(file).st_size) : 0;
+  if (!file) {
+    return {};
+  }
+  const struct stat status = read_status(file);
+  const auto size = static_cast<std::uint64_t>(status.st_size);
   if (size < part.offset) {
     return {};
   }
-  write_at(file, part.offset, part.data);
+  // The modification time is that of the last new data. Even a write that fails changes it.
+  try {
+    write_at(file, part.offset, part.data);
+  } catch (const std::system_error&) {
+    restore_write_time(file, status);
+    throw;
+  }
+  if (part.is_retry && size >= part.get_end()) {
+    restore_write_time(file, status);
+  }
   if (part.is_last && size > part.get_end()) {
     check_call(ftruncate(file.get(), static_cast<off_t>(part.get_end())), "truncate");
   }
@@ -77,7 +144,39 @@ UniqueDescriptor PartialFiles::open_for_reading(const IncomingPart& part) const 
   return open_file(directory_.get(), part.partial_name, O_RDONLY | O_NOFOLLOW);
 }
 
+void PartialFiles::renew_file(const IncomingPart& part) const {
+  utimensat(directory_.get(), part.partial_name.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+}
+
+std::string PartialFiles::record_copy(const IncomingPart& part) const {
+  const UniqueDescriptor record = open_file(directory_.get(), part.partial_name + kCopyRecordSuffix,
+                                            O_WRONLY | O_CREAT | O_NOFOLLOW);
+  // The NUL ends the name, so that an existing record needs no truncation.
+  write_at(record, 0, std::as_bytes(std::span(part.name.c_str(), part.name.size() + 1)));
+  sync_file(record);
+  sync_file(directory_);
+  return kCopyPrefix + part.partial_name;
+}
+
+std::string PartialFiles::find_file(std::uint64_t tag) const {
+  for (const std::string& name : list_entry_names(directory_)) {
+    FilePart part{.is_abort = true};
+    auto& bytes = part.transfer_id.bytes;
+    if (name.size() != 2 * bytes.size()) {
+      continue;
+    }
+    for (std::size_t index = 0; index < bytes.size(); ++index) {
+      std::from_chars(&name[2 * index], &name[2 * index + 2], bytes[index], 16);
+    }
+    if (PartTag::from_part(part).get_value() == tag) {
+      return name;
+    }
+  }
+  return {};
+}
+
 void PartialFiles::remove_file(const IncomingPart& part) const {
+  remove_copy(root_, sender_name_, part.partial_name, std::nullopt);
   unlinkat(directory_.get(), part.partial_name.c_str(), 0);
 }
 
@@ -87,15 +186,21 @@ void PartialFiles::sync_directories() const {
   }
 }
 
+bool has_received_files(const std::filesystem::path& root) {
+  return exists(root / kPartialDirectory);
+}
+
 void remove_old_partial_files(const std::filesystem::path& root, Duration age,
                               const Output& output) {
   using std::filesystem::directory_iterator;
   std::error_code error;
   for (const auto& directory : directory_iterator(root / kPartialDirectory, error)) {
     for (const auto& file : directory_iterator(directory, error)) {
-      const auto write_time = file.last_write_time(error);
-      if (!error && std::filesystem::file_time_type::clock::now() - write_time > age &&
-          remove(file.path(), error)) {
+      const auto version = FileVersion::read_version(AT_FDCWD, file.path());
+      if (file.path().extension() == kCopyRecordSuffix) {
+        remove_copy(open_file(AT_FDCWD, root, O_DIRECTORY), directory.path().filename(),
+                    file.path().stem(), age);
+      } else if (version && is_expired(*version, age) && remove(file.path(), error)) {
         output.print_diagnostic(
             LogLevel::warning,
             fmt::format("removed {}, which --partial-timeout has expired", file.path().native()));

@@ -5,6 +5,7 @@
 
 #include "common/output.hpp"
 #include "files/file_part.hpp"
+#include "files/reserved_headers.hpp"
 #include "pullwire/receiver.hpp"
 
 namespace pullwire::tool {
@@ -21,6 +22,11 @@ struct IncomingPart : FilePart {
   std::optional<UniqueId> history_key;
   /// In a last part: the same text at every hand-over of this file.
   std::string file_id;
+  std::optional<SourceAttributes> source;
+  /// Whether it has kKeepExistingHeader.
+  bool keeps_existing = false;
+  /// Whether this receiver has had the message before.
+  bool is_retry = false;
 };
 
 /// The result borrows the payload. Throws Rejection.
@@ -29,22 +35,37 @@ IncomingPart read_incoming_part(const Message& message);
 /// One sender's incomplete files, in <root>/.partial/<sender name>/.
 class PartialFiles {
  public:
+  /// `root` must outlive it.
   PartialFiles(const UniqueDescriptor& root, const std::string& sender_name);
 
   /// Writes `part`, without a sync, and returns the file.
   /// Returns no descriptor if the file lacks data before `part.offset`.
   UniqueDescriptor write_part(const IncomingPart& part) const;
   UniqueDescriptor open_for_reading(const IncomingPart& part) const;
+  /// Restarts the file's --partial-timeout.
+  void renew_file(const IncomingPart& part) const;
+  /// Durably records that the file is being copied to its directory, so that the copy can be found
+  /// after a crash. Returns the hidden name that the copy must have.
+  std::string record_copy(const IncomingPart& part) const;
+  /// Also deletes a recorded copy.
   void remove_file(const IncomingPart& part) const;
+  /// Returns the name of the file whose parts have the identity of `tag`, or an empty one.
+  std::string find_file(std::uint64_t tag) const;
   /// Makes the names of new files durable.
   void sync_directories() const;
   const UniqueDescriptor& get_directory() const { return directory_; }
 
  private:
+  const UniqueDescriptor& root_;
+  std::string sender_name_;
   UniqueDescriptor directory_;
 };
 
-/// Deletes the partial files below `root` that were last written more than `age` ago.
+/// Whether a receiver has written a partial file below `root`, at any time.
+bool has_received_files(const std::filesystem::path& root);
+
+/// Deletes the partial files and hidden copies below `root` that were last written more than `age`
+/// ago.
 void remove_old_partial_files(const std::filesystem::path& root, Duration age,
                               const Output& output);
 

@@ -9,9 +9,11 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <mutex>
 
 #include "common/errors.hpp"
 #include "common/signals.hpp"
+#include "receive/program_lock.hpp"
 #include "receive/sinks.hpp"
 
 namespace pullwire::tool {
@@ -36,7 +38,7 @@ std::vector<std::string> make_environment(const IncomingFile& file) {
                                         "PULLWIRE_MESSAGE_ID=" + file.part.file_id,
                                         fmt::format("PULLWIRE_TAG={}", file.message.tag()),
                                         fmt::format("PULLWIRE_REDELIVERED={:d}", file.is_repeat)};
-  for (Header& header : file.message.headers()) {
+  for (Header& header : list_user_headers(file.message.headers())) {
     for (char& character : header.name) {
       character = character == '-' ? '_' : static_cast<char>(std::toupper(character));
     }
@@ -50,10 +52,10 @@ std::vector<std::string> make_environment(const IncomingFile& file) {
   return variables;
 }
 
-/// A pipe for the programs' diagnostics, which a full standard error does not block.
+/// A pipe for the programs' output, which a full standard output or error does not block.
 class DiagnosticPipe {
  public:
-  DiagnosticPipe() {
+  explicit DiagnosticPipe(void (*forward_bytes)(std::string_view)) : forward_bytes_(forward_bytes) {
     std::array<int, 2> ends{};
     check_call(pipe2(ends.data(), O_CLOEXEC), "pipe");
     read_end_ = UniqueDescriptor(ends[0]);
@@ -68,16 +70,20 @@ class DiagnosticPipe {
 
   int get_write_end() const { return write_end_.get(); }
 
- private:
+  /// On return, all that was written before the call has been forwarded.
   void forward_available(Duration timeout) {
     pollfd request{.fd = read_end_.get(), .events = POLLIN};
-    if (poll(&request, 1, static_cast<int>(timeout / 1ms)) > 0) {
+    poll(&request, 1, static_cast<int>(timeout / 1ms));
+    const std::lock_guard lock(mutex_);
+    if (poll(&request, 1, 0) > 0) {
       const ssize_t size = read(read_end_.get(), buffer_.data(), buffer_.size());
-      Output::forward_diagnostics(
-          {buffer_.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))});
+      forward_bytes_({buffer_.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))});
     }
   }
 
+ private:
+  void (*forward_bytes_)(std::string_view);
+  std::mutex mutex_;
   UniqueDescriptor read_end_;
   UniqueDescriptor write_end_;
   /// A pipe's capacity.
@@ -98,10 +104,15 @@ class ProgramSink final : public Sink {
       reply_file = UniqueDescriptor(memfd_create("reply", MFD_CLOEXEC));
       check_call(reply_file.get(), "memfd_create");
     }
-    const pid_t process = spawn_program(make_environment(file),
-                                        file.partial_files.open_for_reading(file.part), reply_file);
+    const ProgramLock lock(file.root, file.message.sender_name());
+    const pid_t process = spawn_program(
+        make_environment(file), file.partial_files.open_for_reading(file.part), reply_file, lock);
+    lock.record_process(process);
     int status = 0;
     check_call(waitpid(process, &status, 0), "wait");
+    results_.forward_available(0s);
+    // A file that the program asks for again is not abandoned.
+    file.partial_files.renew_file(file.part);
     if (!WIFEXITED(status)) {
       throw std::runtime_error(fmt::format("the program ended by signal {}", WTERMSIG(status)));
     }
@@ -136,7 +147,7 @@ class ProgramSink final : public Sink {
   }
 
   pid_t spawn_program(std::vector<std::string> environment, const UniqueDescriptor& input,
-                      const UniqueDescriptor& reply_file) {
+                      const UniqueDescriptor& reply_file, const ProgramLock& lock) {
     posix_spawn_file_actions_t actions;
     posix_spawn_file_actions_init(&actions);
     posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
@@ -145,11 +156,19 @@ class ProgramSink final : public Sink {
       posix_spawn_file_actions_adddup2(&actions, reply_file.get(), STDOUT_FILENO);
     } else if (output_.options.is_json) {
       posix_spawn_file_actions_adddup2(&actions, diagnostics_.get_write_end(), STDOUT_FILENO);
+    } else {
+      posix_spawn_file_actions_adddup2(&actions, results_.get_write_end(), STDOUT_FILENO);
     }
+    // Clears FD_CLOEXEC.
+    posix_spawn_file_actions_adddup2(&actions, lock.get_descriptor(), lock.get_descriptor());
     // In a session of its own, the program does not get the terminal's signals for the receiver.
     posix_spawnattr_t attributes;
     posix_spawnattr_init(&attributes);
-    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGDEF);
+    // The metrics server ignores SIGPIPE, which the program would inherit.
+    sigset_t default_signals;
+    sigfillset(&default_signals);
+    posix_spawnattr_setsigdefault(&attributes, &default_signals);
     pid_t process = 0;
     const int error =
         posix_spawnp(&process, arguments_.front().c_str(), &actions, &attributes,
@@ -165,7 +184,8 @@ class ProgramSink final : public Sink {
   std::vector<std::string> arguments_;
   bool sends_replies_;
   const Output& output_;
-  DiagnosticPipe diagnostics_;
+  DiagnosticPipe diagnostics_{Output::forward_diagnostics};
+  DiagnosticPipe results_{Output::forward_results};
 };
 
 }  // namespace

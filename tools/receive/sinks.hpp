@@ -17,6 +17,8 @@ struct IncomingFile {
   bool is_repeat;
   /// `take_file` may set it.
   std::string& reply;
+  /// Whether another run of `send` still needs the partial file.
+  bool is_shared;
 };
 
 /// Called from several threads, but from one at a time for each sender name. The methods throw

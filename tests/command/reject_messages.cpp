@@ -1,0 +1,26 @@
+// An aggregator that rejects every message with one code, and prints a line for each.
+//
+// Usage: reject_messages CERTIFICATE KEY AUTHORITY HOST:PORT CODE
+#include <iostream>
+#include <pullwire/pullwire.hpp>
+
+int main(int argument_count, char** arguments) {
+  using namespace pullwire;
+  if (argument_count != 6) {
+    return 2;
+  }
+  const auto credentials = Credentials::load_files({arguments[1], arguments[2], arguments[3]});
+  auto receiver = credentials ? Receiver::open({.credentials = *credentials,
+                                                .listen = {arguments[4]},
+                                                .receipts = ReceiptStore::in_memory()})
+                              : credentials.error();
+  if (!receiver) {
+    std::cerr << receiver.error().message << '\n';
+    return 2;
+  }
+  while (auto message = receiver->receive(kNoTimeout)) {
+    std::cout << "rejected\n" << std::flush;
+    message->reject(static_cast<std::uint32_t>(std::stoul(arguments[5])), "unknown account");
+  }
+  return 0;
+}
