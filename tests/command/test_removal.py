@@ -141,7 +141,7 @@ class RemovalTest(CommandCase):
 
     def test_file_that_replaces_a_delivered_one_is_not_removed(self) -> None:
         path = self.write_file("x", b"old")
-        sender = self.start_sender("x", "--remove", prefix=inject_faults("rename:1:stop"))
+        sender = self.start_sender("x", "--remove", prefix=inject_faults("renameat2:1:stop"))
         wait_until(lambda: is_stopped(sender))
         self.write_file("new", b"new").rename(path)
         sender.child.send_signal(signal.SIGCONT)
@@ -149,7 +149,7 @@ class RemovalTest(CommandCase):
 
     def test_kill_during_the_removal_leaves_nothing_hidden(self) -> None:
         self.write_file("source/x", b"x")
-        sender = self.start_sender("source", "--remove", prefix=inject_faults("unlink:1:kill"))
+        sender = self.start_sender("source", "--remove", prefix=inject_faults("unlinkat:1:kill"))
         self.assertEqual(sender.wait_for_exit(), -signal.SIGKILL)
         self.start_sender("--watch", "--remove", "source")
         wait_until(lambda: not os.listdir(self.directory / "source"))
@@ -159,7 +159,7 @@ class RemovalTest(CommandCase):
         self.receiver.stop()
         receiver = self.start_receiver("--directory=inbox", "--overwrite")
         self.write_file("source/x", b"old")
-        sender = self.start_sender("source", "--remove", prefix=inject_faults("unlink:1:kill"))
+        sender = self.start_sender("source", "--remove", prefix=inject_faults("unlinkat:1:kill"))
         self.assertEqual(sender.wait_for_exit(), -signal.SIGKILL)
         self.write_file("source/x", b"newer")
         self.send_files("source", "--remove")

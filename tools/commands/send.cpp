@@ -61,13 +61,22 @@ class SendCommand final : public Command {
     Output::start_writer_threads(settings_.is_watching);
     check_paths();
     settings_.sender.uplinks = list_uplinks(settings_.sender);
+    const auto report_hidden = [&](const std::filesystem::path& path) {
+      output.print_diagnostic(
+          LogLevel::warning,
+          fmt::format(
+              "skipping {}: with --remove, a name that starts with \".\" marks an unfinished file",
+              path.native()));
+    };
+    const ListingOptions listing_options{.skips_hidden = settings_.removes_files,
+                                         .restores_removals = settings_.removes_files,
+                                         .report_hidden = report_hidden};
     std::deque<InputFile> inputs;
     for (const std::filesystem::path& path : settings_.paths) {
       if (path == "-") {
         inputs.push_back({path, get_input_name()});
       } else if (!settings_.is_watching) {
-        std::ranges::move(list_input_files(path, {.restores_removals = settings_.removes_files}),
-                          std::back_inserter(inputs));
+        std::ranges::move(list_input_files(path, listing_options), std::back_inserter(inputs));
       }
     }
     SendSession session(settings_, output, std::move(inputs));

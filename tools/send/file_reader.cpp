@@ -15,21 +15,28 @@
 namespace pullwire::tool {
 namespace {
 
-UniqueDescriptor open_input(const InputFile& input) {
+constexpr std::uint64_t kVerificationBlockSize = 16_MiB;
+constexpr const char* kChangedReason = "the file changed while it was being read";
+
+UniqueDescriptor open_input_directory(const InputFile& input) {
   if (!input.listing_error.empty()) {
     throw std::runtime_error(input.listing_error);
   }
+  return input.path == "-" ? UniqueDescriptor() : open_parent_directory(input.root, input.path);
+}
+
+UniqueDescriptor open_input(const UniqueDescriptor& directory, const InputFile& input) {
   if (input.path == "-") {
     const bool is_readable = (fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) != O_WRONLY;
     return UniqueDescriptor(check_call(fcntl(is_readable ? STDIN_FILENO : -1, F_DUPFD_CLOEXEC, 0),
                                        "read standard input"));
   }
-  if (const auto version = FileVersion::read_version(AT_FDCWD, input.path);
+  if (const auto version = FileVersion::read_version(directory.get(), input.path.filename());
       input.is_listed && version && !version->is_regular) {
     throw Rejection(RejectionCode::unusable_name, "not a regular file");
   }
   // O_NONBLOCK keeps a FIFO without a writer from blocking the open.
-  return open_file(AT_FDCWD, input.path,
+  return open_file(directory.get(), input.path.filename(),
                    O_RDONLY | O_NONBLOCK | (input.is_listed ? O_NOFOLLOW : 0));
 }
 
@@ -47,7 +54,8 @@ OutgoingPart make_abort_part(const UniqueId& transfer_id, const std::string& nam
 }
 
 FileReader::FileReader(const InputFile& input, const ReadOptions& options)
-    : file_(open_input(input)),
+    : directory_(open_input_directory(input)),
+      file_(open_input(directory_, input)),
       is_raw_(options.is_raw),
       state_(read_source_state(file_)),
       part_{.name = input.name},
@@ -100,13 +108,34 @@ bool FileReader::fill_buffer() {
 
 void FileReader::check_unchanged() const {
   if (state_.version.is_regular &&
-      !(part_.is_last ? is_unchanged(file_, state_)
-                      : FileVersion::read_version(file_).has_same_modification(state_.version))) {
-    throw std::runtime_error("the file changed while it was being read");
+      !FileVersion::read_version(file_).has_same_modification(state_.version)) {
+    throw std::runtime_error(kChangedReason);
   }
 }
 
+bool FileReader::verify_next_block() {
+  const std::uint64_t end = state_.start_offset + part_.offset + size_ - header_size_;
+  // The size of a file in /proc or /sys is unrelated to its content, which each read generates.
+  if (!state_.version.is_regular || end != state_.version.size) {
+    return true;
+  }
+  const std::uint64_t offset = state_.start_offset + verified_size_.value();
+  const std::uint64_t block_size = std::min(kVerificationBlockSize, end - offset);
+  verification_digest_.add_file(file_, offset, offset + block_size);
+  *verified_size_ += block_size;
+  if (offset + block_size < end) {
+    return false;
+  }
+  if (verification_digest_.finish_digest() != state_.digest) {
+    throw std::runtime_error(kChangedReason);
+  }
+  return true;
+}
+
 std::optional<OutgoingPart> FileReader::read_part() {
+  if (directory_ && state_.version.is_regular) {
+    sync_source(std::exchange(directory_, {}), file_);
+  }
   if (!fill_buffer()) {
     return std::nullopt;
   }
@@ -116,9 +145,15 @@ std::optional<OutgoingPart> FileReader::read_part() {
   }
   const std::span message(buffer_.get(), size_);
   const auto data = message.subspan(header_size_);
-  digest_.add_bytes(data);
-  if (part_.is_last) {
-    part_.digest = state_.digest = digest_.finish_digest();
+  if (!verified_size_) {
+    digest_.add_bytes(data);
+    if (part_.is_last) {
+      part_.digest = state_.digest = digest_.finish_digest();
+      verified_size_ = 0;
+    }
+  }
+  if (part_.is_last && !verify_next_block()) {
+    return std::nullopt;
   }
   check_unchanged();
   if (!is_raw_) {

@@ -29,7 +29,8 @@ class FileReader {
 
   /// Returns nothing if a pipe has too little input yet; wait for `get_descriptor` then.
   /// It also does so once at the end of a pipe, after which the caller must check for signals:
-  /// the one that ended the writer would make the input incomplete.
+  /// the one that ended the writer would make the input incomplete. Before the last part of a
+  /// regular file, it does so after each step of a second read.
   std::optional<OutgoingPart> read_part();
   int get_descriptor() const { return file_.get(); }
 
@@ -43,12 +44,20 @@ class FileReader {
   /// Returns false if it would block.
   bool fill_buffer();
   void check_unchanged() const;
+  /// Reads the next block of a regular file again, because a write through a memory mapping may
+  /// change no time. Returns whether the whole content has been verified.
+  bool verify_next_block();
 
+  /// Open until the file has been synced. Standard input has none.
+  UniqueDescriptor directory_;
   UniqueDescriptor file_;
   bool is_raw_;
   SourceState state_;
   FilePart part_;
   DigestBuilder digest_;
+  DigestBuilder verification_digest_;
+  /// How much has been read again. Set once `part_.digest` is.
+  std::optional<std::uint64_t> verified_size_;
   std::size_t header_size_;
   std::size_t capacity_;
   std::shared_ptr<std::byte[]> buffer_;

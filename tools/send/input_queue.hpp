@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "base/time.hpp"
@@ -16,10 +17,16 @@ struct InputFile {
   std::string name;
   /// Whether it was found in a directory; only a regular file is sent then.
   bool is_listed = false;
+  /// With `is_listed`, the argument in whose tree it was found.
+  std::filesystem::path root;
   /// Why this directory could not be listed.
   std::string listing_error;
   /// Earlier attempts in this run.
   std::uint32_t attempt_count = 0;
+  /// Whether one of those ended as `unknown`.
+  bool may_be_taken = false;
+  /// Another input has the same name, so this one must not replace a file at the receiver.
+  bool keeps_existing = false;
   /// Set if it was delivered, and only its removal is left.
   std::optional<SourceState> delivered_state;
 };
@@ -27,11 +34,14 @@ struct InputFile {
 struct ListingOptions {
   bool skips_hidden = false;
   bool restores_removals = false;
+  /// If set, gets each path that `skips_hidden` leaves out.
+  std::function<void(const std::filesystem::path&)> report_hidden;
 };
 
 /// Returns the files that `path` stands for, in name order. Directories are listed recursively; one
 /// that cannot be read is an element with `listing_error`.
-std::vector<InputFile> list_input_files(const std::filesystem::path& path, ListingOptions options);
+std::vector<InputFile> list_input_files(const std::filesystem::path& path,
+                                        const ListingOptions& options);
 
 class InputQueue {
  public:
@@ -44,6 +54,13 @@ class InputQueue {
   /// Ends an attempt. What the next scan finds under this path is a new file.
   void forget_file(const InputFile& input) { watched_files_.erase(input.path); }
 
+  /// Whether an input with another path has been sent under the name of `input`.
+  bool has_name_collision(const InputFile& input) const;
+  /// Whether that input is another file, and not an older version of `input`.
+  bool must_keep_existing(const InputFile& input) const;
+  /// Records that `input` is being sent.
+  void claim_name(const InputFile& input);
+
  private:
   struct WatchedFile {
     InputFile input;
@@ -55,6 +72,9 @@ class InputQueue {
 
   std::deque<InputFile> waiting_files_;
   std::map<std::filesystem::path, WatchedFile> watched_files_;
+  /// By name, the path of the input that may replace that file. With --watch, an entry lasts while
+  /// some file has its name.
+  std::map<std::string, std::filesystem::path> name_owners_;
 };
 
 }  // namespace pullwire::tool

@@ -1,6 +1,7 @@
 #include "send/recovered_files.hpp"
 
 #include "common/errors.hpp"
+#include "files/reserved_headers.hpp"
 #include "store/directory_outbox.hpp"
 #include "store/outbox_reader.hpp"
 
@@ -11,18 +12,30 @@ struct RecoveredMessage {
   std::optional<PartTag> tag;
   std::optional<FilePart> header;
   std::uint64_t data_size = 0;
-  bool has_completion = true;
+  /// Set if it gets a completion.
+  std::optional<MessageId> id;
+  bool has_stable_identity = true;
+  /// Set in a pending last part.
+  std::optional<RecoveredFile::Content> content;
 };
 
-RecoveredMessage describe_message(std::uint64_t tag, const SharedPayload& payload) {
-  RecoveredMessage result{PartTag::parse_value(tag)};
-  try {
-    result.header = parse_file_part(payload.bytes);
-  } catch (const Rejection&) {
-    // A raw file may begin with the magic number.
-    result.header.reset();
+RecoveredMessage describe_message(const OutboxEntry& entry) {
+  RecoveredMessage result{.tag = PartTag::parse_value(entry.tag.value()), .id = entry.id};
+  result.has_stable_identity = result.tag.has_value();
+  if (!entry.payload) {
+    return result;
   }
-  result.data_size = result.header ? result.header->data.size() : payload.bytes.size();
+  const std::span<const std::byte> payload = entry.payload->bytes;
+  result.header = parse_tagged_part(payload, *entry.tag);
+  result.data_size = result.header ? result.header->data.size() : payload.size();
+  if (!result.header) {
+    DigestBuilder digest;
+    digest.add_bytes(payload);
+    result.content = {payload.size(), digest.finish_digest(), list_user_headers(entry.headers)};
+  } else if (result.header->is_last) {
+    result.content = {result.header->offset + result.data_size, result.header->digest,
+                      list_user_headers(entry.headers)};
+  }
   if (!result.tag && result.header) {
     // Release 0.1.0 set no tags.
     result.tag = PartTag::from_part(*result.header);
@@ -37,14 +50,11 @@ std::map<std::uint64_t, RecoveredMessage> list_messages(OutboxReader& reader,
   check_status(reader.visit_entries(name, [&](const OutboxEntry& entry) {
     // A message that has lost its tag gets no completion.
     if (entry.tag) {
-      messages[entry.id.sequence] = entry.payload
-                                        ? describe_message(*entry.tag, *entry.payload)
-                                        : RecoveredMessage{PartTag::parse_value(*entry.tag)};
+      messages[entry.id.sequence] = describe_message(entry);
     }
   }));
   if (const auto tag = PartTag::parse_value(connection.last_stored_tag.value_or(0))) {
-    messages.try_emplace(connection.next_sequence - 1,
-                         RecoveredMessage{.tag = tag, .has_completion = false});
+    messages.try_emplace(connection.next_sequence - 1, RecoveredMessage{.tag = tag});
   }
   return messages;
 }
@@ -53,20 +63,26 @@ bool is_cut_off(const RecoveredFile& file) {
   return !file.is_whole && file.tag && file.tag->get_kind() != PartTag::Kind::abort;
 }
 
-void add_message(std::vector<RecoveredFile>& files, std::uint64_t sequence,
-                 const RecoveredMessage& message) {
+void add_message(std::vector<RecoveredFile>& files, const RecoveredMessage& message) {
   const bool continues_file = !files.empty() && is_cut_off(files.back()) && message.tag &&
                               !message.tag->is_first() &&
                               message.tag->get_prefix() == files.back().tag->get_prefix();
   RecoveredFile& file = continues_file ? files.back() : files.emplace_back();
   file.tag = message.tag;
   file.is_whole = !message.tag || message.tag->is_last();
+  file.has_stable_identity = message.has_stable_identity;
+  file.content = message.content;
+  if (!file.is_whole) {
+    file.identity = message.tag->get_identity();
+  }
   if (message.header) {
     file.name = message.header->name;
     file.transfer_id = message.header->transfer_id;
+    file.identity = PartTag::from_part({.transfer_id = file.transfer_id}).get_identity();
   }
-  if (message.has_completion) {
-    file.parts.push_back({sequence, message.data_size});
+  if (message.id) {
+    const bool is_last = message.tag ? message.tag->is_last() : message.content.has_value();
+    file.parts.push_back({*message.id, message.data_size, is_last});
   }
 }
 
@@ -79,7 +95,7 @@ RecoveredFiles read_recovered_files(const std::filesystem::path& outbox,
   for (const auto& [name, connection] : inspection.recovered.connections) {
     if (name == receiver_name) {
       for (const auto& [sequence, message] : list_messages(*inspection.reader, name, connection)) {
-        add_message(result.files, sequence, message);
+        add_message(result.files, message);
       }
     } else if (const auto count =
                    connection.pending_messages.count_values() + connection.outcomes.size()) {

@@ -7,8 +7,16 @@ namespace pullwire::tool {
 
 struct RecoveredFile {
   struct Part {
-    std::uint64_t sequence = 0;
+    MessageId id;
     std::uint64_t data_size = 0;
+    /// Whether it is known to end the file.
+    bool is_last = false;
+  };
+  struct Content {
+    std::uint64_t size = 0;
+    Digest digest{};
+    /// Those of --header.
+    std::vector<Header> headers;
   };
 
   /// Both are known only if a pending message has a file header.
@@ -16,9 +24,15 @@ struct RecoveredFile {
   UniqueId transfer_id;
   /// That of its latest message.
   std::optional<PartTag> tag;
+  /// False for release 0.1.0, which set no tags and had random transfer identifiers.
+  bool has_stable_identity = true;
+  /// That of the parts before the last, if it is known.
+  std::optional<std::uint64_t> identity;
+  /// Known only if the last part is pending.
+  std::optional<Content> content;
   /// The messages that will get a completion.
   std::vector<Part> parts;
-  /// Whether the outbox has stored its last part.
+  /// False if it is known that the outbox has not stored its last part.
   bool is_whole = true;
 };
 

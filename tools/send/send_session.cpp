@@ -6,37 +6,18 @@
 
 #include "common/errors.hpp"
 #include "common/signals.hpp"
-#include "wire/headers.hpp"
+#include "send/part_options.hpp"
 
 namespace pullwire::tool {
 namespace {
 
-constexpr std::uint64_t kDefaultPartSize = 1_MiB;
 constexpr Duration kScanInterval = 1s;
+/// Bounds the wait for abort parts at the end of a run, as does a fifth of --drain-timeout.
+constexpr Duration kMaxAbortTimeout = 1s;
 
-SendOptions make_send_options(const SendSettings& settings) {
-  SendOptions options{.headers = settings.headers};
-  if (settings.expire_after) {
-    options.expires_at = std::chrono::system_clock::now() +
-                         std::min<Duration>(*settings.expire_after, std::chrono::years(100));
-  }
-  return options;
-}
-
-std::uint64_t measure_headers(const SendSettings& settings) {
-  if (settings.headers.empty()) {
-    return 0;
-  }
-  const Result<SharedPayload> block = append_headers({}, settings.headers);
-  if (!block) {
-    throw UsageError("--header: " + block.error().message);
-  }
-  if (2 * block->bytes.size() > settings.endpoint.max_message_size) {
-    throw UsageError(
-        fmt::format("--header takes {} bytes; expected at most half of --max-message-size",
-                    block->bytes.size()));
-  }
-  return block->bytes.size();
+bool is_stream(const InputFile& input) {
+  std::error_code error;
+  return input.path == "-" || (!input.is_listed && is_other(input.path, error));
 }
 
 }  // namespace
@@ -46,9 +27,8 @@ SendSession::SendSession(const SendSettings& settings, const Output& output,
     : settings_(settings),
       output_(output),
       send_options_(make_send_options(settings)),
-      headers_size_(measure_headers(settings)),
       results_(settings, inputs_, output),
-      ledger_([this](Transfer& transfer) { results_.finish_transfer(transfer); }),
+      ledger_([this](Transfer& transfer) { finish_transfer(transfer); }),
       connect_options_(settings.sender.make_connect_options(settings.endpoint)),
       sender_(settings.sender.open_sender(settings.endpoint, settings.endpoint.load_credentials(),
                                           output)),
@@ -72,8 +52,7 @@ int SendSession::transfer_files(const ReloadFunction& reload_settings) {
   while (handle_reload_request(reload_settings), !is_stop_requested() && stop_reason_.empty()) {
     const bool has_more_work = send_parts();
     handle_results();
-    const bool has_input = current_ || !inputs_.get_waiting_files().empty();
-    if (!settings_.is_watching && !has_input && !ledger_.has_pending_messages()) {
+    if (!settings_.is_watching && !has_unfinished_files()) {
       break;
     }
     if (read_clock() >= deadline) {
@@ -81,7 +60,7 @@ int SendSession::transfer_files(const ReloadFunction& reload_settings) {
       may_drain_ = false;
     }
     run_periodic_tasks();
-    if (!has_more_work && (current_ || inputs_.get_waiting_files().empty())) {
+    if (!has_more_work && (current_ || !can_open_next_file())) {
       wait_for_work();
     }
   }
@@ -97,19 +76,26 @@ void SendSession::resume_files(RecoveredFiles recovered) {
                     "not send; drain them with --receiver-name {} and its --to",
                     settings_.sender.outbox.native(), count, name, name));
   }
-  std::map<std::uint64_t, std::shared_ptr<Transfer>> whole_files;
+  AdoptableFiles whole_files(settings_);
+  std::vector<std::shared_ptr<Transfer>> transfers;
   for (const RecoveredFile& file : recovered.files) {
     const auto transfer = std::make_shared<Transfer>(InputFile{.name = file.name});
+    transfer->identity = file.identity;
     for (const RecoveredFile::Part& part : file.parts) {
-      ledger_.add_part(transfer, part.sequence, part.data_size);
+      ledger_.add_part(transfer, part.id, part.data_size, part.is_last);
+      if (!file.is_whole && part.data_size > 0) {
+        withdrawn_ids_.push_back(part.id);
+      }
     }
     recovered_message_count_ += file.parts.size();
+    whole_files.add_file(file, transfer);
     if (!file.is_whole) {
-      transfer->identity = file.tag.value().get_identity();
       transfer->set_failure("incomplete", "that run ended before the file did; send it again");
-    } else if (file.tag) {
-      whole_files[file.tag->get_value()] = transfer;
+    } else if (file.identity && !file.name.empty() && !file.tag.value().is_first()) {
+      transfer->abort_part = make_abort_part(file.transfer_id, file.name,
+                                             PartTag::from_part({.transfer_id = file.transfer_id}));
     }
+    transfers.push_back(transfer);
     if (recovered.abort_part && &file == &recovered.files.back()) {
       current_ = transfer;
       part_ = std::move(recovered.abort_part);
@@ -118,51 +104,45 @@ void SendSession::resume_files(RecoveredFiles recovered) {
     }
   }
   adopt_inputs(whole_files);
+  for (const std::shared_ptr<Transfer>& transfer : transfers) {
+    if (transfer->identity && !transfer->is_adopted) {
+      results_.expect_file(*transfer->identity);
+    }
+  }
 }
 
-void SendSession::adopt_inputs(
-    const std::map<std::uint64_t, std::shared_ptr<Transfer>>& transfers) {
-  std::set<std::uint64_t> prefixes;
-  for (const auto& [tag, transfer] : transfers) {
-    prefixes.insert(PartTag::parse_value(tag).value().get_prefix());
-  }
-  const auto adopt_input = [&](const InputFile& input) {
-    FileReader reader(input, get_read_options());
-    std::optional<OutgoingPart> part;
-    while (prefixes.contains(reader.get_first_tag().get_prefix()) && !is_stop_requested() &&
-           !(part && part->tag.is_last())) {
-      part = reader.read_part();
-    }
-    const auto entry = part ? transfers.find(part->tag.get_value()) : transfers.end();
-    if (entry == transfers.end() || !entry->second->input.path.empty()) {
-      return false;
-    }
-    entry->second->input = input;
-    entry->second->state = reader.get_state();
-    entry->second->identity = reader.get_first_tag().get_identity();
-    return true;
-  };
+void SendSession::adopt_inputs(AdoptableFiles& files) {
   std::erase_if(inputs_.get_waiting_files(), [&](const InputFile& input) {
     try {
-      return !prefixes.empty() && input.path != "-" && is_regular_file(input.path) &&
-             adopt_input(input);
+      if (!files.adopt_input(input)) {
+        return false;
+      }
     } catch (const std::runtime_error&) {
       // The attempt to send it reports the error.
       return false;
     }
+    if (!settings_.is_raw) {
+      inputs_.claim_name(input);
+    }
+    must_expire_adopted_files_ = settings_.expire_after.has_value();
+    return true;
   });
 }
 
-ReadOptions SendSession::get_read_options() const {
-  const std::uint64_t limit = settings_.endpoint.max_message_size - headers_size_;
-  return {.message_size = settings_.is_raw ? limit : std::min(limit, kDefaultPartSize),
-          .is_raw = settings_.is_raw,
-          .checks_closed = settings_.removes_files && !settings_.assumes_closed};
+void SendSession::finish_transfer(Transfer& transfer) {
+  if (transfer.is_abort_only) {
+    return;
+  }
+  // The receiver deletes the partial file when it gives the last part a verdict.
+  if (transfer.has_failed() && transfer.rejection_code == 0) {
+    queue_abort_part(transfer);
+  }
+  results_.finish_transfer(transfer);
 }
 
 bool SendSession::send_parts() {
   for (int count = 0; count < 64; ++count) {
-    if (!current_ && inputs_.get_waiting_files().empty()) {
+    if (!current_ && !can_open_next_file()) {
       return false;
     }
     if (!current_) {
@@ -174,17 +154,38 @@ bool SendSession::send_parts() {
   return true;
 }
 
+bool SendSession::can_open_next_file() {
+  if (!abort_parts_.empty() || inputs_.get_waiting_files().empty()) {
+    return !abort_parts_.empty();
+  }
+  const InputFile& input = inputs_.get_waiting_files().front();
+  return !inputs_.has_name_collision(input) ||
+         std::ranges::none_of(ledger_.get_pending_parts(), [&](const TransferLedger::Part& part) {
+           return part.transfer->input.name == input.name;
+         });
+}
+
 void SendSession::open_next_file() {
-  const InputFile input = std::move(inputs_.get_waiting_files().front());
+  if (!abort_parts_.empty()) {
+    current_ = std::make_shared<Transfer>(Transfer{.outcome = "not_sent", .is_abort_only = true});
+    part_ = std::move(abort_parts_.front());
+    abort_parts_.pop_front();
+    return;
+  }
+  InputFile input = std::move(inputs_.get_waiting_files().front());
   inputs_.get_waiting_files().pop_front();
   if (input.delivered_state) {
     results_.remove_file(input);
     return;
   }
+  input.keeps_existing = inputs_.must_keep_existing(input);
   current_ = std::make_shared<Transfer>(input);
   try {
-    reader_.emplace(input, get_read_options());
+    reader_.emplace(input, make_read_options(settings_, input));
     current_->identity = reader_->get_first_tag().get_identity();
+    if (!settings_.is_raw) {
+      inputs_.claim_name(input);
+    }
   } catch (const OpenForWriting& error) {
     if (settings_.is_watching) {
       current_.reset();
@@ -220,12 +221,21 @@ bool SendSession::submit_part() {
   const OutgoingPart& part = part_.value();
   // The part that aborts a file must arrive whatever has ended the others.
   SendOptions options = reader_ ? send_options_ : SendOptions();
+  if (reader_) {
+    options.headers = make_part_headers(
+        settings_, current_->input,
+        part.tag.is_last() ? std::optional(reader_->get_state().version) : std::nullopt);
+  }
   options.tag = part.tag.get_value();
   const auto id = connection_.value().try_send(part.payload, options);
   if (!id && id.error().code == ErrorCode::would_block) {
     return false;
   }
-  ledger_.add_part(current_, get_value(id).sequence, part.data_size);
+  ledger_.add_part(current_, get_value(id), part.data_size, part.tag.is_last());
+  if (part.tag.get_kind() == PartTag::Kind::first) {
+    current_->abort_part =
+        make_abort_part(reader_->get_transfer_id(), current_->input.name, part.tag);
+  }
   if (reader_ && part.tag.is_last() && reader_->get_state().version.is_regular) {
     current_->state = reader_->get_state();
   }
@@ -238,9 +248,9 @@ bool SendSession::submit_part() {
 
 void SendSession::abandon_file(std::string_view reason) {
   current_->set_failure("not_sent", reason);
-  if (reader_ && current_->size > 0) {
-    part_ =
-        make_abort_part(reader_->get_transfer_id(), current_->input.name, reader_->get_first_tag());
+  if (current_->abort_part) {
+    withdraw_parts(*current_);
+    part_ = std::exchange(current_->abort_part, std::nullopt);
     reader_.reset();
   } else {
     part_.reset();
@@ -253,8 +263,32 @@ void SendSession::close_file() {
   ledger_.close_transfer(*std::exchange(current_, nullptr));
 }
 
+void SendSession::queue_abort_part(Transfer& transfer) {
+  if (auto part = std::exchange(transfer.abort_part, std::nullopt)) {
+    abort_parts_.push_back(*std::move(part));
+  }
+}
+
+void SendSession::withdraw_parts(const Transfer& transfer) {
+  for (const TransferLedger::Part& part : ledger_.get_pending_parts()) {
+    if (part.transfer.get() == &transfer) {
+      withdrawn_ids_.push_back(part.id);
+    }
+  }
+}
+
+bool SendSession::has_unfinished_files() {
+  return (current_ && !current_->is_abort_only) || !inputs_.get_waiting_files().empty() ||
+         std::ranges::any_of(ledger_.get_pending_parts(), [](const TransferLedger::Part& part) {
+           return !part.transfer->is_abort_only;
+         });
+}
+
 void SendSession::handle_results() {
   for (const Event& event : sender_.poll_events()) {
+    if (event.kind == EventKind::connected || event.kind == EventKind::disconnected) {
+      is_connected_ = event.kind == EventKind::connected;
+    }
     if (is_refusal(event) && !settings_.is_watching) {
       stop_reason_ = event.error.value().message;
       may_drain_ = false;
@@ -262,12 +296,25 @@ void SendSession::handle_results() {
     // A message that has lost its tag too gets no completion.
     has_damaged_outbox_ = has_damaged_outbox_ || event.kind == EventKind::storage_damaged;
   }
-  std::vector<Completion> completions = sender_.poll_completions({});
-  for (const Completion& completion : completions) {
-    ledger_.handle_completion(completion);
+  // A cancellation drops the payload, and with it the file name that a later run would print.
+  // The newest goes first, so that no file is taken after an earlier one was withdrawn.
+  for (; is_connected_ && !withdrawn_ids_.empty(); withdrawn_ids_.pop_back()) {
+    // After a timeout the outbox still syncs it.
+    static_cast<void>(sender_.cancel(withdrawn_ids_.back(), 0s));
   }
-  Output::wait_for_results();
-  std::ranges::for_each(completions, &Completion::acknowledge);
+  for (Completion& completion : sender_.poll_completions({})) {
+    ledger_.handle_completion(std::move(completion));
+  }
+  results_.sync_removals();
+  if (Output::wait_for_results() || !must_write_results()) {
+    ledger_.acknowledge_finished_transfers();
+  } else if (Output::has_lost_results() && stop_reason_.empty()) {
+    stop_reason_ = "standard output has failed; the unreported outcomes stay in the outbox";
+  }
+}
+
+bool SendSession::must_write_results() const {
+  return !settings_.sender.outbox.empty() && !settings_.is_watching;
 }
 
 void SendSession::handle_reload_request(const ReloadFunction& reload_settings) {
@@ -275,7 +322,7 @@ void SendSession::handle_reload_request(const ReloadFunction& reload_settings) {
   if (!tokens) {
     return;
   }
-  if (tokens->empty() && has_stream_input()) {
+  if (take_hangup() && has_stream_input()) {
     stop_reason_ = "a SIGHUP may have ended the input early; to reload, use `pullwire reload`";
     return;
   }
@@ -284,10 +331,18 @@ void SendSession::handle_reload_request(const ReloadFunction& reload_settings) {
 
 bool SendSession::has_stream_input() {
   return (reader_ && !reader_->get_state().version.is_regular) ||
-         std::ranges::count(inputs_.get_waiting_files(), "-", &InputFile::path) > 0;
+         std::ranges::any_of(inputs_.get_waiting_files(), is_stream);
 }
 
 void SendSession::run_periodic_tasks() {
+  if (must_expire_adopted_files_ && std::chrono::system_clock::now() >= send_options_.expires_at) {
+    must_expire_adopted_files_ = false;
+    for (const TransferLedger::Part& part : ledger_.get_pending_parts()) {
+      if (part.transfer->is_adopted) {
+        static_cast<void>(sender_.cancel(part.id, 0s));
+      }
+    }
+  }
   const Instant now = read_clock();
   if (settings_.is_watching && inputs_.get_waiting_files().empty() && now >= next_scan_) {
     next_scan_ = now + kScanInterval;
@@ -308,27 +363,56 @@ void SendSession::wait_for_work() {
   poll(requests.data(), requests.size(), kPollInterval / 1ms);
 }
 
-int SendSession::close_session() {
-  results_.stop_retrying();
-  const Instant deadline = make_deadline(may_drain_ ? settings_.drain_timeout : 0s);
-  if (reader_) {
-    abandon_file(stop_reason_.empty() ? "stopped by a signal" : stop_reason_);
-  }
-  while (handle_results(),
-         (current_ || ledger_.has_pending_messages()) && read_clock() < deadline) {
+void SendSession::drain_messages(Instant deadline) {
+  while (handle_results(), (current_ || !abort_parts_.empty() || ledger_.has_pending_messages()) &&
+                               read_clock() < deadline) {
+    if (!current_ && !abort_parts_.empty()) {
+      open_next_file();
+    }
     if (!current_ || !send_next_part()) {
       wait_for_work();
     }
   }
+}
+
+void SendSession::abort_partial_files(Duration timeout) {
+  bool is_withdrawing = false;
+  bool has_abandoned_file = false;
+  for (const TransferLedger::Part& part : ledger_.get_pending_parts()) {
+    Transfer& transfer = *part.transfer;
+    has_abandoned_file = has_abandoned_file || transfer.has_failed();
+    // The files behind a withdrawn one must not overtake it.
+    is_withdrawing = is_withdrawing || (settings_.sender.outbox.empty() && transfer.abort_part);
+    if (is_withdrawing && (part.is_last || part.data_size > 0)) {
+      withdrawn_ids_.push_back(part.id);
+      queue_abort_part(transfer);
+    }
+  }
+  if (is_connected_ && (current_ || has_abandoned_file || !abort_parts_.empty())) {
+    drain_messages(make_deadline(timeout));
+  }
+}
+
+int SendSession::close_session() {
+  results_.stop_retrying();
+  const std::string reason = stop_reason_.empty() ? "stopped by a signal" : stop_reason_;
+  const Instant deadline = make_deadline(may_drain_ ? settings_.drain_timeout : 0s);
+  const Duration abort_timeout = std::min(settings_.drain_timeout / 5, kMaxAbortTimeout);
+  if (reader_) {
+    abandon_file(reason);
+  }
+  drain_messages(deadline - abort_timeout);
+  abort_partial_files(abort_timeout);
   if (current_) {
     close_file();
   }
   const Status closed = sender_.close(std::max<Duration>(deadline - read_clock(), 0s));
   handle_results();
   ledger_.report_pending_files();
+  results_.report_waiting_files(reason);
 
   const std::size_t delivered_count = results_.get_delivered_count();
-  const std::size_t failed_count = results_.get_failed_count() + inputs_.get_waiting_files().size();
+  const std::size_t failed_count = results_.get_failed_count();
   const bool is_complete = closed && failed_count == 0 && results_.get_unremoved_count() == 0 &&
                            foreign_message_counts_.empty() && !has_damaged_outbox_;
   const double seconds = to_seconds(read_clock() - start_);
@@ -348,6 +432,9 @@ int SendSession::close_session() {
     output_.print_diagnostic(LogLevel::error, stop_reason_);
   } else if (!closed && closed.error().code != ErrorCode::timeout) {
     output_.print_diagnostic(LogLevel::error, closed.error().message);
+  }
+  if (must_write_results() && Output::flush_streams()) {
+    ledger_.acknowledge_finished_transfers();
   }
   // A service that is stopped has not failed: what it has not delivered is still on disk.
   return is_complete || (settings_.is_watching && stop_reason_.empty()) ? 0 : kExitFailure;

@@ -1,7 +1,7 @@
 // One run of `pullwire send`.
 #pragma once
 
-#include "send/recovered_files.hpp"
+#include "send/adoptable_files.hpp"
 #include "send/transfer_results.hpp"
 
 namespace pullwire::tool {
@@ -19,34 +19,43 @@ class SendSession {
 
  private:
   void resume_files(RecoveredFiles recovered);
-  /// Links the whole files in the outbox, by the tag of their last part, to this run's inputs, so
-  /// that those are not sent twice.
-  void adopt_inputs(const std::map<std::uint64_t, std::shared_ptr<Transfer>>& transfers);
-  ReadOptions get_read_options() const;
+  void adopt_inputs(AdoptableFiles& files);
+  void finish_transfer(Transfer& transfer);
 
   /// Returns whether more can be sent at once. It sends a bounded amount, so that outcomes and
   /// signals are handled in between.
   bool send_parts();
   bool send_next_part();
+  /// An input waits for an earlier one of the same name, whose next attempt must not follow it.
+  bool can_open_next_file();
   void open_next_file();
   bool submit_part();
   void abandon_file(std::string_view reason);
   void close_file();
+  /// Queues the transfer's `abort_part`, if it has one.
+  void queue_abort_part(Transfer& transfer);
+  /// Queues the cancellation of its pending parts, which would delay its abort part.
+  void withdraw_parts(const Transfer& transfer);
 
+  bool has_unfinished_files();
   void handle_results();
+  /// Whether an outcome stays in the outbox until its line has been written.
+  bool must_write_results() const;
   void handle_reload_request(const ReloadFunction& reload_settings);
   /// A terminal that closes sends SIGHUP to the whole pipeline, and the producer may take any time
   /// to exit. Its end would then look like the end of the file.
   bool has_stream_input();
   void run_periodic_tasks();
   void wait_for_work();
+  void drain_messages(Instant deadline);
+  /// Tells the receiver to delete what it has of the files that no later run can complete.
+  void abort_partial_files(Duration timeout);
   int close_session();
 
   const SendSettings& settings_;
   const Output& output_;
-  /// Those of every part of a file, and what its headers add to it.
+  /// Those of every part of a file.
   SendOptions send_options_;
-  std::uint64_t headers_size_;
   InputQueue inputs_;
   TransferResults results_;
   TransferLedger ledger_;
@@ -60,6 +69,13 @@ class SendSession {
   std::optional<FileReader> reader_;
   /// Read, and not yet accepted.
   std::optional<OutgoingPart> part_;
+  /// They are submitted between two files.
+  std::deque<OutgoingPart> abort_parts_;
+  /// To be cancelled once the receiver is connected.
+  std::vector<MessageId> withdrawn_ids_;
+  /// Whether adopted messages have yet to be cancelled at this run's --expire-after.
+  bool must_expire_adopted_files_ = false;
+  bool is_connected_ = false;
 
   std::size_t recovered_message_count_ = 0;
   std::map<std::string, std::size_t> foreign_message_counts_;

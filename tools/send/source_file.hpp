@@ -8,8 +8,6 @@ namespace pullwire::tool {
 /// What was read from a regular file.
 struct SourceState {
   FileVersion version;
-  /// Whether a later write must change `version.change_time`, given its granularity.
-  bool has_settled_time = false;
   /// Standard input may start in the middle of its file.
   std::uint64_t start_offset = 0;
   Digest digest{};
@@ -22,20 +20,30 @@ struct OpenForWriting : std::runtime_error {
 
 /// Reads everything but the digest.
 SourceState read_source_state(const UniqueDescriptor& file);
-/// Reads the file again if its times cannot decide.
-bool is_unchanged(const UniqueDescriptor& file, const SourceState& state);
 /// Throws OpenForWriting, or std::runtime_error if the kernel cannot tell.
 void check_closed(const UniqueDescriptor& file);
 
-/// Deletes the file that `state` describes. Returns false if `path` now has other content.
-/// Throws as `check_closed` does unless `assumes_closed`, and std::system_error.
-bool remove_source(const std::filesystem::path& path, const SourceState& state,
-                   bool assumes_closed);
+/// Opens the directory of `path`. `root` is the directory in whose tree `path` was found, or empty.
+/// No symbolic link below `root` is followed.
+UniqueDescriptor open_parent_directory(const std::filesystem::path& root,
+                                       const std::filesystem::path& path);
+/// Syncs `file` and its name in `directory`, as far as the file system can. Otherwise a power loss
+/// could put an older or an empty file in its place, which the next run would send.
+void sync_source(const UniqueDescriptor& directory, const UniqueDescriptor& file);
 
-/// `remove_source` gives a file a hidden name first, and a kill can leave it there.
-/// Returns the path that such a file had, and any other `path` unchanged.
+/// Deletes the file that `state` describes. Returns false if `path` now has other content.
+/// Throws as `check_closed` does unless `assumes_closed`, and std::runtime_error.
+bool remove_source(const std::filesystem::path& root, const std::filesystem::path& path,
+                   const SourceState& state, bool assumes_closed);
+/// Syncs the directory from which `path` was removed. Throws std::system_error.
+void sync_removal(const std::filesystem::path& root, const std::filesystem::path& path);
+
+/// `remove_source` gives a file a hidden name first, or moves it into a staging directory, and a
+/// kill can leave it there. Returns the path that such a file had, and any other `path` unchanged.
 std::filesystem::path get_original_path(const std::filesystem::path& path);
+bool is_staging_directory(const std::filesystem::path& path);
 /// Moves a file back to its original path, if that is free. Returns where it is now.
-std::filesystem::path restore_source(const std::filesystem::path& path);
+std::filesystem::path restore_source(const std::filesystem::path& root,
+                                     const std::filesystem::path& path);
 
 }  // namespace pullwire::tool

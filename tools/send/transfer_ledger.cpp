@@ -1,17 +1,46 @@
 #include "send/transfer_ledger.hpp"
 
 namespace pullwire::tool {
+namespace {
+
+bool has_file_rejection(const Completion& completion, RejectionCode code) {
+  return RejectionCode{completion.rejection_code()} == code &&
+         is_file_rejection(code, completion.rejection_reason());
+}
+
+/// The last part's outcome is that of the file, since another attempt may have supplied a part that
+/// failed. An earlier failure stands if it is a lasting refusal, or the cause of `completion`.
+bool is_overridden_by_last_part(const Transfer& transfer, const Completion& completion) {
+  return (transfer.outcome != "rejected" ||
+          transfer.has_file_rejection(RejectionCode::missing_part)) &&
+         !has_file_rejection(completion, RejectionCode::missing_part);
+}
+
+void set_outcome(Transfer& transfer, const Completion& completion) {
+  const bool is_unknown = has_file_rejection(completion, RejectionCode::unknown_outcome);
+  transfer.outcome = to_string(is_unknown ? Outcome::unknown : completion.outcome());
+  transfer.rejection_code = completion.rejection_code();
+  transfer.reason = completion.cancellation() == Cancellation::expired
+                        ? "it has expired"
+                        : completion.rejection_reason();
+}
+
+}  // namespace
+
+bool Transfer::has_file_rejection(RejectionCode code) const {
+  return RejectionCode{rejection_code} == code && is_file_rejection(code, reason);
+}
 
 void Transfer::set_failure(std::string_view new_outcome, std::string_view new_reason) {
-  if (!has_failed()) {
+  if (outcome.empty()) {
     outcome = new_outcome;
     reason = new_reason;
   }
 }
 
-void TransferLedger::add_part(const std::shared_ptr<Transfer>& transfer, std::uint64_t sequence,
-                              std::uint64_t data_size) {
-  parts_[sequence] = {transfer, data_size};
+void TransferLedger::add_part(const std::shared_ptr<Transfer>& transfer, const MessageId& id,
+                              std::uint64_t data_size, bool is_last) {
+  parts_[id.sequence] = {transfer, id, data_size, is_last};
   ++transfer->pending_count;
   transfer->size += data_size;
 }
@@ -19,43 +48,61 @@ void TransferLedger::add_part(const std::shared_ptr<Transfer>& transfer, std::ui
 void TransferLedger::close_transfer(Transfer& transfer) {
   transfer.expects_parts = false;
   if (transfer.pending_count == 0) {
-    finish_transfer_(transfer);
+    report_transfer(transfer);
   }
 }
 
-void TransferLedger::handle_completion(const Completion& completion) {
+void TransferLedger::handle_completion(Completion completion) {
   const auto node = parts_.extract(completion.id().sequence);
+  const std::optional<PartTag> tag = PartTag::parse_value(completion.tag());
   // Only damage can have hidden a message when the outbox was read.
-  const Part part =
-      node ? node.mapped()
-           : Part{std::make_shared<Transfer>(Transfer{.pending_count = 1, .expects_parts = false})};
+  const Part part = node ? node.mapped()
+                         : Part{.transfer = std::make_shared<Transfer>(
+                                    Transfer{.pending_count = 1, .expects_parts = false}),
+                                .is_last = tag && tag->is_last()};
   Transfer& transfer = *part.transfer;
-  if (completion.outcome() == Outcome::delivered) {
+  const bool is_delivered = completion.outcome() == Outcome::delivered;
+  if (is_delivered) {
     delivered_bytes_ += part.data_size;
     transfer.reply += completion.reply();
-  } else if (!transfer.has_failed()) {
-    transfer.rejection_code = completion.rejection_code();
-    const bool is_unknown =
-        RejectionCode{transfer.rejection_code} == RejectionCode::unknown_outcome;
-    transfer.set_failure(to_string(is_unknown ? Outcome::unknown : completion.outcome()),
-                         completion.cancellation() == Cancellation::expired
-                             ? "it has expired"
-                             : completion.rejection_reason());
+  }
+  if (transfer.outcome.empty() ? part.is_last || !is_delivered
+                               : part.is_last && is_overridden_by_last_part(transfer, completion)) {
+    set_outcome(transfer, completion);
+  }
+  if (part.is_last || (transfer.pending_count == 1 && !transfer.expects_parts)) {
+    transfer.deciding_completions.push_back(std::move(completion));
+  } else {
+    completion.acknowledge();
   }
   finish_part(part);
+}
+
+void TransferLedger::acknowledge_finished_transfers() {
+  Completion::acknowledge_all(reported_completions_);
+  reported_completions_.clear();
 }
 
 void TransferLedger::report_pending_files() {
   for (const auto& [sequence, part] : std::exchange(parts_, {})) {
     part.transfer->set_failure("pending", "it stays in the outbox");
+    // The next run needs them too.
+    part.transfer->deciding_completions.clear();
     finish_part(part);
   }
 }
 
 void TransferLedger::finish_part(const Part& part) {
   if (--part.transfer->pending_count == 0 && !part.transfer->expects_parts) {
-    finish_transfer_(*part.transfer);
+    report_transfer(*part.transfer);
   }
+}
+
+void TransferLedger::report_transfer(Transfer& transfer) {
+  transfer.set_failure("unknown", "the outbox lacks the outcome of its last part");
+  finish_transfer_(transfer);
+  std::ranges::move(std::exchange(transfer.deciding_completions, {}),
+                    std::back_inserter(reported_completions_));
 }
 
 }  // namespace pullwire::tool

@@ -3,16 +3,19 @@
 
 #include <functional>
 #include <map>
+#include <ranges>
 
 #include "pullwire/sender.hpp"
-#include "send/input_queue.hpp"
+#include "send/file_reader.hpp"
 
 namespace pullwire::tool {
 
 /// One attempt to send one file.
 struct Transfer {
-  bool has_failed() const { return outcome != "delivered"; }
-  /// Keeps the first failure.
+  bool has_failed() const { return !outcome.empty() && outcome != "delivered"; }
+  /// Whether `receive`, and no other application, has rejected it with `code`.
+  bool has_file_rejection(RejectionCode code) const;
+  /// Does nothing if it has an outcome.
   void set_failure(std::string_view new_outcome, std::string_view new_reason);
 
   /// Has no path if the messages are from an earlier run and match no input of this one.
@@ -22,13 +25,22 @@ struct Transfer {
   /// That of the parts before the last.
   std::optional<std::uint64_t> identity;
   std::uint64_t size = 0;
-  std::string outcome = "delivered";
+  /// Empty while undecided. Only the completion of the last part sets "delivered".
+  std::string outcome;
   std::uint32_t rejection_code = 0;
   std::string reason;
   std::string reply;
+  /// Whether its messages are from an earlier run, and `input` is from this one.
+  bool is_adopted = false;
+  /// Whether it only carries the abort part of a transfer that is reported by itself.
+  bool is_abort_only = false;
+  /// Set while the receiver may have a partial file that it has not been told to delete.
+  std::optional<OutgoingPart> abort_part;
 
   std::size_t pending_count = 0;
   bool expects_parts = true;
+  /// Unacknowledged, so that the next run gets them again unless this one reports the file.
+  std::vector<Completion> deciding_completions;
 };
 
 class TransferLedger {
@@ -37,28 +49,36 @@ class TransferLedger {
   explicit TransferLedger(std::function<void(Transfer&)> finish_transfer)
       : finish_transfer_(std::move(finish_transfer)) {}
 
-  void add_part(const std::shared_ptr<Transfer>& transfer, std::uint64_t sequence,
-                std::uint64_t data_size);
+  void add_part(const std::shared_ptr<Transfer>& transfer, const MessageId& id,
+                std::uint64_t data_size, bool is_last);
   /// States that `transfer` gets no further part.
   void close_transfer(Transfer& transfer);
-  void handle_completion(const Completion& completion);
+  void handle_completion(Completion completion);
+  /// Acknowledges the completions that have decided the finished transfers.
+  void acknowledge_finished_transfers();
   /// Ends the transfers whose messages stay in a durable outbox.
   void report_pending_files();
 
+  struct Part {
+    std::shared_ptr<Transfer> transfer;
+    MessageId id;
+    std::uint64_t data_size = 0;
+    bool is_last = false;
+  };
+
+  /// Returns the parts without a completion, in send order.
+  auto get_pending_parts() const { return std::views::values(parts_); }
   bool has_pending_messages() const { return !parts_.empty(); }
   std::uint64_t get_delivered_bytes() const { return delivered_bytes_; }
 
  private:
-  struct Part {
-    std::shared_ptr<Transfer> transfer;
-    std::uint64_t data_size = 0;
-  };
-
   void finish_part(const Part& part);
+  void report_transfer(Transfer& transfer);
 
   std::function<void(Transfer&)> finish_transfer_;
   /// By sequence, which continues across the streams of a connection.
   std::map<std::uint64_t, Part> parts_;
+  std::vector<Completion> reported_completions_;
   std::uint64_t delivered_bytes_ = 0;
 };
 

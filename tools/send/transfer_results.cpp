@@ -1,6 +1,5 @@
 #include "send/transfer_results.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 namespace pullwire::tool {
@@ -12,19 +11,15 @@ constexpr Duration kMaxRetryDelay = 300s;
 /// Scans that find a file open and unchanged before that is reported.
 constexpr std::uint32_t kOpenWarningScanCount = 10;
 
-bool has_code(const Transfer& transfer, RejectionCode code) {
-  return RejectionCode{transfer.rejection_code} == code;
-}
-
 bool is_lost_at_receiver(const Transfer& transfer) {
-  return has_code(transfer, RejectionCode::missing_part) ||
-         has_code(transfer, RejectionCode::unknown_outcome);
+  return transfer.has_file_rejection(RejectionCode::missing_part) ||
+         transfer.has_file_rejection(RejectionCode::unknown_outcome);
 }
 
 /// Whether sending the same file again can have another result.
 bool is_transient(const Transfer& transfer) {
   return transfer.rejection_code == 0 || is_lost_at_receiver(transfer) ||
-         has_code(transfer, RejectionCode::file_exists);
+         RejectionCode{transfer.rejection_code} == RejectionCode::file_exists;
 }
 
 bool is_regular_input(const InputFile& input) {
@@ -35,7 +30,7 @@ bool is_regular_input(const InputFile& input) {
 }  // namespace
 
 void TransferResults::finish_transfer(Transfer& transfer) {
-  if (has_code(transfer, RejectionCode::same_file) &&
+  if (transfer.has_file_rejection(RejectionCode::same_file) &&
       (!settings_.removes_files || transfer.input.path == "-")) {
     // The receiver has verified and synced it; it refuses only to prevent the removal.
     transfer.outcome = "delivered";
@@ -59,22 +54,33 @@ void TransferResults::finish_transfer(Transfer& transfer) {
   }
 }
 
-void TransferResults::handle_failure(const Transfer& transfer) {
+void TransferResults::handle_failure(Transfer& transfer) {
   InputFile input = transfer.input;
-  if (may_retry_ && !settings_.is_watching && is_lost_at_receiver(transfer) &&
-      is_regular_input(input) && ++input.attempt_count < kMaxAttemptCount) {
+  const bool may_succeed_later = is_transient(transfer);
+  // Messages of an earlier run can have expired or been damaged.
+  const bool is_lost =
+      is_lost_at_receiver(transfer) || (transfer.is_adopted && transfer.outcome != "rejected");
+  if (input.may_be_taken && transfer.outcome != "pending" && transfer.outcome != "unknown") {
+    transfer.reason =
+        fmt::format("an earlier attempt may have been taken, and the last is {}{}{}",
+                    transfer.outcome, transfer.reason.empty() ? "" : ": ", transfer.reason);
+    transfer.outcome = "unknown";
+  }
+  input.may_be_taken = transfer.outcome == "unknown";
+  if (may_retry_ && !settings_.is_watching && is_lost && is_regular_input(input) &&
+      ++input.attempt_count < kMaxAttemptCount) {
     output_.print_diagnostic(LogLevel::warning, fmt::format("sending {} again: {}",
                                                             input.path.native(), transfer.reason));
-    inputs_.get_waiting_files().push_front(std::move(input));
+    std::deque<InputFile>& waiting_files = inputs_.get_waiting_files();
+    waiting_files.insert(std::ranges::find(waiting_files, 0U, &InputFile::attempt_count),
+                         std::move(input));
     return;
   }
   print_transfer(transfer);
-  if (input.path.empty() && transfer.identity) {
-    incomplete_identities_.insert(*transfer.identity);
-  } else {
+  if (!input.path.empty() || !transfer.identity) {
     ++failed_count_;
   }
-  if (is_transient(transfer)) {
+  if (may_succeed_later) {
     defer_with_backoff(input);
   } else {
     inputs_.defer_file(input, kNoTimeout);
@@ -92,23 +98,42 @@ void TransferResults::wait_for_writer(InputFile input) {
 }
 
 void TransferResults::remove_file(InputFile input) {
-  const auto report_reason = [&](LogLevel level, std::string_view reason) {
-    output_.print_diagnostic(level,
+  const auto report_reason = [&](std::string_view reason) {
+    output_.print_diagnostic(LogLevel::error,
                              fmt::format("not removing {}: {}", input.path.native(), reason));
-    unremoved_count_ += level == LogLevel::error ? 1 : 0;
+    ++unremoved_count_;
   };
   try {
-    const auto version = FileVersion::read_version(AT_FDCWD, input.path);
-    if (version && !version->is_regular) {
-      report_reason(LogLevel::warning, "it is not a regular file");
-    } else if (!remove_source(input.path, input.delivered_state.value(),
-                              settings_.assumes_closed)) {
-      report_reason(LogLevel::error, "it has changed since it was read");
+    if (!remove_source(input.root, input.path, input.delivered_state.value(),
+                       settings_.assumes_closed)) {
+      report_reason("it has changed since it was read");
     }
+    unsynced_removals_.try_emplace(input.path.parent_path(), input);
     inputs_.forget_file(input);
   } catch (const std::runtime_error& error) {
-    report_reason(LogLevel::error, error.what());
+    report_reason(error.what());
     defer_with_backoff(input);
+  }
+}
+
+void TransferResults::sync_removals() {
+  for (const auto& [directory, input] : std::exchange(unsynced_removals_, {})) {
+    try {
+      sync_removal(input.root, input.path);
+    } catch (const std::system_error& error) {
+      output_.print_diagnostic(LogLevel::error, error.what());
+      ++unremoved_count_;
+    }
+  }
+}
+
+void TransferResults::report_waiting_files(std::string_view reason) {
+  for (InputFile& input : std::exchange(inputs_.get_waiting_files(), {})) {
+    if (!input.delivered_state) {
+      Transfer transfer{std::move(input)};
+      transfer.set_failure("not_sent", reason);
+      handle_failure(transfer);
+    }
   }
 }
 

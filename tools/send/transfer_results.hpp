@@ -13,11 +13,17 @@ class TransferResults {
   TransferResults(const SendSettings& settings, InputQueue& inputs, const Output& output)
       : settings_(settings), inputs_(inputs), output_(output) {}
 
+  /// Counts a file of an earlier run as a failure until some attempt delivers it.
+  void expect_file(std::uint64_t identity) { incomplete_identities_.insert(identity); }
   void finish_transfer(Transfer& transfer);
   /// For a file that is not sent yet because it is open for writing, with --watch.
   void wait_for_writer(InputFile input);
   /// Deletes a file that has `input.delivered_state`, or reports why it stays.
   void remove_file(InputFile input);
+  /// Makes the removals so far durable, with one sync per directory.
+  void sync_removals();
+  /// Reports each input that is still waiting as `not_sent`.
+  void report_waiting_files(std::string_view reason);
   /// From now on, no file is queued again.
   void stop_retrying() { may_retry_ = false; }
 
@@ -27,7 +33,7 @@ class TransferResults {
   std::size_t get_unremoved_count() const { return unremoved_count_; }
 
  private:
-  void handle_failure(const Transfer& transfer);
+  void handle_failure(Transfer& transfer);
   void print_transfer(const Transfer& transfer) const;
   void defer_with_backoff(InputFile input);
 
@@ -38,7 +44,9 @@ class TransferResults {
   std::size_t delivered_count_ = 0;
   std::size_t failed_count_ = 0;
   std::size_t unremoved_count_ = 0;
-  /// Files that an earlier run cut off, and that this one has not delivered.
+  /// One removed file of each directory that has not been synced.
+  std::map<std::filesystem::path, InputFile> unsynced_removals_;
+  /// Files that the outbox held a part of, and that this run has not delivered.
   std::set<std::uint64_t> incomplete_identities_;
 };
 

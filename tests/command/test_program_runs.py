@@ -1,0 +1,113 @@
+"""The program runs once at a time for each sender, with true flags and a usable environment."""
+
+import shutil
+
+from command_case import TIMEOUT, read_tree, wait_until
+from transfer_case import WAIT_FOR_READY, TransferCase
+
+LOG_FLAG = "echo $PULLWIRE_REDELIVERED >> flags"
+
+
+class FlagTest(TransferCase):
+    def test_raw_repeat_in_the_same_batch_is_flagged(self) -> None:
+        receiver = self.start_receiver("--directory=inbox")
+        paths = [self.write_file(f"source/{index}", b"x") for index in range(50)]
+        self.send_files("--raw", *sorted(paths * 2))
+        self.assertEqual(receiver.stop(), 0)
+        flags = [record["redelivered"] for record in receiver.find_records("file")]
+        self.assertEqual(flags, [False, True] * 50)
+
+    def test_file_older_than_a_replaced_history_is_flagged(self) -> None:
+        self.write_file("x", b"x")
+        receiver = self.start_script(LOG_FLAG, "--directory=inbox")
+        self.send_files("x")
+        self.send_files("x", "--raw")
+        receiver.stop()
+        shutil.rmtree(self.directory / "inbox/.receipts")
+        self.start_script(LOG_FLAG, "--directory=inbox").stop()
+        self.write_file("new", b"x")
+        self.start_script(LOG_FLAG, "--directory=inbox")
+        self.send_files("x", "--raw")
+        self.send_files("x", "new", "-")
+        self.assertEqual("".join(self.read_lines("flags")), "001100")
+
+    def test_file_older_than_a_history_in_memory_is_flagged(self) -> None:
+        receiver = self.start_script(LOG_FLAG)
+        self.send_files(self.write_file("x", b"x"))
+        receiver.stop()
+        self.start_script(LOG_FLAG)
+        self.send_files("x", self.write_file("new", b"x"))
+        self.assertEqual("".join(self.read_lines("flags")), "010")
+
+    def test_history_and_transfer_of_the_previous_release_continue(self) -> None:
+        # The outboxes have the last parts of "taken", whose verdict is in files.db, and of "x".
+        self.extract_fixture("history-6d4566f.tar.gz")
+        self.start_script("cat > run-$PULLWIRE_FILE_NAME", "--directory=inbox")
+        self.assertEqual(self.send_files("--outbox=taken")[0]["reply"], "first run")
+        self.send_files("--outbox=half-sent", name="gw2")
+        self.assertEqual([path.name for path in self.directory.glob("run-*")], ["run-x"])
+        self.assertEqual((self.directory / "run-x").read_bytes(), b"0123456789" * 250)
+
+
+class ProgramRunTest(TransferCase):
+    def check_repeat_waits_for_the_first_run(self, *options: str) -> None:
+        script = f"echo start >> runs; {WAIT_FOR_READY}; echo end >> runs"
+        prefix = ["env", f"TMPDIR={self.directory}"]
+        receiver = self.start_script(script, *options, prefix=prefix)
+        sender = self.start_sender(self.write_file("x", b"x"))
+        wait_until(lambda: self.read_lines("runs"))
+        receiver.kill()
+        receiver = self.start_script(script, *options, prefix=prefix)
+        wait_until(lambda: "still running" in receiver.read_errors() or self.read_lines("runs")[1:])
+        self.write_file("ready", b"")
+        self.assertEqual(sender.wait_for_exit(), 0)
+        self.assertEqual(self.read_lines("runs"), ["start", "end"] * 2)
+
+    def test_repeat_waits_for_the_program_of_a_killed_receiver(self) -> None:
+        self.check_repeat_waits_for_the_first_run("--directory=inbox")
+
+    def test_repeat_waits_for_the_program_of_a_killed_receiver_without_a_directory(self) -> None:
+        self.check_repeat_waits_for_the_first_run()
+
+    def test_background_process_of_the_program_delays_no_file(self) -> None:
+        self.start_script(f"({WAIT_FOR_READY}) &", "--directory=inbox")
+        self.send_files(self.write_file("a", b"a"), self.write_file("b", b"b"), "--timeout=30s")
+
+    def test_unread_standard_output_does_not_stop_the_program(self) -> None:
+        options = ["--credentials=pki/agg", f"--listen={self.address}", "--directory=inbox"]
+        receiver = self.start_with_full_stdout("receive", *options, "--", "cat")
+        self.send_files(self.write_file("x", bytes(200_000)), "--timeout=30s")
+        receiver.terminate()
+        self.assertEqual(receiver.wait(TIMEOUT), 1)
+
+    def test_program_ignores_no_signal(self) -> None:
+        self.start_script("grep SigIgn /proc/self/status > mask", "--metrics=127.0.0.1:0")
+        self.send_files("-")
+        # The C library reserves the two signals after the 31 standard ones.
+        self.assertEqual(int(self.read_lines("mask")[0].split()[1], 16) % 2**31, 0)
+
+
+class SettingsTest(TransferCase):
+    def test_program_path_is_relative_to_the_configuration(self) -> None:
+        self.write_file("etc/import", b'#!/bin/sh\necho "$1" > arguments\n').chmod(0o755)
+        self.write_file("etc/a.toml", b'[receive]\nprogram = ["./import", "./literal"]\n')
+        self.start_receiver("--config=etc/a.toml", "--directory=inbox")
+        self.send_files("-", "--timeout=30s")
+        self.assertEqual(self.read_lines("arguments"), ["./literal"])
+
+    def test_udp_only_is_a_top_level_key(self) -> None:
+        self.write_file("a.toml", b"udp_only = true\n")
+        self.start_receiver("--config=a.toml", "--directory=inbox")
+        self.send_files("-", "--config=a.toml")
+
+    def test_failed_reload_does_not_resume_a_paused_sender(self) -> None:
+        self.write_file("a.toml", b"[receive.senders.gw1]\npaused = true\n")
+        receiver = self.start_receiver("--config=a.toml", "--directory=inbox", "--verbose")
+        self.start_sender(self.write_file("x", b"x"))
+        receiver.wait_for_error("connected")
+        self.run_command("cert", "issue", "--role=sender", "gw3")
+        shutil.copytree(self.directory / "pki/gw3", self.directory / "pki/agg", dirs_exist_ok=True)
+        self.write_file("a.toml", b"")
+        for _ in range(50):
+            self.run_command("reload", str(receiver.child.pid), status=1)
+        self.assertEqual(read_tree(self.inbox), {})

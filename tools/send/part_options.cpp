@@ -1,0 +1,84 @@
+#include "send/part_options.hpp"
+
+#include <fmt/format.h>
+
+#include "common/errors.hpp"
+#include "files/reserved_headers.hpp"
+#include "wire/headers.hpp"
+
+namespace pullwire::tool {
+namespace {
+
+constexpr std::uint64_t kDefaultPartSize = 1_MiB;
+
+std::uint64_t measure_headers(const std::vector<Header>& headers) {
+  if (headers.empty()) {
+    return 0;
+  }
+  const Result<SharedPayload> block = append_headers({}, headers);
+  if (!block) {
+    throw UsageError("--header: " + block.error().message);
+  }
+  return block->bytes.size();
+}
+
+SourceAttributes describe_source(const FileVersion& version, bool removes_source) {
+  const std::int64_t now = std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  // A modification time can be set to the future, and a change time cannot.
+  const std::int64_t version_time =
+      std::min(std::max(version.modification_time, version.birth_time), version.change_time);
+  return {.modification_time = version.modification_time,
+          .version_time = !version.is_regular ? now : std::max<std::int64_t>(version_time, 0),
+          .send_time = now,
+          .removes_source = removes_source};
+}
+
+}  // namespace
+
+SendOptions make_send_options(const SendSettings& settings) {
+  if (const std::uint64_t size = measure_headers(settings.headers);
+      2 * size > settings.endpoint.max_message_size) {
+    throw UsageError(
+        fmt::format("--header takes {} bytes; expected at most half of --max-message-size", size));
+  }
+  for (const Header& header : settings.headers) {
+    if (list_user_headers({header}).empty()) {
+      throw UsageError(fmt::format("--header: the name '{}' is reserved", header.name));
+    }
+  }
+  SendOptions options{.headers = settings.headers};
+  if (settings.expire_after) {
+    options.expires_at = std::chrono::system_clock::now() +
+                         std::min<Duration>(*settings.expire_after, std::chrono::years(100));
+  }
+  return options;
+}
+
+std::vector<Header> make_part_headers(const SendSettings& settings, const InputFile& input,
+                                      const std::optional<FileVersion>& version) {
+  std::vector<Header> headers = settings.headers;
+  if (input.keeps_existing) {
+    headers.push_back({kKeepExistingHeader, "", true});
+  }
+  if (version && !settings.is_raw) {
+    headers.push_back(
+        make_source_header(describe_source(*version, settings.removes_files && input.path != "-")));
+    // --header may use all of the library's limits.
+    if (!append_headers({}, headers)) {
+      headers.pop_back();
+    }
+  }
+  return headers;
+}
+
+ReadOptions make_read_options(const SendSettings& settings, const InputFile& input) {
+  const std::uint64_t max_size = settings.endpoint.max_message_size;
+  const std::uint64_t limit = settings.is_raw ? max_size : std::min(max_size, kDefaultPartSize);
+  const std::uint64_t headers_size =
+      measure_headers(make_part_headers(settings, input, FileVersion()));
+  return {.message_size = limit - std::min(limit, headers_size),
+          .is_raw = settings.is_raw,
+          .checks_closed = settings.removes_files && !settings.assumes_closed};
+}
+
+}  // namespace pullwire::tool
