@@ -7,10 +7,9 @@ import com.sun.jna.StringArray;
 import com.sun.jna.Structure;
 import com.sun.jna.Structure.FieldOrder;
 import com.sun.jna.ptr.PointerByReference;
-import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 // Each structure declares a prefix of its C fields. A C bool is a byte: JNA's boolean has 4 bytes.
 public class Gateway {
@@ -87,6 +86,21 @@ public class Gateway {
     checkStatus(callFunction("sender_poll_events", sender, null, null));
   }
 
+  /** Returns the next line's bytes without its LF or CRLF, or null at the end of the input. */
+  static byte[] readLine() throws IOException {
+    var line = new ByteArrayOutputStream();
+    for (int value; (value = System.in.read()) != '\n'; line.write(value)) {
+      if (value < 0 && line.size() == 0) {
+        return null;
+      } else if (value < 0) {
+        break;
+      }
+    }
+    byte[] bytes = line.toByteArray();
+    int size = bytes.length;
+    return size > 0 && bytes[size - 1] == '\r' ? Arrays.copyOf(bytes, size - 1) : bytes;
+  }
+
   public static void main(String[] arguments) throws IOException {
     if (arguments.length != 6) {
       throw new IllegalArgumentException("expected CERTIFICATE KEY AUTHORITY OUTBOX NAME ADDRESS");
@@ -111,14 +125,12 @@ public class Gateway {
     var recovered = (RecoveredState) LIBRARY.getFunction("pullwire_connection_get_recovered_state")
         .invoke(RecoveredState.class, new Object[] {connection});
 
-    var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
     var message = new SendOptions();
     message.structSize = message.size();
-    for (String line; (line = input.readLine()) != null; ) {
+    for (byte[] payload; (payload = readLine()) != null; ) {
       if (++message.tag <= recovered.lastStoredTag && recovered.hasLastStoredTag != 0) {
         continue;
       }
-      byte[] payload = line.getBytes(StandardCharsets.UTF_8);
       int status;
       while ((status = callFunction("connection_try_send", connection, payload,
           (long) payload.length, message, null)) == WOULD_BLOCK) {

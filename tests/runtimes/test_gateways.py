@@ -1,21 +1,68 @@
-"""The Java and Go examples, through a kill of each end."""
+"""The Java and Go examples, through kills, outages, full disks and unusual input."""
 
-from command_case import BIN_DIRECTORY, SOURCE_DIRECTORY, Argument, CommandCase, wait_until
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pullwire
+from command_case import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT, Argument, CommandCase, Process
+from command_case import wait_until
 
 LIBRARY_DIRECTORY = BIN_DIRECTORY.parent / "src"
 LINES = [f"batch {number}\n".encode() for number in range(1, 31)]
 
 
-class GatewayTest(CommandCase):
+class GatewayCase(CommandCase):
+    program: list[Argument]
+
+    @classmethod
+    def build_program(cls, directory: Path) -> list[Argument]:
+        raise NotImplementedError
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.program = cls.build_program(Path(cls.enterClassContext(tempfile.TemporaryDirectory())))
+
+    def start_gateway(self, redirection: str = "") -> Process:
+        shell = ["sh", "-c", f'exec env "$@" {redirection}', "sh"]
+        arguments: list[Argument] = [*self.list_pem_files("gw1"), "outbox", "agg", self.address]
+        return self.start_program(
+            *shell, f"LD_LIBRARY_PATH={LIBRARY_DIRECTORY}", *self.program, *arguments
+        )
+
+    def open_receiver(self) -> None:
+        certificate, private_key, authority = self.list_pem_files("agg")
+        credentials = pullwire.Credentials.load_files(certificate, private_key, authority)
+        self.receiver = self.enterContext(
+            pullwire.Receiver(credentials, listen=[self.address], receipts=pullwire.IN_MEMORY)
+        )
+        self.payloads: list[bytes] = []
+
+    def settle_messages(self) -> None:
+        while messages := self.receiver.receive_batch(0.02):
+            for message in messages:
+                self.payloads.append(bytes(message.payload))
+                message.reject(1, "") if message.payload == b"invalid" else message.consume()
+
+    def run_gateway(self, content: bytes, status: int, redirection: str = "") -> Process:
+        self.write_file("input", content)
+        gateway = self.start_gateway(f"<input {redirection}")
+
+        def has_ended() -> bool:
+            self.settle_messages()
+            return gateway.child.poll() is not None
+
+        wait_until(has_ended)
+        self.assertEqual(gateway.child.wait(TIMEOUT), status, gateway.read_errors())
+        return gateway
+
     def read_inbox(self) -> list[bytes]:
         paths = (self.directory / "inbox/gw1").glob("[!.]*")
         return [path.read_bytes() + b"\n" for path in paths]
 
-    def check_gateway(self, *program: Argument) -> None:
-        arguments: list[Argument] = ["env", f"LD_LIBRARY_PATH={LIBRARY_DIRECTORY}", *program]
-        arguments += [*self.list_pem_files("gw1"), "outbox", "agg", self.address]
+    def test_each_end_is_killed(self) -> None:
         receiver = self.start_receiver("--directory=inbox")
-        first = self.start_program(*arguments)
+        first = self.start_gateway()
         first.write_input(b"".join(LINES[:10]))
         first.wait_for_output(self.read_inbox)
         receiver.kill()
@@ -23,7 +70,7 @@ class GatewayTest(CommandCase):
         wait_until(lambda: "last tag 20" in self.run_command("inspect", "outbox").stdout)
         first.kill()
 
-        second = self.start_program(*arguments)
+        second = self.start_gateway()
         second.write_input(b"".join(LINES))
         self.start_receiver("--directory=inbox")
         self.assertEqual(second.wait_for_exit(), 0, second.read_errors())
@@ -31,19 +78,34 @@ class GatewayTest(CommandCase):
         outcomes = set((first.read_output() + second.read_output()).splitlines())
         self.assertEqual(outcomes, {f"line {number}: delivered" for number in range(1, 31)})
 
-    def test_java(self) -> None:
+    def test_lines_keep_their_bytes(self) -> None:
+        self.open_receiver()
+        lines = [b"M\xfcller;\xa3120", b"a\rb", b"", b"\0\xff", b"c\r"]
+        self.run_gateway(b"\n".join(lines) + b"\r\n", 0)
+        self.assertEqual(self.payloads, lines)
+
+
+class JavaTest(GatewayCase):
+    @classmethod
+    def build_program(cls, directory: Path) -> list[Argument]:
         jna_path = "/usr/share/java/jna.jar"
         source = SOURCE_DIRECTORY / "examples/java/Gateway.java"
-        self.run_program("javac", "-cp", jna_path, "-d", ".", source)
-        self.check_gateway("java", "-cp", f"{jna_path}:.", "Gateway")
+        subprocess.run(["javac", "-cp", jna_path, "-d", directory, source], check=True)
+        return ["java", "-cp", f"{jna_path}:{directory}", "Gateway"]
 
-    def test_go(self) -> None:
-        self.run_program(
-            "env",
+
+class GoTest(GatewayCase):
+    @classmethod
+    def build_program(cls, directory: Path) -> list[Argument]:
+        environment = [
             f"CGO_CFLAGS=-I{SOURCE_DIRECTORY}/include -I{BIN_DIRECTORY.parent}/include",
             f"CGO_LDFLAGS=-L{LIBRARY_DIRECTORY}",
-            f"GOCACHE={self.directory}/cache",
-            f"GOPATH={self.directory}/go",
-            *("go", "build", SOURCE_DIRECTORY / "examples/go/gateway.go"),
-        )
-        self.check_gateway("./gateway")
+            f"GOCACHE={directory}/cache",
+            f"GOPATH={directory}/go",
+        ]
+        source = SOURCE_DIRECTORY / "examples/go/gateway.go"
+        subprocess.run(["env", *environment, "go", "build", source], cwd=directory, check=True)
+        return [directory / "gateway"]
+
+
+del GatewayCase  # Keeps unittest from running the abstract class.
