@@ -15,15 +15,16 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"sync/atomic"
 	"unsafe"
 )
 
 const noTimeout = -1
 
-// A goroutine can change threads between calls, so it cannot use pullwire_get_last_error.
-var failure C.pullwire_error
+var isClosed atomic.Bool
 
-func checkStatus(status C.pullwire_status) {
+// A goroutine can change threads between calls, so it cannot use pullwire_get_last_error.
+func checkStatus(status C.pullwire_status, failure *C.pullwire_error) {
 	if status != C.PULLWIRE_OK {
 		log.Fatal(C.GoString(&failure.message[0]))
 	}
@@ -33,13 +34,20 @@ func checkStatus(status C.pullwire_status) {
 func printOutcome(context unsafe.Pointer, completion *C.pullwire_completion) {
 	outcome := C.GoString(C.pullwire_get_outcome_name(completion.outcome))
 	fmt.Printf("line %d: %s\n", completion.tag, outcome)
-	checkStatus(C.pullwire_completion_acknowledge_with_error(completion, &failure))
+	var failure C.pullwire_error
+	checkStatus(C.pullwire_completion_acknowledge_with_error(completion, &failure), &failure)
 }
 
-func printOutcomes(sender *C.pullwire_sender, timeout C.int64_t) {
+// Runs beside the input loop, because unacknowledged outcomes fill the send buffer.
+func printOutcomes(sender *C.pullwire_sender, done chan<- struct{}) {
 	callback := C.pullwire_completion_callback(C.printOutcome)
-	checkStatus(C.pullwire_sender_poll_completions_with_error(sender, timeout, callback, nil, &failure))
-	checkStatus(C.pullwire_sender_poll_events_with_error(sender, nil, nil, &failure))
+	for isLastPoll := false; !isLastPoll; {
+		isLastPoll = isClosed.Load()
+		var failure C.pullwire_error
+		checkStatus(C.pullwire_sender_poll_completions_with_error(sender, noTimeout, callback, nil, &failure), &failure)
+		checkStatus(C.pullwire_sender_poll_events_with_error(sender, nil, nil, &failure), &failure)
+	}
+	close(done)
 }
 
 func main() {
@@ -51,20 +59,23 @@ func main() {
 	for index, argument := range os.Args[1:] {
 		arguments[index] = C.CString(argument)
 	}
+	var failure C.pullwire_error
 	var credentials *C.pullwire_credentials
 	checkStatus(C.pullwire_credentials_load_files_with_error(
-		arguments[0], arguments[1], arguments[2], nil, &credentials, &failure))
+		arguments[0], arguments[1], arguments[2], nil, &credentials, &failure), &failure)
 	options := C.pullwire_sender_options{struct_size: C.sizeof_pullwire_sender_options,
 		credentials: credentials, outbox_directory: arguments[3]}
 	var sender *C.pullwire_sender
-	checkStatus(C.pullwire_sender_open_with_error(&options, &sender, &failure))
+	checkStatus(C.pullwire_sender_open_with_error(&options, &sender, &failure), &failure)
 	defer C.pullwire_sender_free(sender)
 
 	target := C.pullwire_connect_options{struct_size: C.sizeof_pullwire_connect_options,
 		name: arguments[4], addresses: &arguments[5], address_count: 1}
 	var connection *C.pullwire_connection
-	checkStatus(C.pullwire_sender_connect_with_error(sender, &target, &connection, &failure))
+	checkStatus(C.pullwire_sender_connect_with_error(sender, &target, &connection, &failure), &failure)
 	recovered := C.pullwire_connection_get_recovered_state(connection)
+	done := make(chan struct{})
+	go printOutcomes(sender, done)
 
 	message := C.pullwire_send_options{struct_size: C.sizeof_pullwire_send_options}
 	input := bufio.NewScanner(os.Stdin)
@@ -73,19 +84,17 @@ func main() {
 			continue
 		}
 		payload, size := C.CBytes(input.Bytes()), C.size_t(len(input.Bytes()))
-		for {
-			status := C.pullwire_connection_try_send_with_error(connection, payload, size, &message, nil, &failure)
-			if status != C.PULLWIRE_WOULD_BLOCK {
-				checkStatus(status)
-				break
-			}
-			printOutcomes(sender, noTimeout)
+		status := C.pullwire_connection_try_send_with_error(connection, payload, size, &message, nil, &failure)
+		if status == C.PULLWIRE_WOULD_BLOCK {
+			status = C.pullwire_connection_send_with_error(connection, payload, size, &message, noTimeout, nil, &failure)
 		}
+		checkStatus(status, &failure)
 		C.free(payload)
-		printOutcomes(sender, 0)
 	}
-	checkStatus(C.pullwire_sender_close_with_error(sender, noTimeout, &failure))
-	printOutcomes(sender, 0)
+	status := C.pullwire_sender_close_with_error(sender, noTimeout, &failure)
+	isClosed.Store(true)
+	<-done
+	checkStatus(status, &failure)
 	if input.Err() != nil {
 		log.Fatal(input.Err())
 	}

@@ -60,6 +60,8 @@ public class Gateway {
   static final int WOULD_BLOCK = 2;
   static final NativeLibrary LIBRARY = NativeLibrary.getInstance("pullwire");
 
+  static volatile boolean isClosed;
+
   static int callFunction(String name, Object... arguments) {
     return LIBRARY.getFunction("pullwire_" + name).invokeInt(arguments);
   }
@@ -68,9 +70,15 @@ public class Gateway {
     return LIBRARY.getFunction("pullwire_" + name).invokeString(arguments, false);
   }
 
+  // An exception would end only its own thread, and JNA discards one from a callback.
+  static void exitWithError(String message) {
+    System.err.println(message);
+    System.exit(1);
+  }
+
   static void checkStatus(int status) {
     if (status != 0) {
-      throw new IllegalStateException(getString("get_last_error"));
+      exitWithError(getString("get_last_error"));
     }
   }
 
@@ -81,9 +89,13 @@ public class Gateway {
     checkStatus(callFunction("completion_acknowledge", pointer));
   };
 
-  static void printOutcomes(Pointer sender, long timeout) {
-    checkStatus(callFunction("sender_poll_completions", sender, timeout, PRINT_OUTCOME, null));
-    checkStatus(callFunction("sender_poll_events", sender, null, null));
+  /** Runs beside the input loop, because unacknowledged outcomes fill the send buffer. */
+  static void printOutcomes(Pointer sender) {
+    for (boolean isLastPoll = false; !isLastPoll; ) {
+      isLastPoll = isClosed;
+      checkStatus(callFunction("sender_poll_completions", sender, NO_TIMEOUT, PRINT_OUTCOME, null));
+      checkStatus(callFunction("sender_poll_events", sender, null, null));
+    }
   }
 
   /** Returns the next line's bytes without its LF or CRLF, or null at the end of the input. */
@@ -101,7 +113,7 @@ public class Gateway {
     return size > 0 && bytes[size - 1] == '\r' ? Arrays.copyOf(bytes, size - 1) : bytes;
   }
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     if (arguments.length != 6) {
       throw new IllegalArgumentException("expected CERTIFICATE KEY AUTHORITY OUTBOX NAME ADDRESS");
     }
@@ -124,6 +136,9 @@ public class Gateway {
     Pointer connection = handle.getValue();
     var recovered = (RecoveredState) LIBRARY.getFunction("pullwire_connection_get_recovered_state")
         .invoke(RecoveredState.class, new Object[] {connection});
+    var poller = new Thread(() -> printOutcomes(sender));
+    poller.setDaemon(true);
+    poller.start();
 
     var message = new SendOptions();
     message.structSize = message.size();
@@ -131,16 +146,17 @@ public class Gateway {
       if (++message.tag <= recovered.lastStoredTag && recovered.hasLastStoredTag != 0) {
         continue;
       }
-      int status;
-      while ((status = callFunction("connection_try_send", connection, payload,
-          (long) payload.length, message, null)) == WOULD_BLOCK) {
-        printOutcomes(sender, NO_TIMEOUT);
+      long size = payload.length;
+      int status = callFunction("connection_try_send", connection, payload, size, message, null);
+      if (status == WOULD_BLOCK) {
+        status = callFunction("connection_send", connection, payload, size, message, NO_TIMEOUT, null);
       }
       checkStatus(status);
-      printOutcomes(sender, 0);
     }
-    checkStatus(callFunction("sender_close", sender, NO_TIMEOUT));
-    printOutcomes(sender, 0);
+    int status = callFunction("sender_close", sender, NO_TIMEOUT);
+    isClosed = true;
+    poller.join();
+    checkStatus(status);
     LIBRARY.getFunction("pullwire_sender_free").invokeVoid(new Object[] {sender});
   }
 }

@@ -84,6 +84,26 @@ class GatewayCase(CommandCase):
         self.run_gateway(b"\n".join(lines) + b"\r\n", 0)
         self.assertEqual(self.payloads, lines)
 
+    def store_backlog(self, content: bytes) -> Process:
+        gateway = self.start_gateway()
+        gateway.write_input(content)
+        expected = f"last tag {len(content.splitlines())}"
+        wait_until(lambda: expected in self.run_command("inspect", "outbox").stdout)
+        return gateway
+
+    def test_a_backlog_drains_while_the_input_is_idle(self) -> None:
+        # The default send buffer holds 65,536 unacknowledged outcomes.
+        line_count = 70_000
+        gateway = self.store_backlog(b"batch\n" * line_count)
+        self.open_receiver()
+
+        def has_all_outcomes() -> bool:
+            self.settle_messages()
+            return gateway.read_output().count("delivered") == line_count
+
+        gateway.wait_for_output(has_all_outcomes)
+        self.assertEqual(gateway.wait_for_exit(), 0)
+
 
 class JavaTest(GatewayCase):
     @classmethod
