@@ -21,7 +21,7 @@ import (
 
 const noTimeout = -1
 
-var isClosed atomic.Bool
+var isClosed, hasFailed atomic.Bool
 
 // A goroutine can change threads between calls, so it cannot use pullwire_get_last_error.
 func checkStatus(status C.pullwire_status, failure *C.pullwire_error) {
@@ -33,7 +33,13 @@ func checkStatus(status C.pullwire_status, failure *C.pullwire_error) {
 //export printOutcome
 func printOutcome(context unsafe.Pointer, completion *C.pullwire_completion) {
 	outcome := C.GoString(C.pullwire_get_outcome_name(completion.outcome))
-	fmt.Printf("line %d: %s\n", completion.tag, outcome)
+	// Print first: an outcome that is not acknowledged comes again in the next run.
+	if _, err := fmt.Printf("line %d: %s\n", completion.tag, outcome); err != nil {
+		log.Fatal("cannot write to standard output: ", err)
+	}
+	if completion.outcome != C.PULLWIRE_OUTCOME_DELIVERED {
+		hasFailed.Store(true)
+	}
 	var failure C.pullwire_error
 	checkStatus(C.pullwire_completion_acknowledge_with_error(completion, &failure), &failure)
 }
@@ -67,7 +73,6 @@ func main() {
 		credentials: credentials, outbox_directory: arguments[3]}
 	var sender *C.pullwire_sender
 	checkStatus(C.pullwire_sender_open_with_error(&options, &sender, &failure), &failure)
-	defer C.pullwire_sender_free(sender)
 
 	target := C.pullwire_connect_options{struct_size: C.sizeof_pullwire_connect_options,
 		name: arguments[4], addresses: &arguments[5], address_count: 1}
@@ -95,7 +100,11 @@ func main() {
 	isClosed.Store(true)
 	<-done
 	checkStatus(status, &failure)
+	C.pullwire_sender_free(sender)
 	if input.Err() != nil {
 		log.Fatal(input.Err())
+	}
+	if hasFailed.Load() {
+		os.Exit(1)
 	}
 }

@@ -60,7 +60,7 @@ public class Gateway {
   static final int WOULD_BLOCK = 2;
   static final NativeLibrary LIBRARY = NativeLibrary.getInstance("pullwire");
 
-  static volatile boolean isClosed;
+  static volatile boolean isClosed, hasFailed;
 
   static int callFunction(String name, Object... arguments) {
     return LIBRARY.getFunction("pullwire_" + name).invokeInt(arguments);
@@ -85,7 +85,14 @@ public class Gateway {
   static final CompletionCallback PRINT_OUTCOME = (context, pointer) -> {
     var completion = new Completion(pointer);
     String outcome = getString("get_outcome_name", completion.outcome);
+    // Print first: an outcome that is not acknowledged comes again in the next run.
     System.out.print("line " + completion.tag + ": " + outcome + "\n");
+    if (System.out.checkError()) {
+      exitWithError("cannot write to standard output");
+    }
+    if (!outcome.equals("delivered")) {
+      hasFailed = true;
+    }
     checkStatus(callFunction("completion_acknowledge", pointer));
   };
 
@@ -158,5 +165,6 @@ public class Gateway {
     poller.join();
     checkStatus(status);
     LIBRARY.getFunction("pullwire_sender_free").invokeVoid(new Object[] {sender});
+    System.exit(hasFailed ? 1 : 0);
   }
 }

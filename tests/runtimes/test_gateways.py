@@ -104,6 +104,11 @@ class GatewayCase(CommandCase):
         gateway.wait_for_output(has_all_outcomes)
         self.assertEqual(gateway.wait_for_exit(), 0)
 
+    def test_an_outcome_that_was_not_printed_comes_again(self) -> None:
+        self.open_receiver()
+        self.assertIn("cannot write", self.run_gateway(b"invalid\n", 1, ">/dev/full").read_errors())
+        self.assertEqual(self.run_gateway(b"invalid\n", 1).read_output(), "line 1: rejected\n")
+
 
 class JavaTest(GatewayCase):
     @classmethod
