@@ -7,6 +7,7 @@ package main
 #include <stdlib.h>
 #include <pullwire/with_error.h>
 extern void printOutcome(void* context, pullwire_completion* completion);
+extern void printEvent(void* context, pullwire_event* event);
 */
 import "C"
 
@@ -44,14 +45,26 @@ func printOutcome(context unsafe.Pointer, completion *C.pullwire_completion) {
 	checkStatus(C.pullwire_completion_acknowledge_with_error(completion, &failure), &failure)
 }
 
+//export printEvent
+func printEvent(context unsafe.Pointer, event *C.pullwire_event) {
+	switch event.kind {
+	case C.PULLWIRE_EVENT_STORED, C.PULLWIRE_EVENT_WRITABLE:
+		return
+	case C.PULLWIRE_EVENT_STORAGE_DAMAGED, C.PULLWIRE_EVENT_RECEIPTS_LOST:
+		hasFailed.Store(true)
+	}
+	log.Println(C.GoString(C.pullwire_get_event_name(event.kind)), C.GoString(event.error_message))
+}
+
 // Runs beside the input loop, because unacknowledged outcomes fill the send buffer.
 func printOutcomes(sender *C.pullwire_sender, done chan<- struct{}) {
 	callback := C.pullwire_completion_callback(C.printOutcome)
+	eventCallback := C.pullwire_event_callback(C.printEvent)
 	for isLastPoll := false; !isLastPoll; {
 		isLastPoll = isClosed.Load()
 		var failure C.pullwire_error
 		checkStatus(C.pullwire_sender_poll_completions_with_error(sender, noTimeout, callback, nil, &failure), &failure)
-		checkStatus(C.pullwire_sender_poll_events_with_error(sender, nil, nil, &failure), &failure)
+		checkStatus(C.pullwire_sender_poll_events_with_error(sender, eventCallback, nil, &failure), &failure)
 	}
 	close(done)
 }
@@ -79,6 +92,9 @@ func main() {
 	var connection *C.pullwire_connection
 	checkStatus(C.pullwire_sender_connect_with_error(sender, &target, &connection, &failure), &failure)
 	recovered := C.pullwire_connection_get_recovered_state(connection)
+	if recovered == nil {
+		log.Fatal("cannot read the recovered state of the outbox ", os.Args[4])
+	}
 	done := make(chan struct{})
 	go printOutcomes(sender, done)
 

@@ -51,6 +51,21 @@ public class Gateway {
     }
   }
 
+  @FieldOrder({"kind", "peerName", "errorCode", "errorMessage"})
+  public static class Event extends Structure {
+    public int kind, errorCode;
+    public String peerName, errorMessage;
+
+    public Event(Pointer pointer) {
+      super(pointer);
+      read();
+    }
+  }
+
+  public interface EventCallback extends Callback {
+    void invoke(Pointer context, Pointer event);
+  }
+
   // A Structure parameter would be written back after the callback has freed it.
   public interface CompletionCallback extends Callback {
     void invoke(Pointer context, Pointer completion);
@@ -96,12 +111,23 @@ public class Gateway {
     checkStatus(callFunction("completion_acknowledge", pointer));
   };
 
+  static final EventCallback PRINT_EVENT = (context, pointer) -> {
+    var event = new Event(pointer);
+    String kind = getString("get_event_name", event.kind);
+    if (!kind.equals("stored") && !kind.equals("writable")) {
+      System.err.println(kind + " " + event.errorMessage);
+    }
+    if (kind.equals("storage_damaged") || kind.equals("receipts_lost")) {
+      hasFailed = true;
+    }
+  };
+
   /** Runs beside the input loop, because unacknowledged outcomes fill the send buffer. */
   static void printOutcomes(Pointer sender) {
     for (boolean isLastPoll = false; !isLastPoll; ) {
       isLastPoll = isClosed;
       checkStatus(callFunction("sender_poll_completions", sender, NO_TIMEOUT, PRINT_OUTCOME, null));
-      checkStatus(callFunction("sender_poll_events", sender, null, null));
+      checkStatus(callFunction("sender_poll_events", sender, PRINT_EVENT, null));
     }
   }
 
@@ -143,6 +169,9 @@ public class Gateway {
     Pointer connection = handle.getValue();
     var recovered = (RecoveredState) LIBRARY.getFunction("pullwire_connection_get_recovered_state")
         .invoke(RecoveredState.class, new Object[] {connection});
+    if (recovered == null) {
+      exitWithError(getString("get_last_error"));
+    }
     var poller = new Thread(() -> printOutcomes(sender));
     poller.setDaemon(true);
     poller.start();

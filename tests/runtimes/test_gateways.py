@@ -30,11 +30,11 @@ class GatewayCase(CommandCase):
             *shell, f"LD_LIBRARY_PATH={LIBRARY_DIRECTORY}", *self.program, *arguments
         )
 
-    def open_receiver(self) -> None:
+    def open_receiver(self, receipts: Path | pullwire.InMemory = pullwire.IN_MEMORY) -> None:
         certificate, private_key, authority = self.list_pem_files("agg")
         credentials = pullwire.Credentials.load_files(certificate, private_key, authority)
         self.receiver = self.enterContext(
-            pullwire.Receiver(credentials, listen=[self.address], receipts=pullwire.IN_MEMORY)
+            pullwire.Receiver(credentials, listen=[self.address], receipts=receipts)
         )
         self.payloads: list[bytes] = []
 
@@ -108,6 +108,22 @@ class GatewayCase(CommandCase):
         self.open_receiver()
         self.assertIn("cannot write", self.run_gateway(b"invalid\n", 1, ">/dev/full").read_errors())
         self.assertEqual(self.run_gateway(b"invalid\n", 1).read_output(), "line 1: rejected\n")
+
+    def test_a_missing_segment_is_reported(self) -> None:
+        content = (b"x" * 50_000 + b"\n") * 600
+        self.store_backlog(content).kill()
+        min(self.directory.glob("outbox/*.segment")).unlink()
+        self.open_receiver()
+        self.assertIn("storage_damaged", self.run_gateway(content, 1).read_errors())
+
+    def test_lost_receipts_are_reported(self) -> None:
+        self.open_receiver(self.directory / "receipts")
+        self.run_gateway(b"a\n", 0)
+        self.receiver.close(TIMEOUT)
+        self.open_receiver(self.directory / "empty")
+        gateway = self.start_gateway()
+        gateway.wait_for_error("receipts_lost")
+        self.assertEqual(gateway.wait_for_exit(), 1)
 
 
 class JavaTest(GatewayCase):
