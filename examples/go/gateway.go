@@ -13,6 +13,7 @@ import "C"
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -69,6 +70,15 @@ func printOutcomes(sender *C.pullwire_sender, done chan<- struct{}) {
 	close(done)
 }
 
+// A line without a newline may have been truncated by its producer's crash.
+func scanTerminatedLines(data []byte, atEOF bool) (int, []byte, error) {
+	size, line, err := bufio.ScanLines(data, false)
+	if size == 0 && atEOF && len(data) > 0 {
+		err = errors.New("it does not end with a newline")
+	}
+	return size, line, err
+}
+
 func main() {
 	if len(os.Args) != 7 {
 		log.Fatal("expected CERTIFICATE KEY AUTHORITY OUTBOX NAME ADDRESS")
@@ -100,6 +110,7 @@ func main() {
 
 	message := C.pullwire_send_options{struct_size: C.sizeof_pullwire_send_options}
 	input := bufio.NewScanner(os.Stdin)
+	input.Split(scanTerminatedLines)
 	for input.Scan() {
 		if message.tag++; recovered.has_last_stored_tag && message.tag <= recovered.last_stored_tag {
 			continue
@@ -118,7 +129,7 @@ func main() {
 	checkStatus(status, &failure)
 	C.pullwire_sender_free(sender)
 	if input.Err() != nil {
-		log.Fatal(input.Err())
+		log.Fatalf("line %d was not sent: %v", message.tag+1, input.Err())
 	}
 	if hasFailed.Load() {
 		os.Exit(1)

@@ -138,7 +138,8 @@ public class Gateway {
       if (value < 0 && line.size() == 0) {
         return null;
       } else if (value < 0) {
-        break;
+        // It may have been truncated by its producer's crash.
+        throw new IOException("it does not end with a newline");
       }
     }
     byte[] bytes = line.toByteArray();
@@ -146,7 +147,22 @@ public class Gateway {
     return size > 0 && bytes[size - 1] == '\r' ? Arrays.copyOf(bytes, size - 1) : bytes;
   }
 
-  public static void main(String[] arguments) throws IOException, InterruptedException {
+  static void sendLines(Pointer connection, RecoveredState recovered, SendOptions message)
+      throws IOException {
+    for (byte[] payload; (payload = readLine()) != null; ) {
+      if (++message.tag <= recovered.lastStoredTag && recovered.hasLastStoredTag != 0) {
+        continue;
+      }
+      long size = payload.length;
+      int status = callFunction("connection_try_send", connection, payload, size, message, null);
+      if (status == WOULD_BLOCK) {
+        status = callFunction("connection_send", connection, payload, size, message, NO_TIMEOUT, null);
+      }
+      checkStatus(status);
+    }
+  }
+
+  public static void main(String[] arguments) throws InterruptedException {
     if (arguments.length != 6) {
       throw new IllegalArgumentException("expected CERTIFICATE KEY AUTHORITY OUTBOX NAME ADDRESS");
     }
@@ -178,16 +194,11 @@ public class Gateway {
 
     var message = new SendOptions();
     message.structSize = message.size();
-    for (byte[] payload; (payload = readLine()) != null; ) {
-      if (++message.tag <= recovered.lastStoredTag && recovered.hasLastStoredTag != 0) {
-        continue;
-      }
-      long size = payload.length;
-      int status = callFunction("connection_try_send", connection, payload, size, message, null);
-      if (status == WOULD_BLOCK) {
-        status = callFunction("connection_send", connection, payload, size, message, NO_TIMEOUT, null);
-      }
-      checkStatus(status);
+    try {
+      sendLines(connection, recovered, message);
+    } catch (IOException error) {
+      System.err.println("line " + (message.tag + 1) + " was not sent: " + error.getMessage());
+      hasFailed = true;
     }
     int status = callFunction("sender_close", sender, NO_TIMEOUT);
     isClosed = true;

@@ -125,6 +125,14 @@ class GatewayCase(CommandCase):
         gateway.wait_for_error("receipts_lost")
         self.assertEqual(gateway.wait_for_exit(), 1)
 
+    def test_an_unterminated_line_is_left_for_the_next_run(self) -> None:
+        self.open_receiver()
+        gateway = self.run_gateway(b"pay 100\npay 25", 1)
+        self.assertEqual(gateway.read_output(), "line 1: delivered\n")
+        self.assertIn("line 2 was not sent: it does not end with a newline", gateway.read_errors())
+        self.run_gateway(b"pay 100\npay 250000\n", 0)
+        self.assertEqual(self.payloads, [b"pay 100", b"pay 250000"])
+
 
 class JavaTest(GatewayCase):
     @classmethod
