@@ -22,6 +22,7 @@ import (
 )
 
 const noTimeout = -1
+const maxMessageSize = 4 << 20 // The library's default.
 
 var isClosed, hasFailed atomic.Bool
 
@@ -73,7 +74,9 @@ func printOutcomes(sender *C.pullwire_sender, done chan<- struct{}) {
 // A line without a newline may have been truncated by its producer's crash.
 func scanTerminatedLines(data []byte, atEOF bool) (int, []byte, error) {
 	size, line, err := bufio.ScanLines(data, false)
-	if size == 0 && atEOF && len(data) > 0 {
+	if len(line) > maxMessageSize || size == 0 && len(data) > maxMessageSize+len("\r") {
+		err = errors.New("it exceeds max_message_size")
+	} else if size == 0 && atEOF && len(data) > 0 {
 		err = errors.New("it does not end with a newline")
 	}
 	return size, line, err
@@ -110,6 +113,7 @@ func main() {
 
 	message := C.pullwire_send_options{struct_size: C.sizeof_pullwire_send_options}
 	input := bufio.NewScanner(os.Stdin)
+	input.Buffer(nil, 2*maxMessageSize)
 	input.Split(scanTerminatedLines)
 	for input.Scan() {
 		if message.tag++; recovered.has_last_stored_tag && message.tag <= recovered.last_stored_tag {

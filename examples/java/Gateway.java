@@ -73,6 +73,7 @@ public class Gateway {
 
   static final long NO_TIMEOUT = -1;
   static final int WOULD_BLOCK = 2;
+  static final int MAX_MESSAGE_SIZE = 4 << 20; // The library's default.
   static final NativeLibrary LIBRARY = NativeLibrary.getInstance("pullwire");
 
   static volatile boolean isClosed, hasFailed;
@@ -140,6 +141,8 @@ public class Gateway {
       } else if (value < 0) {
         // It may have been truncated by its producer's crash.
         throw new IOException("it does not end with a newline");
+      } else if (line.size() >= MAX_MESSAGE_SIZE + (value == '\r' ? 1 : 0)) {
+        throw new IOException("it exceeds max_message_size");
       }
     }
     byte[] bytes = line.toByteArray();

@@ -133,6 +133,14 @@ class GatewayCase(CommandCase):
         self.run_gateway(b"pay 100\npay 250000\n", 0)
         self.assertEqual(self.payloads, [b"pay 100", b"pay 250000"])
 
+    def test_a_line_may_have_the_maximum_message_size(self) -> None:
+        self.open_receiver()
+        line = b"x" * (4 << 20)
+        for excess in (b"x", line):
+            gateway = self.run_gateway(line + b"\r\nb\n" + line + excess + b"\nd\n", 1)
+            self.assertIn("line 3 was not sent: it exceeds max_message_size", gateway.read_errors())
+            self.assertEqual([len(payload) for payload in self.payloads], [len(line), 1])
+
 
 class JavaTest(GatewayCase):
     @classmethod
