@@ -91,6 +91,7 @@ int main(int argument_count, char** arguments) {
                   get_or_exit(sender.connect({.name = arguments[4], .addresses = {arguments[5]}})));
   gateway.make_progress();
   context.run();
-  std::cout << gateway.get_delivered_count() << " of " << kMessageCount << " delivered\n";
-  return gateway.get_delivered_count() == kMessageCount ? 0 : 1;
+  std::cout << gateway.get_delivered_count() << " of " << kMessageCount << " delivered\n"
+            << std::flush;
+  return std::cout && gateway.get_delivered_count() == kMessageCount ? 0 : 1;
 }

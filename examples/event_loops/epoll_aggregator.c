@@ -57,8 +57,9 @@ static void handle_readable(pullwire_receiver* receiver) {
   size_t count = 0;
   check_status(pullwire_receiver_receive_batch(receiver, 0, messages, BATCH_CAPACITY, &count));
   for (size_t index = 0; index < count; ++index) {
-    printf("%s tag %" PRIu64 ": %zu bytes\n", messages[index]->sender_name, messages[index]->tag,
-           messages[index]->size);
+    check_call(printf("%s tag %" PRIu64 ": %zu bytes\n", messages[index]->sender_name,
+                      messages[index]->tag, messages[index]->size),
+               "printf");
   }
   check_call(fflush(stdout), "fflush");
   check_status(pullwire_message_consume_all(messages, count));
