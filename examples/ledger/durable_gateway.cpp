@@ -1,6 +1,7 @@
 // Sends batches 1 to BATCH_COUNT through a durable outbox, and prints "BATCH_NUMBER OUTCOME" for
 // each. After a crash, run it again with the same arguments: it continues where it stopped.
 // With an old or empty outbox, it continues after the last batch that the receiver has settled.
+#include <algorithm>
 #include <charconv>
 #include <iostream>
 #include <pullwire/pullwire.hpp>
@@ -43,8 +44,15 @@ pullwire::Status poll_sender(pullwire::Sender& sender, pullwire::Duration timeou
     }
     completion.acknowledge();
   }
-  for (const pullwire::Event& event : sender.poll_events()) {
+  const std::vector<pullwire::Event> events = sender.poll_events();
+  for (const pullwire::Event& event : events) {
     progress.has_connected |= event.kind == pullwire::EventKind::connected;
+    // Until a new batch is stored, only an unacknowledged report tells the next start its position.
+    if (event.kind == pullwire::EventKind::stored &&
+        std::ranges::count(events, pullwire::EventKind::outbox_behind, &pullwire::Event::kind) ==
+            0) {
+      sender.acknowledge_reports();
+    }
     // From outbox_behind, which precedes connected. Sent again, these would be new messages.
     for (const pullwire::SettledTags& tags : event.settled_tags) {
       progress.last_batch_number =
@@ -92,7 +100,8 @@ pullwire::Status run_gateway(std::span<char*> arguments) {
   }
   auto sender = pullwire::Sender::open({.credentials = *credentials,
                                         .outbox = pullwire::Outbox::in_directory(arguments[4]),
-                                        .log = print_log});
+                                        .log = print_log,
+                                        .explicit_acknowledgement = true});
   if (!sender) {
     return sender.error();
   }

@@ -52,6 +52,8 @@ void schedule_load(SeededSource& random, SeededSource& feature_random, World& wo
   const double unordered_fraction = random.draw_choice({0.0, 0.0, 0.3, 1.0});
   sender.set_acknowledgement_delay(random.draw_choice<Duration>({0ms, 0ms, 20ms, 1s}));
   sender.set_report_delay(random.draw_choice<Duration>({0ms, 20ms, 1s}));
+  // Drawing it would change the other choices of the seeds that are kept as tests.
+  sender.set_resubmission_count(world.get_config().scenario.seed % 3 == 0 ? 20 : 0);
   std::uint64_t byte_count = 0;
   Duration time{};
   for (std::uint32_t count = random.draw_choice({3U, 3U, 30U, 30U, 100U, 300U, 1000U});

@@ -29,6 +29,8 @@ struct MessageHistory {
   std::uint32_t size = 0;
   bool is_ordered = true;
   MessageId id;
+  /// Its `SendOptions::tag`: its own Tag or, for a resubmission, that of the original.
+  std::uint64_t batch_number = 0;
   Duration accept_time{};
   /// The ordered message that the accepting process had before this one.
   std::optional<Tag> predecessor;

@@ -45,7 +45,9 @@ void ObservedSender::submit_backlog(Connection& connection) {
     if (!message.headers.empty()) {
       payload = *append_headers(payload.bytes, message.headers);
     }
-    SendOptions options{.tag = tag, .ordered = message.is_ordered, .headers = message.headers};
+    SendOptions options{.tag = message.batch_number.value_or(tag),
+                        .ordered = message.is_ordered,
+                        .headers = message.headers};
     std::optional<Duration> expiry_time;
     if (message.lifetime) {
       options.expires_at = host_.read_wall_clock() + *message.lifetime;
@@ -68,6 +70,7 @@ void ObservedSender::submit_backlog(Connection& connection) {
                                .size = message.size,
                                .is_ordered = message.is_ordered,
                                .id = *id,
+                               .batch_number = options.tag,
                                .headers = message.headers,
                                .expiry_time = expiry_time});
     if (message.cancel_delay) {
@@ -104,8 +107,13 @@ std::optional<std::string> ObservedSender::find_unfinished_work() const {
 void ObservedSender::handle_start() {
   std::vector<Tag> pending_tags;
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
-    std::ranges::copy(host_.get_core().get_recovered_state(index).pending_tags,
-                      std::back_inserter(pending_tags));
+    const std::map<std::uint64_t, Tag> batches = oracle_.get_reports().list_batches(get_index());
+    for (const std::uint64_t batch_number :
+         host_.get_core().get_recovered_state(index).pending_tags) {
+      // An unknown one is its own Tag, which the oracle then judges.
+      const auto batch = batches.find(batch_number);
+      pending_tags.push_back(batch != batches.end() ? batch->second : batch_number);
+    }
   }
   std::vector<Completion::Data> outcomes;
   host_.access_core().take_completions(outcomes);
@@ -115,13 +123,32 @@ void ObservedSender::handle_start() {
   for (const Completion::Data& completion : outcomes) {
     handle_completion(completion);
   }
-  for (Connection& connection : connections_) {
-    connection.is_blocked = false;
-    submit_backlog(connection);
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    plan_resubmissions(index);
+    connections_[index].is_blocked = false;
+    submit_backlog(connections_[index]);
   }
 }
 
-void ObservedSender::handle_completion(const Completion::Data& completion) {
+void ObservedSender::plan_resubmissions(std::uint32_t aggregator) {
+  std::deque<PlannedMessage>& backlog = connections_[aggregator].backlog;
+  std::erase_if(backlog,
+                [](const PlannedMessage& message) { return message.batch_number.has_value(); });
+  const std::set<std::uint64_t> batch_numbers =
+      oracle_.get_reports().list_missing_batches(get_index(), aggregator);
+  auto batch_number = batch_numbers.rbegin();
+  for (auto count = std::min(resubmission_count_, batch_numbers.size()); count > 0; --count) {
+    const MessageHistory& original = oracle_.get_messages()[*batch_number];
+    backlog.push_front({.size = original.size,
+                        .aggregator = aggregator,
+                        .is_ordered = original.is_ordered,
+                        .batch_number = *batch_number++});
+  }
+}
+
+void ObservedSender::handle_completion(const Completion::Data& reported) {
+  Completion::Data completion = reported;
+  completion.tag = oracle_.find_tag(reported.id, reported.tag);
   environment_.trace("S{} hears {} for tag {}", get_index(), to_string(completion.outcome),
                      completion.tag);
   outcome_time_ = environment_.get_elapsed();
@@ -218,7 +245,7 @@ void ObservedReceiver::receive_batch() {
   const std::uint64_t begin_index = *call_begin_index_;
   for (std::unique_ptr<Delivery>& delivery : handed) {
     call_begin_index_.reset();
-    const Tag tag = delivery->tag;
+    const Tag tag = oracle_.find_tag(delivery->id, delivery->tag);
     const DeliverySource& source = *delivery->source;
     environment_.trace("R{} is handed tag {} redelivered={} epoch={}", get_index(), tag,
                        delivery->is_redelivered, source.ownership.epoch);
@@ -244,7 +271,7 @@ void ObservedReceiver::receive_batch() {
 }
 
 void ObservedReceiver::settle_message(std::unique_ptr<Delivery> delivery) {
-  const Tag tag = delivery->tag;
+  const Tag tag = oracle_.find_tag(delivery->id, delivery->tag);
   held_bytes_ -= delivery->payload.get_bytes().size();
   if (lab::SeededRandom(tag, {}).draw_chance(
           behavior_.failing_shares[delivery->source->key.sender_name])) {
@@ -297,8 +324,9 @@ bool ObservedReceiver::commit_transaction(const Receipt& receipt) {
 
 void ObservedReceiver::release_message(std::unique_ptr<Delivery> delivery,
                                        std::optional<Duration> delay) {
-  environment_.trace("R{} releases tag {}", get_index(), delivery->tag);
-  oracle_.record_release(delivery->tag, delivery->source->ownership.owner_token);
+  const Tag tag = oracle_.find_tag(delivery->id, delivery->tag);
+  environment_.trace("R{} releases tag {}", get_index(), tag);
+  oracle_.record_release(tag, delivery->source->ownership.owner_token);
   host_.release_message(std::move(delivery), delay);
 }
 

@@ -23,6 +23,8 @@ struct PlannedMessage {
   std::optional<Duration> cancel_delay;
   std::optional<Duration> lifetime;
   std::vector<Header> headers;
+  /// Set for a resubmission.
+  std::optional<std::uint64_t> batch_number;
 };
 
 class ObservedSender final : public SenderApplication {
@@ -41,13 +43,15 @@ class ObservedSender final : public SenderApplication {
   void set_acknowledgement_delay(Duration maximum) { max_acknowledgement_delay_ = maximum; }
   /// The application takes this long to acknowledge `receipts_lost` or `outbox_behind`.
   void set_report_delay(Duration delay) { report_delay_ = delay; }
+  /// At each start, the application sends again up to `count` batches that its outbox lacks.
+  void set_resubmission_count(std::size_t count) { resubmission_count_ = count; }
   /// Returns the time since t=0 of the latest outcome.
   Duration get_outcome_time() const { return outcome_time_; }
   /// Describes what the application still waits for.
   std::optional<std::string> find_unfinished_work() const;
 
   void handle_start() override;
-  void handle_completion(const Completion::Data& completion) override;
+  void handle_completion(const Completion::Data& reported) override;
   void handle_event(const Event& event) override;
 
  private:
@@ -59,6 +63,7 @@ class ObservedSender final : public SenderApplication {
 
   std::uint32_t get_index() const { return host_.get_config().gateway; }
   void submit_backlog(Connection& connection);
+  void plan_resubmissions(std::uint32_t aggregator);
   void schedule_cancellation(Tag tag, Duration delay);
 
   Environment& environment_;
@@ -69,6 +74,7 @@ class ObservedSender final : public SenderApplication {
   std::vector<Connection> connections_;
   Duration max_acknowledgement_delay_{};
   Duration report_delay_{};
+  std::size_t resubmission_count_ = 0;
   Duration outcome_time_{};
   std::string last_handshake_error_;
   std::vector<StreamRange> lost_ranges_;

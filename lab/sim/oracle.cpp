@@ -45,6 +45,13 @@ void Oracle::report_violation(std::string_view promise, Tag tag, std::string_vie
   environment_.report_violation(fmt::format("{}: {} (tag {})", promise, problem, tag));
 }
 
+Tag Oracle::find_tag(const MessageId& id, std::uint64_t batch_number) const {
+  const auto found = log_.tags.find(id);
+  return found != log_.tags.end() && log_.messages[found->second].batch_number == batch_number
+             ? found->second
+             : get_next_tag();
+}
+
 bool Oracle::was_rolled_back(const MessageHistory& message) const {
   return reports_.was_rolled_back(senders_[message.sender].description.name_index);
 }
@@ -65,7 +72,7 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
   }
   std::vector<Tag> recovered_tags = pending_tags;
   std::ranges::transform(recovered_outcomes, std::back_inserter(recovered_tags),
-                         &Completion::Data::tag);
+                         [&](const auto& outcome) { return find_tag(outcome.id, outcome.tag); });
   for (const Tag tag : recovered_tags) {
     state.obligations[tag] = {.is_stored = true};
     state.connections[log_.messages.at(tag).aggregator].pending_bytes += log_.messages[tag].size;
@@ -253,6 +260,7 @@ bool Oracle::record_hand_over(const HandOver& hand_over) {
   if (message.outcome == Outcome::not_delivered && !is_harmless) {
     report_violation("P2", tag, "handed over after not_delivered");
   }
+  check_resubmission(hand_over);
   if (message.handed_count > 0) {
     check_repeat(hand_over);
   } else {
@@ -288,6 +296,27 @@ void Oracle::check_repeat(const HandOver& hand_over) {
       message.stored_verdict.value_or(Verdict::forgotten) != Verdict::forgotten &&
       get_store(message.aggregator).is_current_token(hand_over.owner_token)) {
     report_violation("P3", tag, "a new owner handed it over although the store has its verdict");
+  }
+}
+
+void Oracle::check_resubmission(const HandOver& hand_over) {
+  const MessageHistory& message = log_.messages[hand_over.tag];
+  std::set<Tag>& handed_tags = handed_tags_[message.batch_number];
+  handed_tags.insert(hand_over.tag);
+  // The outbox has lost the original, so the store is the only record. 0 stands for no tag.
+  if (hand_over.is_flagged || message.batch_number == 0 ||
+      get_store(message.aggregator).get_rollback_time() >=
+          log_.messages[message.batch_number].accept_time) {
+    return;
+  }
+  for (const Tag tag : handed_tags) {
+    const MessageHistory& other = log_.messages[tag];
+    if (tag != hand_over.tag && (other.flagged_count < other.handed_count ||
+                                 other.first_hand_over_index < hand_over.call_begin_index)) {
+      report_violation(
+          "P3", hand_over.tag,
+          fmt::format("not flagged, although tag {} of the same batch was handed over", tag));
+    }
   }
 }
 

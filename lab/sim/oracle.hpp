@@ -32,6 +32,8 @@ class Oracle {
 
   const std::vector<MessageHistory>& get_messages() const { return log_.messages; }
   Tag get_next_tag() const { return log_.messages.size(); }
+  /// Returns the Tag of the message `id` if it has `batch_number`, and otherwise an unused one.
+  Tag find_tag(const MessageId& id, std::uint64_t batch_number) const;
   std::uint64_t get_hand_over_count() const { return hand_over_count_; }
   StoreOracle& get_store(std::uint32_t aggregator) { return stores_[store_indexes_[aggregator]]; }
   ReportOracle& get_reports() { return reports_; }
@@ -108,6 +110,7 @@ class Oracle {
     return was_rolled_back(message) && has_lost_store();
   }
   void check_repeat(const HandOver& hand_over);
+  void check_resubmission(const HandOver& hand_over);
   void check_order(const HandOver& hand_over);
   void check_released_order(const HandOver& hand_over);
 
@@ -124,6 +127,8 @@ class Oracle {
   /// latest ordered message that had its first hand-over.
   std::map<UniqueId, std::set<Tag>> released_tags_;
   std::map<UniqueId, Tag> last_first_tags_;
+  /// By batch number: the messages that were handed over.
+  std::map<std::uint64_t, std::set<Tag>> handed_tags_;
 };
 
 }  // namespace pullwire::sim

@@ -98,6 +98,28 @@ void ReportOracle::record_outcome(std::uint32_t sender, Tag tag) {
   senders_[sender].outbox.messages.at(tag).has_outcome = true;
 }
 
+std::map<std::uint64_t, Tag> ReportOracle::list_batches(std::uint32_t sender) const {
+  std::map<std::uint64_t, Tag> batches;
+  for (const auto& [tag, entry] : senders_[sender].outbox.messages) {
+    batches[log_.messages[tag].batch_number] = tag;
+  }
+  return batches;
+}
+
+std::set<std::uint64_t> ReportOracle::list_missing_batches(std::uint32_t sender,
+                                                           std::uint32_t aggregator) const {
+  const std::map<std::uint64_t, Tag> batches = list_batches(sender);
+  std::set<std::uint64_t> missing;
+  for (Tag tag = 0; tag < log_.messages.size(); ++tag) {
+    const MessageHistory& message = log_.messages[tag];
+    if (message.aggregator == aggregator && is_missing(senders_[sender], tag) &&
+        !batches.contains(message.batch_number)) {
+      missing.insert(message.batch_number);
+    }
+  }
+  return missing;
+}
+
 void ReportOracle::replace_outbox(std::uint32_t sender, OutboxModel outbox) {
   Sender& state = senders_[sender];
   const Duration now = environment_.get_elapsed();
@@ -129,11 +151,12 @@ void ReportOracle::check_unlisted_range(const Sender& sender, const Event& event
 void ReportOracle::check_settled_tags(const Sender& sender, const SettledTags& settled) {
   for (const Tag tag : log_.list_tags({settled.stream_id, {0, UINT64_MAX}})) {
     const MessageHistory& message = log_.messages[tag];
-    const bool is_covered =
-        tag <= settled.through_tag || std::ranges::count(settled.later_tags, tag) != 0;
-    if (is_covered && message.stored_verdicts.empty()) {
+    const bool is_covered = message.batch_number <= settled.through_tag ||
+                            std::ranges::count(settled.later_tags, message.batch_number) != 0;
+    if (is_covered && !message.stored_verdicts.contains(Verdict::consumed) &&
+        !message.stored_verdicts.contains(Verdict::rejected)) {
       environment_.report_violation(
-          fmt::format("P5: outbox_behind covers a message without a verdict (tag {})", tag));
+          fmt::format("P5: outbox_behind covers a message that was not settled (tag {})", tag));
     }
     // A backup may bring back a report that is older than the receipt.
     if (!is_covered && is_settled(message) && message.stored_time < sender.rollback_time &&

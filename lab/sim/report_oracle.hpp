@@ -35,6 +35,11 @@ class ReportOracle {
   void record_receiver_event(const Event& event);
 
   const OutboxModel& get_outbox(std::uint32_t sender) const { return senders_[sender].outbox; }
+  /// Returns the latest message of each batch that the sender's outbox has accepted.
+  std::map<std::uint64_t, Tag> list_batches(std::uint32_t sender) const;
+  /// Returns the other batches of the sender's name.
+  std::set<std::uint64_t> list_missing_batches(std::uint32_t sender,
+                                               std::uint32_t aggregator) const;
   void replace_outbox(std::uint32_t sender, OutboxModel outbox);
   /// Whether an outbox of the name was restored, wiped or cloned.
   bool was_rolled_back(std::uint32_t name_index) const {

@@ -236,6 +236,11 @@ void AttachQueue::handle_result(Instant now, const AttachOperation& operation,
   } else if (attach.request.is_diagnostic) {
     finish_attach(now, attach, AcceptedAttach());
   } else if (!result->contest_mark) {
+    if (result->has_damaged_stream) {
+      context_.events.push_back(
+          {EventKind::storage_damaged, operation.key.sender_name,
+           Error{ErrorCode::corrupt_storage, "the receipt row of an earlier stream is damaged"}});
+    }
     finish_attach(now, attach, adopt_ownership(now, attach, operation, *result));
   } else if (attach.contest_mark && attach.contest_mark != result->contest_mark) {
     finish_attach(now, attach, make_live_owner_error());
@@ -253,6 +258,12 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   const AttachRequest& request = attach.request;
   observe_incarnation(now, result.ownership.incarnation);
   const Error lost_error{ErrorCode::fenced, "the receiver lost the connection during the attach"};
+  for (const ConnectionKey& key : result.former_keys) {
+    context_.reports.replace_reports(now, {key});
+    if (ConnectionRecord* former = context_.find_record(key); former && former->is_active()) {
+      former->handle_end(now);
+    }
+  }
   ConnectionRecord* record = context_.find_record(operation.key);
   if (result.ownership != operation.own_ownership) {
     if (record != nullptr) {
@@ -275,6 +286,10 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   state.instance_id = request.instance_id;
   state.attach_number = request.attach_number;
   state.has_alternatives = request.has_alternatives;
+  state.tags.is_increasing = request.has_increasing_tags;
+  state.tags.may_begin_with_zero =
+      request.has_durable_outbox || !request.outbox_name.starts_with(kUnnamedOutboxPrefix);
+  state.tags.stream_id = request.streams.back().stream_id;
   record->prepare_attach(now);
   std::optional<IntervalSet> done = record->adopt_streams(request, result.outcomes);
   if (!done) {
@@ -282,12 +297,13 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
     return lost_error;
   }
   result.pending_reports.key = operation.key;
-  context_.reports.add_reports(now, result.pending_reports);
+  context_.reports.replace_reports(now, result.pending_reports);
 
   AttachReply reply{.owner_token = result.ownership.owner_token,
                     .positions = std::move(result.positions),
                     .unlisted_tag = result.unlisted_tag,
-                    .receipts_lost = std::move(result.receipts_lost)};
+                    .receipts_lost = std::move(result.receipts_lost),
+                    .max_handed_tag = result.max_handed_tag};
   if (state.succession) {
     reply.drained_sequences = state.succession->drained_sequences;
     reply.exclusive_time = now - state.succession->exclusive_since.value_or(now);

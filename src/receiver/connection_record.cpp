@@ -107,7 +107,7 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   if (auto dropped = dropped_.extract(delivery->id)) {
     delivery->retry = dropped.mapped();
   }
-  context_.deliveries.push_back(std::move(delivery));
+  context_.tag_writer.add_delivery(std::move(delivery));
   ++context_.unsettled_count;
 }
 
@@ -153,6 +153,7 @@ void ConnectionRecord::cancel_queued_deliveries() {
   context_.push_deliveries();
   DeliveryList removed;
   context_.queue.remove_selected(source_, is_cancelled, removed);
+  context_.tag_writer.remove_selected(*this, is_cancelled, removed);
   context_.has_queue_changed = true;
   for (auto& delivery : removed) {
     cancel_delivery(std::move(delivery));
@@ -318,6 +319,8 @@ void ConnectionRecord::drop_queue(Instant now) {
   DeliveryList removed;
   if (has_evicted_messages() || streams_.has_outstanding_messages()) {
     context_.queue.remove_deliveries({&source_}, removed);
+    context_.tag_writer.remove_selected(
+        *this, [](const Delivery& /*delivery*/) { return true; }, removed);
   }
   pull_evicted_messages(now, std::move(removed));
 }
@@ -333,6 +336,7 @@ void ConnectionRecord::pull_due_messages(Instant now) {
   DeliveryList removed;
   if (evicted_head_) {
     context_.queue.remove_behind_evicted(source_, evicted_head_->ticket, removed);
+    context_.tag_writer.remove_selected(*this, &Delivery::is_ordered, removed);
   }
   pull_evicted_messages(now, std::move(removed));
 }

@@ -16,6 +16,17 @@ class ReceiverConnection;
 struct SenderRecord;
 struct ShardContext;
 
+/// See TagWriter.
+struct TagState {
+  bool is_increasing = false;
+  /// Whether 0 counts as a tag in the first message of a stream.
+  bool may_begin_with_zero = false;
+  /// The stream that takes new messages.
+  StreamId stream_id;
+  /// The deliveries that the TagWriter has.
+  std::size_t waiting_count = 0;
+};
+
 /// What the attach that began or continued the ownership left for the next one.
 struct AttachState {
   UniqueId instance_id;
@@ -35,6 +46,7 @@ struct AttachState {
   std::optional<std::pair<UniqueId, Instant>> contest;
   /// Whether an attach of the connection waits or is at the store.
   bool is_pending = false;
+  TagState tags;
 };
 
 /// Deliveries share its ownership, so it may be destroyed on any thread, and after its shard.

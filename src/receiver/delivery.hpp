@@ -9,6 +9,7 @@
 #include "base/buffer_pool.hpp"
 #include "base/time.hpp"
 #include "pullwire/receipts.hpp"
+#include "store/tag_ranges.hpp"
 #include "wire/headers.hpp"
 
 namespace pullwire {
@@ -36,6 +37,9 @@ struct DeliverySource {
   /// One past the highest sequence whose cancellation had to wait for a delivery. The shard decides
   /// what follows a release below it.
   std::atomic<std::uint64_t> cancelled_end = 0;
+  /// The stream that takes new messages, and the tags of all others. Only the queue uses them.
+  StreamId tag_stream_id;
+  ForeignTags foreign_tags;
 };
 
 enum class Settlement : std::uint8_t {
@@ -81,6 +85,8 @@ struct Delivery {
   std::uint32_t generation = 0;
   bool is_ordered = true;
   bool is_redelivered = false;
+  /// Whether it is flagged if another stream has had its tag.
+  bool has_increasing_tag = false;
   /// Whether `payload` ends with headers, which are then valid.
   bool has_headers = false;
   /// Whether the application got a receipt for it, which it may have committed.

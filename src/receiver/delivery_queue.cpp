@@ -117,6 +117,8 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
     delivery.is_redelivered |= delivery.retry.delivery_count++ != 0 ||
                                now > delivery.source->lease_expiry.load() ||
                                was_suspended(*delivery.source);
+    delivery.is_redelivered |=
+        delivery.has_increasing_tag && delivery.source->foreign_tags.contains(delivery.tag);
     delivery.check_round = 0;
     bytes += delivery.get_charge();
     handed.push_back(std::move(ready_.front()));
@@ -191,6 +193,7 @@ void DeliveryQueue::finish_check(Instant now, const CheckedSources& sources,
   SourceSet fenced_sources;
   for (std::size_t index = 0; index < sources.size(); ++index) {
     ((*results)[index].is_fenced ? fenced_sources : owned_sources).insert(sources[index].get());
+    sources[index]->foreign_tags.add_row((*results)[index].tags, sources[index]->tag_stream_id);
     if ((*results)[index].start_count > sources[index]->start_count) {
       return_outdated_queue(*sources[index], (*results)[index].start_count);
     }
@@ -275,6 +278,13 @@ void DeliveryQueue::push_deliveries(DeliveryList& deliveries) {
   memory_.count_queued(bytes, false);
   delayed_bytes_ = retries_.get_bytes();
   deliveries.clear();
+}
+
+void DeliveryQueue::add_foreign_tags(DeliverySource& source, const StreamId& stream_id,
+                                     const TagRow& row) {
+  const std::scoped_lock lock(mutex_);
+  source.tag_stream_id = stream_id;
+  source.foreign_tags.add_row(row, stream_id);
 }
 
 void DeliveryQueue::resume_delivery(std::unique_ptr<Delivery> delivery) {

@@ -71,6 +71,9 @@ class DeliveryQueue {
 
   /// Appends and empties `deliveries`.
   void push_deliveries(DeliveryList& deliveries);
+  /// From now on, flags the messages of `source` whose tags `row` has for another stream than
+  /// `stream_id`.
+  void add_foreign_tags(DeliverySource& source, const StreamId& stream_id, const TagRow& row);
   /// A delivery that went to its shard as released either comes again, or stops blocking.
   void resume_delivery(std::unique_ptr<Delivery> delivery);
   void remove_blocker(const DeliverySource& source, std::uint64_t ticket);

@@ -178,6 +178,7 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
   return std::min({context_->changed_sessions.empty() ? check_time_ : now + 100us, attach_time,
                    watcher_->get_deadline(now), context_->budget_state.deadline,
                    context_->receipt_writer.get_deadline(now),
+                   context_->tag_writer.get_deadline(now),
                    schedule.empty() ? kNever : schedule.top().first});
 }
 
@@ -189,6 +190,10 @@ void ReceiverShard::run_checks(Instant now) {
     ConnectionRecord& record = *entry.second;
     if (!record.has_ended()) {
       record.run_timers(now);
+      if (record.has_loss_report()) {
+        // Another receiver may have acknowledged it.
+        context_->update_hold(record);
+      }
       return false;
     }
     --record.get_sender().use_count;
@@ -260,7 +265,9 @@ std::unique_ptr<StoreRequest> ReceiverShard::take_store_request(Instant now) {
   std::unique_ptr<StoreRequest> request = attaches_->take_request(now);
   request =
       request ? std::move(request) : context_->receipt_writer.take_request(now, context_->events);
-  request = request ? std::move(request) : context_->reports.take_request(now);
+  request = request ? std::move(request) : context_->tag_writer.take_request(now);
+  request = request ? std::move(request)
+                    : context_->reports.take_request(now, context_->queue.is_store_shared());
   return request ? std::move(request) : watcher_->take_request(now);
 }
 

@@ -3,6 +3,21 @@
 #include "base/storage_health.hpp"
 
 namespace pullwire {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+
+}  // namespace
+
+void ReportTracker::replace_reports(Instant now, const PendingReports& reports) {
+  if (!reports.receipts_lost) {
+    reports_.erase({reports.key, EventKind::receipts_lost});
+  }
+  if (!reports.outbox_behind) {
+    reports_.erase({reports.key, EventKind::outbox_behind});
+  }
+  add_reports(now, reports);
+}
 
 void ReportTracker::add_reports(Instant now, const PendingReports& reports) {
   if (reports.is_damaged) {
@@ -43,10 +58,31 @@ void ReportTracker::acknowledge_reports(const std::string& sender_name, EventKin
   }
 }
 
-std::unique_ptr<StoreRequest> ReportTracker::take_request(Instant now) {
-  if (now < request_time_ || (has_read_store_ && acknowledged_ids_.empty())) {
+void ReportTracker::remove_absent_reports(Instant read_time,
+                                          const std::vector<PendingReports>& pending) {
+  std::set<std::pair<ConnectionKey, EventKind>> stored_keys;
+  for (const PendingReports& reports : pending) {
+    if (reports.is_damaged) {
+      return;
+    }
+    if (reports.receipts_lost) {
+      stored_keys.emplace(reports.key, EventKind::receipts_lost);
+    }
+    if (reports.outbox_behind) {
+      stored_keys.emplace(reports.key, EventKind::outbox_behind);
+    }
+  }
+  std::erase_if(reports_, [&](const auto& entry) {
+    return entry.second.raise_time < read_time && !stored_keys.contains(entry.first);
+  });
+}
+
+std::unique_ptr<StoreRequest> ReportTracker::take_request(Instant now, bool is_store_shared) {
+  const bool is_poll_due = is_store_shared && !reports_.empty() && now >= poll_time_;
+  if (now < request_time_ || (has_read_store_ && acknowledged_ids_.empty() && !is_poll_due)) {
     return nullptr;
   }
+  poll_time_ = now + kPollInterval;
   std::vector<ReportAcknowledgement> acknowledgements;
   for (const auto& [id, key] : acknowledged_ids_) {
     acknowledgements.push_back({key, id});
@@ -54,12 +90,14 @@ std::unique_ptr<StoreRequest> ReportTracker::take_request(Instant now) {
   request_time_ = kNever;
   return make_store_request(
       exchange_reports, std::move(acknowledgements),
-      [this](Instant time, const std::vector<ReportAcknowledgement>& stored, const auto& pending) {
+      [this, now](Instant time, const std::vector<ReportAcknowledgement>& stored,
+                  const auto& pending) {
         request_time_ = pending ? time : time + kStorageRetryInterval;
         has_failed_ = !pending;
         if (!pending) {
           return;
         }
+        remove_absent_reports(now, *pending);
         if (!std::exchange(has_read_store_, true)) {
           for (const PendingReports& reports : *pending) {
             if (is_own_sender_(reports.key.sender_name)) {

@@ -17,7 +17,8 @@ class ReportTracker {
   ReportTracker(std::function<bool(const std::string&)> is_own_sender, std::vector<Event>& events)
       : is_own_sender_(std::move(is_own_sender)), events_(events) {}
 
-  void add_reports(Instant now, const PendingReports& reports);
+  /// Takes all that the store has for one connection.
+  void replace_reports(Instant now, const PendingReports& reports);
   bool has_report(const ConnectionKey& key, EventKind kind) const {
     return reports_.contains({key, kind});
   }
@@ -25,8 +26,9 @@ class ReportTracker {
   /// Acknowledges the sender's reports of `kind` that were raised until `raise_time`.
   void acknowledge_reports(const std::string& sender_name, EventKind kind, Instant raise_time);
 
-  /// The first request reads the reports that earlier receivers have left.
-  std::unique_ptr<StoreRequest> take_request(Instant now);
+  /// The first request reads the reports that earlier receivers have left. With a shared store,
+  /// later ones remove those that another receiver has acknowledged.
+  std::unique_ptr<StoreRequest> take_request(Instant now, bool is_store_shared);
   /// Whether an acknowledgement waits for a store that has not failed.
   bool is_writing() const { return !acknowledged_ids_.empty() && !has_failed_; }
 
@@ -36,8 +38,11 @@ class ReportTracker {
     Instant raise_time;
   };
 
+  void add_reports(Instant now, const PendingReports& reports);
   void add_report(Instant now, const ConnectionKey& key, EventKind kind,
                   const std::optional<RollbackReport>& report);
+  /// Removes the reports that were raised before `read_time` and are not among `pending`.
+  void remove_absent_reports(Instant read_time, const std::vector<PendingReports>& pending);
 
   std::function<bool(const std::string&)> is_own_sender_;
   std::vector<Event>& events_;
@@ -48,6 +53,7 @@ class ReportTracker {
   bool has_failed_ = false;
   /// kNever while a request is out.
   Instant request_time_ = Instant::min();
+  Instant poll_time_ = Instant::min();
 };
 
 }  // namespace pullwire

@@ -12,6 +12,7 @@
 #include "receiver/receipt_writer.hpp"
 #include "receiver/report_tracker.hpp"
 #include "receiver/sender_record.hpp"
+#include "receiver/tag_writer.hpp"
 
 namespace pullwire {
 
@@ -67,6 +68,7 @@ struct ShardContext {
   /// Optional.
   AuditSink* audit = nullptr;
   ReceiptWriter receipt_writer;
+  TagWriter tag_writer{*this};
   ReportTracker reports{[this](const std::string& sender_name) {
                           return select_shard(sender_name, budget.get_config().shard_count) ==
                                  shard_index;

@@ -55,13 +55,13 @@ bool StreamTable::add_entry(StreamRecord& stream, OutcomeRun run,
   mark_changed(stream);
   stream.decided.insert(run.sequences);
   std::vector<StreamWrite::Entry>& entries = stream.write.entries;
-  // Only the decided prefix may lose its inner tags by merging.
+  // A consumed run has one message, and so a tag.
   if (!entries.empty() && run.verdict == Verdict::consumed &&
       entries.back().run.can_merge_with(run) &&
       entries.back().run.sequences.end == run.sequences.begin &&
       stream.decided.find_absent(0) >= run.sequences.end) {
     entries.back().run.sequences.end = run.sequences.end;
-    entries.back().last_tag = tag;
+    entries.back().earlier_tags.push_back(std::exchange(entries.back().last_tag, tag).value_or(0));
     entries.back().max_tag = std::max(entries.back().max_tag, tag);
     return false;
   }

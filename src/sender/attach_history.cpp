@@ -14,15 +14,30 @@ enum class StateType : std::uint64_t {
   report_acknowledged = 5,
   tag_ceiling = 6,
   group_record = 7,
+  reported_end = 8,
+  listed_streams = 9,
 };
 
-/// At most 8 bytes each, these leave room in kMaxAttachSize for the streams and a report. The
-/// receiver repeats the outcomes of further ranges.
-constexpr std::size_t kMaxConfirmedRanges = 8192;
+/// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
+constexpr std::size_t kMaxReportedEndCount = 8 * kLatestStreamCount;
+
+template <typename T>
+void keep_last_elements(std::vector<T>& elements, std::size_t count) {
+  elements.erase(elements.begin(),
+                 elements.end() - static_cast<std::ptrdiff_t>(std::min(elements.size(), count)));
+}
+
+bool exceeds_limits(const AttachRequest& request) {
+  // The caller of `make_request` adds a few fields.
+  constexpr std::size_t kReservedSize = 64;
+  return request.confirmed.size() > kMaxPendingMessages + 1 ||
+         encode_attach_request(request).size() > kMaxAttachSize - kReservedSize;
+}
 
 }  // namespace
 
 bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply& reply) {
+  std::uint64_t oldest_listed_index = UINT64_MAX;
   std::optional<std::uint64_t> newest_listed_index;
   std::vector<const StreamPosition*> unlisted;
   for (const StreamPosition& position : reply.positions) {
@@ -36,17 +51,23 @@ bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply
     } else if (position.settled_end > listed->sequences.end) {
       return true;
     } else {
+      oldest_listed_index = std::min(oldest_listed_index, position.index);
       newest_listed_index = std::max(newest_listed_index, std::optional(position.index));
     }
   }
-  // Streams share an index if each attached before the other had a receipt.
-  // A store that knows no listed stream may itself be old. It then has this outbox's earlier
-  // streams, whose sequences are lower.
-  return reply.unlisted_tag || std::ranges::any_of(unlisted, [&](const StreamPosition* position) {
-           return newest_listed_index ? position->index >= *newest_listed_index
-                                      : !position->has_same_outbox_name ||
-                                            position->settled_end > streams.front().sequences.begin;
-         });
+  const auto is_missing = [&](const StreamPosition* position) {
+    // What may be another program's stream counts only if it is no older than this outbox's.
+    // Streams share an index if each attached before the other had a receipt.
+    const bool is_recent = position->index >= newest_listed_index.value_or(0);
+    if (!position->has_same_outbox_name) {
+      return is_recent;
+    }
+    // This outbox has forgotten its own earlier streams, whose sequences are lower.
+    const bool is_forgotten = position->index < oldest_listed_index &&
+                              position->settled_end <= streams.front().sequences.begin;
+    return !is_forgotten && (is_recent || !position->is_migrated);
+  };
+  return reply.unlisted_tag || std::ranges::any_of(unlisted, is_missing);
 }
 
 AttachHistory::AttachHistory(SenderContext& context, MessageLedger& ledger,
@@ -89,6 +110,12 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::group_record:
         state.group_record = read_remaining_bytes(value);
         break;
+      case StateType::reported_end:
+        state.reported_ends.push_back({value.read_fixed<StreamId>(), value.read_varint()});
+        break;
+      case StateType::listed_streams:
+        state.listed_streams.decode_streams(value);
+        break;
     }
   });
   return state;
@@ -107,6 +134,13 @@ void AttachHistory::store_state(Instant now) {
   if (!state_.group_record.empty()) {
     writer.add_parameter(StateType::group_record, state_.group_record);
   }
+  for (const MessageId& end : state_.reported_ends) {
+    ValueWriter value;
+    value.write_id(end.stream_id);
+    value.write_varint(end.sequence);
+    writer.add_parameter(StateType::reported_end, value.take_bytes());
+  }
+  writer.add_parameter(StateType::listed_streams, state_.listed_streams.encode_streams());
   ledger_.store_attach_state(now, writer.take_bytes());
 }
 
@@ -143,14 +177,19 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
                         .confirmed = ledger_.get_confirmed_sequences(),
                         .exposed_sequence = ledger_.get_exposed_sequence(),
                         .acknowledged_loss_id = state_.acknowledged_loss_id};
-  if (request.confirmed.size() > kMaxConfirmedRanges) {
-    request.confirmed.erase({request.confirmed.begin()[kMaxConfirmedRanges].begin, kMaxCounter});
-  }
+  request.has_increasing_tags = context_.has_increasing_tags;
+  state_.listed_streams.extend_request(request);
   if (has_unstored_report()) {
     request.outbox_behind = state_.outbox_behind;
   }
-  if (!has_reply_) {
-    listed_streams_ = request.streams;
+  std::uint64_t omitted_sequence = UINT64_MAX;
+  while (request.confirmed.size() > 1 && exceeds_limits(request)) {
+    omitted_sequence = request.confirmed.begin()[request.confirmed.size() * 7 / 8 - 1].end;
+    request.confirmed.erase({omitted_sequence, kMaxCounter});
+  }
+  if (!is_diagnostic) {
+    request_ = request;
+    omitted_sequence_ = omitted_sequence;
   }
   return request;
 }
@@ -176,10 +215,9 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   flag_possible_repeats(now, reply);
   state_.owner_token = reply.owner_token;
   state_.is_report_stored = state_.outbox_behind.has_value();
-  if (!std::exchange(has_reply_, true) &&
-      is_outbox_behind(std::exchange(listed_streams_, {}), reply)) {
-    record_outbox_behind(now, reply);
-  }
+  state_.listed_streams.record_request(request_);
+  has_reply_ = true;
+  compare_positions(now, reply);
   if (const auto& loss = reply.receipts_lost;
       loss && loss->id != state_.acknowledged_loss_id && loss->id != reported_loss_id_) {
     reported_loss_id_ = loss->id;
@@ -190,37 +228,85 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   store_state(now);
 }
 
-void AttachHistory::record_outbox_behind(Instant now, const AttachReply& reply) {
-  RollbackReport report = state_.outbox_behind.value_or(RollbackReport());
-  std::vector<SettledTags>& tags = report.settled_tags;
-  std::optional<std::uint64_t> ceiling = reply.unlisted_tag;
-  for (const StreamPosition& position : reply.positions) {
-    if (position.settled_end != 0) {
-      std::erase_if(tags, [&](const SettledTags& earlier) {
-        return earlier.stream_id == position.tags.stream_id;
-      });
-      tags.push_back(position.tags);
-      ceiling = std::max(ceiling, position.max_tag);
+bool AttachHistory::is_reported(const StreamPosition& position) const {
+  const SettledTags& tags = position.tags;
+  const std::uint64_t listed_end = request_.get_listed_end(tags.stream_id);
+  if (!state_.outbox_behind || position.settled_end <= listed_end) {
+    return false;
+  }
+  const auto end = std::ranges::find(state_.reported_ends, tags.stream_id, &MessageId::stream_id);
+  const std::vector<SettledTags>& reported_tags = state_.outbox_behind->settled_tags;
+  const auto reported = std::ranges::find(reported_tags, tags.stream_id, &SettledTags::stream_id);
+  const bool has_same_tags = reported != reported_tags.end() &&
+                             reported->through_tag == tags.through_tag &&
+                             reported->later_tags == tags.later_tags;
+  if (end == state_.reported_ends.end()) {
+    // An earlier release stored no ends.
+    return has_same_tags;
+  }
+  // An unordered message may be settled below the end.
+  const bool has_filled_gap = listed_end == 0 && reported != reported_tags.end() &&
+                              tags.through_tag > reported->through_tag;
+  return position.settled_end <= end->sequence && !has_filled_gap;
+}
+
+void AttachHistory::compare_positions(Instant now, AttachReply reply) {
+  // Until it has attached, an outbox may be the successor of any other.
+  const bool is_new_outbox = !context_.had_attached && !request_.owner_token;
+  std::erase_if(reply.positions, [&](const StreamPosition& position) {
+    return position.settled_end == 0 ||
+           (!request_.is_first_attach &&
+            (!position.has_same_outbox_name || position.is_migrated)) ||
+           (position.is_migrated && !is_new_outbox && request_.streams.size() == 1);
+  });
+  std::optional<std::uint64_t> ceiling = std::max(reply.unlisted_tag, reply.max_handed_tag);
+  AttachReply news{.unlisted_tag = request_.is_first_attach ? reply.unlisted_tag : std::nullopt};
+  for (StreamPosition& position : reply.positions) {
+    position.has_same_outbox_name |= is_new_outbox;
+    ceiling = std::max(ceiling, position.max_tag);
+    if (!is_reported(position)) {
+      news.positions.push_back(position);
     }
   }
-  tags.erase(tags.begin(),
-             tags.end() - std::min<std::ptrdiff_t>(std::ssize(tags), kLatestStreamCount));
-  // The outbox stays behind until one of its new messages is settled, which is no further news.
-  if (!state_.outbox_behind || reply.unlisted_tag ||
-      encode_rollback_report(report) != encode_rollback_report(*state_.outbox_behind)) {
-    report.id = context_.random.draw_value<UniqueId>();
-    state_.outbox_behind = std::move(report);
-    // An outbox in memory is behind after every restart, which does not concern the receiver.
-    state_.is_report_stored = !context_.is_durable;
-    state_.is_report_acknowledged = false;
-    has_unsynced_report_ = true;
-    report_outbox_behind();
+  const bool is_behind = is_outbox_behind(request_.streams, news);
+  if (is_behind) {
+    record_outbox_behind(reply);
   }
-
-  // An application that uses no tags has 0 in all.
-  if (flags_resubmissions() && ceiling > 0U) {
+  // The store flags resubmissions by itself. The outbox's ceiling outlasts a loss of that store,
+  // and reaches the other connections of a group. An application that uses no tags has 0 in all.
+  const bool lacks_tags = ceiling > ledger_.get_recovered_state().last_stored_tag;
+  if (flags_resubmissions() && ceiling > 0U &&
+      (is_behind || (request_.is_first_attach && (lacks_tags || !state_.group_record.empty())))) {
     raise_tag_ceiling(now, ceiling);
   }
+}
+
+void AttachHistory::record_outbox_behind(const AttachReply& reply) {
+  RollbackReport report;
+  if (state_.outbox_behind && !state_.is_report_acknowledged) {
+    report = *state_.outbox_behind;
+  }
+  for (const StreamPosition& position : reply.positions) {
+    const StreamId& id = position.tags.stream_id;
+    // An application skips what the tags cover, so it gets none that may be another program's.
+    if (position.has_same_outbox_name) {
+      std::erase_if(report.settled_tags, [&](const auto& tags) { return tags.stream_id == id; });
+      report.settled_tags.push_back(position.tags);
+    }
+    if (position.settled_end > request_.get_listed_end(id)) {
+      std::erase_if(state_.reported_ends, [&](const auto& end) { return end.stream_id == id; });
+      state_.reported_ends.push_back({id, position.settled_end});
+    }
+  }
+  keep_last_elements(report.settled_tags, kLatestStreamCount);
+  keep_last_elements(state_.reported_ends, kMaxReportedEndCount);
+  report.id = context_.random.draw_value<UniqueId>();
+  state_.outbox_behind = std::move(report);
+  // An outbox in memory is behind after every restart, which does not concern the receiver.
+  state_.is_report_stored = !context_.is_durable;
+  state_.is_report_acknowledged = false;
+  has_unsynced_report_ = true;
+  report_outbox_behind();
 }
 
 void AttachHistory::report_outbox_behind() {

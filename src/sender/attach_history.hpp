@@ -1,12 +1,13 @@
 // What one connection carries from attach to attach: its owner's token, and its rollback reports.
 #pragma once
 
+#include "sender/listed_streams.hpp"
 #include "sender/message_ledger.hpp"
 #include "wire/attach.hpp"
 
 namespace pullwire {
 
-/// Returns whether `reply`, to a first attach that listed `streams`, shows messages that the outbox
+/// Returns whether `reply`, to an attach that listed `streams`, shows messages that the outbox
 /// has no record of.
 bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply& reply);
 
@@ -29,6 +30,11 @@ class AttachHistory {
   bool check_report_synced() {
     has_unsynced_report_ &= !ledger_.is_attach_state_synced();
     return !has_unsynced_report_;
+  }
+  /// Returns whether the latest request had no room for confirmed ranges that a further attach
+  /// must now bring to the receiver.
+  bool has_omitted_ranges() const {
+    return ledger_.get_progress().completed_sequence >= omitted_sequence_;
   }
   bool has_reply() const { return has_reply_; }
   /// Makes the next attach a first one, whose reply is checked for `outbox_behind`. Requires that
@@ -66,12 +72,18 @@ class AttachHistory {
     /// The highest tag that may have taken effect without the outbox knowing.
     std::optional<std::uint64_t> tag_ceiling;
     std::vector<std::byte> group_record;
+    /// The settled ends that an `outbox_behind` has reported and the outbox lacks, the latest last.
+    std::vector<MessageId> reported_ends;
+    ListedStreams listed_streams;
   };
 
   static State decode_state(std::span<const std::byte> bytes);
   void store_state(Instant now);
   void flag_possible_repeats(Instant now, const AttachReply& reply);
-  void record_outbox_behind(Instant now, const AttachReply& reply);
+  bool is_reported(const StreamPosition& position) const;
+  /// Raises `outbox_behind` if `reply` shows that the outbox lacks more than was reported.
+  void compare_positions(Instant now, AttachReply reply);
+  void record_outbox_behind(const AttachReply& reply);
   void report_outbox_behind();
 
   SenderContext& context_;
@@ -81,8 +93,10 @@ class AttachHistory {
   std::uint64_t attach_number_ = 0;
   bool has_reply_ = false;
   bool has_unsynced_report_ = false;
-  /// The streams of the latest request; needed only for the first reply.
-  std::vector<StreamRange> listed_streams_;
+  /// The latest request that was not a diagnostic.
+  AttachRequest request_;
+  /// The end of its last confirmed range, if it had no room for further ones.
+  std::uint64_t omitted_sequence_ = UINT64_MAX;
   /// The latest `receipts_lost` that became an event, and the reports that the application has
   /// seen.
   std::optional<UniqueId> reported_loss_id_;

@@ -21,6 +21,9 @@ SenderCore::SenderCore(SenderConfig config, RandomSource& random,
   context_->audit = config.audit;
   context_->read_wall_clock = std::move(config.read_wall_clock);
   context_->has_increasing_tags = config.has_increasing_tags;
+  context_->had_attached = std::ranges::any_of(outbox_->get_unconnected(), [](const auto& entry) {
+    return entry.second.receipt_store_id.has_value();
+  });
   if (!context_->is_durable) {
     context_->outbox_identity.log_id = context_->instance_id;
     context_->outbox_identity.names.sender_name = context_->sender_name;

@@ -8,9 +8,13 @@
 #include "store/legacy_receipts.hpp"
 #include "store/rollback_reports.hpp"
 #include "store/stream_replies.hpp"
+#include "store/verdict_pages.hpp"
 
 namespace pullwire {
 namespace {
+
+/// A missing tag row is created from this many of the latest streams.
+constexpr std::size_t kTagSeedStreamCount = 1024;
 
 struct CachedStream {
   StreamId id;
@@ -19,6 +23,16 @@ struct CachedStream {
   const StreamRow* find_row() const { return cached->find_content<StreamRow>(); }
   std::uint64_t get_index() const { return find_row() != nullptr ? find_row()->index : 0; }
 };
+
+/// A connection from before its outbox was named. A copy may still be using it.
+struct FormerConnection {
+  ConnectionKey key;
+  CachedRow* connection;
+  CachedRow* reports;
+};
+
+/// By key, whether an index row is to exist.
+using IndexChanges = std::map<std::string, bool>;
 
 /// The rows that one operation uses.
 struct AttachRows {
@@ -32,8 +46,13 @@ struct AttachRows {
   std::vector<CachedStream> listed_streams;
   /// The latest streams that the request does not list.
   std::vector<CachedStream> other_streams;
-  /// The rows of the connection from before its outbox was named. A copy may still be using them.
-  std::vector<CachedRow*> former_connections;
+  std::vector<FormerConnection> former_connections;
+  /// Null unless the request has increasing tags.
+  CachedRow* tags = nullptr;
+  /// Null unless the store keeps trimmed verdicts.
+  RowCache* page_cache = nullptr;
+  /// For each listed stream, the trimmed verdicts of its unconfirmed sequences.
+  std::vector<StreamReceipts> trimmed_verdicts;
 };
 
 /// The names under which streams are stored that have not been migrated yet.
@@ -84,24 +103,70 @@ void request_former_connections(RowCache& cache, const AttachOperation& operatio
         gains_name(*row, operation.key) && !operation.request.is_diagnostic) {
       ConnectionKey key = operation.key;
       key.outbox_name = row->outbox_name;
-      rows.former_connections.push_back(
-          &cache.request_locked_row(make_row_key(RowKind::connection, key)));
+      if (std::ranges::count(rows.former_connections, key, &FormerConnection::key) == 0) {
+        rows.former_connections.push_back(
+            {key, &cache.request_locked_row(make_row_key(RowKind::connection, key)),
+             &cache.request_locked_row(make_row_key(RowKind::report, key))});
+      }
     }
   }
 }
 
-void request_reply_pages(RowCache& cache, const AttachRequest& request, const AttachRows& rows) {
+/// Requests the reply pages, and reads the verdict pages, of the unconfirmed sequences.
+Status request_pages(ReceiptTransaction& transaction, const AttachRequest& request,
+                     AttachRows& rows) {
   IntervalSet sequences;
   sequences.insert({0, request.is_diagnostic ? 0 : kMaxCounter});
   sequences = sequences.subtract(request.confirmed);
   for (const CachedStream& stream : rows.listed_streams) {
-    if (stream.find_row() != nullptr) {
-      StreamReplies(cache, stream.id, *stream.cached).request_pages(sequences);
+    Result<StreamReceipts> verdicts = StreamReceipts();
+    if (const StreamRow* row = stream.find_row()) {
+      StreamReplies(*rows.cache, stream.id, *stream.cached).request_pages(sequences);
+      verdicts = read_verdict_pages(transaction, stream.id, row->receipts, sequences);
     }
+    if (!verdicts) {
+      return verdicts.error();
+    }
+    rows.trimmed_verdicts.push_back(std::move(*verdicts));
+  }
+  return {};
+}
+
+/// Whether the store may have receipts that this instance's previous reply did not show.
+bool needs_positions(const AttachRequest& request, const AttachRows& rows) {
+  const auto* stored = rows.connection->find_content<ConnectionRow>();
+  return request.is_first_attach || stored == nullptr ||
+         stored->instance_id != request.instance_id ||
+         stored->ownership.owner_token != request.owner_token;
+}
+
+bool lacks_tag_row(const AttachRows& rows) {
+  return rows.tags != nullptr && rows.tags->find_content<TagRow>() == nullptr;
+}
+
+bool has_damaged_unlisted_stream(const AttachRows& rows) {
+  return rows.has_damaged_index ||
+         !std::ranges::all_of(rows.other_streams, &CachedStream::find_row);
+}
+
+/// The migrated streams of a sender name belong to the connection that has listed the latest one.
+/// `index_rows` are those of this connection, which then include that stream.
+void remove_adopted_streams(std::span<const StoredRow> index_rows,
+                            std::span<const StoredRow> migrated_rows, AttachRows& rows) {
+  if (migrated_rows.empty()) {
+    return;
+  }
+  const auto get_id = [](const StoredRow& row) { return get_key_stream_id(row.key); };
+  const auto* latest =
+      rows.cache->request_row(make_stream_key(get_id(migrated_rows[0]))).find_content<StreamRow>();
+  if (latest != nullptr && !latest->outbox_name.empty()) {
+    std::erase_if(rows.other_streams, [&](const CachedStream& stream) {
+      return std::ranges::count(index_rows, stream.id, get_id) == 0;
+    });
   }
 }
 
-/// Reads the latest streams for a first attach, and for one that must give a stream its index.
+/// Reads the latest streams for the positions, a new tag row, or the index of a new stream.
 Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
                            std::span<const AttachOperation> operations,
                            std::span<AttachRows> rows) {
@@ -111,11 +176,15 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
     const AttachOperation& operation = operations[index];
     const std::vector<CachedStream>& listed = rows[index].listed_streams;
     request_former_connections(cache, operation, rows[index]);
-    request_reply_pages(cache, operation.request, rows[index]);
-    if (operation.request.is_first_attach ||
+    if (Status status = request_pages(transaction, operation.request, rows[index]); !status) {
+      return status;
+    }
+    if (needs_positions(operation.request, rows[index]) || lacks_tag_row(rows[index]) ||
         !std::ranges::all_of(listed, &CachedStream::find_row)) {
       for (const ConnectionKey& key : {operation.key, ConnectionKey{operation.key.sender_name}}) {
-        ranges.push_back(make_prefix_range(make_index_prefix(key), kLatestStreamCount));
+        ranges.push_back(make_prefix_range(make_index_prefix(key), lacks_tag_row(rows[index])
+                                                                       ? kTagSeedStreamCount
+                                                                       : kLatestStreamCount));
         readers.push_back(&rows[index]);
       }
     }
@@ -135,7 +204,23 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
       }
     }
   }
-  return cache.load_rows();
+  Status status = cache.load_rows();
+  for (std::size_t index = 0; status && index < readers.size(); index += 2) {
+    remove_adopted_streams((*index_rows)[index], (*index_rows)[index + 1], *readers[index]);
+  }
+  return status;
+}
+
+/// Whether the damaged row of a listed stream may have had verdicts that are still needed. A purge
+/// has given them up, and every key in a damaged page of a receipt directory reads as damaged.
+bool may_hide_verdicts(const AttachRequest& request, const AttachRows& rows, const StreamId& id) {
+  const auto* stored = rows.connection->find_content<ConnectionRow>();
+  if (stored == nullptr) {
+    return !rows.former_connections.empty() && id != request.streams.back().stream_id;
+  }
+  // The request lists the stream of this start, unless there are too many.
+  return !request.is_first_attach || stored->instance_id == request.instance_id ||
+         request.streams.size() == kMaxAttachStreams || id != request.streams.back().stream_id;
 }
 
 Status verify_rows(const AttachOperation& operation, const AttachRows& rows,
@@ -148,12 +233,14 @@ Status verify_rows(const AttachOperation& operation, const AttachRows& rows,
   if (rows.connection->is_damaged || rows.reports->is_damaged || rows.horizon->is_damaged) {
     return make_damage_error("connection, report or horizon row");
   }
-  // These may be the only evidence that the outbox is behind.
-  if (rows.has_damaged_index || !std::ranges::all_of(rows.other_streams, &CachedStream::find_row)) {
+  // These may be the only evidence that the outbox is behind. Those that an unnamed outbox reads
+  // may belong to another program, so it goes on if a tag row flags its resubmissions.
+  if (has_damaged_unlisted_stream(rows) &&
+      (!operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix) || lacks_tag_row(rows))) {
     return make_damage_error("row for one of the latest streams");
   }
   for (const CachedStream& stream : rows.listed_streams) {
-    if (stream.cached->is_damaged) {
+    if (stream.cached->is_damaged && may_hide_verdicts(operation.request, rows, stream.id)) {
       return make_damage_error("row for stream " + to_string(stream.id));
     }
     const StreamRow* row = stream.find_row();
@@ -245,9 +332,39 @@ std::uint64_t count_start(const AttachRequest& request, CachedRow& cached) {
   return cached.version + (cached.is_changed ? 1 : 0);
 }
 
+/// Gives a stream the outbox name of `key` and `index`, and moves its index row accordingly.
+void move_stream(const ConnectionKey& key, const CachedStream& stream, std::uint64_t index,
+                 IndexChanges& index_changes) {
+  auto& row = stream.cached->change_content<StreamRow>();
+  if (row.receipts.settled_end != 0) {
+    const ConnectionKey former_key{key.sender_name, row.outbox_name, key.connection_name};
+    index_changes[make_index_key(former_key, row.index, stream.id)] = false;
+    index_changes[make_index_key(key, index, stream.id)] = true;
+  }
+  row.outbox_name = key.outbox_name;
+  row.index = index;
+}
+
+Status apply_index_changes(RowCache& cache, const IndexChanges& changes) {
+  for (const auto& [key, exists] : changes) {
+    cache.request_row(key);
+  }
+  Status status = cache.load_rows();
+  for (const auto& [key, exists] : changes) {
+    if (exists) {
+      cache.request_row(key).change_content<IndexRow>();
+    } else {
+      cache.request_row(key).delete_content();
+    }
+  }
+  return status;
+}
+
 /// Creates the missing rows of the listed streams. A new stream precedes the next listed one that
-/// has a row, or else follows all others.
-void register_streams(const AttachOperation& operation, const AttachRows& rows) {
+/// has a row, or else follows all others. So does the stream of an instance that `is_returning`
+/// after another had the connection.
+void register_streams(const AttachOperation& operation, const AttachRows& rows, bool is_returning,
+                      IndexChanges& index_changes) {
   std::uint64_t max_index = 0;
   for (const auto* streams : {&rows.listed_streams, &rows.other_streams}) {
     for (const CachedStream& stream : *streams) {
@@ -262,15 +379,43 @@ void register_streams(const AttachOperation& operation, const AttachRows& rows) 
                                                     .index = std::max<std::uint64_t>(index, 2) - 1};
     }
     if (stream.find_row()->outbox_name != operation.key.outbox_name) {
-      auto& row = stream.cached->change_content<StreamRow>();
-      row.outbox_name = operation.key.outbox_name;
-      row.receipts.first_sequence = operation.request.streams[position].sequences.begin;
+      move_stream(operation.key, stream, stream.get_index(), index_changes);
+      stream.cached->change_content<StreamRow>().receipts.first_sequence =
+          operation.request.streams[position].sequences.begin;
     }
     index = stream.get_index();
   }
-  for (CachedRow* former_connection : rows.former_connections) {
-    former_connection->delete_content();
+  if (const CachedStream& last = rows.listed_streams.back();
+      is_returning && last.get_index() <= max_index) {
+    move_stream(operation.key, last, max_index + 1, index_changes);
   }
+  for (const FormerConnection& former : rows.former_connections) {
+    former.connection->delete_content();
+    move_reports(*former.reports, operation.key, *rows.reports);
+  }
+}
+
+/// Adds the tags that were settled without the tag row: under another outbox name, or by an earlier
+/// release. Returns the row's highest tag.
+std::optional<std::uint64_t> update_tag_row(const AttachRows& rows) {
+  if (lacks_tag_row(rows)) {
+    rows.tags->change_content<TagRow>();
+  }
+  const TagRow& tags = std::get<TagRow>(rows.tags->content);
+  for (const auto* streams : {&rows.other_streams, &rows.listed_streams}) {
+    for (const CachedStream& stream : *streams) {
+      const StreamRow* row = stream.find_row();
+      const std::uint64_t max_tag = row != nullptr ? row->receipts.max_tag.value_or(0) : 0;
+      const auto covers_stream = [&](const TagRange& range) {
+        return (range.stream_id == stream.id || range.stream_id == StreamId()) &&
+               range.min_tag <= max_tag && max_tag <= range.max_tag;
+      };
+      if (max_tag != 0 && std::ranges::none_of(tags.ranges, covers_stream)) {
+        rows.tags->change_content<TagRow>().add_range({stream.id, 0, max_tag});
+      }
+    }
+  }
+  return tags.find_max_tag();
 }
 
 /// Gives the verdict `forgotten` to those of `sequences` that have none, and returns them.
@@ -286,22 +431,25 @@ IntervalSet forget_sequences(const CachedStream& stream, const IntervalSet& sequ
 std::vector<StreamRange> compare_streams(const AttachOperation& operation, const AttachRows& rows,
                                          std::vector<OutcomeRun>& outcomes) {
   const AttachRequest& request = operation.request;
+  const std::uint64_t unlisted_end = request.streams.front().sequences.begin;
   std::vector<StreamRange> lost_ranges;
   for (std::size_t index = 0; index < request.streams.size(); ++index) {
     const StreamRange& listed = request.streams[index];
     const CachedStream& stream = rows.listed_streams[index];
     const IntervalSet confirmed = request.confirmed.intersect(listed.sequences);
     const IntervalSet lost = forget_sequences(stream, confirmed);
-    // An outbox lists only its latest streams. If a loss reaches the first, any earlier message
+    // An outbox lists only its latest streams. If a loss reaches its horizon, any earlier message
     // may be lost too.
-    if (index == 0 && !lost.empty() && listed.sequences.begin != 0) {
-      lost_ranges.push_back({StreamId(), {0, listed.sequences.begin}});
+    if (lost_ranges.empty() && !lost.empty() && unlisted_end != 0 &&
+        listed.sequences.begin <= std::max(unlisted_end, request.loss_horizon)) {
+      lost_ranges.push_back({StreamId(), {0, unlisted_end}});
     }
     for (const Interval& range : lost) {
       lost_ranges.push_back({listed.stream_id, range});
     }
-    if (std::get<StreamRow>(stream.cached->content).receipts.trim_rejections(confirmed)) {
-      stream.cached->change_content<StreamRow>().receipts.trim_tags();
+    // Only what a first attach confirms is known to be synced in the outbox.
+    if (request.is_first_attach) {
+      trim_receipts(rows.page_cache, stream.id, *stream.cached, confirmed);
     }
     IntervalSet unconfirmed;
     unconfirmed.insert(listed.sequences);
@@ -311,13 +459,16 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
                                          find_evicted_end(*horizon, stream.id, *stream.find_row()));
       forget_sequences(stream, unconfirmed.intersect({0, end}));
     }
+    StreamReceipts verdicts = rows.trimmed_verdicts[index];
+    for (const OutcomeRun& run : stream.find_row()->receipts.runs) {
+      verdicts.add_run(run);
+    }
     std::vector<OutcomeRun> runs;
     for (const Interval& range : unconfirmed) {
-      stream.find_row()->receipts.append_outcomes(range, runs);
+      verdicts.append_outcomes(range, runs);
     }
     StreamReplies replies(*rows.cache, stream.id, *stream.cached);
     std::ranges::move(replies.add_to_outcomes(std::move(runs)), std::back_inserter(outcomes));
-    // Only what a first attach confirms is known to be synced in the outbox.
     replies.compact_replies(request.is_first_attach
                                 ? std::min(request.confirmed.find_absent(0), listed.sequences.end)
                                 : 0);
@@ -340,14 +491,23 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
            .has_same_outbox_name = row->outbox_name.empty() || row->outbox_name == key.outbox_name,
            .settled_end = row->receipts.settled_end,
            .max_tag = row->receipts.max_tag,
-           .tags = row->receipts.get_tags(stream.id)});
+           .tags = row->receipts.get_tags(stream.id),
+           .is_migrated = row->outbox_name.empty()});
+    }
+  }
+  // A report has only the latest streams, and the tags of all would not fit in a reply.
+  std::size_t settled_count = 0;
+  for (StreamPosition& position : std::views::reverse(positions)) {
+    if (position.settled_end != 0 && ++settled_count > kLatestStreamCount) {
+      position.tags.later_tags.clear();
     }
   }
   return positions;
 }
 
 Result<AttachResult> attach_connection(const AttachOperation& operation, const AttachRows& rows,
-                                       const LegacyNames& legacy_names, std::uint64_t incarnation) {
+                                       const LegacyNames& legacy_names, std::uint64_t incarnation,
+                                       IndexChanges& index_changes) {
   const AttachRequest& request = operation.request;
   if (const Status status = verify_rows(operation, rows, legacy_names); !status) {
     return status.error();
@@ -369,16 +529,32 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
     result.previous_attach_number = stored->attach_number;
   }
   result.is_first_owner =
-      stored == nullptr && std::ranges::none_of(rows.listed_streams, &CachedStream::find_row);
+      stored == nullptr && std::ranges::all_of(rows.listed_streams, [](const CachedStream& stream) {
+        return stream.cached->version == 0;
+      });
+  const bool is_latest_owner =
+      stored != nullptr && request.owner_token == stored->ownership.owner_token;
+  const bool has_positions = needs_positions(request, rows);
+  const bool is_returning =
+      !request.is_first_attach && stored != nullptr && stored->instance_id != request.instance_id;
   auto& row = rows.connection->change_content<ConnectionRow>();
   result.unlisted_tag = update_unlisted_message(operation, row);
   result.start_count = rows.start_count != nullptr ? count_start(request, *rows.start_count) : 0;
   take_ownership(operation, incarnation, row, result);
-  register_streams(operation, rows);
+  register_streams(operation, rows, is_returning, index_changes);
   update_reports(operation, compare_streams(operation, rows, result.outcomes), row, *rows.reports,
                  result);
-  if (request.is_first_attach) {
+  if (has_positions) {
     result.positions = list_positions(operation.key, rows);
+  }
+  result.max_handed_tag = rows.tags != nullptr ? update_tag_row(rows) : std::nullopt;
+  result.has_damaged_stream = has_damaged_unlisted_stream(rows);
+  if (result.has_damaged_stream && request.is_first_attach && !is_latest_owner) {
+    result.unlisted_tag = std::max(result.unlisted_tag, result.max_handed_tag).value_or(0);
+  }
+  result.completed_sequence = rows.listed_streams.back().find_row()->completed_sequence;
+  for (const FormerConnection& former : rows.former_connections) {
+    result.former_keys.push_back(former.key);
   }
   return result;
 }
@@ -412,14 +588,19 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
               count_key && !operation.is_only_receiver) {
             rows.back().start_count = &(cache.*request_row)(std::move(*count_key));
           }
+          if (operation.request.has_increasing_tags) {
+            rows.back().tags = &(cache.*request_row)(make_tag_key(key));
+          }
+          rows.back().page_cache = store.is_durable() ? &cache : nullptr;
         }
         Status loaded = cache.load_rows();
         loaded = loaded ? load_latest_streams(transaction, cache, operations, rows) : loaded;
+        IndexChanges index_changes;
         for (std::size_t index = 0; loaded && index < operations.size(); ++index) {
           results.push_back(attach_connection(operations[index], rows[index], *legacy_names,
-                                              transaction.get_incarnation()));
+                                              transaction.get_incarnation(), index_changes));
         }
-        return loaded;
+        return loaded ? apply_index_changes(cache, index_changes) : loaded;
       });
   return status ? Result(std::move(results)) : status.error();
 }

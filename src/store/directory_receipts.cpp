@@ -136,7 +136,8 @@ class DirectoryReceiptStore::Transaction final : public ReceiptTransaction {
   Status write_rows(std::vector<StoredRow> rows) override {
     for (StoredRow& row : rows) {
       const Result<VersionedValue> stored = find_row(row.key);
-      if (!stored || stored->version + 1 != row.version) {
+      // A damaged page has a row for every key, which must not keep a new one from being created.
+      if (!stored || (stored->version + 1 != row.version && stored->value != kDamagedValue)) {
         return stored ? make_version_conflict(row, stored->version) : stored.error();
       }
       written_rows_[std::move(row.key)] = {row.value.empty() ? 0 : row.version,

@@ -21,8 +21,6 @@ enum class RecordType : std::uint8_t {
   incarnation = 5,
 };
 
-/// Stands for the rows of a damaged page, and fails their checksum.
-constexpr const char* kDamagedValue = "damaged";
 constexpr const char* kStampFileName = "receipts.stamp";
 constexpr std::size_t kMaxCachedRowCount = 32768;
 /// Bounds the delay of a commit, however many pages there are.

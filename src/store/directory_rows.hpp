@@ -7,6 +7,9 @@
 
 namespace pullwire {
 
+/// Stands for the rows of a damaged page, and fails their checksum.
+inline constexpr const char* kDamagedValue = "damaged";
+
 /// An incarnation of a directory lasts until it is restored or copied.
 struct Incarnation {
   std::uint64_t number = 0;

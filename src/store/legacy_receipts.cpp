@@ -80,6 +80,8 @@ std::uint64_t fold_receipts(std::span<const LegacyReceipt* const> receipts,
       }
     }
   }
+  // Those releases could not withdraw a message.
+  folded.withdrawn_sequence.reset();
   std::map<std::uint64_t, std::uint64_t> tags;
   for (const LegacyReceipt* receipt : receipts) {
     if (receipt->tag && receipt->sequences.begin < receipt->sequences.end) {

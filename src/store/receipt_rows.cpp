@@ -5,11 +5,15 @@
 
 #include "base/byte_io.hpp"
 #include "store/crc32c.hpp"
+#include "store/legacy_receipts.hpp"
 
 namespace pullwire {
 namespace {
 
 constexpr std::uint8_t kRowFormatVersion = 1;
+constexpr std::uint8_t kStreamRowFormatVersion = 2;
+/// No row has more tags: see `StreamReceipts::trim_tags` and kMaxEntryCount.
+constexpr std::uint64_t kMaxTagCount = 64 * kMaxPendingMessages;
 
 template <typename Value, typename Type>
 concept Is = std::same_as<std::remove_const_t<Value>, Type>;
@@ -55,7 +59,16 @@ void visit_fields(auto& visit, Is<StreamRow> auto& row) {
   visit(row.sender_name, row.outbox_name, row.index, row.trusted_sequence,
         row.receipts.first_sequence, row.receipts.settled_end, row.receipts.max_tag,
         row.receipts.runs, row.receipts.tags, row.replies.recent, row.replies.pages,
-        row.replies.dropped);
+        row.replies.dropped, row.receipts.withdrawn_sequence, row.completed_sequence);
+}
+void visit_fields(auto& visit, Is<TagRange> auto& range) {
+  visit(range.stream_id, range.min_tag, range.max_tag);
+}
+void visit_fields(auto& visit, Is<TagRow> auto& row) {
+  visit(row.ranges);
+}
+void visit_fields(auto& visit, Is<VerdictPageRow> auto& row) {
+  visit(row.runs);
 }
 void visit_fields(auto& /*visit*/, Is<IndexRow> auto& /*row*/) {}
 void visit_fields(auto& /*visit*/, Is<std::monostate> auto& /*row*/) {}
@@ -90,6 +103,22 @@ class RowEncoder {
     output_.append(text);
   }
   void write_field(const std::string& text) { write_field(std::string_view(text)); }
+  /// Writes each series of equal differences once, with its length.
+  void write_field(const std::vector<StreamReceipts::Tag>& tags) {
+    const auto get_difference = [&](std::size_t index) {
+      const StreamReceipts::Tag previous = index == 0 ? StreamReceipts::Tag() : tags[index - 1];
+      return std::pair(tags[index].sequence - previous.sequence,
+                       tags[index].value - previous.value);
+    };
+    write_field(tags.size());
+    for (std::size_t begin = 0, end = 0; begin < tags.size(); begin = end) {
+      const auto difference = get_difference(begin);
+      while (end < tags.size() && get_difference(end) == difference) {
+        ++end;
+      }
+      (*this)(difference.first, difference.second, end - begin - 1);
+    }
+  }
   template <typename T>
   void write_field(const std::optional<T>& value) {
     output_.push_back(value ? 1 : 0);
@@ -118,6 +147,26 @@ class RowDecoder {
 
   void operator()(auto&... fields) { (read_field(fields), ...); }
 
+  /// Reads a stream row of kRowFormatVersion.
+  void read_former_stream(StreamRow& row, bool is_migrated) {
+    StreamReceipts& receipts = row.receipts;
+    (*this)(row.sender_name, row.outbox_name, row.index, row.trusted_sequence,
+            receipts.first_sequence, receipts.settled_end, receipts.max_tag, receipts.runs);
+    read_field<StreamReceipts::Tag>(receipts.tags);
+    SequenceRange dropped;
+    (*this)(row.replies.recent, row.replies.pages, dropped);
+    row.replies.dropped.insert(dropped);
+    // That version cannot tell a trimmed verdict from a withdrawal. A migrated stream begins with a
+    // run for all earlier sequences.
+    const auto withdrawn = std::ranges::find_if(receipts.runs, [&](const OutcomeRun& run) {
+      return run.verdict >= Verdict::forgotten &&
+             !(is_migrated && run.sequences.begin == 0 && run.verdict == Verdict::forgotten);
+    });
+    if (withdrawn != receipts.runs.end()) {
+      receipts.withdrawn_sequence = withdrawn->sequences.begin;
+    }
+  }
+
  private:
   void read_field(std::uint64_t& value) { value = input_.read_varint(); }
   void read_field(std::uint32_t& value) {
@@ -133,6 +182,17 @@ class RowDecoder {
     read_field(ranges);
     for (const Interval& range : ranges) {
       set.insert(range);
+    }
+  }
+  void read_field(std::vector<StreamReceipts::Tag>& tags) {
+    const std::uint64_t tag_count = input_.read_varint(kMaxTagCount);
+    for (StreamReceipts::Tag tag; tags.size() < tag_count && input_.is_valid();) {
+      StreamReceipts::Tag difference;
+      read_field(difference);
+      for (auto count = input_.read_varint(tag_count - tags.size() - 1) + 1; count > 0; --count) {
+        tag = {tag.sequence + difference.sequence, tag.value + difference.value};
+        tags.push_back(tag);
+      }
     }
   }
   template <typename T>
@@ -167,6 +227,20 @@ std::string make_key(RowKind kind, const auto&... fields) {
   return key;
 }
 
+/// All unnamed outboxes share the result.
+std::string make_shared_key(RowKind kind, const ConnectionKey& key) {
+  const std::string_view name = key.outbox_name;
+  return make_key(kind, key.sender_name,
+                  name.starts_with(kUnnamedOutboxPrefix) ? name.substr(0, 1) : name,
+                  key.connection_name);
+}
+
+void append_big_endian(std::string& key, std::uint64_t value) {
+  for (int shift = 56; shift >= 0; shift -= 8) {
+    key.push_back(static_cast<char>(value >> shift));
+  }
+}
+
 RowContent make_content(std::string_view key) {
   switch (static_cast<RowKind>(key.empty() ? '\0' : key.front())) {
     case RowKind::connection:
@@ -181,6 +255,10 @@ RowContent make_content(std::string_view key) {
       return ReportRow();
     case RowKind::stream:
       return key.size() > sizeof(StreamId) ? StreamRow() : RowContent();
+    case RowKind::tags:
+      return TagRow();
+    case RowKind::verdict_page:
+      return VerdictPageRow();
   }
   return {};
 }
@@ -211,19 +289,24 @@ std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequen
   return make_key(RowKind::reply_page, stream_id, first_sequence);
 }
 
+std::string make_verdict_key(const StreamId& stream_id, std::uint64_t end_sequence) {
+  std::string key = make_key(RowKind::verdict_page, stream_id);
+  append_big_endian(key, end_sequence);
+  return key;
+}
+
+std::string make_tag_key(const ConnectionKey& key) {
+  return make_shared_key(RowKind::tags, key);
+}
+
 std::string make_index_prefix(const ConnectionKey& key) {
-  const std::string_view name = key.outbox_name;
-  return make_key(RowKind::index, key.sender_name,
-                  name.starts_with(kUnnamedOutboxPrefix) ? name.substr(0, 1) : name,
-                  key.connection_name);
+  return make_shared_key(RowKind::index, key);
 }
 
 std::string make_index_key(const ConnectionKey& key, std::uint64_t index,
                            const StreamId& stream_id) {
   std::string result = make_index_prefix(key);
-  for (int shift = 56; shift >= 0; shift -= 8) {
-    result.push_back(static_cast<char>(~index >> shift));
-  }
+  append_big_endian(result, ~index);
   RowEncoder{result}(stream_id);
   return result;
 }
@@ -243,7 +326,8 @@ StoredRow encode_row(std::string key, std::uint64_t version, const RowContent& c
   StoredRow row{std::move(key), version};
   if (!std::holds_alternative<std::monostate>(content)) {
     row.value.reserve(112);
-    row.value.push_back(kRowFormatVersion);
+    row.value.push_back(static_cast<char>(
+        std::holds_alternative<StreamRow>(content) ? kStreamRowFormatVersion : kRowFormatVersion));
     RowEncoder encoder(row.value);
     std::visit(encoder, content);
     const std::uint32_t checksum = compute_checksum(row.key, version, row.value);
@@ -259,10 +343,15 @@ std::optional<RowContent> decode_row(std::string_view key, const StoredRow& row)
   }
   const std::string_view body(row.value.data(), row.value.size() - sizeof(std::uint32_t));
   ByteReader input(std::as_bytes(std::span(row.value)));
-  if (input.read_fixed<std::uint8_t>() != kRowFormatVersion) {
+  const auto format_version = input.read_fixed<std::uint8_t>();
+  auto* stream = std::get_if<StreamRow>(&content);
+  if (format_version == (stream != nullptr ? kStreamRowFormatVersion : kRowFormatVersion)) {
+    std::visit(RowDecoder(input), content);
+  } else if (stream != nullptr && format_version == kRowFormatVersion) {
+    RowDecoder(input).read_former_stream(*stream, is_legacy_stream_id(get_key_stream_id(key)));
+  } else {
     return std::nullopt;
   }
-  std::visit(RowDecoder(input), content);
   if (input.read_fixed<std::uint32_t>() != compute_checksum(key, row.version, body) ||
       !input.is_valid() || input.get_remaining() != 0) {
     return std::nullopt;

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "store/stream_receipts.hpp"
+#include "store/tag_ranges.hpp"
 #include "wire/attach.hpp"
 #include "wire/protocol_limits.hpp"
 
@@ -18,6 +19,8 @@ enum class RowKind : char {
   reply_page = 'p',
   report = 'r',
   stream = 's',
+  tags = 't',
+  verdict_page = 'w',
 };
 
 /// A message that an application has had, without a verdict, when an outbox attached that lacks it.
@@ -56,11 +59,12 @@ struct ReplyPageRow {
 /// See StreamReplies.
 struct ReplyIndex {
   ReplyPageRow recent;
-  /// The smallest range around each page's sequences, and around all dropped ones.
+  /// The smallest range around each page's sequences.
   std::vector<SequenceRange> pages;
-  SequenceRange dropped;
+  /// Contains every sequence whose reply was dropped.
+  IntervalSet dropped;
 
-  bool is_unused() const { return recent.replies.empty() && pages.empty() && dropped.end == 0; }
+  bool is_unused() const { return recent.replies.empty() && pages.empty() && dropped.empty(); }
 };
 
 /// Created by the first accepted attach that lists the stream.
@@ -75,6 +79,13 @@ struct StreamRow {
   std::uint64_t trusted_sequence = kMaxCounter;
   StreamReceipts receipts;
   ReplyIndex replies;
+  /// The highest `StreamWrite::completed_sequence`.
+  std::uint64_t completed_sequence = 0;
+};
+
+/// Trimmed verdicts of consecutive sequences. Written once.
+struct VerdictPageRow {
+  std::vector<OutcomeRun> runs;
 };
 
 /// Has only a key, which orders a stream among the latest ones. Created when a first message is
@@ -101,7 +112,7 @@ struct HorizonRow {
 
 /// `std::monostate` stands for a row that does not exist.
 using RowContent = std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow,
-                                HorizonRow, ReplyPageRow>;
+                                HorizonRow, ReplyPageRow, TagRow, VerdictPageRow>;
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);
@@ -112,6 +123,10 @@ std::optional<std::string> make_start_count_key(const ConnectionKey& key);
 std::string make_sender_key(RowKind kind, std::string_view sender_name);
 std::string make_stream_key(const StreamId& stream_id);
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence);
+/// The keys of one stream sort by `end_sequence`.
+std::string make_verdict_key(const StreamId& stream_id, std::uint64_t end_sequence);
+/// All unnamed outboxes share a tag row.
+std::string make_tag_key(const ConnectionKey& key);
 /// Returns the prefix of the index rows that an attach of `key` reads. All unnamed outboxes share
 /// it. Migrated streams have an empty outbox name and connection name.
 std::string make_index_prefix(const ConnectionKey& key);

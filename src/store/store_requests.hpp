@@ -57,6 +57,13 @@ struct AttachResult {
   /// These two are as in AttachReply.
   std::optional<std::uint64_t> previous_attach_number;
   std::uint64_t completed_sequence = 0;
+  /// See AttachReply::max_handed_tag.
+  std::optional<std::uint64_t> max_handed_tag;
+  /// The connection's keys from before its outbox was named. This attach has ended their
+  /// ownerships.
+  std::vector<ConnectionKey> former_keys;
+  /// Whether the attach went on without the damaged row of a stream that it does not list.
+  bool has_damaged_stream = false;
 };
 
 /// The part of a write that concerns one stream. The fields are as in Receipt.
@@ -65,6 +72,8 @@ struct StreamWrite {
     OutcomeRun run;
     std::optional<std::uint64_t> last_tag;
     std::optional<std::uint64_t> max_tag;
+    /// The tags of the messages directly before the last one, ascending by sequence.
+    std::vector<std::uint64_t> earlier_tags;
   };
 
   StreamId stream_id;
@@ -94,6 +103,12 @@ struct WriteResult {
   std::vector<std::vector<OutcomeRun>> outcomes;
 };
 
+/// Adds `range` to the connection's tag row, before its messages are handed over. Not fenced.
+struct TagOperation {
+  ConnectionKey key;
+  TagRange range;
+};
+
 /// Reads only, takes no lock and waits for none.
 struct CheckOperation {
   ConnectionKey key;
@@ -106,6 +121,8 @@ struct CheckResult {
   std::uint64_t incarnation = 0;
   /// Rises when a sender attaches that may be the successor of this connection's.
   std::uint64_t start_count = 0;
+  /// Empty for a named outbox, whose tag row has no other writer until this ownership has ended.
+  TagRow tags;
 };
 
 /// The receiving application has acknowledged the report `report_id`. Needs no ownership.
@@ -123,6 +140,10 @@ Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
                                                 std::span<const WriteOperation> operations);
 Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
                                                   std::span<const CheckOperation> operations);
+/// A key may occur more than once. Each result is the row after its operation, or nothing if the
+/// row that the attach created is gone or damaged.
+Result<std::vector<std::optional<TagRow>>> write_tags(ReceiptStore& store,
+                                                      std::span<const TagOperation> operations);
 /// Stores `acknowledgements`, and then returns the reports that are still pending in the store.
 Result<std::vector<PendingReports>> exchange_reports(
     ReceiptStore& store, std::span<const ReportAcknowledgement> acknowledgements);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "wire/attach.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
@@ -50,7 +51,11 @@ IntervalSet StreamReceipts::add_run(const OutcomeRun& run) {
       part.rejection_reason = run.rejection_reason.substr(0, kMaxReasonSize);
     }
     insert_run(runs, std::move(part));
-    settled_end = std::max(settled_end, run.verdict >= Verdict::forgotten ? 0 : range.end);
+    if (run.verdict >= Verdict::forgotten) {
+      withdrawn_sequence = std::min(withdrawn_sequence.value_or(range.begin), range.begin);
+    } else {
+      settled_end = std::max(settled_end, range.end);
+    }
   }
   return added;
 }
@@ -63,22 +68,36 @@ void StreamReceipts::add_tag(std::uint64_t sequence, std::uint64_t value) {
 }
 
 void StreamReceipts::trim_tags() {
-  const auto later =
-      std::ranges::lower_bound(tags, find_unsettled(first_sequence), {}, &Tag::sequence);
-  const std::uint64_t reported_begin = later == tags.begin() ? 0 : std::prev(later)->sequence;
-  const std::uint64_t reported_end = std::cmp_greater(tags.end() - later, kMaxLaterTags)
-                                         ? later[kMaxLaterTags].sequence
-                                         : UINT64_MAX;
-  std::erase_if(tags, [&](const Tag& tag) {
-    const auto is_last_of_run = [&] {
-      const auto run = find_run(runs, tag.sequence);
-      return run != runs.end() && run->sequences.end == tag.sequence + 1;
-    };
-    return (tag.sequence < reported_begin || tag.sequence >= reported_end) && !is_last_of_run();
-  });
+  const std::uint64_t withdrawn = withdrawn_sequence.value_or(UINT64_MAX);
+  std::size_t kept_count = 0;
+  // How many of the next tags become later tags if the watermark stops at the gap before them.
+  std::size_t later_count = 0;
+  std::uint64_t end = first_sequence;
+  bool is_after_withdrawal = false;
+  auto tag = tags.begin();
+  for (const OutcomeRun& run : runs) {
+    if (run.sequences.begin > end && end <= withdrawn) {
+      later_count = kMaxLaterTags;
+    }
+    end = run.sequences.end;
+    for (; tag != tags.end() && tag->sequence < end; ++tag) {
+      if (tag->sequence >= withdrawn && !std::exchange(is_after_withdrawal, true)) {
+        later_count = kMaxLaterTags;
+      }
+      const bool is_last =
+          std::next(tag) == tags.end() ||
+          tag[1].sequence >= (is_after_withdrawal ? end : std::min(end, withdrawn));
+      if (is_last || (later_count != 0 && kept_count < kMaxPendingMessages)) {
+        tags[kept_count++] = *tag;
+      }
+      later_count -= later_count != 0 ? 1 : 0;
+    }
+  }
+  tags.resize(kept_count);
 }
 
-bool StreamReceipts::trim_rejections(const IntervalSet& confirmed) {
+bool StreamReceipts::trim_rejections(const IntervalSet& confirmed,
+                                     std::vector<OutcomeRun>* removed) {
   if (std::ssize(runs) <= kKeptRejectionCount) {
     return false;
   }
@@ -95,12 +114,20 @@ bool StreamReceipts::trim_rejections(const IntervalSet& confirmed) {
   }
   const IntervalSet settled = list_settled().intersect({0, newest->sequences.end});
   const std::vector<OutcomeRun> former_runs = std::exchange(runs, {});
-  for (const Interval& range : settled.subtract(settled.subtract(confirmed))) {
+  const std::optional<std::uint64_t> former_withdrawn_sequence = withdrawn_sequence;
+  const IntervalSet trimmed = settled.subtract(settled.subtract(confirmed));
+  for (const Interval& range : trimmed) {
     add_run({range, Verdict::forgotten});
   }
   for (const OutcomeRun& run : former_runs) {
     add_run(run);
+    if (removed != nullptr && run.verdict != Verdict::forgotten) {
+      for (const Interval& range : trimmed.intersect(run.sequences)) {
+        removed->emplace_back(run).sequences = range;
+      }
+    }
   }
+  withdrawn_sequence = former_withdrawn_sequence;
   return true;
 }
 
@@ -134,7 +161,8 @@ std::optional<std::uint64_t> StreamReceipts::find_tag(std::uint64_t sequence) co
 
 SettledTags StreamReceipts::get_tags(const StreamId& stream_id) const {
   SettledTags result{.stream_id = stream_id};
-  const std::uint64_t watermark = find_unsettled(first_sequence);
+  const std::uint64_t watermark =
+      std::min(find_unsettled(first_sequence), withdrawn_sequence.value_or(UINT64_MAX));
   for (const auto& [sequence, value] : tags) {
     if (sequence < watermark) {
       result.through_tag = value;

@@ -20,12 +20,12 @@ struct StreamReceipts {
   IntervalSet add_run(const OutcomeRun& run);
   /// `sequence` must have a verdict.
   void add_tag(std::uint64_t sequence, std::uint64_t value);
-  /// Keeps the tags that `get_tags` returns, and that of each run's last message.
+  /// Keeps the tags that `get_tags` returns now or may return later, and the last of each run.
   void trim_tags();
-  /// Of the `confirmed` sequences, whose outcomes the sender has, those before the latest
+  /// Of the `confirmed` sequences, whose outcomes the sender has synced, those before the latest
   /// rejections and cancellations become `forgotten`; only a restored outbox asks for them again.
-  /// Returns whether there were any.
-  bool trim_rejections(const IntervalSet& confirmed);
+  /// Returns whether there were any. Appends their former verdicts to `removed`, unless it is null.
+  bool trim_rejections(const IntervalSet& confirmed, std::vector<OutcomeRun>* removed = nullptr);
 
   /// Returns the lowest sequence at or above `from` that has no verdict.
   std::uint64_t find_unsettled(std::uint64_t from) const;
@@ -44,6 +44,9 @@ struct StreamReceipts {
   std::vector<OutcomeRun> runs;
   /// Ascending.
   std::vector<Tag> tags;
+  /// The lowest sequence whose first verdict was `cancelled` or `forgotten`. It may never have
+  /// taken effect, so `SettledTags::through_tag` ends before it.
+  std::optional<std::uint64_t> withdrawn_sequence;
 };
 
 }  // namespace pullwire

@@ -51,8 +51,7 @@ std::vector<OutcomeRun> StreamReplies::add_to_outcomes(std::vector<OutcomeRun> o
   for (const OutcomeRun& run : outcomes) {
     sequences.insert(run.sequences);
   }
-  IntervalSet dropped;
-  dropped.insert(index_.dropped);
+  IntervalSet dropped = index_.dropped;
   for (const SequenceRange& range : index_.pages) {
     if (!sequences.find_first(range)) {
       continue;
@@ -84,7 +83,9 @@ std::vector<OutcomeRun> StreamReplies::add_to_outcomes(std::vector<OutcomeRun> o
 void StreamReplies::compact_replies(std::uint64_t completed_sequence) {
   const auto try_drop = [&](SequenceRange range) {
     if (range.end <= completed_sequence) {
-      extend_range(index_.dropped, range);
+      SequenceRange dropped = index_.dropped.empty() ? range : index_.dropped.front();
+      extend_range(dropped, range);
+      index_.dropped.insert(dropped);
       row_.is_changed = true;
     }
     return range.end <= completed_sequence;

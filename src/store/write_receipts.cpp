@@ -6,6 +6,7 @@
 #include "store/memory_receipts.hpp"
 #include "store/store_requests.hpp"
 #include "store/stream_replies.hpp"
+#include "store/verdict_pages.hpp"
 
 namespace pullwire {
 namespace {
@@ -34,7 +35,7 @@ void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey&
   auto& row = cached.change_content<StreamRow>();
   StreamReceipts& receipts = row.receipts;
   const bool has_index_row = receipts.settled_end != 0;
-  for (const auto& [run, last_tag, max_tag] : write.entries) {
+  for (const auto& [run, last_tag, max_tag, earlier_tags] : write.entries) {
     const IntervalSet added = receipts.add_run(run);
     if (added.empty()) {
       continue;
@@ -43,17 +44,32 @@ void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey&
       row.replies.recent.replies.push_back({run.sequences.begin, run.reply});
     }
     receipts.max_tag = std::max({receipts.max_tag, max_tag, last_tag});
+    // `through_tag` does not cover what follows a withdrawal.
+    if (receipts.withdrawn_sequence) {
+      std::uint64_t sequence = run.sequences.end - 1 - earlier_tags.size();
+      for (const std::uint64_t tag : earlier_tags) {
+        if (added.contains(sequence)) {
+          receipts.add_tag(sequence, tag);
+        }
+        ++sequence;
+      }
+    }
     if (last_tag && added.back().end == run.sequences.end) {
       receipts.add_tag(run.sequences.end - 1, *last_tag);
     }
   }
-  IntervalSet completed;
-  completed.insert({0, write.completed_sequence});
-  receipts.trim_rejections(completed);
-  receipts.trim_tags();
+  row.completed_sequence = std::max(row.completed_sequence, write.completed_sequence);
   if (!has_index_row && receipts.settled_end != 0) {
     cache->create_row(make_index_key(key, row.index, write.stream_id), IndexRow());
   }
+}
+
+/// The trimmed verdicts are kept in `page_cache`, unless it is null.
+void trim_stream(RowCache* page_cache, CachedRow& cached, const StreamId& stream_id,
+                 std::uint64_t completed_sequence) {
+  IntervalSet completed;
+  completed.insert({0, completed_sequence});
+  trim_receipts(page_cache, stream_id, cached, completed);
 }
 
 IntervalSet list_sequences(const StreamWrite& write) {
@@ -75,8 +91,8 @@ std::vector<OutcomeRun> list_written_outcomes(CachedRow& cached, const StreamWri
 }
 
 /// `rows` are the connection's row and then one for each stream.
-WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, const WriteOperation& operation,
-                        std::span<CachedRow* const> rows) {
+WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, bool is_durable,
+                        const WriteOperation& operation, std::span<CachedRow* const> rows) {
   ConnectionRow* connection = find_owned_row(*rows.front(), operation.ownership, incarnation);
   // A drain may be repeated.
   if (connection == nullptr || (connection->drained_sequences && !operation.drained_sequences)) {
@@ -92,6 +108,8 @@ WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, const WriteO
     const StreamWrite& write = operation.streams[index];
     apply_stream_write(cache, *rows[index + 1], operation.key, write);
     result.outcomes.push_back(list_written_outcomes(*rows[index + 1], write));
+    trim_stream(is_durable ? cache : nullptr, *rows[index + 1], write.stream_id,
+                write.completed_sequence);
     if (cache != nullptr) {
       StreamReplies replies(*cache, write.stream_id, *rows[index + 1]);
       result.outcomes.back() = replies.add_to_outcomes(std::move(result.outcomes.back()));
@@ -178,8 +196,8 @@ Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
         }
         std::span remaining_rows(rows);
         for (const WriteOperation& operation : operations) {
-          results.push_back(
-              apply_write(transaction.get_incarnation(), &cache, operation, remaining_rows));
+          results.push_back(apply_write(transaction.get_incarnation(), &cache, store.is_durable(),
+                                        operation, remaining_rows));
           remaining_rows = remaining_rows.subspan(1 + operation.streams.size());
         }
         return {};
@@ -199,12 +217,16 @@ std::optional<WriteResult> write_in_place(MemoryReceiptStore& store,
   if (stream == nullptr || std::get<StreamRow>(stream->content).receipts.settled_end == 0) {
     return std::nullopt;
   }
-  if (!std::get<StreamRow>(stream->content).replies.is_unused() ||
+  const StreamRow& row = std::get<StreamRow>(stream->content);
+  // A store that models a durable one needs a transaction for its verdict pages.
+  const bool may_create_page = store.is_durable() && row.receipts.runs.size() > 1;
+  if (may_create_page || !row.replies.is_unused() ||
       std::ranges::any_of(operation.streams.front().entries,
                           [](const auto& entry) { return !entry.run.reply.empty(); })) {
     return std::nullopt;
   }
-  return apply_write(store.get_incarnation(), nullptr, operation, std::array{connection, stream});
+  return apply_write(store.get_incarnation(), nullptr, false, operation,
+                     std::array{connection, stream});
 }
 
 }  // namespace
@@ -260,10 +282,15 @@ Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
         apply_claim(transaction, cache, receipts[results.size()], key, *connection, *stream));
   }
   Status status;
+  std::map<StreamId, std::size_t> last_claim_indexes;
   for (std::size_t index = 0; status && index < claims.size(); ++index) {
     if (results[index] == ClaimResult::granted) {
       status = store_claimed_reply(cache, receipts[index], *claims[index].stream);
+      last_claim_indexes[receipts[index].stream_id] = index;
     }
+  }
+  for (const auto& [stream_id, index] : last_claim_indexes) {
+    trim_stream(&cache, *claims[index].stream, stream_id, receipts[index].completed_sequence);
   }
   status = status ? cache.write_changes() : status;
   return status ? Result(std::move(results)) : status.error();
@@ -298,8 +325,10 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
       [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
         std::vector<CachedRow*> rows;
         std::vector<CachedRow*> start_counts;
+        std::vector<CachedRow*> tag_rows;
         for (const CheckOperation& operation : operations) {
           auto count_key = make_start_count_key(operation.key);
+          tag_rows.push_back(count_key ? &cache.request_row(make_tag_key(operation.key)) : nullptr);
           start_counts.push_back(count_key ? &cache.request_row(std::move(*count_key)) : nullptr);
           rows.push_back(&cache.request_row(make_row_key(RowKind::connection, operation.key)));
         }
@@ -315,6 +344,9 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
           results.back().incarnation = transaction.get_incarnation();
           results.back().start_count =
               start_counts[index] != nullptr ? start_counts[index]->version : 0;
+          if (tag_rows[index] != nullptr && tag_rows[index]->find_content<TagRow>() != nullptr) {
+            results.back().tags = std::get<TagRow>(tag_rows[index]->content);
+          }
         }
         return {};
       });

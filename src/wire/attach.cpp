@@ -26,6 +26,8 @@ enum class RequestType : std::uint64_t {
   exposed_sequence = 13,
   acknowledged_loss_id = 14,
   outbox_behind = 15,
+  increasing_tags = 16,
+  loss_horizon = 17,
 };
 enum class ReplyType : std::uint64_t {
   refusal = 1,
@@ -41,6 +43,7 @@ enum class ReplyType : std::uint64_t {
   previous_attach_number = 11,
   received_sequence = 12,
   completed_sequence = 13,
+  max_handed_tag = 14,
 };
 enum class ReportType : std::uint64_t { id = 1, lost_ranges = 2, settled_tags = 3 };
 enum class PositionType : std::uint64_t {
@@ -49,6 +52,7 @@ enum class PositionType : std::uint64_t {
   settled_end = 3,
   max_tag = 4,
   tags = 5,
+  migrated = 6,
 };
 enum class TagsType : std::uint64_t { stream_id = 1, through_tag = 2, later_tags = 3 };
 
@@ -89,6 +93,7 @@ std::vector<std::byte> encode_position(const StreamPosition& position) {
   writer.add_parameter(PositionType::settled_end, position.settled_end);
   writer.add_parameter(PositionType::max_tag, position.max_tag);
   writer.add_parameter(PositionType::tags, encode_tags(position.tags));
+  writer.add_flag(PositionType::migrated, position.is_migrated);
   return writer.take_bytes();
 }
 
@@ -110,6 +115,9 @@ StreamPosition read_position(ByteReader& reader) {
         break;
       case PositionType::tags:
         position.tags = read_tags(value);
+        break;
+      case PositionType::migrated:
+        position.is_migrated = true;
         break;
     }
   });
@@ -162,6 +170,12 @@ void read_request_value(RequestType type, ByteReader& value, AttachRequest& requ
       break;
     case RequestType::outbox_behind:
       request.outbox_behind = read_rollback_report(value);
+      break;
+    case RequestType::increasing_tags:
+      request.has_increasing_tags = true;
+      break;
+    case RequestType::loss_horizon:
+      request.loss_horizon = value.read_varint(kMaxCounter);
       break;
   }
 }
@@ -256,6 +270,8 @@ std::vector<std::byte> encode_attach_request(const AttachRequest& request) {
   writer.add_parameter(RequestType::confirmed, request.confirmed);
   writer.add_parameter(RequestType::exposed_sequence, request.exposed_sequence);
   writer.add_parameter(RequestType::acknowledged_loss_id, request.acknowledged_loss_id);
+  writer.add_flag(RequestType::increasing_tags, request.has_increasing_tags);
+  writer.add_parameter(RequestType::loss_horizon, request.loss_horizon);
   if (request.outbox_behind) {
     writer.add_parameter(RequestType::outbox_behind,
                          encode_rollback_report(*request.outbox_behind));
@@ -294,6 +310,7 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
     writer.add_parameter(ReplyType::position, encode_position(position));
   }
   writer.add_parameter(ReplyType::unlisted_tag, reply->unlisted_tag);
+  writer.add_parameter(ReplyType::max_handed_tag, reply->max_handed_tag);
   writer.add_parameter(ReplyType::previous_attach_number, reply->previous_attach_number);
   writer.add_parameter(ReplyType::received_sequence, reply->received_sequence);
   writer.add_parameter(ReplyType::completed_sequence, reply->completed_sequence);
@@ -344,6 +361,9 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
         break;
       case ReplyType::unlisted_tag:
         reply.unlisted_tag = value.read_varint();
+        break;
+      case ReplyType::max_handed_tag:
+        reply.max_handed_tag = value.read_varint();
         break;
       case ReplyType::receipts_lost:
         reply.receipts_lost = read_rollback_report(value);

@@ -40,6 +40,8 @@ struct StreamPosition {
   /// The highest tag of those messages.
   std::optional<std::uint64_t> max_tag;
   SettledTags tags;
+  /// Whether a release with wire version 3 wrote it, for a connection that is not known.
+  bool is_migrated = false;
 };
 
 struct AttachRequest {
@@ -75,6 +77,11 @@ struct AttachRequest {
   std::optional<UniqueId> acknowledged_loss_id;
   /// Repeated until a reply shows that the store has it.
   std::optional<RollbackReport> outbox_behind;
+  /// Whether the receiver is to flag the messages whose tags another stream has had.
+  bool has_increasing_tags = false;
+  /// A loss in a stream that begins at or below this, or in the first, may include unlisted
+  /// streams.
+  std::uint64_t loss_horizon = 0;
 };
 
 struct AttachReply {
@@ -89,12 +96,15 @@ struct AttachReply {
   std::optional<IntervalSet> drained_sequences;
   /// Not 0 only for a connection's first owner in the store: how long that receiver has run.
   Duration exclusive_time{};
-  /// In the reply to a first attach: the listed streams that the store has, and the latest others.
+  /// For a first attach, or if the owner has changed: the listed streams that the store has, and
+  /// the latest others.
   std::vector<StreamPosition> positions;
   /// The highest tag of the messages that an application has had and the request does not list.
   std::optional<std::uint64_t> unlisted_tag;
   /// Repeated until a request acknowledges it.
   std::optional<RollbackReport> receipts_lost;
+  /// For a first attach: the highest tag that may have been handed over.
+  std::optional<std::uint64_t> max_handed_tag;
   /// The remaining fields let a sender notice that its memory was reverted to a snapshot.
   /// The number of the connection's previous attach in the store, if this instance made it.
   std::optional<std::uint64_t> previous_attach_number;

@@ -69,9 +69,12 @@ TEST_F(ReleaseOrderTest, MessageAtTheDeliveryLimitBlocksUntilItsRejectionIsStore
   config_.receipt_mode = ReceiptMode::directory;
   config_.deployment.max_delivery_count = 1;
   start_world();
-  get_receiver().access_behavior() = {.batch_size = 1, .release_probability = 1};
-  get_receiver().get_host().get_disk().set_faults({.sync_failure_probability = 1});
+  get_receiver().access_behavior() = {
+      .batch_size = 1, .release_probability = 1, .is_receiving = false};
   send_messages(kOriginal, 2, 100);
+  world_->run_for(200ms);
+  get_receiver().get_host().get_disk().set_faults({.sync_failure_probability = 1});
+  get_receiver().access_behavior().is_receiving = true;
   world_->run_for(1s);
   EXPECT_EQ(get_messages().at(0).handed_count, 1U);
   EXPECT_EQ(get_messages().at(1).handed_count, 0U);

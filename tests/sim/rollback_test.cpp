@@ -25,8 +25,11 @@ class RollbackTest : public StandbyTest {
   void commit_in_doubt() {
     config_.receipt_mode = ReceiptMode::transaction;
     start_world();
-    get_database().set_faults({.commit_in_doubt = 1});
+    access_primary().is_settling = false;
     send_and_wait();
+    get_database().set_faults({.commit_in_doubt = 1});
+    access_primary().is_settling = true;
+    world_->run_for(200ms);
     ASSERT_FALSE(get_messages().at(0).given_verdicts.empty());
   }
 

@@ -223,8 +223,12 @@ TEST_F(StoreRequests, ARowStaysSmallBehindAHeldMessage) {
   connection_.request.confirmed.clear();
   const AttachResult result = connection_.attach(store_);
   EXPECT_EQ(result.positions.at(0).tags.through_tag, 3099U);
+  const std::string key = make_stream_key(connection_.request.streams[0].stream_id);
+  const VersionedValue row = store_.copy_rows().at(key);
+  const RowContent content = decode_row(key, {key, row.version, row.value}).value();
+  EXPECT_EQ(std::ranges::count(result.outcomes, Verdict::forgotten, &OutcomeRun::verdict), 0);
   EXPECT_THAT(
-      describe_runs(result.outcomes),
+      describe_runs(std::get<StreamRow>(content).receipts.runs),
       ::testing::StartsWith("0-1 consumed, 1-1711 forgotten, 1711-1720 consumed, 1720-1721 rej"));
 }
 
@@ -285,7 +289,9 @@ TEST_F(StoreRequests, ARowUnderAnotherKeyIsDamaged) {
   rows[make_stream_key(other_id)] =
       rows.at(make_stream_key(connection_.request.streams[0].stream_id));
   store_.restore_rows(rows);
-  EXPECT_THAT(TestConnection("gw", other_id).try_attach(store_),
+  TestConnection connection("gw", other_id);
+  connection.restart_sender(20);
+  EXPECT_THAT(connection.try_attach(store_),
               fails_with(ErrorCode::corrupt_storage, to_string(other_id)));
 }
 
