@@ -33,6 +33,11 @@ class FakeDisk::FakeFile final : public File {
     if (offset + output.size() > inode_->cached_bytes.size()) {
       return make_disk_error("read past the end of the file");
     }
+    if (const DiskFaults& faults = disk_.faults_;
+        offset < faults.unreadable_offset + faults.unreadable_size &&
+        offset + output.size() > faults.unreadable_offset && path_ == faults.unreadable_path) {
+      return make_disk_error("input/output error");
+    }
     std::copy_n(inode_->cached_bytes.data() + offset, output.size(), output.data());
     return {};
   }

@@ -24,6 +24,10 @@ struct DiskFaults {
   /// This many more writes, syncs and directory changes succeed. The next write is short, and all
   /// operations after it fail without effect: the process or machine died inside a store call.
   std::optional<std::uint64_t> operations_until_crash;
+  /// Reads that touch these bytes of this file fail.
+  std::filesystem::path unreadable_path;
+  std::uint64_t unreadable_offset = 0;
+  std::uint64_t unreadable_size = 0;
 };
 
 /// The contents of every file, by path.

@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kMaxOutboxNameSize = 253;
 /// How long `close` waits for the disk beyond its timeout.
 constexpr Duration kCloseSyncTime = 1s;
+constexpr Duration kJournalCheckInterval = 5s;
 
 Status validate_options(const SenderOptions& options) {
   if (!options.outbox) {
@@ -146,6 +147,7 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       core_(std::move(resources.config), random_, handshakes_),
       poller_(std::move(resources.poller)),
       uplinks_(core_, poller_, logger_, options.udp_only),
+      repair_time_(make_deadline(kJournalCheckInterval)),
       signal_(std::move(resources.signal_descriptor)),
       resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)) {}
 
@@ -229,6 +231,10 @@ void SenderRuntime::collect_output(Instant now) {
     publish_event(std::move(event));
   }
   new_events_.clear();
+  if (now >= repair_time_ && state_ < State::closed) {
+    repair_time_ = now + kJournalCheckInterval;
+    core_.get_outbox().request_repair();
+  }
   // A closed core has no timer for retries, so after a failure only the application causes one.
   if (state_ < State::closed || (state_ == State::closed && commit_status_)) {
     if (const OutboxRequest* request = core_.take_outbox_request(now)) {
@@ -287,7 +293,9 @@ void SenderRuntime::execute_outbox_request(const OutboxRequest& request) {
   const OutboxResponse response = execute_request(*outbox_, request);
   outbox_lock.unlock();
   Lock lock(mutex_);
-  commit_status_ = request.read ? commit_status_ : response.status;
+  if (!request.read && !(request.is_repair && response.status)) {
+    commit_status_ = response.status;
+  }
   core_.handle_outbox_response(read_clock(), response);
   is_request_out_ = false;
   has_progress_ = true;
@@ -311,6 +319,7 @@ void SenderRuntime::release_finished_outbox() {
 
 void SenderRuntime::commit_remaining_records(Lock& lock) {
   commit_status_ = {};
+  core_.get_outbox().request_repair();
   has_progress_ = true;
   finish_update(lock);
   lock.lock();

@@ -176,6 +176,8 @@ class SenderRuntime : public ProcessBound {
   /// A connection was added, and `poll_core` has not started its handshake yet.
   bool has_new_connection_ = false;
   bool is_request_out_ = false;
+  /// When the outbox next checks that its journal was not cut short.
+  Instant repair_time_;
   Status commit_status_;
   /// `close` no longer waits for the outbox.
   bool has_closed_ = false;

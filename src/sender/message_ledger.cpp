@@ -11,6 +11,8 @@ namespace {
 
 /// Reads and commits take turns: a shorter read slows the drain, and a longer one the commits.
 constexpr std::uint64_t kMaxReadCharge = 8_MiB;
+/// Further ranges of a stream widen its last one.
+constexpr std::size_t kMaxDamagedRangeCount = 4096;
 
 Outcome to_outcome(Verdict verdict) {
   switch (verdict) {
@@ -23,6 +25,14 @@ Outcome to_outcome(Verdict verdict) {
     default:
       return Outcome::unknown;
   }
+}
+
+void append_id(std::vector<StreamRange>& ranges, const MessageId& id) {
+  if (ranges.empty() || ranges.back().stream_id != id.stream_id ||
+      ranges.back().sequences.end != id.sequence) {
+    ranges.push_back({id.stream_id, {id.sequence, id.sequence}});
+  }
+  ++ranges.back().sequences.end;
 }
 
 }  // namespace
@@ -42,6 +52,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       store_id_(recovered.receipt_store_id),
       attach_state_(std::move(recovered.attach_state)),
       recovered_state_{.last_stored_tag = recovered.last_stored_tag},
+      damaged_ranges_(std::move(recovered.damaged_ranges)),
       reported_stored_sequence_(recovered.next_sequence) {
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
   streams_.push_back({draw_stream_id(context.random), recovered.next_sequence});
@@ -53,6 +64,9 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
   }
   for (const StoredOutcome& outcome : recovered.outcomes) {
     report_outcome(outcome);
+  }
+  if (!damaged_ranges_.empty()) {
+    report_damage(damaged_ranges_);
   }
 }
 
@@ -174,7 +188,7 @@ std::optional<OutboxRead> MessageLedger::plan_read() const {
 }
 
 void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
-  Event event{.kind = EventKind::storage_damaged, .peer_name = name_};
+  std::vector<StreamRange> damaged;
   auto next = result.messages.begin();
   next_read_charge_ = result.next_charge;
   while (!backlog_.empty() && backlog_.get_first_sequence() < result.end_sequence) {
@@ -193,18 +207,45 @@ void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
     }
     if (!is_cancelled && (stored == nullptr || stored->is_damaged)) {
       statistics_.pending_messages -= stored == nullptr ? 1 : 0;
-      const StreamId stream_id = get_message_id(sequence).stream_id;
-      if (event.ranges.empty() || event.ranges.back().stream_id != stream_id ||
-          event.ranges.back().sequences.end != sequence) {
-        event.ranges.push_back({stream_id, {sequence, sequence}});
+      if (!reported_damage_.contains(sequence)) {
+        append_id(damaged, get_message_id(sequence));
       }
-      ++event.ranges.back().sequences.end;
     }
     load_message(now, stored);
   }
-  if (!event.ranges.empty()) {
-    event.error = Error{ErrorCode::corrupt_storage, "these messages are damaged in the outbox"};
-    context_.events.push_back(std::move(event));
+  if (!damaged.empty()) {
+    store_damage(now, damaged);
+    report_damage(std::move(damaged));
+  }
+}
+
+void MessageLedger::store_damage(Instant now, const std::vector<StreamRange>& ranges) {
+  for (const StreamRange& range : ranges) {
+    if (damaged_ranges_.size() < kMaxDamagedRangeCount ||
+        damaged_ranges_.back().stream_id != range.stream_id) {
+      damaged_ranges_.push_back(range);
+    } else {
+      SequenceRange& last = damaged_ranges_.back().sequences;
+      last = {std::min(last.begin, range.sequences.begin), std::max(last.end, range.sequences.end)};
+    }
+  }
+  context_.outbox.add_record(now, connection_index_, {name_, StoredDamagedRanges{damaged_ranges_}});
+}
+
+void MessageLedger::report_damage(std::vector<StreamRange> ranges) {
+  for (const StreamRange& range : ranges) {
+    reported_damage_.insert(range.sequences);
+  }
+  context_.events.push_back(
+      {.kind = EventKind::storage_damaged,
+       .peer_name = name_,
+       .error = Error{ErrorCode::corrupt_storage, "these messages are damaged in the outbox"},
+       .ranges = std::move(ranges)});
+}
+
+void MessageLedger::acknowledge_damage(Instant now) {
+  if (!std::exchange(damaged_ranges_, {}).empty()) {
+    context_.outbox.add_record(now, connection_index_, {name_, StoredDamagedRanges()});
   }
 }
 

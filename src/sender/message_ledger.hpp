@@ -59,6 +59,8 @@ class MessageLedger {
   /// Returns the read that would refill the window, if any.
   std::optional<OutboxRead> plan_read() const;
   void handle_read(Instant now, const OutboxReadResult& result);
+  /// The application has got every `storage_damaged` event so far.
+  void acknowledge_damage(Instant now);
   /// Gives an outcome to a message that a closed sender will not store.
   void drop_unstored_message(const StoredMessage& message);
 
@@ -105,6 +107,8 @@ class MessageLedger {
   void queue_message(OutgoingMessage message);
   void answer_message(Instant now, const OutgoingMessage& message, const OutcomeRun& run);
   void handle_stored_sequence(Instant now, const StoredMessage* message);
+  void report_damage(std::vector<StreamRange> ranges);
+  void store_damage(Instant now, const std::vector<StreamRange>& ranges);
   void report_outcome(const StoredOutcome& outcome);
   void complete_message(const StoredOutcome& outcome);
   void signal_writable();
@@ -137,6 +141,10 @@ class MessageLedger {
   RecoveredState recovered_state_;
   IntervalSet unlisted_sequences_;
   IntervalSet unacknowledged_;
+  /// See StoredDamagedRanges.
+  std::vector<StreamRange> damaged_ranges_;
+  /// The sequences that this run has reported as damaged.
+  IntervalSet reported_damage_;
   std::uint64_t reported_stored_sequence_ = 0;
   ConnectionStatistics statistics_;
 };

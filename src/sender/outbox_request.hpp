@@ -5,10 +5,11 @@
 
 namespace pullwire {
 
-/// A read if `read` is set, and otherwise a commit.
+/// A commit, unless `read` or `is_repair` is set.
 struct OutboxRequest {
   std::span<const OutboxRecord> records;
   std::optional<OutboxRead> read;
+  bool is_repair = false;
 };
 
 struct OutboxResponse {
@@ -22,6 +23,9 @@ struct OutboxResponse {
 
 /// Blocks on the disk.
 inline OutboxResponse execute_request(OutboxStore& store, const OutboxRequest& request) {
+  if (request.is_repair) {
+    return {store.repair_journal()};
+  }
   if (request.read) {
     Result<OutboxReadResult> result = store.read_messages(*request.read);
     return result ? OutboxResponse{.read_result = std::move(*result)}

@@ -65,10 +65,12 @@ const OutboxRequest* OutboxScheduler::take_request(Instant now) {
   }
   const bool is_commit_due = context_.outbox.get_due_time() <= now;
   if ((is_commit_due && request_.read) || !prepare_read(now)) {
-    if (!is_commit_due) {
+    // A commit also repairs the journal.
+    if (!std::exchange(is_repair_due_, false) && !is_commit_due) {
       return nullptr;
     }
-    request_ = {.records = context_.outbox.take_batch(now)};
+    request_ = is_commit_due ? OutboxRequest{.records = context_.outbox.take_batch(now)}
+                             : OutboxRequest{.is_repair = true};
   }
   request_time_ = now;
   return &request_;
@@ -78,7 +80,7 @@ void OutboxScheduler::handle_response(Instant now, const OutboxResponse& respons
   request_time_.reset();
   if (request_.read) {
     handle_read(now, response);
-  } else {
+  } else if (!request_.is_repair) {
     handle_commit(now, response);
   }
   if (!response.status || (!context_.outbox.has_failed() && read_retry_times_.empty())) {
@@ -189,6 +191,9 @@ Status OutboxScheduler::remove_entries(Instant now, const std::string& name,
 void OutboxScheduler::acknowledge_damage_report(Instant now) {
   if (std::exchange(has_damage_report_, false)) {
     context_.outbox.add_record(now, OutboxWriter::kNoConnection, {.change = StoredDamageReport()});
+  }
+  for (MessageLedger* ledger : ledgers_) {
+    ledger->acknowledge_damage(now);
   }
 }
 

@@ -21,6 +21,8 @@ class OutboxScheduler {
   /// Returns null if no request is due or one is still out. It is valid until `handle_response`.
   const OutboxRequest* take_request(Instant now);
   void handle_response(Instant now, const OutboxResponse& response);
+  /// Asks for `OutboxStore::repair_journal` once no other request is due.
+  void request_repair() { is_repair_due_ = true; }
   /// Returns whether records are waiting for, or in, a request.
   bool has_records() const { return context_.outbox.has_records(); }
   /// Returns whether a closed sender will never write to its outbox again.
@@ -37,7 +39,7 @@ class OutboxScheduler {
   /// Implements `Sender::remove_from_outbox`, up to the wait for its commit.
   Status remove_entries(Instant now, const std::string& name, std::uint64_t end_sequence);
   bool has_unsynced_removal() const { return unsynced_removal_count_ != 0; }
-  /// The application has got the event about the damage that opening found.
+  /// The application has got every `storage_damaged` event so far.
   void acknowledge_damage_report(Instant now);
 
   /// Gives an outcome to each message that is neither stored nor in the request that is out.
@@ -63,6 +65,7 @@ class OutboxScheduler {
   std::map<std::size_t, Instant> read_retry_times_;
   std::size_t unsynced_removal_count_ = 0;
   bool has_damage_report_ = false;
+  bool is_repair_due_ = false;
 };
 
 }  // namespace pullwire

@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include <ranges>
+#include <set>
 
 #include "store/log.hpp"
 #include "store/outbox_reader.hpp"
 #include "store/outbox_recovery.hpp"
+#include "wire/stream_id.hpp"
 
 namespace pullwire {
 namespace {
@@ -147,6 +149,14 @@ class DirectoryOutbox final : public OutboxStore {
   bool may_hold_failed_commit() const override { return may_hold_failed_commit_; }
   OutboxUsage get_usage() const override { return state_.get_usage(); }
 
+  Status repair_journal() override {
+    const Result<bool> is_cut_short = log_.is_cut_short();
+    if (!is_cut_short) {
+      return is_cut_short.error();
+    }
+    return *is_cut_short ? commit_to_journal({}, {}) : Status();
+  }
+
   Result<OutboxReadResult> read_messages(const OutboxRead& read) override {
     return reader_.read_messages(read);
   }
@@ -194,8 +204,9 @@ class DirectoryOutbox final : public OutboxStore {
         charge -= get_message_charge(remaining[count++]->payload.bytes.size());
       } while (charge > end_charge);
       unused_segment_ids_.push_back(next_segment_id_);
-      const auto segment = write_segment(log_.get_directory(), log_.get_id(), next_segment_id_++,
-                                         name, streams, remaining.first(count));
+      const auto segment =
+          write_segment(log_.get_directory(), log_.get_id(), next_segment_id_++, name, streams,
+                        connection.find_unfinished_sequence(), remaining.first(count));
       if (!segment) {
         return segment.error();
       }
@@ -208,11 +219,12 @@ class DirectoryOutbox final : public OutboxStore {
   FrameBody encode_changes(std::span<const OutboxRecord> records,
                            const Additions& additions) const {
     RecordEncoder encoder;
-    // With its stream in every commit, no message takes its id from a commit that may be damaged.
-    for (const std::string& name : std::views::keys(additions)) {
-      if (const auto& streams = state_.get_connection(name).get_streams(); !streams.empty()) {
+    std::set<std::string_view> names;
+    for (const OutboxRecord& record : records) {
+      const std::string& name = record.connection_name;
+      if (names.insert(name).second && state_.connections.contains(name)) {
         encoder.set_connection(name);
-        encoder.add_record(streams.back());
+        state_.get_connection(name).encode_summary(encoder);
       }
     }
     visit_journal_records(records, additions, [&](const std::string& name, const auto& record) {
@@ -254,6 +266,19 @@ class DirectoryOutbox final : public OutboxStore {
     return {};
   }
 
+  /// Returns whether `record` is an outcome that takes more of the journal than its message did.
+  bool is_growing_outcome(const OutboxRecord& record) const {
+    const auto* outcome = std::get_if<StoredOutcome>(&record.change);
+    if (outcome == nullptr) {
+      return false;
+    }
+    const auto& residents = state_.get_connection(record.connection_name).get_residents();
+    const auto message = residents.find(outcome->sequence);
+    return message == residents.end() ||
+           2 * (outcome->rejection_reason.size() + outcome->reply.size()) >
+               get_message_charge(message->second.payload.bytes.size());
+  }
+
   /// Messages leave room for outcomes, and outcomes for acknowledgements, which shrink the state.
   Status reserve_space_for(std::span<const OutboxRecord> records, const FrameBody& changes) {
     std::vector<ByteSpan> pieces;
@@ -265,10 +290,12 @@ class DirectoryOutbox final : public OutboxStore {
         std::ranges::count_if(records, holds_change<StoredOutcome>);
     const Status status = reserve_space(count_bytes(pieces) + reserve_size_ / 2);
     const bool is_exempt =
-        outcome_count == 0 || (outcome_count <= kUnreservedOutcomeCount &&
-                               std::ranges::all_of(state_.connections, [](const auto& entry) {
-                                 return entry.second.get_outcomes().empty();
-                               }));
+        std::ranges::none_of(records,
+                             std::bind_front(&DirectoryOutbox::is_growing_outcome, this)) ||
+        (outcome_count <= kUnreservedOutcomeCount &&
+         std::ranges::all_of(state_.connections, [](const auto& entry) {
+           return entry.second.get_outcomes().empty();
+         }));
     return is_exempt ? Status() : status;
   }
 
@@ -338,14 +365,11 @@ Result<OpenedOutbox> open_directory_outbox(FileSystem& file_system, RandomSource
   Result<Log> log = Log::open(file_system, random, directory, kOutboxFormat, options,
                               recovery.get_replay_callback(), recovery.get_salvage_callback());
   auto unused_segment_ids =
-      log ? recovery.finish_recovery(log->get_directory(), log->get_description()) : log.error();
+      log ? recovery.finish_recovery(log->get_directory(), log->get_description(),
+                                     draw_stream_id(random))
+          : log.error();
   if (!unused_segment_ids) {
     return unused_segment_ids.error();
-  }
-  if (recovery.has_uncertain_message_ids()) {
-    return Error{ErrorCode::corrupt_storage,
-                 fmt::format("{}; in log formats 1 and 2 that can change the ids of later messages",
-                             log->get_description().damage.front())};
   }
   OutboxIdentity identity{log->get_id(), recovery.get_state().names};
   // Random ids keep a journal from naming a segment of a copy of the outbox. No id is 0.
@@ -407,7 +431,9 @@ Result<OutboxInspection> inspect_outbox(FileSystem& file_system,
                : presence.error();
   auto opened =
       log ? file_system.open_directory(directory, DirectoryAccess::read_only) : log.error();
-  if (const auto ids = opened ? recovery.finish_recovery(**opened, *log) : opened.error(); !ids) {
+  if (const auto ids =
+          opened ? recovery.finish_recovery(**opened, *log, StreamId()) : opened.error();
+      !ids) {
     return ids.error();
   }
   const auto outbox = std::make_shared<InspectedOutbox>(std::move(recovery.get_state()),

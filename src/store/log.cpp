@@ -99,6 +99,7 @@ Result<Log> Log::open(FileSystem& file_system, RandomSource& random,
     return status.error();
   }
   Log log(std::move(*files), format, options, *recovered);
+  log.has_second_seal_ = static_cast<bool>(salvage);
   if (Status status = log.make_recovery_durable(*recovered); !status) {
     return status.error();
   }
@@ -188,6 +189,10 @@ Status Log::commit_changes(const FrameBody& changes, std::uint64_t state_size,
   if (status) {
     return write_checkpoint(checkpoint_body);
   }
+  // Earlier format versions reserved no space, so on a full disk only the spare file has any.
+  if (!needs_checkpoint_ && get_version() < version_ && !allocate_commit(commit_body)) {
+    std::ignore = shrink_spare_file(get_frame_size(commit_body));
+  }
   return !needs_checkpoint_ && allocate_commit(commit_body) ? write_commit(commit_body) : status;
 }
 
@@ -201,6 +206,9 @@ Status Log::upgrade_format(const FrameBody& state) {
 Status Log::reserve_space(std::uint64_t size) {
   // Allocation would hide a truncation.
   Status status = check_active_size();
+  if (status && may_have_holes_) {
+    status = allocate_holes();
+  }
   if (status && !needs_checkpoint_) {
     status = allocate_file(get_active_file(), size);
   }
@@ -208,12 +216,42 @@ Status Log::reserve_space(std::uint64_t size) {
   return status ? allocate_file(get_spare_file(), size) : status;
 }
 
-Status Log::check_active_size() {
+Status Log::allocate_holes() {
+  for (const std::unique_ptr<File>& file : log_.files) {
+    const Result<std::uint64_t> size = file->get_size();
+    if (!size) {
+      return size.error();
+    }
+    if (Status status = *size == 0 ? Status() : file->allocate_to(*size); !status) {
+      return status;
+    }
+  }
+  may_have_holes_ = false;
+  return {};
+}
+
+Status Log::shrink_spare_file(std::uint64_t size) {
+  const Result<std::uint64_t> file_size = get_spare_file().get_size();
+  if (!file_size) {
+    return file_size.error();
+  }
+  return *file_size > size ? get_spare_file().truncate_to(*file_size - size) : Status();
+}
+
+Result<bool> Log::is_cut_short() const {
   const Result<std::uint64_t> size = get_active_file().get_size();
   if (!size) {
     return size.error();
   }
-  needs_checkpoint_ |= *size < last_header_.get_end_offset();
+  return *size < last_header_.get_end_offset();
+}
+
+Status Log::check_active_size() {
+  const Result<bool> is_short = is_cut_short();
+  if (!is_short) {
+    return is_short.error();
+  }
+  needs_checkpoint_ |= *is_short;
   return {};
 }
 
@@ -263,10 +301,10 @@ Status Log::write_checkpoint(std::span<const ByteSpan> body) {
   last_header_ = header;
   checkpoint_size_ = header.get_frame_size();
   active_index_ = 1 - active_index_;
-  write_seal();
   // The commit is durable whether or not these succeed: the higher generation wins.
   FrameHeader retirement = make_header(FrameKind::retirement, 0);
   std::ignore = write_frame(get_spare_file(), retirement, {});
+  write_seal();
   const std::uint64_t retained_size =
       std::max(options_.retained_file_size, (reserved_size_ / kLogBlockSize + 1) * kLogBlockSize);
   if (const auto size = get_spare_file().get_size(); size && *size > retained_size) {
@@ -282,6 +320,10 @@ void Log::write_seal() {
       FrameKind::seal, last_header_.version >= kFixedSealVersion ? checkpoint_size_ : end_offset);
   const std::array body{ByteSpan(std::as_bytes(std::span(&end_offset, 1)))};
   std::ignore = write_frame(get_active_file(), header, body);
+  if (has_second_seal_) {
+    header = make_header(FrameKind::retirement, 0);
+    std::ignore = write_frame(get_spare_file(), header, body);
+  }
 }
 
 FrameHeader Log::make_header(FrameKind kind, std::uint64_t offset) const {

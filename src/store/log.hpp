@@ -34,6 +34,8 @@ class Log {
   Status upgrade_format(const FrameBody& state);
   /// Returns whether the last `commit_changes` got as far as writing.
   bool has_written_changes() const { return has_written_changes_; }
+  /// Returns whether the active file has lost durable frames. The next commit writes them again.
+  Result<bool> is_cut_short() const;
 
   /// Allocates both files to `size`. From then on a commit needs no free space while the state, the
   /// changes and two more blocks fit into `size`.
@@ -54,6 +56,10 @@ class Log {
   /// Notices if the active file was truncated, in which case only a checkpoint can continue.
   Status check_active_size();
   Status allocate_commit(std::span<const ByteSpan> body);
+  /// Allocates the holes that a sparse copy of the files has.
+  Status allocate_holes();
+  /// Frees `size` bytes of the disk, if the spare file has them beyond its first block.
+  Status shrink_spare_file(std::uint64_t size);
   /// Changes no frame, so a commit can still be appended after a failure.
   Status prepare_checkpoint(std::span<const ByteSpan> body);
   Status write_commit(std::span<const ByteSpan> body);
@@ -82,6 +88,9 @@ class Log {
   /// would supersede anything appended to the active file.
   bool needs_checkpoint_ = false;
   bool has_written_changes_ = false;
+  bool may_have_holes_ = true;
+  /// Whether the retirement repeats the seal, which only a store that salvages makes use of.
+  bool has_second_seal_ = false;
 };
 
 }  // namespace pullwire

@@ -4,12 +4,18 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "store/crc32c.hpp"
 
 namespace pullwire {
 namespace {
+
+/// A block counts as damaged after this many failed reads. More than kMaxUnreadableBlockCount such
+/// blocks are a failure of the device, which may end, so nothing is salvaged then.
+constexpr int kReadAttemptCount = 3;
+constexpr std::size_t kMaxUnreadableBlockCount = 32;
 
 /// A generation and an offset in its file.
 using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
@@ -19,13 +25,13 @@ using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 std::uint64_t get_proven_offset(const FrameHeader& header, ByteSpan block) {
   ByteReader reader(block.subspan(sizeof(header)));
   const ByteSpan body = reader.read_bytes(sizeof(std::uint64_t));
-  const bool has_offset = header.kind == FrameKind::seal && header.body_size == body.size() &&
+  const bool has_offset = header.kind >= FrameKind::seal && header.body_size == body.size() &&
                           reader.is_valid() && extend_crc32c(0, body) == header.body_checksum;
   const auto offset = ByteReader(body).read_fixed<std::uint64_t>();
   return has_offset ? offset : header.offset;
 }
 
-/// Keeps the first I/O error, after which every frame reads as absent.
+/// Reads a few unreadable blocks as zeros. After more, every frame reads as absent.
 class LogReader {
  public:
   LogReader(const LogFiles& log, const LogFormat& format, const ReplayCallback& replay,
@@ -34,7 +40,7 @@ class LogReader {
 
   Result<RecoveredLog> recover() {
     const Status status = replay_log();
-    if (!io_status_ || !status) {
+    if (has_device_failed() || !status) {
       return io_status_ ? status.error() : io_status_.error();
     }
     return std::move(result_);
@@ -46,7 +52,11 @@ class LogReader {
       return status;
     }
     // The scan comes first, so that what a concurrent writer appends is not taken for damage.
-    const LogPosition durable = std::max(scan_headers(0), scan_headers(1));
+    LogPosition durable = std::max(scan_headers(0), scan_headers(1));
+    // While the seal exists it decides, since a backup may have copied the other file later.
+    if (sealed_generation_ < retired_position_.first) {
+      durable = std::max(durable, retired_position_);
+    }
     const bool has_checkpoint = read_checkpoint();
     if (!has_checkpoint && (durable.first == 0 || !salvage_)) {
       return describe_damage(0, "and its counterpart hold no intact checkpoint");
@@ -177,7 +187,14 @@ class LogReader {
         const auto header = parse_frame_header(block, start + offset);
         if (header && header->log_id == result_.description.log_id &&
             header->kind != FrameKind::checkpoint) {
-          latest = std::max(latest, {header->generation, get_proven_offset(*header, block)});
+          LogPosition position{header->generation, get_proven_offset(*header, block)};
+          if (header->kind == FrameKind::retirement) {
+            retired_position_ = std::max(retired_position_, position);
+            position.second = 0;
+          } else if (header->kind == FrameKind::seal) {
+            sealed_generation_ = std::max(sealed_generation_, header->generation);
+          }
+          latest = std::max(latest, position);
           later_headers_[index][{header->generation, header->offset}] = header->kind;
         }
       }
@@ -268,12 +285,34 @@ class LogReader {
   bool read_range(std::size_t index, std::uint64_t offset, std::uint64_t max_size,
                   std::vector<std::byte>& output) {
     output.clear();
-    if (io_status_ && offset < file_sizes_[index]) {
+    if (!has_device_failed() && offset < file_sizes_[index]) {
       output.resize(std::min(max_size, file_sizes_[index] - offset));
-      io_status_ = log_.files[index]->read_bytes(offset, output);
+      if (!log_.files[index]->read_bytes(offset, output)) {
+        read_blocks(index, offset, output);
+      }
     }
     return !output.empty();
   }
+
+  void read_blocks(std::size_t index, std::uint64_t offset, std::span<std::byte> output) {
+    while (!output.empty() && !has_device_failed()) {
+      const std::span part =
+          output.first(std::min(output.size(), kLogBlockSize - offset % kLogBlockSize));
+      Status status = log_.files[index]->read_bytes(offset, part);
+      for (int attempt = 1; !status && attempt < kReadAttemptCount; ++attempt) {
+        status = log_.files[index]->read_bytes(offset, part);
+      }
+      if (!status) {
+        std::ranges::fill(part, std::byte{});
+        unreadable_blocks_.emplace(index, offset / kLogBlockSize);
+        io_status_ = status;
+      }
+      offset += part.size();
+      output = output.subspan(part.size());
+    }
+  }
+
+  bool has_device_failed() const { return unreadable_blocks_.size() > kMaxUnreadableBlockCount; }
 
   Error describe_damage(std::size_t index, std::string_view predicate) const {
     const std::filesystem::path path = log_.path / format_.get_file_name(index);
@@ -291,6 +330,11 @@ class LogReader {
   std::uint64_t next_offset_ = 0;
   /// All frames of a generation have the same format version.
   std::optional<std::uint16_t> replayed_version_;
+  /// What the retirement proves, and the latest generation that has a seal.
+  LogPosition retired_position_;
+  std::uint64_t sealed_generation_ = 0;
+  /// File indexes and block indexes, and the error of the last one.
+  std::set<std::pair<std::size_t, std::uint64_t>> unreadable_blocks_;
   Status io_status_;
   RecoveredLog result_;
 };

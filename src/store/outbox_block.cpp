@@ -30,14 +30,16 @@ void write_copy(BlockHeader header, std::span<const ByteSpan> records, FrameBody
 
 void write_block(BlockKind kind, const UniqueId& log_id, std::uint64_t number,
                  const RecordEncoder& encoder, FrameBody& output) {
-  // A separator would double the size of most commits, whose records concern few messages.
-  const ByteSpan separator = kind == BlockKind::changes ? ByteSpan() : kSeparator;
+  const std::uint64_t payload_size = count_bytes(encoder.get_payloads());
+  const ByteSpan separator =
+      ByteSpan(kSeparator)
+          .subspan(kind == BlockKind::changes ? std::min(payload_size, kFileBlockSize) : 0);
   const std::vector<ByteSpan> records = encoder.get_records();
   BlockHeader header{.kind = kind,
                      .log_id = log_id,
                      .number = number,
                      .record_size = count_bytes(records),
-                     .payload_size = count_bytes(encoder.get_payloads()) + separator.size()};
+                     .payload_size = payload_size + separator.size()};
   write_copy(header, records, output);
   for (const ByteSpan payload : encoder.get_payloads()) {
     output.refer_to_bytes(payload);

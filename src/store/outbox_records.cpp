@@ -27,6 +27,7 @@ enum class RecordType : std::uint8_t {
   /// The fields of `outcome`, and those that formats 1 and 2 lack.
   extended_outcome = 20,
   cancel_request = 21,
+  damaged_ranges = 22,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -127,6 +128,14 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return StoredLastTag{read_optional(body)};
     case RecordType::damage_report:
       return StoredDamageReport{read_text(body)};
+    case RecordType::damaged_ranges: {
+      StoredDamagedRanges damaged;
+      damaged.ranges.resize(body.read_varint(body.get_remaining() / sizeof(StreamId)));
+      for (StreamRange& range : damaged.ranges) {
+        range = {body.read_fixed<StreamId>(), read_range(body)};
+      }
+      return damaged;
+    }
     case RecordType::segment:
       return StoredSegment{body.read_fixed<std::uint64_t>(), read_range(body),
                            body.read_varint(kMaxStoredCount), body.read_varint()};
@@ -262,6 +271,15 @@ void RecordEncoder::add_record(const OutboxNames& names) {
 void RecordEncoder::add_record(const StoredDamageReport& report) {
   records_.write_fixed(RecordType::damage_report);
   records_.write_string(report.text);
+}
+
+void RecordEncoder::add_record(const StoredDamagedRanges& damaged) {
+  records_.write_fixed(RecordType::damaged_ranges);
+  records_.write_varint(damaged.ranges.size());
+  for (const StreamRange& range : damaged.ranges) {
+    records_.write_fixed(range.stream_id);
+    write_range(range.sequences);
+  }
 }
 
 void RecordEncoder::add_record(const StoredSegment& segment) {

@@ -45,7 +45,7 @@ using DecodedRecord =
     std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement,
                  StoredCancellation, StoredLastTag, StoredReceiptStoreId, StoredAttachState,
                  OutboxNames, StoredDamageReport, MessageHeader, StoredSegment, StoredSettlement,
-                 LegacyPosition, StoredCancelRequest>;
+                 LegacyPosition, StoredCancelRequest, StoredDamagedRanges>;
 
 /// Calls `handle` for each record up to the end of `body`, or up to a zero byte in the place of a
 /// record type. Marks `body` as invalid at a malformed record.
@@ -74,6 +74,7 @@ class RecordEncoder {
   void add_record(const StoredAttachState& state);
   void add_record(const OutboxNames& names);
   void add_record(const StoredDamageReport& report);
+  void add_record(const StoredDamagedRanges& damaged);
   void add_record(const StoredSegment& segment);
   void add_record(const StoredSettlement& settlement);
 

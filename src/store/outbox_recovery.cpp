@@ -78,15 +78,29 @@ bool OutboxRecovery::apply_records(ByteSpan records, ByteSpan payloads) {
       }
     };
     std::visit(apply_record, decoded);
-    if (const auto* start = std::get_if<StreamStart>(&decoded);
-        start != nullptr && certain_sequences_) {
-      certain_sequences_->try_emplace(name, start->first_sequence);
+    if (const auto* start = std::get_if<StreamStart>(&decoded)) {
+      end_uncertain_range(name, start->first_sequence);
     }
   });
   return reader.is_valid() && reader.get_remaining() == 0;
 }
 
+void OutboxRecovery::mark_gap() {
+  for (const auto& [name, connection] : state_.connections) {
+    uncertain_begins_.try_emplace(name, connection.get_next_sequence());
+  }
+}
+
+void OutboxRecovery::end_uncertain_range(const std::string& name, std::uint64_t end_sequence) {
+  if (const auto begin = uncertain_begins_.extract(name)) {
+    uncertain_sequences_[name].insert({begin.mapped(), end_sequence});
+  }
+}
+
 bool OutboxRecovery::apply_block(const Block& block, ByteSpan bytes) {
+  if (block.header.number > state_.commit_number + 1) {
+    mark_gap();
+  }
   state_.commit_number = block.header.number;
   return apply_records(block.records,
                        get_clipped_range(bytes, block.payload_offset, block.header.payload_size));
@@ -131,7 +145,7 @@ void OutboxRecovery::salvage_range(FrameKind kind, const UniqueId& log_id, ByteS
   }
   if (blocks.empty() && (kind == FrameKind::checkpoint ||
                          (!bytes.empty() && !is_frame_without_stream_start(bytes)))) {
-    certain_sequences_.emplace();
+    mark_gap();
   }
 }
 
@@ -143,15 +157,17 @@ Status OutboxRecovery::adopt_segments(Directory& directory, const UniqueId& log_
       return segment.error();
     }
     if (!segment->get_headers().empty()) {
-      state_.connections[segment->get_connection_name()].adopt_segment(segment->describe_segment(),
-                                                                       segment->get_streams());
+      ConnectionState& connection = state_.connections[segment->get_connection_name()];
+      connection.adopt_segment(segment->describe_segment(), segment->get_streams());
+      connection.apply_record(StoredSettlement{{0, segment->get_unfinished_sequence()}});
     }
   }
   return {};
 }
 
 Result<std::vector<std::uint64_t>> OutboxRecovery::finish_recovery(Directory& directory,
-                                                                   const LogDescription& log) {
+                                                                   const LogDescription& log,
+                                                                   const StreamId& random_id) {
   const auto ids = list_segments(directory);
   if (!ids) {
     return ids.error();
@@ -167,27 +183,35 @@ Result<std::vector<std::uint64_t>> OutboxRecovery::finish_recovery(Directory& di
   for (const std::string& damage : log.damage) {
     report += (report.empty() ? "" : "; ") + damage;
   }
+  if (!log.damage.empty()) {
+    // The checkpoint of the first generation is empty.
+    has_checkpoint_ |= log.generation == 1;
+    if (resolve_gaps(random_id)) {
+      report += "; in log formats 1 and 2 that can change the ids of later messages";
+    }
+  }
   report.resize(std::min(report.size(), kMaxDamageReportSize));
   std::vector<std::uint64_t> dead_ids;
   for (auto& [name, connection] : state_.connections) {
-    if (!has_checkpoint_) {
-      connection.settle_unknown_history();
-    }
     connection.collect_garbage(dead_ids);
   }
   return select_unknown_segments(state_, *ids);
 }
 
-bool OutboxRecovery::has_uncertain_message_ids() const {
-  if (!has_legacy_frames_ || !certain_sequences_) {
-    return false;
+bool OutboxRecovery::resolve_gaps(const StreamId& random_id) {
+  bool has_uncertain_ids = false;
+  for (auto& [name, connection] : state_.connections) {
+    end_uncertain_range(name, connection.get_next_sequence());
+    for (const Interval& sequences : uncertain_sequences_[name]) {
+      connection.reopen_sequences(sequences);
+      const auto& residents = connection.get_residents();
+      has_uncertain_ids |= has_legacy_frames_ && residents.lower_bound(sequences.begin) !=
+                                                     residents.lower_bound(sequences.end);
+    }
+    has_uncertain_ids |= connection.replace_lost_stream(random_id);
+    connection.abandon_unknown_history(has_checkpoint_);
   }
-  return std::ranges::any_of(state_.connections, [&](const auto& entry) {
-    const auto& residents = entry.second.get_residents();
-    const auto certain = certain_sequences_->find(entry.first);
-    return !residents.empty() &&
-           (certain == certain_sequences_->end() || residents.begin()->first < certain->second);
-  });
+  return has_uncertain_ids;
 }
 
 }  // namespace pullwire

@@ -15,14 +15,12 @@ class OutboxRecovery {
 
   /// Call it after the log has been read. If that found damage, adds it to the state's report and
   /// takes in the segment files that the journal no longer names. Returns the ids of the segment
-  /// files that are not needed.
+  /// files that are not needed. `random_id` is for messages whose stream is lost.
   Result<std::vector<std::uint64_t>> finish_recovery(Directory& directory,
-                                                     const LogDescription& log);
+                                                     const LogDescription& log,
+                                                     const StreamId& random_id);
 
   OutboxState& get_state() { return state_; }
-  /// Returns whether a damaged frame of format 1 or 2 may have started a stream, so that the ids of
-  /// pending messages may be wrong.
-  bool has_uncertain_message_ids() const;
 
  private:
   void replay_frame(FrameKind kind, ByteReader& body);
@@ -30,15 +28,22 @@ class OutboxRecovery {
   /// Returns false if `records` are malformed.
   bool apply_records(ByteSpan records, ByteSpan payloads);
   bool apply_block(const Block& block, ByteSpan bytes);
+  /// Notes that commits are missing before the next one.
+  void mark_gap();
+  void end_uncertain_range(const std::string& name, std::uint64_t end_sequence);
+  /// Returns whether pending messages may now have other ids than they were given.
+  bool resolve_gaps(const StreamId& random_id);
   Status adopt_segments(Directory& directory, const UniqueId& log_id,
                         std::span<const std::uint64_t> ids);
 
   OutboxState state_;
   bool has_checkpoint_ = false;
   bool has_legacy_frames_ = false;
-  /// Set at damage that may have destroyed a StreamStart. By connection name, the first sequence of
-  /// the next stream that is known.
-  std::optional<std::map<std::string, std::uint64_t>> certain_sequences_;
+  /// By connection name, the sequences that follow a gap and precede the next StreamStart. Their
+  /// own may have been in the gap.
+  std::map<std::string, IntervalSet> uncertain_sequences_;
+  /// By connection name, where such a range has begun.
+  std::map<std::string, std::uint64_t> uncertain_begins_;
 };
 
 /// Returns the ids of the segment files in `directory`.

@@ -32,14 +32,14 @@ std::optional<std::uint64_t> parse_segment_name(std::string_view name) {
 Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id, std::uint64_t id,
                                     const std::string& connection_name,
                                     std::span<const StreamStart> streams,
+                                    std::uint64_t unfinished_sequence,
                                     std::span<const StoredMessage* const> messages) {
   RecordEncoder encoder;
   encoder.set_connection(connection_name);
-  for (std::size_t index = 0; index < streams.size(); ++index) {
-    if (streams[index].first_sequence <= messages.back()->sequence &&
-        (index + 1 == streams.size() ||
-         streams[index + 1].first_sequence > messages.front()->sequence)) {
-      encoder.add_record(streams[index]);
+  encoder.add_record(StoredSettlement{{0, unfinished_sequence}});
+  for (const StreamStart& stream : streams) {
+    if (stream.first_sequence <= messages.back()->sequence) {
+      encoder.add_record(stream);
     }
   }
   StoredSegment segment{.id = id};
@@ -108,6 +108,8 @@ Status SegmentReader::read_records(const UniqueId& log_id) {
     decode_outbox_records(records, [this](const std::string& name, const DecodedRecord& record) {
       if (const auto* start = std::get_if<StreamStart>(&record)) {
         streams_.push_back(*start);
+      } else if (const auto* settlement = std::get_if<StoredSettlement>(&record)) {
+        unfinished_sequence_ = settlement->sequences.end;
       } else if (const auto* header = std::get_if<MessageHeader>(&record);
                  header != nullptr &&
                  (headers_.empty() || header->sequence > headers_.back().sequence)) {

@@ -10,9 +10,11 @@ std::string get_segment_name(std::uint64_t id);
 std::optional<std::uint64_t> parse_segment_name(std::string_view name);
 
 /// Writes and syncs the file, but not its directory entry. `messages` must not be empty.
+/// `streams` and `unfinished_sequence` describe the connection, in case the journal is lost.
 Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id, std::uint64_t id,
                                     const std::string& connection_name,
                                     std::span<const StreamStart> streams,
+                                    std::uint64_t unfinished_sequence,
                                     std::span<const StoredMessage* const> messages);
 
 /// Holds the headers of a segment's messages, and reads their payloads on demand.
@@ -24,6 +26,7 @@ class SegmentReader {
   std::uint64_t get_id() const { return id_; }
   const std::string& get_connection_name() const { return connection_name_; }
   const std::vector<StreamStart>& get_streams() const { return streams_; }
+  std::uint64_t get_unfinished_sequence() const { return unfinished_sequence_; }
   /// In sequence order.
   const std::vector<MessageHeader>& get_headers() const { return headers_; }
   /// Returns the record that `write_segment` returned.
@@ -41,6 +44,7 @@ class SegmentReader {
   std::uint64_t payload_offset_ = 0;
   std::string connection_name_;
   std::vector<StreamStart> streams_;
+  std::uint64_t unfinished_sequence_ = 0;
   std::vector<MessageHeader> headers_;
 };
 

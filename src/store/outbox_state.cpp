@@ -11,6 +11,11 @@ namespace {
 /// connection or an outbox has once.
 constexpr std::uint64_t kRecordSize = 50;
 constexpr std::uint64_t kFixedRecordsSize = 600;
+constexpr std::size_t kMaxSummaryCount = 32;
+
+auto select_last(const auto& elements, std::size_t max_count) {
+  return elements | std::views::drop(elements.size() - std::min(elements.size(), max_count));
+}
 
 }  // namespace
 
@@ -114,16 +119,67 @@ void ConnectionState::adopt_segment(const StoredSegment& segment,
   }
 }
 
-void ConnectionState::settle_unknown_history() {
-  const std::uint64_t first_stream = streams_.empty() ? next_sequence_ : streams_[0].first_sequence;
-  const std::uint64_t first_message = !segments_.empty() ? segments_.begin()->second.sequences.begin
-                                      : !residents_.empty() ? residents_.begin()->first
-                                                            : next_sequence_;
-  apply_record(StoredSettlement{{0, std::max(first_stream, first_message)}});
-  // These have lost their identity.
-  while (!outcomes_.empty() && outcomes_.begin()->first < first_stream) {
+void ConnectionState::reopen_sequences(SequenceRange sequences) {
+  IntervalSet finished = settled_.intersect(sequences);
+  for (const std::uint64_t sequence : std::views::keys(outcomes_)) {
+    finished.erase({sequence, sequence + 1});
+  }
+  for (const Interval& range : finished) {
+    settled_.erase(range);
+    cancelled_.insert(range);
+  }
+}
+
+std::uint64_t ConnectionState::find_first_message() const {
+  return !segments_.empty()    ? segments_.begin()->second.sequences.begin
+         : !residents_.empty() ? residents_.begin()->first
+                               : next_sequence_;
+}
+
+bool ConnectionState::replace_lost_stream(const StreamId& stream_id) {
+  const std::uint64_t sequence = find_live_sequence(find_first_message());
+  if (sequence >= (streams_.empty() ? next_sequence_ : streams_[0].first_sequence)) {
+    return false;
+  }
+  streams_.insert(streams_.begin(), {stream_id, sequence});
+  reopen_sequences({sequence, streams_.size() > 1 ? streams_[1].first_sequence : next_sequence_});
+  return true;
+}
+
+void ConnectionState::abandon_unknown_history(bool has_checkpoint) {
+  std::uint64_t end = streams_.empty() ? next_sequence_ : streams_[0].first_sequence;
+  if (!has_checkpoint && !settled_.contains(0)) {
+    end = std::max(end, std::min({find_first_message(),
+                                  cancelled_.empty() ? UINT64_MAX : cancelled_.front().begin,
+                                  outcomes_.empty() ? UINT64_MAX : outcomes_.begin()->first}));
+  }
+  IntervalSet lost;
+  lost.insert({0, end});
+  lost = lost.subtract(settled_).subtract(cancelled_);
+  while (!outcomes_.empty() && outcomes_.begin()->first < end) {
+    lost.insert_value(outcomes_.begin()->first);
     erase_outcome(outcomes_.begin()->first);
   }
+  // The id 0 stands for the lost streams.
+  for (std::size_t index = 0; index <= streams_.size(); ++index) {
+    const StreamStart stream = index == 0 ? StreamStart() : streams_[index - 1];
+    const std::uint64_t stream_end = index < streams_.size() ? streams_[index].first_sequence : end;
+    for (const Interval& range : lost.intersect({stream.first_sequence, stream_end})) {
+      damaged_ranges_.push_back({stream.stream_id, range});
+    }
+  }
+  apply_record(StoredSettlement{{0, end}});
+  while (streams_.size() > 1 && streams_[1].first_sequence <= end) {
+    streams_.erase(streams_.begin());
+  }
+  if (!streams_.empty()) {
+    streams_[0].first_sequence = end;
+  }
+}
+
+std::uint64_t ConnectionState::find_unfinished_sequence() const {
+  return std::min(settled_.find_absent(0),
+                  outcomes_.empty() ? next_sequence_ : outcomes_.begin()->first);
 }
 
 void ConnectionState::erase_residents(SequenceRange sequences) {
@@ -158,8 +214,7 @@ void ConnectionState::release_messages(SequenceRange sequences) {
 
 void ConnectionState::collect_garbage(std::vector<std::uint64_t>& segment_ids) {
   move_elements(dead_segment_ids_, segment_ids);
-  const std::uint64_t oldest_sequence = std::min(
-      settled_.find_absent(0), outcomes_.empty() ? next_sequence_ : outcomes_.begin()->first);
+  const std::uint64_t oldest_sequence = find_unfinished_sequence();
   // A stream is finished if its successor, or the next message, starts at or before that sequence.
   std::size_t finished_count = 0;
   while (finished_count < streams_.size() &&
@@ -184,37 +239,57 @@ MessageId ConnectionState::get_message_id(std::uint64_t sequence) const {
   return {next == streams_.begin() ? StreamId() : std::prev(next)->stream_id, sequence};
 }
 
-void ConnectionState::encode_state(RecordEncoder& encoder) const {
-  if (receipt_store_id_) {
-    encoder.add_record(StoredReceiptStoreId{*receipt_store_id_});
+void ConnectionState::encode_streams_and_withdrawals(std::size_t max_count,
+                                                     RecordEncoder& encoder) const {
+  for (const StreamStart& stream : select_last(streams_, max_count)) {
+    encoder.add_record(stream);
   }
-  encoder.add_record(StoredAttachState{attach_state_});
-  const auto add_record = [&](const auto& record) { encoder.add_record(record); };
-  std::ranges::for_each(streams_, add_record);
-  for (const Interval& sequences : settled_) {
-    encoder.add_record(StoredSettlement{sequences});
-  }
-  for (const Interval& sequences : cancelled_) {
+  for (const Interval& sequences : select_last(cancelled_, max_count)) {
     encoder.add_record(StoredCancellation{sequences});
   }
-  for (const Interval& sequences : requested_) {
+  for (const Interval& sequences : select_last(requested_, max_count)) {
     encoder.add_record(StoredCancelRequest{sequences, Cancellation::requested});
   }
-  for (const Interval& sequences : expired_) {
+  for (const Interval& sequences : select_last(expired_, max_count)) {
     encoder.add_record(StoredCancelRequest{sequences, Cancellation::expired});
   }
-  std::ranges::for_each(std::views::values(outcomes_), add_record);
-  std::ranges::for_each(std::views::values(segments_), add_record);
-  std::ranges::for_each(std::views::values(residents_), add_record);
+}
+
+void ConnectionState::encode_position(RecordEncoder& encoder) const {
   // The empty range keeps `next_sequence_` if the last messages are lost.
   encoder.add_record(StoredSettlement{{next_sequence_, next_sequence_}});
   encoder.add_record(StoredLastTag{last_stored_tag_});
 }
 
+void ConnectionState::encode_summary(RecordEncoder& encoder) const {
+  encoder.add_record(StoredSettlement{{0, find_unfinished_sequence()}});
+  encode_streams_and_withdrawals(kMaxSummaryCount, encoder);
+  encode_position(encoder);
+}
+
+void ConnectionState::encode_state(RecordEncoder& encoder) const {
+  if (receipt_store_id_) {
+    encoder.add_record(StoredReceiptStoreId{*receipt_store_id_});
+  }
+  encoder.add_record(StoredAttachState{attach_state_});
+  if (!damaged_ranges_.empty()) {
+    encoder.add_record(StoredDamagedRanges{damaged_ranges_});
+  }
+  for (const Interval& sequences : settled_) {
+    encoder.add_record(StoredSettlement{sequences});
+  }
+  encode_streams_and_withdrawals(SIZE_MAX, encoder);
+  const auto add_record = [&](const auto& record) { encoder.add_record(record); };
+  std::ranges::for_each(std::views::values(outcomes_), add_record);
+  std::ranges::for_each(std::views::values(segments_), add_record);
+  std::ranges::for_each(std::views::values(residents_), add_record);
+  encode_position(encoder);
+}
+
 std::uint64_t ConnectionState::estimate_encoded_size() const {
   const std::uint64_t record_count = streams_.size() + settled_.size() + cancelled_.size() +
                                      requested_.size() + expired_.size() + outcomes_.size() +
-                                     segments_.size() + residents_.size();
+                                     segments_.size() + residents_.size() + damaged_ranges_.size();
   return resident_charge_ + 2 * (kFixedRecordsSize + kRecordSize * record_count + reason_bytes_ +
                                  attach_state_.size());
 }
@@ -228,7 +303,8 @@ RecoveredConnection ConnectionState::export_connection() const {
                                 .receipt_store_id = receipt_store_id_,
                                 .attach_state = attach_state_,
                                 .pending_messages = stored.subtract(settled_).subtract(cancelled_),
-                                .cancellations = cancelled_};
+                                .cancellations = cancelled_,
+                                .damaged_ranges = damaged_ranges_};
   std::erase_if(recovered.streams,
                 [&](const StreamStart& start) { return start.first_sequence >= next_sequence_; });
   std::ranges::copy(std::views::values(outcomes_), std::back_inserter(recovered.outcomes));

@@ -19,14 +19,21 @@ class ConnectionState {
   void apply_record(const StoredLastTag& last_tag) { last_stored_tag_ = last_tag.tag; }
   void apply_record(const StoredReceiptStoreId& store) { receipt_store_id_ = store.id; }
   void apply_record(const StoredAttachState& state) { attach_state_ = state.bytes; }
+  void apply_record(const StoredDamagedRanges& damaged) { damaged_ranges_ = damaged.ranges; }
   void apply_record(const StoredSegment& segment);
   void apply_record(const StoredSettlement& settlement);
   void apply_record(const LegacyPosition& position);
 
   /// Adds a segment whose record damage has destroyed, unless it overlaps another.
   void adopt_segment(const StoredSegment& segment, std::span<const StreamStart> streams);
-  /// After the loss of a checkpoint, counts all that precedes the oldest known message as settled.
-  void settle_unknown_history();
+  /// Turns the finished messages among `sequences`, whose StreamStart may be lost, into
+  /// cancellations. An attach would otherwise confirm them in a stream that never had them.
+  void reopen_sequences(SequenceRange sequences);
+  /// Gives `stream_id` to the intact messages that have lost their stream. Returns whether any had.
+  bool replace_lost_stream(const StreamId& stream_id);
+  /// Reports the oldest sequences as damaged if their streams are lost, or if nothing but the lost
+  /// checkpoint said which are finished. No attach lists them afterwards.
+  void abandon_unknown_history(bool has_checkpoint);
   /// Forgets old streams, and appends the ids of the segments that have no live message left.
   void collect_garbage(std::vector<std::uint64_t>& segment_ids);
 
@@ -48,12 +55,22 @@ class ConnectionState {
   std::uint64_t get_resident_charge() const { return resident_charge_; }
   std::uint64_t get_usage() const { return resident_charge_ + segment_charge_; }
 
+  /// Returns the first sequence that is pending or has an unacknowledged outcome.
+  std::uint64_t find_unfinished_sequence() const;
+
+  /// Adds a bounded part of the state, so that the loss of earlier commits changes no id, revives
+  /// no withdrawn message, and leaves it known which messages are missing.
+  void encode_summary(RecordEncoder& encoder) const;
   void encode_state(RecordEncoder& encoder) const;
   /// Returns an upper bound on what `encode_state` adds to a block.
   std::uint64_t estimate_encoded_size() const;
   RecoveredConnection export_connection() const;
 
  private:
+  std::uint64_t find_first_message() const;
+  /// Adds up to `max_count` of the latest streams, and as many ranges of each kind of withdrawal.
+  void encode_streams_and_withdrawals(std::size_t max_count, RecordEncoder& encoder) const;
+  void encode_position(RecordEncoder& encoder) const;
   void erase_residents(SequenceRange sequences);
   void erase_outcome(std::uint64_t sequence);
   /// Frees what held `sequences`, which are no longer live.
@@ -72,6 +89,7 @@ class ConnectionState {
   std::map<std::uint64_t, StoredSegment> segments_;
   std::map<std::uint64_t, StoredMessage> residents_;
   std::map<std::uint64_t, StoredOutcome> outcomes_;
+  std::vector<StreamRange> damaged_ranges_;
   std::vector<std::uint64_t> dead_segment_ids_;
   std::uint64_t segment_charge_ = 0;
   std::uint64_t resident_charge_ = 0;

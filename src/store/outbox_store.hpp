@@ -108,6 +108,12 @@ struct StoredDamageReport {
   std::string text;
 };
 
+/// The messages of a connection that damage has destroyed, until the application has heard of them.
+/// Replaces the previous one.
+struct StoredDamagedRanges {
+  std::vector<StreamRange> ranges;
+};
+
 struct OutboxIdentity {
   /// Drawn when the outbox was created; copies of it have the same.
   UniqueId log_id;
@@ -119,7 +125,7 @@ struct OutboxRecord {
   std::string connection_name;
   std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement, StoredCancellation,
                StoredLastTag, StoredReceiptStoreId, StoredAttachState, OutboxNames,
-               StoredDamageReport, StoredCancelRequest>
+               StoredDamageReport, StoredCancelRequest, StoredDamagedRanges>
       change;
 };
 
@@ -142,6 +148,7 @@ struct RecoveredConnection {
   std::optional<std::vector<std::uint64_t>> pending_tags;
   /// In sequence order.
   std::vector<StoredOutcome> outcomes;
+  std::vector<StreamRange> damaged_ranges;
 };
 
 /// By connection name, what counts against `Outbox::max_size`: the charges of the pending messages
@@ -185,6 +192,8 @@ class OutboxStore {
   /// successful commit, even one without records, ends that.
   virtual bool may_hold_failed_commit() const = 0;
   virtual OutboxUsage get_usage() const = 0;
+  /// Writes the journal again from memory if it was cut short. Each commit does so too.
+  virtual Status repair_journal() = 0;
 
   virtual Result<OutboxReadResult> read_messages(const OutboxRead& read) = 0;
   /// Implements `Sender::read_outbox`.

@@ -115,6 +115,15 @@ TEST_F(BacklogTest, CloseDrainsMoreMessagesThanItsBufferHoldsOutcomes) {
   EXPECT_EQ(sender_->poll_completions(0s).size(), kMessageCount);
 }
 
+TEST_F(BacklogTest, CloseWritesAJournalAgainThatWasCutShortWhileIdle) {
+  send_messages(0, 3);
+  for (const char* name : {"outbox.0.log", "outbox.1.log"}) {
+    std::filesystem::resize_file(path_ / name, 0);
+  }
+  start_sender();
+  EXPECT_EQ(drain_outbox(), list_tags(0, 3));
+}
+
 TEST_F(BacklogTest, ListsTheTagsOfALongBacklogOnDemand) {
   max_size_ = 128_MiB;
   start_sender();

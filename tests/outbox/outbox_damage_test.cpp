@@ -40,7 +40,7 @@ class OutboxDamageTest : public ::testing::Test {
   }
 
   Result<OpenedOutbox> open_outbox() {
-    return open_directory_outbox(disk_, random_, "/outbox", {.min_checkpoint_offset = 60_KiB},
+    return open_directory_outbox(disk_, random_, "/outbox", {.min_checkpoint_offset = 112_KiB},
                                  8 * kMinMessageCharge);
   }
 

@@ -367,6 +367,24 @@ TEST_F(OutboxSchedulerTest, AnyOrderOfExpiryCancellationAndWithdrawalRefundsAMes
   }
 }
 
+TEST_F(OutboxSchedulerTest, LostMessagesAreReportedAtEachStartUntilTheEventIsTaken) {
+  store_messages(11, 3000);
+  lab::DiskImage image = disk_.take_snapshot();
+  std::erase_if(image, [](const auto& entry) { return entry.first.extension() == ".segment"; });
+  disk_.restore_snapshot(image);
+  start_sender();
+  ASSERT_THAT(drain_outbox(), IsEmpty());
+  start_sender();
+  std::vector<Event> events;
+  core_->take_events(events);
+  ASSERT_EQ(events.size(), 1U);
+  EXPECT_EQ(events[0].ranges.at(0).sequences, (Interval{0, 11}));
+  core_->get_outbox().acknowledge_damage_report(now_);
+  execute_requests();
+  start_sender();
+  EXPECT_THAT(take_storage_events(), IsEmpty());
+}
+
 TEST_F(OutboxSchedulerTest, KeepsItsAttachStateAndTellsWhenItIsSynced) {
   const std::vector state(3, std::byte{7});
   get_ledger().store_attach_state(now_, state);

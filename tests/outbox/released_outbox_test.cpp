@@ -78,12 +78,24 @@ TEST_F(ReleasedOutboxTest, DamageToAnAcknowledgedMessageCostsNothing) {
               ElementsAre(3, 4, 5, 6, 7));
 }
 
-TEST_F(ReleasedOutboxTest, DamageThatMayHaveChangedIdsIsRefusedButCanBeInspected) {
+TEST_F(ReleasedOutboxTest, DamageThatMayHaveChangedIdsIsReportedAndCostsNoMessage) {
   damage_payload(0);
-  EXPECT_THAT(open_as("gw1"), IsError(ErrorCode::corrupt_storage, "ids of later messages"));
   OutboxInspection inspection =
       unwrap_result(inspect_outbox(get_posix_file_system(), directory_.get_path()));
   EXPECT_EQ(inspection.recovered.connections[kReceiverName].pending_messages.count_values(), 5U);
+  Receiver receiver = open_receiver();
+  Sender sender = unwrap_result(open_as("gw1"));
+  EXPECT_THAT(wait_for_event(sender, EventKind::storage_damaged).error,
+              testing::Optional(
+                  testing::Field(&Error::message, testing::HasSubstr("ids of later messages"))));
+  EXPECT_THAT(connect_sender(sender, receiver.get_addresses()).get_recovered_state().pending_tags,
+              ElementsAre(3, 4, 5, 6, 7));
+  for (int count = 0; count < 5; ++count) {
+    Message message = receive_message(receiver);
+    EXPECT_TRUE(message.redelivered());
+    message.consume();
+  }
+  expect_delivered(sender, 5);
 }
 
 }  // namespace

@@ -1,0 +1,22 @@
+# Lost commits made the outbox abort, blame the receiver, or hide lost messages
+
+**Found by:** an independent tester (a model) of the outbox.
+
+**Symptom:** After damage or a truncation, every start aborted in `connect`, or an intact receiver raised `receipts_lost` and
+stopped the connection, or 257 lost messages counted as finished.
+
+**Cause:** Only commits with messages repeated their stream, so outcomes and segments could survive without one. After a lost
+checkpoint, all before the first surviving message counted as settled, and the attach confirmed it.
+
+**Fix:** Each commit starts with a summary of its connections: the finished prefix, the latest 32 streams and ranges of
+withdrawals, the next sequence and the last tag. A segment has the prefix and all streams. For files without summaries, recovery
+turns finished sequences whose stream may be lost into cancellations, and names an unknown prefix in `storage_damaged` instead of
+listing it in an attach.
+
+**Test:** `OutboxGapTest` zeroes each run of up to 8 blocks and cuts at each block, also in a fixture that 6d4566f wrote. A sweep
+of 3,564 damaged copies of 40 random outboxes through real processes found no abort, unnamed loss or false report.
+
+**Cost:** About 200 bytes per connection and commit.
+
+**What remains:** In a file without summaries, an unacknowledged outcome whose stream is lost is still confirmed in the previous
+stream. Lost messages whose stream is unknown are named with the stream id 0.

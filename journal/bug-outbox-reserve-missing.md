@@ -1,0 +1,18 @@
+# An upgraded or sparsely restored outbox did not drain on a full disk
+
+**Found by:** independent testers (models) of the operations and of the outbox.
+
+**Symptom:** No outcome in 20 to 30 s, and `storage_failed` with ENOSPC.
+
+**Cause:** The size of a file was taken for its allocation, which a sparse copy refutes. An outbox of an earlier format has no
+reserve, so its journal could neither grow nor be checkpointed.
+
+**Fix:** Opening allocates the holes of both files, and no message is stored until that has succeeded. A journal of an earlier
+format takes the space for a commit from its spare file. Outcomes that shrink the state need no reserve.
+
+**Test:** `SparseOutboxTest.OpeningAllocatesTheHolesOfARestoredJournal` and
+`OutboxGapTest.AnOutboxWithoutAReserveDrainsOnAFullDisk`.
+
+**Cost:** Two more syncs per opening.
+
+**What remains:** An old journal still waits for space if its spare file is used up before its state fits into the rest.
