@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "audit/audit_reader.hpp"
 
 namespace pullwire {
@@ -26,21 +28,45 @@ Status validate_audit_options(const AuditOptions& options) {
 
 Result<AuditWriter> AuditWriter::open(FileSystem& file_system, const AuditOptions& options,
                                       SystemTime now) {
+  auto writer = recover_directory(file_system, options);
+  std::deque<AuditBlock> blocks;
+  blocks.push_back({{.begin_time = now, .end_time = now, .flags = AuditSpan::kOpens}});
+  if (const Status status = writer ? writer->write_blocks(blocks) : writer.error(); !status) {
+    return status.error();
+  }
+  return writer;
+}
+
+Result<AuditWriter> AuditWriter::recover_directory(FileSystem& file_system,
+                                                   const AuditOptions& options) {
   auto directory = file_system.open_directory(options.directory, DirectoryAccess::exclusive);
   if (!directory) {
     return directory.error();
   }
   AuditWriter writer;
+  writer.file_system_ = &file_system;
+  std::error_code error;
+  writer.path_ = std::filesystem::absolute(options.directory, error);
   writer.directory_ = std::move(*directory);
   writer.max_size_ = options.max_size;
   writer.max_segment_size_ = std::min(options.max_size / 16, kMaxAuditSegmentSize);
-  std::deque<AuditBlock> blocks;
-  blocks.push_back({{.begin_time = now, .end_time = now, .flags = AuditSpan::kOpens}});
-  Status status = writer.recover_segments();
-  if (status = status ? writer.write_blocks(blocks) : status; !status) {
+  if (const Status status = writer.recover_segments(); !status) {
     return status.error();
   }
   return writer;
+}
+
+Status AuditWriter::reopen_directory() {
+  file_.reset();
+  directory_.reset();
+  auto writer = recover_directory(*file_system_, {path_, max_size_});
+  if (!writer) {
+    return writer.error();
+  }
+  // The numbering continues, so readers report the blocks that the directory lacks as a gap.
+  writer->next_block_number_ = next_block_number_;
+  *this = std::move(*writer);
+  return {};
 }
 
 Status AuditWriter::recover_segments() {
@@ -152,17 +178,21 @@ Status AuditWriter::fill_segment(std::deque<AuditBlock>& blocks) {
 }
 
 Status AuditWriter::write_blocks(std::deque<AuditBlock>& blocks) {
-  Status status;
+  Status status = directory_ ? Status() : reopen_directory();
+  Status path_status;
   while (status && !blocks.empty()) {
     if (!file_) {
       status = start_segment();
-    } else if (synced_size_ + kMaxAuditBlockSize > max_segment_size_ || !file_->check_path()) {
+    } else if (const Status check = file_->check_path(); !check) {
+      // One call reopens the directory for this reason at most once.
+      status = std::exchange(path_status, check) ? reopen_directory() : check;
+    } else if (synced_size_ + kMaxAuditBlockSize > max_segment_size_) {
       status = seal_segment();
     } else {
       status = fill_segment(blocks);
     }
   }
-  return status;
+  return status ? path_status : status;
 }
 
 }  // namespace pullwire

@@ -18,6 +18,8 @@ class AuditWriter {
                                   SystemTime now);
 
   /// Numbers, writes and syncs `blocks`. After a failure, `blocks` holds those to pass again.
+  /// If the open segment was moved or deleted, it continues at the configured path, and returns
+  /// that error even if it writes all blocks.
   Status write_blocks(std::deque<AuditBlock>& blocks);
 
  private:
@@ -27,6 +29,9 @@ class AuditWriter {
     std::uint64_t size = 0;
   };
 
+  static Result<AuditWriter> recover_directory(FileSystem& file_system,
+                                               const AuditOptions& options);
+  Status reopen_directory();
   Status recover_segments();
   Status write_index(std::uint64_t number, const AuditSummary& summary);
   Status add_sealed_segment(std::uint64_t number);
@@ -35,6 +40,9 @@ class AuditWriter {
   /// Writes as many of `blocks` as the open segment holds.
   Status fill_segment(std::deque<AuditBlock>& blocks);
 
+  FileSystem* file_system_ = nullptr;
+  std::filesystem::path path_;
+  /// Null after `reopen_directory` has failed.
   std::unique_ptr<Directory> directory_;
   std::uint64_t max_size_ = 0;
   std::uint64_t max_segment_size_ = 0;

@@ -67,7 +67,7 @@ void AuditLog::finish_block(SystemTime now) {
 
 void AuditLog::write_buffer(std::uint64_t flags) {
   Status status = writer_->write_blocks(unwritten_blocks_);
-  if (status) {
+  if (unwritten_blocks_.empty()) {
     std::unique_lock lock(mutex_);
     block_.span.flags |= flags;
     if (!block_.body.empty() || flags != 0) {
@@ -75,7 +75,9 @@ void AuditLog::write_buffer(std::uint64_t flags) {
     }
     unwritten_blocks_.swap(finished_blocks_);
     lock.unlock();
-    status = writer_->write_blocks(unwritten_blocks_);
+    if (Status next_status = writer_->write_blocks(unwritten_blocks_); !next_status) {
+      status = std::move(next_status);
+    }
   }
   const bool was_failing = std::exchange(is_failing_, !status);
   if (is_failing_ && !was_failing) {
