@@ -10,5 +10,6 @@
 1.
 
 **Test.** `test_an_unterminated_line_is_left_for_the_next_run` in `tests/runtimes/test_gateways.py`.
+It replaces the tester's script `gateway_rerun_skips_cut_line`, which needs status 0 from the run that leaves a line unsent.
 
 **Cost.** A complete file without a final newline needs one. It cannot be told from a truncated file.
