@@ -15,6 +15,7 @@ if(PULLWIRE_BUILD_STORES)
   target_link_libraries(pullwire_python PRIVATE pullwire::sqlite pullwire::postgres)
 endif()
 target_link_libraries(pullwire_python PRIVATE pullwire::static pybind11::headers)
+target_include_directories(pullwire_python PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_options(pullwire_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(pullwire_python PROPERTIES
   OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package_directory} CXX_VISIBILITY_PRESET hidden)

@@ -285,14 +285,14 @@ void bind_sender(py::module_& module) {
       .def("read_outbox", read_outbox, "name"_a, "first_sequence"_a = 0)
       .def("remove_from_outbox", remove_from_outbox, "name"_a, "end_sequence"_a,
            "timeout"_a = py::none())
-      .def(
-          "poll_completions",
-          [](Sender& self, Timeout timeout) {
-            return wait_interruptibly(
-                timeout, [&](Duration interval) { return self.poll_completions(interval); },
-                [](const auto& completions) { return !completions.empty(); });
-          },
-          "timeout"_a = py::none())
+      .def("_append_completions",
+           [](Sender& self, py::list& output, Timeout timeout) {
+             append_items(
+                 output,
+                 wait_interruptibly(
+                     timeout, [&](Duration interval) { return self.poll_completions(interval); },
+                     [](const auto& completions) { return !completions.empty(); }));
+           })
       .def("release_outbox", [](Sender& self) { call_without_gil([&] { self.release_outbox(); }); })
       .def("add_uplink", change_uplink<&Sender::add_uplink>, "uplink"_a)
       .def("remove_uplink", change_uplink<&Sender::remove_uplink>, "uplink"_a)

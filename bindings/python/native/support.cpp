@@ -148,6 +148,10 @@ PYBIND11_MODULE(_native, module) {
              return get_value(self.start_relay(address));
            })
       .def("set_outage", &TestNetwork::set_outage);
+  py::class_<Event>(module, "RawEvent").def("convert_event", [](const Event& self) {
+    return py::object(convert_events({self})[0]);
+  });
+  bind_pollable_flag(module);
   bind_audit(module);
   bind_sender(module);
   bind_receipts(module);

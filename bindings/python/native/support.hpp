@@ -22,6 +22,7 @@ using py::literals::operator""_a;
 using Timeout = std::optional<double>;
 
 void bind_audit(py::module_& module);
+void bind_pollable_flag(py::module_& module);
 void bind_sender(py::module_& module);
 void bind_receipts(py::module_& module);
 void bind_receiver(py::module_& module);
@@ -133,11 +134,21 @@ void run_with_timeout(std::shared_ptr<Endpoint> endpoint, Timeout timeout) {
   });
 }
 
+/// Runs no Python code, so no signal handler can raise before `output` has all `items`.
+template <typename Item>
+void append_items(py::list& output, std::vector<Item> items) {
+  for (Item& item : items) {
+    output.append(py::cast(std::move(item)));
+  }
+}
+
 /// Binds the methods that Sender and Receiver share.
 template <typename Endpoint>
 void bind_endpoint_methods(py::class_<Endpoint, std::shared_ptr<Endpoint>>& type) {
   type.def("fileno", &Endpoint::get_descriptor)
       .def("poll_events", [](Endpoint& self) { return convert_events(self.poll_events()); })
+      .def("_append_events",
+           [](Endpoint& self, py::list& output) { append_items(output, self.poll_events()); })
       .def(
           "set_credentials",
           [](Endpoint& self, const Credentials& credentials) {

@@ -11,7 +11,18 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
 from . import _native
-from .types import AuditOptions, Closed, Error, InMemory, ReceiptStore, Timeout, Uplink
+from ._interrupts import UnreturnedItems
+from .types import (
+    AuditOptions,
+    Closed,
+    Error,
+    Event,
+    EventKind,
+    InMemory,
+    ReceiptStore,
+    Timeout,
+    Uplink,
+)
 
 StrPath = str | os.PathLike[str]
 
@@ -72,6 +83,14 @@ def _mark_endpoints_inherited() -> None:
 os.register_at_fork(after_in_child=_mark_endpoints_inherited)
 
 
+def _poll_events(endpoint: "Sender | Receiver") -> list[Event]:
+    return endpoint._unreturned.poll_items(
+        endpoint._unreturned.events,
+        endpoint._append_events,
+        lambda events: [event.convert_event() for event in events],
+    )
+
+
 class Sender(_native.Sender):
     """The sending end. `outbox` is a directory or IN_MEMORY. Thread-safe."""
 
@@ -92,6 +111,7 @@ class Sender(_native.Sender):
         udp_only: bool = False,
         audit: AuditOptions | None = None,
     ) -> None:
+        self._unreturned: UnreturnedItems = UnreturnedItems()
         directory = None if isinstance(outbox, InMemory) else os.fspath(outbox)
         self._directory: str | None = None if directory is None else os.path.realpath(directory)
         # A closed sender keeps its directory only for acknowledgements that may still come.
@@ -117,10 +137,26 @@ class Sender(_native.Sender):
         self.is_durable = directory is not None
         _open_endpoints.add(self)
 
+    def fileno(self) -> int:
+        return self._unreturned.flag.combine_descriptor(super().fileno())
+
+    def poll_events(self) -> list[Event]:
+        return _poll_events(self)
+
+    def acknowledge_reports(self) -> None:
+        # The library counts unreturned reports as seen. The call after their poll covers them.
+        kinds = {event.convert_event().kind for event in self._unreturned.events}
+        if kinds.isdisjoint({EventKind.RECEIPTS_LOST, EventKind.OUTBOX_BEHIND}):
+            super().acknowledge_reports()
+
     def poll_completions(self, timeout: float | None = None) -> list[_native.Completion]:
         """Without a timeout, raises Closed once a closed sender has no completion left."""
         was_closed = self._is_closed
-        completions = super().poll_completions(timeout)
+        completions = self._unreturned.poll_items(
+            self._unreturned.completions,
+            lambda output: self._append_completions(output, timeout),
+            list.copy,
+        )
         if was_closed and timeout is None and not completions:
             raise Closed("closed", "the sender is closed")
         return completions
@@ -176,6 +212,7 @@ class Receiver(_native.Receiver):
     ) -> None:
         if receipts is None:
             raise TypeError("receipts must be a directory, a ReceiptStore or IN_MEMORY")
+        self._unreturned: UnreturnedItems = UnreturnedItems()
         store = None if isinstance(receipts, InMemory) else receipts
         if isinstance(store, os.PathLike):
             store = os.fspath(store)
@@ -199,6 +236,12 @@ class Receiver(_native.Receiver):
         with _open_logs(key_log_file) as (log, key_log):
             super().__init__(credentials, listen, store, limits, authorize, log, key_log)
         _open_endpoints.add(self)
+
+    def fileno(self) -> int:
+        return self._unreturned.flag.combine_descriptor(super().fileno())
+
+    def poll_events(self) -> list[Event]:
+        return _poll_events(self)
 
     def receive_batch(
         self, timeout: float | None = None, max_count: int = 256

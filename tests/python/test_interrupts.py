@@ -1,0 +1,80 @@
+"""Exceptions from signal handlers, raised inside the package's calls."""
+
+import select
+import signal
+import threading
+import unittest.mock
+from collections.abc import Callable
+from types import FrameType
+from typing import TypeVar
+
+import pullwire
+from command_case import TIMEOUT
+from endpoint_case import EndpointCase
+
+Result = TypeVar("Result")
+
+
+def interrupt_wait(
+    wait: Callable[[], Result], end_wait: Callable[[], object]
+) -> Result | KeyboardInterrupt:
+    """During `wait`, sends a signal whose handler raises, and then calls `end_wait`."""
+
+    def send_signal() -> None:
+        signal.pthread_kill(thread_id, signal.SIGUSR1)
+        end_wait()
+
+    def raise_interrupt(number: int, frame: FrameType | None) -> None:
+        # On a loaded machine, the signal can arrive before or after `wait`.
+        if is_waiting:
+            raise KeyboardInterrupt
+
+    thread_id, timer = threading.get_ident(), threading.Timer(0.01, send_signal)
+    is_waiting = False
+    signal.signal(signal.SIGUSR1, raise_interrupt)
+    timer.start()
+    try:
+        is_waiting = True
+        return wait()
+    except KeyboardInterrupt as interrupt:
+        return interrupt
+    finally:
+        is_waiting = False
+        timer.join()
+
+
+def is_readable(endpoint: pullwire.Sender | pullwire.Receiver, timeout: float = 0) -> bool:
+    return bool(select.select([endpoint], [], [], timeout)[0])
+
+
+class InterruptTest(EndpointCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.receiver, self.sender = self.open_receiver(), self.open_sender(max_message_size=1024)
+        self.connection = self.sender.connect("agg", [self.address], send_buffer=1024)
+
+    def test_an_interrupted_poll_keeps_its_completions(self) -> None:
+        for tag in range(10):
+            self.connection.send(b"x", tag=tag)
+            message = self.receive_message(self.receiver)
+            self.sender.poll_events()
+            result = interrupt_wait(self.sender.poll_completions, message.consume)
+            completions = [] if isinstance(result, KeyboardInterrupt) else result
+            self.sender.flush(TIMEOUT)
+            self.assertTrue(completions or is_readable(self.sender))
+            completions += self.sender.poll_completions(0)
+            self.assertEqual([completion.tag for completion in completions], [tag])
+            pullwire.acknowledge_all(completions)
+        self.sender.close(TIMEOUT)
+        self.sender.poll_events()
+        self.assertFalse(is_readable(self.sender))
+
+    def test_an_interrupted_poll_keeps_its_events(self) -> None:
+        endpoints: list[pullwire.Sender | pullwire.Receiver] = [self.sender, self.receiver]
+        for endpoint in endpoints:
+            self.assertTrue(is_readable(endpoint, TIMEOUT))
+            # A handler can run in any Python code, such as this constructor.
+            with unittest.mock.patch("pullwire.types.Event", side_effect=KeyboardInterrupt):
+                self.assertRaises(KeyboardInterrupt, endpoint.poll_events)
+            self.assertTrue(is_readable(endpoint))
+            self.assertIn(pullwire.EventKind.CONNECTED, [e.kind for e in endpoint.poll_events()])
