@@ -78,3 +78,24 @@ class InterruptTest(EndpointCase):
                 self.assertRaises(KeyboardInterrupt, endpoint.poll_events)
             self.assertTrue(is_readable(endpoint))
             self.assertIn(pullwire.EventKind.CONNECTED, [e.kind for e in endpoint.poll_events()])
+
+    def test_an_interrupted_send_names_the_message_that_it_accepted(self) -> None:
+        for _ in range(10):
+            self.connection.send(bytes(1024))
+            self.receive_message(self.receiver).consume()
+            self.sender.flush(TIMEOUT)
+            # The send waits for the space that this outcome occupies.
+            [completion] = self.sender.poll_completions(0)
+            result = interrupt_wait(
+                lambda: self.connection.send(bytes(1024)), completion.acknowledge
+            )
+            message_id = (
+                vars(result).get("message_id") if isinstance(result, KeyboardInterrupt) else result
+            )
+            [statistics] = self.sender.get_statistics().connections
+            self.assertEqual(statistics.pending_messages, int(message_id is not None))
+            if message_id is not None:
+                message = self.receive_message(self.receiver)
+                self.assertEqual(message.id, message_id)
+                message.consume()
+                self.take_completions(self.sender)

@@ -104,39 +104,47 @@ SendOptions make_send_options(std::uint64_t tag, bool ordered, ExpiryTime expire
   return options;
 }
 
+/// Appends the fields of `id` to `accepted` before any Python code, and so a signal handler, runs.
+py::object record_acceptance(py::list& accepted, const MessageId& id) {
+  accepted.append(convert_id(id.stream_id));
+  accepted.append(id.sequence);
+  return convert_id(id);
+}
+
 /// `Target` is Connection or Group. Only the latter takes a `key`.
 template <typename Target, typename... Key>
-py::object send_payload(Target& target, const py::buffer& payload, std::uint64_t tag, bool ordered,
-                        Timeout timeout, ExpiryTime expires_at, const Headers& headers,
-                        Key... key) {
+py::object send_payload(Target& target, py::list& accepted, const py::buffer& payload,
+                        std::uint64_t tag, bool ordered, Timeout timeout, ExpiryTime expires_at,
+                        const Headers& headers, Key... key) {
   SendOptions options = make_send_options(tag, ordered, expires_at, headers, key...);
   const BufferView view(payload);
   const Duration limit = convert_timeout(timeout);
   const auto start = std::chrono::steady_clock::now();
   const auto get_remaining = [&] { return limit - (std::chrono::steady_clock::now() - start); };
   // Only the wait for space is split into intervals: a timeout of the sync withdraws the message.
-  return convert_id(get_value(wait_interruptibly(
-      timeout,
-      [&](Duration interval) {
-        options.sync_timeout = get_remaining();
-        return target.send(view.get_bytes(), options, interval);
-      },
-      [&](const Result<MessageId>& id) {
-        return id || id.error().code != ErrorCode::timeout || get_remaining() <= Duration();
-      })));
+  return record_acceptance(accepted, get_value(wait_interruptibly(
+                                         timeout,
+                                         [&](Duration interval) {
+                                           options.sync_timeout = get_remaining();
+                                           return target.send(view.get_bytes(), options, interval);
+                                         },
+                                         [&](const Result<MessageId>& id) {
+                                           return id || id.error().code != ErrorCode::timeout ||
+                                                  get_remaining() <= Duration();
+                                         })));
 }
 
 template <typename Target, typename... Key>
-py::object try_send_payload(Target& target, const py::buffer& payload, std::uint64_t tag,
-                            bool ordered, ExpiryTime expires_at, const Headers& headers,
-                            Key... key) {
+py::object try_send_payload(Target& target, py::list& accepted, const py::buffer& payload,
+                            std::uint64_t tag, bool ordered, ExpiryTime expires_at,
+                            const Headers& headers, Key... key) {
   const SendOptions options = make_send_options(tag, ordered, expires_at, headers, key...);
   const BufferView view(payload);
   auto id = call_without_gil([&] { return target.try_send(view.get_bytes(), options); });
   if (!id && id.error().code == ErrorCode::would_block) {
     return py::none();
   }
-  return convert_id(get_value(std::move(id)));
+  return record_acceptance(accepted, get_value(std::move(id)));
 }
 
 py::list read_outbox(const Sender& sender, const std::string& name, std::uint64_t first_sequence) {
@@ -219,11 +227,11 @@ void bind_completion(py::module_& module) {
 void bind_connection(py::module_& module) {
   py::class_<Connection>(module, "Connection")
       .def_property_readonly("index", &Connection::index)
-      .def("send", send_payload<Connection>, "payload"_a, py::kw_only(), "tag"_a = 0,
+      .def("send", send_payload<Connection>, "accepted"_a, "payload"_a, py::kw_only(), "tag"_a = 0,
            "ordered"_a = true, "timeout"_a = py::none(), "expires_at"_a = py::none(),
            "headers"_a = py::tuple())
-      .def("try_send", try_send_payload<Connection>, "payload"_a, py::kw_only(), "tag"_a = 0,
-           "ordered"_a = true, "expires_at"_a = py::none(), "headers"_a = py::tuple())
+      .def("try_send", try_send_payload<Connection>, "accepted"_a, "payload"_a, py::kw_only(),
+           "tag"_a = 0, "ordered"_a = true, "expires_at"_a = py::none(), "headers"_a = py::tuple())
       .def(
           "announce",
           [](Connection& self, std::uint64_t size, double delay) {
@@ -241,11 +249,11 @@ void bind_connection(py::module_& module) {
 void bind_group(py::module_& module) {
   using Key = std::optional<std::uint64_t>;
   py::class_<Group>(module, "Group")
-      .def("send", send_payload<Group, Key>, "payload"_a, py::kw_only(), "tag"_a = 0,
+      .def("send", send_payload<Group, Key>, "accepted"_a, "payload"_a, py::kw_only(), "tag"_a = 0,
            "ordered"_a = true, "timeout"_a = py::none(), "expires_at"_a = py::none(),
            "headers"_a = py::tuple(), "key"_a = py::none())
-      .def("try_send", try_send_payload<Group, Key>, "payload"_a, py::kw_only(), "tag"_a = 0,
-           "ordered"_a = true, "expires_at"_a = py::none(), "headers"_a = py::tuple(),
+      .def("try_send", try_send_payload<Group, Key>, "accepted"_a, "payload"_a, py::kw_only(),
+           "tag"_a = 0, "ordered"_a = true, "expires_at"_a = py::none(), "headers"_a = py::tuple(),
            "key"_a = py::none())
       .def("get_connections", &Group::get_connections, py::return_value_policy::reference_internal)
       .def(

@@ -6,9 +6,10 @@ a list, and no call comes between the end of `try` and `return`.
 """
 
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from . import _native
+from .types import MessageId
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -45,3 +46,25 @@ class UnreturnedItems:
             unreturned[:0] = items
             self._update_flag()
             raise
+
+
+def _wrap_send_method(target_type: type, name: str) -> None:
+    """Hides the native method's first parameter, the list for an accepted message's id."""
+    native_method = getattr(target_type, name)
+
+    def send(self: object, payload: object, **options: object) -> object:
+        """An exception that is raised after the message was accepted has its `message_id`."""
+        accepted: list[Any] = []
+        try:
+            return native_method(self, accepted, payload, **options)
+        except BaseException as error:
+            if accepted:
+                vars(error)["message_id"] = MessageId(*accepted)
+            raise
+
+    setattr(target_type, name, send)
+
+
+for _target_type in (_native.Connection, _native.Group):
+    _wrap_send_method(_target_type, "send")
+    _wrap_send_method(_target_type, "try_send")
