@@ -9,7 +9,7 @@ from types import FrameType
 from typing import TypeVar
 
 import pullwire
-from command_case import TIMEOUT
+from command_case import TIMEOUT, wait_until
 from endpoint_case import EndpointCase
 
 Result = TypeVar("Result")
@@ -52,6 +52,29 @@ class InterruptTest(EndpointCase):
         super().setUp()
         self.receiver, self.sender = self.open_receiver(), self.open_sender(max_message_size=1024)
         self.connection = self.sender.connect("agg", [self.address], send_buffer=1024)
+
+    def interrupt_drain(self, close: Callable[[], None]) -> None:
+        def send_signal() -> None:
+            # This waits for space until the drain begins.
+            self.assertRaises(pullwire.Closed, self.connection.send, bytes(1024))
+            signal.raise_signal(signal.SIGUSR1)
+
+        signal.signal(signal.SIGUSR1, signal.default_int_handler)
+        threading.Thread(target=send_signal).start()
+        self.assertRaises(KeyboardInterrupt, close)
+
+    def poll_until_closed(self) -> list[str]:
+        completions = []
+
+        def is_closed() -> bool:
+            try:
+                completions.extend(self.sender.poll_completions())
+            except pullwire.Closed:
+                return True
+            return False
+
+        wait_until(is_closed)
+        return [completion.outcome for completion in completions]
 
     def test_an_interrupted_poll_keeps_its_completions(self) -> None:
         for tag in range(10):
@@ -99,3 +122,22 @@ class InterruptTest(EndpointCase):
                 self.assertEqual(message.id, message_id)
                 message.consume()
                 self.take_completions(self.sender)
+
+    def test_polling_ends_after_an_interrupted_close(self) -> None:
+        self.connection.send(b"x")
+        message = self.receive_message(self.receiver)
+        self.interrupt_drain(lambda: self.sender.close(None))
+        message.consume()
+        self.assertEqual(self.poll_until_closed(), ["delivered"])
+
+    def test_an_interrupted_exit_from_with_closes_at_once(self) -> None:
+        self.connection.send(b"x")
+        message = self.receive_message(self.receiver)
+        with unittest.mock.patch("pullwire._endpoints.EXIT_TIMEOUT", None):
+            self.interrupt_drain(lambda: self.sender.__exit__(None))
+        self.assertEqual(self.poll_until_closed(), ["unknown"])
+        message.release()
+
+    def test_polling_ends_after_release_outbox(self) -> None:
+        self.sender.release_outbox()
+        self.assertEqual(self.poll_until_closed(), [])

@@ -1,4 +1,5 @@
 // Sender, Connection and Completion.
+#include "pollable_flag.hpp"
 #include "support.hpp"
 
 namespace pullwire::python {
@@ -173,6 +174,16 @@ void remove_from_outbox(SharedSender sender, std::string name, std::uint64_t end
   });
 }
 
+/// Sets `closed_flag` when the sender has closed, also if a signal has ended the wait for that.
+void close_sender(SharedSender sender, Timeout timeout, std::shared_ptr<PollableFlag> closed_flag) {
+  run_interruptibly([sender = std::move(sender), limit = convert_timeout(timeout),
+                     closed_flag = std::move(closed_flag)] {
+    Status status = sender->close(limit);
+    closed_flag->set_value(true);
+    return status;
+  });
+}
+
 void cancel_message(Sender& sender, const py::object& id, Timeout timeout) {
   const MessageId converted{read_id(id.attr("stream_id")),
                             id.attr("sequence").cast<std::uint64_t>()};
@@ -301,6 +312,7 @@ void bind_sender(py::module_& module) {
                      timeout, [&](Duration interval) { return self.poll_completions(interval); },
                      [](const auto& completions) { return !completions.empty(); }));
            })
+      .def("_close_and_set_flag", close_sender)
       .def("release_outbox", [](Sender& self) { call_without_gil([&] { self.release_outbox(); }); })
       .def("add_uplink", change_uplink<&Sender::add_uplink>, "uplink"_a)
       .def("remove_uplink", change_uplink<&Sender::remove_uplink>, "uplink"_a)

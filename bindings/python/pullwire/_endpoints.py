@@ -15,7 +15,6 @@ from ._interrupts import UnreturnedItems
 from .types import (
     AuditOptions,
     Closed,
-    Error,
     Event,
     EventKind,
     InMemory,
@@ -65,6 +64,11 @@ def close_on_exit(endpoint: "Sender | Receiver | _native.Consumer", is_failing: 
             raise
     except Closed:
         pass  # A forked child leaves its parent's `with` block.
+    except BaseException:
+        # A signal handler may have ended the wait, and the drain would continue in the background.
+        if not is_failing:
+            close_on_exit(endpoint, is_failing=True)
+        raise
 
 
 @atexit.register
@@ -76,7 +80,7 @@ def _close_open_endpoints() -> None:
 
 def _mark_endpoints_inherited() -> None:
     for endpoint in _open_endpoints:
-        endpoint._is_closed = True
+        endpoint._closed_flag.set_value(True)
     _open_endpoints.clear()
 
 
@@ -94,8 +98,6 @@ def _poll_events(endpoint: "Sender | Receiver") -> list[Event]:
 class Sender(_native.Sender):
     """The sending end. `outbox` is a directory or IN_MEMORY. Thread-safe."""
 
-    _is_closed: bool = False
-
     def __init__(
         self,
         credentials: _native.Credentials,
@@ -112,11 +114,12 @@ class Sender(_native.Sender):
         audit: AuditOptions | None = None,
     ) -> None:
         self._unreturned: UnreturnedItems = UnreturnedItems()
+        self._closed_flag: _native.PollableFlag = _native.PollableFlag()
         directory = None if isinstance(outbox, InMemory) else os.fspath(outbox)
         self._directory: str | None = None if directory is None else os.path.realpath(directory)
         # A closed sender keeps its directory only for acknowledgements that may still come.
         for other in list(_open_endpoints) if directory is not None else ():
-            if isinstance(other, Sender) and other._is_closed:
+            if isinstance(other, Sender) and other._closed_flag.is_set():
                 if other._directory == self._directory:
                     other.release_outbox()
         with _open_logs(key_log_file) as (log, key_log):
@@ -151,7 +154,7 @@ class Sender(_native.Sender):
 
     def poll_completions(self, timeout: float | None = None) -> list[_native.Completion]:
         """Without a timeout, raises Closed once a closed sender has no completion left."""
-        was_closed = self._is_closed
+        was_closed = self._closed_flag.is_set()
         completions = self._unreturned.poll_items(
             self._unreturned.completions,
             lambda output: self._append_completions(output, timeout),
@@ -162,18 +165,19 @@ class Sender(_native.Sender):
         return completions
 
     def close(self, timeout: float | None) -> None:
+        self._close_and_set_flag(timeout, self._closed_flag)
+
+    def release_outbox(self) -> None:
         try:
-            super().close(timeout)
-        except Error:
-            self._is_closed = True
-            raise
-        self._is_closed = True
+            super().release_outbox()
+        finally:
+            self._closed_flag.set_value(True)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        if not self._is_closed:
+        if not self._closed_flag.is_set():
             close_on_exit(self, exception_type is not None)
 
 
@@ -183,8 +187,6 @@ class Receiver(_native.Receiver):
     A limit of None selects the library's default. `authorize` runs on a library thread, and
     admits a sender only by returning True.
     """
-
-    _is_closed: bool = False
 
     def __init__(
         self,
@@ -213,6 +215,7 @@ class Receiver(_native.Receiver):
         if receipts is None:
             raise TypeError("receipts must be a directory, a ReceiptStore or IN_MEMORY")
         self._unreturned: UnreturnedItems = UnreturnedItems()
+        self._closed_flag: _native.PollableFlag = _native.PollableFlag()
         store = None if isinstance(receipts, InMemory) else receipts
         if isinstance(store, os.PathLike):
             store = os.fspath(store)
@@ -247,12 +250,12 @@ class Receiver(_native.Receiver):
         self, timeout: float | None = None, max_count: int = 256
     ) -> list[_native.Message]:
         """Raises Closed if `close` was called before; a wait that `close` ends returns []."""
-        if self._is_closed:
+        if self._closed_flag.is_set():
             raise Closed("closed", "the receiver is closed")
         return super().receive_batch(timeout, max_count)
 
     def close(self, timeout: float | None) -> None:
-        self._is_closed = True
+        self._closed_flag.set_value(True)
         super().close(timeout)
 
     def __enter__(self) -> Self:
