@@ -55,8 +55,16 @@ class _Adapter:
         if self._is_closed:
             raise Closed("closed", "the endpoint is closed")
 
-    def _mark_closed(self) -> None:
+    def _add_readers(self, handle_readable: Callable[[], None]) -> None:
+        self._loop.add_reader(self._endpoint.fileno(), handle_readable)
+        self._loop.add_reader(self._endpoint._closed_flag.fileno(), self._mark_closed)
+
+    def _remove_readers(self) -> None:
         self._loop.remove_reader(self._endpoint.fileno())
+        self._loop.remove_reader(self._endpoint._closed_flag.fileno())
+
+    def _mark_closed(self) -> None:
+        self._remove_readers()
         self._is_closed = True
         self._notify_waiters()
 
@@ -64,7 +72,9 @@ class _Adapter:
         try:
             await asyncio.shield(start_call(close))
         finally:
-            self._mark_closed()
+            # After a cancellation the drain continues, and the flag's reader reports its end.
+            if self._endpoint._closed_flag.is_set():
+                self._mark_closed()
 
     async def close(self, timeout: float | None) -> None:
         await self._run_close(lambda: self._endpoint.close(timeout))
@@ -73,7 +83,11 @@ class _Adapter:
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
-        await self._run_close(lambda: close_on_exit(self._endpoint, exception_type is not None))
+        try:
+            await self._run_close(lambda: close_on_exit(self._endpoint, exception_type is not None))
+        except asyncio.CancelledError:
+            await self._run_close(lambda: close_on_exit(self._endpoint, is_failing=True))
+            raise
 
 
 class AsyncReceiver(_Adapter):
@@ -88,7 +102,7 @@ class AsyncReceiver(_Adapter):
 
     def _handle_readable(self) -> None:
         # The descriptor is level-triggered, so it is watched only until the next wake-up.
-        self._loop.remove_reader(self.receiver.fileno())
+        self._remove_readers()
         self._notify_waiters()
 
     async def receive_batch(self, max_count: int = 256) -> list[Message]:
@@ -100,7 +114,7 @@ class AsyncReceiver(_Adapter):
             self._poll_events()
             if messages := self.receiver.receive_batch(0, max_count):
                 return messages
-            self._loop.add_reader(self.receiver.fileno(), self._handle_readable)
+            self._add_readers(self._handle_readable)
             await self._changed.wait()
 
     def __aiter__(self) -> Self:
@@ -124,7 +138,7 @@ class AsyncSender(_Adapter):
         self._outcome_futures: dict[MessageId, asyncio.Future[Completion]] = {}
         self._stored_ends: dict[bytes, int] = {}
         self._flush = SharedFlush(sender.flush)
-        self._loop.add_reader(sender.fileno(), self._handle_readable)
+        self._add_readers(self._handle_readable)
 
     def connect(
         self,
