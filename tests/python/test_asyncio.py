@@ -3,8 +3,10 @@
 import asyncio
 import threading
 import unittest
+from typing import Any
 
 import pullwire
+from command_case import TIMEOUT
 from endpoint_case import EndpointCase
 
 
@@ -115,3 +117,17 @@ class AsyncioTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
         self.assertFalse(flush.done())
         (await anext(self.receiver)).consume()
         await flush
+
+    async def test_an_async_event_handler_is_refused(self) -> None:
+        handler: Any = asyncio.Queue[pullwire.Event]().put
+        self.assertRaises(TypeError, pullwire.AsyncSender, self.open_sender(), handler)
+        self.assertRaises(TypeError, pullwire.AsyncReceiver, self.receiver.receiver, handler)
+
+    async def test_a_coroutine_that_an_event_handler_returns_is_run(self) -> None:
+        events = asyncio.Queue[pullwire.Event]()
+
+        def handle_event(event: pullwire.Event) -> Any:
+            return events.put(event)
+
+        pullwire.AsyncSender(self.open_sender(), handle_event).connect("agg", [self.address])
+        self.assertEqual((await asyncio.wait_for(events.get(), TIMEOUT)).peer_name, "agg")

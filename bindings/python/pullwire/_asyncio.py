@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import inspect
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Self
 
@@ -34,6 +35,10 @@ class _Adapter:
     """What both adapters share: wake-ups, event delivery and closing."""
 
     def __init__(self, endpoint: Sender | Receiver, on_event: EventHandler | None) -> None:
+        # The next poll acknowledges a report, so the handler must have finished by then.
+        if any(map(inspect.iscoroutinefunction, (on_event, type(on_event).__call__))):
+            raise TypeError("on_event must not be async")
+        self._handler_tasks: set[asyncio.Task[object]] = set()
         self._endpoint = endpoint
         self._on_event = on_event
         self._loop = asyncio.get_running_loop()
@@ -44,11 +49,18 @@ class _Adapter:
         self._changed.set()
         self._changed.clear()
 
+    def _call_handler(self, handler: Callable[[Event], object], event: Event) -> None:
+        # A plain function that wraps an async one is recognized only by its result.
+        if inspect.iscoroutine(result := handler(event)):
+            task = self._loop.create_task(result)
+            self._handler_tasks.add(task)
+            task.add_done_callback(self._handler_tasks.discard)
+
     def _poll_events(self) -> list[Event]:
         events = self._endpoint.poll_events()
         if self._on_event is not None:
             for event in events:
-                self._loop.call_soon(self._on_event, event)
+                self._loop.call_soon(self._call_handler, self._on_event, event)
         return events
 
     def _check_open(self) -> None:
