@@ -131,3 +131,17 @@ class AsyncioTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
 
         pullwire.AsyncSender(self.open_sender(), handle_event).connect("agg", [self.address])
         self.assertEqual((await asyncio.wait_for(events.get(), TIMEOUT)).peer_name, "agg")
+
+    async def test_a_cancellation_survives_a_simultaneous_timeout_of_a_send(self) -> None:
+        sender = pullwire.AsyncSender(self.open_sender(outbox=self.directory / "out"))
+        connection = sender.connect("agg", [self.address])
+
+        async def send_message() -> None:
+            asyncio.get_running_loop().call_soon(task.cancel)
+            async with asyncio.timeout(0):
+                await connection.send(b"x")
+            await asyncio.sleep(0)
+
+        task: asyncio.Task[None] = asyncio.create_task(send_message())
+        await asyncio.wait([task])
+        self.assertTrue(task.cancelled())

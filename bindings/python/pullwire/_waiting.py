@@ -62,17 +62,22 @@ async def wait_before_cancellation(wait: Callable[[], Awaitable[None]]) -> None:
     The cancellation then applies where the task next waits, unless the task has ended by then or
     has left the `asyncio.timeout` block that caused it.
     """
+    task = asyncio.current_task()
+    assert task is not None
+    handled_count = task.cancelling()
+
+    def repeat_cancellation(task: "asyncio.Task[object]") -> None:
+        # Several requests may share one CancelledError, and a timeout withdraws only its own.
+        if not task.done() and task.cancelling() > handled_count:
+            task.uncancel()
+            task.cancel()
+
     try:
         await wait()
     except asyncio.CancelledError:
-        task = asyncio.current_task()
-        assert task is not None
-        request_count = task.cancelling()
-
-        def repeat_cancellation(task: "asyncio.Task[object]") -> None:
-            if not task.done() and task.cancelling() >= request_count:
-                task.uncancel()
-                task.cancel()
-
-        await wait()
+        try:
+            await wait()
+        except Exception:
+            task.get_loop().call_soon(repeat_cancellation, task)
+            raise
         task.get_loop().call_soon(repeat_cancellation, task)
