@@ -77,7 +77,7 @@ class InterruptTest(EndpointCase):
         return [completion.outcome for completion in completions]
 
     def test_an_interrupted_poll_keeps_its_completions(self) -> None:
-        for tag in range(10):
+        for tag in range(0, 20, 2):
             self.connection.send(b"x", tag=tag)
             message = self.receive_message(self.receiver)
             self.sender.poll_events()
@@ -85,8 +85,11 @@ class InterruptTest(EndpointCase):
             completions = [] if isinstance(result, KeyboardInterrupt) else result
             self.sender.flush(TIMEOUT)
             self.assertTrue(completions or is_readable(self.sender))
+            self.connection.send(b"x", tag=tag + 1)
+            self.receive_message(self.receiver).consume()
+            self.sender.flush(TIMEOUT)
             completions += self.sender.poll_completions(0)
-            self.assertEqual([completion.tag for completion in completions], [tag])
+            self.assertEqual([completion.tag for completion in completions], [tag, tag + 1])
             pullwire.acknowledge_all(completions)
         self.sender.close(TIMEOUT)
         self.sender.poll_events()
@@ -135,7 +138,8 @@ class InterruptTest(EndpointCase):
         message = self.receive_message(self.receiver)
         with unittest.mock.patch("pullwire._endpoints.EXIT_TIMEOUT", None):
             self.interrupt_drain(lambda: self.sender.__exit__(None))
-        self.assertEqual(self.poll_until_closed(), ["unknown"])
+        self.assertEqual([c.outcome for c in self.sender.poll_completions(0)], ["unknown"])
+        self.assertEqual(self.poll_until_closed(), [])
         message.release()
 
     def test_polling_ends_after_release_outbox(self) -> None:

@@ -87,10 +87,20 @@ def _mark_endpoints_inherited() -> None:
 os.register_at_fork(after_in_child=_mark_endpoints_inherited)
 
 
+def _has_report(events: list[_native.RawEvent]) -> bool:
+    kinds = (EventKind.RECEIPTS_LOST, EventKind.OUTBOX_BEHIND, EventKind.STORAGE_DAMAGED)
+    return any(event.convert_event().kind in kinds for event in events)
+
+
 def _poll_events(endpoint: "Sender | Receiver") -> list[Event]:
+    def append_events(events: list[_native.RawEvent]) -> None:
+        # A poll acknowledges the reports of the previous one.
+        if not _has_report(events):
+            endpoint._append_events(events)
+
     return endpoint._unreturned.poll_items(
         endpoint._unreturned.events,
-        endpoint._append_events,
+        append_events,
         lambda events: [event.convert_event() for event in events],
     )
 
@@ -148,8 +158,7 @@ class Sender(_native.Sender):
 
     def acknowledge_reports(self) -> None:
         # The library counts unreturned reports as seen. The call after their poll covers them.
-        kinds = {event.convert_event().kind for event in self._unreturned.events}
-        if kinds.isdisjoint({EventKind.RECEIPTS_LOST, EventKind.OUTBOX_BEHIND}):
+        if not _has_report(self._unreturned.events):
             super().acknowledge_reports()
 
     def poll_completions(self, timeout: float | None = None) -> list[_native.Completion]:
@@ -157,7 +166,7 @@ class Sender(_native.Sender):
         was_closed = self._closed_flag.is_set()
         completions = self._unreturned.poll_items(
             self._unreturned.completions,
-            lambda output: self._append_completions(output, timeout),
+            lambda output: self._append_completions(output, 0 if output else timeout),
             list.copy,
         )
         if was_closed and timeout is None and not completions:

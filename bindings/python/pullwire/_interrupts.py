@@ -32,15 +32,14 @@ class UnreturnedItems:
         append_items: Callable[[list[Item]], None],
         convert_items: Callable[[list[Item]], Result],
     ) -> Result:
-        """Takes `unreturned`, which is `completions` or `events`; if it is empty, new items."""
+        """Takes `unreturned`, which is `completions` or `events`, followed by new items."""
         items: list[Item] = []
         try:
             if unreturned:
                 items += unreturned
                 del unreturned[:]
                 self._update_flag()
-            else:
-                append_items(items)
+            append_items(items)
             return convert_items(items)
         except BaseException:
             unreturned[:0] = items
