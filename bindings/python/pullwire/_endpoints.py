@@ -167,7 +167,7 @@ class Sender(_native.Sender):
         completions = self._unreturned.poll_items(
             self._unreturned.completions,
             lambda output: self._append_completions(output, 0 if output else timeout),
-            list.copy,
+            lambda items: items,
         )
         if was_closed and timeout is None and not completions:
             raise Closed("closed", "the sender is closed")
