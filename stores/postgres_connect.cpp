@@ -1,12 +1,16 @@
 #include "postgres_connect.hpp"
 
+#include <netdb.h>
 #include <poll.h>
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <ranges>
+#include <vector>
 
 #include "base/standard_descriptors.hpp"
+#include "postgres_fork.hpp"
 
 namespace pullwire::postgres {
 namespace {
@@ -16,10 +20,15 @@ using Clock = std::chrono::steady_clock;
 /// The next host is tried after this time, and a host that has refused is tried again.
 constexpr std::chrono::milliseconds kAttemptInterval{200};
 
-/// Returns nothing for a malformed string, which libpq reports when it connects.
+/// Includes the options from a service file and from the environment. libpq reports a malformed
+/// string when it connects.
 std::map<std::string, std::string> parse_options(const std::string& connection_string) {
+  // The invalid value makes libpq stop after it has collected the options.
+  const std::array<const char*, 3> keywords{"dbname", "target_session_attrs"};
+  const std::array<const char*, 3> values{connection_string.c_str(), "invalid"};
+  const ConnectionHandle handle(PQconnectStartParams(keywords.data(), values.data(), 1), PQfinish);
   const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> parsed(
-      PQconninfoParse(connection_string.c_str(), nullptr), PQconninfoFree);
+      PQconninfo(handle.get()), PQconninfoFree);
   std::map<std::string, std::string> options;
   for (const auto* option = parsed.get(); option != nullptr && option->keyword != nullptr;
        ++option) {
@@ -38,53 +47,14 @@ std::vector<std::string> split_list(const std::string& list) {
   return items;
 }
 
-struct Attempt {
-  std::size_t host_index = 0;
-  Clock::time_point start_time;
-  /// Null before `start_time`.
-  ConnectionHandle handle{nullptr, PQfinish};
-  PostgresPollingStatusType status = PGRES_POLLING_WRITING;
-  bool has_failed_before = false;
+/// Empty fields leave the choice to the connection string and to libpq.
+struct Host {
+  std::string name;
+  std::string address;
+  std::string port;
 };
 
-/// Advances the started attempts whose sockets become ready.
-void poll_attempts(std::span<Attempt> attempts, Clock::time_point deadline) {
-  std::vector<pollfd> requests;
-  for (const Attempt& attempt : attempts) {
-    requests.push_back(
-        {.fd = attempt.handle ? PQsocket(attempt.handle.get()) : -1,
-         .events = static_cast<short>(attempt.status == PGRES_POLLING_READING ? POLLIN : POLLOUT)});
-    if (!attempt.handle) {
-      deadline = std::min(deadline, attempt.start_time);
-    } else if (PQstatus(attempt.handle.get()) == CONNECTION_BAD) {
-      deadline = Clock::now();
-    }
-  }
-  const auto wait = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
-  ::poll(requests.data(), requests.size(),
-         static_cast<int>(std::clamp<std::int64_t>(wait.count(), 0, INT32_MAX)));
-  for (std::size_t index = 0; index < attempts.size(); ++index) {
-    PGconn* handle = attempts[index].handle.get();
-    if (handle != nullptr && (requests[index].revents != 0 || PQstatus(handle) == CONNECTION_BAD)) {
-      attempts[index].status = PQconnectPoll(handle);
-    }
-  }
-}
-
-}  // namespace
-
-Error make_postgres_error(std::string_view message, ErrorCode code) {
-  return {code, "PostgreSQL: " + std::string(message.substr(0, message.find('\n')))};
-}
-
-Connector::Connector(std::string connection_string)
-    : connection_string_(std::move(connection_string)) {
-  std::map<std::string, std::string> options = parse_options(connection_string_);
-  if (const auto timeout = options.find("connect_timeout"); timeout != options.end()) {
-    const std::int64_t seconds = std::strtol(timeout->second.c_str(), nullptr, 10);
-    connect_timeout_ =
-        std::chrono::seconds(seconds > 0 && seconds < INT32_MAX ? seconds : INT32_MAX);
-  }
+std::vector<Host> list_hosts(std::map<std::string, std::string>& options) {
   const std::vector<std::string> names = split_list(options["host"]);
   const std::vector<std::string> addresses = split_list(options["hostaddr"]);
   std::vector<std::string> ports = split_list(options["port"]);
@@ -97,16 +67,48 @@ Connector::Connector(std::string connection_string)
   };
   // An empty entry stands for the default port.
   std::ranges::replace(ports, std::string(), std::string("5432"));
-  hosts_.resize(host_count > 1 && fits(names) && fits(addresses) && fits(ports) ? host_count : 1);
-  for (std::size_t index = 0; hosts_.size() > 1 && index < host_count; ++index) {
-    hosts_[index] = {names.empty() ? "" : names[index], addresses.empty() ? "" : addresses[index],
-                     ports.empty() ? "" : ports[index]};
+  std::vector<Host> hosts(
+      host_count > 1 && fits(names) && fits(addresses) && fits(ports) ? host_count : 1);
+  for (std::size_t index = 0; hosts.size() == host_count && fits(ports) && index < host_count;
+       ++index) {
+    hosts[index] = {names.empty() ? "" : names[index], addresses.empty() ? "" : addresses[index],
+                    ports.empty() ? "" : ports[index]};
   }
+  return hosts;
 }
 
-ConnectionHandle Connector::start_connection(const Host& host) const {
+Duration get_connect_timeout(const std::map<std::string, std::string>& options) {
+  const auto timeout = options.find("connect_timeout");
+  const std::int64_t seconds =
+      timeout != options.end() ? std::strtol(timeout->second.c_str(), nullptr, 10) : 5;
+  return std::chrono::seconds(seconds > 0 && seconds < INT32_MAX ? seconds : INT32_MAX);
+}
+
+/// Returns values for `Host::address`.
+Result<std::vector<std::string>> resolve_host(const Host& host) {
+  if (!host.address.empty() || host.name.empty() || host.name.starts_with('/') ||
+      host.name.starts_with('@')) {
+    return std::vector{host.address};
+  }
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* entries = nullptr;
+  if (const int code = ::getaddrinfo(host.name.c_str(), nullptr, &hints, &entries); code != 0) {
+    return make_postgres_error("cannot resolve host " + host.name + ": " + ::gai_strerror(code));
+  }
+  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(entries, ::freeaddrinfo);
+  std::vector<std::string> addresses;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    std::array<char, NI_MAXHOST> text{};
+    ::getnameinfo(entry->ai_addr, entry->ai_addrlen, text.data(), text.size(), nullptr, 0,
+                  NI_NUMERICHOST);
+    addresses.emplace_back(text.data());
+  }
+  return addresses;
+}
+
+ConnectionHandle start_connection(const std::string& connection_string, const Host& host) {
   // The connection string overrides the keywords before "dbname", and those after it override the
-  // string. A read-only replica would answer with outdated rows. Without the TCP timeouts, a server
+  // string. Without the TCP timeouts, a server
   // that has lost power would be noticed only at `statement_timeout`.
   const std::array<const char*, 11> keywords{"application_name",
                                              "target_session_attrs",
@@ -119,11 +121,11 @@ ConnectionHandle Connector::start_connection(const Host& host) const {
                                              "port",
                                              "client_encoding"};
   const std::array<const char*, 11> values{"pullwire",
-                                           "read-write",
+                                           "any",
                                            "3000",
                                            "1",
                                            "1",
-                                           connection_string_.c_str(),
+                                           connection_string.c_str(),
                                            host.name.c_str(),
                                            host.address.c_str(),
                                            host.port.c_str(),
@@ -131,36 +133,150 @@ ConnectionHandle Connector::start_connection(const Host& host) const {
   return {PQconnectStartParams(keywords.data(), values.data(), 1), PQfinish};
 }
 
-Result<ConnectionHandle> Connector::open_connection() {
-  const StandardDescriptorGuard guard;
-  const Clock::time_point start = Clock::now();
-  const std::size_t first_index = last_host_index_;
-  std::vector<Attempt> attempts(hosts_.size());
-  for (std::size_t index = 0; index < attempts.size(); ++index) {
-    attempts[index].host_index = (first_index + index) % hosts_.size();
-    attempts[index].start_time = start + index * kAttemptInterval;
+struct Attempt {
+  std::size_t host_index = 0;
+  Host host;
+  Clock::time_point start_time;
+  /// Null before `start_time`.
+  ConnectionHandle handle{nullptr, PQfinish};
+  PostgresPollingStatusType status = PGRES_POLLING_WRITING;
+  /// The cause of the latest failure.
+  std::optional<Error> error;
+};
+
+/// Starts `attempts[index]`, and appends one for each further address of its host.
+void start_attempt(const std::string& connection_string, std::size_t preferred_address_hash,
+                   std::vector<Attempt>& attempts, std::size_t index) {
+  auto addresses = resolve_host(attempts[index].host);
+  if (!addresses) {
+    attempts[index].status = PGRES_POLLING_FAILED;
+    attempts[index].error = addresses.error();
+    return;
   }
-  Error error = make_postgres_error("no connection within connect_timeout");
-  while (Clock::now() < start + connect_timeout_ &&
-         !std::ranges::all_of(attempts, &Attempt::has_failed_before)) {
-    for (Attempt& attempt : attempts) {
-      if (!attempt.handle && Clock::now() >= attempt.start_time) {
-        attempt.handle = start_connection(hosts_[attempt.host_index]);
-        attempt.status = PGRES_POLLING_WRITING;
+  std::ranges::stable_partition(*addresses, [&](const std::string& address) {
+    return std::hash<std::string>()(address) == preferred_address_hash;
+  });
+  for (std::size_t address_index = 1; address_index < addresses->size(); ++address_index) {
+    Attempt other{attempts[index].host_index, attempts[index].host,
+                  Clock::now() + address_index * kAttemptInterval};
+    other.host.address = (*addresses)[address_index];
+    attempts.push_back(std::move(other));
+  }
+  attempts[index].host.address = addresses->front();
+  attempts[index].handle = start_connection(connection_string, attempts[index].host);
+}
+
+/// Continues the login, and then the query. A read-only replica would answer with outdated rows.
+Result<PostgresPollingStatusType> advance_connection(PGconn* handle) {
+  if (PQstatus(handle) != CONNECTION_OK) {
+    const PostgresPollingStatusType status = PQconnectPoll(handle);
+    if (status == PGRES_POLLING_FAILED ||
+        (status == PGRES_POLLING_OK && PQsendQuery(handle, "SHOW transaction_read_only") != 1)) {
+      return make_postgres_error(PQerrorMessage(handle));
+    }
+    return status == PGRES_POLLING_OK ? PGRES_POLLING_READING : status;
+  }
+  if (PQconsumeInput(handle) != 1) {
+    return make_postgres_error(PQerrorMessage(handle));
+  }
+  while (PQisBusy(handle) == 0) {
+    const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQgetResult(handle), PQclear);
+    if (!result) {
+      return PGRES_POLLING_OK;
+    }
+    if (PQntuples(result.get()) != 1 || PQnfields(result.get()) != 1) {
+      return make_postgres_error(PQresultErrorMessage(result.get()));
+    }
+    if (std::string_view(PQgetvalue(result.get(), 0, 0)) != "off") {
+      return make_postgres_error(std::string("the session on host ") + PQhost(handle) +
+                                 " is read-only");
+    }
+  }
+  return PGRES_POLLING_READING;
+}
+
+/// While another host is silent, the failed one may be promoted. The next one need not wait.
+void schedule_retry(Attempt& failed, std::span<Attempt> attempts) {
+  // A name that did not resolve is not tried again, since that would block the other attempts.
+  failed.start_time = failed.handle ? Clock::now() + kAttemptInterval : Clock::time_point::max();
+  failed.handle.reset();
+  failed.status = PGRES_POLLING_WRITING;
+  const auto next = std::ranges::find_if(
+      attempts, [](const Attempt& attempt) { return !attempt.handle && !attempt.error; });
+  if (next != attempts.end()) {
+    next->start_time = Clock::now();
+  }
+}
+
+/// Advances the started attempts whose sockets become ready.
+void poll_attempts(std::span<Attempt> attempts, Clock::time_point deadline) {
+  std::vector<pollfd> requests;
+  for (const Attempt& attempt : attempts) {
+    requests.push_back(
+        {.fd = attempt.handle ? PQsocket(attempt.handle.get()) : -1,
+         .events = static_cast<short>(attempt.status == PGRES_POLLING_READING ? POLLIN : POLLOUT)});
+    mark_socket_private(requests.back().fd);
+    if (!attempt.handle) {
+      deadline = std::min(deadline, attempt.start_time);
+    } else if (PQstatus(attempt.handle.get()) == CONNECTION_BAD) {
+      deadline = Clock::now();
+    }
+  }
+  const auto wait = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  ::poll(requests.data(), requests.size(),
+         static_cast<int>(std::clamp<std::int64_t>(wait.count(), 0, INT32_MAX)));
+  for (std::size_t index = 0; index < attempts.size(); ++index) {
+    PGconn* handle = attempts[index].handle.get();
+    if (handle != nullptr && (requests[index].revents != 0 || PQstatus(handle) == CONNECTION_BAD)) {
+      const auto status = advance_connection(handle);
+      attempts[index].status = status ? *status : PGRES_POLLING_FAILED;
+      if (!status) {
+        attempts[index].error = status.error();
       }
     }
-    poll_attempts(attempts, start + connect_timeout_);
+  }
+}
+
+}  // namespace
+
+Error make_postgres_error(std::string_view message, ErrorCode code) {
+  return {code, "PostgreSQL: " + std::string(message.substr(0, message.find('\n')))};
+}
+
+Result<ConnectionHandle> Connector::open_connection() {
+  const StandardDescriptorGuard guard;
+  std::map<std::string, std::string> options = parse_options(connection_string_);
+  const std::vector<Host> hosts = list_hosts(options);
+  const Clock::time_point start = Clock::now();
+  const std::size_t first_index = last_host_index_;
+  std::vector<Attempt> attempts;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    const std::size_t host_index = (first_index + index) % hosts.size();
+    attempts.push_back({host_index, hosts[host_index], start + index * kAttemptInterval});
+  }
+  const Duration connect_timeout = get_connect_timeout(options);
+  Clock::time_point deadline = start + connect_timeout;
+  Error error = make_postgres_error("no connection within connect_timeout");
+  while (Clock::now() < deadline &&
+         std::ranges::any_of(attempts, [](const Attempt& attempt) { return !attempt.error; })) {
+    for (std::size_t index = 0; index < attempts.size(); ++index) {
+      if (!attempts[index].handle && Clock::now() >= attempts[index].start_time) {
+        const bool is_retry = attempts[index].error.has_value();
+        start_attempt(connection_string_, last_address_hash_, attempts, index);
+        // As in libpq, each address gets the whole timeout, after its name is resolved.
+        deadline = is_retry ? deadline : Clock::now() + connect_timeout;
+      }
+    }
+    poll_attempts(attempts, deadline);
     for (Attempt& attempt : attempts) {
-      if (attempt.handle && attempt.status == PGRES_POLLING_OK) {
+      if (attempt.status == PGRES_POLLING_OK) {
         last_host_index_ = attempt.host_index;
+        last_address_hash_ = std::hash<std::string>()(attempt.host.address);
         return std::move(attempt.handle);
       }
-      if (attempt.handle && attempt.status == PGRES_POLLING_FAILED) {
-        // While another host is silent, this one may be promoted.
-        error = make_postgres_error(PQerrorMessage(attempt.handle.get()));
-        attempt.handle.reset();
-        attempt.has_failed_before = true;
-        attempt.start_time = Clock::now() + kAttemptInterval;
+      if (attempt.status == PGRES_POLLING_FAILED) {
+        error = *attempt.error;
+        schedule_retry(attempt, attempts);
       }
     }
   }

@@ -1,6 +1,10 @@
 #include "postgres_connection.hpp"
 
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <bit>
@@ -164,6 +168,10 @@ Error convert_error(const PGresult* result) {
                                                                : ErrorCode::storage);
 }
 
+void set_tcp_timeout(int descriptor, unsigned timeout_ms) {
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
+}
+
 }  // namespace
 
 void PipelineConnection::receive_notices() {
@@ -193,6 +201,9 @@ Result<std::vector<sql::Row>> PipelineConnection::run_statements(
   auto rows = result_count
                   ? read_results(*result_count, statements.back().text == "COMMIT", handle_wait)
                   : result_count.error();
+  if (suspended_tcp_timeout_ms_ != 0) {
+    set_tcp_timeout(PQsocket(connection), std::exchange(suspended_tcp_timeout_ms_, 0));
+  }
   PQexitPipelineMode(connection);
   PQsetnonblocking(connection, was_nonblocking);
   return rows && commit_warning_ ? *commit_warning_ : std::move(rows);
@@ -222,9 +233,11 @@ Result<std::size_t> PipelineConnection::send_statements(
       }
     }
     ++result_count;
+    // Without the flush, the server would keep each result until the last statement has ended.
     if (PQsendQueryPrepared(connection, "", count, parameters.values.data(),
                             parameters.sizes.data(), parameters.formats.data(),
-                            kBinaryFormat) != 1) {
+                            kBinaryFormat) != 1 ||
+        (&statement != &statements.back() && PQsendFlushRequest(connection) != 1)) {
       return get_connection_error();
     }
   }
@@ -244,6 +257,9 @@ Result<std::vector<sql::Row>> PipelineConnection::read_results(
     if (status == PGRES_PIPELINE_SYNC) {
       return rows;
     }
+    if (status == PGRES_COPY_IN || status == PGRES_COPY_OUT || status == PGRES_COPY_BOTH) {
+      return make_postgres_error("COPY from or to the client needs get_native_handle");
+    }
     // A null result separates those of two statements.
     if (!result || !rows) {
       continue;
@@ -256,6 +272,18 @@ Result<std::vector<sql::Row>> PipelineConnection::read_results(
       rows = is_rolled_back ? make_postgres_error("a failed statement rolled the transaction back")
                             : convert_result(result.get());
     }
+  }
+}
+
+void PipelineConnection::suspend_tcp_timeout_if_blocked() {
+  const int descriptor = PQsocket(connection_.get());
+  int unsent_bytes = 0;
+  socklen_t size = sizeof(suspended_tcp_timeout_ms_);
+  if (suspended_tcp_timeout_ms_ == 0 && ::ioctl(descriptor, SIOCOUTQNSD, &unsent_bytes) == 0 &&
+      unsent_bytes > 0 &&
+      ::getsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &suspended_tcp_timeout_ms_, &size) ==
+          0) {
+    set_tcp_timeout(descriptor, 0);
   }
 }
 
@@ -274,6 +302,7 @@ Status PipelineConnection::wait_for_result(const sql::WaitCallback& handle_wait)
     pollfd request{.fd = PQsocket(connection), .events = events};
     if (::poll(&request, 1, static_cast<int>(interval.count())) == 0) {
       interval = std::min(2 * interval, kMaxWaitInterval);
+      suspend_tcp_timeout_if_blocked();
       if (Status status = handle_wait ? handle_wait(Clock::now() - start) : Status(); !status) {
         return status;
       }

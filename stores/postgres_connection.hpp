@@ -27,7 +27,11 @@ class PipelineConnection final : public sql::Connection {
   Result<std::vector<sql::Row>> read_results(std::size_t result_count, bool ends_with_commit,
                                              const sql::WaitCallback& handle_wait);
   Status wait_for_result(const sql::WaitCallback& handle_wait);
+  /// A server reads nothing while it runs a statement, and Linux applies `tcp_user_timeout` to a
+  /// closed window too. Until the pipeline ends, only `statement_timeout_` then limits the wait.
+  void suspend_tcp_timeout_if_blocked();
 
+  unsigned suspended_tcp_timeout_ms_ = 0;
   /// Set by a warning that voids the success of a COMMIT.
   std::optional<Error> commit_warning_;
   ConnectionHandle connection_;

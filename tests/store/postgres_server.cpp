@@ -43,12 +43,12 @@ std::string PostgresServer::get_connection_string() const {
   return "user=test dbname=postgres port=5432 host=" + directory_.get_path().string();
 }
 
-void PostgresServer::start_server() {
+void PostgresServer::start_server(const std::string& listen_address) {
   // A crash of this server loses every commit that does not turn synchronous_commit on.
   server_.emplace(
       make_server_command({"postgres", "-D", "data", "-k", directory_.get_path(), "--port=5432",
-                           "--listen_addresses=", "--log_min_messages=fatal", "--fsync=off",
-                           "--synchronous_commit=off", "--wal_writer_delay=10s"}),
+                           "--listen_addresses=" + listen_address, "--log_min_messages=fatal",
+                           "--fsync=off", "--synchronous_commit=off", "--wal_writer_delay=10s"}),
       directory_.get_path() / "output");
   while (PQping(get_connection_string().c_str()) != PQPING_OK) {
     if (server_->has_exited()) {

@@ -12,7 +12,7 @@ namespace pullwire {
 /// Returns the arguments of a ChildProcess that runs as the server's user.
 std::vector<std::string> make_server_command(std::vector<std::string> arguments);
 
-/// Listens only on a Unix socket in its temporary directory. Methods throw on failure.
+/// Listens on a Unix socket in its temporary directory. Methods throw on failure.
 class PostgresServer {
  public:
   PostgresServer();
@@ -23,8 +23,8 @@ class PostgresServer {
   std::string get_connection_string() const;
   /// Has the socket. The server's user may write to it.
   std::filesystem::path get_directory() const { return directory_.get_path(); }
-  /// Returns when the server accepts connections.
-  void start_server();
+  /// Returns when the server accepts connections. With `listen_address`, it also listens on TCP.
+  void start_server(const std::string& listen_address = "");
   /// Ends the server without a checkpoint.
   void crash_server();
 

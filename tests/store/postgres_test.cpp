@@ -4,9 +4,11 @@
 
 #include <fstream>
 #include <future>
+#include <ranges>
 
 #include "tests/runtime/endpoints.hpp"
 #include "tests/store/store_backends.hpp"
+#include "tests/support/forked_child.hpp"
 
 namespace pullwire {
 namespace {
@@ -50,6 +52,21 @@ class PostgresStore : public StoreTest<PostgresBackend> {
     return process_id;
   }
 
+  /// Starts PgBouncer in front of the server, and returns its connection string.
+  std::string start_pooler() {
+    const std::filesystem::path directory = backend_.server.get_directory();
+    std::ofstream(directory / "pgbouncer.ini") << fmt::format(
+        "[databases]\npostgres = {}\n[pgbouncer]\nunix_socket_dir = {}\nlisten_port = 6432\n"
+        "auth_type = any\npool_mode = session\n",
+        connection_string_, directory.string());
+    pooler_.emplace(make_server_command({PGBOUNCER_PROGRAM, "--quiet", "pgbouncer.ini"}),
+                    directory / "output");
+    std::string pooled = connection_string_ + " port=6432";
+    wait_until([&] { return PQping(pooled.c_str()) == PQPING_OK; });
+    return pooled;
+  }
+
+  std::optional<ChildProcess> pooler_;
   const std::string connection_string_ = backend_.server.get_connection_string();
   TestConnection connection_;
 };
@@ -113,18 +130,35 @@ TEST_F(PostgresStore, TakeoverEndsAllTransactionsOfAPausedOwnerAtOnce) {
 
 // Behind a pooler, PQbackendPID is not the id of the server process.
 TEST_F(PostgresStore, TakeoverEndsAPausedOwnerBehindPgBouncer) {
-  const std::filesystem::path directory = backend_.server.get_directory();
-  std::ofstream(directory / "pgbouncer.ini") << fmt::format(
-      "[databases]\npostgres = {}\n[pgbouncer]\nunix_socket_dir = {}\nlisten_port = 6432\n"
-      "auth_type = any\npool_mode = session\n",
-      connection_string_, directory.string());
-  const ChildProcess pooler(make_server_command({PGBOUNCER_PROGRAM, "--quiet", "pgbouncer.ini"}),
-                            directory / "output");
-  const std::string pooled = connection_string_ + " port=6432";
-  wait_until([&] { return PQping(pooled.c_str()) == PQPING_OK; });
-  open_store(pooled);
+  open_store(start_pooler());
   const ConnectionHandle paused = pause_in_claim(connection_);
   EXPECT_EQ(connection_.read_outcomes(*store_), "");
+}
+
+TEST_F(PostgresStore, APoolerWithoutItsServerDoesNotHideTheNextHost) {
+  open_store(start_pooler());
+  backend_.server.crash_server();
+  const PostgresServer other;
+  EXPECT_THAT(postgres::open_receipt_store({fmt::format(
+                  "{} host={},{} port=6432,5432 connect_timeout=60", connection_string_,
+                  backend_.server.get_directory().string(), other.get_directory().string())}),
+              IsOk());
+}
+
+TEST_F(PostgresStore, AForkedChildDoesNotKeepATransactionOpen) {
+  auto transaction = require_value(store_->begin_transaction(TransactionKind::write));
+  require_value(transaction->read_rows(std::vector<std::string>{"key"}));
+  ForkedChild child([] {
+    // Only the socket of the test's own connection may remain.
+    return std::ranges::count_if(std::views::iota(3, 1024), [](int descriptor) {
+             sockaddr_un address{};
+             socklen_t size = sizeof(address);
+             return ::getpeername(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+                    std::string_view(address.sun_path).ends_with(".s.PGSQL.5432");
+           }) == 1;
+  });
+  EXPECT_TRUE(child.join_child());
+  EXPECT_THAT(transaction->commit(), IsOk());
 }
 
 TEST_F(PostgresStore, AVerdictThatLacksItsSynchronousReplicaIsNotReported) {
@@ -216,6 +250,13 @@ TEST_F(PostgresStore, ASilentHostDoesNotDelayTheNextOne) {
   EXPECT_THAT(postgres::open_receipt_store({fmt::format("host={} port=5432 connect_timeout=1",
                                                         directory.get_path().string())}),
               fails_with(ErrorCode::storage, "connect_timeout"));
+  const std::filesystem::path service_path = directory.get_path() / "pg_service.conf";
+  std::ofstream(service_path) << fmt::format(
+      "[ledger]\nuser=test\ndbname=postgres\nport=5432\nhost={},{}\n",
+      directory.get_path().string(), backend_.server.get_directory().string());
+  ::setenv("PGSERVICEFILE", service_path.c_str(), 1);
+  EXPECT_THAT(postgres::open_receipt_store({"service=ledger connect_timeout=1000"}), IsOk());
+  ::unsetenv("PGSERVICEFILE");
   ::close(listener);
 }
 

@@ -14,7 +14,8 @@ struct pg_conn;
 namespace pullwire::postgres {
 
 struct StoreOptions {
-  /// A libpq connection string or URI. Of several hosts, the first that proves writable is used.
+  /// A libpq connection string or URI. Of several hosts or addresses, the first that proves
+  /// writable is used.
   std::string connection_string;
   /// A statement with no reply after this long fails, and its connection is replaced.
   Duration statement_timeout = std::chrono::seconds(10);
