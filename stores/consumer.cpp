@@ -10,6 +10,7 @@
 
 #include "consumer_worker.hpp"
 #include "sql_receipt_store.hpp"
+#include "sql_transaction.hpp"
 
 namespace pullwire {
 namespace {
@@ -21,8 +22,7 @@ constexpr std::uint32_t kMaxWorkerCount = 64;
 constexpr std::chrono::milliseconds kReceiveTimeout{20};
 /// Each receive waits for one ownership check, so a small count would limit the rate.
 constexpr std::size_t kReceiveCount = 8192;
-constexpr std::chrono::milliseconds kOutageRetryInterval{100};
-constexpr std::chrono::milliseconds kMaintenanceInterval{500};
+constexpr std::chrono::milliseconds kMaintenanceInterval{200};
 
 /// Blocks all signals in this thread while it exists, and in the threads that start meanwhile.
 class SignalBlocker {
@@ -46,8 +46,8 @@ class SignalBlocker {
 /// two receives, together with all that is queued behind them, so that they come again in order.
 class Consumer::Runtime {
  public:
-  Runtime(sql::Database database, ConsumerOptions options, Receiver receiver)
-      : database_(std::move(database)),
+  Runtime(std::shared_ptr<sql::ConsumerStore> store, ConsumerOptions options, Receiver receiver)
+      : store_(std::move(store)),
         options_(std::move(options)),
         receiver_(std::move(receiver)),
         queues_(options_.worker_count) {}
@@ -68,12 +68,13 @@ class Consumer::Runtime {
   bool is_inherited() const { return getpid() != process_id_; }
 
   Status close(Duration timeout) {
-    const std::scoped_lock close_lock(close_mutex_);
-    const Clock::time_point start = Clock::now();
-    timeout = std::min<Duration>(timeout, std::chrono::years(100));
+    const Clock::time_point deadline =
+        Clock::now() + std::min<Duration>(timeout, std::chrono::years(100));
     std::unique_lock lock(mutex_);
-    close_deadline_ = start + timeout;
+    // This may shorten a call that is already running.
+    close_deadline_ = std::min(close_deadline_.value_or(deadline), deadline);
     lock.unlock();
+    const std::scoped_lock close_lock(close_mutex_);
     dispatcher_ = {};
     lock.lock();
     has_dispatcher_ended_ = true;
@@ -83,7 +84,10 @@ class Consumer::Runtime {
     }
     workers_.clear();
     release_returned_messages();
-    return receiver_.close(std::max(Duration::zero(), timeout - (Clock::now() - start)));
+    lock.lock();
+    const Duration remaining_time = *close_deadline_ - Clock::now();
+    lock.unlock();
+    return receiver_.close(std::max(Duration::zero(), remaining_time));
   }
 
  private:
@@ -158,10 +162,9 @@ class Consumer::Runtime {
   bool is_past_deadline() const { return close_deadline_ && Clock::now() >= *close_deadline_; }
 
   void run_worker(WorkerQueue& queue) {
-    sql::ConsumerWorker worker(database_, options_, [this] {
-      std::this_thread::sleep_for(kOutageRetryInterval);
+    sql::ConsumerWorker worker(*store_, options_, [this] {
       const std::scoped_lock lock(mutex_);
-      return !is_past_deadline();
+      return is_past_deadline();
     });
     std::unique_lock lock(mutex_);
     while (true) {
@@ -194,7 +197,7 @@ class Consumer::Runtime {
     }
   }
 
-  sql::Database database_;
+  std::shared_ptr<sql::ConsumerStore> store_;
   ConsumerOptions options_;
   Receiver receiver_;
   /// Guards the four members below.
@@ -245,7 +248,7 @@ Result<Consumer> sql::open_consumer(const Database& database, ConsumerOptions op
                      " and max_batch_size is " + std::to_string(options.max_batch_size) +
                      "; expected 1 to 64 and at least 1"};
   }
-  const auto store = open_receipt_store(database);
+  const auto store = open_consumer_store(database);
   if (!store) {
     return store.error();
   }
@@ -255,7 +258,7 @@ Result<Consumer> sql::open_consumer(const Database& database, ConsumerOptions op
     for (const std::string& text : options.schema) {
       statements.push_back({text});
     }
-    statements.push_back({"COMMIT"});
+    append_commit(database.dialect, statements);
     const auto connection = database.open_connection(ConnectionPurpose::setup);
     const auto rows =
         connection ? (*connection)->run_statements(statements, {}) : connection.error();
@@ -270,7 +273,7 @@ Result<Consumer> sql::open_consumer(const Database& database, ConsumerOptions op
     return receiver.error();
   }
   auto runtime =
-      std::make_unique<Consumer::Runtime>(database, std::move(options), std::move(*receiver));
+      std::make_unique<Consumer::Runtime>(*store, std::move(options), std::move(*receiver));
   try {
     runtime->start_threads();
   } catch (const std::system_error& error) {

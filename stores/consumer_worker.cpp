@@ -1,6 +1,8 @@
 #include "consumer_worker.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <thread>
 #include <utility>
 
 #include "sql_transaction.hpp"
@@ -13,6 +15,13 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMaxFailedIdCount = 65536;
 /// Gives the receiver time to notice that it was fenced.
 constexpr Duration kFencedDelay = 10ms;
+constexpr Duration kOutageRetryInterval = 100ms;
+/// A worker holds its messages through a shorter outage.
+constexpr Duration kMinReportedOutage = 1s;
+constexpr Duration kMinBlockedTime = 500ms;
+/// A message that fails again waits this many times as long as the attempt has occupied its worker.
+constexpr int kRetryDelayFactor = 4;
+constexpr Duration kMaxRetryDelay = 40s;
 
 bool is_database_at_fault(const Error& error) {
   return error.code == ErrorCode::storage || error.code == ErrorCode::corrupt_storage;
@@ -22,6 +31,45 @@ bool is_database_at_fault(const Error& error) {
 Duration get_retry_delay(const Message& message) {
   return 5ms * (1U << std::min<std::uint64_t>(message.delivery_count(), 8));
 }
+
+/// The limit on a retry's waits for locks: 50, 100, 50, 200, 50, 100, 50, 400 ms and so on. Most
+/// retries cost the worker little, and yet one of them outlasts any queue.
+std::int64_t get_lock_timeout_ms(const Message& message) {
+  return std::int64_t{50} << std::min(std::countr_zero(message.delivery_count()), 16);
+}
+
+/// Tells the store which rows a worker has locked, and ends abandoned transactions that block it.
+class WorkerTransaction final : public RowTransaction {
+ public:
+  WorkerTransaction(ConsumerStore& store, const ConsumerWorker& worker, Connection& connection,
+                    std::int64_t process_id)
+      : RowTransaction(store.get_database().dialect, connection, {}),
+        store_(store),
+        worker_(worker),
+        process_id_(process_id) {
+    for (const char* text : store.get_database().dialect.begin_apply) {
+      queue_statement({text});
+    }
+  }
+  WorkerTransaction(const WorkerTransaction&) = delete;
+  WorkerTransaction& operator=(const WorkerTransaction&) = delete;
+  ~WorkerTransaction() override { store_.get_activity().set_worker_keys(&worker_, {}); }
+
+  Status lock_rows(std::span<const std::string> keys) override {
+    store_.get_activity().set_worker_keys(&worker_, keys);
+    return RowTransaction::lock_rows(keys);
+  }
+
+ private:
+  Status handle_wait(Duration wait_time) override {
+    store_.terminate_abandoned_blockers(process_id_, wait_time);
+    return {};
+  }
+
+  ConsumerStore& store_;
+  const ConsumerWorker& worker_;
+  std::int64_t process_id_;
+};
 
 class BatchTransaction final : public Transaction {
  public:
@@ -68,8 +116,15 @@ class BatchTransaction final : public Transaction {
     rows_.queue_statement({dialect.end_apply});
     // The application's statements run first, so that their failure is not taken for an outage.
     if (has_replies_ && rejections_.empty() && run_statements()) {
+      if (dialect.suspend_apply_settings != nullptr) {
+        rows_.queue_statement({dialect.suspend_apply_settings});
+      }
       if (const Status status = store_replies(rows_, receipts_); !status) {
         keep_error(status.error());
+      }
+      // Deferred triggers may need them.
+      if (dialect.resume_apply_settings != nullptr) {
+        rows_.queue_statement({dialect.resume_apply_settings});
       }
     }
     if (rejections_.empty() || (error_ && is_database_at_fault(*error_))) {
@@ -190,9 +245,10 @@ void ReturnedMessages::add_message(PendingMessage pending) {
 ReturnedMessages ConsumerWorker::apply_messages(std::vector<PendingMessage> messages) {
   Batch batch;
   for (PendingMessage& pending : messages) {
-    if (failed_ids_.erase(pending.message.id()) == 0) {
+    if (const auto failure = failed_ids_.extract(pending.message.id()); !failure) {
       batch.push_back(&pending);
     } else {
+      pending.may_be_blocked = failure.mapped();
       apply_batch(std::exchange(batch, {}));
       apply_batch({&pending});
     }
@@ -205,6 +261,48 @@ void ConsumerWorker::maintain_connection() {
   if (connection_ && connection_->is_stale()) {
     connection_.reset();
   }
+  if (outage_start_time_ && open_connection()) {
+    end_outage();
+  }
+}
+
+Status ConsumerWorker::open_connection() {
+  if (!connection_) {
+    auto opened = store_.open_worker_connection();
+    if (!opened) {
+      return opened.error();
+    }
+    connection_ = std::move(opened->connection);
+    process_id_ = opened->process_id;
+  }
+  return {};
+}
+
+void ConsumerWorker::abandon_connection() {
+  if (connection_) {
+    store_.get_activity().mark_abandoned(process_id_);
+    connection_.reset();
+  }
+}
+
+bool ConsumerWorker::record_outage(const Error& error) {
+  abandon_connection();
+  const std::string text = "the consumer cannot use its database: " + error.message;
+  if (!outage_start_time_) {
+    outage_start_time_ = Clock::now();
+    log_warning(options_, text);
+  }
+  const bool is_reported = Clock::now() >= *outage_start_time_ + kMinReportedOutage;
+  if (is_reported) {
+    store_.get_activity().set_worker_status(this, Error{ErrorCode::storage, text});
+  }
+  return is_reported;
+}
+
+void ConsumerWorker::end_outage() {
+  if (std::exchange(outage_start_time_, {})) {
+    store_.get_activity().set_worker_status(this, {});
+  }
 }
 
 void ConsumerWorker::apply_batch(Batch batch) {
@@ -212,8 +310,9 @@ void ConsumerWorker::apply_batch(Batch batch) {
   std::vector<Batch> batches{std::move(batch)};
   while (!batches.empty()) {
     Batch& current = batches.back();
+    const bool is_closing = is_past_deadline_();
     std::erase_if(current, [&](PendingMessage* pending) {
-      if (pending->message && returned_.blocks(*pending)) {
+      if (pending->message && (is_closing || returned_.blocks(*pending))) {
         return_message(*pending, Duration::zero());
       }
       return !pending->message;
@@ -222,26 +321,29 @@ void ConsumerWorker::apply_batch(Batch batch) {
       batches.pop_back();
       continue;
     }
+    const Clock::time_point start = Clock::now();
     const Result<Status> result = run_transaction(current);
     if (!result) {
-      connection_.reset();
-      if (!std::exchange(is_in_outage_, true)) {
-        log_warning(options_, "the consumer cannot use its database: " + result.error().message);
-      }
-      if (!wait_for_retry_()) {
+      if (record_outage(result.error())) {
         for (PendingMessage* pending : current) {
           return_message(*pending, Duration::zero());
         }
       }
+      std::this_thread::sleep_for(kOutageRetryInterval);
       continue;
     }
-    is_in_outage_ = false;
+    end_outage();
+    const Duration attempt_time = Clock::now() - start;
+    for (PendingMessage* pending : current) {
+      pending->may_be_blocked = !*result && is_database_at_fault(result->error()) &&
+                                (pending->may_be_blocked || attempt_time >= kMinBlockedTime);
+    }
     if (*result) {
       if (current.size() > 1 && std::ranges::any_of(current, is_rejected)) {
         isolate_rejected_messages(batches);
       }
     } else if (current.size() == 1) {
-      return_failed_message(*current.front(), result->error());
+      return_failed_message(*current.front(), result->error(), attempt_time);
     } else {
       Batch first_half(current.begin(), current.begin() + std::ssize(current) / 2);
       current.erase(current.begin(), current.begin() + std::ssize(first_half));
@@ -266,24 +368,21 @@ void ConsumerWorker::isolate_rejected_messages(std::vector<Batch>& batches) {
 }
 
 Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
-  if (!connection_) {
-    auto connection = database_.open_connection(ConnectionPurpose::apply);
-    if (!connection) {
-      return connection.error();
-    }
-    connection_ = std::move(*connection);
+  if (const Status status = open_connection(); !status) {
+    return status.error();
   }
   std::vector<Receipt> receipts;
   for (const PendingMessage* pending : batch) {
     receipts.push_back(pending->receipt);
   }
-  RowTransaction rows(database_.dialect, *connection_, {});
-  for (const char* text : database_.dialect.begin_apply) {
-    rows.queue_statement({text});
-  }
+  WorkerTransaction rows(store_, *this, *connection_, process_id_);
   const auto claims = pullwire::claim_receipts(rows, receipts);
   if (!claims) {
     return claims.error();
+  }
+  if (batch.front()->may_be_blocked && database_.dialect.limit_lock_wait != nullptr) {
+    rows.queue_statement(
+        {database_.dialect.limit_lock_wait, {get_lock_timeout_ms(batch.front()->message)}});
   }
   Result<bool> is_committed = false;
   if (std::ranges::count(*claims, ClaimResult::granted) == std::ssize(batch)) {
@@ -309,7 +408,7 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
 
 void ConsumerWorker::roll_back_transaction() {
   if (!connection_->run_statement({"ROLLBACK"})) {
-    connection_.reset();
+    abandon_connection();
   }
 }
 
@@ -318,7 +417,8 @@ void ConsumerWorker::return_message(PendingMessage& pending, std::optional<Durat
   returned_.add_message(std::move(pending));
 }
 
-void ConsumerWorker::return_failed_message(PendingMessage& pending, const Error& error) {
+void ConsumerWorker::return_failed_message(PendingMessage& pending, const Error& error,
+                                           Duration attempt_time) {
   const Message& message = pending.message;
   log_warning(options_, "cannot apply the message with tag " + std::to_string(message.tag()) +
                             " of " + message.sender_name() + ": " + error.message);
@@ -328,9 +428,11 @@ void ConsumerWorker::return_failed_message(PendingMessage& pending, const Error&
   if (failed_ids_.size() >= kMaxFailedIdCount) {
     failed_ids_.clear();
   }
-  failed_ids_.insert(message.id());
-  return_message(pending, is_database_at_fault(error) ? std::optional(get_retry_delay(message))
-                                                      : std::nullopt);
+  failed_ids_[message.id()] = pending.may_be_blocked;
+  const Duration delay =
+      std::clamp(message.delivery_count() > 1 ? kRetryDelayFactor * attempt_time : Duration(),
+                 get_retry_delay(message), kMaxRetryDelay);
+  return_message(pending, is_database_at_fault(error) ? std::optional(delay) : std::nullopt);
 }
 
 }  // namespace pullwire::sql

@@ -1,9 +1,11 @@
 // Applies batches of messages on one database connection, and isolates those that fail.
 #pragma once
 
+#include <chrono>
+#include <map>
 #include <set>
 
-#include "sql_connection.hpp"
+#include "sql_receipt_store.hpp"
 
 namespace pullwire::sql {
 
@@ -22,6 +24,8 @@ struct PendingMessage {
   Receipt receipt;
   /// For a returned message. Without a delay, its release counts toward the delivery limit.
   std::optional<Duration> release_delay = Duration::zero();
+  /// Whether its failures are the database's fault, and one was slow, as after a wait for a lock.
+  bool may_be_blocked = false;
 };
 
 /// Messages that go back to the receiver.
@@ -37,10 +41,10 @@ struct ReturnedMessages {
 /// Not thread-safe.
 class ConsumerWorker {
  public:
-  /// `wait_for_retry` returns false if the consumer is closing.
-  ConsumerWorker(const Database& database, const ConsumerOptions& options,
-                 std::function<bool()> wait_for_retry)
-      : database_(database), options_(options), wait_for_retry_(std::move(wait_for_retry)) {}
+  /// `is_past_deadline` returns true once the consumer may start no further transaction.
+  ConsumerWorker(ConsumerStore& store, const ConsumerOptions& options,
+                 std::function<bool()> is_past_deadline)
+      : store_(store), options_(options), is_past_deadline_(std::move(is_past_deadline)) {}
 
   /// Settles each of `messages`, or returns it.
   ReturnedMessages apply_messages(std::vector<PendingMessage> messages);
@@ -48,6 +52,7 @@ class ConsumerWorker {
   void maintain_connection();
 
  private:
+  using Clock = std::chrono::steady_clock;
   using Batch = std::vector<PendingMessage*>;
 
   void apply_batch(Batch batch);
@@ -57,18 +62,26 @@ class ConsumerWorker {
   /// An outer error is an outage, and an inner one a failure after the claims. Without an error,
   /// the messages that are still in `batch` need another transaction.
   Result<Status> run_transaction(Batch& batch);
+  Status open_connection();
+  void abandon_connection();
+  /// Returns whether the outage has lasted long enough to be reported.
+  bool record_outage(const Error& error);
+  void end_outage();
   void roll_back_transaction();
   void return_message(PendingMessage& pending, std::optional<Duration> delay);
-  void return_failed_message(PendingMessage& pending, const Error& error);
+  void return_failed_message(PendingMessage& pending, const Error& error, Duration attempt_time);
 
-  const Database& database_;
+  ConsumerStore& store_;
+  const Database& database_ = store_.get_database();
   const ConsumerOptions& options_;
-  std::function<bool()> wait_for_retry_;
+  std::function<bool()> is_past_deadline_;
   std::unique_ptr<Connection> connection_;
+  std::int64_t process_id_ = 0;
   ReturnedMessages returned_;
-  /// Each of these messages gets a transaction of its own when it comes again.
-  std::set<MessageId> failed_ids_;
-  bool is_in_outage_ = false;
+  /// Each of these messages gets a transaction of its own when it comes again. The value is
+  /// `PendingMessage::may_be_blocked`.
+  std::map<MessageId, bool> failed_ids_;
+  std::optional<Clock::time_point> outage_start_time_;
 };
 
 }  // namespace pullwire::sql

@@ -72,6 +72,16 @@ constexpr std::array kCreateTables{
 
 /// The lock makes a migration wait for the writes that have passed the check.
 constexpr std::array kGuardLegacyTables{
+    // A restore of a dump of version 1 keeps the newer tables, whose receipts then lack their
+    // effects.
+    R"(DO $$ BEGIN
+         IF EXISTS (SELECT FROM pullwire_rows)
+            AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_migration'
+                            AND tgrelid = 'pullwire_senders'::regclass)
+            AND NOT EXISTS (SELECT FROM pullwire_senders WHERE owner_id = 'pullwire-schema2') THEN
+           TRUNCATE pullwire_rows, pullwire_keys;
+         END IF;
+       END $$)",
     "CREATE INDEX IF NOT EXISTS pullwire_receipts_by_stream ON pullwire_receipts (stream_id)",
     R"(CREATE OR REPLACE FUNCTION pullwire_refuse_migrated_sender() RETURNS trigger AS $$ BEGIN
          IF (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name FOR SHARE)
@@ -88,6 +98,29 @@ constexpr std::array kGuardLegacyTables{
            FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender();
        EXCEPTION WHEN duplicate_object THEN
        END $$)"};
+
+/// pg_restore creates a table's primary key after its rows. The first statement keeps the tables
+/// from being dropped until the transaction ends.
+constexpr const char* kVerifySchema = R"(
+  DO $$ DECLARE
+    version BIGINT := (SELECT schema_version FROM pullwire_store);
+    tables OID[] := ARRAY[to_regclass('pullwire_rows'), to_regclass('pullwire_keys')];
+  BEGIN
+    PERFORM FROM pullwire_rows, pullwire_keys WHERE false;
+    IF version = 1 THEN
+      tables := tables || to_regclass('pullwire_senders')::oid;
+    END IF;
+    IF version IS NULL
+       OR (SELECT count(*) FROM pg_index WHERE indrelid = ANY(tables) AND indisprimary)
+          < cardinality(tables)
+       OR num_nulls(to_regproc('pullwire_lock_rows'), to_regproc('pullwire_read_rows'),
+                    to_regproc('pullwire_list_rows'), to_regproc('pullwire_replace_rows')) > 0
+       OR version = 1 AND NOT EXISTS (
+            SELECT FROM pg_trigger WHERE tgrelid = tables[3] AND tgname = 'pullwire_migration') THEN
+      RAISE object_not_in_prerequisite_state USING MESSAGE =
+        'the pullwire_* tables lack a row, primary key, function or trigger, as during a restore';
+    END IF;
+  END $$)";
 
 constexpr const char* kReplaceRows = "SELECT pullwire_replace_rows($1, $2, $3)";
 
@@ -113,10 +146,24 @@ constexpr sql::Dialect kDialect{
     .begin_apply = kBeginApply,
     .end_apply = "CLOSE pullwire_open_transaction",
     .prepare_commit = kRequireDurableCommit,
+    .suspend_apply_settings = R"(
+      SELECT set_config('pullwire.' || name, current_setting(name), true), set_config(name, NULL, true)
+      FROM unnest('{role, search_path}'::text[]) AS name)",
+    .resume_apply_settings = R"(
+      SELECT set_config(name, current_setting('pullwire.' || name), true)
+      FROM unnest('{role, search_path}'::text[]) AS name)",
+    .limit_statement_time = "SELECT set_config('statement_timeout', $1::text, true)",
+    .limit_lock_wait = "SELECT set_config('lock_timeout', $1::text, true)",
     .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('pullwire_store'))",
+    // CREATE ... IF NOT EXISTS looks only at the first schema of the path.
+    .select_store_schema = R"(
+      SELECT set_config('search_path', relnamespace::regnamespace::text, true) FROM pg_class
+      WHERE oid = to_regclass('pullwire_store'))",
     .create_tables = kCreateTables,
     .guard_legacy_tables = kGuardLegacyTables,
+    .verify_schema = kVerifySchema,
     .lock_rows = "SELECT pullwire_lock_rows($1)",
+    .abort_transaction = "DO 'BEGIN RAISE serialization_failure; END'",
     .read_rows = "SELECT * FROM pullwire_read_rows($1)",
     .list_rows = "SELECT * FROM pullwire_list_rows($1, $2, $3, $4)",
     .insert_rows = R"(
@@ -137,16 +184,27 @@ constexpr sql::Dialect kDialect{
     .get_process_id = "SELECT pg_backend_pid()",
     // Only row locks count: a process that holds a table lock is an administrator's. A row's xmax
     // names its holder, so that all holders end at once and not one after another.
+    // The timeout $2 applies to a holder that waits for its client. One that runs or commits ends
+    // by itself, and terminating those on a slow server causes more takeovers, so they get 20 times
+    // as long. Unlike pg_stat_activity, pg_locks shows the waiter to every role. A start in the
+    // future means that the server's clock was set back.
     .terminate_blockers = R"(
       WITH waiter AS MATERIALIZED (
-        SELECT pid FROM pg_stat_activity WHERE pid = $1 AND wait_event IN ('transactionid', 'tuple')),
+        SELECT pid FROM pg_locks
+        WHERE pid = $1 AND NOT granted AND locktype IN ('transactionid', 'tuple')),
       holders AS MATERIALIZED (
         SELECT holder.pid FROM waiter, pg_stat_activity AS holder
-        WHERE holder.pid <> waiter.pid
-          AND coalesce(holder.xact_start <= now() - $2 * interval '1 ms', $3 = 1)
+        WHERE holder.pid <> waiter.pid AND holder.pid <> ALL($4::text::int[])
+          AND coalesce(holder.pid = ANY($5::text::int[]), true)
+          AND coalesce(CASE WHEN holder.xact_start > clock_timestamp() THEN NULL
+                            WHEN holder.wait_event_type = 'Client'
+                            THEN now() - holder.state_change >= $2 * interval '1 ms'
+                                 OR now() - holder.xact_start >= $2 * interval '20 ms'
+                            ELSE now() - holder.xact_start >= $2 * interval '20 ms' END, $3 = 1)
           AND (holder.pid = ANY(pg_blocking_pids(waiter.pid))
-               OR holder.backend_xid IN (SELECT xmax FROM pullwire_rows WHERE key = ANY($4))))
-      SELECT pg_terminate_backend(pid) FROM holders)"};
+               OR holder.backend_xid IN (SELECT xmax FROM pullwire_rows WHERE key = ANY($6))))
+      SELECT pg_terminate_backend(pid) FROM holders)",
+    .assume_login_role = "SELECT set_config('role', 'none', true)"};
 
 /// $1 is 1 to limit the settings to the transaction. With the TCP timeouts, the server frees the
 /// locks of a client that has vanished within seconds, not two hours.
@@ -189,7 +247,7 @@ Result<sql::Database> make_database(const StoreOptions& options) {
                         timeout = options.statement_timeout](sql::ConnectionPurpose purpose) {
                          return open_connection(*connector, timeout, purpose);
                        },
-                       options.takeover_timeout};
+                       options.takeover_timeout, options.statement_timeout};
 }
 
 }  // namespace

@@ -50,14 +50,28 @@ struct Dialect {
   const char* end_apply;
   /// Makes the COMMIT that follows it durable. Null if each one is.
   const char* prepare_commit;
+  /// The first undoes the settings of `apply` that hide the store's tables, and the second restores
+  /// them. Null if there are none.
+  const char* suspend_apply_settings;
+  const char* resume_apply_settings;
+  /// Sets the transaction's statement timeout to $1 ms. Null if `lock_rows` is.
+  const char* limit_statement_time;
+  /// The same for each wait for a lock.
+  const char* limit_lock_wait;
   /// Serialises concurrent schema creation.
   const char* lock_schema;
+  /// Makes the transaction create its objects beside an existing pullwire_store.
+  const char* select_store_schema;
   /// These two can be repeated. The second is for a database with the tables of schema version 1.
   std::span<const char* const> create_tables;
   std::span<const char* const> guard_legacy_tables;
+  /// Fails unless all that these two create is complete, which it is not during a restore.
+  const char* verify_schema;
 
   /// Takes a batch of keys. Null if a transaction holds the only write lock.
   const char* lock_rows;
+  /// Fails, and so frees those locks. Null if `lock_rows` is.
+  const char* abort_transaction;
   /// Takes a batch of keys, and returns key, version and value. A row with an empty key has the
   /// incarnation as its version.
   const char* read_rows;
@@ -75,11 +89,14 @@ struct Dialect {
   /// Takes a batch of stream ids.
   const char* find_legacy_streams;
 
-  /// These two are null if no transaction can be ended from outside. The second ends those that
-  /// delay server process $1, or hold a lock on a batch of keys, and began at least $2 ms ago.
-  /// If $3 is 1, it also ends those whose age is hidden.
+  /// These three are null if no transaction can be ended from outside. The second ends those that
+  /// delay server process $1, or hold a lock on a batch of keys, and have been stalled for $2 ms.
+  /// If $3 is 1, it also ends those whose age is unknown. It spares the processes in the array $4,
+  /// and unless $5 is NULL, all that are not in that array.
   const char* get_process_id;
   const char* terminate_blockers;
+  /// Makes the following statements of the call run as the user who logged in.
+  const char* assume_login_role;
 };
 
 enum class ConnectionPurpose : std::uint8_t {
@@ -97,6 +114,7 @@ struct Database {
   const Dialect& dialect;
   ConnectionFactory open_connection;
   Duration takeover_timeout{};
+  Duration statement_timeout{};
 };
 
 }  // namespace pullwire::sql

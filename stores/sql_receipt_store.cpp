@@ -1,9 +1,13 @@
 #include "sql_receipt_store.hpp"
 
 #include <sys/random.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <mutex>
+#include <utility>
 
 #include "sql_transaction.hpp"
 
@@ -17,6 +21,9 @@ using Clock = std::chrono::steady_clock;
 constexpr std::int64_t kLegacySchemaVersion = 1;
 constexpr std::int64_t kSchemaVersion = 2;
 constexpr std::chrono::seconds kIdleConnectionTimeout{10};
+/// A pooled connection checks again after this long that it leads to the complete store.
+constexpr std::chrono::seconds kVerificationInterval{1};
+constexpr std::chrono::milliseconds kMinAbandonedWait{500};
 
 constexpr const char* kCreateStoreTable = R"(
   CREATE TABLE IF NOT EXISTS pullwire_store (
@@ -26,7 +33,6 @@ constexpr const char* kCreateStoreTable = R"(
 constexpr const char* kInsertStore =
     "INSERT INTO pullwire_store VALUES (1, $1, $2) ON CONFLICT DO NOTHING";
 constexpr const char* kSelectStore = "SELECT schema_version, store_id FROM pullwire_store";
-constexpr const char* kProbeTables = "SELECT 1 FROM pullwire_rows WHERE 1 = 0";
 
 struct StoreRow {
   UniqueId id;
@@ -61,6 +67,7 @@ Result<StoreRow> create_tables(const Dialect& dialect, Connection& connection) {
   }
   auto store = read_store_row(connection, {{dialect.begin_write},
                                            {dialect.lock_schema},
+                                           {dialect.select_store_schema},
                                            {kCreateStoreTable},
                                            {kInsertStore, {kSchemaVersion, encode_id(new_id)}}});
   if (!store) {
@@ -75,75 +82,176 @@ Result<StoreRow> create_tables(const Dialect& dialect, Connection& connection) {
       statements.push_back({text});
     }
   }
-  statements.push_back({"COMMIT"});
+  statements.push_back({dialect.verify_schema});
+  append_commit(dialect, statements);
   return read_store_row(connection, std::move(statements));
 }
 
 struct PooledConnection {
   std::unique_ptr<Connection> connection;
   /// As the server knows it. A connection pooler shows its clients another one.
-  Value process_id;
+  std::int64_t process_id = 0;
   bool has_legacy_tables = false;
   Clock::time_point use_time;
+  Clock::time_point verification_time;
 };
 
-class SqlReceiptStore final : public ReceiptStore {
+/// The child of a `fork` neither uses nor destroys its copy, whose connections are the parent's.
+struct ConnectionPool {
+  const pid_t owner_process_id = getpid();
+  std::mutex mutex;
+  std::vector<PooledConnection> idle_connections;
+  StoreActivity activity;
+};
+
+class SqlReceiptStore final : public ConsumerStore {
  public:
   SqlReceiptStore(Database database, const UniqueId& id)
       : database_(std::move(database)), id_(id) {}
+  SqlReceiptStore(const SqlReceiptStore&) = delete;
+  SqlReceiptStore& operator=(const SqlReceiptStore&) = delete;
+  ~SqlReceiptStore() override { delete &get_pool(); }
 
   UniqueId get_id() const override { return id_; }
   bool is_durable() const override { return true; }
   Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override;
 
-  /// Checks that a new connection leads to this store.
-  Result<PooledConnection> adopt_connection(std::unique_ptr<Connection> connection) const {
-    const Result<StoreRow> store = read_store_row(*connection, {});
-    if (store && store->id != id_) {
-      return Error{ErrorCode::store_mismatch, "the database now holds receipt store " +
-                                                  to_string(store->id) + ", not " + to_string(id_)};
+  const Database& get_database() const override { return database_; }
+  StoreActivity& get_activity() override { return get_pool().activity; }
+
+  Result<WorkerConnection> open_worker_connection() override {
+    has_workers_ = true;
+    auto opened = open_connection(ConnectionPurpose::apply);
+    if (!opened) {
+      return opened.error();
     }
+    return WorkerConnection{std::move(opened->connection), opened->process_id};
+  }
+
+  void terminate_abandoned_blockers(std::int64_t process_id, Duration wait_time) override {
+    if (wait_time < kMinAbandonedWait) {
+      return;
+    }
+    if (std::string ids = get_activity().format_abandoned_ids(); ids != "{}") {
+      std::ignore = terminate_blockers(process_id, wait_time, std::move(ids), {});
+    }
+  }
+
+  /// Checks that a new connection leads to this store.
+  Result<PooledConnection> adopt_connection(std::unique_ptr<Connection> connection) {
+    PooledConnection pooled{std::move(connection)};
+    const Status status = verify_connection(pooled);
     const char* query = database_.dialect.get_process_id;
     const auto rows =
-        store ? connection->run_statement({query != nullptr ? query : "SELECT 0"}) : store.error();
+        status ? pooled.connection->run_statement({query != nullptr ? query : "SELECT 0"})
+               : status.error();
     if (!rows) {
       return rows.error();
     }
-    return PooledConnection{std::move(connection), rows->at(0).at(0), store->has_legacy_tables};
+    pooled.process_id = std::get<std::int64_t>(rows->at(0).at(0));
+    get_activity().mark_idle(pooled.process_id);
+    return pooled;
   }
 
   void return_connection(PooledConnection connection) {
-    const std::scoped_lock lock(mutex_);
+    ConnectionPool& pool = get_pool();
+    const std::scoped_lock lock(pool.mutex);
     connection.use_time = Clock::now();
-    std::erase_if(idle_connections_, [&](const PooledConnection& idle) {
+    std::erase_if(pool.idle_connections, [&](const PooledConnection& idle) {
       return connection.use_time > idle.use_time + kIdleConnectionTimeout;
     });
-    idle_connections_.push_back(std::move(connection));
+    pool.idle_connections.push_back(std::move(connection));
   }
 
  private:
   class Transaction;
 
-  Result<PooledConnection> take_connection() {
-    if (const std::scoped_lock lock(mutex_); !idle_connections_.empty()) {
-      PooledConnection connection = std::move(idle_connections_.back());
-      idle_connections_.pop_back();
-      return connection;
+  ConnectionPool& get_pool() {
+    ConnectionPool* pool = pool_;
+    if (pool->owner_process_id != getpid()) {
+      auto replacement = std::make_unique<ConnectionPool>();
+      if (pool_.compare_exchange_strong(pool, replacement.get())) {
+        pool = replacement.release();
+      }
     }
-    auto connection = database_.open_connection(ConnectionPurpose::receipts);
+    return *pool;
+  }
+
+  Status verify_connection(PooledConnection& pooled) const {
+    const Result<StoreRow> store =
+        read_store_row(*pooled.connection, {{database_.dialect.verify_schema}});
+    if (!store) {
+      return store.error();
+    }
+    if (store->id != id_) {
+      return Error{ErrorCode::store_mismatch, "the database now holds receipt store " +
+                                                  to_string(store->id) + ", not " + to_string(id_)};
+    }
+    pooled.has_legacy_tables = store->has_legacy_tables;
+    pooled.verification_time = Clock::now();
+    return {};
+  }
+
+  Result<PooledConnection> open_connection(ConnectionPurpose purpose) {
+    auto connection = database_.open_connection(purpose);
     return connection ? adopt_connection(std::move(*connection)) : connection.error();
+  }
+
+  Result<PooledConnection> take_connection() {
+    ConnectionPool& pool = get_pool();
+    PooledConnection pooled;
+    if (const std::scoped_lock lock(pool.mutex); !pool.idle_connections.empty()) {
+      pooled = std::move(pool.idle_connections.back());
+      pool.idle_connections.pop_back();
+    }
+    if (!pooled.connection) {
+      return open_connection(ConnectionPurpose::receipts);
+    }
+    if (Clock::now() > pooled.verification_time + kVerificationInterval) {
+      if (const Status status = verify_connection(pooled); !status) {
+        close_idle_connections();
+        return status.error();
+      }
+    }
+    return pooled;
   }
 
   /// After a server restart, all are broken.
   void close_idle_connections() {
-    const std::scoped_lock lock(mutex_);
-    idle_connections_.clear();
+    ConnectionPool& pool = get_pool();
+    const std::scoped_lock lock(pool.mutex);
+    pool.idle_connections.clear();
+  }
+
+  /// `target_ids` is $5 of `Dialect::terminate_blockers`.
+  Status terminate_blockers(std::int64_t process_id, Duration wait_time, Value target_ids,
+                            std::vector<std::string> keys) {
+    // The age of another role's transaction is hidden, but it is at least the time of this wait.
+    const bool has_timed_out = wait_time >= database_.takeover_timeout;
+    const auto min_age_ms = database_.takeover_timeout / std::chrono::milliseconds(1);
+    // A batch cannot be empty, and no row has this key.
+    keys.emplace_back();
+    const Statement statement{database_.dialect.terminate_blockers,
+                              {process_id, min_age_ms, make_value(has_timed_out),
+                               get_activity().format_active_ids(), std::move(target_ids)},
+                              make_key_batch(keys)};
+    auto other = take_connection();
+    auto rows = other ? other->connection->run_statement(statement) : other.error();
+    if (other && !rows) {
+      // After SET ROLE, only the user who logged in may have the right to end its own sessions.
+      rows = other->connection->run_statements(
+          std::vector<Statement>{{database_.dialect.assume_login_role}, statement}, {});
+    }
+    if (rows) {
+      return_connection(std::move(*other));
+    }
+    return rows || !has_timed_out ? Status() : rows.error();
   }
 
   Database database_;
   UniqueId id_;
-  std::mutex mutex_;
-  std::vector<PooledConnection> idle_connections_;
+  std::atomic<bool> has_workers_ = false;
+  std::atomic<ConnectionPool*> pool_ = new ConnectionPool;
 };
 
 class SqlReceiptStore::Transaction final : public RowTransaction {
@@ -155,13 +263,22 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
         kind_(kind),
         is_open_(kind != TransactionKind::read) {
     if (is_open_) {
+      store.get_activity().mark_active(pooled_.process_id);
       queue_statement({store.database_.dialect.begin_write});
+    }
+    // A restore fences every other kind, by the incarnation.
+    if (kind == TransactionKind::takeover) {
+      queue_statement({store.database_.dialect.verify_schema});
     }
   }
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
 
   ~Transaction() override {
+    store_.get_activity().mark_idle(pooled_.process_id);
+    if (kind_ != TransactionKind::read && (has_failed() || is_open_)) {
+      store_.get_activity().mark_abandoned(pooled_.process_id);
+    }
     if (has_failed()) {
       store_.close_idle_connections();
     } else if (!is_open_) {
@@ -172,6 +289,11 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
   Status lock_rows(std::span<const std::string> keys) override {
     if (kind_ == TransactionKind::takeover) {
       locked_keys_.insert(locked_keys_.end(), keys.begin(), keys.end());
+    } else if (kind_ == TransactionKind::write && store_.has_workers_ && !has_started() &&
+               store_.database_.dialect.lock_rows != nullptr) {
+      if (Status status = wait_for_workers(keys); !status) {
+        return status;
+      }
     }
     return RowTransaction::lock_rows(keys);
   }
@@ -190,38 +312,50 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
   }
 
  private:
+  /// Tries to lock `keys` for as long as a worker of this process has one of them, since a slow
+  /// `apply` is no failure of the store. It must precede all other statements.
+  Status wait_for_workers(std::span<const std::string> keys) {
+    const Database& database = store_.database_;
+    const std::int64_t timeout_ms = std::clamp<std::int64_t>(
+        database.statement_timeout / std::chrono::milliseconds(1), 2, INT32_MAX);
+    for (bool is_locked = true; is_locked;) {
+      is_locked = store_.get_activity().is_locked_by_worker(keys);
+      queue_statement({database.dialect.limit_statement_time, {timeout_ms / 2}});
+      std::ignore = RowTransaction::lock_rows(keys);
+      queue_statement({database.dialect.limit_statement_time, {timeout_ms}});
+      const auto rows = run_statements();
+      if (rows || !roll_back()) {
+        return rows ? Status() : rows.error();
+      }
+      queue_statement({database.dialect.begin_write});
+      is_locked = is_locked || store_.get_activity().is_locked_by_worker(keys);
+    }
+    return {};
+  }
+
   /// A paused or unreachable former owner would hold its row locks indefinitely.
   Status handle_wait(Duration wait_time) override {
-    const Database& database = store_.database_;
-    if (kind_ != TransactionKind::takeover) {
-      return {};
+    if (kind_ == TransactionKind::write) {
+      store_.terminate_abandoned_blockers(pooled_.process_id, wait_time);
     }
-    // The age of another role's transaction is hidden, but it is at least the time of this wait.
-    const bool has_timed_out = wait_time >= database.takeover_timeout;
-    const auto min_age_ms = database.takeover_timeout / std::chrono::milliseconds(1);
-    auto other = store_.take_connection();
-    const auto rows = other ? other->connection->run_statement(
-                                  {database.dialect.terminate_blockers,
-                                   {pooled_.process_id, min_age_ms, make_value(has_timed_out)},
-                                   make_key_batch(locked_keys_)})
-                            : other.error();
-    if (rows) {
-      store_.return_connection(std::move(*other));
-    }
-    return rows || !has_timed_out ? Status() : rows.error();
+    return kind_ == TransactionKind::takeover
+               ? store_.terminate_blockers(pooled_.process_id, wait_time, {}, locked_keys_)
+               : Status();
   }
 
   SqlReceiptStore& store_;
   PooledConnection pooled_;
   TransactionKind kind_;
   bool is_open_;
-  /// Starts with a key that no row has, because a batch cannot be empty.
-  std::vector<std::string> locked_keys_{""};
+  std::vector<std::string> locked_keys_;
 };
 
 Result<std::unique_ptr<ReceiptTransaction>> SqlReceiptStore::begin_transaction(
     TransactionKind kind) {
-  auto connection = take_connection();
+  // The receiver then reports the outage, and its senders move to their standbys.
+  const Status status =
+      kind == TransactionKind::read ? Status() : get_activity().get_worker_status();
+  auto connection = status ? take_connection() : status.error();
   if (!connection) {
     return connection.error();
   }
@@ -231,11 +365,12 @@ Result<std::unique_ptr<ReceiptTransaction>> SqlReceiptStore::begin_transaction(
 
 }  // namespace
 
-Result<std::shared_ptr<ReceiptStore>> open_receipt_store(Database database) {
+Result<std::shared_ptr<ConsumerStore>> open_consumer_store(Database database) {
   // Opening an existing store needs neither the write lock nor the privilege to create tables.
   auto connection = database.open_connection(ConnectionPurpose::setup);
-  Result<StoreRow> row =
-      connection ? read_store_row(**connection, {{kProbeTables}}) : connection.error();
+  Result<StoreRow> row = connection
+                             ? read_store_row(**connection, {{database.dialect.verify_schema}})
+                             : connection.error();
   if (connection && !row) {
     // A connection is not used again after an error.
     connection = database.open_connection(ConnectionPurpose::setup);
@@ -250,7 +385,15 @@ Result<std::shared_ptr<ReceiptStore>> open_receipt_store(Database database) {
     return pooled.error();
   }
   store->return_connection(std::move(*pooled));
-  return std::shared_ptr<ReceiptStore>(std::move(store));
+  return std::shared_ptr<ConsumerStore>(std::move(store));
+}
+
+Result<std::shared_ptr<ReceiptStore>> open_receipt_store(Database database) {
+  auto store = open_consumer_store(std::move(database));
+  if (!store) {
+    return store.error();
+  }
+  return std::shared_ptr<ReceiptStore>(std::move(*store));
 }
 
 }  // namespace pullwire::sql

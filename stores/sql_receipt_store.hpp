@@ -3,9 +3,28 @@
 
 #include <memory>
 
+#include "sql_activity.hpp"
 #include "sql_connection.hpp"
 
 namespace pullwire::sql {
+
+struct WorkerConnection {
+  std::unique_ptr<Connection> connection;
+  std::int64_t process_id = 0;
+};
+
+/// The store as the workers of its consumer use it.
+class ConsumerStore : public ReceiptStore {
+ public:
+  virtual const Database& get_database() const = 0;
+  virtual StoreActivity& get_activity() = 0;
+  virtual Result<WorkerConnection> open_worker_connection() = 0;
+  /// Call it while server process `process_id` waits for a result. It ends the abandoned
+  /// transactions that block it.
+  virtual void terminate_abandoned_blockers(std::int64_t process_id, Duration wait_time) = 0;
+};
+
+Result<std::shared_ptr<ConsumerStore>> open_consumer_store(Database database);
 
 /// Creates the tables if needed. The store keeps one connection for each concurrent caller.
 Result<std::shared_ptr<ReceiptStore>> open_receipt_store(Database database);

@@ -42,6 +42,23 @@ Result<LegacyReceipt> take_legacy_receipt(Row& row) {
                        .rejection_reason = take_column<Blob>(row, 8).bytes};
 }
 
+/// Takes no lock and writes nothing.
+class DryRunTransaction final : public RowTransaction {
+ public:
+  using RowTransaction::RowTransaction;
+  Status lock_rows(std::span<const std::string> /*keys*/) override { return {}; }
+  Status write_rows(std::vector<StoredRow> /*rows*/) override { return {}; }
+};
+
+Result<std::vector<ClaimResult>> run_claims(RowTransaction&& transaction,
+                                            std::span<const Receipt> receipts) {
+  auto results = pullwire::claim_receipts(transaction, receipts);
+  if (const auto rows = results ? transaction.run_statements() : results.error(); !rows) {
+    return results ? Error{ErrorCode::storage, rows.error().message} : rows.error();
+  }
+  return results;
+}
+
 }  // namespace
 
 std::vector<Row> make_key_batch(std::span<const std::string> keys) {
@@ -127,11 +144,21 @@ Status RowTransaction::write_rows(std::vector<StoredRow> rows) {
   return {};
 }
 
-void RowTransaction::queue_commit() {
-  if (dialect_.prepare_commit != nullptr) {
-    queue_statement({dialect_.prepare_commit});
+Status RowTransaction::roll_back() {
+  has_failed_ = false;
+  const auto rows = run_query({"ROLLBACK"});
+  return rows ? Status() : rows.error();
+}
+
+void append_commit(const Dialect& dialect, std::vector<Statement>& statements) {
+  if (dialect.prepare_commit != nullptr) {
+    statements.push_back({dialect.prepare_commit});
   }
-  queue_statement({"COMMIT"});
+  statements.push_back({"COMMIT"});
+}
+
+void RowTransaction::queue_commit() {
+  append_commit(dialect_, statements_);
 }
 
 Status RowTransaction::commit() {
@@ -182,6 +209,7 @@ Result<std::vector<Row>> RowTransaction::run_statements() {
   auto rows =
       connection_.run_statements(std::exchange(statements_, {}),
                                  [this](Duration wait_time) { return handle_wait(wait_time); });
+  has_started_ = true;
   has_failed_ = has_failed_ || !rows;
   return rows;
 }
@@ -206,10 +234,30 @@ Result<std::vector<ClaimResult>> claim_receipts(const Dialect& dialect, Connecti
   for (const ReceiptClaim& claim : claims) {
     receipts.emplace_back(claim.receipt).ownership.epoch = claim.epoch;
   }
-  RowTransaction transaction(dialect, connection, std::move(statements));
-  auto results = pullwire::claim_receipts(transaction, receipts);
-  if (const auto rows = results ? transaction.run_statements() : results.error(); !rows) {
-    return results ? Error{ErrorCode::storage, rows.error().message} : rows.error();
+  if (dialect.lock_rows == nullptr) {
+    return run_claims({dialect, connection, std::move(statements)}, receipts);
+  }
+  // A fenced claim must keep no lock: the owner would wait for it, and no takeover would end it.
+  auto results =
+      run_claims(DryRunTransaction(dialect, connection, std::move(statements)), receipts);
+  std::vector<Receipt> owned;
+  for (std::size_t index = 0; results && index < receipts.size(); ++index) {
+    if ((*results)[index] != ClaimResult::fenced) {
+      owned.push_back(std::move(receipts[index]));
+    }
+  }
+  auto owned_results = results ? run_claims({dialect, connection, {}}, owned) : results;
+  if (!owned_results) {
+    return owned_results;
+  }
+  if (std::ranges::count(*owned_results, ClaimResult::fenced) != 0) {
+    std::ignore = connection.run_statement({dialect.abort_transaction});
+    return Error{ErrorCode::storage,
+                 "a connection was taken over during claim_receipts; roll back"};
+  }
+  auto next = owned_results->begin();
+  for (ClaimResult& result : *results) {
+    result = result == ClaimResult::fenced ? result : *next++;
   }
   return results;
 }

@@ -32,6 +32,10 @@ class RowTransaction : public ReceiptTransaction {
   /// A WaitCallback.
   virtual Status handle_wait(Duration /*wait_time*/) { return {}; }
   bool has_failed() const { return has_failed_; }
+  /// Whether a statement has been sent.
+  bool has_started() const { return has_started_; }
+  /// Ends a failed transaction, so that the next statement may begin another.
+  Status roll_back();
 
  private:
   /// Like `run_statements`, with errors that blame the storage.
@@ -43,8 +47,11 @@ class RowTransaction : public ReceiptTransaction {
   std::vector<Statement> statements_;
   std::uint64_t incarnation_ = connection_.get_incarnation();
   bool has_failed_ = false;
+  bool has_started_ = false;
 };
 
+/// Appends the statements of a durable commit.
+void append_commit(const Dialect& dialect, std::vector<Statement>& statements);
 /// Returns a batch with one column.
 std::vector<Row> make_key_batch(std::span<const std::string> keys);
 Value encode_id(const UniqueId& id);

@@ -44,8 +44,10 @@ constexpr sql::Dialect kDialect{
     .begin_apply = kBeginApply,
     .end_apply = "SELECT pullwire_guard_transaction(0)",
     .lock_schema = "SELECT 1",
+    .select_store_schema = "SELECT 1",
     .create_tables = kCreateTables,
     .guard_legacy_tables = kGuardLegacyTables,
+    .verify_schema = "SELECT 1 FROM pullwire_rows WHERE 1 = 0",
     .read_rows = "SELECT key, version, value FROM pullwire_rows WHERE key = $1",
     .list_rows = R"(
       SELECT key, version, value, $1 FROM pullwire_rows WHERE key >= $2 AND key < $3

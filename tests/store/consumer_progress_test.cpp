@@ -1,4 +1,6 @@
 // The consumer keeps committing beside slow statements, locks and outages in PostgreSQL.
+#include <sys/socket.h>
+
 #include "tests/store/consumer_fixture.hpp"
 
 namespace pullwire {
@@ -51,6 +53,93 @@ TEST_F(ConsumerProgress, ACopyStatementFailsItsBatch) {
   send_message(connection_, 1);
   expect_delivered(sender_, 1);
   EXPECT_EQ(failure_count_, 2);
+}
+
+TEST_F(ConsumerProgress, AReplyCommitsAfterApplyHasChangedItsRoleAndSearchPath) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE ROLE tenant"));
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    transaction.execute("SET LOCAL search_path = tenant");
+    transaction.execute("SET LOCAL ROLE tenant");
+    transaction.set_reply(*messages.front(), "reference");
+    return Status();
+  }});
+  send_message(connection_, 1);
+  EXPECT_EQ(collect_completions(sender_, 1).front().reply(), "reference");
+}
+
+TEST_F(ConsumerProgress, AWorkerThatCannotConnectRaisesStorageFailed) {
+  ASSERT_TRUE(backend_.execute_sql(
+      "CREATE ROLE aggregator LOGIN; GRANT ALL ON SCHEMA public TO aggregator"));
+  backend_.store_options.connection_string += " user=aggregator";
+  open_consumer();
+  wait_for_event(sender_, EventKind::connected);
+  ASSERT_TRUE(backend_.execute_sql("ALTER ROLE aggregator NOLOGIN"));
+  send_message(connection_, 1);
+  wait_until([&] { return log_.contains("storage_failed"); });
+  ASSERT_TRUE(backend_.execute_sql("ALTER ROLE aggregator LOGIN"));
+  expect_delivered(sender_, 1);
+  wait_until([&] { return log_.contains("storage_recovered"); });
+}
+
+TEST_F(ConsumerProgress, TheRetriesOfABlockedMessageWaitOnlyBriefly) {
+  backend_.store_options.statement_timeout = 2s;
+  open_consumer();
+  ASSERT_TRUE(backend_.execute_sql("BEGIN; LOCK TABLE ledger"));
+  send_message(connection_, 1);
+  wait_until([&] { return log_.contains("due to lock timeout"); });
+  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
+  expect_delivered(sender_, 1);
+}
+
+// A duplicate of the socket hides the end of the connection from the server, as a pooler may.
+TEST_F(ConsumerProgress, AWorkerEndsTheTransactionThatItHasAbandoned) {
+  const auto duplicate = std::make_shared<std::atomic<int>>(-1);
+  open_consumer({.apply = [duplicate](sql::Transaction& transaction, Messages messages) {
+    if (*duplicate < 0) {
+      const int descriptor =
+          PQsocket(static_cast<PGconn*>(require_value(transaction.get_native_handle())));
+      *duplicate = ::dup(descriptor);
+      const int unconnected = ::socket(AF_UNIX, SOCK_STREAM, 0);
+      ::dup2(unconnected, descriptor);
+      ::close(unconnected);
+    }
+    return insert_messages(transaction, messages);
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  ::close(*duplicate);
+}
+
+TEST_F(ConsumerProgress, ACancellationWaitsForASlowApplyWithoutFailing) {
+  backend_.store_options.statement_timeout = 2s;
+  queue_batch({.apply = insert_messages}, {1});
+  ASSERT_THAT(sender_.cancel(message_ids_[1]), IsOk());
+  // The server's timeout ends each attempt to take the lock, and the same session makes the next.
+  const char* query =
+      "SELECT pid || ' ' || xact_start FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+  std::map<int, std::set<std::string>> attempts;
+  wait_until([&] {
+    const std::string attempt = query_value(query);
+    return !attempt.empty() && attempts[std::stoi(attempt)].insert(attempt).second &&
+           attempts[std::stoi(attempt)].size() == 2;
+  });
+  is_blocked_ = false;
+  EXPECT_THAT(collect_tags(2, Outcome::delivered), ::testing::Contains(0));
+}
+
+TEST_F(ConsumerProgress, CloseStartsNoTransactionAfterItsTimeout) {
+  const auto call_count = std::make_shared<std::atomic<int>>(0);
+  const auto apply = [call_count](sql::Transaction& /*transaction*/, Messages /*messages*/) {
+    if (++*call_count == 1) {
+      std::this_thread::sleep_for(3s);
+    }
+    return Error{ErrorCode::storage, "injected"};
+  };
+  queue_batch({.apply = apply}, {1, 2, 3, 4});
+  is_blocked_ = false;
+  wait_until([&] { return *call_count > 0; });
+  std::ignore = consumer_->close(0s);
+  EXPECT_EQ(*call_count, 1);
 }
 
 }  // namespace

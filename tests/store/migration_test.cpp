@@ -59,6 +59,28 @@ TEST(Migration, PostgresSchemaVersion1) {
   expect_first_fixture<PostgresBackend>("postgres-v1");
 }
 
+TEST(Migration, PostgresStoreInALaterSchemaOfTheSearchPath) {
+  const PostgresBackend backend;
+  load_fixture(backend, "postgres-v1");
+  ASSERT_TRUE(
+      backend.execute_sql("CREATE SCHEMA books; ALTER ROLE test SET search_path = books, public"));
+  EXPECT_EQ(TestConnection("gw", make_id(1)).read_outcomes(*require_value(backend.open_store())),
+            "0-4 consumed, 4-5 rejected 7 bad");
+}
+
+TEST(Migration, PostgresDropsLaterReceiptsAfterARestoreOfSchemaVersion1) {
+  const PostgresBackend backend;
+  for (int count = 0; count < 2; ++count) {
+    load_fixture(backend, "postgres-v1");
+    const auto store = require_value(backend.open_store());
+    TestConnection connection("gw", make_id(1));
+    EXPECT_EQ(connection.read_outcomes(*store), "0-4 consumed, 4-5 rejected 7 bad");
+    EXPECT_EQ(run_write(*store, connection.make_write({{5, 6}})), "5-6 consumed");
+    ASSERT_TRUE(
+        backend.execute_sql("DROP TABLE pullwire_store, pullwire_senders, pullwire_receipts"));
+  }
+}
+
 /// In these fixtures, "gw" started 1,300 times and sent one message each time, so that its first
 /// streams were evicted. Its last start sent three. "idle" started once, and sent three.
 struct EvictedFixture {

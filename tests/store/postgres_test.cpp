@@ -15,6 +15,9 @@ namespace {
 
 using ConnectionHandle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
 
+constexpr const char* kLockAllRows =
+    "SELECT count(*) > 0 FROM (SELECT FROM pullwire_rows FOR UPDATE NOWAIT) AS locked";
+
 class PostgresStore : public StoreTest<PostgresBackend> {
  protected:
   PostgresStore() { connection_.attach(*store_); }
@@ -67,7 +70,7 @@ class PostgresStore : public StoreTest<PostgresBackend> {
   }
 
   std::optional<ChildProcess> pooler_;
-  const std::string connection_string_ = backend_.server.get_connection_string();
+  std::string connection_string_ = backend_.server.get_connection_string();
   TestConnection connection_;
 };
 
@@ -126,6 +129,96 @@ TEST_F(PostgresStore, TakeoverEndsAllTransactionsOfAPausedOwnerAtOnce) {
   }
   PQclear(PQexec(unrelated.get(), "COMMIT"));
   EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+}
+
+TEST_F(PostgresStore, TakeoverWaitsForAnOwnerWhoseStatementIsRunning) {
+  store_ = require_value(backend_.open_store(1s));
+  const ConnectionHandle owner = pause_in_claim(connection_);
+  ASSERT_EQ(PQsendQuery(owner.get(), "SELECT pg_sleep(2); COMMIT"), 1);
+  EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+}
+
+TEST_F(PostgresStore, TakeoverWaitsForAWriteOfItsOwnStore) {
+  open_store(connection_string_);
+  const auto write = require_value(store_->begin_transaction(TransactionKind::write));
+  require_value(claim_receipts(*write, std::vector{connection_.make_receipt(0)}));
+  auto takeover = std::async([&] { return connection_.read_outcomes(*store_); });
+  EXPECT_EQ(takeover.wait_for(500ms), std::future_status::timeout);
+  EXPECT_THAT(write->commit(), IsOk());
+  EXPECT_EQ(takeover.get(), "0-1 consumed");
+}
+
+TEST_F(PostgresStore, TakeoverEndsAPausedOwnerAfterSetRole) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE ROLE ledger;
+    GRANT ALL ON ALL TABLES IN SCHEMA public TO ledger;
+    CREATE ROLE aggregator LOGIN IN ROLE ledger;
+    ALTER ROLE aggregator SET role = ledger)"));
+  connection_string_ += " user=aggregator";
+  open_store(connection_string_);
+  const ConnectionHandle paused = pause_in_claim(connection_);
+  EXPECT_EQ(connection_.read_outcomes(*store_), "");
+}
+
+TEST_F(PostgresStore, AFencedClaimKeepsNoLock) {
+  const TestConnection former_owner = connection_;
+  connection_.attach(*store_);
+  const ConnectionHandle paused = pause_in_claim(former_owner);
+  EXPECT_EQ(backend_.query_value(kLockAllRows), "t");
+}
+
+TEST_F(PostgresStore, AClaimThatIsFencedWhileItWaitsKeepsNoLock) {
+  const TestConnection former_owner = connection_;
+  const auto wait_for_waiters = [&](const char* count) {
+    wait_until([&] {
+      return backend_.query_value("SELECT count(*) FROM pg_locks WHERE NOT granted") == count;
+    });
+  };
+  ASSERT_TRUE(backend_.execute_sql("BEGIN; LOCK TABLE pullwire_rows IN SHARE MODE"));
+  auto takeover = std::async([&] { connection_.attach(*store_); });
+  wait_for_waiters("1");
+  const ConnectionHandle paused(PQconnectdb(connection_string_.c_str()), PQfinish);
+  PQclear(PQexec(paused.get(), "BEGIN"));
+  auto claim = std::async([&] {
+    return postgres::claim_receipts(paused.get(), std::vector{make_claim(former_owner, 0)}, 60s);
+  });
+  wait_for_waiters("2");
+  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
+  takeover.get();
+  EXPECT_THAT(claim.get(), fails_with(ErrorCode::storage, "taken over"));
+  EXPECT_EQ(backend_.query_value(kLockAllRows), "t");
+}
+
+TEST_F(PostgresStore, AForkedChildUsesConnectionsOfItsOwn) {
+  ForkedChild child([&] {
+    const bool has_succeeded = static_cast<bool>(connection_.check_ownership(*store_));
+    store_.reset();
+    return has_succeeded;
+  });
+  EXPECT_TRUE(child.join_child());
+  EXPECT_THAT(connection_.check_ownership(*store_), IsOk());
+}
+
+// pg_restore adds the primary keys after the rows.
+TEST_F(PostgresStore, NothingAttachesWhileARestoreIsIncomplete) {
+  run_write(*store_, connection_.make_write({{0, 1}}));
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE TABLE backup AS TABLE pullwire_rows;
+    ALTER TABLE pullwire_rows DROP CONSTRAINT pullwire_rows_pkey;
+    TRUNCATE pullwire_rows, pullwire_keys)"));
+  EXPECT_THAT(connection_.try_attach(*store_), fails_with(ErrorCode::storage, "restore"));
+  EXPECT_THAT(backend_.open_store(), fails_with(ErrorCode::storage, "restore"));
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    INSERT INTO pullwire_rows TABLE backup;
+    INSERT INTO pullwire_keys SELECT key FROM backup;
+    ALTER TABLE pullwire_rows ADD PRIMARY KEY (key, version))"));
+  EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+}
+
+TEST_F(PostgresStore, OpeningCreatesAMissingFunction) {
+  ASSERT_TRUE(backend_.execute_sql("DROP FUNCTION pullwire_lock_rows"));
+  open_store(connection_string_);
+  EXPECT_THAT(connection_.try_attach(*store_), IsOk());
 }
 
 // Behind a pooler, PQbackendPID is not the id of the server process.

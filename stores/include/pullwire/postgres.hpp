@@ -19,8 +19,9 @@ struct StoreOptions {
   std::string connection_string;
   /// A statement with no reply after this long fails, and its connection is replaced.
   Duration statement_timeout = std::chrono::seconds(10);
-  /// A takeover terminates the server processes that hold its locks in a transaction older than
-  /// this. This needs the same database role, or membership of `pg_signal_backend`.
+  /// A takeover terminates the server processes that hold its locks and have waited this long for
+  /// their client, or whose transaction is 20 times as old. This needs the same database role, or
+  /// membership of `pg_signal_backend`.
   Duration takeover_timeout = std::chrono::milliseconds(200);
 };
 
@@ -33,8 +34,8 @@ PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(const Stor
 PULLWIRE_API Result<Consumer> open_consumer(const StoreOptions& store_options,
                                             ConsumerOptions options);
 
-/// Checks the ownership and writes the receipt of each of `claims` in two round trips, and returns
-/// one result for each. `connection` is the application's, inside a transaction. For that
+/// Checks the ownership and writes the receipt of each of `claims` in three round trips, and
+/// returns one result for each. `connection` is the application's, inside a transaction. For that
 /// transaction it turns `synchronous_commit` on if it is off or local, and sets the server's TCP
 /// timeouts to 10 s. After an error, roll back; if that fails or `timeout` expired, reset the
 /// connection.

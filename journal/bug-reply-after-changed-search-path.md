@@ -1,0 +1,14 @@
+# A reply never committed after `apply` had changed `search_path`
+
+**Found by** an independent tester (a model) of the other testers' leads.
+
+**Symptom.** "function pullwire_read_rows does not exist", at every retry.
+
+**Cause.** Replies are stored after `apply`, with its settings.
+
+**Fix.** The session's default role and `search_path` hold while the replies are stored. Those of `apply` return before
+the commit, for deferred triggers.
+
+**Tests.** `ConsumerProgress.AReplyCommitsAfterApplyHasChangedItsRoleAndSearchPath`.
+
+**Cost and limits.** Two more statements in a batch with replies.
