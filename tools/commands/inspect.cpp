@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <set>
 
 #include "commands/commands.hpp"
 #include "commands/inspect_audit.hpp"
@@ -56,24 +57,63 @@ void print_row(const ExportRow& row, const Output& output) {
                                   row.rejection_code, quote_csv(row.rejection_reason)));
 }
 
-void export_rows(const OutboxInspection& outbox, const Output& output) {
-  for (const auto& connection : outbox.recovered.connections) {
-    const std::string& name = connection.first;
-    check_status(outbox.reader->visit_entries(name, [&](const OutboxEntry& entry) {
-      const std::string_view pending_state = entry.payload ? "pending" : "damaged";
-      print_row({name, entry.id.stream_id, SequenceRange{entry.id.sequence, entry.id.sequence + 1},
-                 entry.pending ? pending_state : to_string(entry.outcome), entry.tag,
-                 entry.rejection_code, entry.rejection_reason},
-                output);
-    }));
+bool is_damaged(const OutboxEntry& entry) {
+  return entry.pending && !entry.payload && entry.cancellation == Cancellation::none;
+}
+
+std::string_view get_state_name(const OutboxEntry& entry) {
+  if (!entry.pending) {
+    return to_string(entry.outcome);
+  }
+  if (entry.cancellation != Cancellation::none) {
+    return entry.cancellation == Cancellation::expired ? "expired" : "cancelled";
+  }
+  return is_damaged(entry) ? "damaged" : "pending";
+}
+
+/// A running sender deletes the segments that it has finished. So an entry is damaged only if a
+/// later state of the journal still has it; `reader` is replaced with one of that state.
+std::vector<OutboxEntry> read_verified_entries(const std::filesystem::path& directory,
+                                               std::shared_ptr<OutboxReader>& reader,
+                                               const std::string& name,
+                                               std::uint64_t first_sequence) {
+  std::set<std::uint64_t> damaged_sequences;
+  while (true) {
+    std::vector<OutboxEntry> entries = get_value(reader->read_entries(name, first_sequence));
+    bool has_new_damage = false;
+    for (const OutboxEntry& entry : entries) {
+      has_new_damage |= is_damaged(entry) && damaged_sequences.insert(entry.id.sequence).second;
+    }
+    if (!has_new_damage) {
+      return entries;
+    }
+    reader = get_value(inspect_outbox(get_posix_file_system(), directory)).reader;
+  }
+}
+
+void export_rows(const std::filesystem::path& directory, const OutboxInspection& outbox,
+                 const Output& output) {
+  std::shared_ptr<OutboxReader> reader = outbox.reader;
+  for (const auto& [name, connection] : outbox.recovered.connections) {
+    for (std::uint64_t sequence = 0; sequence < connection.next_sequence;) {
+      const auto entries = read_verified_entries(directory, reader, name, sequence);
+      for (const OutboxEntry& entry : entries) {
+        print_row(
+            {name, entry.id.stream_id, SequenceRange{entry.id.sequence, entry.id.sequence + 1},
+             get_state_name(entry), entry.tag, entry.rejection_code, entry.rejection_reason},
+            output);
+      }
+      sequence = entries.empty() ? UINT64_MAX : entries.back().id.sequence + 1;
+    }
   }
   if (const std::string& damage = outbox.recovered.damage_report.text; !damage.empty()) {
     output.print_diagnostic(LogLevel::error, damage);
   }
 }
 
-void export_rows(const ReceiptInspection& store, const Output& output) {
-  static constexpr std::array kVerdictNames = {"consumed", "rejected", "forgotten"};
+void export_rows(const std::filesystem::path& /*directory*/, const ReceiptInspection& store,
+                 const Output& output) {
+  static constexpr std::array kVerdictNames = {"consumed", "rejected", "forgotten", "cancelled"};
   for (const auto& [name, streams] : store.senders) {
     for (const auto& [stream_id, receipts] : streams) {
       for (const OutcomeRun& run : receipts.runs) {
@@ -201,7 +241,7 @@ class InspectCommand final : public Command {
     const Inspection inspection = get_value(std::move(result));
     if (exports_rows_) {
       output.print_text(kCsvHeader);
-      export_rows(inspection, output);
+      export_rows(directory_, inspection, output);
     } else {
       print_summary(inspection, output);
     }
