@@ -60,6 +60,11 @@ void AuditLog::add_record(AuditRecord record, Instant start_time) {
   block_.add_record(record);
 }
 
+void AuditLog::mark_records_lost() {
+  const std::lock_guard lock(mutex_);
+  block_.span.flags |= AuditSpan::kOverflowed;
+}
+
 void AuditLog::finish_block(SystemTime now) {
   block_.span.end_time = now;
   finished_blocks_.push_back(std::exchange(block_, {{.begin_time = now}}));
@@ -70,7 +75,7 @@ void AuditLog::write_buffer(std::uint64_t flags) {
   if (unwritten_blocks_.empty()) {
     std::unique_lock lock(mutex_);
     block_.span.flags |= flags;
-    if (!block_.body.empty() || flags != 0) {
+    if (!block_.body.empty() || block_.span.flags != 0) {
       finish_block(std::chrono::system_clock::now());
     }
     unwritten_blocks_.swap(finished_blocks_);

@@ -23,6 +23,8 @@ class AuditLog final : public AuditSink {
 
   void add_record(AuditRecord record, Instant start_time) override;
   Instant read_time() const override;
+  /// Makes the present a gap with the cause `overflow`.
+  void mark_records_lost();
   /// Counts the failed writes that followed a successful one.
   std::uint64_t count_faults() const { return fault_count_; }
   /// Writes the buffer and unlocks the directory. Waits for that until `deadline`.

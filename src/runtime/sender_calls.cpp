@@ -9,6 +9,16 @@
 namespace pullwire {
 namespace {
 
+/// Returns the size of the payload and the encoded headers, or 0 if `entry` has no payload.
+std::uint64_t count_message_bytes(const OutboxEntry& entry) {
+  if (!entry.payload) {
+    return 0;
+  }
+  const Result<SharedPayload> message =
+      entry.headers.empty() ? *entry.payload : append_headers(entry.payload->bytes, entry.headers);
+  return message ? message->bytes.size() : 0;
+}
+
 /// `send` waits this long for the sync of a disk that has not failed, even beyond its timeout.
 constexpr Duration kMinSyncTimeout = 250ms;
 
@@ -288,12 +298,37 @@ Result<std::vector<OutboxEntry>> SenderRuntime::read_outbox(const std::string& n
   return outbox_->read_entries(name, first_sequence);
 }
 
+void SenderRuntime::audit_removal(const std::string& name, std::uint64_t end_sequence) {
+  const std::lock_guard outbox_lock(outbox_mutex_);
+  for (std::uint64_t sequence = 0; outbox_ && sequence < end_sequence;) {
+    const auto entries = outbox_->read_entries(name, sequence);
+    if (!entries) {
+      audit_log_->mark_records_lost();
+      return;
+    }
+    for (const OutboxEntry& entry : *entries) {
+      if (entry.pending && entry.id.sequence < end_sequence) {
+        audit_log_->add_record({sender_name_, name, entry.id, entry.tag.value_or(0),
+                                count_message_bytes(entry), entry.outcome},
+                               read_clock());
+      }
+    }
+    sequence = entries->empty() ? end_sequence : entries->back().id.sequence + 1;
+  }
+}
+
 Status SenderRuntime::remove_from_outbox(const std::string& name, std::uint64_t end_sequence,
                                          Duration timeout) {
   const Instant deadline = make_deadline(timeout);
   OutboxScheduler& outbox = core_.get_outbox();
-  Status status =
-      update_if_open([&](Instant now) { return outbox.remove_entries(now, name, end_sequence); });
+  Status status = update_if_open([&](Instant now) {
+    Status removal = outbox.remove_entries(now, name, end_sequence);
+    if (removal && audit_log_) {
+      // The worker runs this before it commits the removal.
+      outbox_worker_.post_task([this, name, end_sequence] { audit_removal(name, end_sequence); });
+    }
+    return removal;
+  });
   Lock lock(mutex_);
   while (status && outbox.has_unsynced_removal()) {
     if (has_closed_ || read_clock() >= deadline) {

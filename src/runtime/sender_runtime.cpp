@@ -140,6 +140,7 @@ Status SenderRuntime::start_threads() {
 SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
     : logger_(std::move(options.log)),
       audit_log_(std::move(resources.audit_log)),
+      sender_name_(resources.config.sender_name),
       engine_(std::move(options.credentials), std::move(options.key_log)),
       is_durable_(resources.outbox != nullptr),
       has_explicit_acknowledgement_(options.explicit_acknowledgement),

@@ -117,6 +117,8 @@ class SenderRuntime : public ProcessBound {
   /// Runs `change(now)` and `finish_update` unless the sender is closing.
   Status update_if_open(const std::function<Status(Instant)>& change) noexcept;
 
+  /// Records the pending messages of `name` below `end_sequence`. Runs on the outbox's thread.
+  void audit_removal(const std::string& name, std::uint64_t end_sequence);
   /// Follows the core's acceptance of a connection.
   void register_connection(Instant now, const std::string& name,
                            const ReceiverEndpoints& endpoints);
@@ -143,6 +145,7 @@ class SenderRuntime : public ProcessBound {
   const Logger logger_;
   /// Null without SenderOptions::audit.
   const std::unique_ptr<AuditLog> audit_log_;
+  const std::string sender_name_;
   SystemRandom random_;
   OpenSslEngine engine_;
   TlsClientHandshakeFactory handshakes_{engine_, random_};
