@@ -4,7 +4,6 @@ import json
 import subprocess
 import time
 
-import pullwire
 from command_case import COMMAND, TIMEOUT, parse_records, wait_until
 from endpoint_case import EndpointCase
 
