@@ -162,6 +162,9 @@ void ObservedSender::handle_completion(const Completion::Data& reported) {
 }
 
 void ObservedSender::handle_event(const Event& event) {
+  if (event.error && event.error->message.find("memory was reverted") != std::string::npos) {
+    environment_.report_violation("no fault reverts memory, but: " + event.error->message);
+  }
   environment_.trace("S{} {}", get_index(), describe_event(event));
   ++event_counts_[event.kind];
   if (event.kind == EventKind::receipts_lost) {

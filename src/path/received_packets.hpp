@@ -1,6 +1,7 @@
 // The packet numbers received in one number space: its replay window and its ack ranges.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/interval_set.hpp"
@@ -23,14 +24,36 @@ class ReceivedPackets {
   std::optional<Arrival> open_packet(PacketProtector& protector, const PacketHeader& header,
                                      std::span<std::byte> packet);
 
+  /// Returns whether `open_packet` refuses the packet for its number alone.
+  bool is_duplicate(const PacketHeader& header) const;
+  enum class Duplicate : std::uint8_t {
+    /// It is forged, or a copy of a recent packet.
+    ignored,
+    /// It is authentic, and too old to be compared.
+    old_number,
+    /// The peer has sealed two packets with this number, so its memory was reverted.
+    reused_number,
+  };
+  /// Decrypts a packet for which `is_duplicate` holds, unless the result is `ignored`.
+  Duplicate open_duplicate(PacketProtector& protector, const PacketHeader& header,
+                           std::span<std::byte> packet) const;
+
   bool empty() const { return numbers_.empty(); }
   /// Fills the ranges of `frame`. Requires a received packet.
   void fill_ack_ranges(AckFrame& frame) const;
 
  private:
+  struct Fingerprint {
+    std::uint64_t number = UINT64_MAX;
+    /// A part of the authentication tag.
+    std::uint64_t tag = 0;
+  };
+
   IntervalSet numbers_;
   std::uint64_t window_begin_ = 0;
   std::uint64_t expected_number_ = 0;
+  /// Of the latest packets, by their numbers modulo the size.
+  std::array<Fingerprint, 8> fingerprints_;
 };
 
 }  // namespace pullwire

@@ -304,6 +304,8 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
                     .unlisted_tag = result.unlisted_tag,
                     .receipts_lost = std::move(result.receipts_lost),
                     .max_handed_tag = result.max_handed_tag};
+  reply.previous_attach_number = result.previous_attach_number;
+  reply.completed_sequence = result.completed_sequence;
   if (state.succession) {
     reply.drained_sequences = state.succession->drained_sequences;
     reply.exclusive_time = now - state.succession->exclusive_since.value_or(now);

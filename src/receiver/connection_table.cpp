@@ -56,6 +56,11 @@ void ConnectionTable::handle_detach(Instant now, const DetachFrame& frame) {
 Status ConnectionTable::handle_status(Instant now, const StatusFrame& session_status,
                                       const ConnectionStatusFrame& status) {
   if (ReceiverConnection* connection = find_connection(status.connection_id)) {
+    if (status.outcome_index > connection->get_outcome_log().get_end_index()) {
+      return Error{ErrorCode::closed,
+                   "the sender has outcomes that the receiver has no record of; the receiver's "
+                   "memory was reverted"};
+    }
     connection->get_outcome_log().acknowledge_later_runs(status.later_outcomes);
     return connection->handle_status(now, session_status, status);
   }

@@ -199,6 +199,7 @@ void AttachedConnection::write_waiting_list(ByteWriter& writer) {
     frame.sizes.push_back(queue_.get_message(sequence).size);
   }
   write_frame(writer, frame);
+  queue_.mark_announced(listed_sequence_);
 }
 
 }  // namespace pullwire

@@ -3,6 +3,8 @@
 
 #include <functional>
 
+#include "sender/revert_detector.hpp"
+#include "sender/reverted_end.hpp"
 #include "sender/wait_meter.hpp"
 #include "wire/attach.hpp"
 
@@ -19,6 +21,8 @@ struct Attachment {
   Instant start_time;
   /// How long its handshake may stay unanswered.
   Duration response_timeout{};
+  /// Set once the reply has been checked. Until then no outcome is applied.
+  const RevertDetector* revert_detector = nullptr;
 
   /// Set when the request is sent.
   std::optional<ConnectionId> id;
@@ -30,6 +34,8 @@ struct Attachment {
   std::optional<Error> error;
   /// Whether it ended because nothing answered, so that a further attempt needs no backoff.
   bool was_unanswered = false;
+  /// Whether it ended because of a revert.
+  RevertedEnd reverted_end = RevertedEnd::none;
 };
 
 }  // namespace pullwire

@@ -76,6 +76,55 @@ MessageId MessageLedger::get_message_id(std::uint64_t sequence) const {
   return {std::prev(next)->stream_id, sequence};
 }
 
+MessageId MessageLedger::get_accepted_id(std::uint64_t sequence) const {
+  for (const auto& [stream_id, sequences] : moved_ranges_) {
+    if (sequence >= sequences.begin && sequence < sequences.end) {
+      return {stream_id, sequence};
+    }
+  }
+  return get_message_id(sequence);
+}
+
+StreamStart MessageLedger::restart_stream(Instant now) {
+  const StreamStart former = streams_.back();
+  // A message with an outcome was accepted before the snapshot, and so were all before it.
+  StreamStart stream{draw_stream_id(context_.random),
+                     std::max(former.first_sequence, answered_sequence_)};
+  // The random source was reverted too, and repeats itself after each revert to that snapshot.
+  const auto time = static_cast<std::uint64_t>(now.time_since_epoch().count());
+  for (std::size_t index = 0; index < sizeof(time); ++index) {
+    stream.stream_id.bytes[index] ^= static_cast<std::uint8_t>(time >> (8 * index));
+  }
+  if (moved_ranges_.empty() || moved_ranges_.back().sequences.end < next_sequence_) {
+    moved_ranges_.push_back({former.stream_id, {stream.first_sequence, next_sequence_}});
+  }
+  if (stream.first_sequence == former.first_sequence) {
+    streams_.pop_back();
+  }
+  streams_.push_back(stream);
+  queue_.reset_announced(stream.first_sequence);
+  IntervalSet accepted;
+  accepted.insert({0, next_sequence_});
+  flag_sequences(accepted);
+  if (context_.is_durable) {
+    context_.outbox.add_stream_restart(now, connection_index_, {name_, stream});
+    unsynced_restart_count_ = 1;
+    // The record of `former` may still wait, and would replace that one.
+    if (stored_sequence_ <= former.first_sequence) {
+      context_.outbox.add_record(now, connection_index_, {name_, stream});
+      ++unsynced_restart_count_;
+    }
+  }
+  return stream;
+}
+
+std::uint64_t MessageLedger::get_written_sequence() const {
+  return context_.is_durable
+             ? std::max(stored_sequence_,
+                        context_.outbox.get_progress(connection_index_).written_sequence)
+             : 0;
+}
+
 Status MessageLedger::check_capacity(std::uint64_t size) {
   if (context_.is_closed) {
     return Error{ErrorCode::closed, "the sender is closed"};
@@ -86,7 +135,7 @@ Status MessageLedger::check_capacity(std::uint64_t size) {
                  fmt::format("the message has {} bytes, but the {}'s max_message_size is {}", size,
                              limit == context_.max_message_size ? "sender" : "receiver", limit)};
   }
-  if (streams_.size() > kMaxAttachStreams) {
+  if (has_excess_streams()) {
     return Error{ErrorCode::limit_exceeded,
                  fmt::format("the outbox holds messages of {} earlier starts; let them drain and "
                              "open the sender again",
@@ -208,7 +257,7 @@ void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
     if (!is_cancelled && (stored == nullptr || stored->is_damaged)) {
       statistics_.pending_messages -= stored == nullptr ? 1 : 0;
       if (!reported_damage_.contains(sequence)) {
-        append_id(damaged, get_message_id(sequence));
+        append_id(damaged, get_accepted_id(sequence));
       }
     }
     load_message(now, stored);
@@ -274,6 +323,7 @@ void MessageLedger::load_message(Instant now, const StoredMessage* stored) {
 }
 
 bool MessageLedger::apply_outcomes(Instant now, const OutcomeRun& run) {
+  answered_sequence_ = std::max(answered_sequence_, std::min(run.sequences.end, stored_sequence_));
   Interval sequences{run.sequences.begin,
                      std::min(run.sequences.end, queue_.get_stored_sequence())};
   while (const OutgoingMessage* message = queue_.find_pending_message(sequences)) {
@@ -310,7 +360,7 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
 void MessageLedger::report_outcome(const StoredOutcome& outcome) {
   unacknowledged_.insert_value(outcome.sequence);
   budget_.add_outcome(outcome.sequence, outcome.reply.size());
-  context_.completions.push_back({get_message_id(outcome.sequence), outcome.tag, outcome.outcome,
+  context_.completions.push_back({get_accepted_id(outcome.sequence), outcome.tag, outcome.outcome,
                                   outcome.rejection_code, outcome.rejection_reason,
                                   connection_index_, outcome.reply, outcome.is_reply_dropped,
                                   outcome.cancellation});
@@ -380,6 +430,9 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
     cancellations_.handle_synced_request(*request);
   } else if (std::holds_alternative<StoredAttachState>(record.change)) {
     --unsynced_attach_state_count_;
+  } else if (const auto* stream = std::get_if<StreamStart>(&record.change);
+             stream != nullptr && *stream == streams_.back() && !is_stream_synced()) {
+    --unsynced_restart_count_;
   }
 }
 
@@ -404,12 +457,12 @@ void MessageLedger::finish_commit(Instant now) {
   if (std::exchange(is_last_stored_tag_withdrawn_, false)) {
     context_.outbox.add_record(now, connection_index_, {name_, StoredLastTag{last_stored_tag_}});
   }
-  if (const SequenceRange stored{reported_stored_sequence_, stored_sequence_};
-      stored.begin != stored.end) {
-    reported_stored_sequence_ = stored.end;
-    context_.events.push_back({.kind = EventKind::stored,
-                               .peer_name = name_,
-                               .ranges = {{streams_.back().stream_id, stored}}});
+  Event event{.kind = EventKind::stored, .peer_name = name_};
+  for (; reported_stored_sequence_ < stored_sequence_; ++reported_stored_sequence_) {
+    append_id(event.ranges, get_accepted_id(reported_stored_sequence_));
+  }
+  if (!event.ranges.empty()) {
+    context_.events.push_back(std::move(event));
   }
   signal_writable();
 }

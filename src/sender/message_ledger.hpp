@@ -42,7 +42,7 @@ class MessageLedger {
   /// Returns whether the connection has accepted `id`, in a stream that it still knows.
   bool has_accepted(const MessageId& id) const {
     return id.sequence >= streams_.front().first_sequence && id.sequence < next_sequence_ &&
-           get_message_id(id.sequence) == id;
+           get_accepted_id(id.sequence) == id;
   }
   void cancel_message(Instant now, std::uint64_t sequence);
   bool is_cancellation_unsynced(std::uint64_t sequence) const {
@@ -50,6 +50,17 @@ class MessageLedger {
   }
   /// Returns when it should next be called.
   Instant expire_messages(Instant now);
+
+  /// After a revert of the sender's memory, moves the messages that it may have accepted since to a
+  /// new stream, and flags all pending ones. The application keeps seeing the ids that it was
+  /// given.
+  StreamStart restart_stream(Instant now);
+  /// Returns whether the outbox has that stream. Until then the connection must not attach.
+  bool is_stream_synced() const { return unsynced_restart_count_ == 0; }
+  /// Returns one past the last message that a copy of the outbox may have.
+  std::uint64_t get_written_sequence() const;
+  /// Returns whether an attach cannot list the stream for new messages.
+  bool has_excess_streams() const { return streams_.size() > kMaxAttachStreams; }
 
   // For the OutboxScheduler.
   void handle_committed_record(Instant now, const OutboxRecord& record);
@@ -99,6 +110,8 @@ class MessageLedger {
 
  private:
   MessageId get_message_id(std::uint64_t sequence) const;
+  /// Returns the id that `submit_message` returned, which `restart_stream` does not change.
+  MessageId get_accepted_id(std::uint64_t sequence) const;
   /// Moves the first message of the backlog to the window, as a cancellation unless `stored` has
   /// its payload.
   void load_message(Instant now, const StoredMessage* stored);
@@ -134,6 +147,11 @@ class MessageLedger {
   std::uint64_t next_read_charge_ = 0;
   /// Oldest first; the last takes new messages.
   std::vector<StreamStart> streams_;
+  /// The former ids of the messages that `restart_stream` has moved, oldest first.
+  std::vector<StreamRange> moved_ranges_;
+  std::uint32_t unsynced_restart_count_ = 0;
+  /// One past the highest message for which an outcome has arrived.
+  std::uint64_t answered_sequence_ = 0;
   std::optional<UniqueId> store_id_;
   std::vector<std::byte> attach_state_;
   std::uint32_t unsynced_attach_state_count_ = 0;

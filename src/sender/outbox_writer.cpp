@@ -35,6 +35,12 @@ void OutboxWriter::add_record(Instant now, std::uint32_t connection_index, Outbo
   queue.entries.push_back({std::move(record), connection_index});
 }
 
+void OutboxWriter::add_stream_restart(Instant now, std::uint32_t connection_index,
+                                      OutboxRecord record) {
+  queues_[other_queue].due_time = now;
+  queues_[other_queue].entries.push_back({std::move(record), connection_index});
+}
+
 void OutboxWriter::release_charge(const Entry& entry) {
   if (const StoredMessage* message = find_message(entry.record)) {
     const std::uint64_t charge = get_message_charge(message->payload.bytes.size());

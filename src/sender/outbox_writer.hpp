@@ -26,6 +26,8 @@ class OutboxWriter {
   /// An acknowledgement waits briefly for another record, which saves a sync per message. A record
   /// other than a message or an outcome is committed no later than any that is added after it.
   void add_record(Instant now, std::uint32_t connection_index, OutboxRecord record);
+  /// Adds a StreamStart that applies to stored messages, ahead of the messages that wait.
+  void add_stream_restart(Instant now, std::uint32_t connection_index, OutboxRecord record);
   /// Puts a cancellation in the place of a waiting message. Returns false if that is in a batch.
   bool cancel_message(std::uint32_t connection_index, std::uint64_t sequence);
 

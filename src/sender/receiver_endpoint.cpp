@@ -123,6 +123,15 @@ void ReceiverEndpoint::close_session(Instant now, const Error& error) {
   }
 }
 
+void ReceiverEndpoint::end_reverted_session(Instant now, RevertedEnd end) {
+  for (Attachment* attachment : attachments_) {
+    attachment->reverted_end = attachment->id ? end : RevertedEnd::none;
+  }
+  end_session(now,
+              {ErrorCode::closed, fmt::format("the {}'s memory was reverted to an earlier state",
+                                              end == RevertedEnd::sender ? "sender" : "receiver")});
+}
+
 bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
   const PacketKind kind = get_packet_kind(datagram.bytes);
   if (kind == PacketKind::handshake) {
@@ -142,6 +151,10 @@ bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
     return true;
   }
   const ReceiverPacket* packet = session_->handle_datagram(now, datagram);
+  if (session_->get_reverted_end() != RevertedEnd::none) {
+    end_reverted_session(now, session_->get_reverted_end());
+    return true;
+  }
   if (packet != nullptr) {
     receive_time_ = now;
     reset_detector_.handle_valid_packet();
@@ -154,7 +167,13 @@ void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) 
   // Each attach has a new id, so the outcomes of an earlier one find no attachment.
   for (const OutcomesFrame& frame : packet.outcomes) {
     const auto found = std::ranges::find(attachments_, frame.connection_id, &Attachment::id);
-    if (found != attachments_.end() && (*found)->connection != nullptr) {
+    if (found != attachments_.end() && (*found)->connection != nullptr &&
+        (*found)->revert_detector != nullptr) {
+      if (std::ranges::any_of(frame.runs, std::bind_front(&RevertDetector::proves_revert,
+                                                          (*found)->revert_detector))) {
+        end_reverted_session(now, RevertedEnd::sender);
+        return;
+      }
       bool is_retained = true;
       for (const OutcomeRun& run : frame.runs) {
         is_retained &= (*found)->ledger->apply_outcomes(now, run);

@@ -35,6 +35,8 @@ class ReceiverEndpoint {
   }
   /// Tells the receiver, and ends every attachment that has been requested.
   void close_session(Instant now, const Error& error);
+  /// Ends the session without a further packet, since its keys may have sealed that number before.
+  void end_reverted_session(Instant now, RevertedEnd end);
 
   /// `attachment` must outlive `remove_attachment`, or its own end.
   void add_attachment(Attachment& attachment);

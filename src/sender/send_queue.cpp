@@ -175,6 +175,7 @@ void SendQueue::write_cancel_frames(ByteWriter& writer, ConnectionId connection_
     }
     write_frame(writer, CancelFrame{connection_id, {begin, end}, may_repeat});
     unsent_cancellations_.erase({begin, end});
+    mark_announced(end);
   }
 }
 
@@ -271,6 +272,7 @@ Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_posi
         std::min({available->end, positions.end, begin + writer.get_remaining() - header_size});
     frame.bytes = message.payload.bytes.subspan(frame.offset, position - begin);
     write_frame(writer, frame);
+    mark_announced(message.sequence + 1);
     // The next frame's bytes load while this packet is encrypted.
     prefetch_successor(message.payload.bytes, frame.offset, frame.bytes.size());
     message.max_fragment_size =

@@ -58,6 +58,13 @@ class SendQueue {
   }
   std::uint64_t get_stored_sequence() const { return stored_sequence_; }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
+  /// Returns one past the highest sequence that a frame has named.
+  std::uint64_t get_announced_sequence() const { return announced_sequence_; }
+  void mark_announced(std::uint64_t end_sequence) {
+    announced_sequence_ = std::max(announced_sequence_, end_sequence);
+  }
+  /// The messages from `first_sequence` on have got identities that no receiver knows.
+  void reset_announced(std::uint64_t first_sequence) { announced_sequence_ = first_sequence; }
   /// Returns whether a stored message is not completed.
   bool has_stored_messages() const { return get_first_sequence() < stored_sequence_; }
   /// A sequence that the queue does not hold reads as a completed message of size 0.
@@ -144,6 +151,7 @@ class SendQueue {
   OutgoingMessage absent_message_{.state = OutgoingMessage::State::completed};
   std::uint64_t stored_sequence_;
   std::uint64_t next_sequence_;
+  std::uint64_t announced_sequence_ = 0;
   std::uint64_t end_position_ = 0;
   std::uint32_t unordered_run_ = 0;
   /// The end of the last stored ordered message.

@@ -55,6 +55,7 @@ class SenderConnection {
   void start_attachment(Instant now, std::optional<Attachment>& attachment, std::size_t index,
                         bool is_diagnostic);
   void handle_reply(Instant now);
+  void handle_revert(Instant now, RevertedEnd end);
   void handle_failed_attach(Instant now, const Error& error, bool was_unanswered);
   void handle_detach(Instant now, const Error& error);
   /// Returns the index of the first other receiver whose session is open and answers.
@@ -77,6 +78,9 @@ class SenderConnection {
   bool is_held_ = false;
   MessageLedger ledger_;
   AttachHistory history_;
+  RevertDetector revert_detector_{ledger_};
+  /// After a revert, the connection attaches as a new start of the sender would.
+  UniqueId instance_id_ = context_.instance_id;
 
   /// The receiver of the attachment, or of the next one.
   std::size_t receiver_index_ = 0;

@@ -128,7 +128,9 @@ void read_detach(ByteReader& reader, DetachFrame& frame) {
 }
 
 void read_window(ByteReader& reader, WindowFrame& frame) {
-  frame.is_congested = (read_field(reader) & kCongestedFlag) != 0;
+  const std::uint64_t flags = read_field(reader);
+  frame.is_congested = (flags & kCongestedFlag) != 0;
+  frame.is_sender_reverted = (flags & kSenderRevertedFlag) != 0;
   frame.timestamp = read_duration(reader, kMaxTimestampMicroseconds);
   frame.echoed_timestamp = read_duration(reader, 2 * kMaxTimestampMicroseconds);
   frame.credit_limit = read_field(reader, kMaxCounter);

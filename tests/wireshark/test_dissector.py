@@ -37,7 +37,8 @@ EXPECTED_FRAMES = [
     "connection connection=200",
     "attach connection=1 received_size=2 payload_size=30 offset=4 size=3 bytes=61:62:63",
     "detach connection=6 error=2 message_size=3 message=why final_outcome_index=9",
-    "window flags=65 congested=1 timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
+    "window flags=67 congested=1 sender_reverted=1"
+    " timestamp_us=100 echoed_timestamp_us=200 credit_limit=3"
     " standing_credit=4 conditional_credit=5 conditional_delay_us=6 early_rate=77"
     " latency_target_us=10 output_delay_us=11 control_interval_us=12 max_rate=13 max_burst=14"
     " unscheduled_limit=15",
@@ -122,7 +123,7 @@ class DissectorTest(CommandCase):
         )
         sampled_flags = ["Unordered", "MayRepeat", "UnorderedRun", "Repair", "Extensions"]
         sampled_flags += ["Headers", "Open", "Throttled", "Congested", "Drain", "Grease"]
-        sampled_flags += ["LossReport", "ReplyDropped"]
+        sampled_flags += ["LossReport", "ReplyDropped", "SenderReverted"]
         self.assertCountEqual(re.findall(r"\bk(\w+)Flag =", codec), sampled_flags)
 
     def test_damaged_packets_stay_encrypted(self) -> None:

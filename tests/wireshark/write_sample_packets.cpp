@@ -101,7 +101,8 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .control_interval = microseconds(12),
                                   .max_rate = 13,
                                   .max_burst = 14,
-                                  .unscheduled_limit = 15});
+                                  .unscheduled_limit = 15,
+                                  .is_sender_reverted = true});
   printer.print_frame(ConnectionWindowFrame{.connection_id = 2,
                                             .admitted_sequence = 7,
                                             .is_open = true,

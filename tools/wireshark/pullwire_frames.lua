@@ -77,7 +77,8 @@ local FRAMES = {
   [0x07] = {name = "close", value_names = {error = ERRORS},
             fields = "error message_size message:text"},
   [0x08] = {name = "window",
-            fields = "flags congested:flag timestamp_us echoed_timestamp_us credit_limit "
+            fields = "flags congested:flag sender_reverted:flag "
+                     .. "timestamp_us echoed_timestamp_us credit_limit "
                      .. "standing_credit conditional_credit conditional_delay_us early_rate "
                      .. "latency_target_us output_delay_us control_interval_us max_rate "
                      .. "max_burst unscheduled_limit"},

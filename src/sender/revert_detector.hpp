@@ -1,0 +1,37 @@
+// Notices that a connection's sequences were used before, because the sender's memory was reverted
+// to a snapshot. See journal/bug-reverted-sender.md.
+#pragma once
+
+#include "wire/attach.hpp"
+#include "wire/frames.hpp"
+
+namespace pullwire {
+
+class MessageLedger;
+
+/// A receiver can only know a message that this process has exposed to it, or that a copy of the
+/// outbox had when it attached. Any other position proves a revert.
+class RevertDetector {
+ public:
+  explicit RevertDetector(const MessageLedger& ledger);
+
+  void add_request(const AttachRequest& request);
+  /// Takes the reply to the latest request that was not a diagnostic, before any of its outcomes.
+  /// Returns whether it proves a revert.
+  bool check_reply(const AttachReply& reply);
+  bool proves_revert(const OutcomeRun& run) const;
+  /// The messages from `first_sequence` on have got new identities.
+  void restart_stream(std::uint64_t first_sequence);
+
+ private:
+  std::uint64_t get_known_end() const;
+
+  const MessageLedger& ledger_;
+  /// The messages below this were recovered, or a copy of the outbox may have sent them.
+  std::uint64_t copied_sequence_;
+  /// The attaches that a store may have accepted although no reply was checked.
+  IntervalSet unanswered_numbers_;
+  std::uint64_t latest_number_ = 0;
+};
+
+}  // namespace pullwire
