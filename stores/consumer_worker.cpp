@@ -312,8 +312,12 @@ void ConsumerWorker::apply_batch(Batch batch) {
     Batch& current = batches.back();
     const bool is_closing = is_past_deadline_();
     std::erase_if(current, [&](PendingMessage* pending) {
-      if (pending->message && (is_closing || returned_.blocks(*pending))) {
+      if (pending->message &&
+          (is_closing || returned_.blocks(*pending) || pending->message.is_revoked())) {
         return_message(*pending, Duration::zero());
+      } else if (pending->message && pending->message.is_cancelled()) {
+        // It never comes again, so no later message has to wait.
+        pending->message.release(Duration::zero());
       }
       return !pending->message;
     });
@@ -385,7 +389,13 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
         {database_.dialect.limit_lock_wait, {get_lock_timeout_ms(batch.front()->message)}});
   }
   Result<bool> is_committed = false;
-  if (std::ranges::count(*claims, ClaimResult::granted) == std::ssize(batch)) {
+  // The claims may have waited long. Steady cancellations must not keep every batch from running.
+  has_skipped_apply_ = std::ranges::any_of(batch, [&](const PendingMessage* pending) {
+    return pending->message.is_revoked() ||
+           (!has_skipped_apply_ && pending->message.is_cancelled());
+  });
+  if (!has_skipped_apply_ &&
+      std::ranges::count(*claims, ClaimResult::granted) == std::ssize(batch)) {
     is_committed = BatchTransaction(rows, *connection_, batch, receipts)
                        .apply_and_commit(database_.dialect, options_.apply);
   }

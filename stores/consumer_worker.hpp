@@ -82,6 +82,8 @@ class ConsumerWorker {
   /// `PendingMessage::may_be_blocked`.
   std::map<MessageId, bool> failed_ids_;
   std::optional<Clock::time_point> outage_start_time_;
+  /// Whether the previous transaction ended early, for a revoked or cancelled message.
+  bool has_skipped_apply_ = false;
 };
 
 }  // namespace pullwire::sql

@@ -116,6 +116,12 @@ class PULLWIRE_API Message {
   std::uint32_t delivery_count() const;
   /// Whether this or another receiver may have handed the message over before.
   bool redelivered() const;
+  /// For an application that queues messages before it acts on them: whether, since the hand-over,
+  /// the sender has cancelled the message or let it expire. Releasing it completes that.
+  bool is_cancelled() const;
+  /// Likewise, whether the sender was revoked, refused or disconnected. A release drops the
+  /// message.
+  bool is_revoked() const;
 
   /// Takes the message. The sender hears `delivered` once the receipt is in the store.
   void consume();

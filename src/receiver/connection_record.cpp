@@ -101,6 +101,11 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   delivery->min_watermark = stream.write.min_watermark;
   delivery->completed_sequence = completed_sequence_;
   delivery->generation = source_.generation;
+  // A sender that has restarted before its cancellation was synced transmits the message again.
+  if (delivery->has_pending_cancellation()) {
+    const std::scoped_lock lock(source_.cancelled_ids_mutex);
+    source_.cancelled_ids.erase(delivery->id);
+  }
   if (context_.audit != nullptr) {
     delivery->queue_time = context_.audit->read_time();
   }
@@ -145,6 +150,11 @@ void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
       // The queue is searched once for each write, however many cancellations arrive.
       has_new_cancellations_ = true;
       schedule_write();
+      const StreamId& id = stream.write.stream_id;
+      const std::scoped_lock lock(source_.cancelled_ids_mutex);
+      std::set<MessageId>& ids = source_.cancelled_ids;
+      ids.erase(ids.lower_bound({id, 0}), ids.lower_bound({id, completed_sequence_}));
+      ids.insert({id, sequence});
     }
   }
 }
@@ -384,6 +394,7 @@ void ConnectionRecord::verify_identities(Instant now,
   };
   if (std::erase_if(identities_, is_revoked) != 0) {
     revoke_messages(now);
+    source_.authorized_generation = source_.generation.load();
   }
 }
 

@@ -12,6 +12,14 @@ void Delivery::settle(Settlement kind, Verdict new_verdict, std::uint32_t code,
   rejection_reason = reason.substr(0, kMaxReasonSize);
 }
 
+bool Delivery::has_pending_cancellation() const {
+  if (id.sequence >= source->cancelled_end) {
+    return false;
+  }
+  const std::scoped_lock lock(source->cancelled_ids_mutex);
+  return source->cancelled_ids.contains(id);
+}
+
 Receipt Delivery::make_receipt(Verdict receipt_verdict, std::uint32_t code,
                                std::string_view reason) {
   is_in_doubt = true;

@@ -3,6 +3,8 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,6 +39,11 @@ struct DeliverySource {
   /// One past the highest sequence whose cancellation had to wait for a delivery. The shard decides
   /// what follows a release below it.
   std::atomic<std::uint64_t> cancelled_end = 0;
+  /// The messages whose cancellations had to wait, until their senders have the outcomes.
+  std::mutex cancelled_ids_mutex;
+  std::set<MessageId> cancelled_ids;
+  /// `generation` after the latest revocation, refusal or disconnection of the sender.
+  std::atomic<std::uint32_t> authorized_generation = 0;
   /// The stream that takes new messages, and the tags of all others. Only the queue uses them.
   StreamId tag_stream_id;
   ForeignTags foreign_tags;
@@ -108,6 +115,8 @@ struct Delivery {
                        std::string_view reason = {});
   /// Settles it as committed if `receipt` is one that `make_receipt` returned.
   bool settle_committed(const Receipt& receipt);
+  /// Whether its cancellation waits for it. Any thread that holds it may ask.
+  bool has_pending_cancellation() const;
   std::uint64_t get_charge() const;
   std::span<const std::byte> get_payload() const {
     return has_headers ? strip_headers(payload.get_bytes()) : payload.get_bytes();

@@ -312,6 +312,7 @@ void ReceiverShard::disconnect_sender(Instant now, const std::string& sender_nam
   }
   for (ConnectionRecord* record : context_->list_records(sender_name)) {
     record->revoke_messages(now);
+    record->get_source().authorized_generation = record->get_source().generation.load();
   }
 }
 

@@ -70,6 +70,14 @@ bool Message::redelivered() const {
   return get_delivery().is_redelivered;
 }
 
+bool Message::is_cancelled() const {
+  return !inbox_->is_inherited() && get_delivery().has_pending_cancellation();
+}
+
+bool Message::is_revoked() const {
+  return get_delivery().generation < get_delivery().source->authorized_generation;
+}
+
 std::uint64_t Message::epoch() const {
   return get_delivery().source->ownership.epoch;
 }

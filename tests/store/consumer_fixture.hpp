@@ -51,6 +51,7 @@ class ConsumerTest : public ::testing::Test {
       if (messages.front()->tag() != 0) {
         return apply(transaction, messages);
       }
+      blocked_message_ = messages.front();
       is_blocked_ = messages.front()->delivery_count() == 1;
       wait_until([this] { return !is_blocked_; });
       return Status();
@@ -89,6 +90,8 @@ class ConsumerTest : public ::testing::Test {
   std::atomic<std::uint64_t> failed_tag_ = 0;
   std::atomic<int> failure_count_ = 0;
   std::atomic<bool> is_blocked_ = false;
+  /// Valid while `is_blocked_` is set.
+  const Message* blocked_message_ = nullptr;
   /// By tag.
   std::map<std::uint64_t, MessageId> message_ids_;
   std::optional<Consumer> consumer_;

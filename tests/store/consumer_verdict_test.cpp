@@ -179,6 +179,34 @@ TEST_F(SqliteVerdict, ApplyRunsWithSignalsBlocked) {
   expect_delivered(sender_, 1);
 }
 
+TEST_F(SqliteVerdict, AQueuedMessageThatIsCancelledIsNotApplied) {
+  queue_batch({.apply = insert_messages}, {1, 2, 3});
+  // The blocked message shows when the cancellations have arrived.
+  ASSERT_THAT(sender_.cancel(message_ids_[2]), IsOk());
+  ASSERT_THAT(sender_.cancel(blocked_message_->id()), IsOk());
+  wait_until([&] { return blocked_message_->is_cancelled(); });
+  // This call waits for the I/O thread, which may be between the two.
+  std::ignore = consumer_->get_receiver().get_statistics();
+  is_blocked_ = false;
+  EXPECT_THAT(collect_tags(4, Outcome::not_delivered), ElementsAre(2));
+  EXPECT_EQ(query_value("SELECT group_concat(tag) FROM ledger"), "1,3");
+}
+
+TEST_F(SqliteVerdict, TheQueuedMessagesOfARefusedSenderAreNotApplied) {
+  const auto is_allowed = std::make_shared<std::atomic<bool>>(true);
+  queue_batch(
+      {.receiver = {.authorize =
+                        [is_allowed](std::string_view /*name*/) { return is_allowed->load(); }},
+       .apply = insert_messages},
+      {1, 2, 3});
+  *is_allowed = false;
+  consumer_->get_receiver().disconnect_sender(kSenderName);
+  wait_until([&] { return blocked_message_->is_revoked(); });
+  is_blocked_ = false;
+  ASSERT_THAT(consumer_->close(kTestTimeout), IsOk());
+  EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "0");
+}
+
 class PostgresVerdict : public ConsumerTest<PostgresBackend> {
  protected:
   /// Returns when new sessions have the setting, and so all others have been signalled.
