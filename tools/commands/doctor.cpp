@@ -17,7 +17,7 @@ class DoctorCommand final : public Command {
     options.add_list("listen", "ADDRESS:PORT", receiver_.listen, parse_address,
                      "An address that a receiver will use; repeatable");
     options.add_value("link_buffer", "SIZE", link_buffer_, parse_size,
-                      "That receiver's link buffer (default 4 MiB)");
+                      "That receiver's link buffer (assumed to be 4 MiB if not given)");
     options.add_value("handshake_timeout", "DURATION", timeout_, parse_duration, "Default 3s");
     endpoint_.add_options(options);
   }
@@ -38,7 +38,17 @@ class DoctorCommand final : public Command {
       run_check("listen", [&] { return check_listen_address(address); });
     }
     if (endpoint_.has_credentials()) {
-      run_check("credentials", [&] { return check_certificates(endpoint_.resolve_files()); });
+      const bool is_usable =
+          run_check("credentials", [&] { return check_certificates(endpoint_.resolve_files()); });
+      if (is_usable && (!receiver_.listen.empty() || configured_keys.contains("receive"))) {
+        // The keys of [send] take precedence here, but `receive` does not use them.
+        const bool is_of_sender = configured_keys.contains("send.credentials") ||
+                                  configured_keys.contains("send.certificate");
+        run_check("role", [&] {
+          return check_receiver_role(endpoint_.load_credentials(),
+                                     is_of_sender ? Severity::warning : Severity::failure);
+        });
+      }
     } else {
       print_finding({Severity::warning, "credentials", "none given, so no handshake is tried",
                      "pass --config or --credentials"});

@@ -48,6 +48,10 @@ class Configuration {
   /// Without `is_owner`, keys that `command` does not have are skipped.
   void apply_table(const std::string& name, Command& command, bool is_owner) const {
     if (const toml::table* table = root_[name].as_table()) {
+      command.configured_keys.insert(name);
+      for (const auto& [key, node] : *table) {
+        command.configured_keys.insert(fmt::format("{}.{}", name, key.str()));
+      }
       apply_keys(*table, name + ".", command.options, is_owner ? &command : nullptr, is_owner);
     }
   }

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -92,6 +93,8 @@ class Command {
   }
 
   OptionSet options;
+  /// The configuration's tables that were applied, and their keys: "send", "send.to".
+  std::set<std::string> configured_keys;
   /// Parses the arguments and the configuration file again, into a new command of the same type.
   /// Throws UsageError.
   std::function<std::unique_ptr<Command>()> parse_again;

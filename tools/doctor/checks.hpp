@@ -28,6 +28,8 @@ std::vector<Uplink> discover_uplinks(const std::vector<Address>& destinations);
 /// Checks the route from `uplink` to `destination`: its interface, its MTU and its return path.
 Findings check_route(const Uplink& uplink, const Address& destination);
 Findings check_certificates(const CredentialFiles& files);
+/// A certificate that lacks the role gives a finding with `severity`.
+Findings check_receiver_role(const Credentials& credentials, Severity severity);
 /// Over `uplink` alone, makes a diagnostic attach and sends full-size packets on each path.
 Findings check_connection(const Credentials& credentials, const Uplink& uplink,
                           const ReceiverAddress& receiver, Duration timeout, bool is_udp_only);

@@ -167,6 +167,13 @@ Findings check_certificates(const CredentialFiles& files) {
            "every user can read it: chmod o-r"}};
 }
 
+Findings check_receiver_role(const Credentials& credentials, Severity severity) {
+  const Status status = credentials.context()->check_role(EndpointRole::receiver);
+  return {{status ? Severity::ok : severity, "role",
+           status ? "the certificate is valid for a receiver" : status.error().message,
+           "a receiver needs a certificate from pullwire cert issue --role receiver"}};
+}
+
 Findings check_connection(const Credentials& credentials, const Uplink& uplink,
                           const ReceiverAddress& receiver, Duration timeout, bool is_udp_only) {
   const std::string label =

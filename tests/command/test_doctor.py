@@ -1,0 +1,24 @@
+"""Configurations that `doctor` must fail because `send` or `receive` would."""
+
+from command_case import CommandCase
+
+
+class DoctorTest(CommandCase):
+    def test_receiver_needs_the_receiver_role(self) -> None:
+        self.write_file("agg.toml", b'credentials = "pki/agg"\n[receive]\ndirectory = "inbox"\n')
+        for role, status in (("receiver", 0), ("sender", 1)):
+            self.run_command("cert", "issue", "--renew", "--role", role, "agg")
+            for options in (
+                ["--config=agg.toml"],
+                ["--credentials=pki/agg", f"--listen={self.address}"],
+            ):
+                output = self.run_command("doctor", *options, status=status).stdout
+                self.assertEqual("wrong role" in output, status == 1)
+            self.run_command("doctor", "--credentials=pki/agg")
+
+    def test_credentials_of_the_send_table_need_no_receiver_role(self) -> None:
+        self.run_command("cert", "issue", "--renew", "--role", "sender", "gw1")
+        self.write_file(
+            "both.toml", b'[send]\ncredentials = "pki/gw1"\n[receive]\ncredentials = "pki/agg"\n'
+        )
+        self.run_command("doctor", "--config=both.toml")
