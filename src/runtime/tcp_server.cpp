@@ -8,6 +8,7 @@
 #include <climits>
 
 #include "runtime/socket_address.hpp"
+#include "runtime/socket_options.hpp"
 
 namespace pullwire {
 namespace {
@@ -63,10 +64,14 @@ Status TcpServer::add_listener(const Address& address, bool is_ipv6_only) {
     return socket.error();
   }
   const SocketAddress local = to_socket_address(address, address.is_ipv4() ? AF_INET : AF_INET6);
-  if (!set_socket_option(*socket, SOL_SOCKET, SO_REUSEADDR, 1) ||
-      !(address.is_ipv4() ||
-        set_socket_option(*socket, IPPROTO_IPV6, IPV6_V6ONLY, is_ipv6_only ? 1 : 0)) ||
-      bind(socket->get(), &local.generic, sizeof local) != 0 ||
+  if (const Status status = set_socket_options(
+          socket->get(),
+          {{"SO_REUSEADDR", SOL_SOCKET, SO_REUSEADDR, 1},
+           {"IPV6_V6ONLY", IPPROTO_IPV6, IPV6_V6ONLY, is_ipv6_only ? 1 : 0, !address.is_ipv4()}});
+      !status) {
+    return status.error();
+  }
+  if (bind(socket->get(), &local.generic, sizeof local) != 0 ||
       listen(socket->get(), INT_MAX) != 0) {
     return make_errno_error("listen on TCP " + to_string(address));
   }

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "runtime/socket_options.hpp"
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire {
@@ -33,10 +34,13 @@ Result<UniqueDescriptor> open_stream_socket(const Address& address,
   }
   set_socket_option(*result, IPPROTO_TCP, TCP_CONGESTION, congestion_control);
   // The user timeout also bounds how long the kernel keeps the output of a closed connection.
-  if (!set_socket_option(*result, IPPROTO_TCP, TCP_NODELAY, 1) ||
-      !set_socket_option(*result, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize) ||
-      !set_socket_option(*result, IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxRoundTripTime / 1ms)) {
-    return make_errno_error("setsockopt on a TCP socket");
+  if (const Status status = set_socket_options(
+          result->get(),
+          {{"TCP_NODELAY", IPPROTO_TCP, TCP_NODELAY, 1},
+           {"TCP_NOTSENT_LOWAT", IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize},
+           {"TCP_USER_TIMEOUT", IPPROTO_TCP, TCP_USER_TIMEOUT, kMaxRoundTripTime / 1ms}});
+      !status) {
+    return status.error();
   }
   return result;
 }

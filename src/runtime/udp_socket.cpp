@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include "runtime/socket_address.hpp"
+#include "runtime/socket_options.hpp"
 #include "wire/packet_header.hpp"
 
 namespace pullwire {
@@ -50,15 +51,18 @@ Result<UdpSocket> UdpSocket::create_socket(int family) {
   result.descriptor_ = std::move(*descriptor);
   result.family_ = family;
   // PMTUDISC_PROBE sets DF and ignores the kernel's path MTU, which forged ICMP could lower.
-  if (!result.set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE) ||
-      (family == AF_INET6 &&
-       !(result.set_option(IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE) &&
-         result.set_option(IPPROTO_IPV6, IPV6_DONTFRAG, 1) &&
-         result.set_option(IPPROTO_IPV6, IPV6_V6ONLY, 0))) ||
-      !result.set_option(SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
-      !result.set_option(SOL_SOCKET, SO_RCVBUF, kReceiveBufferSize) ||
-      !result.set_option(SOL_SOCKET, SO_SNDBUF, kSendBufferSize)) {
-    return make_errno_error("setsockopt");
+  if (const Status status =
+          set_socket_options(result.get_descriptor(),
+                             {{"IP_MTU_DISCOVER", IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE},
+                              {"IPV6_MTU_DISCOVER", IPPROTO_IPV6, IPV6_MTU_DISCOVER,
+                               IPV6_PMTUDISC_PROBE, family == AF_INET6},
+                              {"IPV6_DONTFRAG", IPPROTO_IPV6, IPV6_DONTFRAG, 1, family == AF_INET6},
+                              {"IPV6_V6ONLY", IPPROTO_IPV6, IPV6_V6ONLY, 0, family == AF_INET6},
+                              {"SO_TIMESTAMPNS", SOL_SOCKET, SO_TIMESTAMPNS, 1},
+                              {"SO_RCVBUF", SOL_SOCKET, SO_RCVBUF, kReceiveBufferSize},
+                              {"SO_SNDBUF", SOL_SOCKET, SO_SNDBUF, kSendBufferSize}});
+      !status) {
+    return status.error();
   }
   return result;
 }
@@ -96,12 +100,15 @@ Result<std::vector<UdpSocket>> UdpSocket::open_listeners(const Address& address,
     // Without GRO, the kernel delivers datagrams one by one.
     std::ignore = socket->set_option(SOL_UDP, UDP_GRO, 1);
     // The first socket binds without SO_REUSEPORT, so it fails if another receiver has the port.
-    if (!socket->set_option(SOL_SOCKET, SO_REUSEPORT, sockets.empty() ? 0 : 1) ||
-        (!is_ipv4 && !socket->set_option(IPPROTO_IPV6, IPV6_V6ONLY, is_ipv6_only ? 1 : 0)) ||
-        !socket->set_option(is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
-                            is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO,
-                            socket->is_wildcard_listener_ ? 1 : 0)) {
-      return make_errno_error("setsockopt");
+    if (const Status status = set_socket_options(
+            socket->get_descriptor(),
+            {{"SO_REUSEPORT", SOL_SOCKET, SO_REUSEPORT, sockets.empty() ? 0 : 1},
+             {"IPV6_V6ONLY", IPPROTO_IPV6, IPV6_V6ONLY, is_ipv6_only ? 1 : 0, !is_ipv4},
+             {"IP_PKTINFO", IPPROTO_IP, IP_PKTINFO, socket->is_wildcard_listener_ ? 1 : 0, is_ipv4},
+             {"IPV6_RECVPKTINFO", IPPROTO_IPV6, IPV6_RECVPKTINFO,
+              socket->is_wildcard_listener_ ? 1 : 0, !is_ipv4}});
+        !status) {
+      return status.error();
     }
     const Address& bound_address = sockets.empty() ? address : sockets.front().local_address_;
     if (const Status status = socket->bind_address(bound_address); !status) {
