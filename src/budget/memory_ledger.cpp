@@ -9,6 +9,9 @@ constexpr Duration kRateTimeConstant = 300ms;
 constexpr Duration kLagTime = 100ms;
 /// How much work a lagging application is given ahead; it covers admission and transfer.
 constexpr Duration kTargetBacklog = 250ms;
+constexpr Duration kMinFetchPeriod = 1s;
+/// The queue of an application that takes large batches rarely holds this many of them.
+constexpr std::uint64_t kMinQueuedBatchCount = 3;
 
 }  // namespace
 
@@ -70,13 +73,33 @@ void MemoryLedger::count_queued(std::uint64_t bytes, bool is_repeat) {
 }
 
 void MemoryLedger::count_fetched(std::uint64_t bytes) {
-  unfetched_bytes_ -= bytes;
   fetched_bytes_ += bytes;
+  count_dropped(bytes);
+}
+
+void MemoryLedger::count_dropped(std::uint64_t bytes) {
+  unfetched_bytes_ -= bytes;
   queued_bytes_ -= bytes;
   if (queued_bytes_ == 0) {
     was_queue_empty_ = true;
     is_lagging_ = false;
   }
+}
+
+std::uint64_t MemoryLedger::measure_steady_need(Instant now, std::uint64_t fetched_bytes) {
+  period_.bytes += fetched_bytes;
+  period_.max_update_bytes = std::max(period_.max_update_bytes, fetched_bytes);
+  if (empty_time_ == now) {
+    period_ = {now};
+    period_needs_.fill(kUnmeasuredBytes);
+  } else if (period_.bytes != 0 && now >= period_.start_time + kMinFetchPeriod) {
+    const double rate = static_cast<double>(period_.bytes) / to_seconds(now - period_.start_time);
+    std::shift_left(period_needs_.begin(), period_needs_.end(), 1);
+    period_needs_.back() = std::max(kMinQueuedBatchCount * period_.max_update_bytes,
+                                    static_cast<std::uint64_t>(rate * to_seconds(kTargetBacklog)));
+    period_ = {now};
+  }
+  return std::max(kMaxSmallTransferSize, std::ranges::max(period_needs_));
 }
 
 void MemoryLedger::update_consumption(Instant now) {
@@ -85,15 +108,18 @@ void MemoryLedger::update_consumption(Instant now) {
   }
   const double elapsed_seconds = to_seconds(now - update_time_);
   update_time_ = now;
-  const double rate = static_cast<double>(fetched_bytes_.exchange(0)) / elapsed_seconds;
+  const std::uint64_t fetched_bytes = fetched_bytes_.exchange(0);
+  const double rate = static_cast<double>(fetched_bytes) / elapsed_seconds;
   fetch_rate_ +=
       (rate - fetch_rate_) * std::min(1.0, elapsed_seconds / to_seconds(kRateTimeConstant));
   if (was_queue_empty_.exchange(false) || queued_bytes_ == 0) {
     empty_time_ = now;
   }
-  // The floor keeps admission going for an application whose measured rate is zero.
-  const std::uint64_t work_ahead =
-      std::max(budget_ / 16, static_cast<std::uint64_t>(fetch_rate_ * to_seconds(kTargetBacklog)));
+  const auto recent_need = static_cast<std::uint64_t>(fetch_rate_ * to_seconds(kTargetBacklog));
+  queue_target_ = std::max(recent_need, measure_steady_need(now, fetched_bytes));
+  // The floor keeps admission going for an application whose rate is zero or not yet known.
+  const std::uint64_t work_ahead = std::max(
+      recent_need, std::min(budget_ / 16, queue_target_ + pools_.get_long_transfer_bytes()));
   is_lagging_ = now > empty_time_ + kLagTime && (is_lagging_ || queued_bytes_ > work_ahead / 2);
   if (has_settled_.exchange(false)) {
     settle_time_ = now;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <utility>
@@ -69,10 +70,13 @@ class MemoryLedger {
 
   TransferPools& get_pools() { return pools_; }
   bool has_pool_room(const MemoryRequest& request) const {
-    return pools_.has_room(request.transfer_class, request.bytes, budget_);
+    return has_room_to_move(TransferClass::small, request.transfer_class, request.bytes);
   }
   bool has_room_to_move(TransferClass source, TransferClass pool, std::uint64_t bytes) const {
-    return pools_.has_room(pool, bytes, budget_, source);
+    // Slow transfers, except a single one, leave room for a faster sender's largest message.
+    const std::uint64_t slow_bytes = pool == TransferClass::slow ? pools_.get_bytes(pool) : 0;
+    return (slow_bytes == 0 || slow_bytes + bytes + max_charge_ <= budget_) &&
+           pools_.has_room(pool, bytes, budget_, source);
   }
   /// Returns what is left of a grant: `unused_bytes` of its reservation, and its pool's share.
   void release_grant(const MemoryRequest& grant, std::uint64_t unused_bytes) {
@@ -83,10 +87,23 @@ class MemoryLedger {
   /// These follow the delivery queue.
   void count_queued(std::uint64_t bytes, bool is_repeat);
   void count_fetched(std::uint64_t bytes);
+  /// Like `count_fetched`, but does not count in the application's rate.
+  void count_dropped(std::uint64_t bytes);
+  std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   /// Measures the application's rate, and sets the limit on admission from it.
   void update_consumption(Instant now);
+  /// Returns how many queued bytes the application needs ahead of it, or kUnmeasuredBytes unless it
+  /// has worked on a queue that was never empty for some seconds.
+  std::uint64_t get_queue_target() const { return queue_target_; }
+  /// Notes a sender name that holds no memory and waits for some.
+  void report_excluded_sender(Instant now) { exclusion_time_ = now; }
+  Instant get_exclusion_time() const { return exclusion_time_; }
+
+  static constexpr std::uint64_t kUnmeasuredBytes = UINT64_MAX / 1024;
 
  private:
+  /// Returns what the application has needed ahead of it in each of the latest periods.
+  std::uint64_t measure_steady_need(Instant now, std::uint64_t fetched_bytes);
   bool try_reserve(std::uint64_t bytes, std::uint64_t headroom);
 
   std::atomic<std::uint64_t> budget_;
@@ -107,6 +124,17 @@ class MemoryLedger {
   /// Since the last update.
   std::atomic<std::uint64_t> fetched_bytes_ = 0;
   std::atomic<bool> was_queue_empty_ = true;
+  std::atomic<std::uint64_t> queue_target_ = kUnmeasuredBytes;
+  std::atomic<Instant> exclusion_time_ = Instant::min();
+  /// A period lasts a second, and until the application has fetched something. A pause of the
+  /// application makes at most two of them look slow.
+  struct FetchPeriod {
+    Instant start_time;
+    std::uint64_t bytes = 0;
+    std::uint64_t max_update_bytes = 0;
+  };
+  FetchPeriod period_;
+  std::array<std::uint64_t, 3> period_needs_{kUnmeasuredBytes, kUnmeasuredBytes, kUnmeasuredBytes};
   double fetch_rate_ = 0;
   Instant update_time_;
   Instant empty_time_;

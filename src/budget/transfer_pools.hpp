@@ -77,6 +77,7 @@ class TransferPools {
       bytes_[pool] -= bytes;
     }
   }
+  std::uint64_t get_bytes(TransferClass pool) const { return bytes_[pool]; }
   /// Returns the bytes of the transfers that take longer than kMaxFastTransferTime.
   std::uint64_t get_long_transfer_bytes() const {
     return bytes_[TransferClass::medium] + bytes_[TransferClass::slow];

@@ -3,8 +3,6 @@
 namespace pullwire {
 namespace {
 
-/// What one turn of the round robin admits per unit of weight; always at least one message.
-constexpr std::uint64_t kTurnBytes = 64_KiB;
 /// A sender keeps its reservations while it sends this many bytes per second.
 constexpr double kMinRate = 128_mbit / 1000.0;
 /// Each revocation of a sender that made some progress halves its kMinRate, this often at most.
@@ -261,6 +259,9 @@ std::uint64_t Admission::apply_grant(Instant now, Instant receive_time,
 
 void Admission::check_progress(Instant now, Instant receive_time, const SessionProgress& session) {
   update_limit_waiter(now, receive_time);
+  if (requested_class_ && sender_.reserved_bytes == 0) {
+    context_.memory.report_excluded_sender(now);
+  }
   if (get_held_credit(session) < std::min(backlog_, kMinJudgedCredit)) {
     credit_wait_time_ = now;
   }

@@ -161,13 +161,12 @@ Result<AttachReply> ConnectionAcceptor::add_connection(Instant now, ReceiverSess
   sender.reconnect_count += request.is_first_attach ? 0 : 1;
   for (ConnectionRecord* other : context_.list_records(sender.name)) {
     // What a dead predecessor left in the network or in the queue must not be handed over after
-    // newer messages. One that is alive sends it again.
+    // newer messages. A group's next start may give a key to another connection.
+    const ConnectionKey& key = other->get_source().key;
     if (request.is_first_attach && !request.has_durable_outbox && other != &*accepted.record &&
-        other->get_source().key.connection_name == request.connection_name) {
-      if (other->get_connection() != nullptr) {
-        other->get_connection()->revoke_window(now);
-      }
-      other->revoke_messages(now);
+        (key.connection_name == request.connection_name ||
+         key.outbox_name == request.outbox_name)) {
+      other->handle_possible_successor(now);
     }
   }
   if (!context_.is_store_durable) {

@@ -14,6 +14,8 @@ constexpr std::size_t kMaxSpareDeliveryCount = 2048;
 /// What a settled message still counts until its receipt is stored, so that a failing store
 /// becomes back-pressure.
 constexpr std::uint64_t kReceiptCharge = 256;
+/// With four round trips, how long a sender has to answer after another program's start.
+constexpr Duration kSuccessorTimeout = 1s;
 
 bool is_cancelled(const Delivery& delivery) {
   return delivery.stream->cancelled.contains(delivery.id.sequence);
@@ -265,13 +267,16 @@ bool ConnectionRecord::follows_dropped_message(const Delivery& delivery) const {
 }
 
 void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> delivery) {
+  check_replaced_sender(now);
   if (is_active() && is_cancelled(*delivery)) {
     context_.queue.remove_blocker(source_, delivery->retry.ticket);
     context_.has_queue_changed = true;
     cancel_delivery(std::move(delivery));
     return;
   }
-  if (is_active() && delivery->generation == source_.generation &&
+  // Only its sender may cancel an expired message, because it may have given it to another
+  // receiver.
+  if (is_active() && delivery->generation == source_.generation && now < delivery->drop_time &&
       !follows_dropped_message(*delivery)) {
     // A message that has arrived again blocks the later ones only once it is in the queue.
     context_.push_deliveries();
@@ -369,6 +374,46 @@ void ConnectionRecord::revoke_messages(Instant now) {
   drop_queue(now);
 }
 
+void ConnectionRecord::drop_queue_end(Instant now, DeliveryList removed) {
+  if (has_evicted_messages()) {
+    drop_queue(now);
+  }
+  context_.tag_writer.remove_selected(*this, &Delivery::is_ordered, removed);
+  pull_evicted_messages(now, std::move(removed));
+}
+
+void ConnectionRecord::handle_possible_successor(Instant now) {
+  if (is_active()) {
+    context_.queue.block_source(now, source_);
+    check_replaced_sender(now);
+  }
+}
+
+void ConnectionRecord::observe_sender(Instant send_time) {
+  if (send_time > source_.successor_time.load(std::memory_order_relaxed)) {
+    context_.queue.unblock_source(source_);
+    context_.has_queue_changed = true;
+  }
+}
+
+void ConnectionRecord::check_replaced_sender(Instant now) {
+  const Instant successor_time = source_.successor_time;
+  if (successor_time == kNever) {
+    return;
+  }
+  if (connection_ == nullptr || has_ended()) {
+    revoke_messages(now);
+    context_.queue.unblock_source(source_);
+    return;
+  }
+  ReceiverSession& session = connection_->get_session();
+  if (now < successor_time + kSuccessorTimeout + 4 * session.get_round_trip_time()) {
+    session.request_status(now);
+  } else {
+    revoke_messages(now);
+  }
+}
+
 void ConnectionRecord::prepare_attach(Instant now) {
   if (identities_.size() == kMaxIdentityCount) {
     revoke_messages(now);
@@ -399,6 +444,7 @@ void ConnectionRecord::verify_identities(Instant now,
 }
 
 void ConnectionRecord::run_timers(Instant now) {
+  check_replaced_sender(now);
   if (now >= std::min(evicted_due_time_, evicted_head_ ? evicted_head_->due_time : kNever)) {
     pull_due_messages(now);
   }
@@ -421,9 +467,11 @@ void ConnectionRecord::set_drain_request(Instant now, bool is_requested) {
     return;
   }
   if (is_requested) {
-    connection_->revoke_window(now);
+    // Partial messages stay, since the sender may withdraw the request.
     revoke_messages(now);
     begin_requested_drain();
+  } else {
+    connection_->deliver_complete_messages();
   }
   connection_->get_session().mark_changed();
 }
@@ -448,6 +496,7 @@ void ConnectionRecord::handle_end(Instant now) {
   } else if (is_drain_requested_) {
     detach_sender(now, {ErrorCode::closed, "the connection is drained"});
   }
+  check_replaced_sender(now);
 }
 
 void ConnectionRecord::refute_contest(const UniqueId& mark) {

@@ -93,6 +93,12 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void drop_queue(Instant now);
   /// Does that, and drops what the application releases of the messages that it holds.
   void revoke_messages(Instant now);
+  /// Drops `removed`, which were the last of its messages in the queue, and what was to follow.
+  void drop_queue_end(Instant now, DeliveryList removed);
+  /// Another program has started. No ordered message is handed over until `observe_sender` shows
+  /// that the sender still runs; if it is detached or stays silent, its messages are revoked.
+  void handle_possible_successor(Instant now);
+  void observe_sender(Instant send_time);
   /// Notes a certificate under which messages may arrive. If `verify` finds that it is no longer
   /// trusted, they are revoked.
   void add_identity(Instant now, std::shared_ptr<const PeerIdentity> identity);
@@ -102,6 +108,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// Whether nothing is admitted, because the sender has asked for a drain or waits for the
   /// application to acknowledge EventKind::receipts_lost.
   bool is_held() const { return is_held_ || is_drain_requested_; }
+  bool is_drain_requested() const { return is_drain_requested_; }
   bool has_loss_report() const { return is_held_; }
   void set_held(bool is_held);
   bool has_evicted_messages() const { return !evicted_.empty(); }
@@ -134,6 +141,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void cancel_queued_deliveries();
   void cancel_delivery(std::unique_ptr<Delivery> delivery);
   void begin_requested_drain();
+  /// Acts on `DeliverySource::successor_time`.
+  void check_replaced_sender(Instant now);
   void report_outcome(Instant now, StreamRecord& stream, OutcomeRun run);
   /// Returns whether a message that was handed over before `delivery` has yet to arrive again.
   bool follows_dropped_message(const Delivery& delivery) const;

@@ -32,7 +32,11 @@ struct DeliverySource {
   /// While it is set, the shard decides what follows a release, because an earlier message may be
   /// missing from the queue until the sender transmits it again.
   std::atomic<bool> may_have_dropped_messages = false;
-  /// `CheckResult::start_count` when its queue was last empty. Only the queue changes it later.
+  /// When another program started that may have replaced its sender; kNever once the sender is
+  /// known to have run since. Its ordered messages are blocked meanwhile. Only the queue changes
+  /// it.
+  std::atomic<Instant> successor_time = kNever;
+  /// The latest `CheckResult::start_count` that was acted on. Only the queue changes it later.
   std::uint64_t start_count = 0;
   /// The latest due time of a released message that has not been cancelled.
   std::atomic<Instant> retry_time = Instant::min();
@@ -89,7 +93,11 @@ struct Delivery {
   Instant check_time;
   /// Set only with an audit log.
   Instant queue_time;
+  /// From then on it has expired, and is dropped instead of handed over.
+  Instant drop_time = kNever;
   std::uint32_t generation = 0;
+  /// Whether it has waited for its sender to answer after a start. It does so once per hand-over.
+  bool has_waited_for_sender = false;
   bool is_ordered = true;
   bool is_redelivered = false;
   /// Whether it is flagged if another stream has had its tag.

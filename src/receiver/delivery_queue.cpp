@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <ranges>
+#include <unordered_map>
 #include <utility>
 
 #include "base/containers.hpp"
@@ -24,6 +25,13 @@ constexpr Duration kMinSuspension = 50ms;
 constexpr std::uint32_t kReportedDeliveryCount = 8;
 /// A longer delay cannot be told from an infinite one, and would overflow.
 constexpr Duration kMaxReleaseDelay = 100 * 365 * 24h;
+/// Blocks every ordered message of a source.
+constexpr std::uint64_t kSourceBlockerTicket = 0;
+/// A queue of this many times `MemoryLedger::get_queue_target` is cut to the second multiple.
+constexpr std::uint64_t kExcessQueueFactor = 8;
+constexpr std::uint64_t kKeptQueueFactor = 2;
+/// A sender that is excluded is reported at each check of its shard.
+constexpr Duration kExclusionReportLifetime = 250ms;
 
 std::uint64_t get_ticket(const std::unique_ptr<Delivery>& delivery) {
   return delivery->retry.ticket;
@@ -99,6 +107,11 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
       retries_.park_delivery(std::move(ready_.front()));
       continue;
     }
+    if (now >= delivery.drop_time) {
+      bytes += delivery.get_charge();
+      return_released(std::move(ready_.front()));
+      continue;
+    }
     if (!handed.empty() && (needs_own_batch(delivery) || needs_own_batch(*handed.back()))) {
       break;
     }
@@ -120,6 +133,7 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
     delivery.is_redelivered |=
         delivery.has_increasing_tag && delivery.source->foreign_tags.contains(delivery.tag);
     delivery.check_round = 0;
+    delivery.has_waited_for_sender = false;
     bytes += delivery.get_charge();
     handed.push_back(std::move(ready_.front()));
   }
@@ -161,17 +175,42 @@ std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now) {
       });
 }
 
-void DeliveryQueue::return_outdated_queue(DeliverySource& source, std::uint64_t start_count) {
-  const auto first = std::ranges::find_if(ready_, [&](const auto& delivery) {
+void DeliveryQueue::return_outdated_queue(Instant now, DeliverySource& source,
+                                          std::uint64_t start_count, std::uint64_t last_ticket) {
+  const auto is_affected = [&](const auto& delivery) {
     return delivery->source.get() == &source && delivery->is_ordered;
-  });
-  if (first != ready_.end()) {
-    source.start_count = start_count;
-    memory_.count_fetched((*first)->get_charge());
-    --(*first)->generation;
-    return_released(std::move(*first));
-    ready_.erase(first);
+  };
+  const auto first = std::ranges::find_if(ready_, is_affected);
+  // Otherwise a start in every round trip would keep a running sender's messages back for ever.
+  if (first == ready_.end() || (*first)->has_waited_for_sender) {
+    return;
   }
+  for (auto entry = first; entry != ready_.end() && get_ticket(*entry) <= last_ticket; ++entry) {
+    (*entry)->has_waited_for_sender |= is_affected(*entry);
+  }
+  source.start_count = start_count;
+  add_source_blocker(now, source);
+  memory_.count_fetched((*first)->get_charge());
+  return_released(std::move(*first));
+  ready_.erase(first);
+}
+
+void DeliveryQueue::add_source_blocker(Instant now, DeliverySource& source) {
+  source.successor_time = std::min(source.successor_time.load(), now);
+  retries_.add_blocker(source, kSourceBlockerTicket);
+}
+
+void DeliveryQueue::block_source(Instant now, DeliverySource& source) {
+  const std::scoped_lock lock(mutex_);
+  add_source_blocker(now, source);
+}
+
+void DeliveryQueue::unblock_source(DeliverySource& source) {
+  const std::scoped_lock lock(mutex_);
+  source.successor_time = kNever;
+  DeliveryList unblocked;
+  retries_.remove_blocker(source, kSourceBlockerTicket, unblocked);
+  merge_ready(unblocked);
 }
 
 void DeliveryQueue::return_released(std::unique_ptr<Delivery> delivery) {
@@ -191,11 +230,13 @@ void DeliveryQueue::finish_check(Instant now, const CheckedSources& sources,
   }
   SourceSet owned_sources;
   SourceSet fenced_sources;
+  SourceSet outdated_sources;
   for (std::size_t index = 0; index < sources.size(); ++index) {
     ((*results)[index].is_fenced ? fenced_sources : owned_sources).insert(sources[index].get());
     sources[index]->foreign_tags.add_row((*results)[index].tags, sources[index]->tag_stream_id);
     if ((*results)[index].start_count > sources[index]->start_count) {
-      return_outdated_queue(*sources[index], (*results)[index].start_count);
+      outdated_sources.insert(sources[index].get());
+      return_outdated_queue(now, *sources[index], (*results)[index].start_count, last_ticket);
     }
   }
   if (!fenced_sources.empty()) {
@@ -208,7 +249,9 @@ void DeliveryQueue::finish_check(Instant now, const CheckedSources& sources,
   }
   for (auto entry = ready_.begin(); entry != ready_.end() && get_ticket(*entry) <= last_ticket;
        ++entry) {
-    if (owned_sources.contains((*entry)->source.get())) {
+    const bool is_outdated = (*entry)->is_ordered && !(*entry)->has_waited_for_sender &&
+                             outdated_sources.contains((*entry)->source.get());
+    if (owned_sources.contains((*entry)->source.get()) && !is_outdated) {
       (*entry)->check_round = check_round_;
       (*entry)->check_time = check_time_;
     }
@@ -250,6 +293,16 @@ void DeliveryQueue::take_output(DeliveryList& returned, std::vector<Event>& even
   const std::scoped_lock lock(mutex_);
   move_elements(returned_, returned);
   move_elements(events_, events);
+}
+
+void DeliveryQueue::take_returned(std::uint32_t shard_index, DeliveryList& returned) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& delivery : returned_) {
+    if (delivery->source->shard_index == shard_index) {
+      returned.push_back(std::move(delivery));
+    }
+  }
+  std::erase(returned_, nullptr);
 }
 
 DeliveryQueue::Readiness DeliveryQueue::get_readiness(Instant now) const {
@@ -353,6 +406,39 @@ void DeliveryQueue::remove_sources(const SourceSet& sources, DeliveryList& remov
     }
   }
   std::erase(ready_, nullptr);
+}
+
+void DeliveryQueue::remove_excess(
+    Instant now, const std::function<std::uint64_t(const Delivery&)>& get_kept_bytes,
+    DeliveryList& removed) {
+  const std::uint64_t target = memory_.get_queue_target();
+  if (memory_.get_queued_bytes() <= kExcessQueueFactor * target) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  bool has_waiting_sender = memory_.get_exclusion_time() > now - kExclusionReportLifetime;
+  std::unordered_map<const DeliverySource*, std::uint64_t> allowances;
+  std::vector<std::unique_ptr<Delivery>*> excess;
+  std::uint64_t bytes = 0;
+  for (auto& delivery : ready_) {
+    const auto [allowance, is_first] = allowances.try_emplace(delivery->source.get());
+    if (is_first) {
+      allowance->second = get_kept_bytes(*delivery);
+      has_waiting_sender |= bytes > kExcessQueueFactor * target;
+    }
+    if (bytes > kKeptQueueFactor * target && allowance->second == 0 &&
+        delivery->retry.delivery_count == 0) {
+      excess.push_back(&delivery);
+    }
+    allowance->second -= std::min(allowance->second, delivery->get_charge());
+    bytes += delivery->get_charge();
+  }
+  if (has_waiting_sender) {
+    for (std::unique_ptr<Delivery>* delivery : excess) {
+      memory_.count_dropped(removed.emplace_back(std::move(*delivery))->get_charge());
+    }
+    std::erase(ready_, nullptr);
+  }
 }
 
 bool DeliveryQueue::needs_eviction() const {

@@ -48,7 +48,7 @@ class DeliveryQueue {
   /// Returns whether `source` has a lease that a suspension has ended.
   bool was_suspended(const DeliverySource& source) const;
 
-  // For the application's side. Call `take_output` after each method that is not const.
+  // For the application's side. Call `take_output` after a release and after a check.
 
   std::uint64_t begin_receive() const { return check_round_ + 1; }
   void pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed);
@@ -77,6 +77,17 @@ class DeliveryQueue {
   /// A delivery that went to its shard as released either comes again, or stops blocking.
   void resume_delivery(std::unique_ptr<Delivery> delivery);
   void remove_blocker(const DeliverySource& source, std::uint64_t ticket);
+  /// Appends one shard's deliveries of `take_output`, such as the expired ones that a `receive`
+  /// call has skipped.
+  void take_returned(std::uint32_t shard_index, DeliveryList& returned);
+  /// These set and clear `source.successor_time`.
+  void block_source(Instant now, DeliverySource& source);
+  void unblock_source(DeliverySource& source);
+  /// If a sender waits behind seconds of the application's work, appends the end of the queue. Each
+  /// source keeps as many bytes as `get_kept_bytes` returns for its first message.
+  void remove_excess(Instant now,
+                     const std::function<std::uint64_t(const Delivery&)>& get_kept_bytes,
+                     DeliveryList& removed);
   /// Appends every message of `sources` to `removed`.
   void remove_deliveries(const SourceSet& sources, DeliveryList& removed);
   /// Does so for those of one source that `is_selected`. The others keep their order and delays.
@@ -100,9 +111,11 @@ class DeliveryQueue {
   void remove_sources(const SourceSet& sources, DeliveryList& removed);
   void take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
                      DeliveryList& removed);
-  /// A dead sender's messages must not follow those of its successor at another receiver. This has
-  /// the shard drop them; a sender that is alive sends them again.
-  void return_outdated_queue(DeliverySource& source, std::uint64_t start_count);
+  void add_source_blocker(Instant now, DeliverySource& source);
+  /// A dead sender's messages must not follow those of its successor at another receiver. This
+  /// blocks them, and has the shard find out whether the sender runs.
+  void return_outdated_queue(Instant now, DeliverySource& source, std::uint64_t start_count,
+                             std::uint64_t last_ticket);
   void return_released(std::unique_ptr<Delivery> delivery);
   void finish_check(Instant now, const CheckedSources& sources, std::uint64_t last_ticket,
                     const Result<std::vector<CheckResult>>& results);

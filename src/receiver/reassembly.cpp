@@ -2,7 +2,16 @@
 
 #include <fmt/core.h>
 
+#include "wire/data_extensions.hpp"
+
 namespace pullwire {
+namespace {
+
+/// The sender's cancellation of an expired message has this long to arrive. Without it, an
+/// overloaded application would wait for one at the head of its queue all the time.
+constexpr Duration kExpiryMargin = 1s;
+
+}  // namespace
 
 Reassembly::Reassembly(ShardContext& context, ConnectionRecord& record, IntervalSet done)
     : context_(context),
@@ -117,7 +126,7 @@ void Reassembly::skip_messages(SequenceRange sequences) {
   deliver_in_order();
 }
 
-bool Reassembly::add_frame(const DataFrame& frame) {
+bool Reassembly::add_frame(Instant now, const DataFrame& frame) {
   const auto found = find_slot(frame.sequence);
   if (found == slots_.end()) {
     return true;
@@ -133,6 +142,9 @@ bool Reassembly::add_frame(const DataFrame& frame) {
   slot.delivery->has_headers = frame.has_headers;
   if (frame.offset == 0) {
     slot.delivery->tag = frame.tag;
+    if (const auto lifetime = parse_lifetime(frame.extensions)) {
+      slot.delivery->drop_time = now + *lifetime + kExpiryMargin;
+    }
   }
   const std::uint64_t new_bytes = slot.contents.get_received_bytes() - previous_bytes;
   missing_bytes_ -= new_bytes;
@@ -142,7 +154,7 @@ bool Reassembly::add_frame(const DataFrame& frame) {
                                  ? Interval{frame.sequence - frame.unordered_run, frame.sequence}
                                  : Interval{frame.sequence, frame.sequence + 1};
   if (nonblocking_.insert(unordered) != 0 || is_complete) {
-    if (is_complete && !frame.is_ordered) {
+    if (is_complete && !frame.is_ordered && !record_.is_drain_requested()) {
       deliver_message(found);
     }
     deliver_in_order();
@@ -150,7 +162,20 @@ bool Reassembly::add_frame(const DataFrame& frame) {
   return true;
 }
 
+void Reassembly::deliver_complete_messages() {
+  for (auto next = slots_.begin(); next != slots_.end();) {
+    if (const auto slot = next++;
+        slot->second.contents.is_complete() && !slot->second.delivery->is_ordered) {
+      deliver_message(slot);
+    }
+  }
+  deliver_in_order();
+}
+
 void Reassembly::deliver_in_order() {
+  if (record_.is_drain_requested()) {
+    return;
+  }
   for (auto slot = find_slot(nonblocking_.find_absent(0));
        slot != slots_.end() && slot->second.contents.is_complete();
        slot = find_slot(nonblocking_.find_absent(0))) {

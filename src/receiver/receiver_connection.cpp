@@ -129,13 +129,14 @@ Status ReceiverConnection::handle_data(Instant now, const DataFrame& frame) {
     }
     return {};
   }
-  if (!reassembly_.add_frame(frame)) {
+  if (!reassembly_.add_frame(now, frame)) {
     return make_violation("sent contradictory or too many fragments of a message");
   }
   return {};
 }
 
 void ReceiverConnection::extend_lease(Instant expiry) {
+  record_->observe_sender(expiry - kReceiverLease);
   std::atomic<Instant>& lease_expiry = record_->get_source().lease_expiry;
   if (expiry > lease_expiry.load(std::memory_order_relaxed)) {
     lease_expiry.store(expiry, std::memory_order_relaxed);

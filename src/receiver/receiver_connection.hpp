@@ -45,6 +45,7 @@ class ReceiverConnection {
   void report_outcome(Instant now, OutcomeRun run);
   /// Has the sender transmit `sequences` again, which were complete and have been dropped.
   void pull_again(Instant now, const IntervalSet& sequences);
+  void deliver_complete_messages() { reassembly_.deliver_complete_messages(); }
   /// Drops all incomplete messages; a live sender sends them again.
   void revoke_window(Instant now);
   /// Returns the window, which the sender is about to be told.

@@ -15,6 +15,7 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr std::size_t kManySessionCount = 1024;
 constexpr Duration kMaxSocketWait = 1s;
 constexpr Duration kEvictionInterval = 20ms;
+constexpr Duration kExcessCheckInterval = 500ms;
 /// More than can attach in that time. After a restart, further hints would only take CPU from that.
 constexpr std::uint32_t kResetHintsPerInterval = 1000;
 /// How long a sender name's counters outlast its last session.
@@ -151,6 +152,7 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
     run_checks(now);
   }
   evict_delayed_messages(now);
+  drop_excess_messages(now);
   const Instant attach_time = attaches_->run_timers(now);
   end_replaced_sessions(now);
   exchange_with_budget(now);
@@ -185,6 +187,9 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
 void ReceiverShard::run_checks(Instant now) {
   check_time_ = now + kCheckInterval * (sessions_->size() > kManySessionCount ? 2 : 1);
   reset_hint_allowance_ = kResetHintsPerInterval;
+  DeliveryList returned;
+  context_->queue.take_returned(context_->shard_index, returned);
+  handle_settlements(now, returned);
   sessions_->check_sessions(now, [&](ReceiverSession& session) { return session.run_checks(now); });
   std::erase_if(context_->records, [&](const auto& entry) {
     ConnectionRecord& record = *entry.second;
@@ -224,6 +229,30 @@ void ReceiverShard::evict_delayed_messages(Instant now) {
   for (auto& delivery : evicted) {
     ConnectionRecord& record = *delivery->stream->connection;
     record.evict_delivery(std::move(delivery));
+  }
+}
+
+void ReceiverShard::drop_excess_messages(Instant now) {
+  if (now < excess_check_time_) {
+    return;
+  }
+  excess_check_time_ = now + kExcessCheckInterval;
+  const auto get_kept_bytes = [&](const Delivery& delivery) {
+    return delivery.source->shard_index == context_->shard_index
+               ? kTurnBytes * delivery.stream->connection->get_sender().policy.weight
+               : UINT64_MAX;
+  };
+  context_->push_deliveries();
+  DeliveryList removed;
+  context_->queue.remove_excess(now, get_kept_bytes, removed);
+  // Only the latest record of a key has queued messages.
+  std::map<ConnectionKey, DeliveryList> removed_by_key;
+  for (auto& delivery : removed) {
+    DeliveryList& deliveries = removed_by_key[delivery->source->key];
+    deliveries.push_back(std::move(delivery));
+  }
+  for (auto& [key, deliveries] : removed_by_key) {
+    context_->find_record(key)->drop_queue_end(now, std::move(deliveries));
   }
 }
 

@@ -98,6 +98,8 @@ class ReceiverShard {
   void exchange_with_budget(Instant now);
   void run_checks(Instant now);
   void evict_delayed_messages(Instant now);
+  /// See DeliveryQueue::remove_excess.
+  void drop_excess_messages(Instant now);
   void end_replaced_sessions(Instant now);
 
   std::unique_ptr<ShardContext> context_;
@@ -114,6 +116,7 @@ class ReceiverShard {
   Duration round_trip_time_{};
   Instant check_time_;
   Instant eviction_time_;
+  Instant excess_check_time_ = Instant::min();
   /// Whether a connection waited for the limits of its name at the latest check.
   bool has_limit_waiters_ = false;
   std::uint32_t reset_hint_allowance_ = 0;

@@ -26,7 +26,7 @@ Duration get_retry_delay(std::uint32_t failure_count) {
 
 void RetrySchedule::add_blocker(const Delivery& delivery) {
   if (delivery.is_ordered) {
-    blocked_sources_[delivery.source.get()].blocker_tickets.insert(delivery.retry.ticket);
+    add_blocker(*delivery.source, delivery.retry.ticket);
   }
 }
 

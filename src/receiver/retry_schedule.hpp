@@ -35,6 +35,9 @@ class RetrySchedule {
  public:
   /// Does nothing for an unordered message.
   void add_blocker(const Delivery& delivery);
+  void add_blocker(const DeliverySource& source, std::uint64_t ticket) {
+    blocked_sources_[&source].blocker_tickets.insert(ticket);
+  }
   /// Appends the messages that nothing blocks any more to `ready`.
   void remove_blocker(const DeliverySource& source, std::uint64_t ticket, DeliveryList& ready);
 

@@ -17,17 +17,6 @@ Interval get_positions(const OutgoingMessage& message) {
   return {message.position, message.position + SendQueue::kHeaderPositions + message.size};
 }
 
-DataFrame make_message_frame(const OutgoingMessage& message, std::uint32_t offset) {
-  return {.sequence = message.sequence,
-          .message_size = message.size,
-          .offset = offset,
-          .tag = message.tag,
-          .unordered_run = message.unordered_run,
-          .is_ordered = message.is_ordered,
-          .may_repeat = message.may_repeat,
-          .has_headers = message.has_headers};
-}
-
 /// Returns the first index below `count` for which `is_before` is false, or `count`.
 template <typename Predicate>
 std::size_t find_partition_index(std::size_t count, const Predicate& is_before) {
@@ -242,6 +231,23 @@ Instant SendQueue::find_oldest_unsent_time(std::uint64_t end_position) const {
         set->get_count() == 0 ? position : std::min(position, set->get_intervals().front().begin);
   }
   return position < end_position ? messages_[find_index_at_position(position)].submit_time : kNever;
+}
+
+DataFrame SendQueue::make_message_frame(const OutgoingMessage& message,
+                                        std::uint32_t offset) const {
+  const std::uint64_t lifetime_us =
+      message.expiry_time - std::min(message.expiry_time, expiry_clock_);
+  return {.sequence = message.sequence,
+          .message_size = message.size,
+          .offset = offset,
+          .tag = message.tag,
+          .unordered_run = message.unordered_run,
+          .is_ordered = message.is_ordered,
+          .may_repeat = message.may_repeat,
+          .has_headers = message.has_headers,
+          .extensions = message.expiry_time != 0 && offset == 0
+                            ? encode_lifetime(lifetime_us, extension_buffer_)
+                            : std::span<const std::byte>()};
 }
 
 DataFrame SendQueue::make_frame(std::uint64_t sequence, std::uint32_t offset) const {

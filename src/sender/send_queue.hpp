@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/ring_buffer.hpp"
+#include "wire/data_extensions.hpp"
 #include "wire/frames.hpp"
 
 namespace pullwire {
@@ -110,6 +111,8 @@ class SendQueue {
   Instant find_oldest_unsent_time(std::uint64_t end_position) const;
   /// Returns the header fields of the frame at `offset` of the message.
   DataFrame make_frame(std::uint64_t sequence, std::uint32_t offset) const;
+  /// The frames state the lifetime of their messages from `time`, which is like an `expiry_time`.
+  void set_expiry_clock(std::uint64_t time) { expiry_clock_ = time; }
   /// Fills `writer` with data frames from below `end_position`, and returns their positions.
   /// Appends to `finished_sequences` the messages whose last byte it writes for the first time.
   Interval write_data_frames(ByteWriter& writer, std::uint64_t end_position,
@@ -144,7 +147,11 @@ class SendQueue {
   std::size_t find_index(std::uint64_t sequence) const;
   std::size_t find_index_at_position(std::uint64_t position) const;
   OutgoingMessage& access_message(std::uint64_t sequence);
+  /// The frame's extensions are valid until the next call.
+  DataFrame make_message_frame(const OutgoingMessage& message, std::uint32_t offset) const;
 
+  std::uint64_t expiry_clock_ = 0;
+  mutable ExtensionBuffer extension_buffer_{};
   /// In sequence order. Completed ones are removed from the front at once, and otherwise in bulk.
   RingBuffer<OutgoingMessage> messages_;
   std::size_t completed_count_ = 0;

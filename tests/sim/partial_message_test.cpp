@@ -20,6 +20,22 @@ TEST_F(NarrowLinkTest, FleetThatWaitsForCreditKeepsItsReservations) {
   world_->finish_work(45s);
 }
 
+TEST_F(NarrowLinkTest, SlowTransfersLeaveRoomForALargestMessage) {
+  add_gateways(4, {make_path(20ms, 0.4)});
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.scenario.aggregators.memory_budget_bytes = 2_MiB;
+  config_.deployment.max_message_size = 1_MiB;
+  start_world();
+  for (std::size_t sender = 0; sender < 4; ++sender) {
+    send_messages(sender, 1, 800_KiB);
+  }
+  world_->run_for(5s);
+  send_messages(4, 1, 1_MiB);
+  world_->run_for(2s);
+  EXPECT_EQ(count_delivered(4), 1U);
+  world_->run_for(30s);
+}
+
 /// Two programs with one certificate and different outboxes.
 class SiblingTest : public ManualReceiveTest {
  protected:
@@ -35,6 +51,15 @@ class SiblingTest : public ManualReceiveTest {
     world_->clone_outbox({});
     world_->start_sender(kClone);
     world_->run_for(1s);
+  }
+
+  void restart_clone_repeatedly(Duration interval, Duration duration) {
+    for (Duration time{}; time < duration; time += interval) {
+      world_->close_sender(kClone);
+      world_->run_for(1ms);
+      world_->start_sender(kClone);
+      world_->run_for(interval);
+    }
   }
 };
 
@@ -110,6 +135,61 @@ TEST_F(SiblingTest, FailingUnorderedMessagesDoNotFillTheQuotaOfTheirConnection) 
   release_delivery(receive_deliveries(1).at(0), 30s);
   send_messages(kOriginal, 1, 20'000);
   EXPECT_EQ(receive_tags(1), Tags{1});
+}
+
+class SiblingStartTest : public SiblingTest, public testing::WithParamInterface<ReceiptMode> {
+ protected:
+  SiblingStartTest() { config_.receipt_mode = GetParam(); }
+};
+
+TEST_P(SiblingStartTest, StartsDoNotRestartAnotherProgramsMessage) {
+  config_.scenario.gateways[kOriginal].paths = {make_path(20ms, 4)};
+  start_both_programs();
+  send_messages(kOriginal, 1, 2'000'000);
+  restart_clone_repeatedly(1s, 8s);
+  EXPECT_EQ(count_delivered(), 1U);
+}
+
+TEST_P(SiblingStartTest, StartsWithinEachRoundTripDoNotStarveAnotherProgram) {
+  config_.scenario.gateways[kOriginal].paths = {make_path(400ms, 100)};
+  start_both_programs();
+  get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 50ms};
+  restart_clone_repeatedly(150ms, 1s);
+  send_messages(kOriginal, 5, 100'000);
+  restart_clone_repeatedly(150ms, 10s);
+  EXPECT_EQ(count_delivered(), 5U);
+}
+
+TEST_P(SiblingStartTest, DelayedPacketOfADeadProgramIsNotHandedOverAfterItsSuccessor) {
+  start_world();
+  world_->get_environment().get_fabric().set_filter([](const Flow& /*flow*/) { return 500ms; });
+  send_and_wait();
+  isolate_pairs({});
+  restart_original();
+  send_and_wait();
+  world_->run_for(40s);
+  EXPECT_EQ(get_messages().at(0).handed_count, 0U);
+  EXPECT_EQ(count_delivered(), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, SiblingStartTest,
+                         testing::Values(ReceiptMode::directory, ReceiptMode::database));
+
+using AbortedReturnTest = StandbyTest;
+
+TEST_F(AbortedReturnTest, DrainRequestThatTimesOutDoesNotRestartAMessage) {
+  start_world();
+  move_original(kStandby);
+  access_standby().is_settling = false;
+  get_sender().send_message({.size = 100, .is_ordered = false});
+  world_->run_for(1s);
+  ReceiverHost& standby = get_receiver(kStandby).get_host();
+  const std::string name = make_sender_name(kOriginal);
+  standby.access_shard(name).set_sender_policy(standby.read_clock(), name, {.rate_cap = 20'000});
+  send_messages(kOriginal, 1, 2'000'000);
+  isolate_pairs({});
+  world_->run_for(150s);
+  EXPECT_EQ(get_messages().at(1).handed_count, 1U);
 }
 
 }  // namespace

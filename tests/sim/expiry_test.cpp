@@ -1,0 +1,56 @@
+// Messages that expire while they wait in the receiver's queue.
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+class QueuedExpiryTest : public WorldTest {
+ protected:
+  QueuedExpiryTest() { add_gateways(1, {make_path(20ms, 100)}); }
+};
+
+TEST_F(QueuedExpiryTest, MessageOfAPausedSenderIsNotHandedOverAfterItsExpiry) {
+  start_world();
+  get_receiver().access_behavior().is_receiving = false;
+  get_sender().send_message({.size = 100, .lifetime = 1h});
+  get_sender().send_message({.size = 50'000, .lifetime = 2s});
+  get_sender().send_message({.size = 100});
+  world_->run_for(500ms);
+  get_sender().get_host().get_process().pause();
+  world_->run_for(5s);
+  get_receiver().access_behavior().is_receiving = true;
+  world_->run_for(1s);
+  EXPECT_EQ(get_messages().at(0).handed_count, 1U);
+  get_sender().get_host().get_process().resume();
+  world_->finish_work(2s);
+  EXPECT_EQ(get_messages().at(1).outcome, Outcome::not_delivered);
+  EXPECT_EQ(get_messages().at(1).cancellation, Cancellation::expired);
+  EXPECT_EQ(count_delivered(), 2U);
+}
+
+TEST_F(QueuedExpiryTest, RetriesEndAtTheExpiryWhileTheSenderIsPaused) {
+  start_world();
+  get_receiver().access_behavior().release_probability = 1;
+  get_sender().send_message({.size = 100, .is_ordered = false, .lifetime = 2s});
+  world_->run_for(500ms);
+  get_sender().get_host().get_process().pause();
+  world_->run_for(3s);
+  const std::uint32_t handed_count = get_messages().at(0).handed_count;
+  world_->run_for(10s);
+  EXPECT_EQ(get_messages().at(0).handed_count, handed_count);
+  get_sender().get_host().get_process().resume();
+}
+
+TEST_F(QueuedExpiryTest, OverloadedApplicationStaysBusyWhileMessagesExpire) {
+  config_.scenario.durable = true;
+  start_world();
+  get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 10ms};
+  for (int count = 0; count < 3000; ++count) {
+    get_sender().send_message({.size = 100, .lifetime = 200ms});
+    world_->run_for(1ms);
+  }
+  EXPECT_GT(count_delivered(), 280U);
+}
+
+}  // namespace
+}  // namespace pullwire::sim

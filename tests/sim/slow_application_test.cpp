@@ -1,0 +1,64 @@
+// How much work waits in front of a slow application.
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+class SlowApplicationTest : public WorldTest {
+ protected:
+  static constexpr std::size_t kBacklogCount = 3000;
+
+  /// Gateway 0 has 30 s of work.
+  void start_backlog() {
+    add_gateways(2, {make_path(20ms, 1000)});
+    start_world();
+    get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 10ms};
+    send_messages(0, kBacklogCount, 2_KiB);
+  }
+
+  void TearDown() override {
+    expect_all_delivered_once(60s);
+    WorldTest::TearDown();
+  }
+};
+
+TEST_F(SlowApplicationTest, BacklogOfOneSenderDelaysAnotherOnlyBriefly) {
+  start_backlog();
+  world_->run_for(5s);
+  for (int count = 0; count < 10; ++count) {
+    send_messages(1, 1, 2_KiB);
+    world_->run_for(2s);
+  }
+  EXPECT_LT(get_max_latency(1), 2s);
+  EXPECT_LT(get_statistics().unconsumed_bytes, 256_KiB);
+  // The application was never idle.
+  EXPECT_GT(count_delivered(), 2400U);
+}
+
+TEST_F(SlowApplicationTest, MessageThatArrivesBeforeTheRateIsKnownPassesTheBacklog) {
+  start_backlog();
+  world_->run_for(1s);
+  send_messages(1, 1, 2_KiB);
+  world_->run_for(5s);
+  EXPECT_EQ(count_delivered(1), 1U);
+}
+
+TEST_F(SlowApplicationTest, OnlySenderKeepsItsQueue) {
+  start_backlog();
+  world_->run_for(10s);
+  EXPECT_EQ(get_statistics().revocations, 0U);
+}
+
+TEST_F(SlowApplicationTest, PauseOfTheApplicationDropsNothing) {
+  start_backlog();
+  world_->run_for(500ms);
+  get_receiver().access_behavior().is_receiving = false;
+  send_messages(1, 1, 2_KiB);
+  world_->run_for(10s);
+  get_receiver().access_behavior() = {.batch_size = 10, .batch_interval = 10ms};
+  world_->run_for(5s);
+  EXPECT_EQ(get_statistics().revocations, 0U);
+}
+
+}  // namespace
+}  // namespace pullwire::sim
