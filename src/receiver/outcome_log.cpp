@@ -77,7 +77,8 @@ void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Durati
       allowance_ = std::min(allowance_, std::max(allowance_ / 2, kMinAllowance));
     }
   }
-  allowance_ = std::max(allowance_, kMinAllowance);
+  // A sender that acknowledges nothing gets one frame per timeout.
+  allowance_ = std::max(allowance_, is_oldest_run_overdue() ? 1 : kMinAllowance);
 }
 
 void OutcomeLog::fill_frame(Interval indexes, std::size_t max_size, OutcomesFrame& frame) const {
