@@ -19,6 +19,8 @@ constexpr Duration kMaxExtraSilence = 2s;
 /// Another receiver needs two watches, a round trip to its sender and a write to refute a contest.
 constexpr Duration kContestTimeout = 1250ms;
 constexpr Duration kContestPollInterval = 100ms;
+/// Exceeds a refused sender's backoff, since an attach tests more of the store than a probe does.
+constexpr Duration kStoreProbeInterval = 10s;
 
 Error make_live_owner_error() {
   return {ErrorCode::superseded, "another running sender with this outbox has the connection"};
@@ -65,7 +67,7 @@ void AttachQueue::refuse_attaches(Instant now, const SenderRecord* sender, const
 }
 
 Instant AttachQueue::run_timers(Instant now) {
-  Instant deadline = kNever;
+  Instant deadline = store_probe_time_ > now ? store_probe_time_ : kNever;
   for (auto entry = attaches_.begin(); entry != attaches_.end();) {
     auto& [key, attaches] = *entry;
     for (Attach& attach : attaches) {
@@ -209,15 +211,17 @@ std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
       operations.push_back(std::move(*operation));
     }
   }
-  if (operations.empty()) {
+  if (operations.empty() && now < store_probe_time_) {
     return nullptr;
   }
   is_request_out_ = true;
+  store_probe_time_ = kNever;
   storage_health_.begin_request(now);
   return make_store_request(
       attach_connections, std::move(operations),
       [this](Instant time, const std::vector<AttachOperation>& executed, auto& results) {
         is_request_out_ = false;
+        store_probe_time_ = results ? kNever : time + kStoreProbeInterval;
         storage_health_.report_result(results ? Status() : results.error(), context_.events);
         for (std::size_t index = 0; index < executed.size(); ++index) {
           handle_result(time, executed[index],

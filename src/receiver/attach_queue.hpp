@@ -74,6 +74,8 @@ class AttachQueue {
   bool has_started_ = false;
   /// An attach may expire before the store's error arrives, which would then be reported nowhere.
   StorageHealth storage_health_;
+  /// After a failure, when a transaction without attaches tests the store.
+  Instant store_probe_time_ = kNever;
   /// The store's latest incarnation, and since when it has lasted; kNever if that is unknown.
   std::optional<std::uint64_t> incarnation_;
   Instant incarnation_time_;
