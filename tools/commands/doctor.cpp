@@ -53,9 +53,20 @@ class DoctorCommand final : public Command {
       print_finding({Severity::warning, "credentials", "none given, so no handshake is tried",
                      "pass --config or --credentials"});
     }
+    std::set<UniqueId> primary_store_ids;
     for (const ReceiverAddress& receiver : receivers) {
+      std::set<UniqueId> store_ids;
       for (const std::string& address : receiver.addresses) {
-        check_address(receiver.name, address);
+        check_address(receiver.name, address, store_ids);
+      }
+      if (is_sender && &receiver == &receivers.front()) {
+        primary_store_ids = store_ids;
+      } else if (!primary_store_ids.empty() && !store_ids.empty()) {
+        const bool is_shared = std::ranges::includes(primary_store_ids, store_ids);
+        print_finding({is_shared ? Severity::ok : Severity::failure, "store",
+                       fmt::format("the standby {} has {} receipt store", receiver.name,
+                                   is_shared ? "the primary's" : "another"),
+                       "it refuses a failover with store_mismatch; give it the primary's store"});
       }
     }
     return has_failure_ ? kExitFailure : 0;
@@ -63,7 +74,8 @@ class DoctorCommand final : public Command {
 
  private:
   /// A name with several addresses needs a route to only one of them.
-  void check_address(const std::string& name, const std::string& address) {
+  void check_address(const std::string& name, const std::string& address,
+                     std::set<UniqueId>& store_ids) {
     std::vector<Address> destinations;
     std::vector<Uplink> uplinks;
     run_check("route", [&] {
@@ -87,7 +99,7 @@ class DoctorCommand final : public Command {
       if (is_routed && endpoint_.has_credentials()) {
         run_check("handshake", [&] {
           return check_connection(endpoint_.load_credentials(), uplink, {name, {address}}, timeout_,
-                                  endpoint_.is_udp_only);
+                                  endpoint_.is_udp_only, store_ids);
         });
       }
     }

@@ -1,6 +1,8 @@
 // The checks of `pullwire doctor`. None changes the host.
 #pragma once
 
+#include <set>
+
 #include "base/address.hpp"
 #include "base/time.hpp"
 #include "common/endpoint_settings.hpp"
@@ -31,7 +33,9 @@ Findings check_certificates(const CredentialFiles& files);
 /// A certificate that lacks the role gives a finding with `severity`.
 Findings check_receiver_role(const Credentials& credentials, Severity severity);
 /// Over `uplink` alone, makes a diagnostic attach and sends full-size packets on each path.
+/// Adds the id of the receiver's receipt store to `store_ids`.
 Findings check_connection(const Credentials& credentials, const Uplink& uplink,
-                          const ReceiverAddress& receiver, Duration timeout, bool is_udp_only);
+                          const ReceiverAddress& receiver, Duration timeout, bool is_udp_only,
+                          std::set<UniqueId>& store_ids);
 
 }  // namespace pullwire::tool

@@ -175,7 +175,8 @@ Findings check_receiver_role(const Credentials& credentials, Severity severity) 
 }
 
 Findings check_connection(const Credentials& credentials, const Uplink& uplink,
-                          const ReceiverAddress& receiver, Duration timeout, bool is_udp_only) {
+                          const ReceiverAddress& receiver, Duration timeout, bool is_udp_only,
+                          std::set<UniqueId>& store_ids) {
   const std::string label =
       fmt::format("{} to {}", format_uplink(uplink), fmt::join(receiver.addresses, ", "));
   Sender sender = get_value(Sender::open({.credentials = credentials,
@@ -187,6 +188,9 @@ Findings check_connection(const Credentials& credentials, const Uplink& uplink,
   Findings findings = {wait_for_connection(sender, label, receiver.name, timeout)};
   if (findings.front().severity == Severity::ok) {
     const std::vector<PathStatistics> paths = wait_for_mtu_search(sender, timeout);
+    if (const auto store_id = sender.get_statistics().connections.at(0).receipt_store_id) {
+      store_ids.insert(*store_id);
+    }
     for (const PathStatistics& path : paths) {
       findings.push_back(
           judge_path(uplink, path, std::ranges::any_of(paths, &PathStatistics::tcp)));
