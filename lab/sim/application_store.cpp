@@ -54,6 +54,7 @@ void ApplicationStore::promote_replica() {
 
 void ApplicationStore::restore_backup(RowMap rows) {
   memory_->restore_rows(std::move(rows));
+  end_lineage();
   acknowledge_all_rows();
 }
 

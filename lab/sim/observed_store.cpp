@@ -19,6 +19,7 @@ class ObservedStore::Transaction final : public ReceiptTransaction {
     return inner_->list_rows(ranges);
   }
   std::uint64_t get_incarnation() const override { return inner_->get_incarnation(); }
+  Result<std::uint64_t> read_lineage() override { return store_.lineage_; }
 
   Status write_rows(std::vector<StoredRow> rows) override {
     written_rows_.insert(written_rows_.end(), rows.begin(), rows.end());

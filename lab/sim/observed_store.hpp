@@ -38,6 +38,8 @@ class ObservedStore : public ReceiptStore {
                                                                CommitFault fault);
   /// Takes the present rows as durable, and passes them to the observer.
   void acknowledge_all_rows();
+  /// Call it when the store may have lost a commit.
+  void end_lineage() { ++lineage_; }
   /// Whether a commit has failed since the last one that wrote rows and succeeded.
   bool has_failed_commit() const { return has_failed_commit_; }
 
@@ -47,6 +49,7 @@ class ObservedStore : public ReceiptStore {
   std::shared_ptr<ReceiptStore> inner_;
   StoreObserver observer_;
   bool has_failed_commit_ = false;
+  std::uint64_t lineage_ = 1;
 };
 
 }  // namespace pullwire::sim

@@ -1,6 +1,9 @@
 #include "runtime/event_queue.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "wire/attach.hpp"
 
 namespace pullwire {
 namespace {
@@ -22,17 +25,16 @@ void merge_range(std::vector<StreamRange>& ranges, const StreamRange& added) {
       return;
     }
   }
-  if (ranges.size() < kMaxMergedRangeCount) {
-    ranges.push_back(added);
-  }
+  ranges.push_back(added);
 }
 
 void merge_event(Event& queued, Event added) {
+  if (queued.ranges.size() + added.ranges.size() > kMaxMergedRangeCount) {
+    std::ranges::move(std::exchange(added.ranges, {}), std::back_inserter(queued.ranges));
+    queued.ranges = widen_ranges(queued.ranges, kMaxMergedRangeCount);
+  }
   for (const StreamRange& range : added.ranges) {
     merge_range(queued.ranges, range);
-    if (queued.ranges.size() >= kMaxMergedRangeCount) {
-      break;
-    }
   }
   for (SettledTags& tags : added.settled_tags) {
     const auto same_stream =

@@ -32,14 +32,21 @@ Inbox::Inbox(DeliveryQueue& queue, StoreExecutor& executor, const Logger& logger
              UniqueDescriptor descriptor)
     : queue_(queue), executor_(executor), logger_(logger), signal_(std::move(descriptor)) {}
 
-void Inbox::publish_events(std::vector<Event>& events) {
+void Inbox::publish_events(std::vector<Event>& events, Instant raise_time) {
   if (events.empty()) {
     return;
   }
-  for (Event& event : events) {
+  for (const Event& event : events) {
     logger_.write_event(event);
+  }
+  {
     const std::lock_guard lock(mutex_);
-    events_.push_event(std::move(event));
+    for (Event& event : events) {
+      if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
+        queued_report_times_[{event.peer_name, event.kind}] = raise_time;
+      }
+      events_.push_event(std::move(event));
+    }
     update_signal();
   }
   events.clear();
@@ -83,8 +90,17 @@ HealthStatistics Inbox::get_health() {
 std::vector<Event> Inbox::take_events() {
   const std::lock_guard lock(mutex_);
   std::vector<Event> events = events_.take_events();
+  for (const auto& [key, time] : std::exchange(queued_report_times_, {})) {
+    polled_report_times_[key] = time;
+  }
   update_signal();
   return events;
+}
+
+Instant Inbox::get_polled_report_time(const std::string& sender_name, EventKind kind) {
+  const std::lock_guard lock(mutex_);
+  const auto found = polled_report_times_.find({sender_name, kind});
+  return found == polled_report_times_.end() ? Instant::min() : found->second;
 }
 
 int Inbox::observe_descriptor() {

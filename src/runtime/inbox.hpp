@@ -34,12 +34,15 @@ class Inbox : public ProcessBound {
   /// being woken for each batch.
   void notify_application(Duration poll_interval = {});
   /// Empties `events`.
-  void publish_events(std::vector<Event>& events);
+  /// `events` has all reports that their shard has raised until `raise_time`.
+  void publish_events(std::vector<Event>& events, Instant raise_time = {});
 
   /// Returns nothing at `deadline`, after `stop_deliveries` and, with `stops_at_event`, once for
   /// each arrival of events.
   DeliveryList wait_for_deliveries(Instant deadline, std::size_t max_count, bool stops_at_event);
   std::vector<Event> take_events();
+  /// Returns until when `take_events` has returned all of the sender's reports of `kind`.
+  Instant get_polled_report_time(const std::string& sender_name, EventKind kind);
   HealthStatistics get_health();
   int observe_descriptor();
 
@@ -73,6 +76,8 @@ class Inbox : public ProcessBound {
   std::mutex mutex_;
   std::condition_variable condition_;
   EventQueue events_;
+  std::map<std::pair<std::string, EventKind>, Instant> queued_report_times_;
+  std::map<std::pair<std::string, EventKind>, Instant> polled_report_times_;
   LevelSignal signal_;
   Duration poll_interval_{};
   Instant poll_end_time_;

@@ -232,29 +232,26 @@ void ReceiverRuntime::disconnect_sender(const std::string& sender_name, const Er
   });
 }
 
-void ReceiverRuntime::acknowledge_reports(const std::string& sender_name, EventKind kind,
-                                          Instant raise_time) {
+void ReceiverRuntime::acknowledge_reports(const std::string& sender_name, EventKind kind) {
+  const Instant raise_time = inbox_->get_polled_report_time(sender_name, kind);
   get_shard_thread(sender_name).update_shard([&](ReceiverShard& shard, Instant /*now*/) {
     shard.acknowledge_reports(sender_name, kind, raise_time);
   });
 }
 
 std::vector<Event> ReceiverRuntime::poll_events() {
-  Instant poll_time = read_clock();
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> names = std::exchange(polled_names_, {});
+  lock.unlock();
+  for (const std::string& name : names) {
+    acknowledge_reports(name, EventKind::outbox_behind);
+  }
   std::vector<Event> events = inbox_->take_events();
-  std::vector<std::string> names;
+  lock.lock();
   for (const Event& event : events) {
     if (event.kind == EventKind::outbox_behind && !acknowledges_explicitly_) {
-      names.push_back(event.peer_name);
+      polled_names_.push_back(event.peer_name);
     }
-  }
-  {
-    const std::lock_guard lock(mutex_);
-    std::swap(names, polled_names_);
-    std::swap(poll_time, poll_time_);
-  }
-  for (const std::string& name : names) {
-    acknowledge_reports(name, EventKind::outbox_behind, poll_time);
   }
   return events;
 }

@@ -30,8 +30,8 @@ class ReceiverRuntime : public ProcessBound {
   /// Calls `change`, which uses a setter of the core, and lets every shard act on it.
   Status update_core(const std::function<Status(ReceiverCore&)>& change);
   std::vector<Event> poll_events();
-  void acknowledge_reports(const std::string& sender_name, EventKind kind,
-                           Instant raise_time = kNever);
+  /// Covers only the reports that `poll_events` has returned.
+  void acknowledge_reports(const std::string& sender_name, EventKind kind);
   void disconnect_sender(const std::string& sender_name, const Error& error);
   Status set_credentials(Credentials credentials);
   ReceiverStatistics get_statistics(bool include_connections);
@@ -80,9 +80,8 @@ class ReceiverRuntime : public ProcessBound {
   std::uint64_t final_drop_count_ = 0;
   Instant failure_window_end_;
   std::size_t reported_failure_count_ = 0;
-  /// The senders with EventKind::outbox_behind in the latest `poll_events`, and its start.
+  /// The senders with EventKind::outbox_behind in the latest `poll_events`.
   std::vector<std::string> polled_names_;
-  Instant poll_time_;
 
   std::mutex close_mutex_;
   /// The earliest deadline of any `close` call.

@@ -192,6 +192,7 @@ void ShardThread::dispatch_datagram(Instant now, const Datagram& datagram) {
 Instant ShardThread::produce_output() {
   bool has_queue_changed = false;
   std::vector<HandshakeReply> replies;
+  Instant event_time;
   const Instant deadline = inspect_shard([&](ReceiverShard& shard, Instant now) {
     shard.set_suspended_time(read_suspended_time());
     shard.add_send_time(std::exchange(send_time_, 0s));
@@ -203,10 +204,11 @@ Instant ShardThread::produce_output() {
     has_queue_changed = shard.take_queue_change();
     replies = shard.take_handshake_replies();
     shard.take_events(events_);
+    event_time = now;
     return has_new_input ? Instant() : next_time;
   });
   resident_memory_.check_usage();
-  inbox_.publish_events(events_);
+  inbox_.publish_events(events_, event_time);
   if (has_queue_changed) {
     inbox_.notify_application(poll_interval_);
   }

@@ -288,6 +288,7 @@ void take_ownership(const AttachOperation& operation, std::uint64_t incarnation,
   if (is_current && operation.request.owner_token == row.ownership.owner_token) {
     result.drained_sequences = row.drained_sequences;
   }
+  result.previous_ownership = row.ownership;
   const bool is_repeated =
       row.attach_id == operation.random_id && row.ownership.owner_token == operation.random_id;
   const bool is_kept = operation.keeps_ownership && operation.own_ownership == row.ownership;
@@ -595,12 +596,19 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
         }
         Status loaded = cache.load_rows();
         loaded = loaded ? load_latest_streams(transaction, cache, operations, rows) : loaded;
+        const Result<std::uint64_t> lineage = loaded ? transaction.read_lineage() : loaded.error();
+        if (!lineage) {
+          return lineage.error();
+        }
         IndexChanges index_changes;
-        for (std::size_t index = 0; loaded && index < operations.size(); ++index) {
+        for (std::size_t index = 0; index < operations.size(); ++index) {
           results.push_back(attach_connection(operations[index], rows[index], *legacy_names,
                                               transaction.get_incarnation(), index_changes));
+          if (results.back()) {
+            results.back()->lineage = *lineage;
+          }
         }
-        return loaded ? apply_index_changes(cache, index_changes) : loaded;
+        return apply_index_changes(cache, index_changes);
       });
   return status ? Result(std::move(results)) : status.error();
 }

@@ -400,17 +400,6 @@ Status bind_outbox_names(OpenedOutbox& outbox, const OutboxNames& names) {
                    fmt::format("the outbox name is '{}'; expected its stored name '{}'",
                                names.outbox_name, bound.outbox_name)};
     }
-    // The name selects the ownership under which a receiver may hold these messages. Damage may
-    // have destroyed a stored name.
-    if (outbox.recovered.damage_report.text.empty() &&
-        std::ranges::any_of(outbox.recovered.connections, [](const auto& entry) {
-          return !entry.second.pending_messages.empty();
-        })) {
-      return Error{ErrorCode::invalid_argument,
-                   fmt::format("the outbox name is '{}', but the outbox has pending messages and "
-                               "no name; let them drain before naming it",
-                               names.outbox_name)};
-    }
     bound.outbox_name = names.outbox_name;
   }
   if (bound == outbox.identity.names) {

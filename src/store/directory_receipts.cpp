@@ -76,6 +76,7 @@ class DirectoryReceiptStore final : public ReceiptStore {
     encode_changes(changes_.pages, changes_.rows, changes_.incarnation, body);
     Status status = log_.commit_changes(body, rows_.estimate_state_size(),
                                         [this](FrameBody& state) { rows_.encode_state(state); });
+    status = status ? rows_.check_page_file() : status;
     lock.lock();
     if (status) {
       rows_.apply_changes(std::exchange(changes_, {}));

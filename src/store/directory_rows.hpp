@@ -50,6 +50,8 @@ class DirectoryRows {
   /// and returns those. They must be applied before the next call.
   Result<PageMap> write_pages(Directory& directory, std::size_t max_row_count);
 
+  Status check_page_file() const { return pages_.check_file(); }
+
   /// A key in a damaged page has a row that fails its checksum.
   Result<VersionedValue> find_row(const std::string& key);
   /// `layers` are changes that have not been applied yet, the newest first. A damaged page

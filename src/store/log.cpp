@@ -243,7 +243,7 @@ Result<bool> Log::is_cut_short() const {
   if (!size) {
     return size.error();
   }
-  return *size < last_header_.get_end_offset();
+  return *size < last_header_.get_end_offset() || is_overwritten();
 }
 
 Status Log::check_active_size() {
@@ -319,11 +319,22 @@ void Log::write_seal() {
   FrameHeader header = make_header(
       FrameKind::seal, last_header_.version >= kFixedSealVersion ? checkpoint_size_ : end_offset);
   const std::array body{ByteSpan(std::as_bytes(std::span(&end_offset, 1)))};
-  std::ignore = write_frame(get_active_file(), header, body);
+  seal_offset_ =
+      write_frame(get_active_file(), header, body) ? std::optional(header.offset) : std::nullopt;
   if (has_second_seal_) {
     header = make_header(FrameKind::retirement, 0);
     std::ignore = write_frame(get_spare_file(), header, body);
   }
+}
+
+bool Log::is_overwritten() const {
+  // The 56 bytes of the header, and the body.
+  std::array<std::uint64_t, 8> words{};
+  constexpr std::size_t kGenerationIndex = 3;
+  return seal_offset_ &&
+         get_active_file().read_bytes(*seal_offset_, std::as_writable_bytes(std::span(words))) &&
+         (words[kGenerationIndex] != last_header_.generation ||
+          words.back() != last_header_.get_end_offset());
 }
 
 FrameHeader Log::make_header(FrameKind kind, std::uint64_t offset) const {

@@ -70,6 +70,9 @@ class Log {
   void preallocate_files();
   /// A seal only improves the detection of damage, so it is not synced and may fail.
   void write_seal();
+  /// Returns whether the active file has another seal than the one that was written last, as after
+  /// a backup was copied into it.
+  bool is_overwritten() const;
   FrameHeader make_header(FrameKind kind, std::uint64_t offset) const;
   File& get_active_file() const { return *log_.files[active_index_]; }
   File& get_spare_file() const { return *log_.files[1 - active_index_]; }
@@ -84,6 +87,8 @@ class Log {
   FrameHeader last_header_;
   LogDescription description_;
   std::uint64_t reserved_size_ = 0;
+  /// Empty if the latest seal could not be written.
+  std::optional<std::uint64_t> seal_offset_;
   /// The active file is damaged, or a checkpoint that failed may be on the disk all the same and
   /// would supersede anything appended to the active file.
   bool needs_checkpoint_ = false;

@@ -9,23 +9,6 @@ constexpr std::size_t kMaxReportRowCount = INT32_MAX;
 /// Leaves room in kMaxAttachSize for the positions.
 constexpr std::size_t kMaxSenderLossSize = 48 * 1024;
 
-/// Replaces the ranges of each stream by one that covers them, if a reply has no room for them.
-void widen_large_report(RollbackReport& report) {
-  if (encode_rollback_report(report).size() <= kMaxSenderLossSize) {
-    return;
-  }
-  for (const StreamRange& range : std::exchange(report.lost_ranges, {})) {
-    const auto found =
-        std::ranges::find(report.lost_ranges, range.stream_id, &StreamRange::stream_id);
-    if (found == report.lost_ranges.end()) {
-      report.lost_ranges.push_back(range);
-    } else {
-      found->sequences = {std::min(found->sequences.begin, range.sequences.begin),
-                          std::max(found->sequences.end, range.sequences.end)};
-    }
-  }
-}
-
 /// `pending` takes the id of `report`, and keeps what `report` does not supersede.
 void merge_report(const RollbackReport& report, std::optional<RollbackReport>& pending) {
   RollbackReport& merged = pending ? *pending : pending.emplace();
@@ -123,8 +106,9 @@ void update_reports(const AttachOperation& operation, std::vector<StreamRange> l
     store_reports(reports, cached_reports);
   }
   result.receipts_lost = std::move(reports.sender_loss);
-  if (result.receipts_lost) {
-    widen_large_report(*result.receipts_lost);
+  if (auto& loss = result.receipts_lost;
+      loss && encode_rollback_report(*loss).size() > kMaxSenderLossSize) {
+    loss->lost_ranges = widen_ranges(loss->lost_ranges, kMaxAttachStreams);
   }
   result.pending_reports = {operation.key, std::move(reports.receiver_loss),
                             std::move(reports.outbox_behind)};

@@ -38,11 +38,7 @@ PageMap::const_iterator RowPages::find_page(std::string_view key) const {
 }
 
 Status RowPages::open_file(Directory& directory) {
-  std::uint64_t end = 0;
-  for (const auto& [key, page] : pages_) {
-    end = std::max({end, page.size, page.offset + page.size});
-  }
-  if (end == 0) {
+  if (end_offset_ == 0) {
     return {};
   }
   auto file = directory.open_file(kPageFileName);
@@ -50,13 +46,20 @@ Status RowPages::open_file(Directory& directory) {
     return file.error();
   }
   file_ = std::move(*file);
+  return check_file();
+}
+
+Status RowPages::check_file() const {
   const Result<std::uint64_t> size = file_ ? file_->get_size() : 0;
-  if (size && *size < end) {
+  if (size && *size < end_offset_) {
     return Error{ErrorCode::corrupt_storage,
                  fmt::format("{} has {} bytes, but the receipt log refers to {}", kPageFileName,
-                             *size, end)};
+                             *size, end_offset_)};
   }
-  return size ? Status() : size.error();
+  if (!size) {
+    return size.error();
+  }
+  return file_ ? file_->check_path() : Status();
 }
 
 Result<RowPages::Page> RowPages::read_page(const PageLocation& location) const {
@@ -137,6 +140,7 @@ void RowPages::replace_pages(const PageMap& pages) {
   // Pages are only split, so the first of each group has the key of the one that it replaces.
   for (const auto& [first_key, page] : pages) {
     pages_.insert_or_assign(first_key, page);
+    end_offset_ = std::max({end_offset_, page.size, page.offset + page.size});
   }
 }
 

@@ -45,6 +45,9 @@ class RowPages {
   /// Opens the file if there are pages.
   Status open_file(Directory& directory);
 
+  /// Fails if the file was deleted, moved, replaced or cut short.
+  Status check_file() const;
+
   Result<Page> read_page(const PageLocation& location) const;
   /// Writes the rows of page `first_key` with `changes` to free space, without a sync, and adds the
   /// new pages to `written`. An empty value deletes a row. A damaged page stays as it is.
@@ -63,6 +66,8 @@ class RowPages {
   /// No page has rows of two kinds. Every attach reads a horizon row and a report row, which seldom
   /// exist, so a damaged page that covered their keys would refuse all senders.
   PageMap pages_{{"", {}}, {"h", {}}, {"i", {}}, {"r", {}}, {"s", {}}};
+  /// No page ends above this.
+  std::uint64_t end_offset_ = 0;
   /// In bytes, at multiples of kFileBlockSize.
   IntervalSet free_space_;
 };

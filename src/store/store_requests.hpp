@@ -64,6 +64,9 @@ struct AttachResult {
   std::vector<ConnectionKey> former_keys;
   /// Whether the attach went on without the damaged row of a stream that it does not list.
   bool has_damaged_stream = false;
+  /// The ownership that the store had before this attach, and `ReceiptTransaction::read_lineage`.
+  Ownership previous_ownership;
+  std::uint64_t lineage = 0;
 };
 
 /// The part of a write that concerns one stream. The fields are as in Receipt.
@@ -101,6 +104,8 @@ struct WriteResult {
   bool is_fenced = false;
   /// For each of `streams`, the verdicts that stand for its entries and lookups.
   std::vector<std::vector<OutcomeRun>> outcomes;
+  /// By about how many bytes the rows of those streams have grown.
+  std::int64_t row_growth = 0;
 };
 
 /// Adds `range` to the connection's tag row, before its messages are handed over. Not fenced.

@@ -72,6 +72,18 @@ void trim_stream(RowCache* page_cache, CachedRow& cached, const StreamId& stream
   trim_receipts(page_cache, stream_id, cached, completed);
 }
 
+std::int64_t estimate_row_size(const CachedRow& cached) {
+  constexpr std::size_t kElementSize = 8;
+  constexpr std::size_t kReplyPageSize = 2048;
+  const auto& row = std::get<StreamRow>(cached.content);
+  std::size_t size = kElementSize * (row.receipts.runs.size() + row.receipts.tags.size()) +
+                     kReplyPageSize * row.replies.pages.size();
+  for (const OutcomeRun& run : row.receipts.runs) {
+    size += run.rejection_reason.size();
+  }
+  return static_cast<std::int64_t>(size);
+}
+
 IntervalSet list_sequences(const StreamWrite& write) {
   IntervalSet sequences = write.lookups;
   for (const StreamWrite::Entry& entry : write.entries) {
@@ -106,6 +118,7 @@ WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, bool is_dura
   WriteResult result;
   for (std::size_t index = 0; index < operation.streams.size(); ++index) {
     const StreamWrite& write = operation.streams[index];
+    result.row_growth -= estimate_row_size(*rows[index + 1]);
     apply_stream_write(cache, *rows[index + 1], operation.key, write);
     result.outcomes.push_back(list_written_outcomes(*rows[index + 1], write));
     trim_stream(is_durable ? cache : nullptr, *rows[index + 1], write.stream_id,
@@ -115,6 +128,7 @@ WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, bool is_dura
       result.outcomes.back() = replies.add_to_outcomes(std::move(result.outcomes.back()));
       replies.compact_replies(write.completed_sequence);
     }
+    result.row_growth += estimate_row_size(*rows[index + 1]);
   }
   if (connection->contest_mark && connection->contest_mark == operation.refuted_contest_mark) {
     rows.front()->change_content<ConnectionRow>().contest_mark.reset();

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <set>
 
 #include "wire/frames.hpp"
@@ -225,6 +226,23 @@ std::vector<std::byte> encode_rollback_report(const RollbackReport& report) {
     writer.add_parameter(ReportType::settled_tags, encode_tags(tags));
   }
   return writer.take_bytes();
+}
+
+std::vector<StreamRange> widen_ranges(const std::vector<StreamRange>& ranges,
+                                      std::size_t max_count) {
+  std::vector<StreamRange> widened;
+  std::map<StreamId, std::size_t> indexes;
+  for (StreamRange range : ranges) {
+    if (widened.size() + 1 >= max_count && !indexes.contains(range.stream_id)) {
+      range = {StreamId(), {0, range.sequences.end}};
+    }
+    const auto [entry, is_new] = indexes.try_emplace(range.stream_id, widened.size());
+    SequenceRange& sequences =
+        (is_new ? widened.emplace_back(range) : widened[entry->second]).sequences;
+    sequences = {std::min(sequences.begin, range.sequences.begin),
+                 std::max(sequences.end, range.sequences.end)};
+  }
+  return widened;
 }
 
 RollbackReport read_rollback_report(ByteReader& reader) {

@@ -114,6 +114,11 @@ struct AttachReply {
   std::uint64_t completed_sequence = 0;
 };
 
+/// Returns one range for each stream that covers all of its `ranges`. The streams beyond
+/// `max_count` share one with an id of zeros.
+std::vector<StreamRange> widen_ranges(const std::vector<StreamRange>& ranges,
+                                      std::size_t max_count);
+
 std::vector<std::byte> encode_rollback_report(const RollbackReport& report);
 /// Reads the rest of `reader`.
 RollbackReport read_rollback_report(ByteReader& reader);

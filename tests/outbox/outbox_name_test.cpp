@@ -28,13 +28,16 @@ TEST_F(OutboxNameTest, KeepsItsFirstOutboxName) {
   EXPECT_THAT(open_as("gw1", "green"), IsError(ErrorCode::invalid_argument, "stored name 'blue'"));
 }
 
-TEST_F(OutboxNameTest, TakesNoOutboxNameWhileMessagesArePending) {
+TEST_F(OutboxNameTest, KeepsItsPendingMessagesWhenItIsNamed) {
   {
     Sender sender = unwrap_result(open_as("gw1"));
     Connection connection = connect_sender(sender, {get_private_address()});
     send_message(connection, 0);
   }
-  EXPECT_THAT(open_as("gw1", "blue"), IsError(ErrorCode::invalid_argument, "pending messages"));
+  Sender sender = unwrap_result(open_as("gw1", "blue"));
+  EXPECT_EQ(
+      connect_sender(sender, {get_private_address()}).get_recovered_state().pending_tags.size(),
+      1U);
 }
 
 }  // namespace

@@ -54,6 +54,10 @@ class LedgerCluster {
     processes_[index].emplace(arguments, directory_.get_path() / (name + ".out"));
   }
 
+  void remove_outbox(std::size_t index) const {
+    std::filesystem::remove_all(directory_.get_path() / (get_name(index) + ".outbox"));
+  }
+
   /// Returns the exit status of check_ledger.py.
   int check_ledger(const std::string& store) const {
     std::vector<std::string> arguments{PULLWIRE_SOURCE_DIR "/examples/ledger/check_ledger.py",
@@ -117,6 +121,20 @@ TEST(LedgerExample, SqliteHasEachBatchOnce) {
   const SqliteBackend backend;
   LedgerCluster cluster(SQLITE_AGGREGATOR_PROGRAM, backend.get_path());
   run_faults(cluster);
+  EXPECT_EQ(cluster.check_ledger("sqlite"), 0);
+}
+
+TEST(LedgerExample, NoStartAfterAWipedOutboxRepeatsABatch) {
+  const SqliteBackend backend;
+  LedgerCluster cluster(SQLITE_AGGREGATOR_PROGRAM, backend.get_path());
+  for (std::size_t index = kAggregatorCount; index < kAggregatorCount + kGatewayCount; ++index) {
+    ASSERT_EQ(cluster.get_process(index).wait_for_exit(), 0);
+  }
+  cluster.remove_outbox(kAggregatorCount);
+  for (int start = 0; start < 2; ++start) {
+    cluster.restart_process(kAggregatorCount);
+    ASSERT_EQ(cluster.get_process(kAggregatorCount).wait_for_exit(), 0);
+  }
   EXPECT_EQ(cluster.check_ledger("sqlite"), 0);
 }
 

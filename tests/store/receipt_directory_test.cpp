@@ -8,6 +8,7 @@
 #include "store/row_pages.hpp"
 #include "tests/store/crash_schedule.hpp"
 #include "tests/store/receipt_helpers.hpp"
+#include "tests/support/temporary_directory.hpp"
 
 namespace pullwire {
 namespace {
@@ -143,6 +144,36 @@ TEST_F(ReceiptDirectory, ADamagedPageHidesNoReceiptFromAnEmptyOutbox) {
       }
     }
   }
+}
+
+TEST(ReceiptFiles, NothingIsConfirmedWithoutThePageFile) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / kPageFileName;
+  SystemRandom random;
+  const auto store = require_value(
+      open_directory_receipts(get_posix_file_system(), random, directory.get_path(), kSmallLog, 1));
+  for (const char* key : {"a", "b", "c"}) {
+    require_success(commit_rows(*store, {{key, 1, "value"}}));
+  }
+  std::filesystem::rename(path, directory.get_path() / "moved");
+  EXPECT_FALSE(commit_rows(*store, {{"d", 1, "value"}}));
+  std::filesystem::rename(directory.get_path() / "moved", path);
+  EXPECT_TRUE(commit_rows(*store, {{"e", 1, "value"}}));
+}
+
+TEST(ReceiptFiles, LogThatIsOverwrittenInPlaceIsWrittenAgain) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "receipts";
+  auto store = require_value(ReceiptStore::in_directory(path));
+  require_success(commit_rows(*store, {{"a", 1, "value"}}));
+  std::filesystem::copy(path, directory.get_path() / "backup");
+  require_success(commit_rows(*store, {{"b", 1, "value"}}));
+  std::filesystem::copy(
+      directory.get_path() / "backup", path,
+      std::filesystem::copy_options::recursive | std::filesystem::copy_options::overwrite_existing);
+  require_success(commit_rows(*store, {{"c", 1, "value"}}));
+  store.reset();
+  EXPECT_EQ(list_all_rows(*require_value(ReceiptStore::in_directory(path))).size(), 3U);
 }
 
 TEST_F(ReceiptDirectory, RefusesToOpenWithoutItsPages) {

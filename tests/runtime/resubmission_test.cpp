@@ -1,0 +1,207 @@
+// Flags and reports for a gateway that has lost messages which it had sent.
+#include "tests/runtime/endpoints.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pullwire {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Tags = std::vector<std::uint64_t>;
+
+/// A sender that has attached.
+struct Gateway {
+  Gateway(Outbox outbox, const Receiver& receiver)
+      : sender(open_sender({.outbox = std::move(outbox), .explicit_acknowledgement = true})),
+        connection(connect_sender(sender, receiver.get_addresses())) {
+    wait_until([&] {
+      std::ranges::move(sender.poll_events(), std::back_inserter(events));
+      return has_event(EventKind::connected);
+    });
+  }
+
+  bool has_event(EventKind kind) const {
+    return std::ranges::count(events, kind, &Event::kind) != 0;
+  }
+  std::vector<SettledTags> get_settled_tags() const {
+    const auto event = std::ranges::find(events, EventKind::outbox_behind, &Event::kind);
+    return event == events.end() ? std::vector<SettledTags>() : event->settled_tags;
+  }
+
+  Sender sender;
+  Connection connection;
+  std::vector<Event> events;
+};
+
+class ResubmissionTest : public testing::Test {
+ protected:
+  ResubmissionTest() { restart_receiver("receipts"); }
+
+  void restart_receiver(const std::string& store_name) {
+    receiver_.reset();
+    receiver_ = open_receiver(
+        {.listen = {get_private_address()},
+         .receipts = unwrap_result(ReceiptStore::in_directory(get_path(store_name)))});
+  }
+  std::filesystem::path get_path(const std::string& name) const {
+    return directory_.get_path() / name;
+  }
+  Outbox make_outbox(const std::string& directory_name, const std::string& name = {}) const {
+    Outbox outbox = Outbox::in_directory(get_path(directory_name));
+    outbox.name = name;
+    return outbox;
+  }
+
+  /// Stores `tags` without a receiver.
+  static void store_batches(const Outbox& outbox, const Tags& tags) {
+    Sender sender = open_sender({.outbox = outbox});
+    std::string unused_address = get_private_address();
+    ++unused_address.back();
+    Connection connection = connect_sender(sender, {unused_address});
+    for (const std::uint64_t tag : tags) {
+      send_message(connection, tag);
+    }
+  }
+
+  /// Delivers `tags` in one start of a gateway, and returns those that arrived flagged.
+  Tags deliver_batches(const Outbox& outbox, const Tags& tags) {
+    Gateway gateway(outbox, *receiver_);
+    Tags flagged_tags;
+    for (const std::uint64_t tag : tags) {
+      send_message(gateway.connection, tag);
+      Message message = receive_message(*receiver_);
+      if (message.redelivered()) {
+        flagged_tags.push_back(message.tag());
+      }
+      message.consume();
+      expect_delivered(gateway.sender, 1);
+    }
+    return flagged_tags;
+  }
+
+  TemporaryDirectory directory_;
+  std::optional<Receiver> receiver_;
+  const Outbox spool_ = Outbox::in_memory("spool");
+};
+
+TEST_F(ResubmissionTest, HeldBatchIsFlaggedAfterBothEndsHaveStopped) {
+  {
+    Gateway gateway(spool_, *receiver_);
+    send_message(gateway.connection, 7);
+    receive_message(*receiver_).release(1h);
+  }
+  restart_receiver("receipts");
+  EXPECT_THAT(deliver_batches(spool_, {7, 8}), ElementsAre(7));
+}
+
+TEST_F(ResubmissionTest, FlagsOutlastACrashLoop) {
+  deliver_batches(spool_, {1, 29, 30});
+  for (std::uint64_t tag = 1; tag <= 18; ++tag) {
+    deliver_batches(spool_, {tag});
+  }
+  EXPECT_THAT(deliver_batches(spool_, {29, 30, 31}), ElementsAre(29, 30));
+}
+
+TEST_F(ResubmissionTest, TagZeroCountsOnlyInTheFirstMessage) {
+  EXPECT_THAT(deliver_batches(spool_, {0, 0}), IsEmpty());
+  EXPECT_THAT(deliver_batches(spool_, {0, 0, 0}), ElementsAre(0));
+}
+
+TEST_F(ResubmissionTest, UnnamedOutboxesFlagOnlyCommonTags) {
+  deliver_batches(Outbox::in_memory(), {100, UINT64_MAX});
+  EXPECT_THAT(deliver_batches(Outbox::in_memory(), {1, 99, UINT64_MAX}), ElementsAre(UINT64_MAX));
+  EXPECT_THAT(deliver_batches(spool_, {100}), IsEmpty());
+}
+
+TEST_F(ResubmissionTest, SettledTagsDoNotCoverAnExpiredBatch) {
+  {
+    Gateway gateway(spool_, *receiver_);
+    send_message(gateway.connection, 1);
+    const SendOptions expired{.tag = 2, .expires_at = std::chrono::system_clock::now() - 1s};
+    ASSERT_THAT(gateway.connection.send(make_payload(2, 1), expired, kTestTimeout), IsOk());
+    std::vector<Message> messages;
+    messages.push_back(receive_message(*receiver_));
+    for (const std::uint64_t tag : {3, 4, 5}) {
+      send_message(gateway.connection, tag);
+      messages.push_back(receive_message(*receiver_));
+    }
+    Message::consume_all(messages);
+    collect_completions(gateway.sender, 5);
+  }
+  const SettledTags tags = Gateway(spool_, *receiver_).get_settled_tags().at(0);
+  EXPECT_EQ(tags.through_tag, 1U);
+  EXPECT_THAT(tags.later_tags, ElementsAre(3, 4, 5));
+}
+
+TEST_F(ResubmissionTest, IntactUnnamedOutboxGetsNoTagsOfAnother) {
+  deliver_batches(make_outbox("first"), {1});
+  deliver_batches(make_outbox("second"), {100});
+  for (const SettledTags& tags : Gateway(make_outbox("first"), *receiver_).get_settled_tags()) {
+    EXPECT_EQ(tags.through_tag, 1U);
+  }
+  EXPECT_EQ(Gateway(make_outbox("empty"), *receiver_).get_settled_tags().size(), 2U);
+}
+
+TEST_F(ResubmissionTest, EveryRestoreOfOneBackupIsReported) {
+  store_batches(make_outbox("backup", "main"), {1});
+  deliver_batches(make_outbox("empty", "main"), {1, 2});
+  for (const char* name : {"first", "second"}) {
+    std::filesystem::copy(get_path("backup"), get_path(name));
+    Gateway gateway(make_outbox(name, "main"), *receiver_);
+    EXPECT_TRUE(gateway.has_event(EventKind::outbox_behind)) << name;
+    wait_until([&] {
+      if (std::optional<Message> message = receiver_->receive(0s)) {
+        message->consume();
+      }
+      return !gateway.sender.poll_completions(0s).empty();
+    });
+  }
+}
+
+TEST_F(ResubmissionTest, WipeJustAfterNamingIsReported) {
+  deliver_batches(make_outbox("outbox"), {1});
+  deliver_batches(make_outbox("outbox", "main"), {});
+  EXPECT_EQ(Gateway(make_outbox("empty", "main"), *receiver_).get_settled_tags().size(), 1U);
+  EXPECT_THAT(deliver_batches(make_outbox("empty", "main"), {1, 2}), ElementsAre(1));
+}
+
+TEST_F(ResubmissionTest, OutboxWithPendingMessagesCanBeNamed) {
+  store_batches(make_outbox("outbox"), {1});
+  std::filesystem::copy(get_path("outbox"), get_path("backup"));
+  deliver_batches(make_outbox("outbox"), {});
+  {
+    Gateway gateway(make_outbox("outbox", "main"), *receiver_);
+    consume_messages(*receiver_, 1, 2, true);
+    expect_delivered(gateway.sender, 1);
+  }
+  Gateway restored(make_outbox("backup", "main"), *receiver_);
+  expect_delivered(restored.sender, 1);
+  EXPECT_FALSE(receiver_->receive(0s));
+}
+
+TEST_F(ResubmissionTest, NamingKeepsAnOpenLossReport) {
+  deliver_batches(make_outbox("outbox"), {1});
+  restart_receiver("empty");
+  for (const char* name : {"", "main"}) {
+    EXPECT_TRUE(
+        Gateway(make_outbox("outbox", name), *receiver_).has_event(EventKind::receipts_lost));
+  }
+  EXPECT_EQ(receiver_->get_statistics().unacknowledged_reports, 1U);
+}
+
+TEST_F(ResubmissionTest, AcknowledgementCoversOnlyPolledReports) {
+  deliver_batches(make_outbox("first", "first"), {1});
+  deliver_batches(make_outbox("second", "second"), {1});
+  restart_receiver("empty");
+  const Gateway first(make_outbox("first", "first"), *receiver_);
+  wait_for_event(*receiver_, EventKind::receipts_lost);
+  const Gateway second(make_outbox("second", "second"), *receiver_);
+  receiver_->acknowledge_lost_receipts(kSenderName);
+  ASSERT_EQ(receiver_->get_statistics().unacknowledged_reports, 1U);
+  wait_for_event(*receiver_, EventKind::receipts_lost);
+  receiver_->acknowledge_lost_receipts(kSenderName);
+  EXPECT_EQ(receiver_->get_statistics().unacknowledged_reports, 0U);
+}
+
+}  // namespace
+}  // namespace pullwire
