@@ -12,7 +12,7 @@ the application, and removes it no more.
 before each transaction and again after its claims, and releases such messages. Receiving only when a worker is idle was
 rejected: one receive serves all workers.
 
-**Tests.** `SqliteVerdict.AQueuedMessageThatIsCancelledIsNotApplied` and
+**Tests.** `PostgresVerdict.AQueuedMessageThatIsCancelledIsNotApplied` and
 `TheQueuedMessagesOfARefusedSenderAreNotApplied`.
 
 **Cost and limits.** Two new methods of `Message`. A batch whose `apply` has begun still commits.

@@ -179,7 +179,21 @@ TEST_F(SqliteVerdict, ApplyRunsWithSignalsBlocked) {
   expect_delivered(sender_, 1);
 }
 
-TEST_F(SqliteVerdict, AQueuedMessageThatIsCancelledIsNotApplied) {
+class PostgresVerdict : public ConsumerTest<PostgresBackend> {
+ protected:
+  /// Returns when new sessions have the setting, and so all others have been signalled.
+  void reload_setting(const std::string& name, const std::string& value) {
+    ASSERT_TRUE(backend_.execute_sql(fmt::format("ALTER SYSTEM SET {} = {}", name, value).c_str()));
+    query_value("SELECT pg_reload_conf()");
+    wait_until([&] {
+      PQreset(backend_.connection.get());
+      return query_value(("SHOW " + name).c_str()) == value;
+    });
+  }
+};
+
+// In SQLite the blocked transaction would keep tagged messages from reaching the worker's queue.
+TEST_F(PostgresVerdict, AQueuedMessageThatIsCancelledIsNotApplied) {
   queue_batch({.apply = insert_messages}, {1, 2, 3});
   // The blocked message shows when the cancellations have arrived.
   ASSERT_THAT(sender_.cancel(message_ids_[2]), IsOk());
@@ -189,10 +203,10 @@ TEST_F(SqliteVerdict, AQueuedMessageThatIsCancelledIsNotApplied) {
   std::ignore = consumer_->get_receiver().get_statistics();
   is_blocked_ = false;
   EXPECT_THAT(collect_tags(4, Outcome::not_delivered), ElementsAre(2));
-  EXPECT_EQ(query_value("SELECT group_concat(tag) FROM ledger"), "1,3");
+  EXPECT_EQ(query_value("SELECT array_agg(tag ORDER BY row_index) FROM ledger"), "{1,3}");
 }
 
-TEST_F(SqliteVerdict, TheQueuedMessagesOfARefusedSenderAreNotApplied) {
+TEST_F(PostgresVerdict, TheQueuedMessagesOfARefusedSenderAreNotApplied) {
   const auto is_allowed = std::make_shared<std::atomic<bool>>(true);
   queue_batch(
       {.receiver = {.authorize =
@@ -206,19 +220,6 @@ TEST_F(SqliteVerdict, TheQueuedMessagesOfARefusedSenderAreNotApplied) {
   ASSERT_THAT(consumer_->close(kTestTimeout), IsOk());
   EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "0");
 }
-
-class PostgresVerdict : public ConsumerTest<PostgresBackend> {
- protected:
-  /// Returns when new sessions have the setting, and so all others have been signalled.
-  void reload_setting(const std::string& name, const std::string& value) {
-    ASSERT_TRUE(backend_.execute_sql(fmt::format("ALTER SYSTEM SET {} = {}", name, value).c_str()));
-    query_value("SELECT pg_reload_conf()");
-    wait_until([&] {
-      PQreset(backend_.connection.get());
-      return query_value(("SHOW " + name).c_str()) == value;
-    });
-  }
-};
 
 TEST_F(PostgresVerdict, ACommitIsDurableAlthoughTheSessionsSettingWasLowered) {
   open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
