@@ -146,6 +146,7 @@ class SqliteConnection final : public sql::Connection {
   SqliteConnection& operator=(const SqliteConnection&) = delete;
 
   ~SqliteConnection() override {
+    set_applying(false);
     // The commits in a deleted WAL would end with its last descriptor.
     if (is_stale() && incarnation_ == identify_file(sqlite3_db_filename(database_.get(), "main"))) {
       sqlite3_wal_checkpoint(database_.get(), "main");
@@ -215,6 +216,12 @@ class SqliteConnection final : public sql::Connection {
     bool is_rolled_back = false;
   };
 
+  void set_applying(bool is_applying) {
+    if (std::exchange(is_applying_, is_applying) != is_applying) {
+      files_->count_applying(is_applying);
+    }
+  }
+
   Status prepare_commit() {
     const Status status = files_->check_paths(database_.get());
     return status && sqlite3_txn_state(database_.get(), "main") == SQLITE_TXN_WRITE
@@ -230,14 +237,17 @@ class SqliteConnection final : public sql::Connection {
                                "a parameter is NaN, which SQLite would store as NULL",
                                ErrorCode::invalid_argument);
     }
-    const Clock::time_point start = Clock::now();
+    Clock::time_point start = Clock::now();
     int code = run_once(statement, columns, rows) & kPrimaryCodeMask;
     // Outside a transaction, a statement that got SQLITE_BUSY had no effect.
     while (code == SQLITE_BUSY && sqlite3_get_autocommit(database_.get()) != 0 &&
            Clock::now() - start < busy_timeout_) {
       std::this_thread::sleep_for(kBusyPollInterval);
       code = run_once(statement, columns, rows) & kPrimaryCodeMask;
+      // A slow `apply` is no failure of the store.
+      start = files_ && files_->is_applying() && !is_applying_ ? Clock::now() : start;
     }
+    set_applying(guard_.is_active && !guard_.is_rolled_back);
     if (code == SQLITE_DONE &&
         (!statement.must_change_row || sqlite3_changes(database_.get()) == 1)) {
       return {};
@@ -325,6 +335,7 @@ class SqliteConnection final : public sql::Connection {
   DatabaseHandle database_;
   /// Null for the application's connection. It is destroyed before `database_`.
   std::shared_ptr<DatabaseFiles> files_;
+  bool is_applying_ = false;
   Duration busy_timeout_;
   std::uint64_t incarnation_ = identify_file(sqlite3_db_filename(database_.get(), "main"));
   /// By text.

@@ -2,6 +2,7 @@
 #include <sys/xattr.h>
 
 #include <fstream>
+#include <future>
 
 #include "tests/store/consumer_fixture.hpp"
 #include "tests/support/forked_child.hpp"
@@ -207,6 +208,15 @@ TEST_F(SqliteFiles, AForkedChildOpensOnlyADatabaseThatItsParentHadClosed) {
 }
 
 using SqliteConsumer = ConsumerTest<SqliteBackend>;
+
+TEST_F(SqliteConsumer, TheBusyTimeoutDoesNotApplyToTheConsumersOwnTransaction) {
+  queue_batch({.apply = insert_messages}, {});
+  const auto store = require_value(sqlite::open_receipt_store(backend_.get_path(), 200ms));
+  auto attach = std::async([&] { return TestConnection().try_attach(*store); });
+  EXPECT_EQ(attach.wait_for(1s), std::future_status::timeout);
+  is_blocked_ = false;
+  expect_delivered(sender_, 1);
+}
 
 TEST_F(SqliteConsumer, ContinuesInAFileThatIsRestoredWhileItRuns) {
   open_consumer();
