@@ -1,0 +1,9 @@
+# A gateway skipped its batches because of another program's tags
+
+- **Found by** an independent tester (a model) of the documented limits.
+- **Symptom.** Two unnamed outboxes shared a certificate. The intact first got the second's `through_tag`, and never sent batches
+  11 to 20.
+- **Cause.** The report had the tags of every unnamed outbox.
+- **Fix.** Only an outbox that has never attached gets the tags of other outboxes. Any other still gets the event, since it may be
+  a backup from before a wipe, but with only its own tags. A new unnamed outbox cannot be told from a wiped one.
+- **Test.** `ResubmissionTest.IntactUnnamedOutboxGetsNoTagsOfAnother`.
