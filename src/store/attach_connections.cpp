@@ -40,7 +40,7 @@ struct AttachRows {
   CachedRow* connection;
   CachedRow* reports;
   CachedRow* horizon;
-  /// Null unless the outbox is unnamed and the store is shared.
+  /// Null unless the store is shared.
   CachedRow* start_count = nullptr;
   bool has_damaged_index = false;
   std::vector<CachedStream> listed_streams;
@@ -325,9 +325,13 @@ std::optional<std::uint64_t> update_unlisted_message(const AttachOperation& oper
   return message ? std::optional(message->max_tag) : std::nullopt;
 }
 
+bool is_counted_start(const AttachRequest& request) {
+  return request.is_first_attach && !request.has_durable_outbox;
+}
+
 /// Returns `AttachResult::start_count`.
 std::uint64_t count_start(const AttachRequest& request, CachedRow& cached) {
-  if (request.is_first_attach && !request.has_durable_outbox) {
+  if (is_counted_start(request)) {
     cached.change_content<ConnectionRow>();
   }
   return cached.version + (cached.is_changed ? 1 : 0);
@@ -585,9 +589,10 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
             rows.back().listed_streams.push_back(
                 {listed.stream_id, &cache.request_row(make_stream_key(listed.stream_id))});
           }
-          if (auto count_key = make_start_count_key(key);
-              count_key && !operation.is_only_receiver) {
-            rows.back().start_count = &(cache.*request_row)(std::move(*count_key));
+          if (!operation.is_only_receiver) {
+            const auto request_count =
+                is_counted_start(operation.request) ? request_row : &RowCache::request_row;
+            rows.back().start_count = &(cache.*request_count)(make_start_count_key(key));
           }
           if (operation.request.has_increasing_tags) {
             rows.back().tags = &(cache.*request_row)(make_tag_key(key));

@@ -269,12 +269,11 @@ std::string make_row_key(RowKind kind, const ConnectionKey& key) {
   return make_key(kind, key.sender_name, key.outbox_name, key.connection_name);
 }
 
-std::optional<std::string> make_start_count_key(const ConnectionKey& key) {
-  if (!key.outbox_name.starts_with(kUnnamedOutboxPrefix)) {
-    return std::nullopt;
-  }
+std::string make_start_count_key(const ConnectionKey& key) {
+  const bool is_unnamed = key.outbox_name.starts_with(kUnnamedOutboxPrefix);
   // No outbox has an empty name.
-  return make_row_key(RowKind::connection, {key.sender_name, "", key.connection_name});
+  return make_row_key(RowKind::connection,
+                      {key.sender_name, "", is_unnamed ? key.connection_name : key.outbox_name});
 }
 
 std::string make_sender_key(RowKind kind, std::string_view sender_name) {

@@ -116,9 +116,9 @@ using RowContent = std::variant<std::monostate, ConnectionRow, StreamRow, IndexR
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);
-/// For an unnamed outbox, returns the key of a connection row that nobody owns. Its version counts
-/// the starts of the sender's unnamed outboxes in memory with that connection name.
-std::optional<std::string> make_start_count_key(const ConnectionKey& key);
+/// Returns the key of a connection row that nobody owns. Its version counts the first attaches of a
+/// named outbox in memory, or of the sender's unnamed ones with that connection name.
+std::string make_start_count_key(const ConnectionKey& key);
 /// The key of a horizon row, and the prefix of a sender's connection, index and report rows.
 std::string make_sender_key(RowKind kind, std::string_view sender_name);
 std::string make_stream_key(const StreamId& stream_id);

@@ -341,9 +341,10 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
         std::vector<CachedRow*> start_counts;
         std::vector<CachedRow*> tag_rows;
         for (const CheckOperation& operation : operations) {
-          auto count_key = make_start_count_key(operation.key);
-          tag_rows.push_back(count_key ? &cache.request_row(make_tag_key(operation.key)) : nullptr);
-          start_counts.push_back(count_key ? &cache.request_row(std::move(*count_key)) : nullptr);
+          const bool is_unnamed = operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
+          tag_rows.push_back(is_unnamed ? &cache.request_row(make_tag_key(operation.key))
+                                        : nullptr);
+          start_counts.push_back(&cache.request_row(make_start_count_key(operation.key)));
           rows.push_back(&cache.request_row(make_row_key(RowKind::connection, operation.key)));
         }
         if (Status loaded = cache.load_rows(); !loaded) {
@@ -356,8 +357,7 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
                                 ? CheckResult{.is_fenced = true}
                                 : CheckResult{.contest_mark = row->contest_mark});
           results.back().incarnation = transaction.get_incarnation();
-          results.back().start_count =
-              start_counts[index] != nullptr ? start_counts[index]->version : 0;
+          results.back().start_count = start_counts[index]->version;
           if (tag_rows[index] != nullptr && tag_rows[index]->find_content<TagRow>() != nullptr) {
             results.back().tags = std::get<TagRow>(tag_rows[index]->content);
           }
