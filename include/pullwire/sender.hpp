@@ -178,6 +178,7 @@ class PULLWIRE_API Connection {
   RecoveredState get_recovered_state() const;
 
  private:
+  friend class PendingFlush;
   std::uint32_t index_;
   std::shared_ptr<SenderRuntime> runtime_;
 };
@@ -250,6 +251,7 @@ class PULLWIRE_API Sender {
   void release_outbox();
 
  private:
+  friend class PendingFlush;
   explicit Sender(std::shared_ptr<SenderRuntime> runtime);
   std::shared_ptr<SenderRuntime> runtime_;
 };

@@ -222,11 +222,15 @@ void SenderRuntime::acknowledge_outcomes(std::span<const Completion> completions
 Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Duration timeout,
                             bool is_closing) {
   const Instant deadline = make_deadline(timeout);
-  Lock lock(mutex_);
-  std::vector<std::pair<std::uint32_t, std::uint64_t>> targets;
+  return finish_flush(begin_flush(connection_index), deadline, is_closing);
+}
+
+FlushTargets SenderRuntime::begin_flush(std::optional<std::uint32_t> connection_index) {
+  const std::lock_guard lock(mutex_);
+  FlushTargets targets{.covers_sender = !connection_index};
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     if (connection_index.value_or(index) == index) {
-      targets.emplace_back(index, core_.get_progress(index).next_sequence);
+      targets.next_sequences.emplace_back(index, core_.get_progress(index).next_sequence);
       core_.get_outbox().get_ledger(index).begin_flush();
     }
   }
@@ -235,7 +239,12 @@ Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Durat
     poll_time_ = read_clock();
     advance_timer();
   }
-  for (const auto& [index, next_sequence] : targets) {
+  return targets;
+}
+
+Status SenderRuntime::finish_flush(const FlushTargets& targets, Instant deadline, bool is_closing) {
+  Lock lock(mutex_);
+  for (const auto& [index, next_sequence] : targets.next_sequences) {
     while (core_.get_progress(index).completed_sequence < next_sequence) {
       if (state_ >= State::closed) {
         return make_closed_error();
@@ -249,9 +258,9 @@ Status SenderRuntime::flush(std::optional<std::uint32_t> connection_index, Durat
     }
   }
   lock.unlock();
-  return connection_index ? Status()
-                          : check_unconnected_names(is_closing ? ErrorCode::timeout
-                                                               : ErrorCode::invalid_argument);
+  return !targets.covers_sender ? Status()
+                                : check_unconnected_names(is_closing ? ErrorCode::timeout
+                                                                     : ErrorCode::invalid_argument);
 }
 
 Status SenderRuntime::check_unconnected_names(ErrorCode code) {

@@ -14,6 +14,7 @@
 #include "runtime/level_signal.hpp"
 #include "runtime/name_resolver.hpp"
 #include "runtime/payload_pool.hpp"
+#include "runtime/pending_flush.hpp"
 #include "runtime/send_batcher.hpp"
 #include "runtime/uplink_discovery.hpp"
 #include "runtime/worker.hpp"
@@ -56,6 +57,9 @@ class SenderRuntime : public ProcessBound {
   /// Covers every connection if `connection_index` is empty.
   Status flush(std::optional<std::uint32_t> connection_index, Duration timeout,
                bool is_closing = false);
+  /// The two steps of `flush`. The second may be repeated.
+  FlushTargets begin_flush(std::optional<std::uint32_t> connection_index);
+  Status finish_flush(const FlushTargets& targets, Instant deadline, bool is_closing = false);
 
   RecoveredState get_recovered_state(std::uint32_t connection_index);
   Result<std::vector<OutboxEntry>> read_outbox(const std::string& name,
