@@ -162,7 +162,7 @@ class Consumer::Runtime {
   bool is_past_deadline() const { return close_deadline_ && Clock::now() >= *close_deadline_; }
 
   void run_worker(WorkerQueue& queue) {
-    sql::ConsumerWorker worker(*store_, options_, [this] {
+    sql::ConsumerWorker worker(*store_, receiver_, options_, [this] {
       const std::scoped_lock lock(mutex_);
       return is_past_deadline();
     });

@@ -261,6 +261,10 @@ void ConsumerWorker::maintain_connection() {
   if (connection_ && connection_->is_stale()) {
     connection_.reset();
   }
+  // No message is being retried any more.
+  if (disk_failure_time_ && Clock::now() > *disk_failure_time_ + 2 * kMaxRetryDelay) {
+    report_disk_recovery();
+  }
   if (outage_start_time_ && open_connection()) {
     end_outage();
   }
@@ -302,6 +306,18 @@ bool ConsumerWorker::record_outage(const Error& error) {
 void ConsumerWorker::end_outage() {
   if (std::exchange(outage_start_time_, {})) {
     store_.get_activity().set_worker_status(this, {});
+  }
+}
+
+void ConsumerWorker::report_disk_failure(const Error& error) {
+  if (!std::exchange(disk_failure_time_, Clock::now())) {
+    receiver_.publish_event({.kind = EventKind::storage_failed, .error = error});
+  }
+}
+
+void ConsumerWorker::report_disk_recovery() {
+  if (std::exchange(disk_failure_time_, {})) {
+    receiver_.publish_event({.kind = EventKind::storage_recovered});
   }
 }
 
@@ -399,8 +415,13 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
     is_committed = BatchTransaction(rows, *connection_, batch, receipts)
                        .apply_and_commit(database_.dialect, options_.apply);
   }
+  if (connection_->take_disk_failure() && !is_committed) {
+    report_disk_failure(is_committed.error());
+  }
   if (!is_committed || !*is_committed) {
     roll_back_transaction();
+  } else {
+    report_disk_recovery();
   }
   for (std::size_t index = 0; index < batch.size(); ++index) {
     PendingMessage& pending = *batch[index];

@@ -42,9 +42,12 @@ struct ReturnedMessages {
 class ConsumerWorker {
  public:
   /// `is_past_deadline` returns true once the consumer may start no further transaction.
-  ConsumerWorker(ConsumerStore& store, const ConsumerOptions& options,
+  ConsumerWorker(ConsumerStore& store, Receiver& receiver, const ConsumerOptions& options,
                  std::function<bool()> is_past_deadline)
-      : store_(store), options_(options), is_past_deadline_(std::move(is_past_deadline)) {}
+      : store_(store),
+        receiver_(receiver),
+        options_(options),
+        is_past_deadline_(std::move(is_past_deadline)) {}
 
   /// Settles each of `messages`, or returns it.
   ReturnedMessages apply_messages(std::vector<PendingMessage> messages);
@@ -67,11 +70,15 @@ class ConsumerWorker {
   /// Returns whether the outage has lasted long enough to be reported.
   bool record_outage(const Error& error);
   void end_outage();
+  /// The receipts may still fit on a full disk, so the receiver does not notice it by itself.
+  void report_disk_failure(const Error& error);
+  void report_disk_recovery();
   void roll_back_transaction();
   void return_message(PendingMessage& pending, std::optional<Duration> delay);
   void return_failed_message(PendingMessage& pending, const Error& error, Duration attempt_time);
 
   ConsumerStore& store_;
+  Receiver& receiver_;
   const Database& database_ = store_.get_database();
   const ConsumerOptions& options_;
   std::function<bool()> is_past_deadline_;
@@ -82,6 +89,8 @@ class ConsumerWorker {
   /// `PendingMessage::may_be_blocked`.
   std::map<MessageId, bool> failed_ids_;
   std::optional<Clock::time_point> outage_start_time_;
+  /// Of the latest failure, until the recovery is reported.
+  std::optional<Clock::time_point> disk_failure_time_;
   /// Whether the previous transaction ended early, for a revoked or cancelled message.
   bool has_skipped_apply_ = false;
 };

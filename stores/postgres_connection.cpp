@@ -162,6 +162,13 @@ bool is_data_error(const PGresult* result) {
          table_name != "pullwire_keys";
 }
 
+bool is_disk_error(const PGresult* result) {
+  constexpr std::string_view kDiskFull = "53100";
+  constexpr std::string_view kIoError = "58030";
+  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
+  return state == kDiskFull || state == kIoError;
+}
+
 Error convert_error(const PGresult* result) {
   return make_postgres_error(PQresultErrorMessage(result), is_data_error(result)
                                                                ? ErrorCode::invalid_argument
@@ -266,6 +273,7 @@ Result<std::vector<sql::Row>> PipelineConnection::read_results(
     }
     if (status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
       rows = convert_error(result.get());
+      has_disk_failed_ = has_disk_failed_ || is_disk_error(result.get());
     } else if (--result_count == 0) {
       const bool is_rolled_back =
           ends_with_commit && std::string_view(PQcmdStatus(result.get())) != "COMMIT";

@@ -1,6 +1,8 @@
 // Runs statements on a libpq connection.
 #pragma once
 
+#include <utility>
+
 #include "postgres_connect.hpp"
 #include "sql_connection.hpp"
 
@@ -19,6 +21,7 @@ class PipelineConnection final : public sql::Connection {
   Result<std::vector<sql::Row>> run_statements(std::span<const sql::Statement> statements,
                                                const sql::WaitCallback& handle_wait) override;
   void* get_native_handle() override { return connection_.get(); }
+  bool take_disk_failure() override { return std::exchange(has_disk_failed_, false); }
 
  private:
   Error get_connection_error() const;
@@ -31,6 +34,7 @@ class PipelineConnection final : public sql::Connection {
   /// closed window too. Until the pipeline ends, only `statement_timeout_` then limits the wait.
   void suspend_tcp_timeout_if_blocked();
 
+  bool has_disk_failed_ = false;
   unsigned suspended_tcp_timeout_ms_ = 0;
   /// Set by a warning that voids the success of a COMMIT.
   std::optional<Error> commit_warning_;

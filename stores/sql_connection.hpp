@@ -34,6 +34,8 @@ class Connection {
   virtual std::uint64_t get_incarnation() const { return 0; }
   /// Whether its database was replaced. No new connection opens until it is closed.
   virtual bool is_stale() const { return false; }
+  /// Returns whether a statement has met a full or failing disk since the previous call.
+  virtual bool take_disk_failure() = 0;
 
   Result<std::vector<Row>> run_statement(const Statement& statement) {
     return run_statements({&statement, 1}, {});

@@ -208,6 +208,7 @@ class SqliteConnection final : public sql::Connection {
 
   void* get_native_handle() override { return database_.get(); }
   std::uint64_t get_incarnation() const override { return incarnation_; }
+  bool take_disk_failure() override { return std::exchange(has_disk_failed_, false); }
   bool is_stale() const override { return files_ && !files_->check_paths(database_.get()); }
 
  private:
@@ -252,6 +253,7 @@ class SqliteConnection final : public sql::Connection {
         (!statement.must_change_row || sqlite3_changes(database_.get()) == 1)) {
       return {};
     }
+    has_disk_failed_ = has_disk_failed_ || code == SQLITE_FULL || code == SQLITE_IOERR;
     std::string message = sqlite3_errmsg(database_.get());
     if (code == SQLITE_DONE) {
       message = "a row of pullwire_rows has another version";
@@ -335,6 +337,7 @@ class SqliteConnection final : public sql::Connection {
   DatabaseHandle database_;
   /// Null for the application's connection. It is destroyed before `database_`.
   std::shared_ptr<DatabaseFiles> files_;
+  bool has_disk_failed_ = false;
   bool is_applying_ = false;
   Duration busy_timeout_;
   std::uint64_t incarnation_ = identify_file(sqlite3_db_filename(database_.get(), "main"));

@@ -176,6 +176,8 @@ class PULLWIRE_API Receiver {
   std::optional<Message> receive(Duration timeout);
   /// Returns the available events without waiting.
   std::vector<Event> poll_events();
+  /// For use inside the library: logs, counts and queues an event of a consumer.
+  void publish_event(Event event);
   /// Returns a descriptor that is readable while messages or events are available.
   /// The receiver owns it; do not read or close it.
   int get_descriptor() const;

@@ -78,6 +78,11 @@ std::vector<Event> Receiver::poll_events() {
   return call_runtime(*runtime_, [&] { return runtime_->poll_events(); });
 }
 
+void Receiver::publish_event(Event event) {
+  std::vector<Event> events{std::move(event)};
+  runtime_->get_inbox()->publish_events(events);
+}
+
 int Receiver::get_descriptor() const {
   return runtime_->is_inherited() ? -1 : runtime_->get_inbox()->observe_descriptor();
 }

@@ -102,6 +102,23 @@ TYPED_TEST(ConsumerVerdict, AMissingParameterOrTruncatedTextCommitsNothing) {
   EXPECT_EQ(this->query_value("SELECT count(*) FROM ledger"), "0");
 }
 
+TYPED_TEST(ConsumerVerdict, AFullDiskRaisesStorageFailedAlthoughTheReceiptsFit) {
+  this->open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    const bool is_full = messages.front()->delivery_count() == 1;
+    if (std::is_same_v<TypeParam, SqliteBackend>) {
+      transaction.execute(fmt::format("PRAGMA max_page_count = {}", is_full ? 1 : 100000));
+      transaction.execute("INSERT INTO ledger VALUES (zeroblob(100000), 1, 0)");
+    } else if (is_full) {
+      transaction.execute("DO 'BEGIN RAISE disk_full; END'");
+    }
+    return Status();
+  }});
+  send_message(this->connection_, 1);
+  expect_delivered(this->sender_, 1);
+  EXPECT_TRUE(this->log_.contains("storage_failed"));
+  EXPECT_TRUE(this->log_.contains("storage_recovered"));
+}
+
 using SqliteVerdict = ConsumerTest<SqliteBackend>;
 
 TEST_F(SqliteVerdict, StatementsAfterAnAutomaticRollbackDoNotCommit) {
