@@ -35,6 +35,38 @@ void audit_delivery(AuditSink* audit, const Delivery& delivery, Outcome outcome)
   }
 }
 
+Outcome get_settled_outcome(const Delivery& delivery) {
+  return delivery.verdict == Verdict::consumed ? Outcome::delivered : Outcome::rejected;
+}
+
+void count_settlement(const Delivery& delivery, SenderRecord& sender, ReceiverStatistics& totals) {
+  const bool is_consumed = delivery.verdict == Verdict::consumed;
+  ++(is_consumed ? sender.consumed_count : sender.rejected_count);
+  ++(is_consumed ? totals.consumed_messages : totals.rejected_messages);
+  sender.consumed_bytes += is_consumed ? delivery.payload.get_bytes().size() : 0;
+}
+
+/// Settles each of `lookups` for which `result` has a verdict of the application.
+void apply_found_verdicts(const DeliveryList& lookups, const WriteOperation& operation,
+                          const WriteResult& result) {
+  std::map<MessageId, Delivery*> deliveries;
+  for (const auto& delivery : lookups) {
+    deliveries[delivery->id] = delivery.get();
+  }
+  for (std::size_t index = 0; !deliveries.empty() && index < operation.streams.size(); ++index) {
+    const StreamId& id = operation.streams[index].stream_id;
+    for (const OutcomeRun& run : result.outcomes[index]) {
+      if (run.verdict != Verdict::consumed && run.verdict != Verdict::rejected) {
+        continue;
+      }
+      const auto end = deliveries.lower_bound({id, run.sequences.end});
+      for (auto entry = deliveries.lower_bound({id, run.sequences.begin}); entry != end; ++entry) {
+        entry->second->settle(Settlement::committed, run.verdict, run.rejection_code);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 ConnectionRecord::ConnectionRecord(ShardContext& context, SenderRecord& sender,
@@ -201,6 +233,8 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
   StreamRecord& stream = *delivery->stream;
   if (delivery->settlement == Settlement::fenced) {
     handle_end(now);
+    discard_delivery(std::move(delivery));
+    return;
   }
   if (delivery->settlement == Settlement::released) {
     if (delivery->is_in_doubt && is_active()) {
@@ -213,8 +247,7 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
     return;
   }
   // The application has acted on the message, even if its receipt can no longer be stored.
-  const bool is_consumed = delivery->verdict == Verdict::consumed;
-  audit_delivery(context_.audit, *delivery, is_consumed ? Outcome::delivered : Outcome::rejected);
+  audit_delivery(context_.audit, *delivery, get_settled_outcome(*delivery));
   if (!is_active()) {
     if (delivery->is_at_delivery_limit) {
       context_.queue.remove_blocker(source_, delivery->retry.ticket);
@@ -223,10 +256,7 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
     return;
   }
 
-  ReceiverStatistics& totals = context_.statistics;
-  ++(is_consumed ? sender_.consumed_count : sender_.rejected_count);
-  ++(is_consumed ? totals.consumed_messages : totals.rejected_messages);
-  sender_.consumed_bytes += is_consumed ? delivery->payload.get_bytes().size() : 0;
+  count_settlement(*delivery, sender_, context_.statistics);
   OutcomeRun run{get_sequences(*delivery), delivery->verdict, delivery->rejection_code,
                  std::move(delivery->rejection_reason), std::move(delivery->reply)};
   if (delivery->settlement == Settlement::committed) {
@@ -267,6 +297,10 @@ bool ConnectionRecord::follows_dropped_message(const Delivery& delivery) const {
 }
 
 void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> delivery) {
+  if (delivery->is_in_doubt && !is_active()) {
+    // The application may have committed its receipt, which only the next owner finds.
+    audit_delivery(context_.audit, *delivery, Outcome::unknown);
+  }
   check_replaced_sender(now);
   if (is_active() && is_cancelled(*delivery)) {
     context_.queue.remove_blocker(source_, delivery->retry.ticket);
@@ -536,6 +570,9 @@ void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation
   is_write_out_ = false;
   context_.memory.release_fetched(std::exchange(written_receipt_charge_, 0));
   streams_.finish_writes(operation);
+  if (!result.is_fenced) {
+    apply_found_verdicts(written_lookups_, operation, result);
+  }
   for (std::size_t index = 0; index < operation.streams.size(); ++index) {
     sender_.unstored_entry_count -= operation.streams[index].entries.size();
     if (!result.is_fenced) {
@@ -554,6 +591,10 @@ void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation
   }
   for (auto& delivery : std::exchange(written_lookups_, {})) {
     if (delivery->stream->decided.contains(delivery->id.sequence)) {
+      if (delivery->settlement == Settlement::committed) {
+        audit_delivery(context_.audit, *delivery, get_settled_outcome(*delivery));
+        count_settlement(*delivery, sender_, context_.statistics);
+      }
       context_.queue.remove_blocker(source_, delivery->retry.ticket);
       context_.has_queue_changed = true;
       free_delivery(std::move(delivery));
