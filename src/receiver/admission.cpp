@@ -169,7 +169,7 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
     return false;
   }
   if (frame.message_size > context_.budget.get_max_message_size()) {
-    reassembly_.reject_oversized(frame.sequence, frame.message_size);
+    reassembly_.reject_oversized(frame.sequence, frame.message_size, frame.tag);
     return true;
   }
   const std::uint64_t charge = get_memory_charge(frame.message_size);

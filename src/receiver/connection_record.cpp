@@ -156,6 +156,15 @@ void ConnectionRecord::add_verdict(OutcomeRun run) {
   add_entry(stream, std::move(run), std::nullopt);
 }
 
+void ConnectionRecord::audit_unqueued_message(std::uint64_t sequence, AuditRecord record) {
+  if (context_.audit != nullptr) {
+    record.sender_name = source_.key.sender_name;
+    record.connection_name = source_.key.connection_name;
+    record.id = {streams_.find_stream(sequence).write.stream_id, sequence};
+    context_.audit->add_record(record, context_.audit->read_time());
+  }
+}
+
 void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
   if (evicted_.find_first(frame.sequences)) {
     drop_queue(now);
@@ -171,9 +180,11 @@ void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
     }
     if (!stream.outstanding.contains(sequence)) {
       const bool was_dequeued = dropped_.contains({stream.write.stream_id, sequence});
-      add_verdict(
-          {{sequence, sequence + 1},
-           context_.queue.get_traits().judge_cancellation(frame.may_repeat || was_dequeued)});
+      const bool may_be_handed_over = frame.may_repeat || was_dequeued;
+      audit_unqueued_message(
+          sequence, {.outcome = may_be_handed_over ? Outcome::unknown : Outcome::not_delivered});
+      add_verdict({{sequence, sequence + 1},
+                   context_.queue.get_traits().judge_cancellation(may_be_handed_over)});
       continue;
     }
     if (frame.may_repeat) {

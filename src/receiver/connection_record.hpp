@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "pullwire/audit.hpp"
 #include "receiver/delivery.hpp"
 #include "receiver/stream_table.hpp"
 
@@ -83,6 +84,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void add_delivery(std::uint64_t sequence, std::unique_ptr<Delivery> delivery);
   /// Stores a verdict for a message that is not handed over.
   void add_verdict(OutcomeRun run);
+  /// Adds `record` of a message that is not queued to the audit log, with its names and id.
+  void audit_unqueued_message(std::uint64_t sequence, AuditRecord record);
   /// Gives a verdict to those of the frame's messages that have none. One that the application
   /// holds gets it only if it is released.
   void cancel_messages(Instant now, const CancelFrame& frame);

@@ -101,7 +101,11 @@ std::optional<std::uint64_t> Reassembly::reclassify_messages(double rate,
   return std::nullopt;
 }
 
-void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size) {
+void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size, std::uint64_t tag) {
+  record_.audit_unqueued_message(sequence, {.tag = tag,
+                                            .size = size,
+                                            .outcome = Outcome::rejected,
+                                            .rejection_code = kRejectedTooLarge});
   skip_message({{sequence, sequence + 1},
                 Verdict::rejected,
                 kRejectedTooLarge,
@@ -189,6 +193,10 @@ void Reassembly::deliver_message(SlotMap::iterator slot) {
   nonblocking_.insert_value(sequence);
   if (const Delivery& complete = *slot->second.delivery; complete.has_headers) {
     if (auto rejection = context_.queue.get_traits().check_headers(sequence, complete)) {
+      record_.audit_unqueued_message(sequence, {.tag = complete.tag,
+                                                .size = complete.payload.get_bytes().size(),
+                                                .outcome = Outcome::rejected,
+                                                .rejection_code = rejection->rejection_code});
       discard_slot(slot);
       record_.add_verdict(std::move(*rejection));
       return;

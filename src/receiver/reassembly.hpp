@@ -47,7 +47,7 @@ class Reassembly {
   /// message whose new pool has no room while a request waits for the memory that it holds.
   std::optional<std::uint64_t> reclassify_messages(double rate, std::uint64_t lead_bytes);
   /// Rejects a message above the size limit. Requires `needs_admission(sequence)`.
-  void reject_oversized(std::uint64_t sequence, std::uint32_t size);
+  void reject_oversized(std::uint64_t sequence, std::uint32_t size, std::uint64_t tag = 0);
   /// Requires `!needs_admission(frame.sequence)`. Returns false if the frame contradicts
   /// earlier ones.
   [[nodiscard]] bool add_frame(Instant now, const DataFrame& frame);

@@ -89,5 +89,25 @@ TEST_F(RecordedOutcomes, ReceiptThatCannotBeLookedUpIsRecordedAsUnknown) {
   EXPECT_THAT(read_outcomes(), ElementsAre(Pair(1, Outcome::unknown)));
 }
 
+TEST_F(RecordedOutcomes, ReceiverRecordsMessagesThatItNeverQueued) {
+  EndpointPair pair({.max_message_size = 1000, .audit = audit});
+  const MessageId large_id = send_message(pair.connection, 1, 1001);
+  const std::vector<Header> headers = {{"unknown", "1", true}};
+  ASSERT_THAT(pair.connection.send(make_payload(2, 10), {.tag = 2, .headers = headers}), IsOk());
+  ASSERT_THAT(pair.connection.send(make_payload(3, 10),
+                                   {.tag = 3, .expires_at = std::chrono::system_clock::now() - 1s}),
+              IsOk());
+  collect_completions(pair.sender, 3);
+  ASSERT_THAT(pair.receiver.close(kTestTimeout), IsOk());
+  ASSERT_THAT(read_outcomes(),
+              testing::UnorderedElementsAre(Pair(1, Outcome::rejected), Pair(2, Outcome::rejected),
+                                            Pair(0, Outcome::not_delivered)));
+  std::ranges::sort(records, {}, [](const AuditRecord& record) { return record.id.sequence; });
+  EXPECT_EQ(records[0].id, large_id);
+  EXPECT_EQ(records[0].size, 1001U);
+  EXPECT_EQ(records[0].rejection_code, kRejectedTooLarge);
+  EXPECT_EQ(records[1].rejection_code, kRejectedUnknownHeader);
+}
+
 }  // namespace
 }  // namespace pullwire
