@@ -289,6 +289,19 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
   }
 }
 
+bool DeliveryQueue::has_failed_check() const {
+  const std::scoped_lock lock(mutex_);
+  return storage_health_.has_failed();
+}
+
+void DeliveryQueue::clear_failed_check(std::vector<Event>& events) {
+  const std::scoped_lock lock(mutex_);
+  if (storage_health_.has_failed()) {
+    move_elements(events_, events);
+    storage_health_.report_result({}, events);
+  }
+}
+
 void DeliveryQueue::take_output(DeliveryList& returned, std::vector<Event>& events) {
   const std::scoped_lock lock(mutex_);
   move_elements(returned_, returned);

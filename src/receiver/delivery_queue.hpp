@@ -59,6 +59,9 @@ class DeliveryQueue {
                         std::optional<Duration> delay);
   /// Appends the deliveries to pass to their shards, and the events.
   void take_output(DeliveryList& returned, std::vector<Event>& events);
+  bool has_failed_check() const;
+  /// Ends the failure of a check after another one has succeeded. Appends the events to `events`.
+  void clear_failed_check(std::vector<Event>& events);
   struct Readiness {
     /// Whether a last attempt would get a message or start a check.
     bool has_deliveries = false;

@@ -52,7 +52,11 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
   }
   if (operations.empty()) {
     failed_interval_count_ = is_request_out_ ? failed_interval_count_ : 0;
-    return nullptr;
+    if (is_request_out_ || !(storage_health_.has_failed() || context_.queue.has_failed_check())) {
+      return nullptr;
+    }
+    // Without connections, only a check of no ownership can show that the store has recovered.
+    operations.emplace_back();
   }
   is_request_out_ = true;
   storage_health_.begin_request(now);
@@ -62,6 +66,9 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
                                            const auto& results) {
         is_request_out_ = false;
         storage_health_.report_result(results ? Status() : results.error(), context_.events);
+        if (results) {
+          context_.queue.clear_failed_check(context_.events);
+        }
         if (results && !context_.receipt_writer.has_failed()) {
           failed_interval_count_ = 0;
         }

@@ -20,5 +20,28 @@ TEST(HealthRecovery, FailedAttachNeedsNoLaterAttach) {
   wait_until([&] { return !receiver.get_statistics().health.storage_failing; });
 }
 
+TEST(HealthRecovery, FailedOwnershipCheckNeedsNoConnection) {
+  const auto store = std::make_shared<FaultyStore>();
+  Receiver receiver = open_receiver({.receipts = store});
+  const auto get_health = [&] { return receiver.get_statistics().health; };
+  {
+    Sender sender = open_sender();
+    Connection connection = connect_sender(sender, receiver.get_addresses());
+    send_message(connection, 0);
+    receive_message(receiver).release(0s);
+    store->set_failing(true);
+    // The check of `receive` and the periodic one fail.
+    wait_until([&] {
+      EXPECT_FALSE(receiver.receive(10ms));
+      return get_health().storage_faults >= 2;
+    });
+  }
+  receiver.disconnect_sender(kSenderName);
+  // The write that drains the connection fails.
+  wait_until([&] { return get_health().storage_faults >= 3; });
+  store->set_failing(false);
+  wait_until([&] { return !get_health().storage_failing; });
+}
+
 }  // namespace
 }  // namespace pullwire
