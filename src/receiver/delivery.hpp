@@ -72,6 +72,8 @@ struct RetryState {
   std::uint32_t delivery_count = 0;
   /// Counts the releases without an explicit delay.
   std::uint32_t failure_count = 0;
+  /// Counts the releases, except those with a delay of 0 behind an earlier released message.
+  std::uint32_t release_count = 0;
   Instant first_release_time = kNever;
   Instant due_time = Instant::min();
 };

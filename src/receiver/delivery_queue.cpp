@@ -43,7 +43,7 @@ Event make_failing_event(const Delivery& delivery) {
           .peer_name = delivery.source->key.sender_name,
           .error = Error{ErrorCode::limit_exceeded,
                          fmt::format("the message with tag {} was released {} times", delivery.tag,
-                                     delivery.retry.delivery_count)},
+                                     delivery.retry.release_count)},
           .ranges = {{id.stream_id, {id.sequence, id.sequence + 1}}}};
 }
 
@@ -273,8 +273,12 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
     returned_.push_back(std::move(delivery));
     return;
   }
-  if (retry.delivery_count >= kReportedDeliveryCount && std::has_single_bit(retry.delivery_count)) {
-    events_.push_back(make_failing_event(*delivery));
+  // A message that is only returned to keep the order has not failed.
+  if (delay != Duration::zero() || !retries_.is_blocked(*delivery)) {
+    ++retry.release_count;
+    if (retry.release_count >= kReportedDeliveryCount && std::has_single_bit(retry.release_count)) {
+      events_.push_back(make_failing_event(*delivery));
+    }
   }
   retry.first_release_time = std::min(retry.first_release_time, now);
   retry.due_time = now + std::clamp(delay.value_or(get_retry_delay(retry.failure_count)),
