@@ -104,10 +104,10 @@ void AuditLog::schedule_write() {
       make_deadline(kWriteInterval));
 }
 
-void AuditLog::close(Instant deadline) {
-  worker_.post_task([this] {
+void AuditLog::close(Instant deadline, bool is_complete) {
+  worker_.post_task([this, is_complete] {
     if (writer_) {
-      write_buffer(AuditSpan::kCloses);
+      write_buffer(is_complete ? AuditSpan::kCloses : 0);
       writer_.reset();
       close_promise_.set_value();
     }

@@ -28,7 +28,8 @@ class AuditLog final : public AuditSink {
   /// Counts the failed writes that followed a successful one.
   std::uint64_t count_faults() const { return fault_count_; }
   /// Writes the buffer and unlocks the directory. Waits for that until `deadline`.
-  void close(Instant deadline);
+  /// Unless `is_complete`, readers report a gap after the last record.
+  void close(Instant deadline, bool is_complete = true);
 
  private:
   /// Requires `mutex_`.

@@ -391,7 +391,8 @@ Status ReceiverRuntime::close(Duration timeout, Duration min_write_time) {
   inbox_->close();
   executor_.close();
   if (audit_log_) {
-    audit_log_->close(std::max(drain_deadline_.load(), make_deadline(min_write_time)));
+    // The application may still commit the receipt of an unsettled message.
+    audit_log_->close(std::max(drain_deadline_.load(), make_deadline(min_write_time)), is_complete);
   }
   close_status_ = is_complete ? Status()
                               : Error{ErrorCode::timeout,

@@ -109,5 +109,17 @@ TEST_F(RecordedOutcomes, ReceiverRecordsMessagesThatItNeverQueued) {
   EXPECT_EQ(records[1].rejection_code, kRejectedUnknownHeader);
 }
 
+TEST_F(RecordedOutcomes, CloseWithAnUnsettledMessageLeavesAGap) {
+  {
+    EndpointPair pair({.receipts = store, .audit = audit});
+    send_message(pair.connection, 1);
+    Message message = receive_message(pair.receiver);
+    commit_receipt(message.make_receipt());
+    EXPECT_THAT(pair.receiver.close(0s), IsError(ErrorCode::timeout, "unsettled"));
+  }
+  EXPECT_THAT(read_outcomes(), testing::IsEmpty());
+  EXPECT_EQ(gaps.size(), 1U);
+}
+
 }  // namespace
 }  // namespace pullwire
