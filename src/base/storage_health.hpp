@@ -41,9 +41,12 @@ class StorageHealth {
 
   void enter_state(State state, const Status& status, std::vector<Event>& events) {
     stall_time_ = kNever;
+    const bool had_failed = has_failed();
     if (std::exchange(state_, state) != state) {
       events.push_back(status ? Event{.kind = EventKind::storage_recovered}
-                              : Event{.kind = EventKind::storage_failed, .error = status.error()});
+                              : Event{.kind = EventKind::storage_failed,
+                                      .error = status.error(),
+                                      .continues_failure = had_failed});
     }
   }
 

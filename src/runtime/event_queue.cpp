@@ -49,8 +49,9 @@ void merge_event(Event& queued, Event added) {
 
 }  // namespace
 
-void EventQueue::count_event(EventKind kind) {
-  failing_storage_count_ += kind == EventKind::storage_failed ? 1 : 0;
+void EventQueue::count_event(const Event& event) {
+  const EventKind kind = event.kind;
+  failing_storage_count_ += kind == EventKind::storage_failed && !event.continues_failure ? 1 : 0;
   failing_storage_count_ -= kind == EventKind::storage_recovered ? 1 : 0;
   health_.storage_failing = failing_storage_count_ != 0;
   health_.storage_faults +=
@@ -59,7 +60,7 @@ void EventQueue::count_event(EventKind kind) {
 }
 
 void EventQueue::push_event(Event event) {
-  count_event(event.kind);
+  count_event(event);
   has_unseen_event_ = true;
   if (is_state_event(event.kind)) {
     if (state_events_.size() == kMaxStateEventCount) {

@@ -34,7 +34,7 @@ class EventQueue {
     Event event;
   };
 
-  void count_event(EventKind kind);
+  void count_event(const Event& event);
 
   HealthStatistics health_;
   std::uint64_t failing_storage_count_ = 0;

@@ -43,5 +43,20 @@ TEST(HealthRecovery, FailedOwnershipCheckNeedsNoConnection) {
   wait_until([&] { return !get_health().storage_failing; });
 }
 
+TEST(HealthRecovery, StallThatEndsInAnErrorIsOneFailure) {
+  StorageHealth health;
+  std::vector<Event> events;
+  health.begin_request(Instant());
+  health.check_stall(Instant() + kStorageStallTime, events);
+  health.report_result(Error{ErrorCode::storage, "statement timeout"}, events);
+  health.report_result({}, events);
+  ASSERT_EQ(events.size(), 3U);
+  EventQueue queue;
+  for (const Event& event : events) {
+    queue.push_event(event);
+    EXPECT_EQ(queue.get_health().storage_failing, event.kind == EventKind::storage_failed);
+  }
+}
+
 }  // namespace
 }  // namespace pullwire
