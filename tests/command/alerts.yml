@@ -97,3 +97,16 @@ tests:
         exp_alerts:
           - exp_labels: {instance: host, severity: ticket}
             exp_annotations: {summary: "A message keeps failing at host; its log names the sender"}
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_receiver_peer_limiter{instance="host", peer="gw", limiter="application"}'
+        values: 1+0x20
+      - series: 'pullwire_receiver_peer_oldest_unconfirmed_seconds{instance="host", peer="gw"}'
+        values: 0.1+0x9 20+0x10
+    alert_rule_test:
+      - {alertname: PullwireApplicationSlow, eval_time: 9m, exp_alerts: []}
+      - alertname: PullwireApplicationSlow
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: ticket}
+            exp_annotations: {summary: "The application of host does not keep up"}

@@ -30,11 +30,15 @@ groups:
         annotations:
           summary: "Path {{ $labels.path }} to {{ $labels.peer }} is down"
       - alert: PullwireApplicationSlow
-        expr: pullwire_receiver_unconsumed_bytes / pullwire_receiver_memory_budget_bytes > 0.9
+        expr: >
+          pullwire_receiver_unconsumed_bytes / pullwire_receiver_memory_budget_bytes > 0.9
+          or max without (peer) (
+            pullwire_receiver_peer_oldest_unconfirmed_seconds > 5
+            and ignoring (limiter) pullwire_receiver_peer_limiter{limiter="application"})
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has filled its memory budget"
+          summary: "The application of {{ $labels.instance }} does not keep up"
       - alert: PullwireSocketDrops
         expr: rate(pullwire_receiver_socket_drops_total[5m]) > 1
         for: 10m
