@@ -5,7 +5,10 @@ namespace pullwire::python {
 
 std::shared_ptr<py::object> share_object(py::object object) {
   return {new py::object(std::move(object)), [](py::object* pointer) {
-            const py::gil_scoped_acquire gil;
+            const CallbackScope scope;
+            if (!scope) {
+              pointer->release();
+            }
             delete pointer;
           }};
 }
@@ -15,10 +18,13 @@ std::function<bool(std::string_view)> wrap_authorize(py::object authorize) {
     return {};
   }
   return [function = share_object(std::move(authorize))](std::string_view sender_name) {
-    const py::gil_scoped_acquire gil;
+    const CallbackScope scope;
+    if (!scope) {
+      return false;
+    }
     try {
       // Only True admits: a coroutine or a message string is truthy too.
-      return (*function)(sender_name).ptr() == Py_True;
+      return call_function(*function, py::make_tuple(sender_name)).ptr() == Py_True;
     } catch (py::error_already_set& error) {
       error.discard_as_unraisable("pullwire authorize callback");
       return false;

@@ -59,7 +59,7 @@ py::list convert_keys(std::span<const std::string> keys) {
 /// Refuses the coroutine that an `async def` method returns without having run.
 template <typename... Arguments>
 py::object call_method(const py::object& object, const char* name, const Arguments&... arguments) {
-  py::object result = object.attr(name)(arguments...);
+  py::object result = call_function(object.attr(name), py::make_tuple(arguments...));
   if (py::module_::import("inspect").attr("iscoroutine")(result).template cast<bool>()) {
     result.attr("close")();
     throw py::type_error(std::string(name) + " must not be async");
@@ -76,7 +76,10 @@ Status call_procedure(const py::object& object, const char* name, const Argument
 /// Runs `function` with the GIL, and turns an exception into a storage error.
 template <typename Return, typename Function>
 Return call_store(Function function) {
-  const py::gil_scoped_acquire gil;
+  const CallbackScope scope;
+  if (!scope) {
+    return Error{ErrorCode::storage, "the interpreter is exiting"};
+  }
   try {
     return function();
   } catch (const std::exception& exception) {

@@ -118,7 +118,10 @@ class PythonTransaction {
 /// A pullwire.Error with the code `storage` blames the database, and any other exception the batch.
 Status call_apply(const py::object& apply, sql::Transaction& transaction,
                   std::span<const Message* const> messages) {
-  const py::gil_scoped_acquire gil;
+  const CallbackScope scope;
+  if (!scope) {
+    return Error{ErrorCode::storage, "the interpreter is exiting"};
+  }
   const auto handle = std::make_shared<PythonTransaction>(transaction, messages);
   Status status;
   try {
@@ -126,7 +129,7 @@ Status call_apply(const py::object& apply, sql::Transaction& transaction,
     for (const Message* message : messages) {
       converted.append(convert_message(*message));
     }
-    check_completed("apply", apply(handle, converted));
+    check_completed("apply", call_function(apply, py::make_tuple(handle, converted)));
   } catch (const py::error_already_set& error) {
     const bool is_storage_error = error.matches(PyExc_MemoryError) ||
                                   (error.matches(get_type("Error")) &&
@@ -143,7 +146,10 @@ Status call_apply(const py::object& apply, sql::Transaction& transaction,
 
 /// Runs `call` with the GIL. Nothing can handle its exception.
 void call_handler(const std::function<void()>& call) {
-  const py::gil_scoped_acquire gil;
+  const CallbackScope scope;
+  if (!scope) {
+    return;
+  }
   try {
     call();
   } catch (py::error_already_set& error) {

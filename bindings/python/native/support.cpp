@@ -85,13 +85,7 @@ Duration convert_timeout(Timeout timeout) {
 }
 
 GilRelease::~GilRelease() {
-  try {
-    PyEval_RestoreThread(state_);
-  } catch (...) {
-    while (true) {
-      ::pause();
-    }
-  }
+  call_without_unwinding([this] { PyEval_RestoreThread(state_); });
 }
 
 void check_signals() {
@@ -112,6 +106,17 @@ void run_interruptibly(std::function<Status()> call) {
     check_signals();
   }
   check_status(result.get());
+}
+
+void destroy_endpoint(const std::function<void()>& destroy, bool has_callbacks) {
+  if (has_callbacks && has_unfinished_callbacks()) {
+    return;  // The process is exiting, and that callback may never return.
+  }
+  std::optional<GilRelease> release;
+  if (PyGILState_GetThisThreadState() != nullptr && PyGILState_Check() != 0) {
+    release.emplace();
+  }
+  destroy();
 }
 
 LogCallback make_log_callback(int descriptor) {
@@ -151,6 +156,8 @@ PYBIND11_MODULE(_native, module) {
   py::class_<Event>(module, "RawEvent").def("convert_event", [](const Event& self) {
     return py::object(convert_events({self})[0]);
   });
+  module.def("stop_callbacks", stop_callbacks);
+  module.def("has_unfinished_callbacks", has_unfinished_callbacks);
   bind_pollable_flag(module);
   bind_audit(module);
   bind_sender(module);

@@ -4,6 +4,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
@@ -11,6 +12,7 @@
 #include <functional>
 #include <optional>
 
+#include "callback_scope.hpp"
 #include "pullwire/pullwire.hpp"
 
 namespace pullwire::python {
@@ -43,9 +45,21 @@ T get_value(Result<T> result) {
   return *std::move(result);
 }
 
-/// Releases the GIL for its lifetime. At interpreter exit, Python ends a daemon thread that asks
-/// for the GIL by unwinding it, which would release Python objects without the GIL. Unlike
-/// py::gil_scoped_release, this blocks such a thread until the process ends.
+/// Calls a `function` of Python's C API. At interpreter exit, Python ends a thread that asks for
+/// the GIL by unwinding it, which would release Python objects without the GIL. This blocks such a
+/// thread until the process ends.
+template <typename Function>
+auto call_without_unwinding(const Function& function) {
+  try {
+    return function();
+  } catch (...) {
+    while (true) {
+      ::pause();
+    }
+  }
+}
+
+/// Releases the GIL for its lifetime. Unlike py::gil_scoped_release, it never unwinds its thread.
 class GilRelease {
  public:
   GilRelease() = default;
@@ -98,15 +112,14 @@ auto wait_interruptibly(Timeout timeout, Wait wait, IsFinal is_final) {
 /// the call continues in the background.
 void run_interruptibly(std::function<Status()> call);
 
-/// Takes ownership of an endpoint. Its destructor joins threads that may be waiting for the GIL.
+/// Calls an endpoint's destructor, which joins threads that may be waiting for the GIL.
+void destroy_endpoint(const std::function<void()>& destroy, bool has_callbacks);
+
+/// Takes ownership of an endpoint.
 template <typename Endpoint>
 std::shared_ptr<Endpoint> share_endpoint(Endpoint endpoint) {
   return {new Endpoint(std::move(endpoint)), [](Endpoint* pointer) {
-            std::optional<GilRelease> release;
-            if (PyGILState_Check() != 0) {
-              release.emplace();
-            }
-            delete pointer;
+            destroy_endpoint([pointer] { delete pointer; }, !std::is_same_v<Endpoint, Sender>);
           }};
 }
 

@@ -6,6 +6,7 @@ import logging
 import os
 import socket
 import threading
+import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
@@ -73,9 +74,15 @@ def close_on_exit(endpoint: "Sender | Receiver | _native.Consumer", is_failing: 
 
 @atexit.register
 def _close_open_endpoints() -> None:
-    # A library thread must not call a Python receipt store during interpreter shutdown.
-    for endpoint in list(_open_endpoints):
-        close_on_exit(endpoint, is_failing=True)
+    try:
+        for endpoint in list(_open_endpoints):
+            close_on_exit(endpoint, is_failing=True)
+    finally:
+        # A library thread must not run Python code during interpreter shutdown.
+        _native.stop_callbacks()
+    deadline = time.monotonic() + EXIT_TIMEOUT
+    while _native.has_unfinished_callbacks() and time.monotonic() < deadline:
+        time.sleep(0.001)
 
 
 def _mark_endpoints_inherited() -> None:

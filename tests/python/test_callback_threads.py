@@ -1,0 +1,54 @@
+"""Python code on the library's threads. Each test has a process of its own."""
+
+import sys
+from pathlib import Path
+
+from command_case import CommandCase
+
+PRELUDE = f"""
+import sys
+sys.path.append({str(Path(__file__).parent)!r})
+import threading, time, pullwire
+from test_receipt_store import DictionaryStore, DictionaryTransaction
+files = [f"pki/agg/{{kind}}.pem" for kind in ("certificate", "private_key", "authority")]
+credentials = pullwire.Credentials.load_files(*files)
+sender = pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY)
+def open_receiver(receipts=pullwire.IN_MEMORY, **options):
+    return pullwire.Receiver(credentials, listen=sys.argv[1:], receipts=receipts, **options)
+def send_message():
+    sender.connect("agg", sys.argv[1:]).send(b"x")
+"""
+
+# In another module, a running callback does not keep the script's receiver from being destroyed.
+SLOW_CALLBACKS = b"""
+import threading, time
+is_running = threading.Event()
+def run_for(duration, *_):
+    is_running.set()
+    deadline = time.monotonic() + duration
+    while time.monotonic() < deadline:
+        time.sleep(0.001)
+"""
+
+
+class CallbackThreadTest(CommandCase):
+    def run_script(self, script: str) -> str:
+        return self.run_program(sys.executable, "-c", PRELUDE + script, self.address).stdout
+
+    def test_exit_during_a_callback(self) -> None:
+        self.write_file("slow_callbacks.py", SLOW_CALLBACKS)
+        script = """
+import functools, slow_callbacks
+pullwire._endpoints.EXIT_TIMEOUT = {timeout}
+store = DictionaryStore()
+store.begin_transaction = callback = functools.partial(slow_callbacks.run_for, {duration})
+receiver = open_receiver({option})
+send_message()
+slow_callbacks.is_running.wait()
+"""
+        for option in ("authorize=callback", "receipts=store"):
+            for duration, timeout in ((0.2, 60), (600, 0)):
+                with self.subTest(option=option, duration=duration):
+                    self.run_script(
+                        script.format(option=option, duration=duration, timeout=timeout)
+                    )
