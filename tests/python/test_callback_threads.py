@@ -52,3 +52,25 @@ slow_callbacks.is_running.wait()
                     self.run_script(
                         script.format(option=option, duration=duration, timeout=timeout)
                     )
+
+    def test_thread_local_values_last_until_their_thread_ends(self) -> None:
+        script = """
+import weakref
+local, transactions, results = threading.local(), weakref.WeakSet(), set()
+class Transaction(DictionaryTransaction):
+    def close(self):
+        results.add(getattr(local, "transaction", None) is self)
+        super().close()
+class Store(DictionaryStore):
+    def begin_transaction(self, kind):
+        local.transaction = Transaction(self)
+        transactions.add(local.transaction)
+        return local.transaction
+receiver = open_receiver(Store())
+send_message()
+receiver.receive().consume()
+sender.flush()
+del receiver
+print(results, len(transactions))
+"""
+        self.assertEqual(self.run_script(script), "{True} 0\n")

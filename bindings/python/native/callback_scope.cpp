@@ -17,6 +17,7 @@ struct ProcessState {
 
 struct ThreadState {
   int scope_count = 0;
+  bool is_library_thread = false;
   bool has_stopped_callbacks = false;
 };
 
@@ -29,6 +30,23 @@ ThreadState& get_thread_state() {
   constinit thread_local ThreadState state;
   return state;
 }
+
+/// A further reference to the Python thread state that a CallbackScope has created.
+class ThreadStateOwner {
+ public:
+  ThreadStateOwner() = default;
+  ThreadStateOwner(const ThreadStateOwner&) = delete;
+  ThreadStateOwner& operator=(const ThreadStateOwner&) = delete;
+  ~ThreadStateOwner() {
+    // Otherwise the interpreter's finalization frees the state.
+    if (const CallbackScope scope; scope) {
+      PyGILState_Release(gil_state_);
+    }
+  }
+
+ private:
+  PyGILState_STATE gil_state_ = PyGILState_Ensure();
+};
 
 [[gnu::constructor]] void register_fork_handler() {
   pthread_atfork(nullptr, nullptr, [] {
@@ -49,7 +67,11 @@ CallbackScope::CallbackScope() {
     }
   }
   ++thread.scope_count;
+  thread.is_library_thread |= PyGILState_GetThisThreadState() == nullptr;
   gil_state_ = call_without_unwinding(PyGILState_Ensure);
+  if (thread.is_library_thread) {
+    thread_local const ThreadStateOwner owner;
+  }
 }
 
 CallbackScope::~CallbackScope() {

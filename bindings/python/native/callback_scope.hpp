@@ -8,6 +8,7 @@
 namespace pullwire::python {
 
 /// Holds the GIL for its lifetime, unless `stop_callbacks` has been called on another thread.
+/// A thread keeps its Python thread state, and so its `threading.local` values, until it ends.
 class CallbackScope {
  public:
   CallbackScope();
