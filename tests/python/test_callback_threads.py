@@ -74,3 +74,18 @@ del receiver
 print(results, len(transactions))
 """
         self.assertEqual(self.run_script(script), "{True} 0\n")
+
+    def test_a_receiver_that_is_collected_in_its_store_call_frees_its_port(self) -> None:
+        script = """
+import contextlib
+receivers = [open_receiver(DictionaryStore())]
+send_message()
+message = receivers[0].receive()
+DictionaryTransaction.commit = lambda self: receivers.clear()
+message.consume()
+while True:
+    with contextlib.suppress(pullwire.Error), open_receiver():
+        break
+    time.sleep(0.01)
+"""
+        self.run_script(script)

@@ -83,6 +83,10 @@ CallbackScope::~CallbackScope() {
   }
 }
 
+bool is_library_thread() {
+  return get_thread_state().is_library_thread;
+}
+
 void stop_callbacks() {
   get_thread_state().has_stopped_callbacks = true;
   get_process_state().is_stopped = true;

@@ -23,6 +23,8 @@ class CallbackScope {
   std::optional<PyGILState_STATE> gil_state_;
 };
 
+/// Returns whether this thread has run a callback, and was not started by Python.
+bool is_library_thread();
 /// Call it before finalization, during which Python ends each thread that asks for the GIL.
 void stop_callbacks();
 /// Returns whether a callback that began before `stop_callbacks` has not returned.

@@ -9,6 +9,7 @@
 
 #include "pullwire/pullwire.h"
 #include "pullwire/testing.hpp"
+#include "runtime/system.hpp"
 
 namespace pullwire::python {
 namespace {
@@ -111,6 +112,14 @@ void run_interruptibly(std::function<Status()> call) {
 void destroy_endpoint(const std::function<void()>& destroy, bool has_callbacks) {
   if (has_callbacks && has_unfinished_callbacks()) {
     return;  // The process is exiting, and that callback may never return.
+  }
+  if (has_callbacks && is_library_thread()) {
+    // The garbage collector can run in a callback, for which the destructor may wait. At the limit
+    // on threads, the endpoint stays open.
+    if (auto thread = try_start_thread("pullwire-free", destroy)) {
+      thread->detach();
+    }
+    return;
   }
   std::optional<GilRelease> release;
   if (PyGILState_GetThisThreadState() != nullptr && PyGILState_Check() != 0) {
