@@ -145,3 +145,21 @@ class InterruptTest(EndpointCase):
     def test_polling_ends_after_release_outbox(self) -> None:
         self.sender.release_outbox()
         self.assertEqual(self.poll_until_closed(), [])
+
+
+class StoreInterruptTest(EndpointCase):
+    def test_an_interrupt_in_a_store_method_reaches_the_caller(self) -> None:
+        receiver, sender = self.open_receiver(), self.open_sender()
+        sender.connect("agg", [self.address]).send(b"x")
+        receipt = self.receive_message(receiver).make_receipt()
+        legacy = pullwire.LegacyReceipt("old", bytes(16), 1, 0, 5, receipt.verdict, 4, 0, b"")
+        for exception in (KeyboardInterrupt, SystemExit, OSError):
+            method = unittest.mock.Mock(side_effect=exception)
+            transaction = unittest.mock.Mock(lock_rows=method, read_rows=method)
+            store = unittest.mock.Mock(
+                begin_transaction=method, get_id=lambda: bytes(16), is_shared=lambda: True
+            )
+            expected = pullwire.Error if exception is OSError else exception
+            self.assertRaises(expected, pullwire.claim_receipts, transaction, [receipt])
+            self.assertRaises(expected, pullwire.import_legacy_receipts, store, [legacy])
+            self.assertRaises(expected, pullwire.purge_receipts, store, "old")

@@ -73,6 +73,22 @@ Status call_procedure(const py::object& object, const char* name, const Argument
   return {};
 }
 
+/// Holds a KeyboardInterrupt or SystemExit from a store's method on an application's thread, while
+/// the library ends its call with a storage error.
+std::exception_ptr& get_pending_interrupt() {
+  thread_local std::exception_ptr interrupt;
+  return interrupt;
+}
+
+/// Takes the `result` of a call that has used a store on this thread.
+template <typename Return>
+Return propagate_interrupt(Return result) {
+  if (get_pending_interrupt()) {
+    std::rethrow_exception(std::exchange(get_pending_interrupt(), nullptr));
+  }
+  return result;
+}
+
 /// Runs `function` with the GIL, and turns an exception into a storage error.
 template <typename Return, typename Function>
 Return call_store(Function function) {
@@ -82,6 +98,11 @@ Return call_store(Function function) {
   }
   try {
     return function();
+  } catch (const py::error_already_set& error) {
+    if (!is_library_thread() && !error.matches(PyExc_Exception)) {
+      get_pending_interrupt() = std::current_exception();
+    }
+    return Error{ErrorCode::storage, error.what()};
   } catch (const std::exception& exception) {
     return Error{ErrorCode::storage, exception.what()};
   }
@@ -185,7 +206,8 @@ py::list claim_in_transaction(const py::object& transaction, const py::iterable&
   }
   PythonTransaction borrowed(transaction, false);
   py::list results;
-  for (const ClaimResult result : get_value(claim_receipts(borrowed, converted))) {
+  for (const ClaimResult result :
+       get_value(propagate_interrupt(claim_receipts(borrowed, converted)))) {
     results.append(get_type("ClaimResult")(static_cast<int>(result)));
   }
   return results;
@@ -196,12 +218,13 @@ void import_receipts(const py::object& store, const py::iterable& receipts) {
   for (const py::handle receipt : receipts) {
     converted.push_back(read_legacy_receipt(receipt));
   }
-  check_status(import_legacy_receipts(*open_receipts(store), converted));
+  check_status(propagate_interrupt(import_legacy_receipts(*open_receipts(store), converted)));
 }
 
 std::uint64_t purge_sender(const py::object& store, const std::string& sender_name) {
   const std::shared_ptr<ReceiptStore> opened = open_receipts(store);
-  return get_value(call_without_gil([&] { return purge_receipts(*opened, sender_name); }));
+  return get_value(
+      propagate_interrupt(call_without_gil([&] { return purge_receipts(*opened, sender_name); })));
 }
 
 }  // namespace
