@@ -89,3 +89,29 @@ while True:
     time.sleep(0.01)
 """
         self.run_script(script)
+
+    def test_logging_outlasts_the_default_socket_timeout(self) -> None:
+        script = """
+import logging.handlers, queue, socket
+records = queue.Queue()
+logging.basicConfig(level=logging.INFO, handlers=[logging.handlers.QueueHandler(records)])
+socket.setdefaulttimeout(0)
+receiver = open_receiver()
+send_message()
+# Each end logs one.
+for _ in range(2):
+    while "connected" not in records.get().getMessage():
+        pass
+"""
+        self.run_script(script)
+
+    def test_the_log_thread_takes_no_signal_and_no_standard_descriptor(self) -> None:
+        script = """
+import os, signal
+os.close(0)
+receiver = open_receiver()
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+os.kill(os.getpid(), signal.SIGTERM)
+print(signal.sigwait([signal.SIGTERM]).name, "socket" in os.path.realpath("/proc/self/fd/0"))
+"""
+        self.assertEqual(self.run_script(script), "SIGTERM False\n")

@@ -14,16 +14,13 @@
 namespace pullwire::python {
 namespace {
 
-std::shared_ptr<const int> copy_descriptor(int descriptor) {
-  const int copy = fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
-  if (copy < 0) {
+std::shared_ptr<UniqueDescriptor> copy_descriptor(int descriptor) {
+  auto copy = UniqueDescriptor::open_private([&] { return fcntl(descriptor, F_DUPFD_CLOEXEC, 0); });
+  if (!copy) {
     PyErr_SetFromErrno(PyExc_OSError);
     throw py::error_already_set();
   }
-  return {new int(copy), [](const int* pointer) {
-            close(*pointer);
-            delete pointer;
-          }};
+  return std::make_shared<UniqueDescriptor>(std::move(copy));
 }
 
 void bind_credentials(py::module_& module) {
@@ -101,7 +98,9 @@ void run_interruptibly(std::function<Status()> call) {
     return std::exchange(call, nullptr)();
   });
   std::future<Status> result = task.get_future();
-  std::thread(std::move(task)).detach();
+  start_thread("pullwire-wait", [shared = std::make_shared<decltype(task)>(std::move(task))] {
+    (*shared)();
+  }).detach();
   while (call_without_gil([&] { return result.wait_for(kSignalInterval); }) !=
          std::future_status::ready) {
     check_signals();
@@ -134,7 +133,7 @@ LogCallback make_log_callback(int descriptor) {
       return;  // One per `stored` and `writable` event: too frequent to take the GIL for.
     }
     const std::string record = static_cast<char>(level) + std::string(text);
-    send(*socket, record.data(), record.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    send(socket->get(), record.data(), record.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   };
 }
 
@@ -144,7 +143,7 @@ KeyLogCallback make_key_log_callback(std::optional<int> descriptor) {
   }
   return [file = copy_descriptor(*descriptor)](std::string_view line) {
     const std::string record = std::string(line) + '\n';
-    std::ignore = write(*file, record.data(), record.size());
+    std::ignore = write(file->get(), record.data(), record.size());
   };
 }
 
@@ -162,6 +161,9 @@ PYBIND11_MODULE(_native, module) {
              return get_value(self.start_relay(address));
            })
       .def("set_outage", &TestNetwork::set_outage);
+  py::class_<UniqueDescriptor, std::shared_ptr<UniqueDescriptor>>(module, "Descriptor")
+      .def(py::init(&copy_descriptor))
+      .def("fileno", &UniqueDescriptor::get);
   py::class_<Event>(module, "RawEvent").def("convert_event", [](const Event& self) {
     return py::object(convert_events({self})[0]);
   });

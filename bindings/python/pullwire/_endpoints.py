@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import logging
 import os
+import signal
 import socket
 import threading
 import time
@@ -33,22 +34,30 @@ _LOG_LEVELS = (logging.DEBUG, logging.INFO, logging.WARNING, logging.ERROR)
 _open_endpoints: "weakref.WeakSet[Sender | Receiver]" = weakref.WeakSet()
 
 
-def _forward_log_records(reader: socket.socket) -> None:
+def start_daemon_thread(name: str, target: Callable[[], None]) -> None:
+    """The thread blocks all signals, as do those of the native library."""
+    previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, ())
+    try:
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        threading.Thread(target=target, name=name, daemon=True).start()
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+def _forward_log_records(reader: _native.Descriptor) -> None:
     logger = logging.getLogger("pullwire")
-    with reader:
-        while record := reader.recv(65536):
-            logger.log(_LOG_LEVELS[record[0]], "%s", record[1:].decode(errors="replace"))
+    while record := os.read(reader.fileno(), 65536):
+        logger.log(_LOG_LEVELS[record[0]], "%s", record[1:].decode(errors="replace"))
 
 
 @contextlib.contextmanager
 def _open_logs(key_log_file: StrPath | None) -> Iterator[tuple[int, int | None]]:
     """Yields the descriptors for log records and key log lines; the native code copies them."""
     reader, writer = socket.socketpair(type=socket.SOCK_SEQPACKET)
-    with contextlib.ExitStack() as stack:
-        stack.enter_context(writer)
-        threading.Thread(
-            target=_forward_log_records, args=(reader,), name="pullwire-log", daemon=True
-        ).start()
+    with reader, writer, contextlib.ExitStack() as stack:
+        reader.setblocking(True)  # Overrides socket.setdefaulttimeout.
+        copy = _native.Descriptor(reader.fileno())
+        start_daemon_thread("pullwire-log", lambda: _forward_log_records(copy))
         key_log = None
         if key_log_file is not None:
             key_log = os.open(key_log_file, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)

@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
-import threading
 from collections.abc import Awaitable, Callable
+
+from ._endpoints import start_daemon_thread
 
 from .types import Timeout
 
@@ -29,7 +30,7 @@ def start_call(call: Callable[[], None]) -> "asyncio.Future[None]":
         with contextlib.suppress(RuntimeError):  # The loop is closed.
             loop.call_soon_threadsafe(finish_call, error)
 
-    threading.Thread(target=run_call, name="pullwire-wait", daemon=True).start()
+    start_daemon_thread("pullwire-wait", run_call)
     return future
 
 
