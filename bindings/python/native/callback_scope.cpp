@@ -67,9 +67,9 @@ CallbackScope::CallbackScope() {
     }
   }
   ++thread.scope_count;
-  thread.is_library_thread |= PyGILState_GetThisThreadState() == nullptr;
+  const bool has_python_state = PyGILState_GetThisThreadState() != nullptr;
   gil_state_ = call_without_unwinding(PyGILState_Ensure);
-  if (thread.is_library_thread) {
+  if (!has_python_state && !std::exchange(thread.is_library_thread, true)) {
     thread_local const ThreadStateOwner owner;
   }
 }
