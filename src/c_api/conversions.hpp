@@ -72,17 +72,23 @@ PULLWIRE_API std::vector<std::string> read_strings(const char* const* items, std
 
 /// Copies the `size` bytes at `options` to the start of `known`. Throws unless they are a version
 /// of that struct: whole words, and zero in every field that this library does not know.
+/// It checks those fields after the copy.
 PULLWIRE_API void copy_options(const void* options, std::size_t size, std::span<std::byte> known);
 
 /// The fields that an older caller does not have are zero. A new field must therefore not lie in
 /// the trailing padding of a released struct.
 template <typename Options>
-Options read_options(const Options* options) {
+void read_options(const Options* options, Options& result) {
   check_not_null(options, "options");
   std::size_t size = 0;
   std::memcpy(&size, options, sizeof size);
-  Options result{};
   copy_options(options, size, std::as_writable_bytes(std::span(&result, 1)));
+}
+
+template <typename Options>
+Options read_options(const Options* options) {
+  Options result{};
+  read_options(options, result);
   return result;
 }
 

@@ -192,12 +192,16 @@ Receipt convert_receipt(const pullwire_receipt& receipt) {
 extern "C" {
 
 pullwire_status pullwire_receipt_store_open_memory(pullwire_receipt_store** store) {
-  return call_guarded([&] { *store = new pullwire_receipt_store{ReceiptStore::in_memory()}; });
+  return call_guarded([&] {
+    check_not_null(static_cast<const void*>(store), "store");
+    *store = new pullwire_receipt_store{ReceiptStore::in_memory()};
+  });
 }
 
 pullwire_status pullwire_receipt_store_open_directory(const char* directory,
                                                       pullwire_receipt_store** store) {
   return call_guarded([&]() -> Status {
+    check_not_null(static_cast<const void*>(store), "store");
     auto result = ReceiptStore::in_directory(read_string(directory, "directory"));
     if (!result) {
       return result.error();
@@ -210,6 +214,7 @@ pullwire_status pullwire_receipt_store_open_directory(const char* directory,
 pullwire_status pullwire_receipt_store_open_custom(
     const pullwire_receipt_store_callbacks* callbacks, pullwire_receipt_store** store) {
   return call_guarded([&] {
+    check_not_null(static_cast<const void*>(store), "store");
     *store = new pullwire_receipt_store{
         std::make_shared<CallbackReceiptStore>(read_callbacks(callbacks))};
   });
@@ -230,7 +235,7 @@ pullwire_status pullwire_receipt_store_import_legacy(pullwire_receipt_store* sto
                            receipt.sequences, receipt.verdict, receipt.tag, receipt.rejection_code,
                            receipt.rejection_reason});
     }
-    return import_legacy_receipts(*store->store, converted);
+    return import_legacy_receipts(*dereference(store, "store").store, converted);
   });
 }
 
@@ -238,7 +243,8 @@ pullwire_status pullwire_receipt_store_purge(pullwire_receipt_store* store, cons
                                              uint64_t* stream_count) {
   return call_guarded([&]() -> Status {
     check_not_null(stream_count, "stream_count");
-    const auto result = purge_receipts(*store->store, read_string(sender_name, "sender_name"));
+    const auto result =
+        purge_receipts(*dereference(store, "store").store, read_string(sender_name, "sender_name"));
     if (!result) {
       return result.error();
     }
@@ -265,10 +271,13 @@ pullwire_status pullwire_claim_receipts(const pullwire_receipt_store_callbacks* 
 pullwire_status pullwire_row_list_append(pullwire_row_list* rows, const pullwire_row* row) {
   const pullwire_status status = call_guarded([&] {
     check_not_null(row, "row");
-    rows->rows.push_back(
-        {read_bytes(row->key, "key"), row->version, read_bytes(row->value, "value")});
+    dereference(rows, "rows")
+        .rows.push_back(
+            {read_bytes(row->key, "key"), row->version, read_bytes(row->value, "value")});
   });
-  rows->is_complete = rows->is_complete && status == PULLWIRE_OK;
+  if (status != PULLWIRE_OK && rows != nullptr) {
+    rows->is_complete = false;
+  }
   return status;
 }
 

@@ -166,13 +166,27 @@ pullwire_outbox_entry convert_entry(const OutboxEntry& entry,
           .cancellation = static_cast<pullwire_cancellation>(entry.cancellation)};
 }
 
+/// Releases the payload if it refuses `options`.
+pullwire_send_options read_send_options(const pullwire_send_options* options) {
+  pullwire_send_options source{};
+  try {
+    read_options(options, source);
+  } catch (...) {
+    if (source.release_payload != nullptr) {
+      source.release_payload(source.release_context);
+    }
+    throw;
+  }
+  return source;
+}
+
 /// `send` takes a span or a SharedPayload, and the SendOptions.
 template <typename Send>
 pullwire_status send_payload(const void* payload, std::size_t size,
                              const pullwire_send_options* options, pullwire_message_id* id,
                              Send send) {
   return call_guarded([&]() -> Status {
-    const auto source = options == nullptr ? pullwire_send_options{} : read_options(options);
+    const auto source = options == nullptr ? pullwire_send_options{} : read_send_options(options);
     std::shared_ptr<const void> owner;
     if (source.release_payload != nullptr) {
       owner = std::shared_ptr<void>(source.release_context, source.release_payload);

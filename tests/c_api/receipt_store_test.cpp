@@ -174,5 +174,9 @@ TEST_F(CustomStore, NeedsEveryRequiredCallback) {
   EXPECT_EQ(pullwire_receipt_store_open_custom(&callbacks, &other), PULLWIRE_INVALID_ARGUMENT);
 }
 
+TEST_F(CustomStore, RefusesANullOutput) {
+  EXPECT_EQ(pullwire_receipt_store_open_custom(&callbacks, nullptr), PULLWIRE_INVALID_ARGUMENT);
+}
+
 }  // namespace
 }  // namespace pullwire
