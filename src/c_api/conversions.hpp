@@ -19,6 +19,8 @@ struct pullwire_credentials {
 
 struct pullwire_receipt_store {
   std::shared_ptr<pullwire::ReceiptStore> store;
+  /// Null unless the store is custom. Its last copy calls `destroy_context`.
+  std::shared_ptr<const void> context_owner;
 };
 
 struct pullwire_receiver {
@@ -27,6 +29,8 @@ struct pullwire_receiver {
   /// For the receiver of a consumer.
   explicit pullwire_receiver(pullwire::Receiver& borrowed) : receiver(borrowed) {}
 
+  /// Outlasts `close`, which releases the store.
+  std::shared_ptr<const void> context_owner;
   std::optional<pullwire::Receiver> owned;
   pullwire::Receiver& receiver;
   std::vector<std::string> addresses = receiver.get_addresses();

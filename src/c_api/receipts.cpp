@@ -215,8 +215,8 @@ pullwire_status pullwire_receipt_store_open_custom(
     const pullwire_receipt_store_callbacks* callbacks, pullwire_receipt_store** store) {
   return call_guarded([&] {
     check_not_null(static_cast<const void*>(store), "store");
-    *store = new pullwire_receipt_store{
-        std::make_shared<CallbackReceiptStore>(read_callbacks(callbacks))};
+    const auto custom = std::make_shared<CallbackReceiptStore>(read_callbacks(callbacks));
+    *store = new pullwire_receipt_store{custom, custom};
   });
 }
 

@@ -9,6 +9,7 @@ struct MessageHandle : pullwire_message {
     static_cast<pullwire_message&>(*this) = convert_message(message, header_storage);
   }
 
+  std::shared_ptr<const void> context_owner;
   Message message;
   HeaderStorage header_storage;
   /// Owns the strings of the last exported receipt.
@@ -97,11 +98,14 @@ pullwire_status pullwire_receiver_open(const pullwire_receiver_options* options,
                                        pullwire_receiver** receiver) {
   return call_guarded([&]() -> Status {
     check_not_null(static_cast<const void*>(receiver), "receiver");
-    auto result = Receiver::open(convert_receiver_options(read_options(options)));
+    const pullwire_receiver_options source = read_options(options);
+    auto result = Receiver::open(convert_receiver_options(source));
     if (!result) {
       return result.error();
     }
     *receiver = new pullwire_receiver(std::move(*result));
+    (*receiver)->context_owner =
+        source.receipts != nullptr ? source.receipts->context_owner : nullptr;
     return {};
   });
 }
@@ -125,6 +129,7 @@ pullwire_status pullwire_receiver_receive_batch(pullwire_receiver* receiver, int
     handles.reserve(batch.size());
     for (Message& message : batch) {
       handles.push_back(std::make_unique<MessageHandle>(std::move(message)));
+      handles.back()->context_owner = receiver->context_owner;
     }
     std::ranges::transform(handles, messages, [](auto& handle) { return handle.release(); });
     *count = handles.size();

@@ -178,5 +178,18 @@ TEST_F(CustomStore, RefusesANullOutput) {
   EXPECT_EQ(pullwire_receipt_store_open_custom(&callbacks, nullptr), PULLWIRE_INVALID_ARGUMENT);
 }
 
+TEST_F(CustomStore, ContextOutlivesItsReceiversAndTheirMessages) {
+  open_receiver();
+  pullwire_receipt_store_free(std::exchange(store, nullptr));
+  open_sender();
+  send_text("x", 1);
+  pullwire_message* message = receive_message();
+  EXPECT_EQ(pullwire_receiver_close(receiver, 0), PULLWIRE_TIMEOUT);
+  EXPECT_EQ(table.destroy_count, 0);
+  pullwire_receiver_free(std::exchange(receiver, nullptr));
+  EXPECT_EQ(table.destroy_count, 0);
+  pullwire_message_release(message);
+}
+
 }  // namespace
 }  // namespace pullwire
