@@ -144,7 +144,10 @@ inline pullwire_message_id convert_id(const MessageId& id) {
   return {convert_id(id.stream_id), id.sequence};
 }
 
-/// The result borrows the strings of `receipt`.
+/// Encodes the NUL bytes of a peer's name, so that it fits a C string. UTF-8 text is unchanged.
+std::string escape_name(std::string_view name);
+
+/// The result borrows the strings of `receipt`, whose outbox and connection names must be escaped.
 pullwire_receipt convert_receipt(const Receipt& receipt);
 PULLWIRE_API Receipt convert_receipt(const pullwire_receipt& receipt);
 

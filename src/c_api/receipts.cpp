@@ -140,7 +140,37 @@ class CallbackReceiptStore final : public ReceiptStore {
   Callbacks callbacks_;
 };
 
+/// Never occurs in UTF-8. The next byte is the complement of the escaped one.
+constexpr char kEscapeByte = '\xC0';
+
+std::string unescape_name(const char* text) {
+  std::string name;
+  bool is_escaped = false;
+  for (const char byte : read_optional_string(text)) {
+    if (std::exchange(is_escaped, false)) {
+      name += static_cast<char>(~byte);
+    } else if (byte == kEscapeByte) {
+      is_escaped = true;
+    } else {
+      name += byte;
+    }
+  }
+  return name;
+}
+
 }  // namespace
+
+std::string escape_name(std::string_view name) {
+  std::string text;
+  for (const char byte : name) {
+    if (byte == '\0' || byte == kEscapeByte) {
+      text += {kEscapeByte, static_cast<char>(~byte)};
+    } else {
+      text += byte;
+    }
+  }
+  return text;
+}
 
 pullwire_receipt convert_receipt(const Receipt& receipt) {
   return {.sender_name = receipt.sender_name.c_str(),
@@ -171,8 +201,8 @@ Receipt convert_receipt(const pullwire_receipt& receipt) {
     throw std::invalid_argument(fmt::format("verdict is {}; expected 0, 1 or 2", verdict));
   }
   return {.sender_name = read_string(receipt.sender_name, "sender_name"),
-          .outbox_name = read_optional_string(receipt.outbox_name),
-          .connection_name = read_optional_string(receipt.connection_name),
+          .outbox_name = unescape_name(receipt.outbox_name),
+          .connection_name = unescape_name(receipt.connection_name),
           .ownership = {receipt.epoch, convert_id(receipt.owner_token), receipt.incarnation},
           .stream_id = convert_id(receipt.stream_id),
           .first_sequence = receipt.first_sequence,

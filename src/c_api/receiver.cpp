@@ -34,6 +34,8 @@ pullwire_status export_receipt(pullwire_message* message, pullwire_receipt* rece
     check_not_null(handle, "message");
     check_not_null(receipt, "receipt");
     handle->receipt = std::make_unique<Receipt>(make(handle->message));
+    handle->receipt->outbox_name = escape_name(handle->receipt->outbox_name);
+    handle->receipt->connection_name = escape_name(handle->receipt->connection_name);
     *receipt = convert_receipt(*handle->receipt);
   });
 }

@@ -3,6 +3,7 @@
 #include <mutex>
 #include <span>
 
+#include "c_api/conversions.hpp"
 #include "tests/c_api/c_api_fixture.hpp"
 
 namespace pullwire {
@@ -189,6 +190,21 @@ TEST_F(CustomStore, ContextOutlivesItsReceiversAndTheirMessages) {
   pullwire_receiver_free(std::exchange(receiver, nullptr));
   EXPECT_EQ(table.destroy_count, 0);
   pullwire_message_release(message);
+}
+
+TEST_F(CustomStore, ClaimsForAnOutboxNameWithANul) {
+  open_receiver();
+  Outbox outbox = Outbox::in_memory();
+  outbox.name = {'a', '\0', '\xC0', 'b'};
+  auto other = Sender::open({.credentials = credentials->credentials, .outbox = outbox});
+  ASSERT_TRUE(other);
+  ASSERT_TRUE(other->connect({.name = "node", .addresses = {address}})
+                  ->send(std::as_bytes(std::span("x"))));
+  pullwire_message* message = receive_message();
+  pullwire_receipt receipt{};
+  ASSERT_OK(pullwire_message_make_receipt(message, &receipt));
+  EXPECT_EQ(commit_claim(receipt), PULLWIRE_CLAIM_GRANTED);
+  ASSERT_OK(pullwire_message_settle_committed(message, &receipt));
 }
 
 }  // namespace

@@ -46,6 +46,7 @@ typedef struct pullwire_receipt {
   /* Arbitrary bytes. */
   const char* rejection_reason;
   size_t rejection_reason_size;
+  /* In these two, a byte 0 or 0xC0 is written as 0xC0 and the byte's complement. */
   const char* outbox_name;
   const char* connection_name;
   uint64_t epoch;
