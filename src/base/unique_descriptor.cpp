@@ -54,7 +54,8 @@ void lock_descriptors_before_fork() {
   }
 }
 
-// The numbers stay allocated, so that the child's copies of their owners close no other file.
+// The numbers stay allocated, so that the child's copies of their owners use no other file. They
+// are no longer the library's: the child may close them all and reuse them.
 void detach_descriptors_in_child() {
   PrivateDescriptors& descriptors = get_private_descriptors();
   const std::lock_guard lock(descriptors.mutex, std::adopt_lock);
@@ -72,6 +73,7 @@ void detach_descriptors_in_child() {
   if (!descriptors.values.contains(placeholder)) {
     close(placeholder);
   }
+  descriptors.values.clear();
 }
 
 [[gnu::constructor(101)]] void register_fork_handlers() {
@@ -96,7 +98,7 @@ UniqueDescriptor UniqueDescriptor::open_private(const std::function<int()>& open
 }
 
 UniqueDescriptor::~UniqueDescriptor() {
-  if (value_ < 0) {
+  if (value_ < 0 || (is_private_ && process_.is_inherited())) {
     return;
   }
   const int previous_errno = errno;

@@ -4,6 +4,8 @@
 #include <functional>
 #include <utility>
 
+#include "base/process_bound.hpp"
+
 namespace pullwire {
 
 /// Owns a descriptor; negative means none.
@@ -32,10 +34,12 @@ class UniqueDescriptor {
   void swap(UniqueDescriptor& other) noexcept {
     std::swap(value_, other.value_);
     std::swap(is_private_, other.is_private_);
+    std::swap(process_, other.process_);
   }
 
   int value_ = -1;
   bool is_private_ = false;
+  ProcessBound process_;
 };
 
 }  // namespace pullwire
