@@ -218,6 +218,7 @@ Status add_revocation(const std::string& certificate_pem, const KeyPair& issuer,
 
 Result<CertificateAuthority> CertificateAuthority::generate_root(const std::string& name,
                                                                  const Validity& validity) {
+  const ExitGuard guard;
   auto pem = generate_certificate(name, validity, CertificateRole::authority, nullptr);
   if (!pem) {
     return pem.error();
@@ -238,6 +239,7 @@ Result<CertificateAuthority> CertificateAuthority::parse_pem(const std::string& 
 Result<CredentialPem> CertificateAuthority::issue_leaf(const std::string& name,
                                                        const Validity& validity,
                                                        std::optional<EndpointRole> role) const {
+  const ExitGuard guard;
   if (const Status status = validate_peer_name(name); !status) {
     return status.error();
   }

@@ -4,7 +4,7 @@
 
 namespace pullwire {
 
-/// Hold one around each use of OpenSSL on a thread of the library. Guards may nest. Take the
+/// Hold one around each of the library's uses of OpenSSL. Guards may nest. Take the
 /// guard before any mutex that another guarded thread may need.
 ///
 /// When it is loaded, the library tells OpenSSL to register no exit handler. That has no effect in

@@ -131,6 +131,7 @@ Result<RevocationSet> load_revocations(const Certificates& chain, const Certific
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(
     const CredentialPem& pem, const CredentialFiles& sources) {
+  const ExitGuard guard;
   auto chain = parse_certificates(pem.certificate, sources.certificate.string());
   if (!chain) {
     return chain.error();
@@ -191,6 +192,7 @@ bool TlsContext::needs_certificate(const std::function<bool(X509*)>& is_unusable
 }
 
 Status TlsContext::check_role(EndpointRole role) const {
+  const ExitGuard guard;
   if (!needs_certificate([&](X509* certificate) { return !has_role(certificate, role); },
                          {.role = role, .ignores_time = true})) {
     return {};
@@ -201,6 +203,7 @@ Status TlsContext::check_role(EndpointRole role) const {
 }
 
 Status TlsContext::check_succession(const TlsContext& previous) const {
+  const ExitGuard guard;
   const auto is_expired = [](X509* certificate) {
     return X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0;
   };
@@ -221,6 +224,7 @@ Status TlsContext::check_succession(const TlsContext& previous) const {
 }
 
 Result<VerifiedChain> TlsContext::verify_own_certificates() const {
+  const ExitGuard guard;
   return trust_store_.verify_certificates(list_pointers(chain_), {}).chain;
 }
 

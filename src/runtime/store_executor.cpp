@@ -1,5 +1,7 @@
 #include "runtime/store_executor.hpp"
 
+#include <pthread.h>
+
 #include <map>
 #include <mutex>
 
@@ -16,6 +18,16 @@ OpenReceivers& get_open_receivers() {
   // Never destroyed, because a receiver may be a static object.
   static OpenReceivers& receivers = *new OpenReceivers();
   return receivers;
+}
+
+// A child must not find the mutex locked, or lock the queues of its parent.
+[[gnu::constructor(101)]] void register_fork_handlers() {
+  pthread_atfork([] { get_open_receivers().mutex.lock(); },
+                 [] { get_open_receivers().mutex.unlock(); },
+                 [] {
+                   get_open_receivers().stores.clear();
+                   get_open_receivers().mutex.unlock();
+                 });
 }
 
 }  // namespace
@@ -37,10 +49,11 @@ StoreExecutor::StoreExecutor(std::shared_ptr<ReceiptStore> store, DeliveryQueue&
 
 void StoreExecutor::close() {
   pool_.cancel();
+  // Released after the mutex: a store's destructor may wait for a `fork`.
+  const std::shared_ptr<ReceiptStore> store = std::move(store_);
   OpenReceivers& receivers = get_open_receivers();
   const std::lock_guard lock(receivers.mutex);
   receivers.stores.erase(&queue_);
-  store_.reset();
 }
 
 }  // namespace pullwire
