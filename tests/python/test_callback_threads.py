@@ -115,3 +115,24 @@ os.kill(os.getpid(), signal.SIGTERM)
 print(signal.sigwait([signal.SIGTERM]).name, "socket" in os.path.realpath("/proc/self/fd/0"))
 """
         self.assertEqual(self.run_script(script), "SIGTERM False\n")
+
+    def test_ctrl_c_ends_the_close_of_a_consumer_in_an_outage(self) -> None:
+        script = """
+import contextlib, signal, sqlite3
+from pullwire import sql
+has_failed = threading.Event()
+def apply(transaction, messages):
+    has_failed.set()
+    raise pullwire.Error("storage", "the database is down")
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+options = {"database": sql.Sqlite("ledger.db", 0.5), "apply": apply, "listen": sys.argv[1:]}
+with contextlib.suppress(KeyboardInterrupt), sql.Consumer(credentials, **options) as consumer:
+    send_message()
+    has_failed.wait()
+    database = sqlite3.connect("ledger.db", timeout=60)
+    database.execute("BEGIN IMMEDIATE")
+    signal.setitimer(signal.ITIMER_REAL, 0.3)
+    consumer.close(None)
+    time.sleep(60)
+"""
+        self.run_script(script)
