@@ -145,3 +145,15 @@ class AsyncioTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
         task: asyncio.Task[None] = asyncio.create_task(send_message())
         await asyncio.wait([task])
         self.assertTrue(task.cancelled())
+
+    async def test_overlapping_flushes_ignore_later_messages(self) -> None:
+        sender = pullwire.AsyncSender(self.open_sender())
+        connection = sender.connect("agg", [self.address])
+        await connection.send(b"earlier")
+        flushes = asyncio.gather(
+            *(flush(TIMEOUT) for flush in [sender.flush, connection.flush] * 2)
+        )
+        await asyncio.sleep(0)
+        await connection.send(b"later")
+        (await anext(self.receiver)).consume()
+        await flushes

@@ -1,5 +1,6 @@
 // Sender, Connection and Completion.
 #include "pollable_flag.hpp"
+#include "runtime/pending_flush.hpp"
 #include "support.hpp"
 
 namespace pullwire::python {
@@ -257,6 +258,19 @@ void bind_connection(py::module_& module) {
       });
 }
 
+void bind_pending_flush(py::module_& module) {
+  py::class_<PendingFlush>(module, "PendingFlush")
+      .def(py::init<const Sender&>())
+      .def(py::init<const Connection&>())
+      .def("has_finished", [](const PendingFlush& self) {
+        const Status status = call_without_gil([&] { return self.poll_status(); });
+        if (!status && status.error().code != ErrorCode::timeout) {
+          raise_error(status.error());
+        }
+        return static_cast<bool>(status);
+      });
+}
+
 void bind_group(py::module_& module) {
   using Key = std::optional<std::uint64_t>;
   py::class_<Group>(module, "Group")
@@ -321,6 +335,7 @@ void bind_sender(py::module_& module) {
              return convert_statistics(call_without_gil([&] { return self.get_statistics(); }));
            })
       .def("flush", run_with_timeout<Sender, &Sender::flush>, "timeout"_a = py::none());
+  bind_pending_flush(module);
 }
 
 }  // namespace pullwire::python

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import inspect
+import math
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Self
@@ -11,9 +12,9 @@ from typing import TYPE_CHECKING, Self
 from ._abandoned import LoopState
 from ._endpoints import Receiver, Sender, close_on_exit
 from ._native import watch_unwinding
-from ._native import Completion, Connection, Group, Message
-from ._waiting import SharedFlush, start_call, wait_before_cancellation
-from .types import Closed, Event, EventKind, Header, MessageId, ReceiverAddress
+from ._native import Completion, Connection, Group, Message, PendingFlush
+from ._waiting import start_call, wait_before_cancellation
+from .types import Closed, Event, EventKind, Header, MessageId, ReceiverAddress, Timeout
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -22,6 +23,8 @@ EventHandler = Callable[[Event], None]
 
 # A task that sends in a loop lets the others run at least this often.
 _SENDS_PER_YIELD = 64
+# Seconds. A flush can also end without a completion, when a blocking `send` withdraws its message.
+_FLUSH_POLL_INTERVAL = 0.05
 
 
 @contextlib.contextmanager
@@ -170,7 +173,6 @@ class AsyncSender(_Adapter):
         self._completions: collections.deque[Completion] = collections.deque()
         self._outcome_futures: dict[MessageId, asyncio.Future[Completion]] = {}
         self._stored_ends: dict[bytes, int] = {}
-        self._flush = SharedFlush(sender.flush)
         self._add_readers(self._handle_readable)
 
     def connect(
@@ -193,7 +195,7 @@ class AsyncSender(_Adapter):
         return AsyncGroup(self, self.sender.connect_group(name, members, send_buffer=send_buffer))
 
     async def flush(self, timeout: float | None = None) -> None:
-        await self._flush.wait_for_outcomes(timeout)
+        await self._flush_targets([self.sender], timeout)
 
     async def cancel(self, message_id: MessageId, timeout: float | None = None) -> None:
         await asyncio.shield(start_call(lambda: self.sender.cancel(message_id, timeout)))
@@ -221,6 +223,24 @@ class AsyncSender(_Adapter):
     async def _wait_for_change(self) -> None:
         self._check_open()
         await self._changed.wait()
+
+    async def _flush_targets(
+        self, targets: Sequence[Sender | Connection], timeout: float | None
+    ) -> None:
+        if timeout is not None and not timeout >= 0:
+            raise ValueError("timeout must be None or a non-negative number of seconds")
+        deadline = math.inf if timeout is None else self._loop.time() + timeout
+        for flush in [PendingFlush(target) for target in targets]:
+            while not flush.has_finished():
+                if (remaining := deadline - self._loop.time()) <= 0:
+                    raise Timeout("timeout", "a message still had no outcome")
+                timer = self._loop.call_later(
+                    min(remaining, _FLUSH_POLL_INTERVAL), self._notify_waiters
+                )
+                try:
+                    await self._changed.wait()
+                finally:
+                    timer.cancel()
 
     async def _wait_until_stored(self, message_id: MessageId) -> None:
         stream_id, sequence = message_id
@@ -256,7 +276,7 @@ class _AsyncTarget:
         self._sender = sender
         self._accept_lock = asyncio.Lock()
         self._call_count = 0
-        self._flush = SharedFlush(target.flush)
+        self._connections = target.get_connections() if isinstance(target, Group) else [target]
 
     async def _accept_message(self, try_send: Callable[[], MessageId | None]) -> MessageId:
         async with self._accept_lock:
@@ -281,7 +301,7 @@ class _AsyncTarget:
             return await self._sender._wait_for_outcome(message_id)
 
     async def flush(self, timeout: float | None = None) -> None:
-        await self._flush.wait_for_outcomes(timeout)
+        await self._sender._flush_targets(self._connections, timeout)
 
 
 class AsyncConnection(_AsyncTarget):

@@ -6,8 +6,6 @@ from collections.abc import Awaitable, Callable
 
 from ._endpoints import start_daemon_thread
 
-from .types import Timeout
-
 
 def start_call(call: Callable[[], None]) -> "asyncio.Future[None]":
     """Runs `call` on a daemon thread, which holds up neither an executor nor the loop's end."""
@@ -32,29 +30,6 @@ def start_call(call: Callable[[], None]) -> "asyncio.Future[None]":
 
     start_daemon_thread("pullwire-wait", run_call)
     return future
-
-
-class SharedFlush:
-    """Serves any number of waiting and cancelled `flush` calls with one thread."""
-
-    def __init__(self, flush: Callable[[float | None], None]) -> None:
-        self._flush = flush
-        self._running: asyncio.Future[None] | None = None
-
-    async def wait_for_outcomes(self, timeout: float | None) -> None:
-        if timeout is not None and not timeout > 0:
-            self._flush(timeout)
-            return
-        try:
-            async with asyncio.timeout(timeout):
-                if self._running is not None and not self._running.done():
-                    # It does not cover the messages that were accepted after its start.
-                    await asyncio.wait([self._running])
-                if self._running is None or self._running.done():
-                    self._running = start_call(lambda: self._flush(None))
-                await asyncio.shield(self._running)
-        except TimeoutError:
-            raise Timeout("timeout", "a message still had no outcome") from None
 
 
 async def wait_before_cancellation(wait: Callable[[], Awaitable[None]]) -> None:
