@@ -11,6 +11,8 @@
 #include <fstream>
 #include <map>
 #include <mutex>
+#include <span>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -40,8 +42,34 @@ bool is_forked_child() {
   return getpid() != initial_process_id;
 }
 
+/// The mutexes that all connections of a process share.
+constexpr std::array kGlobalMutexIds{SQLITE_MUTEX_STATIC_MAIN, SQLITE_MUTEX_STATIC_MEM,
+                                     SQLITE_MUTEX_STATIC_OPEN, SQLITE_MUTEX_STATIC_PRNG,
+                                     SQLITE_MUTEX_STATIC_LRU,  SQLITE_MUTEX_STATIC_PMEM,
+                                     SQLITE_MUTEX_STATIC_VFS1};
+
+void unlock_global_mutexes(std::size_t count = kGlobalMutexIds.size()) {
+  for (const int id : std::span(kGlobalMutexIds).first(count)) {
+    sqlite3_mutex_leave(sqlite3_mutex_alloc(id));
+  }
+}
+
+// It never waits while it holds one, because SQLite documents no lock order.
+void lock_global_mutexes() {
+  for (std::size_t count = 0; count < kGlobalMutexIds.size();) {
+    if (sqlite3_mutex_try(sqlite3_mutex_alloc(kGlobalMutexIds[count])) == SQLITE_OK) {
+      ++count;
+    } else {
+      unlock_global_mutexes(std::exchange(count, 0));
+      std::this_thread::yield();
+    }
+  }
+}
+
 [[gnu::constructor(101)]] void register_fork_handlers() {
   is_forked_child();
+  const auto unlock_sqlite = [] { unlock_global_mutexes(); };
+  pthread_atfork(lock_global_mutexes, unlock_sqlite, unlock_sqlite);
   const auto unlock_registry = [] { get_file_registry().mutex.unlock(); };
   pthread_atfork([] { get_file_registry().mutex.lock(); }, unlock_registry, unlock_registry);
 }
@@ -69,11 +97,11 @@ Error make_replacement_error(sqlite3* database) {
       database, "the file, its -wal or its -shm was deleted, moved or replaced while it was open");
 }
 
-Error make_fork_error(sqlite3* database) {
-  return make_sqlite_error(database,
-                           "it was open in the parent process at the fork, so SQLite cannot lock "
-                           "it in this one; fork before opening it, or use exec or spawn",
-                           ErrorCode::storage_locked);
+Error make_fork_error(const std::string& path) {
+  return {ErrorCode::storage_locked,
+          "SQLite database " + path +
+              ": it was open in the parent process at the fork, so SQLite cannot lock "
+              "it in this one; fork before opening it, or use exec or spawn"};
 }
 
 /// A child inherits SQLite's record of the parent's locks without the locks, and then takes none.
@@ -153,11 +181,16 @@ DatabaseFiles::DatabaseFiles(std::string path)
       wal_id_(identify_file((path_ + "-wal").c_str())),
       wal_index_id_(identify_file((path_ + "-shm").c_str())) {}
 
+Status DatabaseFiles::check_before_open(const std::filesystem::path& path) {
+  std::error_code error;
+  const auto files = find_open_files(std::filesystem::canonical(path, error));
+  return files && files->process_id_ != getpid() ? make_fork_error(files->path_) : Status();
+}
+
 Status DatabaseFiles::check_before_use(sqlite3* database) {
   const std::string path = get_database_path(database);
   if (const auto files = find_open_files(path)) {
-    return files->process_id_ == getpid() ? files->check_paths(database)
-                                          : make_fork_error(database);
+    return files->process_id_ == getpid() ? files->check_paths(database) : make_fork_error(path);
   }
   const std::string wal_path = path + "-wal";
   const auto [wal_id, database_id] = read_wal_owner(wal_path);
@@ -177,7 +210,7 @@ Status DatabaseFiles::check_before_use(sqlite3* database) {
 Result<std::shared_ptr<DatabaseFiles>> DatabaseFiles::register_connection(sqlite3* database) {
   const std::string path = get_database_path(database);
   if (is_forked_child() && !find_open_files(path) && lacks_file_lock(path)) {
-    return make_fork_error(database);
+    return make_fork_error(path);
   }
   FileRegistry& registry = get_file_registry();
   const std::scoped_lock lock(registry.mutex);

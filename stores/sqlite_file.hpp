@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -22,6 +23,8 @@ std::uint64_t identify_file(const char* path);
 /// them open. Each connection holds a reference, which it drops before it closes. Thread-safe.
 class DatabaseFiles {
  public:
+  /// Fails for a database that the parent had open at a `fork`, whose mutexes may be locked.
+  static Status check_before_open(const std::filesystem::path& path);
   /// Call it before the first statement of a new connection, which would apply the WAL.
   static Status check_before_use(sqlite3* database);
   /// For a connection that has opened its WAL.
