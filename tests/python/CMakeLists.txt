@@ -12,5 +12,8 @@ elseif(CMAKE_CXX_FLAGS_RELEASE MATCHES "-fsanitize=thread")
   # Only a receiver's destructor joins its `authorize` thread.
   list(APPEND environment LD_PRELOAD=libtsan.so.2:libstdc++.so.6
        TSAN_OPTIONS=report_thread_leaks=0)
+  # When glibc trims its stack cache, one thread frees the extension's thread-local storage of
+  # another that has ended, under a lock that the sanitizer cannot see. This size is never reached.
+  list(APPEND environment GLIBC_TUNABLES=glibc.pthread.stack_cache_size=0x1000000000)
 endif()
 add_python_tests(${environment})
