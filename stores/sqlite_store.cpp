@@ -349,6 +349,9 @@ class SqliteConnection final : public sql::Connection {
 /// that is still being copied.
 Result<std::unique_ptr<sql::Connection>> open_connection(const std::filesystem::path& path,
                                                          Duration busy_timeout, bool may_create) {
+  if (const Status status = DatabaseFiles::check_before_open(path); !status) {
+    return status.error();
+  }
   sqlite3* handle = nullptr;
   const int code =
       sqlite3_open_v2(path.c_str(), &handle,
