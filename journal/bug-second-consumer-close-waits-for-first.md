@@ -7,6 +7,7 @@
 **Cause.** `close` set its deadline only after it had taken the lock that the first call held.
 
 **Fix.** A call lowers the shared deadline first, as the `close` of a sender or a receiver does.
+That alone left a first call that was already closing the receiver, so the lock is released before that step.
 
 **Test.** `test_ctrl_c_ends_the_close_of_a_consumer_in_an_outage` in `tests/python/test_callback_threads.py`.
 

@@ -74,7 +74,7 @@ class Consumer::Runtime {
     // This may shorten a call that is already running.
     close_deadline_ = std::min(close_deadline_.value_or(deadline), deadline);
     lock.unlock();
-    const std::scoped_lock close_lock(close_mutex_);
+    std::unique_lock close_lock(close_mutex_);
     dispatcher_ = {};
     lock.lock();
     has_dispatcher_ended_ = true;
@@ -87,6 +87,8 @@ class Consumer::Runtime {
     lock.lock();
     const Duration remaining_time = *close_deadline_ - Clock::now();
     lock.unlock();
+    // Another call must be able to shorten the receiver's drain too.
+    close_lock.unlock();
     return receiver_.close(std::max(Duration::zero(), remaining_time));
   }
 
