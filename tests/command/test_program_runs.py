@@ -1,9 +1,10 @@
 """The program runs once at a time for each sender, with true flags and a usable environment."""
 
 import shutil
+import subprocess
 
-from command_case import TIMEOUT, read_tree, wait_until
-from transfer_case import WAIT_FOR_READY, TransferCase
+from command_case import COMMAND, TIMEOUT, read_tree, wait_until
+from transfer_case import MIB, WAIT_FOR_READY, TransferCase
 
 LOG_FLAG = "echo $PULLWIRE_REDELIVERED >> flags"
 
@@ -78,7 +79,29 @@ class ProgramRunTest(TransferCase):
         receiver = self.start_with_full_stdout("receive", *options, "--", "cat")
         self.send_files(self.write_file("x", bytes(200_000)), "--timeout=30s")
         receiver.terminate()
+        self.assertEqual(receiver.wait(TIMEOUT), 0)
+
+    def test_file_whose_output_is_blocked_at_a_stop_is_not_confirmed(self) -> None:
+        options = ["--credentials=pki/agg", f"--listen={self.address}", "--directory=inbox"]
+        program = ["sh", "-c", "touch started; cat"]
+        receiver = self.start_with_full_stdout("receive", *options, "--", *program)
+        sender = self.start_sender(self.write_file("x", bytes(3 * MIB)))
+        wait_until((self.directory / "started").exists)
+        receiver.terminate()
         self.assertEqual(receiver.wait(TIMEOUT), 1)
+        self.start_script(LOG_FLAG, "--directory=inbox")
+        self.assertEqual((sender.wait_for_exit(), self.read_lines("flags")), (0, ["1"]))
+
+    def test_file_whose_output_has_no_reader_is_not_confirmed(self) -> None:
+        options = ["--credentials=pki/agg", f"--listen={self.address}", "--directory=inbox"]
+        arguments = [COMMAND, "receive", *options, "--", "sh", "-c", f"{LOG_FLAG}; cat"]
+        receiver = subprocess.Popen(arguments, cwd=self.directory, stdout=subprocess.PIPE)
+        self.enterContext(receiver)
+        self.addCleanup(receiver.terminate)
+        receiver.stdout.close()
+        sender = self.start_sender(self.write_file("x", b"x"))
+        wait_until(lambda: self.read_lines("flags")[1:] or sender.find_records("file"))
+        self.assertEqual(sender.find_records("file"), [])
 
     def test_program_ignores_no_signal(self) -> None:
         self.start_script("grep SigIgn /proc/self/status > mask", "--metrics=127.0.0.1:0")

@@ -22,6 +22,8 @@ namespace {
 /// A shell reports a command that a signal ended as 128 plus the signal.
 constexpr std::array kTemporaryStatuses = {EX_TEMPFAIL, 128 + SIGHUP, 128 + SIGINT, 128 + SIGKILL,
                                            128 + SIGTERM};
+/// The default of /proc/sys/fs/pipe-max-size.
+constexpr int kOutputPipeSize = 1_MiB;
 
 std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
@@ -52,10 +54,10 @@ std::vector<std::string> make_environment(const IncomingFile& file) {
   return variables;
 }
 
-/// A pipe for the programs' output, which a full standard output or error does not block.
+/// A pipe for the programs' output, so that a stop request can end their wait for a reader.
 class DiagnosticPipe {
  public:
-  explicit DiagnosticPipe(void (*forward_bytes)(std::string_view)) : forward_bytes_(forward_bytes) {
+  explicit DiagnosticPipe(bool (*forward_bytes)(std::string_view)) : forward_bytes_(forward_bytes) {
     std::array<int, 2> ends{};
     check_call(pipe2(ends.data(), O_CLOEXEC), "pipe");
     read_end_ = UniqueDescriptor(ends[0]);
@@ -69,6 +71,8 @@ class DiagnosticPipe {
   }
 
   int get_write_end() const { return write_end_.get(); }
+  /// Counts the reads whose bytes could not be forwarded.
+  std::uint64_t get_failure_count() const { return failure_count_; }
 
   /// On return, all that was written before the call has been forwarded.
   void forward_available(Duration timeout) {
@@ -77,12 +81,15 @@ class DiagnosticPipe {
     const std::lock_guard lock(mutex_);
     if (poll(&request, 1, 0) > 0) {
       const ssize_t size = read(read_end_.get(), buffer_.data(), buffer_.size());
-      forward_bytes_({buffer_.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))});
+      if (size > 0 && !forward_bytes_({buffer_.data(), static_cast<std::size_t>(size)})) {
+        ++failure_count_;
+      }
     }
   }
 
  private:
-  void (*forward_bytes_)(std::string_view);
+  bool (*forward_bytes_)(std::string_view);
+  std::atomic<std::uint64_t> failure_count_ = 0;
   std::mutex mutex_;
   UniqueDescriptor read_end_;
   UniqueDescriptor write_end_;
@@ -94,7 +101,12 @@ class DiagnosticPipe {
 class ProgramSink final : public Sink {
  public:
   ProgramSink(std::vector<std::string> arguments, bool sends_replies, const Output& output)
-      : arguments_(std::move(arguments)), sends_replies_(sends_replies), output_(output) {}
+      : arguments_(std::move(arguments)), sends_replies_(sends_replies), output_(output) {
+    // Unlike a backlog in this process, the content of a pipe survives a kill.
+    if (fcntl(STDOUT_FILENO, F_GETPIPE_SZ) < kOutputPipeSize) {
+      fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kOutputPipeSize);
+    }
+  }
 
   bool stores_files() const override { return false; }
 
@@ -105,6 +117,7 @@ class ProgramSink final : public Sink {
       check_call(reply_file.get(), "memfd_create");
     }
     const ProgramLock lock(file.root, file.message.sender_name());
+    const std::uint64_t failure_count = results_.get_failure_count();
     const pid_t process = spawn_program(
         make_environment(file), file.partial_files.open_for_reading(file.part), reply_file, lock);
     lock.record_process(process);
@@ -123,6 +136,9 @@ class ProgramSink final : public Sink {
     }
     if (WEXITSTATUS(status) != 0) {
       throw Rejection(static_cast<RejectionCode>(WEXITSTATUS(status)), reason);
+    }
+    if (results_.get_failure_count() != failure_count) {
+      throw std::runtime_error("the program's output could not be written to standard output");
     }
     if (reply_file) {
       file.reply = read_reply(reply_file, file);
