@@ -1,4 +1,5 @@
 // An aggregator that rejects every message with one code, and prints a line for each.
+// With CODE 0 it consumes them instead.
 //
 // Usage: reject_messages CERTIFICATE KEY AUTHORITY HOST:PORT CODE
 #include <iostream>
@@ -19,8 +20,12 @@ int main(int argument_count, char** arguments) {
     return 2;
   }
   while (auto message = receiver->receive(kNoTimeout)) {
-    std::cout << "rejected\n" << std::flush;
-    message->reject(static_cast<std::uint32_t>(std::stoul(arguments[5])), "unknown account");
+    if (const auto code = static_cast<std::uint32_t>(std::stoul(arguments[5]))) {
+      std::cout << "rejected\n" << std::flush;
+      message->reject(code, "unknown account");
+    } else {
+      message->consume();
+    }
   }
   return 0;
 }

@@ -32,6 +32,16 @@ class OutboxOutcomeTest(TransferCase):
         self.send_files("x", "--outbox=out", "--remove", status=1)
         self.assertTrue(read_tree(self.inbox) == {"x": content})
 
+    def test_delivered_last_part_does_not_hide_a_damaged_part(self) -> None:
+        source = self.write_file("x", bytes(MIB) + b"second part" + bytes(2 * MIB))
+        self.fill_outbox(4, source)
+        for path in self.directory.glob("out/*"):
+            path.write_bytes(path.read_bytes().replace(b"second part", b"second Part"))
+        program = [BIN_DIRECTORY / "reject_messages", *self.list_pem_files("agg")]
+        self.start_program(*program, self.address, "0")
+        outcomes = list_outcomes(self.send_files("x", "--outbox=out", "--remove", status=1))
+        self.assertEqual((outcomes, source.exists()), ([("x", "unknown")], True))
+
     def test_part_without_a_tag_is_not_reported_as_a_file(self) -> None:
         self.extract_fixture("unacknowledged-0.1.0.tar.gz")
         self.start_receiver("--directory=inbox")

@@ -68,7 +68,15 @@ void TransferLedger::handle_completion(Completion completion) {
   }
   if (transfer.outcome.empty() ? part.is_last || !is_delivered
                                : part.is_last && is_overridden_by_last_part(transfer, completion)) {
-    set_outcome(transfer, completion);
+    // Only `receive` is known to check that a file is complete before it takes the last part.
+    const bool may_be_incomplete = is_delivered && transfer.has_failed() &&
+                                   !transfer.has_file_rejection(RejectionCode::missing_part);
+    if (may_be_incomplete) {
+      transfer.reason = "its last part is delivered, and an earlier one is " + transfer.outcome;
+      transfer.outcome = "unknown";
+    } else {
+      set_outcome(transfer, completion);
+    }
   }
   if (part.is_last || (transfer.pending_count == 1 && !transfer.expects_parts)) {
     transfer.deciding_completions.push_back(std::move(completion));
