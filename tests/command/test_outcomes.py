@@ -75,6 +75,18 @@ class OutboxOutcomeTest(TransferCase):
         self.send_files("x", "--outbox=out")
         self.assertEqual(read_tree(self.inbox), {"x": b"x"})
 
+    def test_file_in_the_outbox_that_ends_as_unknown_is_not_sent_again(self) -> None:
+        arguments = [self.write_file("x", b"x"), "--raw", "--outbox=out"]
+        receiver = self.start_script("kill -9 $PPID", "--directory=inbox")
+        sender = self.start_sender(*arguments)
+        receiver.child.wait(TIMEOUT)
+        sender.kill()
+        # This run cancels the message, whose outcome only the receiver can decide.
+        self.send_files(*arguments, "--expire-after=1ms", "--timeout=1s", status=1)
+        self.start_script("echo run >> runs", "--directory=inbox")
+        self.assertEqual(self.send_files(*arguments, status=1)[0]["outcome"], "unknown")
+        self.assertEqual(self.read_lines("runs"), [])
+
     def test_drain_that_delivers_a_cut_off_file_succeeds(self) -> None:
         self.write_file("x", bytes(2 * MIB)).chmod(0o1644)
         sender = self.start_sender("x", "--outbox=out", prefix=inject_faults("end_of_file:1:block"))

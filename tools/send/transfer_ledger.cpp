@@ -66,6 +66,9 @@ void TransferLedger::handle_completion(Completion completion) {
     delivered_bytes_ += part.data_size;
     transfer.reply += completion.reply();
   }
+  if (part.is_last) {
+    transfer.is_last_part_delivered = is_delivered;
+  }
   if (transfer.outcome.empty() ? part.is_last || !is_delivered
                                : part.is_last && is_overridden_by_last_part(transfer, completion)) {
     // Only `receive` is known to check that a file is complete before it takes the last part.

@@ -30,6 +30,7 @@ struct Transfer {
   std::uint32_t rejection_code = 0;
   std::string reason;
   std::string reply;
+  bool is_last_part_delivered = false;
   /// Whether its messages are from an earlier run, and `input` is from this one.
   bool is_adopted = false;
   /// Whether it only carries the abort part of a transfer that is reported by itself.

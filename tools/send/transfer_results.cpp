@@ -57,9 +57,13 @@ void TransferResults::finish_transfer(Transfer& transfer) {
 void TransferResults::handle_failure(Transfer& transfer) {
   InputFile input = transfer.input;
   const bool may_succeed_later = is_transient(transfer);
-  // Messages of an earlier run can have expired or been damaged.
+  // Messages of an earlier run can have expired or been damaged. New messages have no flag, so
+  // they must not repeat a file that an aggregator without a file history may have taken.
+  const bool may_repeat_unflagged =
+      transfer.is_last_part_delivered || (settings_.is_raw && transfer.outcome == "unknown");
   const bool is_lost =
-      is_lost_at_receiver(transfer) || (transfer.is_adopted && transfer.outcome != "rejected");
+      is_lost_at_receiver(transfer) ||
+      (transfer.is_adopted && transfer.outcome != "rejected" && !may_repeat_unflagged);
   if (input.may_be_taken && transfer.outcome != "pending" && transfer.outcome != "unknown") {
     transfer.reason =
         fmt::format("an earlier attempt may have been taken, and the last is {}{}{}",
