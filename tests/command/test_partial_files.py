@@ -1,5 +1,6 @@
 """A partial file stays while some run of `send` needs it, and no longer."""
 
+import errno
 import os
 import signal
 import struct
@@ -65,6 +66,19 @@ class PartialFileTest(TransferCase):
         self.assertRegex(" ".join(read_tree(self.inbox)), r"^a/\.pullwire-\w+$")
         self.start_receiver("--directory=inbox", "--partial-timeout=1s")
         wait_until(lambda: not os.listdir(self.inbox / "a"))
+
+    def test_run_that_stops_leaves_the_file_to_a_slower_run(self) -> None:
+        receiver = self.start_receiver("--directory=inbox")
+        self.write_file("x", bytes(10_000)).chmod(0o1644)
+        arguments = ["x", "--max-message-size=2000", "--send-buffer=2000"]
+        slow = self.start_sender(*arguments, prefix=inject_faults("end_of_file:1:stop"))
+        wait_until_stopped(slow)
+        failing = self.start_sender(*arguments, prefix=inject_faults(f"end_of_file:1:{errno.EIO}"))
+        self.assertEqual(failing.wait_for_exit(), 1)
+        slow.child.send_signal(signal.SIGCONT)
+        self.assertEqual(slow.wait_for_exit(), 0)
+        self.assertNotIn("again", slow.read_errors())
+        self.assertEqual(self.list_partial_files(receiver), [])
 
     def check_overlapping_runs(self, *program: str) -> None:
         receiver = self.start_receiver("--directory=inbox", *program)

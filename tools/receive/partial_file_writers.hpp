@@ -1,6 +1,7 @@
 // Tells whether overlapping runs of `send` are writing the same partial file.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -13,12 +14,18 @@ namespace pullwire::tool {
 class PartialFileWriters {
  public:
   /// Records `part`, and returns whether another writer needs its partial file. One that has been
-  /// silent since this writer began the file counts as dead.
+  /// silent since this writer began the file counts as dead, unless this writer aborts its own
+  /// attempt, which may have been shorter than the interval between two parts.
   bool add_part(const Message& message, const IncomingPart& part);
   void remove_writer(const Message& message, const IncomingPart& part);
   /// For a partial file that is being deleted.
   void remove_all_writers(const Message& message, const IncomingPart& part);
   void remove_idle_writers(Duration age);
+  /// Calls `remove_file` with the sender name and partial name of each file that an abort has left
+  /// to other writers, none of which has continued it within `timeout`.
+  void remove_aborted_files(
+      Duration timeout,
+      const std::function<void(const std::string&, const std::string&)>& remove_file);
 
  private:
   struct Writer {
@@ -26,9 +33,12 @@ class PartialFileWriters {
     Instant last_time;
   };
 
+  /// The sender name and the partial name.
+  using FileKey = std::pair<std::string, std::string>;
+
   std::mutex mutex_;
-  /// By sender name and partial name.
-  std::map<std::pair<std::string, std::string>, std::map<StreamId, Writer>> writers_;
+  std::map<FileKey, std::map<StreamId, Writer>> writers_;
+  std::map<FileKey, Instant> abort_times_;
 };
 
 }  // namespace pullwire::tool

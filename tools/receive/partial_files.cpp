@@ -190,6 +190,11 @@ bool has_received_files(const std::filesystem::path& root) {
   return exists(root / kPartialDirectory);
 }
 
+void remove_partial_file(const std::filesystem::path& root, const std::string& sender_name,
+                         const std::string& partial_name) {
+  unlink((root / kPartialDirectory / sender_name / partial_name).c_str());
+}
+
 void remove_old_partial_files(const std::filesystem::path& root, Duration age,
                               const Output& output) {
   using std::filesystem::directory_iterator;

@@ -64,6 +64,10 @@ class PartialFiles {
 /// Whether a receiver has written a partial file below `root`, at any time.
 bool has_received_files(const std::filesystem::path& root);
 
+/// After a failure, the file stays until `remove_old_partial_files` deletes it.
+void remove_partial_file(const std::filesystem::path& root, const std::string& sender_name,
+                         const std::string& partial_name);
+
 /// Deletes the partial files and hidden copies below `root` that were last written more than `age`
 /// ago.
 void remove_old_partial_files(const std::filesystem::path& root, Duration age,

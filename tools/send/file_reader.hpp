@@ -19,8 +19,10 @@ struct ReadOptions {
   bool checks_closed = false;
 };
 
-/// Returns the message that tells the receiver to discard what it has of a file.
-OutgoingPart make_abort_part(const UniqueId& transfer_id, const std::string& name, PartTag tag);
+/// Returns the message that tells the receiver to discard what it has of a file. `offset` is 0
+/// for the attempt of an earlier run, and otherwise the end of this run's first part.
+OutgoingPart make_abort_part(const UniqueId& transfer_id, const std::string& name, PartTag tag,
+                             std::uint64_t offset = 0);
 
 /// The constructor and `read_part` throw std::runtime_error.
 class FileReader {

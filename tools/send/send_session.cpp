@@ -234,7 +234,7 @@ bool SendSession::submit_part() {
   ledger_.add_part(current_, get_value(id), part.data_size, part.tag.is_last());
   if (part.tag.get_kind() == PartTag::Kind::first) {
     current_->abort_part =
-        make_abort_part(reader_->get_transfer_id(), current_->input.name, part.tag);
+        make_abort_part(reader_->get_transfer_id(), current_->input.name, part.tag, part.data_size);
   }
   if (reader_ && part.tag.is_last() && reader_->get_state().version.is_regular) {
     current_->state = reader_->get_state();
