@@ -87,6 +87,13 @@ class OutboxOutcomeTest(TransferCase):
         self.assertEqual(self.send_files(*arguments, status=1)[0]["outcome"], "unknown")
         self.assertEqual(self.read_lines("runs"), [])
 
+    def test_delivery_does_not_hide_a_rejection_of_the_same_file(self) -> None:
+        self.fill_outbox(1, self.write_file("x", b"x"), "--header=ledger=test")
+        self.fill_outbox(2, "x", "--header=ledger=live")
+        self.start_script("test $PULLWIRE_HEADER_LEDGER = test")
+        summary = self.send_files("--outbox=out", status=1)[-1]
+        self.assertEqual((summary["delivered_files"], summary["undelivered_files"]), (1, 1))
+
     def test_drain_that_delivers_a_cut_off_file_succeeds(self) -> None:
         self.write_file("x", bytes(2 * MIB)).chmod(0o1644)
         sender = self.start_sender("x", "--outbox=out", prefix=inject_faults("end_of_file:1:block"))

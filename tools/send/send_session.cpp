@@ -81,6 +81,9 @@ void SendSession::resume_files(RecoveredFiles recovered) {
   for (const RecoveredFile& file : recovered.files) {
     const auto transfer = std::make_shared<Transfer>(InputFile{.name = file.name});
     transfer->identity = file.identity;
+    if (file.content) {
+      transfer->headers = file.content->headers;
+    }
     for (const RecoveredFile::Part& part : file.parts) {
       ledger_.add_part(transfer, part.id, part.data_size, part.is_last);
       if (!file.is_whole && part.data_size > 0) {
@@ -106,7 +109,7 @@ void SendSession::resume_files(RecoveredFiles recovered) {
   adopt_inputs(whole_files);
   for (const std::shared_ptr<Transfer>& transfer : transfers) {
     if (transfer->identity && !transfer->is_adopted) {
-      results_.expect_file(*transfer->identity);
+      results_.expect_file(transfer);
     }
   }
 }
@@ -180,6 +183,7 @@ void SendSession::open_next_file() {
   }
   input.keeps_existing = inputs_.must_keep_existing(input);
   current_ = std::make_shared<Transfer>(input);
+  current_->headers = settings_.headers;
   try {
     reader_.emplace(input, make_read_options(settings_, input));
     current_->identity = reader_->get_first_tag().get_identity();

@@ -24,6 +24,8 @@ struct Transfer {
   std::optional<SourceState> state;
   /// That of the parts before the last.
   std::optional<std::uint64_t> identity;
+  /// Those of --header, if they are known.
+  std::optional<std::vector<Header>> headers;
   std::uint64_t size = 0;
   /// Empty while undecided. Only the completion of the last part sets "delivered".
   std::string outcome;

@@ -41,9 +41,7 @@ void TransferResults::finish_transfer(Transfer& transfer) {
     return;
   }
   ++delivered_count_;
-  if (transfer.identity) {
-    incomplete_identities_.erase(*transfer.identity);
-  }
+  erase_expected_files(transfer);
   print_transfer(transfer);
   if (settings_.removes_files && transfer.state && transfer.input.path != "-") {
     transfer.input.delivered_state = transfer.state;
@@ -51,6 +49,22 @@ void TransferResults::finish_transfer(Transfer& transfer) {
     remove_file(transfer.input);
   } else {
     inputs_.forget_file(transfer.input);
+  }
+}
+
+void TransferResults::erase_expected_files(const Transfer& transfer) {
+  if (!transfer.identity) {
+    return;
+  }
+  auto [entry, end] = incomplete_identities_.equal_range(*transfer.identity);
+  while (entry != end) {
+    const Transfer& expected = *entry->second;
+    const bool has_other_headers =
+        expected.headers && transfer.headers &&
+        !std::ranges::is_permutation(*expected.headers, *transfer.headers);
+    const bool is_decided =
+        &expected == &transfer || (!transfer.has_failed() && !has_other_headers);
+    entry = is_decided ? incomplete_identities_.erase(entry) : std::next(entry);
   }
 }
 
@@ -81,7 +95,8 @@ void TransferResults::handle_failure(Transfer& transfer) {
     return;
   }
   print_transfer(transfer);
-  if (!input.path.empty() || !transfer.identity) {
+  if (!input.path.empty() || !transfer.identity || (transfer.rejection_code != 0 && !is_lost)) {
+    erase_expected_files(transfer);
     ++failed_count_;
   }
   if (may_succeed_later) {

@@ -1,7 +1,7 @@
 // Acts on each file's outcome: prints it, deletes the file, or schedules another attempt.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "send/send_settings.hpp"
 #include "send/transfer_ledger.hpp"
@@ -13,8 +13,11 @@ class TransferResults {
   TransferResults(const SendSettings& settings, InputQueue& inputs, const Output& output)
       : settings_(settings), inputs_(inputs), output_(output) {}
 
-  /// Counts a file of an earlier run as a failure until some attempt delivers it.
-  void expect_file(std::uint64_t identity) { incomplete_identities_.insert(identity); }
+  /// Counts a file of an earlier run as a failure until some attempt delivers it with its
+  /// headers. `transfer` must have an identity.
+  void expect_file(const std::shared_ptr<const Transfer>& transfer) {
+    incomplete_identities_.emplace(transfer->identity.value(), transfer);
+  }
   void finish_transfer(Transfer& transfer);
   /// For a file that is not sent yet because it is open for writing, with --watch.
   void wait_for_writer(InputFile input);
@@ -33,6 +36,9 @@ class TransferResults {
   std::size_t get_unremoved_count() const { return unremoved_count_; }
 
  private:
+  /// Erases the entries of `incomplete_identities_` that `transfer` decides: its own, and if it is
+  /// delivered, those of other attempts that are not known to have other headers.
+  void erase_expected_files(const Transfer& transfer);
   void handle_failure(Transfer& transfer);
   void print_transfer(const Transfer& transfer) const;
   void defer_with_backoff(InputFile input);
@@ -47,7 +53,7 @@ class TransferResults {
   /// One removed file of each directory that has not been synced.
   std::map<std::filesystem::path, InputFile> unsynced_removals_;
   /// Files that the outbox held a part of, and that this run has not delivered.
-  std::set<std::uint64_t> incomplete_identities_;
+  std::multimap<std::uint64_t, std::shared_ptr<const Transfer>> incomplete_identities_;
 };
 
 }  // namespace pullwire::tool
