@@ -95,6 +95,10 @@ int fsync(int file) {
   FORWARD_CALL(fsync, "fsync", file, file);
 }
 
+int futimens(int file, const struct timespec times[2]) {
+  FORWARD_CALL(futimens, "futimens", file, file, times);
+}
+
 int fdatasync(int file) {
   FORWARD_CALL(fdatasync, "fdatasync", file, file);
 }

@@ -106,6 +106,19 @@ class SourceTest(TransferCase):
         self.send_files("x", "--remove")
         self.assertFalse((self.directory / "x").exists())
 
+    def test_separate_copy_is_removed_if_another_user_owns_that_of_the_receiver(self) -> None:
+        self.start_receiver("--directory=inbox", prefix=inject_faults(f"futimens:1:{errno.EPERM}"))
+        self.run_program("cp", "-p", self.write_file("inbox/gw1/x", b"x"), "x")
+        self.send_files("x", "--remove")
+        self.assertFalse((self.directory / "x").exists())
+        self.assertEqual(read_tree(self.inbox), {"x": b"x"})
+
+    def test_own_copy_that_another_user_owns_is_not_removed(self) -> None:
+        self.start_receiver("--directory=inbox", prefix=inject_faults(f"futimens:1:{errno.EPERM}"))
+        path = self.write_file("inbox/gw1/x", b"x")
+        sender = self.start_sender(path, "--remove", prefix=inject_faults("statx:0:remap"))
+        self.assertEqual((sender.wait_for_exit(), read_tree(self.inbox)), (1, {"x": b"x"}))
+
     def test_next_version_of_a_long_name_is_not_removed(self) -> None:
         self.start_receiver("--directory=inbox")
         path = self.write_file(f"source/{LONG_NAME}", b"old")

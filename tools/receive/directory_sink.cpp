@@ -53,8 +53,7 @@ bool may_be_removed_source(const IncomingPart& part, const FileVersion& version)
          });
 }
 
-bool try_shift_modification_time(const UniqueDescriptor& file) {
-  const struct stat status = read_status(file);
+bool try_shift_modification_time(const UniqueDescriptor& file, const struct stat& status) {
   std::array times = {status.st_atim, status.st_mtim};
   times[1].tv_sec -= kOwnCopyTimeShift / 1s;
   return futimens(file.get(), times.data()) == 0;
@@ -84,8 +83,7 @@ class Destination {
       return false;
     }
     sync_file(existing);
-    if (is_source_file(file_.part, version) ||
-        (may_be_removed_source(file_.part, version) && !try_shift_modification_time(existing))) {
+    if (is_source_file(file_.part, version)) {
       throw make_file_rejection(RejectionCode::same_file, "the source");
     }
     return true;
@@ -99,6 +97,32 @@ class Destination {
   bool may_be_source() const {
     const auto version = FileVersion::read_version(parent_.get(), name_);
     return version && may_be_removed_source(file_.part, *version);
+  }
+
+  /// Moves the modification time of the existing file back by kOwnCopyTimeShift, which only its
+  /// owner may do.
+  bool try_shift_time() const {
+    const UniqueDescriptor existing = open_existing_file();
+    return try_shift_modification_time(existing, read_status(existing));
+  }
+
+  /// Has the effect of `try_shift_time` on another user's file, whose content the partial file has.
+  void replace_with_shifted_copy() const {
+    const struct stat status = read_status(open_existing_file());
+    try {
+      publish_file(true);
+      const UniqueDescriptor copy = open_existing_file();
+      fchmod(copy.get(), (status.st_mode & ACCESSPERMS) | S_IRUSR);
+      if (try_shift_modification_time(copy, status)) {
+        return;
+      }
+    } catch (const std::system_error& error) {
+      if (error.code().value() != EPERM && error.code().value() != EACCES &&
+          error.code().value() != EROFS) {
+        throw;
+      }
+    }
+    throw make_file_rejection(RejectionCode::same_file, "the source");
   }
 
   /// Returns false if the name exists and `overwrites` is false.
@@ -121,6 +145,10 @@ class Destination {
   }
 
  private:
+  UniqueDescriptor open_existing_file() const {
+    return open_file(parent_.get(), name_, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  }
+
   bool rename_file(const UniqueDescriptor& directory, const std::string& name,
                    bool overwrites) const {
     return overwrites
@@ -161,6 +189,9 @@ class DirectorySink final : public Sink {
     const Destination destination(file);
     reject_permanent_errors([&] {
       if (destination.may_be_source() && destination.has_expected_content()) {
+        if (!destination.try_shift_time()) {
+          destination.replace_with_shifted_copy();
+        }
         return;
       }
       if (!destination.publish_file(overwrites_ && !file.part.keeps_existing &&
@@ -175,7 +206,10 @@ class DirectorySink final : public Sink {
   bool has_file(const IncomingFile& file) override {
     const Destination destination(file);
     bool has_content = false;
-    reject_permanent_errors([&] { has_content = destination.has_expected_content(); });
+    reject_permanent_errors([&] {
+      has_content = destination.has_expected_content() &&
+                    (!destination.may_be_source() || destination.try_shift_time());
+    });
     return has_content;
   }
 
