@@ -55,6 +55,16 @@ class OverwriteTest(TransferCase):
         wait_until(lambda: not south.exists())
         self.assertEqual(read_tree(self.inbox), {"x": b"south"})
 
+    def test_retry_of_a_watched_input_does_not_replace_another_input(self) -> None:
+        self.start_receiver("--directory=inbox", "--overwrite")
+        north = self.write_file("north/x", b"north")
+        north.chmod(0o1644)
+        self.write_file("south/x", b"south")
+        prefix = inject_faults(f"end_of_file:1:{errno.EIO}")
+        sender = self.start_sender("--watch", "--remove", "north", "south", prefix=prefix)
+        wait_until(lambda: len(sender.find_records("file")) >= 3)
+        self.assertEqual((read_tree(self.inbox), north.exists()), ({"x": b"south"}, True))
+
     def test_second_attempt_precedes_a_later_input_of_the_same_name(self) -> None:
         self.write_file("monday/x", bytes(7 * MIB))
         self.write_file("tuesday/x", b"new")

@@ -108,6 +108,7 @@ void InputQueue::scan_directories(const std::vector<std::filesystem::path>& dire
   });
   std::erase_if(name_owners_,
                 [&](const auto& entry) { return !found_names.contains(entry.first); });
+  std::erase_if(shared_names_, [&](const auto& name) { return !found_names.contains(name); });
 }
 
 void InputQueue::defer_file(const InputFile& input, Duration delay) {
@@ -119,11 +120,12 @@ void InputQueue::defer_file(const InputFile& input, Duration delay) {
 
 bool InputQueue::has_name_collision(const InputFile& input) const {
   const auto owner = name_owners_.find(input.name);
-  return owner != name_owners_.end() && owner->second != input.path;
+  return owner != name_owners_.end() &&
+         (owner->second != input.path || shared_names_.contains(input.name));
 }
 
 bool InputQueue::must_keep_existing(const InputFile& input) const {
-  if (!has_name_collision(input)) {
+  if (!has_name_collision(input) || name_owners_.at(input.name) == input.path) {
     return false;
   }
   const std::filesystem::path& owner = name_owners_.at(input.name);
@@ -134,6 +136,14 @@ bool InputQueue::must_keep_existing(const InputFile& input) const {
 void InputQueue::claim_name(const InputFile& input) {
   if (!must_keep_existing(input)) {
     name_owners_[input.name] = input.path;
+  } else {
+    shared_names_.insert(input.name);
+  }
+}
+
+void InputQueue::reassign_name(const InputFile& input, bool is_delivered) {
+  if (!input.path.empty() && must_keep_existing(input)) {
+    name_owners_[input.name] = is_delivered ? input.path : "";
   }
 }
 

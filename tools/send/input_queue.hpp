@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/time.hpp"
 #include "send/source_file.hpp"
@@ -60,6 +61,9 @@ class InputQueue {
   bool must_keep_existing(const InputFile& input) const;
   /// Records that `input` is being sent.
   void claim_name(const InputFile& input);
+  /// Records that the receiver has `input`, or may have it unless `is_delivered`. From then on no
+  /// other input replaces that file.
+  void reassign_name(const InputFile& input, bool is_delivered);
 
  private:
   struct WatchedFile {
@@ -75,6 +79,8 @@ class InputQueue {
   /// By name, the path of the input that may replace that file. With --watch, an entry lasts while
   /// some file has its name.
   std::map<std::string, std::filesystem::path> name_owners_;
+  /// The keys of `name_owners_` under which several inputs have been sent.
+  std::set<std::string> shared_names_;
 };
 
 }  // namespace pullwire::tool

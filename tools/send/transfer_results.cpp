@@ -36,6 +36,9 @@ void TransferResults::finish_transfer(Transfer& transfer) {
     transfer.outcome = "delivered";
     transfer.rejection_code = 0;
   }
+  if (!transfer.has_failed() || transfer.outcome == "unknown") {
+    inputs_.reassign_name(transfer.input, !transfer.has_failed());
+  }
   if (transfer.has_failed()) {
     handle_failure(transfer);
     return;
