@@ -110,6 +110,16 @@ class SourceTest(TransferCase):
             self.assertEqual(read_tree(self.inbox), {"x": b"x"})
             receiver.stop()
 
+    def test_own_copy_that_a_run_without_remove_has_stored_is_not_removed(self) -> None:
+        arguments = [self.write_file("inbox/gw1/x", b"x"), "--outbox=out"]
+        prefix = inject_faults("statx:0:remap")
+        sender = self.start_sender(*arguments, prefix=prefix)
+        wait_until(self.count_pending_messages)
+        sender.kill()
+        self.start_receiver("--directory=inbox")
+        sender = self.start_sender(*arguments, "--remove", prefix=prefix)
+        self.assertEqual((sender.wait_for_exit(), read_tree(self.inbox)), (1, {"x": b"x"}))
+
     def test_separate_copy_with_the_same_time_is_removed(self) -> None:
         self.start_receiver("--directory=inbox")
         self.run_program("cp", "-p", self.write_file("inbox/gw1/x", b"x"), "x")

@@ -17,7 +17,7 @@ struct SourceAttributes {
   std::int64_t version_time = 0;
   /// The sender's clock when it made the header.
   std::int64_t send_time = 0;
-  /// Whether the sender deletes the file once it is delivered.
+  /// Whether the sender may delete the file once it is delivered.
   bool removes_source = false;
 };
 

@@ -61,8 +61,10 @@ std::vector<Header> make_part_headers(const SendSettings& settings, const InputF
     headers.push_back({kKeepExistingHeader, "", true});
   }
   if (version && !settings.is_raw) {
-    headers.push_back(
-        make_source_header(describe_source(*version, settings.removes_files && input.path != "-")));
+    // A later run with --remove can adopt what this one leaves in the outbox.
+    const bool may_remove =
+        !settings.sender.outbox.empty() || (settings.removes_files && input.path != "-");
+    headers.push_back(make_source_header(describe_source(*version, may_remove)));
     // --header may use all of the library's limits.
     if (!append_headers({}, headers)) {
       headers.pop_back();
