@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sys
 
 from command_case import COMMAND, TIMEOUT, read_tree, wait_until
 from transfer_case import MIB, WAIT_FOR_READY, TransferCase
@@ -51,8 +52,8 @@ class FlagTest(TransferCase):
 
 
 class ProgramRunTest(TransferCase):
-    def check_repeat_waits_for_the_first_run(self, *options: str) -> None:
-        script = f"echo start >> runs; {WAIT_FOR_READY}; echo end >> runs"
+    def check_repeat_waits_for_the_first_run(self, *options: str, wrapper: str = "") -> None:
+        script = f"exec {wrapper} sh -c 'echo start >> runs; {WAIT_FOR_READY}; echo end >> runs'"
         prefix = ["env", f"TMPDIR={self.directory}"]
         receiver = self.start_script(script, *options, prefix=prefix)
         sender = self.start_sender(self.write_file("x", b"x"))
@@ -69,6 +70,17 @@ class ProgramRunTest(TransferCase):
 
     def test_repeat_waits_for_the_program_of_a_killed_receiver_without_a_directory(self) -> None:
         self.check_repeat_waits_for_the_first_run()
+
+    def test_repeat_waits_for_a_program_that_closes_its_descriptors(self) -> None:
+        self.write_file(
+            "wrapper.py",
+            b"import os, sys, time\n"
+            b"while not os.path.getsize('inbox/.locks/gw1'): time.sleep(0.01)\n"
+            b"os.closerange(3, 1024)\n"
+            b"os.execvp(sys.argv[1], sys.argv[1:])\n",
+        )
+        wrapper = f"{sys.executable} wrapper.py"
+        self.check_repeat_waits_for_the_first_run("--directory=inbox", wrapper=wrapper)
 
     def test_background_process_of_the_program_delays_no_file(self) -> None:
         self.start_script(f"({WAIT_FOR_READY}) &", "--directory=inbox")

@@ -12,7 +12,7 @@ namespace pullwire::tool {
 /// Below the receiver's root, with one file per sender name.
 inline constexpr const char* kLockDirectory = ".locks";
 
-/// An `flock` that the program inherits, on a file that has the program's process id.
+/// An `flock` that the program inherits, on a file that has its process id and start time.
 class ProgramLock {
  public:
   /// Throws std::runtime_error while the program of an earlier receiver runs for `sender_name`.
