@@ -33,6 +33,15 @@ class FlagTest(TransferCase):
         self.send_files("x", "new", "-")
         self.assertEqual("".join(self.read_lines("flags")), "001100")
 
+    def test_repeat_is_flagged_after_a_deleted_history_without_a_directory(self) -> None:
+        self.write_file("x", b"x")
+        for _ in range(2):
+            receiver = self.start_script(LOG_FLAG, "--receipts=receipts")
+            self.send_files("x")
+            receiver.stop()
+            (self.directory / "receipts/files.db").unlink()
+        self.assertEqual(self.read_lines("flags"), ["0", "1"])
+
     def test_file_older_than_a_history_in_memory_is_flagged(self) -> None:
         receiver = self.start_script(LOG_FLAG)
         self.send_files(self.write_file("x", b"x"))

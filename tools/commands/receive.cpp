@@ -36,6 +36,13 @@ std::size_t compute_batch_size(std::uint32_t job_count) {
   return std::clamp<std::size_t>(limit.rlim_cur / 4 / job_count, 1, kMaxBatchSize);
 }
 
+bool has_receipt_store(const std::filesystem::path& directory) {
+  std::error_code error;
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator(directory, error),
+      [](const auto& entry) { return entry.path().filename().native().starts_with("receipts."); });
+}
+
 class ReceiveCommand final : public Command {
  public:
   ReceiveCommand() {
@@ -141,11 +148,12 @@ class ReceiveCommand final : public Command {
   bool run_receiver(const std::filesystem::path& root, Sink& sink, const Output& output) {
     open_or_create_directory(root);
     const std::filesystem::path receipts_directory = get_receipts_directory();
+    const bool has_predecessor = std::exchange(has_opened_history_, true) ||
+                                 has_received_files(root) || has_receipt_store(receipts_directory);
     auto receipts = receipts_directory.empty()
                         ? ReceiptStore::in_memory()
                         : get_value(ReceiptStore::in_directory(receipts_directory));
-    FileHistory history(receipts_directory,
-                        std::exchange(has_opened_history_, true) || has_received_files(root));
+    FileHistory history(receipts_directory, has_predecessor);
     PartialFileWriters writers;
     MetricsServer metrics_port(metrics_);
     Receiver receiver =
