@@ -1,5 +1,6 @@
 """The program runs once at a time for each sender, with true flags and a usable environment."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -49,6 +50,17 @@ class FlagTest(TransferCase):
         self.start_script(LOG_FLAG)
         self.send_files("x", self.write_file("new", b"x"))
         self.assertEqual("".join(self.read_lines("flags")), "010")
+
+    def test_renamed_file_with_a_future_time_is_flagged_after_a_lost_history(self) -> None:
+        receiver = self.start_script(LOG_FLAG)
+        path = self.write_file("x", b"x")
+        os.utime(path, (0, path.stat().st_mtime + 3600))
+        self.send_files("x")
+        receiver.stop()
+        self.start_script(LOG_FLAG)
+        path.rename(self.directory / "archived").rename(path)
+        self.send_files("x")
+        self.assertEqual(self.read_lines("flags")[1:], ["1"])
 
     def test_history_and_transfer_of_the_previous_release_continue(self) -> None:
         # The outboxes have the last parts of "taken", whose verdict is in files.db, and of "x".

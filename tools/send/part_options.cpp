@@ -22,11 +22,18 @@ std::uint64_t measure_headers(const std::vector<Header>& headers) {
   return block->bytes.size();
 }
 
+/// Returns a time before which no run can have sent `version`. The change time is no such bound,
+/// because a rename advances it, and a modification time can have been set to any value.
+std::int64_t compute_version_time(const FileVersion& version, std::int64_t now) {
+  const bool is_plausible = version.modification_time <= std::min(version.change_time, now);
+  const bool is_from_write = version.modification_time == version.change_time;
+  return is_plausible && (is_from_write || version.birth_time == 0) ? version.modification_time
+                                                                    : version.birth_time;
+}
+
 SourceAttributes describe_source(const FileVersion& version, bool removes_source) {
   const std::int64_t now = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  // A modification time can be set to the future, and a change time cannot.
-  const std::int64_t version_time =
-      std::min(std::max(version.modification_time, version.birth_time), version.change_time);
+  const std::int64_t version_time = compute_version_time(version, now);
   return {.modification_time = version.modification_time,
           .version_time = !version.is_regular ? now : std::max<std::int64_t>(version_time, 0),
           .send_time = now,
