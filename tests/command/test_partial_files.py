@@ -52,6 +52,11 @@ class PartialFileTest(TransferCase):
         self.send_files("--outbox=out", status=1)
         self.assertEqual(self.list_partial_files(receiver), [])
 
+    def test_file_that_fills_the_spool_is_copied_to_its_file_system(self) -> None:
+        self.start_receiver("--directory=inbox", prefix=mount_tmpfs("inbox/.partial", "2m"))
+        self.send_files(self.write_file("x", bytes(2 * MIB)), "--timeout=30s")
+        self.assertEqual((self.inbox / "x").stat().st_size, 2 * MIB)
+
     def test_hidden_copy_expires_after_a_kill(self) -> None:
         # With a default access list (owner, group and others), the file is copied there.
         entries = b"".join(struct.pack("<HHI", kind, 7, 0) for kind in (1, 4, 0x20))

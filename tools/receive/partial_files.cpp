@@ -149,12 +149,19 @@ void PartialFiles::renew_file(const IncomingPart& part) const {
 }
 
 std::string PartialFiles::record_copy(const IncomingPart& part) const {
-  const UniqueDescriptor record = open_file(directory_.get(), part.partial_name + kCopyRecordSuffix,
-                                            O_WRONLY | O_CREAT | O_NOFOLLOW);
-  // The NUL ends the name, so that an existing record needs no truncation.
-  write_at(record, 0, std::as_bytes(std::span(part.name.c_str(), part.name.size() + 1)));
-  sync_file(record);
-  sync_file(directory_);
+  try {
+    const UniqueDescriptor record = open_file(
+        directory_.get(), part.partial_name + kCopyRecordSuffix, O_WRONLY | O_CREAT | O_NOFOLLOW);
+    // The NUL ends the name, so that an existing record needs no truncation.
+    write_at(record, 0, std::as_bytes(std::span(part.name.c_str(), part.name.size() + 1)));
+    sync_file(record);
+    sync_file(directory_);
+  } catch (const std::system_error& error) {
+    // Only the copy can free the space that the record needs.
+    if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) {
+      throw;
+    }
+  }
   return kCopyPrefix + part.partial_name;
 }
 

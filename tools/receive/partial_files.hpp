@@ -45,7 +45,7 @@ class PartialFiles {
   /// Restarts the file's --partial-timeout.
   void renew_file(const IncomingPart& part) const;
   /// Durably records that the file is being copied to its directory, so that the copy can be found
-  /// after a crash. Returns the hidden name that the copy must have.
+  /// after a crash, unless the disk is full. Returns the hidden name that the copy must have.
   std::string record_copy(const IncomingPart& part) const;
   /// Also deletes a recorded copy.
   void remove_file(const IncomingPart& part) const;
