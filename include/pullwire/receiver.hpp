@@ -138,8 +138,8 @@ class PULLWIRE_API Message {
   /// Consumes each of `messages`, with less locking than single calls.
   static void consume_all(std::span<Message> messages);
 
-  /// Returns the receipt that the application writes to its own store, in the transaction that
-  /// applies the message. That transaction must check that the sender's epoch is `epoch()`.
+  /// Returns the receipt that the application passes to `claim_receipts`, in the transaction that
+  /// applies the message. The claim checks that this receiver still owns the connection.
   Receipt make_receipt() const;
   Receipt make_rejection_receipt(std::uint32_t code, std::string_view reason) const;
   std::uint64_t epoch() const;

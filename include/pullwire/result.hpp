@@ -26,7 +26,7 @@ enum class ErrorCode {
   version_mismatch,   ///< The two ends share no protocol version.
   limit_exceeded,     ///< A documented limit on connections or streams was reached.
   superseded,         ///< Another sender with a copy of this outbox holds the stream.
-  fenced,             ///< Another receiver has taken over this sender in the shared store.
+  fenced,             ///< Another receiver has taken over this connection in the shared store.
   store_mismatch,     ///< A standby receiver uses another receipt store.
   protocol,           ///< The peer violated the protocol.
   store_unavailable,  ///< The receiver cannot reach its receipt store.

@@ -75,7 +75,7 @@ struct HealthStatistics {
   std::int64_t certificate_expiry_time = 0;
   /// Whether an EventKind::storage_failed still lacks its EventKind::storage_recovered.
   bool storage_failing = false;
-  /// Counts EventKind::storage_failed and EventKind::storage_damaged.
+  /// Counts EventKind::storage_failed, EventKind::storage_damaged and failures of the audit log.
   std::uint64_t storage_faults = 0;
   /// Counts EventKind::delivery_failing.
   std::uint64_t failing_deliveries = 0;

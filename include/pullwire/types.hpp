@@ -66,7 +66,7 @@ struct Header {
   bool operator==(const Header&) const = default;
 };
 
-/// A 128-bit identifier. It is random, except that the last 8 bytes of a StreamId are not.
+/// A 128-bit identifier. It is random, except that bytes 8 to 11 of a StreamId are fixed.
 struct UniqueId {
   std::array<std::uint8_t, 16> bytes{};
   auto operator<=>(const UniqueId&) const = default;
