@@ -10,6 +10,9 @@ reserve, so its journal could neither grow nor be checkpointed.
 **Fix:** Opening allocates the holes of both files, and no message is stored until that has succeeded. A journal of an earlier
 format takes the space for a commit from its spare file. Outcomes that shrink the state need no reserve.
 
+On XFS, `cp` shares the extents with its copy, so opening also unshares them. Only a run on XFS shows that; a copy that is made
+while the sender runs shares them until the next opening.
+
 **Test:** `SparseOutboxTest.OpeningAllocatesTheHolesOfARestoredJournal` and
 `OutboxGapTest.AnOutboxWithoutAReserveDrainsOnAFullDisk`.
 

@@ -78,6 +78,7 @@ struct SendOptions {
   /// With false, the message is handed over as soon as it is complete and delays no other.
   bool ordered = true;
   /// Replaces the `timeout` of `send` for the wait until a durable outbox has synced the message.
+  /// It starts when the message is accepted.
   std::optional<Duration> sync_timeout;
   /// For a Group only: chooses the connection, and with it the order.
   std::optional<std::uint64_t> key;
@@ -242,8 +243,7 @@ class PULLWIRE_API Sender {
   /// outbox, or gets `not_delivered` or `unknown`; `poll_completions` and `acknowledge` still
   /// work afterwards. Returns `timeout` if anything was left, also for a name that is not
   /// connected. It waits at most 1 s more for a disk that hangs; the destructor waits for it.
-  /// After a `storage` error, a message whose sync failed may have no outcome: as after a crash,
-  /// the next `get_recovered_state` tells whether the disk kept it.
+  /// A message whose sync has failed or not finished by then is withdrawn, and gets `unknown`.
   /// The outbox directory is unlocked once every outcome has been acknowledged.
   Status close(Duration timeout);
   /// Closes with no time to drain, and unlocks the outbox directory at once. Outcomes that are

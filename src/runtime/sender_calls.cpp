@@ -4,6 +4,7 @@
 #include "crypto/tls_context.hpp"
 #include "runtime/options.hpp"
 #include "runtime/sender_runtime.hpp"
+#include "store/outbox_records.hpp"
 #include "wire/headers.hpp"
 
 namespace pullwire {
@@ -21,6 +22,8 @@ std::uint64_t count_message_bytes(const OutboxEntry& entry) {
 
 /// `send` waits this long for the sync of a disk that has not failed, even beyond its timeout.
 constexpr Duration kMinSyncTimeout = 250ms;
+/// A thread that repeats `send` after a timeout, as the Python module does, keeps its turn.
+constexpr Duration kTurnRetentionTime = 10ms;
 
 Error make_closed_error() {
   return {ErrorCode::closed, "the sender is closed"};
@@ -70,8 +73,6 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
                                               const SendOptions& options,
                                               std::optional<Duration> timeout) {
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
-  const Instant sync_deadline =
-      options.sync_timeout ? make_deadline(*options.sync_timeout) : deadline.value_or(kNever);
   if (!options.headers.empty()) {
     const auto* shared = std::get_if<SharedPayload>(&payload);
     auto message =
@@ -91,15 +92,20 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
         return status.error();
       }
     }
-    payload = payload_pool_.copy_payload(*bytes);
+    try {
+      payload = payload_pool_.copy_payload(*bytes);
+    } catch (const std::bad_alloc&) {
+      const std::lock_guard lock(mutex_);
+      end_turn(connection_index);
+      throw;
+    }
   }
-  return submit_message(connection_index, std::move(payload), options, deadline, sync_deadline);
+  return submit_message(connection_index, std::move(payload), options, deadline);
 }
 
 Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index, Payload&& payload,
                                                 const SendOptions& options,
-                                                std::optional<Instant> deadline,
-                                                Instant sync_deadline) noexcept {
+                                                std::optional<Instant> deadline) noexcept {
   Lock lock(mutex_);
   const auto* bytes = std::get_if<std::span<const std::byte>>(&payload);
   SharedPayload shared = bytes != nullptr ? payload_packer_.copy_payload(*bytes)
@@ -110,6 +116,7 @@ Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index, 
   }
   const Instant now = read_clock();
   auto id = core_.submit_message(now, connection_index, std::move(shared), options);
+  end_turn(connection_index);
   if (id && !is_durable_ && batcher_.try_defer_message(now, size)) {
     poll_time_ = std::min(poll_time_, batcher_.get_deadline());
     poller_.set_timer(poll_time_);
@@ -117,6 +124,8 @@ Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index, 
   }
   finish_update(lock);
   if (id && is_durable_ && deadline) {
+    const Instant sync_deadline =
+        options.sync_timeout ? make_deadline(*options.sync_timeout) : *deadline;
     if (const Status status = wait_until_stored(connection_index, id->sequence, sync_deadline);
         !status) {
       return status.error();
@@ -128,20 +137,44 @@ Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index, 
 Status SenderRuntime::wait_for_capacity(Lock& lock, std::uint32_t connection_index,
                                         std::uint64_t size, std::optional<Instant> deadline) {
   while (state_ == State::open) {
+    ConnectionState& connection = connections_[connection_index];
     Status status = core_.check_capacity(connection_index, size);
-    if (status || status.error().code != ErrorCode::would_block) {
+    if (!status && status.error().code != ErrorCode::would_block) {
+      end_turn(connection_index);
       return status;
     }
-    if (!deadline) {
-      connections_[connection_index].expects_writable = true;
+    const Instant now = read_clock();
+    const Instant turn_time = connection.turns.find_turn_time(now);
+    if (status && turn_time > now && (deadline || connection.turns.has_active_waiter())) {
+      status = Error{ErrorCode::would_block, "an earlier send is waiting for space"};
+    }
+    if (status || !deadline) {
+      connection.expects_writable |= !status;
       return status;
     }
-    if (read_clock() >= *deadline) {
+    if (now >= *deadline) {
+      end_turn(connection_index, now + kTurnRetentionTime);
       return Error{ErrorCode::timeout, "timed out: " + status.error().message};
     }
-    progress_condition_.wait_until(lock, *deadline);
+    connection.turns.enter_queue();
+    progress_condition_.wait_until(lock,
+                                   turn_time > now ? std::min(turn_time, *deadline) : *deadline);
   }
   return make_closed_error();
+}
+
+void SenderRuntime::end_turn(std::uint32_t connection_index, Instant expiry_time) {
+  ConnectionState& connection = connections_[connection_index];
+  if (!connection.turns.leave_queue(expiry_time)) {
+    return;
+  }
+  progress_condition_.notify_all();
+  if (connection.expects_writable && !connection.turns.has_active_waiter()) {
+    // The core does not know of a `try_send` that was refused for a waiting thread.
+    publish_event({.kind = EventKind::writable, .peer_name = connection.name});
+    poll_time_ = read_clock();
+    advance_timer();
+  }
 }
 
 Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence,
@@ -157,7 +190,11 @@ Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uin
                           : outbox.has_failed()   ? deadline
                                                   : healthy_deadline;
     if (read_clock() >= limit) {
-      outbox.get_ledger(connection_index).withdraw_message(sequence);
+      MessageLedger& ledger = outbox.get_ledger(connection_index);
+      ledger.withdraw_message(sequence);
+      if (ledger.is_withdrawal_in_doubt(sequence)) {
+        note_withdrawals(lock);
+      }
       const std::string cause = commit_status_ ? "" : ": " + commit_status_.error().message;
       has_progress_ = true;
       finish_update(lock);
@@ -245,7 +282,7 @@ FlushTargets SenderRuntime::begin_flush(std::optional<std::uint32_t> connection_
 Status SenderRuntime::finish_flush(const FlushTargets& targets, Instant deadline, bool is_closing) {
   Lock lock(mutex_);
   for (const auto& [index, next_sequence] : targets.next_sequences) {
-    while (core_.get_progress(index).completed_sequence < next_sequence) {
+    while (!core_.get_outbox().get_ledger(index).is_flushed(next_sequence)) {
       if (state_ >= State::closed) {
         return make_closed_error();
       }
@@ -304,7 +341,17 @@ Result<std::vector<OutboxEntry>> SenderRuntime::read_outbox(const std::string& n
                ? make_closed_error()
                : Error{ErrorCode::invalid_argument, "read_outbox needs an outbox in a directory"};
   }
-  return outbox_->read_entries(name, first_sequence);
+  auto entries = outbox_->read_entries(name, first_sequence);
+  if (entries) {
+    // A payload in the journal belongs to `payload_pool_` or the application, and may not outlive
+    // the sender or its outcome.
+    for (OutboxEntry& entry : *entries) {
+      if (entry.payload) {
+        entry.payload = copy_payload(entry.payload->bytes);
+      }
+    }
+  }
+  return entries;
 }
 
 void SenderRuntime::audit_removal(const std::string& name, std::uint64_t end_sequence) {

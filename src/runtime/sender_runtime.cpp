@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kMaxOutboxNameSize = 253;
 /// How long `close` waits for the disk beyond its timeout.
 constexpr Duration kCloseSyncTime = 1s;
+/// Bounds the wait for a write to the page cache, which blocks on a frozen file system.
+constexpr Duration kWithdrawalNoteTimeout = 100ms;
 constexpr Duration kJournalCheckInterval = 5s;
 
 Status validate_options(const SenderOptions& options) {
@@ -129,6 +131,7 @@ Status SenderRuntime::start_threads() {
     if (is_durable_) {
       // A Worker starts its thread with its first task.
       outbox_worker_.post_task([] {});
+      withdrawal_worker_.post_task([] {});
     }
     thread_ = start_thread("pullwire-sender", [this] { run_loop(); });
     return {};
@@ -314,8 +317,36 @@ void SenderRuntime::release_finished_outbox() {
   }
   state_ = State::shut_down;
   lock.unlock();
+  destroy_outbox();
+}
+
+void SenderRuntime::destroy_outbox() {
   const std::lock_guard outbox_lock(outbox_mutex_);
+  const std::lock_guard withdrawal_lock(withdrawal_mutex_);
   outbox_.reset();
+}
+
+void SenderRuntime::note_withdrawals(Lock& lock) {
+  const std::uint64_t count = ++requested_note_count_;
+  withdrawal_worker_.post_task([this] { write_withdrawals(); });
+  progress_condition_.wait_until(lock, make_deadline(kWithdrawalNoteTimeout),
+                                 [&] { return written_note_count_ >= count; });
+}
+
+void SenderRuntime::write_withdrawals() {
+  Lock lock(mutex_);
+  const std::uint64_t count = requested_note_count_;
+  const std::vector<Withdrawal> withdrawals = core_.get_outbox().list_withdrawals();
+  lock.unlock();
+  std::unique_lock withdrawal_lock(withdrawal_mutex_);
+  const Status status = outbox_ ? outbox_->note_withdrawals(withdrawals) : Status();
+  withdrawal_lock.unlock();
+  lock.lock();
+  if (!status) {
+    logger_.write_line(LogLevel::warning, status.error().message);
+  }
+  written_note_count_ = count;
+  progress_condition_.notify_all();
 }
 
 void SenderRuntime::commit_remaining_records(Lock& lock) {
@@ -373,9 +404,12 @@ Status SenderRuntime::close(Duration timeout) noexcept {
       progress_condition_.wait_until(lock, disk_deadline, [this] { return !is_request_out_; })
           ? commit_status_
           : Error{ErrorCode::timeout, "a write or read of the outbox has not finished"};
-  has_closed_ = true;
-  progress_condition_.notify_all();
-  lock.unlock();
+  core_.get_outbox().abandon_messages();
+  if (!outbox.list_withdrawals().empty()) {
+    note_withdrawals(lock);
+  }
+  has_closed_ = has_progress_ = true;
+  finish_update(lock);
   if (const Status status = check_unconnected_names(ErrorCode::timeout); !status) {
     logger_.write_line(LogLevel::warning, status.error().message);
   }
@@ -399,11 +433,11 @@ void SenderRuntime::shut_down() {
   state_ = State::shut_down;
   lock.unlock();
   outbox_worker_.stop();
+  withdrawal_worker_.stop();
   if (audit_log_) {
     audit_log_->close(kNever);
   }
-  const std::lock_guard outbox_lock(outbox_mutex_);
-  outbox_.reset();
+  destroy_outbox();
 }
 
 }  // namespace pullwire

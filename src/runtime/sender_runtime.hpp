@@ -16,6 +16,7 @@
 #include "runtime/payload_pool.hpp"
 #include "runtime/pending_flush.hpp"
 #include "runtime/send_batcher.hpp"
+#include "runtime/send_turns.hpp"
 #include "runtime/uplink_discovery.hpp"
 #include "runtime/worker.hpp"
 #include "sender/outbox_scheduler.hpp"
@@ -97,6 +98,7 @@ class SenderRuntime : public ProcessBound {
     std::string name;
     /// A `try_send` was refused. Blocking sends need no EventKind::writable.
     bool expects_writable = false;
+    SendTurns turns;
   };
 
   Status start_threads();
@@ -129,18 +131,25 @@ class SenderRuntime : public ProcessBound {
   Result<std::uint32_t> choose_connection(std::uint32_t group_index, std::uint32_t first_index,
                                           const SendOptions& options,
                                           std::optional<Instant> deadline) noexcept;
+  /// After a success the thread keeps its turn, which `end_turn` must end.
   Status wait_for_capacity(Lock& lock, std::uint32_t connection_index, std::uint64_t size,
                            std::optional<Instant> deadline);
+  /// A further call of this thread until `expiry_time` continues its turn.
+  void end_turn(std::uint32_t connection_index, Instant expiry_time = Instant::min());
   Result<MessageId> submit_message(std::uint32_t connection_index, Payload&& payload,
-                                   const SendOptions& options, std::optional<Instant> deadline,
-                                   Instant sync_deadline) noexcept;
+                                   const SendOptions& options,
+                                   std::optional<Instant> deadline) noexcept;
   /// Withdraws the message if it is not stored by `deadline`.
   Status wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence,
                            Instant deadline);
+  /// Tells the next start which withdrawn messages are in doubt, and waits briefly for that write.
+  void note_withdrawals(Lock& lock);
+  void write_withdrawals();
   /// Fails with `code` if the outbox has messages that no connection sends. Takes the lock.
   Status check_unconnected_names(ErrorCode code);
   /// Unlocks the directory of a closed sender that has nothing more to write. Takes the lock.
   void release_finished_outbox();
+  void destroy_outbox();
   void execute_outbox_request(const OutboxRequest& request);
   /// Requires a closed core. Starts to commit what is due, until the first failure.
   void commit_remaining_records(Lock& lock);
@@ -158,6 +167,8 @@ class SenderRuntime : public ProcessBound {
   const bool has_explicit_acknowledgement_;
   /// Guards `outbox_`, and is never taken under `mutex_`.
   FairMutex outbox_mutex_;
+  /// Takes its place for `OutboxStore::note_withdrawals`. Destroying `outbox_` needs both.
+  std::mutex withdrawal_mutex_;
   std::unique_ptr<OutboxStore> outbox_;
 
   FairMutex mutex_;
@@ -186,6 +197,9 @@ class SenderRuntime : public ProcessBound {
   /// When the outbox next checks that its journal was not cut short.
   Instant repair_time_;
   Status commit_status_;
+  /// How many calls of `note_withdrawals` there were, and how many of them a write has covered.
+  std::uint64_t requested_note_count_ = 0;
+  std::uint64_t written_note_count_ = 0;
   /// `close` no longer waits for the outbox.
   bool has_closed_ = false;
 
@@ -203,6 +217,8 @@ class SenderRuntime : public ProcessBound {
   std::optional<Status> close_status_;
   NameResolver resolver_;
   Worker outbox_worker_{"pullwire-outbox"};
+  /// Runs while the outbox's thread hangs.
+  Worker withdrawal_worker_{"pullwire-undo"};
   std::thread thread_;
 };
 

@@ -22,6 +22,10 @@ class MessageBacklog {
   Instant get_first_submit_time() const { return time_marks_.front().time; }
   /// Returns whether the first message is a cancellation, which has no payload to read.
   bool is_first_cancelled() const { return cancelled_.contains(get_first_sequence()); }
+  /// Returns whether it has more than cancellations below `end_sequence`.
+  bool has_message_below(std::uint64_t end_sequence) const {
+    return sequences_.subtract(cancelled_).find_first({0, end_sequence}).has_value();
+  }
   /// Returns the sequences for which no outcome has arrived.
   IntervalSet get_unanswered_sequences() const { return sequences_.subtract(answered_); }
 

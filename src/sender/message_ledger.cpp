@@ -150,6 +150,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
     return status.error();
   }
   const std::uint64_t sequence = next_sequence_++;
+  budget_.set_unstored_count(next_sequence_ - stored_sequence_);
   const std::uint64_t expiry_time = options.expires_at ? to_expiry_time(*options.expires_at) : 0;
   const bool has_headers = !options.headers.empty();
   ++statistics_.pending_messages;
@@ -213,6 +214,10 @@ void MessageLedger::withdraw_message(std::uint64_t sequence) {
   }
   if (!context_.outbox.cancel_message(connection_index_, sequence)) {
     withdrawn_.insert_value(sequence);
+  }
+  if (withdrawn_.contains(sequence) ||
+      sequence < context_.outbox.get_progress(connection_index_).doubtful_sequence) {
+    doubtful_withdrawals_.insert_value(sequence);
   }
   signal_writable();
 }
@@ -366,7 +371,7 @@ void MessageLedger::report_outcome(const StoredOutcome& outcome) {
                                   outcome.cancellation});
 }
 
-void MessageLedger::complete_message(const StoredOutcome& outcome) {
+void MessageLedger::add_audit_record(const StoredOutcome& outcome) {
   const OutgoingMessage& message = queue_.get_message(outcome.sequence);
   if (AuditSink* audit = context_.audit; audit != nullptr && !outcome.is_silent) {
     audit->add_record(
@@ -374,6 +379,11 @@ void MessageLedger::complete_message(const StoredOutcome& outcome) {
          outcome.outcome, outcome.rejection_code},
         outcome.sequence < queue_.get_next_sequence() ? message.submit_time : audit->read_time());
   }
+}
+
+void MessageLedger::complete_message(const StoredOutcome& outcome) {
+  add_audit_record(outcome);
+  const OutgoingMessage& message = queue_.get_message(outcome.sequence);
   const std::uint64_t size = message.is_cancelled ? 0 : message.size;
   if (outcome.sequence < queue_.get_next_sequence()) {
     budget_.remove_message(size);
@@ -411,6 +421,9 @@ void MessageLedger::signal_writable() {
 
 void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& record) {
   const auto* cancellation = std::get_if<StoredCancellation>(&record.change);
+  if (cancellation != nullptr) {
+    doubtful_withdrawals_.erase(cancellation->sequences);
+  }
   if (const auto* message = std::get_if<StoredMessage>(&record.change)) {
     const SequenceRange sequences{message->sequence, message->sequence + 1};
     const bool is_withdrawn = withdrawn_.contains(message->sequence);
@@ -438,6 +451,7 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
 
 void MessageLedger::handle_stored_sequence(Instant now, const StoredMessage* message) {
   const std::uint64_t sequence = stored_sequence_++;
+  budget_.set_unstored_count(next_sequence_ - stored_sequence_);
   cancellations_.handle_stored_message(now, sequence);
   if (sequence < queue_.get_next_sequence()) {
     queue_.mark_next_stored();
@@ -475,6 +489,18 @@ void MessageLedger::drop_unstored_message(const StoredMessage& message) {
   }
   complete_message(
       {message.sequence, message.tag, may_be_stored ? Outcome::unknown : Outcome::not_delivered});
+}
+
+void MessageLedger::abandon_message(const StoredMessage& message) {
+  if (withdrawn_.contains(message.sequence)) {
+    return;
+  }
+  add_audit_record({message.sequence, message.tag, Outcome::unknown});
+  context_.completions.push_back({.id = get_accepted_id(message.sequence),
+                                  .tag = message.tag,
+                                  .outcome = Outcome::unknown,
+                                  .connection_index = connection_index_});
+  withdraw_message(message.sequence);
 }
 
 void MessageLedger::store_attach_state(Instant now, std::vector<std::byte> state) {

@@ -37,6 +37,11 @@ class MessageLedger {
   /// Lets the messages accepted so far enter the window although unacknowledged outcomes fill it,
   /// because a caller that waits for them may acknowledge nothing meanwhile.
   void begin_flush() { flush_sequence_ = next_sequence_; }
+  /// Returns whether each accepted message below `end_sequence` has its completion.
+  bool is_flushed(std::uint64_t end_sequence) const {
+    return !queue_.has_unreported_message(end_sequence) &&
+           !backlog_.has_message_below(end_sequence);
+  }
   /// Takes back a message that is not stored yet. It is never sent, and gets no completion.
   void withdraw_message(std::uint64_t sequence);
   /// Returns whether the connection has accepted `id`, in a stream that it still knows.
@@ -67,6 +72,7 @@ class MessageLedger {
   /// Follows each commit, also a failed one.
   void finish_commit(Instant now);
   void set_outbox_usage(std::uint64_t usage) { budget_.set_outbox_usage(usage); }
+  std::uint64_t get_outbox_share() const { return budget_.get_outbox_share(); }
   /// Returns the read that would refill the window, if any.
   std::optional<OutboxRead> plan_read() const;
   void handle_read(Instant now, const OutboxReadResult& result);
@@ -74,6 +80,17 @@ class MessageLedger {
   void acknowledge_damage(Instant now);
   /// Gives an outcome to a message that a closed sender will not store.
   void drop_unstored_message(const StoredMessage& message);
+  /// Withdraws a message whose commit is in doubt, and reports `unknown`, unless it was withdrawn.
+  void abandon_message(const StoredMessage& message);
+  Withdrawal get_withdrawal() const {
+    return {name_,
+            {streams_.back().stream_id, stored_sequence_},
+            doubtful_withdrawals_,
+            last_stored_tag_};
+  }
+  bool is_withdrawal_in_doubt(std::uint64_t sequence) const {
+    return doubtful_withdrawals_.contains(sequence);
+  }
 
   /// Returns the last value of `store_attach_state`, from this run or an earlier one.
   const std::vector<std::byte>& get_attach_state() const { return attach_state_; }
@@ -123,6 +140,7 @@ class MessageLedger {
   void report_damage(std::vector<StreamRange> ranges);
   void store_damage(Instant now, const std::vector<StreamRange>& ranges);
   void report_outcome(const StoredOutcome& outcome);
+  void add_audit_record(const StoredOutcome& outcome);
   void complete_message(const StoredOutcome& outcome);
   void signal_writable();
 
@@ -142,6 +160,8 @@ class MessageLedger {
   std::optional<std::uint64_t> last_stored_tag_;
   /// Withdrawn messages that are in the commit that is out.
   IntervalSet withdrawn_;
+  /// Withdrawn messages that a commit may have written, until their cancellations are synced.
+  IntervalSet doubtful_withdrawals_;
   bool is_last_stored_tag_withdrawn_ = false;
   /// The charge of the backlog's first message, if a read has shown it.
   std::uint64_t next_read_charge_ = 0;

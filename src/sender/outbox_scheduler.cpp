@@ -28,7 +28,12 @@ RecoveredConnection OutboxScheduler::take_recovered_connection(const std::string
 
 void OutboxScheduler::add_ledger(MessageLedger& ledger) {
   ledgers_.push_back(&ledger);
-  context_.outbox_space.connection_count = ledgers_.size();
+  OutboxSpace& space = context_.outbox_space;
+  space.connection_count = ledgers_.size();
+  space.total_share = 0;
+  for (const MessageLedger* other : ledgers_) {
+    space.total_share += other->get_outbox_share();
+  }
   ledger.set_outbox_usage(usage_[ledger.get_name()]);
 }
 
@@ -195,6 +200,25 @@ void OutboxScheduler::acknowledge_damage_report(Instant now) {
   for (MessageLedger* ledger : ledgers_) {
     ledger->acknowledge_damage(now);
   }
+}
+
+void OutboxScheduler::abandon_messages() {
+  for (const auto& messages :
+       {context_.outbox.list_batch_messages(), context_.outbox.take_doubtful_messages()}) {
+    for (const auto& [record, connection_index] : messages) {
+      ledgers_[connection_index]->abandon_message(std::get<StoredMessage>(record.change));
+    }
+  }
+}
+
+std::vector<Withdrawal> OutboxScheduler::list_withdrawals() const {
+  std::vector<Withdrawal> withdrawals;
+  for (const MessageLedger* ledger : ledgers_) {
+    if (Withdrawal withdrawal = ledger->get_withdrawal(); !withdrawal.sequences.empty()) {
+      withdrawals.push_back(std::move(withdrawal));
+    }
+  }
+  return withdrawals;
 }
 
 void OutboxScheduler::close() {

@@ -44,6 +44,11 @@ class OutboxScheduler {
 
   /// Gives an outcome to each message that is neither stored nor in the request that is out.
   void close();
+  /// Follows `close` if the disk hangs or fails: withdraws the remaining messages that are not
+  /// stored, and gives them the outcome `unknown`.
+  void abandon_messages();
+  /// Returns the withdrawn messages that a restart may find on the disk without their cancellation.
+  std::vector<Withdrawal> list_withdrawals() const;
 
  private:
   bool prepare_read(Instant now);

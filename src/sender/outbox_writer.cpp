@@ -147,6 +147,16 @@ OutboxWriter::Progress OutboxWriter::get_progress(std::uint32_t connection_index
   return connection_index < progress_.size() ? progress_[connection_index] : Progress();
 }
 
+std::vector<OutboxWriter::Entry> OutboxWriter::list_batch_messages() const {
+  std::vector<Entry> messages;
+  for (std::size_t index = 0; index < batch_.size(); ++index) {
+    if (find_message(batch_[index]) != nullptr) {
+      messages.push_back({batch_[index], batch_indexes_[index]});
+    }
+  }
+  return messages;
+}
+
 std::vector<OutboxWriter::Entry> OutboxWriter::close() {
   is_closed_ = true;
   std::vector<Entry> messages;

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <utility>
 #include <vector>
 
 #include "base/time.hpp"
@@ -57,6 +58,10 @@ class OutboxWriter {
   /// Makes all records due from now on. Removes and returns the messages that are not in a batch
   /// and cannot be recovered from a failed one. Call it again after each batch.
   std::vector<Entry> close();
+  /// Removes and returns the messages that `close` has held back because a failed batch had them.
+  std::vector<Entry> take_doubtful_messages() { return std::exchange(doubtful_messages_, {}); }
+  /// Returns the messages of the batch that is out.
+  std::vector<Entry> list_batch_messages() const;
 
  private:
   struct Queue {

@@ -46,6 +46,11 @@ std::uint64_t SendBudget::get_outbox_size() const {
   return context_.outbox_space.usage + context_.outbox.get_unstored_charge();
 }
 
+std::uint64_t SendBudget::get_outbox_share() const {
+  const OutboxSpace& space = context_.outbox_space;
+  return std::min(send_buffer_, space.max_size / space.connection_count);
+}
+
 SendBudget::Limit SendBudget::find_exceeded_limit(std::uint64_t size) const {
   if (!context_.is_durable) {
     return has_window_room(size)   ? Limit::none
@@ -53,15 +58,18 @@ SendBudget::Limit SendBudget::find_exceeded_limit(std::uint64_t size) const {
                                    : Limit::send_buffer;
   }
   const std::uint64_t charge = get_message_charge(size);
+  if (unstored_count_ >= std::max(kMaxPendingMessages, send_buffer_ / kMinMessageCharge)) {
+    return Limit::message_count;
+  }
   if (get_unstored_charge() + outcome_charge_ + charge > send_buffer_) {
     return Limit::send_buffer;
   }
   // The backlog of one connection leaves a share to each of the others.
   const OutboxSpace& space = context_.outbox_space;
-  const std::uint64_t share = std::min(send_buffer_, space.max_size / (2 * space.connection_count));
+  const std::uint64_t share = get_outbox_share();
   const std::uint64_t own_usage = outbox_usage_ + get_unstored_charge();
   const std::uint64_t reserved_size =
-      own_usage == 0 || own_usage + charge <= share ? 0 : share * (space.connection_count - 1);
+      own_usage == 0 || own_usage + charge <= share ? 0 : space.total_share - share;
   return get_outbox_size() + charge + reserved_size <= std::max(space.max_size, kMinMessageCharge)
              ? Limit::none
              : Limit::outbox_size;

@@ -22,6 +22,10 @@ class SendBudget {
   void add_outcome(std::uint64_t sequence, std::uint64_t reply_size);
   void remove_outcome(std::uint64_t sequence);
   void set_outbox_usage(std::uint64_t usage) { outbox_usage_ = usage; }
+  /// `count` includes the withdrawn messages, whose cancellations wait in their place.
+  void set_unstored_count(std::uint64_t count) { unstored_count_ = count; }
+  /// Returns the part of `Outbox::max_size` that the backlogs of other connections leave.
+  std::uint64_t get_outbox_share() const;
 
   /// Returns what counts against `send_buffer` in the window, and what is left of it.
   std::uint64_t get_used_charge(Scope scope = Scope::messages_and_outcomes) const {
@@ -54,6 +58,7 @@ class SendBudget {
   /// By sequence, the outcomes whose replies make them count more than kMinMessageCharge.
   std::map<std::uint64_t, std::uint64_t> large_outcome_charges_;
   std::uint64_t outbox_usage_ = 0;
+  std::uint64_t unstored_count_ = 0;
   /// The size of the smallest message refused since the last writable flag.
   std::optional<std::uint64_t> blocked_size_;
 };

@@ -110,6 +110,16 @@ IntervalSet SendQueue::get_pending_sequences() const {
   return sequences;
 }
 
+bool SendQueue::has_unreported_message(std::uint64_t end_sequence) const {
+  for (std::size_t index = 0; index < messages_.size(); ++index) {
+    const OutgoingMessage& message = messages_[index];
+    if (!message.is_silent && message.state != OutgoingMessage::State::completed) {
+      return message.sequence < end_sequence;
+    }
+  }
+  return false;
+}
+
 std::uint64_t SendQueue::get_position(std::uint64_t sequence) const {
   const std::size_t index = find_index(sequence);
   return index < messages_.size() ? messages_[index].position : end_position_;

@@ -84,6 +84,8 @@ class SendQueue {
     }
   }
   IntervalSet get_pending_sequences() const;
+  /// Returns whether a message below `end_sequence` will still get a completion.
+  bool has_unreported_message(std::uint64_t end_sequence) const;
   /// Returns where `sequence` starts; sequences outside the queue map to its ends.
   std::uint64_t get_position(std::uint64_t sequence) const;
 

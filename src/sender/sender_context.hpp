@@ -22,6 +22,8 @@ struct OutboxSpace {
   /// Of all names in the outbox, without the messages that are not stored yet.
   std::uint64_t usage = 0;
   std::uint64_t connection_count = 0;
+  /// The sum of `SendBudget::get_outbox_share`.
+  std::uint64_t total_share = 0;
 };
 
 /// Returns `time` as a `StoredMessage::expiry_time`.

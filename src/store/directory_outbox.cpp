@@ -8,6 +8,7 @@
 #include "store/log.hpp"
 #include "store/outbox_reader.hpp"
 #include "store/outbox_recovery.hpp"
+#include "store/withdrawal_file.hpp"
 #include "wire/stream_id.hpp"
 
 namespace pullwire {
@@ -112,6 +113,7 @@ class DirectoryOutbox final : public OutboxStore {
       remove_unused_segments();
       status = log_.get_directory().sync_entries();
     }
+    status = status ? apply_withdrawals() : status;
     if (!status) {
       return status.error();
     }
@@ -149,6 +151,10 @@ class DirectoryOutbox final : public OutboxStore {
   bool may_hold_failed_commit() const override { return may_hold_failed_commit_; }
   OutboxUsage get_usage() const override { return state_.get_usage(); }
 
+  Status note_withdrawals(std::span<const Withdrawal> withdrawals) override {
+    return write_withdrawal_file(log_.get_directory(), log_id_, withdrawals);
+  }
+
   Status repair_journal() override {
     const Result<bool> is_cut_short = log_.is_cut_short();
     if (!is_cut_short) {
@@ -170,6 +176,14 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
  private:
+  Status apply_withdrawals() {
+    const auto records = read_withdrawal_file(log_.get_directory(), log_id_, state_);
+    if (!records) {
+      return records.error();
+    }
+    return records->empty() ? Status() : commit_records(*records);
+  }
+
   Status write_segments(Additions& additions) {
     for (auto& [name, addition] : additions) {
       const std::uint64_t charge =
@@ -312,6 +326,8 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   Log log_;
+  /// A copy, since each commit writes the one in `log_`.
+  const UniqueId log_id_ = log_.get_id();
   OutboxState state_;
   OutboxReader reader_{state_, log_.get_directory(), log_.get_id()};
   std::uint64_t reserve_size_;
@@ -425,6 +441,13 @@ Result<OutboxInspection> inspect_outbox(FileSystem& file_system,
       !ids) {
     return ids.error();
   }
+  const auto withdrawals = read_withdrawal_file(**opened, log->log_id, recovery.get_state());
+  if (!withdrawals) {
+    return withdrawals.error();
+  }
+  visit_journal_records(*withdrawals, {}, [&](const std::string& name, const auto& record) {
+    recovery.get_state().apply_record(name, record);
+  });
   const auto outbox = std::make_shared<InspectedOutbox>(std::move(recovery.get_state()),
                                                         std::move(*opened), log->log_id);
   return OutboxInspection{

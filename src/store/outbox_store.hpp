@@ -181,6 +181,16 @@ struct OutboxReadResult {
   std::uint64_t next_charge = 0;
 };
 
+/// Messages of one connection that must not be sent, although an unfinished or failed commit may
+/// have put them on the disk.
+struct Withdrawal {
+  std::string connection_name;
+  /// The first message that is not known to be stored, and the last stored tag before it.
+  MessageId first_unstored_id;
+  IntervalSet sequences;
+  std::optional<std::uint64_t> last_stored_tag;
+};
+
 /// Not thread-safe. Its reads see the last successful commit, and fail only with `storage`.
 class OutboxStore {
  public:
@@ -192,6 +202,9 @@ class OutboxStore {
   /// successful commit, even one without records, ends that.
   virtual bool may_hold_failed_commit() const = 0;
   virtual OutboxUsage get_usage() const = 0;
+  /// Lets the next opening cancel `withdrawals`, which replace those of earlier calls. It does not
+  /// sync, and may run while another thread is in any other method.
+  virtual Status note_withdrawals(std::span<const Withdrawal> withdrawals) = 0;
   /// Writes the journal again from memory if it was cut short. Each commit does so too.
   virtual Status repair_journal() = 0;
 

@@ -129,6 +129,12 @@ class PosixFile final : public File, Handle {
   }
 
   Status allocate_to(std::uint64_t size) override {
+    // On XFS, `cp` shares the extents with its copy. Other file systems refuse this mode.
+    if (::fallocate(get_descriptor(), FALLOC_FL_UNSHARE_RANGE | FALLOC_FL_KEEP_SIZE, 0,
+                    static_cast<off_t>(size)) < 0 &&
+        errno == ENOSPC) {
+      return describe_errno("extend", get_path());
+    }
     errno = ::posix_fallocate(get_descriptor(), 0, static_cast<off_t>(size));
     return errno == 0 ? sync_data() : describe_errno("extend", get_path());
   }

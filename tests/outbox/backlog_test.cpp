@@ -124,6 +124,20 @@ TEST_F(BacklogTest, CloseWritesAJournalAgainThatWasCutShortWhileIdle) {
   EXPECT_EQ(drain_outbox(), list_tags(0, 3));
 }
 
+TEST_F(BacklogTest, EntriesOwnTheirPayloadsAndOutliveTheSender) {
+  send_messages(0, 1);
+  const auto bytes = std::make_shared<std::vector<std::byte>>(make_payload(1, kSize));
+  ASSERT_THAT(connection_->send(SharedPayload{*bytes, bytes}), IsOk());
+  const std::vector<OutboxEntry> entries = unwrap_result(sender_->read_outbox(kReceiverName));
+  connection_.reset();
+  sender_.reset();
+  EXPECT_EQ(bytes.use_count(), 1);
+  for (const std::uint64_t tag : {0, 1}) {
+    EXPECT_TRUE(std::ranges::equal(entries.at(tag).payload.value_or(SharedPayload()).bytes,
+                                   make_payload(tag, kSize)));
+  }
+}
+
 TEST_F(BacklogTest, ListsTheTagsOfALongBacklogOnDemand) {
   max_size_ = 128_MiB;
   start_sender();

@@ -385,6 +385,30 @@ TEST_F(OutboxSchedulerTest, LostMessagesAreReportedAtEachStartUntilTheEventIsTak
   EXPECT_THAT(take_storage_events(), IsEmpty());
 }
 
+TEST_F(OutboxSchedulerTest, ABacklogLeavesRoomForTheLargerSendBufferOfAnotherConnection) {
+  max_outbox_size_ = 1_MiB;
+  start_sender();
+  require_value(core_->add_connection(now_, {.receivers = {{"other"}}, .send_buffer = 384_KiB}));
+  std::array<std::uint64_t, 2> sizes{};
+  for (const std::uint32_t index : {0, 1}) {
+    for (; submit_message(4_KiB, index); sizes[index] += 4_KiB) {
+      execute_requests();
+    }
+  }
+  EXPECT_THAT(sizes, ElementsAre(640_KiB, 384_KiB));
+}
+
+TEST_F(OutboxSchedulerTest, WithdrawnMessagesAreBoundedWhileAWriteHangs) {
+  require_value(submit_message(100));
+  const OutboxRequest* request = core_->take_outbox_request(now_);
+  while (const Result<MessageId> id = submit_message(100)) {
+    ASSERT_LT(id->sequence, kMaxPendingMessages);
+    get_ledger().withdraw_message(id->sequence);
+  }
+  core_->handle_outbox_response(now_, execute_request(*store_, *request));
+  EXPECT_THAT(take_storage_events(), ElementsAre(EventKind::writable));
+}
+
 TEST_F(OutboxSchedulerTest, KeepsItsAttachStateAndTellsWhenItIsSynced) {
   const std::vector state(3, std::byte{7});
   get_ledger().store_attach_state(now_, state);
