@@ -66,6 +66,11 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
     is_drain_requested_ = false;
   }
   void set_completed_sequence(std::uint64_t sequence) { completed_sequence_ = sequence; }
+  /// See StreamWrite::synced_sequences.
+  void write_synced_sequences(const IntervalSet& sequences) {
+    streams_.set_synced_sequences(sequences);
+    schedule_write();
+  }
   void detach_sender(Instant now, const Error& error);
 
   /// Drops the messages that the next connection must pull again. None may be dropped between

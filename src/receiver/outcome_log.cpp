@@ -61,6 +61,13 @@ void OutcomeLog::acknowledge_later_runs(Interval indexes) {
 void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Duration timeout) {
   mark_acked({first_index_, index});
   for (; first_index_ < acked_indexes_.find_absent(0); ++first_index_) {
+    const OutcomeRun& run = runs_.front();
+    unsynced_runs_.push_back(
+        {run.sequences, run.verdict != Verdict::consumed || !run.reply.empty()});
+    // A sender of an earlier release reports no index.
+    if (unsynced_runs_.size() > kMaxPendingMessages) {
+      unsynced_runs_.pop_front();
+    }
     reply_bytes_ -= std::exchange(runs_.front().reply, {}).size();
     runs_.pop_front();
     oldest_loss_count_ = 0;
@@ -79,6 +86,22 @@ void OutcomeLog::handle_acknowledgement(Instant now, std::uint64_t index, Durati
   }
   // A sender that acknowledges nothing gets one frame per timeout.
   allowance_ = std::max(allowance_, is_oldest_run_overdue() ? 1 : kMinAllowance);
+}
+
+std::size_t OutcomeLog::take_synced_runs(std::uint64_t synced_index,
+                                         std::uint64_t completed_sequence, IntervalSet& sequences) {
+  std::size_t count = 0;
+  for (; !unsynced_runs_.empty(); unsynced_runs_.pop_front()) {
+    const AckedRun& run = unsynced_runs_.front();
+    if (run.sequences.end > completed_sequence) {
+      if (first_index_ - unsynced_runs_.size() >= synced_index) {
+        break;
+      }
+      sequences.insert(run.sequences);
+      count += run.has_stored_detail ? 1 : 0;
+    }
+  }
+  return count;
 }
 
 void OutcomeLog::fill_frame(Interval indexes, std::size_t max_size, OutcomesFrame& frame) const {

@@ -25,6 +25,10 @@ class OutcomeLog {
   /// The sender has every run below `index`. Runs that were sent over `timeout` ago and are still
   /// missing become unsent.
   void handle_acknowledgement(Instant now, std::uint64_t index, Duration timeout);
+  /// Adds to `sequences` those of the acknowledged runs below `synced_index`, unless they are below
+  /// `completed_sequence`. Returns how many of them are not consumptions without a reply.
+  std::size_t take_synced_runs(std::uint64_t synced_index, std::uint64_t completed_sequence,
+                               IntervalSet& sequences);
 
   std::size_t size() const { return runs_.size(); }
   /// Returns what the log counts toward kMaxEntryCount.
@@ -50,6 +54,11 @@ class OutcomeLog {
     Instant send_time;
   };
 
+  struct AckedRun {
+    SequenceRange sequences;
+    bool has_stored_detail = false;
+  };
+
   std::int64_t count_bytes(Interval indexes) const;
   /// Returns the lowest range of `indexes` that the sender may lack, or an empty one.
   Interval find_missing(Interval indexes) const;
@@ -57,6 +66,8 @@ class OutcomeLog {
   void fill_frame(Interval indexes, std::size_t max_size, OutcomesFrame& frame) const;
 
   RingBuffer<OutcomeRun> runs_;
+  /// The runs directly below `first_index_` that the sender may not have synced.
+  RingBuffer<AckedRun> unsynced_runs_;
   std::size_t reply_bytes_ = 0;
   std::uint64_t first_index_ = 0;
   /// Runs below this were sent at some time, and must not change.

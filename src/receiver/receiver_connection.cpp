@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kRetryMargin = 1s;
 constexpr Duration kEntryCountInterval = 50ms;
 constexpr std::size_t kFramesPerEntryCount = 512;
+/// Fewer synced replies and rejections are not worth a write.
+constexpr std::size_t kMinSyncedWriteCount = 64;
 
 }  // namespace
 
@@ -53,7 +55,8 @@ std::uint64_t ReceiverConnection::get_admission_end() const {
   }
   return outcome_log_.size() > kReducedWindowSize
              ? 0
-             : std::min(completed_sequence_ + kReducedWindowSize, kMaxCounter);
+             : std::min(completed_sequence_ + synced_.count_values() + kReducedWindowSize,
+                        kMaxCounter);
 }
 
 void ReceiverConnection::count_sender_entries(Instant now, std::size_t frame_count) {
@@ -93,12 +96,36 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
   admission_.handle_status(session_status, status.window_epoch);
   outcome_log_.handle_acknowledgement(now, status.outcome_index,
                                       get_outcome_timeout(session_status.round_trip_time));
+  handle_synced_outcomes(status.synced_outcome_index,
+                         std::min(status.completed_sequence, completed_sequence_));
   record_->set_drain_request(now, status.requests_drain);
   count_sender_entries(now, 0);
   if (outcome_log_.size() > 4 * kMaxPendingMessages) {
     return make_violation("does not acknowledge its outcomes");
   }
   return {};
+}
+
+void ReceiverConnection::handle_synced_outcomes(std::uint64_t synced_index,
+                                                std::uint64_t completed_sequence) {
+  IntervalSet sequences;
+  unwritten_synced_count_ +=
+      outcome_log_.take_synced_runs(synced_index, completed_sequence, sequences);
+  for (const Interval& range : sequences) {
+    synced_.insert(range);
+    for (auto entry = rejection_sizes_.lower_bound(range.begin);
+         entry != rejection_sizes_.end() && entry->first < range.end;
+         entry = rejection_sizes_.erase(entry)) {
+      rejection_bytes_ -= entry->second;
+    }
+  }
+  synced_.erase({0, completed_sequence});
+  if (synced_.empty()) {
+    unwritten_synced_count_ = 0;
+  } else if (unwritten_synced_count_ >= kMinSyncedWriteCount && record_->is_active()) {
+    unwritten_synced_count_ = 0;
+    record_->write_synced_sequences(synced_);
+  }
 }
 
 void ReceiverConnection::handle_waiting_list(Instant now, const WaitingFrame& frame) {

@@ -59,6 +59,8 @@ class ReceiverConnection {
   /// Returns the first sequence whose entry in a waiting list is ignored.
   std::uint64_t get_admission_end() const;
   void append_outcome(OutcomeRun run);
+  /// Lets the store drop the replies and rejections that the sender has synced.
+  void handle_synced_outcomes(std::uint64_t synced_index, std::uint64_t completed_sequence);
   void count_sender_entries(Instant now, std::size_t frame_count);
 
   ShardContext& context_;
@@ -69,7 +71,7 @@ class ReceiverConnection {
   /// The sequences that the sender has confirmed or that are in the outcome log.
   IntervalSet reported_;
   std::uint64_t reported_count_;
-  /// The stored size of each rejection from `completed_sequence_` on, and their sum.
+  /// The stored size of each rejection that the sender has not completed, and their sum.
   std::map<std::uint64_t, std::size_t> rejection_sizes_;
   std::size_t rejection_bytes_ = 0;
   Reassembly reassembly_;
@@ -81,6 +83,10 @@ class ReceiverConnection {
   std::uint64_t status_number_ = 0;
   Instant status_time_;
   std::uint64_t completed_sequence_;
+  /// The later sequences whose outcomes the sender has synced, and how many replies and rejections
+  /// among them the store has not been told of.
+  IntervalSet synced_;
+  std::size_t unwritten_synced_count_ = 0;
 };
 
 }  // namespace pullwire

@@ -74,6 +74,15 @@ void StreamTable::add_lookup(StreamRecord& stream, std::uint64_t sequence) {
   stream.write.lookups.insert_value(sequence);
 }
 
+void StreamTable::set_synced_sequences(const IntervalSet& sequences) {
+  for (StreamRecord* stream : listed_streams_) {
+    if (IntervalSet own = sequences.intersect(stream->sequences); !own.empty()) {
+      mark_changed(*stream);
+      stream->write.synced_sequences = std::move(own);
+    }
+  }
+}
+
 void StreamTable::mark_stored(StreamRecord& stream, SequenceRange sequences) {
   stream.decided.insert(sequences);
   stream.remove_outstanding(sequences);
@@ -87,7 +96,8 @@ void StreamTable::take_writes(std::uint64_t completed_sequence, WriteOperation& 
     StreamWrite& write = stream->write;
     operation.streams.push_back({write.stream_id, write.first_sequence, write.min_watermark,
                                  completed_sequence, std::exchange(write.entries, {}),
-                                 std::exchange(write.lookups, {})});
+                                 std::exchange(write.lookups, {}),
+                                 std::exchange(write.synced_sequences, {})});
     stream->written_watermark = stream->decided.find_absent(0);
   }
   changed_streams_.clear();

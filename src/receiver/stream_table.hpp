@@ -36,7 +36,9 @@ struct StreamRecord {
       cancelled_with_flag.erase(range);
     }
   }
-  bool has_changes() const { return !write.entries.empty() || !write.lookups.empty(); }
+  bool has_changes() const {
+    return !write.entries.empty() || !write.lookups.empty() || !write.synced_sequences.empty();
+  }
 };
 
 /// A verdict that the store has.
@@ -61,6 +63,7 @@ class StreamTable {
   /// Returns false if it has extended an earlier entry.
   bool add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
   void add_lookup(StreamRecord& stream, std::uint64_t sequence);
+  void set_synced_sequences(const IntervalSet& sequences);
   static void mark_stored(StreamRecord& stream, SequenceRange sequences);
   /// Moves the entries and lookups to `operation`. One write may be out at a time.
   void take_writes(std::uint64_t completed_sequence, WriteOperation& operation);

@@ -65,6 +65,7 @@ bool AttachedConnection::count_outcomes(const OutcomesFrame& frame, bool is_reta
     return false;
   }
   for (const OutcomeRun& run : frame.runs) {
+    sync_tracker_.add_outcomes(queue_, run.sequences);
     unreported_outcome_bytes_ += run.reply.size() + run.rejection_reason.size();
   }
   return true;
@@ -170,7 +171,8 @@ ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter sessi
                             : now - queue_.get_message(first_sequence).submit_time,
           .limiter = get_limiter(session_limiter),
           .requests_drain = is_draining(),
-          .later_outcomes = find_later_outcomes()};
+          .later_outcomes = find_later_outcomes(),
+          .synced_outcome_index = sync_tracker_.update_synced_index(queue_, get_outcome_index())};
 }
 
 bool AttachedConnection::is_waiting_list_due() const {

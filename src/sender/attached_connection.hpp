@@ -1,6 +1,7 @@
 // A connection as its session sees it: what the receiver has admitted, and what it was told.
 #pragma once
 
+#include "sender/outcome_sync_tracker.hpp"
 #include "sender/repair_queue.hpp"
 
 namespace pullwire {
@@ -90,6 +91,7 @@ class AttachedConnection {
   SendQueue& queue_;
   ConnectionWindowFrame window_;
   RepairQueue repairs_;
+  OutcomeSyncTracker sync_tracker_;
   /// Scratch storage of `write_data_frames`.
   std::vector<std::uint64_t> finished_sequences_;
   /// Indexes of the receiver's outcome log.

@@ -87,6 +87,8 @@ struct StreamWrite {
   std::vector<Entry> entries;
   /// Sequences whose verdicts, if any, are only read.
   IntervalSet lookups;
+  /// Sequences above `completed_sequence` whose outcomes the sender will not lose either.
+  IntervalSet synced_sequences;
 };
 
 /// Fenced: it changes nothing unless `ownership` and every `min_watermark` hold.

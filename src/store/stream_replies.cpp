@@ -80,15 +80,17 @@ std::vector<OutcomeRun> StreamReplies::add_to_outcomes(std::vector<OutcomeRun> o
   return result;
 }
 
-void StreamReplies::compact_replies(std::uint64_t completed_sequence) {
+void StreamReplies::compact_replies(const IntervalSet& completed) {
   const auto try_drop = [&](SequenceRange range) {
-    if (range.end <= completed_sequence) {
-      SequenceRange dropped = index_.dropped.empty() ? range : index_.dropped.front();
-      extend_range(dropped, range);
-      index_.dropped.insert(dropped);
-      row_.is_changed = true;
+    const Interval* enclosing = std::ranges::lower_bound(completed, range.end, {}, &Interval::end);
+    if (enclosing == completed.end() || enclosing->begin > range.begin) {
+      return false;
     }
-    return range.end <= completed_sequence;
+    // The set stays small, and covers no message that may still get a reply.
+    extend_range(range, index_.dropped.find_first(*enclosing).value_or(range));
+    index_.dropped.insert(range);
+    row_.is_changed = true;
+    return true;
   };
   for (const SequenceRange& page : std::exchange(index_.pages, {})) {
     if (try_drop(page)) {

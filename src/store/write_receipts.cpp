@@ -64,14 +64,6 @@ void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey&
   }
 }
 
-/// The trimmed verdicts are kept in `page_cache`, unless it is null.
-void trim_stream(RowCache* page_cache, CachedRow& cached, const StreamId& stream_id,
-                 std::uint64_t completed_sequence) {
-  IntervalSet completed;
-  completed.insert({0, completed_sequence});
-  trim_receipts(page_cache, stream_id, cached, completed);
-}
-
 std::int64_t estimate_row_size(const CachedRow& cached) {
   constexpr std::size_t kElementSize = 8;
   constexpr std::size_t kReplyPageSize = 2048;
@@ -121,12 +113,12 @@ WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, bool is_dura
     result.row_growth -= estimate_row_size(*rows[index + 1]);
     apply_stream_write(cache, *rows[index + 1], operation.key, write);
     result.outcomes.push_back(list_written_outcomes(*rows[index + 1], write));
-    trim_stream(is_durable ? cache : nullptr, *rows[index + 1], write.stream_id,
-                write.completed_sequence);
+    const IntervalSet completed = list_completed(write.completed_sequence, write.synced_sequences);
+    trim_receipts(is_durable ? cache : nullptr, write.stream_id, *rows[index + 1], completed);
     if (cache != nullptr) {
       StreamReplies replies(*cache, write.stream_id, *rows[index + 1]);
       result.outcomes.back() = replies.add_to_outcomes(std::move(result.outcomes.back()));
-      replies.compact_replies(write.completed_sequence);
+      replies.compact_replies(completed);
     }
     result.row_growth += estimate_row_size(*rows[index + 1]);
   }
@@ -304,7 +296,8 @@ Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
     }
   }
   for (const auto& [stream_id, index] : last_claim_indexes) {
-    trim_stream(&cache, *claims[index].stream, stream_id, receipts[index].completed_sequence);
+    trim_receipts(&cache, stream_id, *claims[index].stream,
+                  list_completed(receipts[index].completed_sequence));
   }
   status = status ? cache.write_changes() : status;
   return status ? Result(std::move(results)) : status.error();

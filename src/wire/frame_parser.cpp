@@ -95,6 +95,7 @@ void read_connection_status(ByteReader& reader, ConnectionStatusFrame& frame) {
   frame.requests_drain = (read_field(reader) & kDrainFlag) != 0;
   frame.later_outcomes.begin = frame.outcome_index + read_field(reader, kMaxCounter);
   frame.later_outcomes.end = frame.later_outcomes.begin + read_field(reader, kMaxCounter);
+  frame.synced_outcome_index = read_field(reader, kMaxCounter);
 }
 
 void read_waiting(ByteReader& reader, WaitingFrame& frame) {

@@ -94,7 +94,7 @@ local FRAMES = {
   [0x0e] = {name = "connection_status", value_names = {limiter = LIMITERS},
             fields = "connection outcome_index completed_sequence window_epoch oldest_age_ms "
                      .. "limiter flags requests_drain:flag later_outcomes_gap "
-                     .. "later_outcomes_count"},
+                     .. "later_outcomes_count synced_outcome_index"},
   [0x0f] = {name = "connection_window",
             fields = "connection flags open:flag throttled:flag loss_report:flag "
                      .. "admitted_sequence window_epoch revoked_sequence"},
