@@ -12,3 +12,6 @@ or 15 s at one receiver resets that.
 **Test.** `OutageTest.LargeMessageOutlastsOutagesThatLookLikeFailedReceivers`.
 
 **Cost.** A real failure that follows two such moves is detected up to 8 s later.
+
+**Corrected** after an independent tester (a model) of this fix found that a transfer of over 15 s still never ended.
+Only an outcome, or having no message, now resets the backoff. The test is now `OutageSeriesTest`, with a second size.

@@ -16,3 +16,8 @@ own wait would avoid the return to a hung member, but needs a new field on the w
 `MemberThatHangsWithAllConnectionsLosesThem` and `ConnectionLeavesAHungMemberAgainAfterItsReturn`.
 
 **Cost.** A message that a standby member holds for 5 s comes again at its own member, flagged.
+
+**Corrected** after an independent tester (a model) of this fix found that one slow message could now cause several
+moves. A forced return counts as its move, and a return no longer gives it another. Instead the connection does not
+return while that message is pending. `ConnectionDoesNotReturnWithTheMessageThatMovedIt` replaces the third test, and
+`ForcedReturnIsTheOnlyMoveOfItsMessage` is new.

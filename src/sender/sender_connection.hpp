@@ -98,9 +98,8 @@ class SenderConnection {
   std::uint32_t failure_count_ = 0;
   /// Counts the short attachments in a row that another receiver has fenced.
   std::uint32_t fenced_count_ = 0;
-  /// Counts the short attachments in a row that silence has ended before this sequence's outcome.
+  /// Counts the attachments that silence has ended since the last outcome.
   std::uint32_t silence_count_ = 0;
-  std::uint64_t silence_sequence_ = 0;
 
   /// At a standby: the diagnostic attach that asks whether the primary can take the connection.
   std::optional<Attachment> return_probe_;

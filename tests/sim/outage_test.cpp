@@ -18,17 +18,23 @@ TEST_F(OutageTest, OutcomesWithRepliesLeaveAReplyPathThatIsCutOneWay) {
   EXPECT_LT(get_max_latency(), 3s);
 }
 
-TEST_F(OutageTest, LargeMessageOutlastsOutagesThatLookLikeFailedReceivers) {
+/// The parameter is the message's size. Its transfer takes 9 s for each MiB.
+class OutageSeriesTest : public WorldTest, public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(OutageSeriesTest, LargeMessageOutlastsOutagesThatLookLikeFailedReceivers) {
   add_gateways(1, {make_path(20ms, 1)});
   config_.receipt_mode = ReceiptMode::database;
   config_.scenario.aggregators.standby = true;
-  for (Duration time = 2s; time < 60s; time += 2s) {
+  const Duration timeout = 30s * (GetParam() / 512_KiB);
+  for (Duration time = 2s; time < 2 * timeout; time += 2s) {
     add_event(lab::EventKind::cut_path, time, 700ms);
   }
   start_world();
-  send_messages(0, 1, 512_KiB);
-  expect_all_delivered_once(30s);
+  send_messages(0, 1, GetParam());
+  expect_all_delivered_once(timeout);
 }
+
+INSTANTIATE_TEST_SUITE_P(Sizes, OutageSeriesTest, testing::Values(512_KiB, 3_MiB));
 
 }  // namespace
 }  // namespace pullwire::sim

@@ -201,20 +201,29 @@ TEST_F(SlowMemberTest, HungMemberLosesItsConnectionToOneThatReleasesMessages) {
   EXPECT_EQ(count_moves(), 1U);
 }
 
-TEST_F(SlowMemberTest, ConnectionLeavesAHungMemberAgainAfterItsReturn) {
+TEST_F(SlowMemberTest, ConnectionDoesNotReturnWithTheMessageThatMovedIt) {
   config_.scenario.aggregators.count = 2;
   start_world();
   get_receiver(0).access_behavior().is_settling = false;
   get_receiver(1).access_behavior().release_probability = 1;
   send_messages(0, 1, 100);
-  // The message moves, and returns while it waits for its retry.
-  for (int step = 0; step < 600 && count_moves() < 2; ++step) {
-    world_->run_for(100ms);
-  }
-  ASSERT_EQ(count_moves(), 2U);
+  world_->run_for(25s);
+  EXPECT_EQ(count_moves(), 1U);
   get_receiver(1).access_behavior().release_probability = 0;
-  world_->run_for(10s);
-  EXPECT_EQ(count_delivered(), 1U);
+  world_->finish_work(60s);
+}
+
+TEST_F(SlowMemberTest, ForcedReturnIsTheOnlyMoveOfItsMessage) {
+  config_.scenario.aggregators.count = 2;
+  start_world();
+  get_receiver(0).access_behavior().is_settling = false;
+  run_load_on_all(2s);
+  world_->finish_work(1s);
+  ASSERT_EQ(count_moves(), 1U);
+  get_receiver(1).access_behavior().is_settling = false;
+  send_messages(0, 1, 100);
+  world_->run_for(40s);
+  EXPECT_EQ(count_moves(), 2U);
 }
 
 TEST_F(SlowMemberTest, NothingMovesWhenAllAreSlow) {
