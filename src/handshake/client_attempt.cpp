@@ -11,9 +11,9 @@ namespace {
 constexpr Duration kInitialTimeout = 100ms;
 constexpr Duration kMaxTimeout = 300ms;
 // If a server has answered, lost fragments may mean that the handshakes of many senders overload
-// its link, so their timeout keeps doubling.
-constexpr Duration kMaxRetransmissionTimeout = 5s;
-constexpr unsigned kMaxBackoffCount = 8;
+// its link. Their interval then grows fourfold, and the timeouts in between send only headers.
+constexpr Duration kMaxFragmentInterval = 5s;
+constexpr unsigned kTimeoutsBeforeBackoff = 2;
 // A full receiver spends its time on handshakes only if the waiting senders rarely ask again.
 constexpr Duration kFullServerTimeout = 800ms;
 // Covers the receiver's TLS work and its read of the receipt store.
@@ -21,9 +21,7 @@ constexpr Duration kProcessingAllowance = 25ms;
 // The second timeout of an unanswered hello comes after this.
 constexpr Duration kUdpHeadStart = 200ms;
 constexpr double kJitterFraction = 0.2;
-constexpr double kBackoffJitterFraction = 0.5;
 // A receiver that answered and then is silent for this long, plus some round trips, is gone.
-// After losses, the silence must also outlast two retransmissions.
 constexpr Duration kSilenceTimeout = 2s;
 constexpr Duration kProgressTimeout = 30s;
 constexpr unsigned kMaxAlertRetransmissions = 2;
@@ -124,11 +122,11 @@ void ClientAttempt::handle_retry(Instant now, const HandshakePacket& packet, Ins
   if (state_id_ != 0) {
     return;
   }
+  response_time_ = now;
   if (current_route_ == nullptr) {
     select_route(route, packet, arrival_time);
     restart_timer(now);
   }
-  record_response(now);
   if (&route != current_route_) {
     return;
   }
@@ -150,7 +148,7 @@ void ClientAttempt::handle_server_data(Instant now, const HandshakePacket& packe
   }
   const bool is_first = std::exchange(state_id_, packet.state_id) == 0;
   route.token = packet.token;
-  record_response(now);
+  response_time_ = now;
   const bool is_acknowledging = channel_.handle_acknowledgement(packet.acknowledgement);
   const bool has_new_fragment = channel_.handle_fragment(packet.fragment);
   if (!is_first && !is_acknowledging && !has_new_fragment) {
@@ -164,7 +162,9 @@ void ClientAttempt::handle_server_data(Instant now, const HandshakePacket& packe
   select_route(route, packet, arrival_time);
   progress_time_ = now;
   timeout_count_ = 0;
-  backoff_count_ -= std::min(backoff_count_, 1U);
+  loss_count_ /= 2;
+  fragment_time_ = now;
+  is_backing_off_ = false;
   restart_timer(now);
   if (result_) {
     is_finished_ = channel_.is_acknowledged();
@@ -209,18 +209,15 @@ void ClientAttempt::process_input() {
 
 void ClientAttempt::handle_timeout(Instant now) {
   ++timeout_count_;
-  // A single loss after an outage is repaired at once; after it, the silence counts as loss too.
-  if (has_response() && !channel_.is_acknowledged() && !is_server_full_) {
-    backoff_count_ = std::min(kMaxBackoffCount, std::max(backoff_count_ + 1, timeout_count_));
-  }
   if (result_ && timeout_count_ > kMaxAlertRetransmissions) {
     is_finished_ = true;
-  } else if (now >= silence_end_time_) {
+  } else if (response_time_ && now - *response_time_ > kSilenceTimeout + 4 * round_trip_time_) {
     finish_with_error(ErrorCode::timeout, "stopped answering during the handshake");
   } else if (state_id_ != 0 && now - progress_time_ > kProgressTimeout) {
     finish_with_error(ErrorCode::timeout, "did not complete the handshake");
   } else {
     const bool is_waiting_for_room = std::exchange(is_server_full_, false) && state_id_ == 0;
+    update_backoff(now, has_response() && !channel_.is_acknowledged() && !is_waiting_for_room);
     for (ClientRoute& route : routes_) {
       route.next_fragment_index = 0;
       route.is_packet_due = route.is_probe_due = !is_waiting_for_room || &route == current_route_;
@@ -230,28 +227,23 @@ void ClientAttempt::handle_timeout(Instant now) {
   }
 }
 
-Duration ClientAttempt::get_timeout() const {
-  const Duration base =
-      current_route_ != nullptr ? round_trip_time_ * 3 / 2 + kProcessingAllowance : kInitialTimeout;
-  const auto back_off = [&](unsigned count, Duration limit) {
-    return std::min(base * (1U << std::min(count, kMaxBackoffCount)), std::max(base, limit));
-  };
-  return std::max(
-      back_off(timeout_count_, kMaxTimeout),
-      back_off(channel_.is_acknowledged() ? 0 : backoff_count_, kMaxRetransmissionTimeout));
-}
-
-void ClientAttempt::record_response(Instant now) {
-  response_time_ = now;
-  silence_end_time_ = now + kSilenceTimeout + 4 * round_trip_time_ +
-                      (timeout_count_ + backoff_count_ != 0 ? 2 * kMaxRetransmissionTimeout : 0s);
+void ClientAttempt::update_backoff(Instant now, bool has_lost_fragment) {
+  is_backing_off_ = has_lost_fragment && now < fragment_time_;
+  if (has_lost_fragment && !is_backing_off_ && ++loss_count_ >= kTimeoutsBeforeBackoff) {
+    const unsigned exponent = 2 * std::min(loss_count_ - kTimeoutsBeforeBackoff + 1, 4U);
+    const Duration interval = std::min(kMaxTimeout * (1U << exponent), kMaxFragmentInterval);
+    fragment_time_ =
+        now + from_seconds(to_seconds(interval) * (1 - kJitterFraction * random_->draw_fraction()));
+  }
 }
 
 void ClientAttempt::restart_timer(Instant now) {
-  const double factor = 1 - (backoff_count_ > 1 ? kBackoffJitterFraction : kJitterFraction) *
-                                random_->draw_fraction();
+  const Duration base =
+      current_route_ != nullptr ? round_trip_time_ * 3 / 2 + kProcessingAllowance : kInitialTimeout;
+  const Duration timeout =
+      std::min(base * (1U << std::min(timeout_count_, 8U)), std::max(base, kMaxTimeout));
   timeout_time_ =
-      std::min(silence_end_time_, now + from_seconds(to_seconds(get_timeout()) * factor));
+      now + from_seconds(to_seconds(timeout) * (1 - kJitterFraction * random_->draw_fraction()));
 }
 
 bool ClientAttempt::is_stalled(Instant now) const {
@@ -260,16 +252,6 @@ bool ClientAttempt::is_stalled(Instant now) const {
       state_id_ != 0 && !(exchange_.is_established() && channel_.is_acknowledged());
   return now >= (expects_progress ? progress_time_ : response_time_.value_or(start_time_)) +
                     (has_response() ? 2 * (kMaxTimeout + round_trip_time_) : kUdpHeadStart);
-}
-
-ProbeSize ClientAttempt::choose_probe_size(const ClientRoute& route) const {
-  if (!route.is_contacted && !schedule_->is_preferred(route.route)) {
-    return ProbeSize::none;
-  }
-  // The current route may pass only small packets, so the others take turns at a fragment.
-  const bool has_turn = timeout_count_ > 1 && &route == &routes_[timeout_count_ % routes_.size()];
-  return &route == current_route_ || route.route.is_tcp || has_turn ? ProbeSize::hello
-                                                                    : ProbeSize::header;
 }
 
 void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQueue& output) {
@@ -284,8 +266,10 @@ void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQu
                          .token = route.token,
                          .timestamp = get_timestamp(now),
                          .acknowledgement = channel_.get_acknowledgement()};
-  const ProbeSize size =
-      has_response() ? choose_probe_size(route) : schedule_->take_probe(now, route.route);
+  const ProbeSize size = !has_response() ? schedule_->take_probe(now, route.route)
+                         : route.is_contacted || schedule_->is_preferred(route.route)
+                             ? ProbeSize::hello
+                             : ProbeSize::none;
   if (size == ProbeSize::none) {
     return;
   }
@@ -294,8 +278,8 @@ void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQu
   std::size_t remaining_count = &route == current_route_ ? kFragmentWindowSize
                                 : state_id_ == 0         ? kMaxHelloFragmentCount
                                                          : 1;
-  auto fragment =
-      size == ProbeSize::header ? std::nullopt : channel_.find_fragment(route.next_fragment_index);
+  const bool is_header_only = size == ProbeSize::header || (is_backing_off_ && !route.route.is_tcp);
+  auto fragment = is_header_only ? std::nullopt : channel_.find_fragment(route.next_fragment_index);
   if (!fragment) {
     queue_handshake_packet(packet, route.route, output);
   }

@@ -48,11 +48,8 @@ class ClientAttempt {
   void select_route(ClientRoute& route, const HandshakePacket& packet, Instant arrival_time);
   void process_input();
   void handle_timeout(Instant now);
-  Duration get_timeout() const;
-  void record_response(Instant now);
+  void update_backoff(Instant now, bool has_lost_fragment);
   void restart_timer(Instant now);
-  /// Applies once the server has answered.
-  ProbeSize choose_probe_size(const ClientRoute& route) const;
   /// Whether UDP has had its time, so that the TCP routes may be used.
   bool is_stalled(Instant now) const;
   void transmit_packets(Instant now, ClientRoute& route, TransmitQueue& output);
@@ -79,9 +76,11 @@ class ClientAttempt {
   std::optional<Instant> response_time_;
   Duration round_trip_time_{};
   unsigned timeout_count_ = 0;
-  /// The timeouts of fragments since the first answer, less the answers that made progress.
-  unsigned backoff_count_ = 0;
-  Instant silence_end_time_ = kNever;
+  /// The repetitions of fragments since the first answer. Progress halves it.
+  unsigned loss_count_ = 0;
+  /// A timeout before this time sets `is_backing_off_`, which keeps fragments off the UDP routes.
+  Instant fragment_time_ = Instant::min();
+  bool is_backing_off_ = false;
 
   std::optional<Result<CompletedHandshake>> result_;
   bool is_request_exposed_ = false;

@@ -216,6 +216,33 @@ TEST_F(Carriage, BacksOffWhileAnOverloadedLinkDropsItsFragments) {
   EXPECT_TRUE(has_succeeded(client));
 }
 
+TEST_F(Carriage, WaitForTheReplyDoesNotDelayTheDetectionOfSilence) {
+  network.is_replying = false;
+  const TestClient& client = network.add_client(client_engine, "receiver");
+  network.run_for(1s);
+  network.server.reset();
+  network.run_for(3s);
+  EXPECT_THAT(describe_failure(client), HasSubstr("stopped answering"));
+}
+
+TEST_F(Carriage, LostFragmentsAreRepeatedOnEveryRoute) {
+  network.tamper_with_datagram = [](std::vector<std::byte>& bytes) {
+    bytes.resize(bytes.size() > kHandshakeHeaderSize ? 0 : bytes.size());
+  };
+  const TestClient& client = network.add_client(client_engine, "receiver", {}, 8);
+  network.run_for(2s);
+  ASSERT_TRUE(client.handshake->has_response());
+  network.client_datagrams.clear();
+  network.run_for(5s);
+  std::set<Address> sources;
+  for (const auto& [route, bytes] : network.client_datagrams) {
+    if (bytes.size() > kHandshakeHeaderSize) {
+      sources.insert(route.remote);
+    }
+  }
+  EXPECT_EQ(sources.size(), 8);
+}
+
 TEST_F(Carriage, VersionMismatchIsNamedAtBothEnds) {
   constexpr std::size_t kVersionOffset = 9;
   network.conditions.dead_uplinks = {0};
