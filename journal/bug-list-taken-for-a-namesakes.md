@@ -9,7 +9,7 @@ without a root, and that of a CA's new key for a certificate of its old key.
 CA may have several keys.
 
 **Fix.** A list is ignored only if no series of certificates relates its signer to the path. That also covers two keys
-of one intermediate under one root. Intermediates below another in `authority` are no longer anchors, so revoking one
+of one intermediate under one root. Intermediates below a revoked one in `authority` are no longer anchors, so revoking one
 reaches all below it.
 
 **Test.** `Hierarchy.IntermediateRevokesThoseBelowItInAFileWithoutARoot` and the two `Hierarchy.NewKeyOf*`.

@@ -14,3 +14,8 @@ receiver with receipts in memory cannot tell a restart from a first start. A sen
 **Test.** The `StoredRevocationTest`s.
 
 **Cost.** One more row, `v`. `Receiver::open` reads the store once, and waits up to 5 s for that.
+
+**Corrected** after an independent tester (a model) of this fix found that `inspect` took the row for damage, and that a
+list adopted from a shared store ended no open session. The tests are
+`test_inspect_reads_receipts_with_a_revocation_list` and `EndsAnOpenSessionOfAReceiverThatAdoptsIt`. A reload during an
+outage of the store is stored only once that ends.

@@ -11,3 +11,7 @@
 key valid.
 
 **Test.** `test_revoking_a_name_revokes_each_of_its_certificates`.
+
+**Corrected** after an independent tester (a model) of this fix found that the command missed, and exited with 0, a
+certificate that an earlier release had issued and that had been moved away. It now revokes those that it has, and fails
+with a request for the PEM file (`test_revoking_a_name_fails_while_one_of_its_certificates_is_unknown`).

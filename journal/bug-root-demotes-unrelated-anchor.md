@@ -11,3 +11,7 @@
 **Test.** `Hierarchy.UnrelatedRootLeavesAnIntermediateTrusted`.
 
 **Cost.** An intermediate that is left in the file after its root was removed stays trusted.
+
+**Corrected** after an independent tester (a model) of this fix found that an expired CA above a valid one, in a file
+without a root, now refused every peer. A certificate is an anchor unless one above it in the file is a root or is
+revoked (`Hierarchy.ExpiredIssuerLeavesAnIntermediateTrustedInAFileWithoutARoot`).

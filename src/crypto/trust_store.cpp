@@ -68,16 +68,14 @@ OpenSslPointer<STACK_OF(X509)> make_stack(std::span<X509* const> certificates) {
   return stack;
 }
 
-/// Certificates that certify each other, with nothing above them, are all topmost.
-bool is_topmost(X509* certificate, const std::vector<X509*>& authorities) {
-  const auto list_issuers = [&](X509* first) {
-    return list_reachable(first, authorities, [](X509* subject, X509* issuer) {
-      return X509_self_signed(subject, 0) != 1 && is_issued_by(subject, issuer);
-    });
-  };
-  return std::ranges::all_of(list_issuers(certificate), [&](X509* issuer) {
-    return issuer == certificate || std::ranges::count(list_issuers(issuer), certificate) != 0;
-  });
+bool is_anchor(X509* certificate, const std::vector<X509*>& authorities,
+               const RevocationSet& revocations) {
+  return X509_self_signed(certificate, 0) == 1 ||
+         std::ranges::none_of(
+             list_reachable(certificate, authorities, is_issued_by), [&](X509* issuer) {
+               return issuer != certificate &&
+                      (X509_self_signed(issuer, 0) == 1 || revocations.is_revoked({issuer}));
+             });
 }
 
 Certificates decode_chain(const VerifiedChain& chain) {
@@ -190,8 +188,9 @@ class TrustStore::PathSearch {
 TrustStore::TrustStore(Certificates authorities, RevocationSet revocations)
     : authorities_(std::move(authorities)), revocations_(std::move(revocations)) {
   const std::vector<X509*> candidates = list_pointers(authorities_);
-  const auto others = std::ranges::stable_partition(
-      authorities_, [&](const auto& authority) { return is_topmost(authority.get(), candidates); });
+  const auto others = std::ranges::stable_partition(authorities_, [&](const auto& authority) {
+    return is_anchor(authority.get(), candidates, revocations_);
+  });
   anchor_count_ = authorities_.size() - others.size();
   for (const auto& anchor : std::span(authorities_).first(anchor_count_)) {
     anchor_encodings_.insert(encode_certificate(anchor.get()));

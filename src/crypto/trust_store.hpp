@@ -42,8 +42,7 @@ struct ChainVerification {
 /// Immutable and thread-safe.
 class TrustStore {
  public:
-  /// The topmost certificates of `authorities` are the trust anchors, so that they can revoke those
-  /// below them.
+  /// Each of `authorities` is a trust anchor, unless one above it is self-signed or revoked.
   TrustStore(Certificates authorities, RevocationSet revocations);
 
   /// `presented` starts with the leaf; the rest is in any order. Accepts it if any path through

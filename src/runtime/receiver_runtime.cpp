@@ -117,7 +117,7 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
     : acknowledges_explicitly_(options.explicit_acknowledgement),
       logger_(std::move(options.log)),
       engine_(std::move(options.credentials), std::move(options.key_log)),
-      revocation_store_(options.receipts, engine_, logger_),
+      revocation_store_(options.receipts, engine_, logger_, [this] { verify_peers(); }),
       core_(read_clock(), config, *options.receipts, random_, options.max_delivery_count,
             options.server_id, {options.transactional, options.known_headers}),
       executor_(std::move(options.receipts), core_.get_delivery_queue()),
@@ -304,6 +304,12 @@ Status ReceiverRuntime::set_credentials(Credentials credentials) {
   }
   update_reset_secret();
   revocation_store_.synchronize_lists();
+  verify_peers();
+  authorize_senders();
+  return {};
+}
+
+void ReceiverRuntime::verify_peers() {
   const auto verify = std::bind_front(&OpenSslEngine::verify_peer, &engine_);
   for (const auto& thread : shard_threads_) {
     // The engine caches each success, so checking copies here first keeps the signature
@@ -321,8 +327,6 @@ Status ReceiverRuntime::set_credentials(Credentials credentials) {
     thread->update_shard(
         [&](ReceiverShard& shard, Instant now) { shard.verify_peers(now, verify); });
   }
-  authorize_senders();
-  return {};
 }
 
 ReceiverStatistics ReceiverRuntime::get_statistics(bool include_connections) {

@@ -44,6 +44,8 @@ class ReceiverRuntime : public ProcessBound {
   void attach_sender(std::uint32_t server_index, IncomingHandshake handshake);
   /// Asks `authorize` again about each sender.
   void authorize_senders();
+  /// Ends the sessions of the senders that are no longer trusted.
+  void verify_peers();
   void schedule_authorization(Instant time);
   void update_reset_secret();
   void report_failure(const HandshakeFailure& failure);

@@ -4,17 +4,16 @@
 
 #include "base/storage_health.hpp"
 #include "runtime/system.hpp"
+#include "store/receipt_rows.hpp"
 
 namespace pullwire {
 namespace {
 
-/// No RowKind has this letter.
-constexpr const char* kRowKey = "v";
 constexpr Duration kMaxWaitTime = 5s;
 
 /// A row that does not exist has version 0.
 Result<StoredRow> read_row(ReceiptStore& store) {
-  const std::array keys = {std::string(kRowKey)};
+  const std::array keys = {std::string(kRevocationRowKey)};
   const auto transaction = store.begin_transaction(TransactionKind::read);
   const auto rows = transaction ? (*transaction)->read_rows(keys) : transaction.error();
   if (!rows) {
@@ -33,8 +32,8 @@ Status write_row(ReceiptStore& store, const StoredRow& row) {
 }  // namespace
 
 RevocationStore::RevocationStore(const std::shared_ptr<ReceiptStore>& store, OpenSslEngine& engine,
-                                 const Logger& logger)
-    : engine_(engine), logger_(logger) {
+                                 const Logger& logger, std::function<void()> verify_peers)
+    : engine_(engine), logger_(logger), verify_peers_(std::move(verify_peers)) {
   if (store->is_durable()) {
     store_ = store;
     load_status_ = Error{ErrorCode::timeout, "the read of the revocation lists has not returned"};
@@ -112,6 +111,7 @@ void RevocationStore::apply_row(const Result<StoredRow>& row) {
   } else if (*has_further_list) {
     logger_.write_line(LogLevel::warning,
                        "revocation_list lacks revocations of an earlier list, which still apply");
+    verify_peers_();
   }
   std::string value = engine_.encode_revocations();
   {

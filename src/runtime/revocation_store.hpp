@@ -11,8 +11,9 @@ namespace pullwire {
 /// Thread-safe. Does nothing for a store that is not durable.
 class RevocationStore {
  public:
+  /// Calls `verify_peers` on its own thread when a stored list has begun to apply.
   RevocationStore(const std::shared_ptr<ReceiptStore>& store, OpenSslEngine& engine,
-                  const Logger& logger);
+                  const Logger& logger, std::function<void()> verify_peers);
 
   /// Waits a few seconds for the first read. Throws std::system_error without a thread.
   void start();
@@ -33,6 +34,7 @@ class RevocationStore {
 
   OpenSslEngine& engine_;
   const Logger& logger_;
+  std::function<void()> verify_peers_;
   mutable std::mutex mutex_;
   std::condition_variable condition_;
   std::shared_ptr<ReceiptStore> store_;

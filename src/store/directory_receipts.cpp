@@ -189,6 +189,7 @@ Result<ReceiptInspection> read_directory(FileSystem& file_system,
   if (!exported) {
     return exported.error();
   }
+  exported->erase(kRevocationRowKey);
   ReceiptInspection inspection{*description};
   for (auto& [key, row] : *exported) {
     std::optional<RowContent> content = decode_row(key, {{}, row.version, std::move(row.value)});

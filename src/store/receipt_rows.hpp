@@ -23,6 +23,9 @@ enum class RowKind : char {
   verdict_page = 'w',
 };
 
+/// The value of this row is PEM text, and not for `decode_row`. See RevocationStore.
+inline constexpr const char* kRevocationRowKey = "v";
+
 /// A message that an application has had, without a verdict, when an outbox attached that lacks it.
 struct UnlistedMessage {
   MessageId id;

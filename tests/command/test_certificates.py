@@ -92,6 +92,22 @@ class CertificateTest(CommandCase):
         self.run_command("cert", "revoke", "gw1~1")
         self.expect_revoked("gw1~1")
 
+    def test_revoking_a_name_fails_while_one_of_its_certificates_is_unknown(self) -> None:
+        self.write_file("pki/.issued/gw2", b"")
+        (self.directory / "pki/gw2").rename(self.directory / "pki/deployed")
+        self.run_command("cert", "issue", "gw2")
+        self.assertIn("PEM file", self.run_command("cert", "revoke", "gw2", status=1).stderr)
+        self.run_command("cert", "revoke", "pki/deployed/certificate.pem")
+        self.expect_revoked("deployed", "gw2")
+
+    def test_inspect_reads_receipts_with_a_revocation_list(self) -> None:
+        self.run_command("cert", "revoke", "gw2")
+        shutil.copy(self.directory / "pki/revocation_list.pem", self.directory / "pki/agg")
+        receiver = self.start_receiver("--directory=inbox")
+        self.send_files("-")
+        receiver.stop()
+        self.assertIn("gw1", self.run_command("inspect", "inbox/.receipts").stdout)
+
     def test_allow_is_case_sensitive(self) -> None:
         self.start_receiver("--directory=inbox", "--allow=GW1")
         self.assertIn("unauthorized", self.send_refused("gw1"))

@@ -90,6 +90,14 @@ TEST_F(Hierarchy, UnrelatedRootLeavesAnIntermediateTrusted) {
   EXPECT_TRUE(has_succeeded(run_handshake()));
 }
 
+TEST_F(Hierarchy, ExpiredIssuerLeavesAnIntermediateTrustedInAFileWithoutARoot) {
+  const auto department = *authority.issue_intermediate("Department CA", kExpired);
+  const auto branch = *department.issue_intermediate("Branch CA");
+  sender = *branch.issue_leaf("sender.example");
+  receiver.authority = branch.get_certificate() + department.get_certificate();
+  EXPECT_TRUE(has_succeeded(run_handshake()));
+}
+
 TEST_F(Hierarchy, IntermediatesThatCertifyEachOtherAreTrusted) {
   const auto first = *authority.issue_intermediate("First CA");
   const auto second = *authority.issue_intermediate("Second CA");

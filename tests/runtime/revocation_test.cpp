@@ -65,6 +65,17 @@ TEST_F(StoredRevocationTest, AppliesAfterAStartWithoutTheStore) {
   expect_revoked(pair);
 }
 
+TEST_F(StoredRevocationTest, EndsAnOpenSessionOfAReceiverThatAdoptsIt) {
+  EndpointPair pair = open_pair("");
+  wait_for_event(pair.sender, EventKind::connected);
+  revoke_and_close();
+  store_->set_blocking_reads(true);
+  EXPECT_THAT(pair.receiver.set_credentials(make_credentials("")), IsOk());
+  store_->set_blocking_reads(false);
+  EXPECT_EQ(wait_for_event(pair.sender, EventKind::disconnected).error.value().code,
+            ErrorCode::authentication);
+}
+
 TEST_F(StoredRevocationTest, IsLiftedByANewerList) {
   revoke_and_close();
   const std::string newer_list = unwrap_result(get_authority().issue_revocation_list(

@@ -24,6 +24,7 @@ namespace fs = std::filesystem;
 constexpr const char* kAuthorityKeyName = "authority_key.pem";
 // No endpoint's name starts with a dot.
 constexpr const char* kIssuedNamesDirectory = ".issued";
+constexpr const char* kUnrecordedMark = "# An earlier certificate is not recorded.\n";
 constexpr mode_t kPublicMode = 0644;
 constexpr mode_t kPrivateMode = 0600;
 
@@ -68,6 +69,18 @@ class CertCommand : public Command {
     UniqueDescriptor directory = open_file(AT_FDCWD, directory_, O_DIRECTORY);
     check_call(flock(directory.get(), LOCK_EX), "lock", directory_.native());
     return directory;
+  }
+
+  /// Returns the certificates that were issued for `name`. Earlier releases left the record empty.
+  std::string read_record(const std::string& name) const {
+    const fs::path record = directory_ / kIssuedNamesDirectory / name;
+    const fs::path certificate = directory_ / name / kCredentialNames.certificate;
+    if (exists(record) && !fs::is_empty(record)) {
+      return read_text_file(record);
+    }
+    return exists(certificate) ? read_text_file(certificate)
+           : exists(record)    ? kUnrecordedMark
+                               : "";
   }
 
   std::string read_revocation_list() const {
@@ -187,7 +200,7 @@ class IssueCommand final : public CertCommand {
   /// The record of a name outlives its directory, which is usually moved to its host.
   void record_names() const {
     const fs::path records = directory_ / kIssuedNamesDirectory;
-    const UniqueDescriptor records_directory = open_or_create_directory(records);
+    open_or_create_directory(records);
     std::multimap<std::string, std::string> spellings;
     for (const fs::path& directory : {directory_, records}) {
       for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
@@ -207,17 +220,15 @@ class IssueCommand final : public CertCommand {
       spellings.emplace(fold_case(name), name);
     }
     for (const std::string& name : names_) {
-      open_file(records_directory.get(), name, O_WRONLY | O_CREAT, kPublicMode);
+      record_certificate(name, "\n");
     }
-    sync_file(records_directory);
   }
 
   /// Lets `cert revoke` find each certificate of a name, wherever its directory has been moved.
   void record_certificate(const std::string& name, const std::string& certificate) const {
     const fs::path records = directory_ / kIssuedNamesDirectory;
     const TemporaryDirectory staging(directory_);
-    write_new_file(staging.get_path() / name, read_text_file(records / name) + certificate,
-                   kPublicMode);
+    write_new_file(staging.get_path() / name, read_record(name) + certificate, kPublicMode);
     rename(staging.get_path() / name, records / name);
     sync_file(open_file(AT_FDCWD, records, O_DIRECTORY));
   }
@@ -329,39 +340,40 @@ class RevokeCommand final : public CertCommand {
         {{"revocation_list", path.native()}, {"revoked", targets_}},
         fmt::format("wrote {}; copy it into each endpoint's credentials directory and reload",
                     path.native()));
+    if (!incomplete_names_.empty()) {
+      throw std::runtime_error(
+          fmt::format("an earlier release issued a certificate for {} that has left {}; unless the "
+                      "list has it already, revoke it by its PEM file",
+                      fmt::join(incomplete_names_, ", "), directory_.native()));
+    }
     return 0;
   }
 
  private:
   /// A name stands for all of its certificates: an open session keeps the one that it began with.
   std::vector<std::string> find_certificates(const std::string& target,
-                                             const CertificateAuthority& authority) const {
+                                             const CertificateAuthority& authority) {
     // Completion in a shell appends a slash to a directory's name.
     const std::string name = target.substr(0, target.find_last_not_of('/') + 1);
-    std::vector<fs::path> earlier_paths;
-    if (validate_peer_name(name)) {
-      earlier_paths.push_back(directory_ / kIssuedNamesDirectory / name);
+    std::string pem = validate_peer_name(name) ? read_record(name) : "";
+    if (pem.starts_with(kUnrecordedMark)) {
+      incomplete_names_.push_back(name);
     }
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
-      if (entry.path().filename().native().starts_with(name + "~")) {
-        earlier_paths.push_back(entry.path() / kCredentialNames.certificate);
+      const fs::path path = entry.path() / kCredentialNames.certificate;
+      if (entry.path().filename().native().starts_with(name + "~") && exists(path)) {
+        pem += read_text_file(path);
       }
     }
-    const Certificates issuers =
-        get_value(parse_certificates(authority.get_certificate(), "authority"));
+    const Certificates parsed = get_value(parse_certificates(
+        authority.get_certificate() + "\n" + pem, "the certificates of " + name));
     std::vector<std::string> certificates;
-    for (const fs::path& path : earlier_paths) {
-      if (!fs::is_regular_file(path) || fs::is_empty(path)) {
-        continue;
-      }
-      for (const auto& certificate :
-           get_value(parse_certificates(read_text_file(path), path.native()))) {
-        // The directory may have belonged to another authority before.
-        if (X509_check_ca(certificate.get()) == 0 &&
-            is_issued_by(certificate.get(), issuers.front().get())) {
-          certificates.push_back(write_pem(
-              [&](BIO* stream) { return PEM_write_bio_X509(stream, certificate.get()); }));
-        }
+    for (const auto& certificate : parsed) {
+      // The directory may have belonged to another authority before.
+      if (X509_check_ca(certificate.get()) == 0 &&
+          is_issued_by(certificate.get(), parsed.front().get())) {
+        certificates.push_back(
+            write_pem([&](BIO* stream) { return PEM_write_bio_X509(stream, certificate.get()); }));
       }
     }
     const fs::path issued = directory_ / target / kCredentialNames.certificate;
@@ -375,6 +387,7 @@ class RevokeCommand final : public CertCommand {
   }
 
   std::vector<std::string> targets_;
+  std::vector<std::string> incomplete_names_;
 };
 
 }  // namespace
