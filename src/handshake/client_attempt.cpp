@@ -13,7 +13,7 @@ constexpr Duration kMaxTimeout = 300ms;
 // If a server has answered, lost fragments may mean that the handshakes of many senders overload
 // its link. Their interval then grows fourfold, and the timeouts in between send only headers.
 constexpr Duration kMaxFragmentInterval = 5s;
-constexpr unsigned kTimeoutsBeforeBackoff = 2;
+constexpr unsigned kTimeoutsBeforeBackoff = 3;
 // A full receiver spends its time on handshakes only if the waiting senders rarely ask again.
 constexpr Duration kFullServerTimeout = 800ms;
 // Covers the receiver's TLS work and its read of the receipt store.
@@ -133,7 +133,7 @@ void ClientAttempt::handle_retry(Instant now, const HandshakePacket& packet, Ins
   if (is_new_token) {
     route.next_fragment_index = 0;
     route.is_packet_due = true;
-  } else if (!std::exchange(is_server_full_, true)) {
+  } else if (!is_backing_off_ && !std::exchange(is_server_full_, true)) {
     const double factor = 1 - random_->draw_fraction() / 2;
     timeout_time_ =
         std::max(timeout_time_, now + from_seconds(to_seconds(kFullServerTimeout) * factor));
