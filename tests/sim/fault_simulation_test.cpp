@@ -5,7 +5,7 @@
 namespace pullwire::sim {
 namespace {
 
-constexpr std::uint64_t kSeedsPerTest = 50;
+constexpr std::uint64_t kSeedsPerTest = 10;
 
 /// The parameter is the first of kSeedsPerTest seeds.
 class QuickSeedsTest : public testing::TestWithParam<std::uint64_t> {};
@@ -17,7 +17,7 @@ TEST_P(QuickSeedsTest, KeepEveryGuarantee) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Ranges, QuickSeedsTest,
-                         testing::Range<std::uint64_t>(1, 6 * kSeedsPerTest, kSeedsPerTest),
+                         testing::Range<std::uint64_t>(1, 30 * kSeedsPerTest, kSeedsPerTest),
                          testing::PrintToStringParamName());
 
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
