@@ -204,7 +204,12 @@ constexpr sql::Dialect kDialect{
           AND (holder.pid = ANY(pg_blocking_pids(waiter.pid))
                OR holder.backend_xid IN (SELECT xmax FROM pullwire_rows WHERE key = ANY($6))))
       SELECT pg_terminate_backend(pid) FROM holders)",
-    .assume_login_role = "SELECT set_config('role', 'none', true)"};
+    .assume_login_role = "SELECT set_config('role', 'none', true)",
+    // The replay position is NULL only if the server has started without recovery.
+    .read_lineage = R"(
+      SELECT hashtextextended(concat_ws(' ', pg_last_wal_replay_lsn(),
+        left(pg_walfile_name(pg_current_wal_lsn()), 8), pg_relation_filenode('pullwire_rows'),
+        (SELECT oid FROM pg_database WHERE datname = current_database())), 0))"};
 
 /// $1 is 1 to limit the settings to the transaction. With the TCP timeouts, the server frees the
 /// locks of a client that has vanished within seconds, not two hours.

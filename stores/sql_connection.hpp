@@ -99,6 +99,8 @@ struct Dialect {
   const char* terminate_blockers;
   /// Makes the following statements of the call run as the user who logged in.
   const char* assume_login_role;
+  /// Returns the value of `ReceiptTransaction::read_lineage`. May be null.
+  const char* read_lineage;
 };
 
 enum class ConnectionPurpose : std::uint8_t {

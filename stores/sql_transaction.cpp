@@ -126,6 +126,14 @@ Result<std::vector<std::vector<StoredRow>>> RowTransaction::list_rows(
   return stored;
 }
 
+Result<std::uint64_t> RowTransaction::read_lineage() {
+  if (dialect_.read_lineage == nullptr) {
+    return 0;
+  }
+  auto rows = run_query({dialect_.read_lineage});
+  return rows ? Result(take_integer(rows->at(0), 0)) : rows.error();
+}
+
 Status RowTransaction::write_rows(std::vector<StoredRow> rows) {
   Statement insertion{dialect_.insert_rows};
   Statement update{dialect_.update_rows};

@@ -19,6 +19,7 @@ class RowTransaction : public ReceiptTransaction {
   Status write_rows(std::vector<StoredRow> rows) override;
   Status commit() override;
   std::uint64_t get_incarnation() const override { return incarnation_; }
+  Result<std::uint64_t> read_lineage() override;
   /// Needs the tables of schema version 1.
   Result<std::vector<LegacyReceipt>> take_legacy_receipts(
       std::span<const std::string> sender_names, std::span<const StreamId> stream_ids) override;

@@ -20,6 +20,7 @@ struct SenderDescription {
   std::uint32_t name_index = 0;
   std::uint64_t send_buffer = 0;
   bool is_durable = false;
+  bool has_outbox_name = false;
 };
 
 /// Times are since t=0.

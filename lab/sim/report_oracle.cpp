@@ -48,6 +48,10 @@ bool ReportOracle::is_store_intact(std::uint32_t aggregator, Duration time) cons
 
 bool ReportOracle::is_older(const Sender& sender, Tag tag, Duration time) const {
   const MessageHistory& missing = log_.messages[tag];
+  // Only an unnamed outbox cannot tell a copy that has diverged from another program.
+  if (sender.description.has_outbox_name && sender.outbox.start_count <= kListedStartCount) {
+    return true;
+  }
   const Duration stream_time = stream_times_.at(missing.id.stream_id);
   bool is_after_all = true;
   for (const auto& [other_tag, entry] : sender.outbox.messages) {
@@ -95,7 +99,12 @@ void ReportOracle::record_acceptance(Tag tag) {
 }
 
 void ReportOracle::record_outcome(std::uint32_t sender, Tag tag) {
-  senders_[sender].outbox.messages.at(tag).has_outcome = true;
+  OutboxModel& outbox = senders_[sender].outbox;
+  OutboxModel::Message& message = outbox.messages.at(tag);
+  if (!std::exchange(message.has_outcome, true) &&
+      environment_.get_elapsed() > senders_[sender].start_time) {
+    message.start_index = outbox.start_count;
+  }
 }
 
 std::map<std::uint64_t, Tag> ReportOracle::list_batches(std::uint32_t sender) const {
@@ -229,11 +238,13 @@ std::optional<std::string> ReportOracle::find_missing_report(std::uint32_t sende
   }
   // A rollback of the store may remove the evidence, or the report.
   for (const auto& [aggregator, missing] : state.missing_messages) {
-    // A copy that has had the report may settle what both have, which hides the older messages.
+    // An unnamed copy that has had the report may settle what both have, which hides the older
+    // messages.
     bool is_reported = false;
     for (std::uint32_t other = 0; other < senders_.size(); ++other) {
       is_reported |=
           senders_[other].description.name_index == name_index &&
+          (other == sender || !state.description.has_outbox_name) &&
           has_time_since(sender_behind_times_, {other, aggregator},
                          other == sender ? state.rollback_time
                                          : *log_.messages[missing.first].first_handed_time);

@@ -10,7 +10,7 @@ namespace pullwire::sim {
 /// back.
 struct OutboxModel {
   struct Message {
-    /// The `start_count` of the process that accepted it.
+    /// The `start_count` of the process that accepted it, or that got its outcome.
     std::uint32_t start_index = 0;
     bool has_outcome = false;
   };

@@ -22,7 +22,8 @@ std::vector<SenderDescription> describe_senders(const WorldConfig& config) {
   std::vector<SenderDescription> senders;
   for (std::uint32_t gateway = 0; gateway < config.scenario.gateways.size(); ++gateway) {
     senders.push_back({get_name_index(config, gateway),
-                       get_max_pending_bytes(config.scenario, gateway), config.scenario.durable});
+                       get_max_pending_bytes(config.scenario, gateway), config.scenario.durable,
+                       !config.deployment.outbox_name.empty()});
   }
   return senders;
 }
@@ -192,7 +193,7 @@ void World::wait_for_sender_exit(std::uint32_t index) {
 void World::end_sender_suspend(std::uint32_t index) {
   senders_[index].get_host().get_process().end_suspend(false);
   // Its messages now seem to be younger than a receiver that started, with no receipts, meanwhile.
-  if (config_.has_clone_host && oracle_.has_lost_store()) {
+  if (config_.has_clone_host && oracle_.has_lost_store() && stores_.front() == nullptr) {
     oracle_.record_undetectable_rollback();
   }
 }

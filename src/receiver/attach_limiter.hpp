@@ -15,9 +15,13 @@ class AttachLimiter {
   /// Fails while the name's recent attaches have taken too much work.
   Status check_allowance(Instant now, const std::string& sender_name);
   void charge_attach(Instant now, const std::string& sender_name, std::size_t work);
+  /// Counts bytes that the name's streams have added to their receipt rows. Each attach may begin
+  /// another stream, so `check_allowance` also fails while those are too many.
+  void charge_row_growth(Instant now, const std::string& sender_name, std::int64_t bytes);
 
  private:
   std::map<std::string, DecayingSum> recent_work_;
+  std::map<std::string, DecayingSum> recent_growth_;
   Instant cleanup_time_ = Instant::min();
 };
 

@@ -22,6 +22,10 @@ constexpr Duration kContestPollInterval = 100ms;
 /// Exceeds a refused sender's backoff, since an attach tests more of the store than a probe does.
 constexpr Duration kStoreProbeInterval = 10s;
 
+auto get_token_suffix(auto& token) {
+  return std::span(token.bytes).template last<sizeof(UniqueId) / 2>();
+}
+
 Error make_live_owner_error() {
   return {ErrorCode::superseded, "another running sender with this outbox has the connection"};
 }
@@ -135,6 +139,10 @@ std::optional<AttachOperation> AttachQueue::prepare_operation(Instant now, const
   const AttachRequest& request = attach.request;
   AttachOperation operation{.key = key, .is_only_receiver = !context_.queue.is_store_shared()};
   ConnectionRecord* record = request.is_diagnostic ? nullptr : context_.find_record(key);
+  if (record != nullptr && record->has_ended() && record->is_writing()) {
+    // Its verdicts are about to become FencedVerdicts.
+    return std::nullopt;
+  }
   if (record != nullptr && !record->has_ended()) {
     record->get_attach_state().is_pending = true;
     if (!contest_connection(now, attach, *record)) {
@@ -164,40 +172,49 @@ std::optional<AttachOperation> AttachQueue::prepare_operation(Instant now, const
   }
   operation.request = request;
   operation.unlisted_message = attach.unlisted_message;
-  operation.random_id = context_.random.draw_value<UniqueId>();
+  operation.random_id = draw_token();
   if (attach.contest_mark && now >= attach.contest_time.value_or(now) + kContestTimeout) {
     operation.expired_contest_mark = attach.contest_mark;
   }
   return operation;
 }
 
-void AttachQueue::observe_incarnation(Instant now, std::uint64_t incarnation) {
-  if (std::exchange(incarnation_, incarnation).value_or(incarnation) != incarnation ||
-      incarnation_time_ == kNever) {
-    incarnation_time_ = now;
-  }
+UniqueId AttachQueue::draw_token() {
+  auto token = context_.random.draw_value<UniqueId>();
+  first_token_ = first_token_.value_or(token);
+  std::ranges::copy(get_token_suffix(*first_token_), get_token_suffix(token).begin());
+  return token;
 }
 
-std::unique_ptr<StoreRequest> AttachQueue::read_incarnation() {
-  is_request_out_ = true;
-  incarnation_time_ = kNever;
-  return make_store_request(check_ownerships, std::vector<CheckOperation>(1),
-                            [this](Instant time, const auto& /*operations*/, const auto& results) {
-                              is_request_out_ = false;
-                              if (results) {
-                                observe_incarnation(time, results->front().incarnation);
-                              }
-                            });
+AttachState::Succession AttachQueue::make_succession(const AttachRequest& request,
+                                                     AttachResult& result) const {
+  // A copy of a durable outbox may have attached since, and a restore of the store have removed
+  // every trace of that. Only a store that this process alone has had open rules it out.
+  const bool has_no_copy = !request.has_durable_outbox;
+  const bool is_exclusive = !context_.queue.is_store_shared();
+  const bool is_own_token =
+      request.owner_token && first_token_ &&
+      std::ranges::equal(get_token_suffix(*request.owner_token), get_token_suffix(*first_token_));
+  AttachState::Succession succession{request.owner_token};
+  if (has_no_copy || (is_exclusive && is_own_token)) {
+    succession.drained_sequences = std::move(result.drained_sequences);
+  }
+  if (result.is_first_owner && is_exclusive) {
+    succession.exclusive_since = incarnation_time_;
+  }
+  return succession;
+}
+
+void AttachQueue::observe_incarnation(Instant now, std::uint64_t incarnation) {
+  if (std::exchange(incarnation_, incarnation).value_or(incarnation) != incarnation) {
+    incarnation_time_ = now;
+  }
 }
 
 std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
   storage_health_.check_stall(now, context_.events);
   if (is_request_out_) {
     return nullptr;
-  }
-  // Other receivers' traces may be wiped from a shared store before this one's first attach.
-  if (!std::exchange(has_started_, true) && context_.queue.is_store_shared()) {
-    return read_incarnation();
   }
   run_timers(now);
   std::vector<AttachOperation> operations;
@@ -275,9 +292,13 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
     }
     record = &context_.replace_record(*attach.sender, operation.key, result.ownership);
     record->get_source().start_count = result.start_count;
-    record->get_attach_state().succession = {
-        request.owner_token, std::move(result.drained_sequences),
-        result.is_first_owner ? std::optional(incarnation_time_) : std::nullopt};
+    record->get_attach_state().succession = make_succession(request, result);
+    lineages_[result.ownership.incarnation] = result.lineage;
+    const auto previous = lineages_.find(result.previous_ownership.incarnation);
+    if (result.lineage != 0 && previous != lineages_.end() && previous->second == result.lineage &&
+        previous->first != result.ownership.incarnation && !result.pending_reports.receipts_lost) {
+      record->get_attach_state().restarted_ownership = result.previous_ownership;
+    }
   } else if (record == nullptr || !record->is_active()) {
     // A token that continues promises that its owner remembers every hand-over.
     return lost_error;

@@ -62,7 +62,9 @@ class AttachQueue {
   /// Returns nothing if the attach must wait, or was refused.
   std::optional<AttachOperation> prepare_operation(Instant now, const ConnectionKey& key,
                                                    Attach& attach);
-  std::unique_ptr<StoreRequest> read_incarnation();
+  UniqueId draw_token();
+  /// Returns what the store's record of the previous owner proves to the sender.
+  AttachState::Succession make_succession(const AttachRequest& request, AttachResult& result) const;
   void observe_incarnation(Instant now, std::uint64_t incarnation);
   void handle_result(Instant now, const AttachOperation& operation, Result<AttachResult> result);
   Result<AcceptedAttach> adopt_ownership(Instant now, const Attach& attach,
@@ -71,14 +73,17 @@ class AttachQueue {
   ShardContext& context_;
   AttachMap attaches_;
   bool is_request_out_ = false;
-  bool has_started_ = false;
   /// An attach may expire before the store's error arrives, which would then be reported nowhere.
   StorageHealth storage_health_;
   /// After a failure, when a transaction without attaches tests the store.
   Instant store_probe_time_ = kNever;
-  /// The store's latest incarnation, and since when it has lasted; kNever if that is unknown.
+  /// The store's latest incarnation, and since when it has lasted.
   std::optional<std::uint64_t> incarnation_;
   Instant incarnation_time_;
+  /// The `ReceiptTransaction::read_lineage` of each incarnation in which an attach was accepted.
+  std::map<std::uint64_t, std::uint64_t> lineages_;
+  /// Every owner token of this queue ends with the second half of its first.
+  std::optional<UniqueId> first_token_;
 };
 
 }  // namespace pullwire

@@ -93,6 +93,9 @@ void ConnectionAcceptor::start_attach(Instant now, ReceiverSession& session, Con
                                       std::span<const std::byte> request_bytes,
                                       const ReplyHandler& handler) {
   SenderRecord& sender = session.get_sender();
+  if (sender.row_growth > 0) {
+    limiter_.charge_row_growth(now, sender.name, std::exchange(sender.row_growth, 0));
+  }
   Status status = limiter_.check_allowance(now, sender.name);
   Result<AttachRequest> request = status ? decode_attach_request(request_bytes) : status.error();
   if (status) {
@@ -177,6 +180,7 @@ Result<AttachReply> ConnectionAcceptor::add_connection(Instant now, ReceiverSess
   accepted.record->add_identity(now, session->get_peer_identity().shared_from_this());
   ReceiverConnection& connection = session->add_connection(
       std::make_unique<ReceiverConnection>(now, context_, *session, id, request, accepted));
+  accepted.record->adopt_fenced_verdicts(now);
   accepted.reply.is_open = connection.make_window(now).is_open;
   context_.events.push_back({EventKind::connected, sender.name});
   return std::move(accepted.reply);

@@ -1,6 +1,7 @@
 #include "receiver/connection_record.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/check.hpp"
@@ -108,11 +109,47 @@ std::optional<IntervalSet> ConnectionRecord::adopt_streams(const AttachRequest& 
   return done;
 }
 
+void ConnectionRecord::keep_fenced_write(Instant now, const StreamWrite& write) {
+  context_.fenced_verdicts.add_write(now, source_.key, source_.ownership, write);
+  if (ConnectionRecord* successor = context_.find_record(source_.key)) {
+    successor->adopt_fenced_verdicts(now);
+  }
+}
+
+void ConnectionRecord::adopt_fenced_verdicts(Instant now) {
+  if (!is_active() || connection_ == nullptr || !attach_state_.restarted_ownership) {
+    return;
+  }
+  auto entries =
+      context_.fenced_verdicts.take_entries(source_.key, *attach_state_.restarted_ownership);
+  if (entries.empty()) {
+    return;
+  }
+  // The messages may have arrived again. One that the application holds again gets its new verdict.
+  drop_queue(now);
+  IntervalSet adopted;
+  for (auto& [stream_id, run, tag] : entries) {
+    const std::uint64_t sequence = run.sequences.begin;
+    StreamRecord& stream = streams_.find_stream(sequence);
+    if (stream.write.stream_id == stream_id && !stream.decided.contains(sequence) &&
+        !stream.outstanding.contains(sequence)) {
+      adopted.insert_value(sequence);
+      stream.outstanding.insert_value(sequence);
+      add_entry(stream, std::move(run), tag);
+    }
+  }
+  // The highest first, or skipping one would queue the next.
+  for (const Interval& range : std::views::reverse(adopted)) {
+    connection_->skip_messages(range);
+  }
+}
+
 std::optional<UnlistedMessage> ConnectionRecord::find_unlisted_message(
     const AttachRequest& request) const {
   std::optional<UnlistedMessage> message;
   for (const auto& [id, stream] : streams_.get_streams()) {
-    std::uint64_t end = stream.outstanding.empty() ? 0 : stream.outstanding.back().end;
+    const IntervalSet handed = stream.outstanding.subtract(stream.skipped);
+    std::uint64_t end = handed.empty() ? 0 : handed.back().end;
     if (const auto next = dropped_.lower_bound({id, kMaxCounter});
         next != dropped_.lower_bound({id, end})) {
       end = std::prev(next)->first.sequence + 1;
@@ -153,6 +190,7 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
 void ConnectionRecord::add_verdict(OutcomeRun run) {
   StreamRecord& stream = streams_.find_stream(run.sequences.begin);
   stream.outstanding.insert(run.sequences);
+  stream.skipped.insert(run.sequences);
   add_entry(stream, std::move(run), std::nullopt);
 }
 
@@ -223,6 +261,9 @@ void ConnectionRecord::cancel_delivery(std::unique_ptr<Delivery> delivery) {
   // The store may hold an earlier verdict of a message that was handed over.
   audit_delivery(context_.audit, *delivery,
                  may_be_handed_over ? Outcome::unknown : Outcome::not_delivered);
+  if (delivery->retry.delivery_count == 0) {
+    stream.skipped.insert(get_sequences(*delivery));
+  }
   add_entry(stream, {get_sequences(*delivery), verdict}, std::nullopt);
   free_delivery(std::move(delivery));
 }
@@ -260,6 +301,12 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
   // The application has acted on the message, even if its receipt can no longer be stored.
   audit_delivery(context_.audit, *delivery, get_settled_outcome(*delivery));
   if (!is_active()) {
+    if (delivery->settlement == Settlement::needs_receipt) {
+      const OutcomeRun run{get_sequences(*delivery), delivery->verdict, delivery->rejection_code,
+                           delivery->rejection_reason, delivery->reply};
+      keep_fenced_write(now,
+                        {.stream_id = delivery->id.stream_id, .entries = {{run, delivery->tag}}});
+    }
     if (delivery->is_at_delivery_limit) {
       context_.queue.remove_blocker(source_, delivery->retry.ticket);
     }
@@ -595,6 +642,9 @@ void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation
   }
   if (result.is_fenced || operation.drained_sequences) {
     handle_end(now);
+  }
+  for (std::size_t index = 0; result.is_fenced && index < operation.streams.size(); ++index) {
+    keep_fenced_write(now, operation.streams[index]);
   }
   for (const std::uint64_t ticket : std::exchange(written_blocker_tickets_, {})) {
     context_.queue.remove_blocker(source_, ticket);

@@ -48,6 +48,8 @@ struct AttachState {
   /// Whether an attach of the connection waits or is at the store.
   bool is_pending = false;
   TagState tags;
+  /// The ownership before this one, if only a clean restart of the store has ended it.
+  std::optional<Ownership> restarted_ownership;
 };
 
 /// Deliveries share its ownership, so it may be destroyed on any thread, and after its shard.
@@ -81,6 +83,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// was rolled back.
   std::optional<IntervalSet> adopt_streams(const AttachRequest& request,
                                            std::vector<OutcomeRun>& outcomes);
+  /// While a sender is attached, stores the FencedVerdicts of `AttachState::restarted_ownership`.
+  void adopt_fenced_verdicts(Instant now);
   /// Call `drop_queue` first.
   std::optional<UnlistedMessage> find_unlisted_message(const AttachRequest& request) const;
   std::size_t count_streams() const { return streams_.get_streams().size(); }
@@ -146,6 +150,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
 
   void add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
   void schedule_write();
+  void keep_fenced_write(Instant now, const StreamWrite& write);
   void cancel_queued_deliveries();
   void cancel_delivery(std::unique_ptr<Delivery> delivery);
   void begin_requested_drain();

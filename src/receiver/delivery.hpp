@@ -25,6 +25,8 @@ struct DeliverySource {
   const std::uint32_t shard_index = 0;
   /// Until when the sender cannot have moved to a receiver with another store.
   std::atomic<Instant> lease_expiry = kNever;
+  /// The same for a sender without alternatives, whose `lease_expiry` is kNever.
+  std::atomic<Instant> address_lease_expiry = kNever;
   /// The host's suspended time at the latest attach. Any later suspension ends the lease.
   std::atomic<Duration> suspended_time{};
   /// A message of an earlier generation is discarded when it is released.

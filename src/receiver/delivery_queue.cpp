@@ -127,9 +127,9 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
     // The sender may have moved during a pause of this call, while the shard renewed the lease.
     delivery.is_redelivered |= needs_check && now > delivery.check_time + kReceiverLease &&
                                delivery.source->lease_expiry.load() != kNever;
-    delivery.is_redelivered |= delivery.retry.delivery_count++ != 0 ||
-                               now > delivery.source->lease_expiry.load() ||
-                               was_suspended(*delivery.source);
+    delivery.is_redelivered |=
+        delivery.retry.delivery_count++ != 0 || now > delivery.source->lease_expiry.load() ||
+        now > delivery.source->address_lease_expiry.load() || was_suspended(*delivery.source);
     delivery.is_redelivered |=
         delivery.has_increasing_tag && delivery.source->foreign_tags.contains(delivery.tag);
     delivery.check_round = 0;

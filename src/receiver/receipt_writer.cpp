@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "receiver/connection_record.hpp"
+#include "receiver/sender_record.hpp"
 
 namespace pullwire {
 
@@ -49,6 +50,7 @@ std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::vect
           return;
         }
         for (std::size_t index = 0; index < written.size(); ++index) {
+          written_records_[index]->get_sender().row_growth += (*results)[index].row_growth;
           written_records_[index]->finish_write(time, written[index], (*results)[index]);
         }
         written_records_.clear();

@@ -33,6 +33,7 @@ ReceiverConnection::ReceiverConnection(Instant now, ShardContext& context, Recei
   // The sender's outbox may not have synced the outcomes that it confirms.
   record_->set_completed_sequence(0);
   record_->get_source().lease_expiry = request.has_alternatives ? now : kNever;
+  record_->get_source().address_lease_expiry = now + kSingleAddressLeaseMargin;
   record_->get_source().suspended_time = context.queue.get_suspended_time();
   for (OutcomeRun& run : accepted.outcomes) {
     append_outcome(std::move(run));
@@ -164,10 +165,17 @@ Status ReceiverConnection::handle_data(Instant now, const DataFrame& frame) {
 
 void ReceiverConnection::extend_lease(Instant expiry) {
   record_->observe_sender(expiry - kReceiverLease);
-  std::atomic<Instant>& lease_expiry = record_->get_source().lease_expiry;
-  if (expiry > lease_expiry.load(std::memory_order_relaxed)) {
-    lease_expiry.store(expiry, std::memory_order_relaxed);
-  }
+  const auto raise_expiry = [](std::atomic<Instant>& lease_expiry, Instant time) {
+    if (time > lease_expiry.load(std::memory_order_relaxed)) {
+      lease_expiry.store(time, std::memory_order_relaxed);
+    }
+  };
+  raise_expiry(record_->get_source().lease_expiry, expiry);
+  // After a step of either clock, `expiry` is in the past for the rest of the session.
+  constexpr Duration kMaxLeaseLag = 400ms;
+  raise_expiry(
+      record_->get_source().address_lease_expiry,
+      std::max(expiry, session_.get_receive_time() - kMaxLeaseLag) + kSingleAddressLeaseMargin);
 }
 
 void ReceiverConnection::handle_detach(Instant now, const Error& error) {

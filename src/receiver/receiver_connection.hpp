@@ -46,6 +46,8 @@ class ReceiverConnection {
   /// Has the sender transmit `sequences` again, which were complete and have been dropped.
   void pull_again(Instant now, const IntervalSet& sequences);
   void deliver_complete_messages() { reassembly_.deliver_complete_messages(); }
+  /// Takes `sequences` for received, because they have verdicts.
+  void skip_messages(SequenceRange sequences) { reassembly_.skip_messages(sequences); }
   /// Drops all incomplete messages; a live sender sends them again.
   void revoke_window(Instant now);
   /// Returns the window, which the sender is about to be told.

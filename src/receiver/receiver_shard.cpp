@@ -201,10 +201,15 @@ void ReceiverShard::run_checks(Instant now) {
       }
       return false;
     }
+    // The next attach waits for its verdicts.
+    if (record.is_writing()) {
+      return false;
+    }
     --record.get_sender().use_count;
     record.get_sender().active_time = now;
     return true;
   });
+  context_->fenced_verdicts.remove_expired_entries(now);
   std::erase_if(context_->senders, [&](const auto& entry) {
     const SenderRecord& sender = entry.second;
     return sender.sessions.empty() && now > sender.active_time + kSenderRetention &&
@@ -388,7 +393,7 @@ bool ReceiverShard::has_finished_writes() const {
 void ReceiverShard::close(Instant now, TransmitQueue& output) {
   context_->is_draining = true;
   sessions_->check_sessions(now, [](ReceiverSession& /*session*/) {
-    return Error{ErrorCode::closed, "the receiver closed"};
+    return Error{ErrorCode::closed, kReceiverClosedText};
   });
   sessions_->take_close_packets(output);
 }

@@ -34,6 +34,8 @@ struct SenderRecord {
   std::vector<LimitWaiter> limit_waiters;
   /// Verdicts that wait for the store, and have no memory charge.
   std::size_t unstored_entry_count = 0;
+  /// The sum of `WriteResult::row_growth` that the AttachLimiter has not been charged.
+  std::int64_t row_growth = 0;
   Instant active_time;
 
   /// Link credit that was granted, less what its arrivals have earned.

@@ -9,6 +9,7 @@
 #include "handshake/session_reset.hpp"
 #include "receiver/connection_record.hpp"
 #include "receiver/delivery_queue.hpp"
+#include "receiver/fenced_verdicts.hpp"
 #include "receiver/receipt_writer.hpp"
 #include "receiver/report_tracker.hpp"
 #include "receiver/sender_record.hpp"
@@ -69,6 +70,7 @@ struct ShardContext {
   AuditSink* audit = nullptr;
   ReceiptWriter receipt_writer;
   TagWriter tag_writer{*this};
+  FencedVerdicts fenced_verdicts;
   ReportTracker reports{[this](const std::string& sender_name) {
                           return select_shard(sender_name, budget.get_config().shard_count) ==
                                  shard_index;

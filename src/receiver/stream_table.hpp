@@ -22,6 +22,8 @@ struct StreamRecord {
   /// Those of `outstanding` that the sender has cancelled, and which of them it has flagged.
   IntervalSet cancelled;
   IntervalSet cancelled_with_flag;
+  /// Those of `outstanding` that have got a verdict without a hand-over.
+  IntervalSet skipped;
   /// The highest tag of the messages that were queued.
   std::uint64_t max_tag = 0;
   /// The next write. The store has every verdict below its `min_watermark`.
@@ -31,6 +33,7 @@ struct StreamRecord {
 
   void remove_outstanding(SequenceRange range) {
     outstanding.erase(range);
+    skipped.erase(range);
     if (!cancelled.empty()) {
       cancelled.erase(range);
       cancelled_with_flag.erase(range);

@@ -90,6 +90,8 @@ class SenderConnection {
   Instant attach_time_;
   /// No receiver with another store may get a message before this.
   Instant failover_time_;
+  /// The same without alternatives, while the previous receiver may have messages in its queue.
+  Instant address_move_time_;
   /// The end of the pause that `failover_time_` imposes on this attachment.
   Instant resume_time_;
   FailoverDetector failover_detector_;

@@ -23,6 +23,8 @@ inline constexpr std::uint64_t kMaxCancelledMessages = 256;
 inline constexpr std::size_t kMaxSessionConnections = 256;
 inline constexpr std::size_t kMaxAttachStreams = 1024;
 inline constexpr std::size_t kMaxErrorTextSize = 512;
+/// The text of the close frame of a receiver that will hand nothing more over.
+inline constexpr const char* kReceiverClosedText = "the receiver closed";
 
 /// A sender with no traffic probes each path this often.
 inline constexpr Duration kKeepAliveInterval = 5s;
@@ -43,6 +45,8 @@ inline constexpr Duration kTakeoverDelay = 300ms;
 /// for kReceiverLease that it is the only one.
 inline constexpr Duration kReceiverLease = 400ms;
 inline constexpr Duration kFailoverQuietTime = 500ms;
+/// Both are this much longer for a sender with one address, which seldom moves to another receiver.
+inline constexpr Duration kSingleAddressLeaseMargin = 1600ms;
 
 /// Returns how long a receiver may hold back a packet acknowledgement.
 constexpr Duration get_max_ack_delay(Duration round_trip_time) {

@@ -26,12 +26,12 @@ class RestartTest : public testing::Test {
   }
 
   /// Expects each of 30 messages once and in order, from three receivers in turn.
-  void consume_across_drains() {
+  void consume_across_drains(bool may_be_flagged = false) {
     for (std::uint64_t tag = 0; tag < 30; ++tag) {
       send_message(*connection_, tag, 20_KiB);
     }
     for (std::uint64_t tag = 0; tag < 30; tag += 10) {
-      consume_messages(*receiver_, tag, tag + 10);
+      consume_messages(*receiver_, tag, tag + 10, may_be_flagged && tag != 0);
       ASSERT_THAT(receiver_->close(kTestTimeout), IsOk());
       start_receiver();
     }
@@ -82,13 +82,15 @@ TEST_F(RestartTest, SenderRecoversMessagesAndUnacknowledgedOutcomes) {
   EXPECT_TRUE(recovered.redelivered());
   EXPECT_TRUE(has_expected_payload(recovered));
   recovered.consume();
-  // The outbox has the token of the receiver that drained, so no copy can have sent it elsewhere.
-  consume_messages(*receiver_, 3, 4);
-  expect_delivered(*sender_, 2);
+  // A copy of the outbox may have sent what was stored before the attach, but nothing later.
+  consume_messages(*receiver_, 3, 4, true);
+  send_message(*connection_, 4);
+  consume_messages(*receiver_, 4, 5);
+  expect_delivered(*sender_, 3);
 }
 
-TEST_F(RestartTest, DrainedReceiverRestartsWithoutARepeatOrAFlag) {
-  consume_across_drains();
+TEST_F(RestartTest, DrainedReceiverRestartsWithoutARepeat) {
+  consume_across_drains(true);
 }
 
 TEST_F(RestartTest, DrainedReceiverFlagsNothingOfAnOutboxInMemory) {

@@ -6,7 +6,11 @@ namespace {
 
 class DrainRecordTest : public CloneTest, public testing::WithParamInterface<ReceiptMode> {
  protected:
-  DrainRecordTest() { config_.receipt_mode = GetParam(); }
+  DrainRecordTest() {
+    config_.receipt_mode = GetParam();
+    // A drain record of another process does not count for an outbox that may have a copy.
+    config_.scenario.durable = false;
+  }
 
   /// The application has message 0, and message 1 is queued behind it.
   void hold_one_and_queue_one() {
@@ -81,6 +85,26 @@ TEST_P(DrainRecordTest, RecordThatARollbackBringsBackIsVoid) {
   world_->start_receiver(kPrimary);
   world_->finish_work(5s);
   EXPECT_EQ(get_messages()[0].flagged_count, 1U);
+}
+
+TEST_P(DrainRecordTest, DurableOutboxTrustsOnlyAStoreThatOneProcessHasHadOpen) {
+  config_.scenario.durable = true;
+  start_world();
+  isolate_pairs({{kOriginal, kPrimary}});
+  send_and_wait();
+  world_->run_for(35s);
+  isolate_pairs({});
+  expect_all_delivered_once(20s);
+  EXPECT_EQ(get_messages()[0].flagged_count, GetParam() == ReceiptMode::directory ? 0U : 1U);
+
+  get_receiver().get_host().begin_drain(10s);
+  world_->run_for(200ms);
+  send_and_wait();
+  world_->start_receiver(kPrimary);
+  expect_all_delivered_once(10s);
+  send_and_wait();
+  EXPECT_EQ(get_messages()[1].flagged_count, 1U);
+  EXPECT_EQ(get_messages()[2].flagged_count, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Stores, DrainRecordTest,

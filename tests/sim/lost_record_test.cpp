@@ -104,6 +104,75 @@ TEST_F(LostRecordTest, LossOfAReceiptFromManyStartsLaterIsReported) {
   EXPECT_EQ(get_sender().get_lost_ranges()[0].stream_id, get_messages()[0].id.stream_id);
 }
 
+/// The parameter is the time from the restart of the database to the application's verdicts.
+class DatabaseRestartTest : public StandbyTest, public testing::WithParamInterface<Duration> {
+ protected:
+  /// Returns the number of hand-overs of three messages.
+  std::uint32_t settle_across(const Callback& restart_database) {
+    config_.scenario.aggregators.standby = false;
+    start_world();
+    access_primary().is_settling = false;
+    send_messages(kOriginal, 3, 100);
+    world_->run_for(200ms);
+    access_primary().is_receiving = false;
+    restart_database();
+    world_->run_for(GetParam());
+    access_primary().is_settling = true;
+    world_->run_for(10ms);
+    access_primary().is_receiving = true;
+    world_->finish_work(5s);
+    std::uint32_t handed_count = 0;
+    for (const MessageHistory& message : get_messages()) {
+      handed_count += message.handed_count;
+    }
+    return handed_count;
+  }
+};
+
+TEST_P(DatabaseRestartTest, VerdictsOutlastACleanRestart) {
+  EXPECT_EQ(settle_across([&] { get_database().restart(); }), 3U);
+}
+
+TEST_P(DatabaseRestartTest, VerdictsDoNotOutlastARestore) {
+  EXPECT_EQ(settle_across([&] { world_->restore_database(0, get_database().take_backup()); }), 6U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, DatabaseRestartTest, testing::Values(0s, 200ms, 2s));
+
+TEST_F(LostRecordTest, StartsThatEachLeaveRejectionsAreThrottled) {
+  config_.scenario.aggregators.standby = false;
+  config_.scenario.durable = false;
+  config_.receipt_mode = ReceiptMode::memory;
+  start_world();
+  access_primary().reject_fraction = 1;
+  const auto is_refused = [&] {
+    return get_sender().get_event_count(EventKind::connect_failed) != 0;
+  };
+  std::uint64_t reason_bytes = 0;
+  while (reason_bytes < 12'000'000 && !is_refused()) {
+    restart_original();
+    send_messages(kOriginal, 128, 1);
+    world_->run_for(300ms);
+    reason_bytes += 128 * kMaxReasonSize / 2;
+  }
+  EXPECT_TRUE(is_refused());
+  EXPECT_GT(reason_bytes, 6'000'000U);
+}
+
+TEST_F(LostRecordTest, UnstoredCancellationDoesNotMakeAnOutboxBehind) {
+  config_.scenario.aggregators.standby = false;
+  config_.scenario.durable = false;
+  start_world();
+  get_database().set_faults({.rollback = 1});
+  get_sender().send_message({.size = 1, .lifetime = 0s});
+  world_->run_for(200ms);
+  restart_original();
+  world_->run_for(1s);
+  get_database().set_faults({});
+  deliver_message(kOriginal);
+  EXPECT_EQ(count_behind_reports(kOriginal), 0U);
+}
+
 TEST_F(LostRecordTest, WipedStoreLearnsOfEveryGap) {
   config_.scenario.aggregators.standby = false;
   config_.scenario.durable = false;
@@ -126,6 +195,51 @@ TEST_F(LostRecordTest, WipedStoreLearnsOfEveryGap) {
   EXPECT_EQ(get_sender().get_lost_ranges().size(), 8500U);
   access_primary().is_receiving = true;
   send_messages(kOriginal, 1, 100);
+}
+
+TEST_F(LostRecordTest, DrainRecordFromASnapshotDoesNotHideWhatACopyDelivered) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  get_receiver().get_host().begin_drain(10s);
+  world_->run_for(200ms);
+  RowMap snapshot = get_database().take_backup();
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->start_receiver(kPrimary);
+  send_and_wait();
+  start_clone();
+  run_until([&] { return count_delivered() == 1; });
+  world_->kill_sender(kClone);
+  world_->restore_database(0, std::move(snapshot), false);
+  isolate_pairs({});
+  run_until([&] { return get_messages()[0].handed_count == 2; });
+  EXPECT_EQ(get_messages()[0].flagged_count, 2U);
+}
+
+TEST_F(LostRecordTest, QueueOfASilentSenderWithOneAddressIsFlagged) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  access_primary().is_receiving = false;
+  send_and_wait();
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->run_for(2050ms);
+  access_primary().is_receiving = true;
+  run_until([&] { return get_messages()[0].handed_count == 1; });
+  EXPECT_EQ(get_messages()[0].flagged_count, 1U);
+  isolate_pairs({});
+}
+
+TEST_F(LostRecordTest, SenderWithOneAddressWaitsOutTheLeaseBeforeAnotherStore) {
+  config_.scenario.aggregators.standby = false;
+  config_.receipt_mode = ReceiptMode::memory;
+  start_world();
+  access_primary().is_receiving = false;
+  send_and_wait();
+  world_->kill_receiver(kPrimary);
+  access_primary().is_receiving = true;
+  world_->start_receiver(kPrimary);
+  world_->run_for(2050ms);
+  EXPECT_EQ(get_messages()[0].handed_count, 0U);
+  world_->finish_work(1s);
 }
 
 }  // namespace

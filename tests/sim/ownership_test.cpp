@@ -14,7 +14,8 @@ class OwnershipStoreTest : public OwnershipTest, public testing::WithParamInterf
   void expect_flag_after_clone_and_crash() {
     get_receiver().access_behavior().is_settling = false;
     start_clone();
-    world_->run_for(2s);
+    // With receipts in memory the clone meets another store, and first waits out the lease.
+    world_->run_for(2s + (GetParam() == ReceiptMode::memory ? kSingleAddressLeaseMargin : 0s));
     ASSERT_EQ(get_messages().back().handed_count, 1U);
     world_->kill_sender(kClone);
     world_->kill_receiver(kPrimary);

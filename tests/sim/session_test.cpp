@@ -115,7 +115,7 @@ TEST_F(SharedSessionTest, TwentyConnectionsShareOneLossySessionAndScarceMemory) 
 }
 
 TEST_F(SharedSessionTest, ConnectionReturnsToItsRestartedMemberWithoutAFlag) {
-  config_.scenario.durable = true;
+  config_.scenario.durable = false;
   start_world();
   world_->kill_receiver(1);
   run_load_on_all(1s);
@@ -387,6 +387,8 @@ TEST_F(ResetTest, PathsToAnotherHostDoNotEndALossySession) {
 }
 
 TEST_F(ResetTest, RestartedReceiverIsReachedWithinAFewRoundTrips) {
+  // Another store would get the message only after the previous receiver's lease.
+  config_.receipt_mode = ReceiptMode::directory;
   add_gateways(1, {make_path(kRoundTripTime, 100), make_path(2 * kRoundTripTime, 100)});
   start_world();
   world_->kill_receiver(0);

@@ -141,6 +141,23 @@ TEST_F(KeptReceipts, MigratedStreamsBelongToTheConnectionThatListsThem) {
   EXPECT_THAT(other.attach(store_).positions, IsEmpty());
 }
 
+TEST(PostgresLineage, OutlastsOnlyACleanRestart) {
+  PostgresServer server;
+  const auto read_lineage = [&] {
+    const auto store =
+        require_value(postgres::open_receipt_store({server.get_connection_string()}));
+    return TestConnection().attach(*store).lineage;
+  };
+  const std::uint64_t lineage = read_lineage();
+  EXPECT_NE(lineage, 0U);
+  server.stop_server();
+  server.start_server();
+  EXPECT_EQ(read_lineage(), lineage);
+  server.crash_server();
+  server.start_server();
+  EXPECT_NE(read_lineage(), lineage);
+}
+
 std::shared_ptr<ReceiptStore> open_fixture(const SqliteBackend& backend, const std::string& name) {
   std::filesystem::copy_file(get_fixture_path(name), backend.get_path(),
                              std::filesystem::copy_options::overwrite_existing);

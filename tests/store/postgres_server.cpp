@@ -58,6 +58,11 @@ void PostgresServer::start_server(const std::string& listen_address) {
   }
 }
 
+void PostgresServer::stop_server() {
+  server_->send_signal(SIGINT);
+  server_->wait_for_exit();
+}
+
 void PostgresServer::crash_server() {
   server_->send_signal(SIGQUIT);
   server_->wait_for_exit();

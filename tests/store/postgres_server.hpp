@@ -27,6 +27,8 @@ class PostgresServer {
   void start_server(const std::string& listen_address = "");
   /// Ends the server without a checkpoint.
   void crash_server();
+  /// Ends it with a checkpoint.
+  void stop_server();
 
  private:
   TemporaryDirectory directory_;
