@@ -9,7 +9,7 @@
 any rate is known, so removing the floor would not suffice.
 
 **Fix.** After three periods of a second in which the application worked and its queue was never empty, its measured
-need replaces the floor. If the queue is eight times that and another sender waits, the end of the queue is dropped and
+need replaces the floor. If the queue has 1.75 s more and another sender waits, the end of the queue is dropped and
 comes again through the admission's round robin. Each connection keeps one turn. Reordering the queue was not built,
 since the other sender would still wait for admission.
 

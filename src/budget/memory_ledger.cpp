@@ -94,6 +94,8 @@ std::uint64_t MemoryLedger::measure_steady_need(Instant now, std::uint64_t fetch
     period_needs_.fill(kUnmeasuredBytes);
   } else if (period_.bytes != 0 && now >= period_.start_time + kMinFetchPeriod) {
     const double rate = static_cast<double>(period_.bytes) / to_seconds(now - period_.start_time);
+    std::shift_left(period_rates_.begin(), period_rates_.end(), 1);
+    period_rates_.back() = rate;
     std::shift_left(period_needs_.begin(), period_needs_.end(), 1);
     period_needs_.back() = std::max(kMinQueuedBatchCount * period_.max_update_bytes,
                                     static_cast<std::uint64_t>(rate * to_seconds(kTargetBacklog)));
@@ -117,6 +119,7 @@ void MemoryLedger::update_consumption(Instant now) {
   }
   const auto recent_need = static_cast<std::uint64_t>(fetch_rate_ * to_seconds(kTargetBacklog));
   queue_target_ = std::max(recent_need, measure_steady_need(now, fetched_bytes));
+  steady_rate_ = std::max(fetch_rate_, std::ranges::max(period_rates_));
   // The floor keeps admission going for an application whose rate is zero or not yet known.
   const std::uint64_t work_ahead = std::max(
       recent_need, std::min(budget_ / 16, queue_target_ + pools_.get_long_transfer_bytes()));

@@ -73,9 +73,11 @@ class MemoryLedger {
     return has_room_to_move(TransferClass::small, request.transfer_class, request.bytes);
   }
   bool has_room_to_move(TransferClass source, TransferClass pool, std::uint64_t bytes) const {
-    // Slow transfers, except a single one, leave room for a faster sender's largest message.
-    const std::uint64_t slow_bytes = pool == TransferClass::slow ? pools_.get_bytes(pool) : 0;
-    return (slow_bytes == 0 || slow_bytes + bytes + max_charge_ <= budget_) &&
+    // Slow transfers leave room for a faster sender's largest message, unless that is over a
+    // quarter of the budget: they would then hold each other up instead.
+    return (pool != TransferClass::slow || 4 * max_charge_ > budget_ ||
+            pools_.get_bytes(pool) + bytes + max_charge_ <= budget_ ||
+            pools_.get_bytes(pool) == 0) &&
            pools_.has_room(pool, bytes, budget_, source);
   }
   /// Returns what is left of a grant: `unused_bytes` of its reservation, and its pool's share.
@@ -92,9 +94,12 @@ class MemoryLedger {
   std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   /// Measures the application's rate, and sets the limit on admission from it.
   void update_consumption(Instant now);
-  /// Returns how many queued bytes the application needs ahead of it, or kUnmeasuredBytes unless it
-  /// has worked on a queue that was never empty for some seconds.
-  std::uint64_t get_queue_target() const { return queue_target_; }
+  /// Returns the queued bytes that the application needs ahead of it, plus `duration` of its work.
+  /// That is at least kUnmeasuredBytes unless it has worked on a queue that was never empty for
+  /// some seconds.
+  std::uint64_t get_queue_limit(Duration duration) const {
+    return queue_target_ + static_cast<std::uint64_t>(steady_rate_ * to_seconds(duration));
+  }
   /// Notes a sender name that holds no memory and waits for some.
   void report_excluded_sender(Instant now) { exclusion_time_ = now; }
   Instant get_exclusion_time() const { return exclusion_time_; }
@@ -125,6 +130,7 @@ class MemoryLedger {
   std::atomic<std::uint64_t> fetched_bytes_ = 0;
   std::atomic<bool> was_queue_empty_ = true;
   std::atomic<std::uint64_t> queue_target_ = kUnmeasuredBytes;
+  std::atomic<double> steady_rate_ = 0;
   std::atomic<Instant> exclusion_time_ = Instant::min();
   /// A period lasts a second, and until the application has fetched something. A pause of the
   /// application makes at most two of them look slow.
@@ -135,6 +141,7 @@ class MemoryLedger {
   };
   FetchPeriod period_;
   std::array<std::uint64_t, 3> period_needs_{kUnmeasuredBytes, kUnmeasuredBytes, kUnmeasuredBytes};
+  std::array<double, 3> period_rates_{};
   double fetch_rate_ = 0;
   Instant update_time_;
   Instant empty_time_;

@@ -40,11 +40,22 @@ bool Admission::fits_sender_limits(std::uint64_t charge) const {
     }
     earlier_charge += waiter.charge;
   }
-  const std::uint64_t quota = sender_.policy.memory_quota;
-  const std::uint64_t reserved_bytes = sender_.reserved_bytes + earlier_charge;
-  return (quota == 0 || reserved_bytes == 0 || reserved_bytes + charge <= quota) &&
-         sender_.incomplete_bytes + earlier_charge + charge <=
-             context_.memory.get_incomplete_limit();
+  const auto has_room = [&](std::uint64_t reserved_bytes, std::uint64_t kept_bytes,
+                            std::uint64_t bytes) {
+    const std::uint64_t quota = sender_.policy.memory_quota;
+    return (quota == 0 || reserved_bytes + kept_bytes == 0 ||
+            reserved_bytes + kept_bytes + bytes <= quota) &&
+           std::min(reserved_bytes, sender_.incomplete_bytes) + kept_bytes + bytes <=
+               context_.memory.get_incomplete_limit();
+  };
+  if (!has_room(sender_.reserved_bytes, 0, charge)) {
+    return false;
+  }
+  // A waiter then depends only on the messages from before its wait. The application may hold those
+  // for long, so one message at a time passes even a waiter that needs all the room.
+  return earlier_charge == 0 || has_room(sender_.passing_bytes, earlier_charge, charge) ||
+         (sender_.passing_bytes == 0 &&
+          !has_room(sender_.reserved_bytes, 0, sender_.limit_waiters.front().charge));
 }
 
 void Admission::remove_limit_waiter() {

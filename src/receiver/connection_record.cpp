@@ -17,6 +17,7 @@ constexpr std::size_t kMaxSpareDeliveryCount = 2048;
 constexpr std::uint64_t kReceiptCharge = 256;
 /// With four round trips, how long a sender has to answer after another program's start.
 constexpr Duration kSuccessorTimeout = 1s;
+constexpr Duration kMaxPullPause = 5s;
 
 bool is_cancelled(const Delivery& delivery) {
   return delivery.stream->cancelled.contains(delivery.id.sequence);
@@ -377,12 +378,23 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
     context_.has_queue_changed = true;
     return;
   }
-  // Nothing that is ordered behind it may stay in the queue.
-  evicted_.insert_value(delivery->id.sequence);
-  drop_queue(now);
-  context_.queue.remove_blocker(source_, delivery->retry.ticket);
-  discard_delivery(std::move(delivery));
+  if (delivery->is_ordered) {
+    drop_with_successors(now, std::move(delivery));
+  } else {
+    evict_delivery(std::move(delivery));
+  }
   begin_requested_drain();
+}
+
+void ConnectionRecord::drop_with_successors(Instant now, std::unique_ptr<Delivery> delivery) {
+  const std::uint64_t ticket = delivery->retry.ticket;
+  source_.may_have_dropped_messages = true;
+  context_.push_deliveries();
+  DeliveryList removed;
+  context_.queue.remove_selected(source_, select_ordered_after(ticket), removed);
+  context_.queue.remove_blocker(source_, ticket);
+  removed.push_back(std::move(delivery));
+  drop_queue_end(now, std::move(removed));
 }
 
 void ConnectionRecord::discard_delivery(std::unique_ptr<Delivery> delivery) {
@@ -397,6 +409,7 @@ void ConnectionRecord::free_delivery(std::unique_ptr<Delivery> delivery,
                                      std::uint64_t kept_charge) {
   const std::uint64_t charge = delivery->get_charge();
   sender_.reserved_bytes -= charge;
+  sender_.passing_bytes -= delivery->has_passed_waiter ? charge : 0;
   --context_.unsettled_count;
   context_.memory.release_fetched(charge - kept_charge);
   context_.buffer_pool.recycle_buffer(std::move(delivery->payload));
@@ -433,6 +446,9 @@ void ConnectionRecord::drop_queue(Instant now) {
 }
 
 void ConnectionRecord::pull_due_messages(Instant now) {
+  if (!evicted_head_ && now < next_pull_time_) {
+    return;
+  }
   // A pull restarts the partial messages behind the first evicted one, so one completes before it.
   const auto partial = connection_ != nullptr ? connection_->find_oldest_partial() : std::nullopt;
   if (partial && partial <= std::exchange(awaited_sequence_, partial).value_or(*partial)) {
@@ -453,6 +469,8 @@ void ConnectionRecord::pull_evicted_messages(Instant now, DeliveryList removed) 
     evict_delivery(std::move(delivery));
   }
   if (connection_ != nullptr && has_evicted_messages()) {
+    pull_time_ = now;
+    pulled_end_sequence_ = connection_->get_admitted_sequence();
     connection_->pull_again(now, evicted_);
   }
   evicted_.clear();
@@ -537,6 +555,12 @@ void ConnectionRecord::verify_identities(Instant now,
 
 void ConnectionRecord::run_timers(Instant now) {
   check_replaced_sender(now);
+  if (connection_ != nullptr && connection_->get_admitted_sequence() < pulled_end_sequence_) {
+    // Admission starts at the lowest sequence, so new messages get memory only between two pulls.
+    next_pull_time_ = now + std::min<Duration>(2 * (now - pull_time_), kMaxPullPause);
+  } else {
+    pulled_end_sequence_ = 0;
+  }
   if (now >= std::min(evicted_due_time_, evicted_head_ ? evicted_head_->due_time : kNever)) {
     pull_due_messages(now);
   }

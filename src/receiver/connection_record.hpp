@@ -165,6 +165,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void pull_evicted_messages(Instant now, DeliveryList removed);
   /// For a released delivery that has no verdict in the store.
   void finish_release(Instant now, std::unique_ptr<Delivery> delivery);
+  /// Drops a released ordered message, and the queued ones that are ordered behind it.
+  void drop_with_successors(Instant now, std::unique_ptr<Delivery> delivery);
   /// Returns the message to its sender's care.
   void discard_delivery(std::unique_ptr<Delivery> delivery);
   /// `kept_charge` bytes of its memory stay reserved.
@@ -192,6 +194,10 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   Instant evicted_due_time_ = kNever;
   /// The partial message whose completion the due evicted ones wait for.
   std::optional<std::uint64_t> awaited_sequence_;
+  /// When the latest pull began, and what had been admitted then; 0 once that is admitted again.
+  Instant pull_time_;
+  std::uint64_t pulled_end_sequence_ = 0;
+  Instant next_pull_time_ = Instant::min();
 
   /// The sender has durable outcomes below this.
   std::uint64_t completed_sequence_ = 0;

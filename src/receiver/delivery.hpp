@@ -102,6 +102,10 @@ struct Delivery {
   std::uint32_t generation = 0;
   /// Whether it has waited for its sender to answer after a start. It does so once per hand-over.
   bool has_waited_for_sender = false;
+  /// Whether it counts in `SenderRecord::passing_bytes`.
+  bool has_passed_waiter = false;
+  /// Whether the application has released it since it last arrived.
+  bool was_released = false;
   bool is_ordered = true;
   bool is_redelivered = false;
   /// Whether it is flagged if another stream has had its tag.

@@ -27,9 +27,9 @@ constexpr std::uint32_t kReportedDeliveryCount = 8;
 constexpr Duration kMaxReleaseDelay = 100 * 365 * 24h;
 /// Blocks every ordered message of a source.
 constexpr std::uint64_t kSourceBlockerTicket = 0;
-/// A queue of this many times `MemoryLedger::get_queue_target` is cut to the second multiple.
-constexpr std::uint64_t kExcessQueueFactor = 8;
-constexpr std::uint64_t kKeptQueueFactor = 2;
+/// A queue with this much more work than the application needs ahead is cut to the second time.
+constexpr Duration kExcessQueueTime = 1750ms;
+constexpr Duration kKeptQueueTime = 250ms;
 /// A sender that is excluded is reported at each check of its shard.
 constexpr Duration kExclusionReportLifetime = 250ms;
 
@@ -280,6 +280,7 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
       events_.push_back(make_failing_event(*delivery));
     }
   }
+  delivery->was_released = true;
   retry.first_release_time = std::min(retry.first_release_time, now);
   retry.due_time = now + std::clamp(delay.value_or(get_retry_delay(retry.failure_count)),
                                     Duration(), kMaxReleaseDelay);
@@ -392,12 +393,7 @@ void DeliveryQueue::remove_selected(DeliverySource& source, const DeliveryFilter
 void DeliveryQueue::remove_behind_evicted(const DeliverySource& source, std::uint64_t ticket,
                                           DeliveryList& removed) {
   const std::scoped_lock lock(mutex_);
-  take_selected(
-      source,
-      [&](const Delivery& delivery) {
-        return delivery.is_ordered && delivery.retry.ticket > ticket;
-      },
-      removed);
+  take_selected(source, select_ordered_after(ticket), removed);
   retries_.unblock_evicted(source, removed);
 }
 
@@ -428,8 +424,9 @@ void DeliveryQueue::remove_sources(const SourceSet& sources, DeliveryList& remov
 void DeliveryQueue::remove_excess(
     Instant now, const std::function<std::uint64_t(const Delivery&)>& get_kept_bytes,
     DeliveryList& removed) {
-  const std::uint64_t target = memory_.get_queue_target();
-  if (memory_.get_queued_bytes() <= kExcessQueueFactor * target) {
+  const std::uint64_t max_bytes = memory_.get_queue_limit(kExcessQueueTime);
+  const std::uint64_t kept_bytes = memory_.get_queue_limit(kKeptQueueTime);
+  if (memory_.get_queued_bytes() <= max_bytes) {
     return;
   }
   const std::scoped_lock lock(mutex_);
@@ -441,10 +438,9 @@ void DeliveryQueue::remove_excess(
     const auto [allowance, is_first] = allowances.try_emplace(delivery->source.get());
     if (is_first) {
       allowance->second = get_kept_bytes(*delivery);
-      has_waiting_sender |= bytes > kExcessQueueFactor * target;
+      has_waiting_sender |= bytes > max_bytes;
     }
-    if (bytes > kKeptQueueFactor * target && allowance->second == 0 &&
-        delivery->retry.delivery_count == 0) {
+    if (bytes > kept_bytes && allowance->second == 0 && delivery->retry.delivery_count == 0) {
       excess.push_back(&delivery);
     }
     allowance->second -= std::min(allowance->second, delivery->get_charge());

@@ -183,9 +183,9 @@ void RetrySchedule::take_delayed(DeliveryList taken, const DeliveryFilter& is_se
 
 void RetrySchedule::evict_deliveries(Instant now, const DeliveryFilter& is_selected,
                                      DeliveryList& removed) {
-  // A message that is due would be pulled again at once, and a busy application might never get it.
+  // A message that is due is pulled again at once, so each arrival must lead to a hand-over.
   const auto has_long_wait = [&](const Delivery& delivery) {
-    return delivery.retry.due_time > now &&
+    return (delivery.retry.due_time > now || delivery.was_released) &&
            delivery.retry.due_time - kMinEvictionWait > delivery.retry.first_release_time;
   };
   std::unordered_map<const DeliverySource*, std::uint64_t> first_tickets;

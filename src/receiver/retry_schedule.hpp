@@ -15,6 +15,12 @@ namespace pullwire {
 using SourceSet = std::set<const DeliverySource*>;
 using DeliveryFilter = std::function<bool(const Delivery&)>;
 
+inline DeliveryFilter select_ordered_after(std::uint64_t ticket) {
+  return [ticket](const Delivery& delivery) {
+    return delivery.is_ordered && delivery.retry.ticket > ticket;
+  };
+}
+
 /// Returns how long a message waits after its `failure_count`-th release.
 Duration get_retry_delay(std::uint32_t failure_count);
 
@@ -67,7 +73,7 @@ class RetrySchedule {
   std::uint64_t get_bytes() const { return bytes_; }
   /// Appends the delayed and parked messages of `sources` to `removed`.
   void remove_deliveries(const SourceSet& sources, DeliveryList& removed);
-  /// Of the messages that `is_selected`, appends those that are not due and have failed for
+  /// Of the messages that `is_selected`, appends those that have failed for
   /// long or will wait long, and those parked behind them. The position of the first evicted
   /// ordered message stays blocked until `unblock_evicted` or `remove_deliveries`.
   void evict_deliveries(Instant now, const DeliveryFilter& is_selected, DeliveryList& removed);

@@ -30,8 +30,10 @@ struct SenderRecord {
   /// All memory that its messages hold, and the part for those not yet in the delivery queue.
   std::uint64_t reserved_bytes = 0;
   std::uint64_t incomplete_bytes = 0;
-  /// Oldest first. Every connection leaves room in the name's limits for those ahead of it.
+  /// Oldest first.
   std::vector<LimitWaiter> limit_waiters;
+  /// The part of `reserved_bytes` that was admitted ahead of a waiter. It leaves room for them.
+  std::uint64_t passing_bytes = 0;
   /// Verdicts that wait for the store, and have no memory charge.
   std::size_t unstored_entry_count = 0;
   /// The sum of `WriteResult::row_growth` that the AttachLimiter has not been charged.

@@ -23,17 +23,31 @@ TEST_F(NarrowLinkTest, FleetThatWaitsForCreditKeepsItsReservations) {
 TEST_F(NarrowLinkTest, SlowTransfersLeaveRoomForALargestMessage) {
   add_gateways(4, {make_path(20ms, 0.4)});
   add_gateways(1, {make_path(20ms, 100)});
-  config_.scenario.aggregators.memory_budget_bytes = 2_MiB;
+  config_.scenario.aggregators.memory_budget_bytes = 4_MiB;
   config_.deployment.max_message_size = 1_MiB;
   start_world();
   for (std::size_t sender = 0; sender < 4; ++sender) {
-    send_messages(sender, 1, 800_KiB);
+    send_messages(sender, 1, 850_KiB);
   }
   world_->run_for(5s);
   send_messages(4, 1, 1_MiB);
   world_->run_for(2s);
   EXPECT_EQ(count_delivered(4), 1U);
   world_->run_for(30s);
+}
+
+TEST_F(NarrowLinkTest, SlowTransfersShareASmallBudget) {
+  add_gateways(1, {make_path(20ms, 0.4)});
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.scenario.aggregators.memory_budget_bytes = 2_MiB;
+  config_.deployment.max_message_size = 1_MiB;
+  start_world();
+  set_policy(1, {.rate_cap = 50'000});
+  send_messages(0, 1, 1_MiB);
+  world_->run_for(3s);
+  send_messages(1, 1, 200_KiB);
+  world_->run_for(8s);
+  EXPECT_EQ(count_delivered(1), 1U);
 }
 
 /// Two programs with one certificate and different outboxes.
@@ -113,10 +127,30 @@ TEST_F(SiblingTest, SilentProgramLosesItsTurnInTheQuota) {
   send_messages(kClone, 1, 100'000);
   world_->run_for(200ms);
   world_->kill_sender(kClone);
-  send_messages(kOriginal, 1, 1'000);
+  send_messages(kOriginal, 2, 1'000);
   world_->run_for(2s);
   EXPECT_EQ(get_messages().back().handed_count, 1U);
 }
+
+class QuotaWaiterTest : public SiblingTest, public testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(QuotaWaiterTest, WaiterBehindAHeldMessageStopsNoSmallerOnes) {
+  start_both_programs({.memory_quota = 100'000});
+  get_receiver().access_behavior().is_receiving = false;
+  get_sender().send_message({.size = 50'000, .is_ordered = false});
+  DeliveryList held = receive_deliveries(1);
+  get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 10ms};
+  send_messages(kClone, 1, GetParam());
+  world_->run_for(200ms);
+  send_messages(kOriginal, 1000, 2'000);
+  world_->run_for(2s);
+  EXPECT_GT(count_delivered(kOriginal), 20U);
+  release_delivery(held.at(0));
+  world_->run_for(1s);
+  EXPECT_EQ(count_delivered(kClone), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, QuotaWaiterTest, testing::Values(70'000, 200'000));
 
 TEST_F(SiblingTest, FailingMessageDoesNotKeepAnotherProgramOutOfTheQuota) {
   start_both_programs({.memory_quota = 200'000});
@@ -135,6 +169,17 @@ TEST_F(SiblingTest, FailingUnorderedMessagesDoNotFillTheQuotaOfTheirConnection) 
   release_delivery(receive_deliveries(1).at(0), 30s);
   send_messages(kOriginal, 1, 20'000);
   EXPECT_EQ(receive_tags(1), Tags{1});
+}
+
+TEST_F(SiblingTest, RetriesOfEvictedMessagesLeaveTimeForNewOnes) {
+  constexpr Tag kFailingCount = 400;
+  start_both_programs({.memory_quota = 10'000});
+  get_receiver().access_behavior().release_probability = 1;
+  for (Tag tag = 0; tag <= kFailingCount; ++tag) {
+    get_sender().send_message({.size = 1'000, .is_ordered = false});
+  }
+  world_->run_for(60s);
+  EXPECT_NE(get_messages().at(kFailingCount).handed_count, 0U);
 }
 
 class SiblingStartTest : public SiblingTest, public testing::WithParamInterface<ReceiptMode> {

@@ -107,5 +107,19 @@ TEST_F(ReleaseOrderTest, ReleasedMessageDoesNotWaitForALaterEvictedOne) {
   EXPECT_EQ(receive_tags(3), Tags{0});
 }
 
+TEST_F(ReleaseOrderTest, MessageThatIsAlwaysReleasedWithoutADelayIsEvictedToo) {
+  start_without_application();
+  send_messages(kOriginal, 1, kEvictedSize);
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    EXPECT_EQ(receive_tags(1), Tags{0});
+    world_->run_for(150ms);
+  }
+  set_policy(kOriginal, {.paused = true});
+  receive_tags(1);
+  world_->run_for(300ms);
+  EXPECT_EQ(get_statistics().unconsumed_bytes, 0U);
+  set_policy(kOriginal, {});
+}
+
 }  // namespace
 }  // namespace pullwire::sim

@@ -43,6 +43,17 @@ TEST_F(SlowApplicationTest, MessageThatArrivesBeforeTheRateIsKnownPassesTheBackl
   EXPECT_EQ(count_delivered(1), 1U);
 }
 
+TEST_F(SlowApplicationTest, QueueOfLargeMessagesIsCutToAFew) {
+  add_gateways(2, {make_path(20ms, 1000)});
+  start_world();
+  get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 3s};
+  send_messages(0, 20, 100'000);
+  world_->run_for(15s);
+  send_messages(1, 1, 100'000);
+  world_->run_for(22s);
+  EXPECT_EQ(count_delivered(1), 1U);
+}
+
 TEST_F(SlowApplicationTest, OnlySenderKeepsItsQueue) {
   start_backlog();
   world_->run_for(10s);
