@@ -7,8 +7,9 @@
 **Cause.** The pooler answers the server's keepalives, so the transaction kept its locks. Only an attach terminated
 holders.
 
-**Fix.** The store remembers the server processes of connections that it closed after an error. A worker or a receipt
-write that has waited 0.5 s terminates those that block it.
+**Fix.** The store remembers the server processes of connections that it closed after an error. A worker's claim or a
+receipt write that has waited 0.5 s terminates those that block it. The statements of `apply` terminate nothing: their
+blocker may be an unrelated client with a reused process id.
 
 **Tests.** `ConsumerProgress.AWorkerEndsTheTransactionThatItHasAbandoned`.
 

@@ -14,4 +14,5 @@ is later fenced, cancelled or rejected.
 **Tests.** `ConsumerVerdict.AFailedStatementRejectsOnlyItsOwnMessage`, `NoRejectionRestsOnTheEffectsOfARejectedMessage`
 and `NoRejectionRestsOnAnEarlierMessageThatNeverCommits`.
 
-**Cost and limits.** A rejection inside a batch costs up to two more commits, and `apply` sees that message twice.
+**Cost and limits.** A rejection inside a batch costs up to two more commits, and `apply` sees that message twice. With
+a tenth of the messages rejected and commits of 10 ms, a tester measured 298 messages a second, against 2,843 before.

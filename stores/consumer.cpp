@@ -24,21 +24,31 @@ constexpr std::chrono::milliseconds kReceiveTimeout{20};
 constexpr std::size_t kReceiveCount = 8192;
 constexpr std::chrono::milliseconds kMaintenanceInterval{200};
 
-/// Blocks all signals in this thread while it exists, and in the threads that start meanwhile.
-class SignalBlocker {
+/// Sets this thread's signal mask while it exists. Threads that start meanwhile inherit it.
+class ScopedSignalMask {
  public:
-  SignalBlocker() {
-    sigset_t all_signals{};
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals_);
+  explicit ScopedSignalMask(const sigset_t& mask) {
+    pthread_sigmask(SIG_SETMASK, &mask, &previous_mask_);
   }
-  SignalBlocker(const SignalBlocker&) = delete;
-  SignalBlocker& operator=(const SignalBlocker&) = delete;
-  ~SignalBlocker() { pthread_sigmask(SIG_SETMASK, &previous_signals_, nullptr); }
+  ScopedSignalMask(const ScopedSignalMask&) = delete;
+  ScopedSignalMask& operator=(const ScopedSignalMask&) = delete;
+  ~ScopedSignalMask() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+  const sigset_t& get_previous_mask() const { return previous_mask_; }
 
  private:
-  sigset_t previous_signals_{};
+  sigset_t previous_mask_{};
 };
+
+template <typename Return, typename... Arguments>
+void bind_signal_mask(std::function<Return(Arguments...)>& callback, const sigset_t& mask) {
+  if (callback) {
+    callback = [mask, inner = std::move(callback)](Arguments... arguments) {
+      const ScopedSignalMask scope(mask);
+      return inner(arguments...);
+    };
+  }
+}
 
 }  // namespace
 
@@ -56,7 +66,13 @@ class Consumer::Runtime {
   ~Runtime() { std::ignore = close(Duration::zero()); }
 
   void start_threads() {
-    const SignalBlocker blocker;
+    sigset_t all_signals{};
+    sigfillset(&all_signals);
+    const ScopedSignalMask scope(all_signals);
+    // A process that a callback starts inherits the mask, and must be able to get SIGTERM.
+    bind_signal_mask(options_.apply, scope.get_previous_mask());
+    bind_signal_mask(options_.handle_event, scope.get_previous_mask());
+    bind_signal_mask(options_.handle_failure, scope.get_previous_mask());
     for (WorkerQueue& queue : queues_) {
       workers_.emplace_back([this, &queue] { run_worker(queue); });
     }

@@ -18,7 +18,6 @@ constexpr Duration kFencedDelay = 10ms;
 constexpr Duration kOutageRetryInterval = 100ms;
 /// A worker holds its messages through a shorter outage.
 constexpr Duration kMinReportedOutage = 1s;
-constexpr Duration kMinBlockedTime = 500ms;
 /// A message that fails again waits this many times as long as the attempt has occupied its worker.
 constexpr int kRetryDelayFactor = 4;
 constexpr Duration kMaxRetryDelay = 40s;
@@ -33,9 +32,12 @@ Duration get_retry_delay(const Message& message) {
 }
 
 /// The limit on a retry's waits for locks: 50, 100, 50, 200, 50, 100, 50, 400 ms and so on. Most
-/// retries cost the worker little, and yet one of them outlasts any queue.
+/// retries cost the worker little. The 32nd, 64th, 128th and so on have no limit, which is 0.
 std::int64_t get_lock_timeout_ms(const Message& message) {
-  return std::int64_t{50} << std::min(std::countr_zero(message.delivery_count()), 16);
+  const std::uint32_t count = message.delivery_count();
+  return count >= 32 && std::has_single_bit(count)
+             ? 0
+             : std::int64_t{50} << std::min(std::countr_zero(count), 16);
 }
 
 /// Tells the store which rows a worker has locked, and ends abandoned transactions that block it.
@@ -60,15 +62,26 @@ class WorkerTransaction final : public RowTransaction {
     return RowTransaction::lock_rows(keys);
   }
 
+  Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) override {
+    auto rows = RowTransaction::read_rows(keys);
+    has_locks_ = true;
+    return rows;
+  }
+
  private:
+  /// Only a receiver blocks a claim. What blocks `apply` may be any client, with a reused process
+  /// id.
   Status handle_wait(Duration wait_time) override {
-    store_.terminate_abandoned_blockers(process_id_, wait_time);
+    if (!has_locks_) {
+      store_.terminate_abandoned_blockers(process_id_, wait_time);
+    }
     return {};
   }
 
   ConsumerStore& store_;
   const ConsumerWorker& worker_;
   std::int64_t process_id_;
+  bool has_locks_ = false;
 };
 
 class BatchTransaction final : public Transaction {
@@ -189,9 +202,6 @@ bool is_rejected(const PendingMessage* pending) {
 Status call_application(const std::string& name, const std::function<Status()>& callback) {
   try {
     return callback();
-  } catch (const std::bad_alloc&) {
-    // The message is not at fault.
-    return Error{ErrorCode::storage, name + " ran out of memory"};
   } catch (const std::exception& exception) {
     return Error{ErrorCode::invalid_argument, name + " threw: " + exception.what()};
   } catch (...) {
@@ -355,8 +365,9 @@ void ConsumerWorker::apply_batch(Batch batch) {
     end_outage();
     const Duration attempt_time = Clock::now() - start;
     for (PendingMessage* pending : current) {
-      pending->may_be_blocked = !*result && is_database_at_fault(result->error()) &&
-                                (pending->may_be_blocked || attempt_time >= kMinBlockedTime);
+      pending->may_be_blocked =
+          !*result && is_database_at_fault(result->error()) &&
+          (pending->may_be_blocked || attempt_time >= database_.statement_timeout / 2);
     }
     if (*result) {
       if (current.size() > 1 && std::ranges::any_of(current, is_rejected)) {

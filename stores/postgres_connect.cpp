@@ -107,6 +107,8 @@ Result<std::vector<std::string>> resolve_host(const Host& host) {
 }
 
 ConnectionHandle start_connection(const std::string& connection_string, const Host& host) {
+  // A list with an empty entry is not split, so libpq itself must pass over its replicas.
+  const bool may_be_list = host.name.empty() && host.address.empty();
   // The connection string overrides the keywords before "dbname", and those after it override the
   // string. Without the TCP timeouts, a server
   // that has lost power would be noticed only at `statement_timeout`.
@@ -121,7 +123,7 @@ ConnectionHandle start_connection(const std::string& connection_string, const Ho
                                              "port",
                                              "client_encoding"};
   const std::array<const char*, 11> values{"pullwire",
-                                           "any",
+                                           may_be_list ? "read-write" : "any",
                                            "3000",
                                            "1",
                                            "1",

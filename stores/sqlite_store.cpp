@@ -114,6 +114,16 @@ sql::Value read_column(sqlite3_stmt* statement, int index) {
   return type == SQLITE_BLOB ? sql::Value(sql::Blob{std::move(bytes)}) : std::move(bytes);
 }
 
+/// SQLITE_ERROR stands both for a value that a function refuses and for a missing table, even
+/// while a statement runs. Only the message tells them apart.
+bool is_value_error(std::string_view message) {
+  constexpr std::array kPrefixes{
+      "malformed JSON",       "JSON ",           "bad JSON path",      "integer overflow",
+      "LIKE or GLOB pattern", "malformed MATCH", "fts5: syntax error", "unterminated string"};
+  return std::ranges::any_of(kPrefixes,
+                             [&](const char* prefix) { return message.starts_with(prefix); });
+}
+
 ErrorCode convert_code(int code) {
   if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB) {
     return ErrorCode::corrupt_storage;
@@ -266,21 +276,10 @@ class SqliteConnection final : public sql::Connection {
     } else if (sqlite3_extended_errcode(database_.get()) == SQLITE_CONSTRAINT_COMMITHOOK) {
       message = kGuardMessage;
       code = SQLITE_ERROR;
-    } else if (code == SQLITE_ERROR && is_valid_data_statement(statement.text)) {
-      // A function has refused a value, as json_extract does with malformed JSON.
+    } else if (code == SQLITE_ERROR && is_value_error(message)) {
       code = SQLITE_MISMATCH;
     }
     return make_sqlite_error(database_.get(), message, convert_code(code));
-  }
-
-  /// Returns whether `text` fits the current schema, and returns rows or changes some.
-  bool is_valid_data_statement(const std::string& text) {
-    StatementHandle prepared(nullptr, sqlite3_finalize);
-    // BEGIN IMMEDIATE is the only control statement that does not count as read-only.
-    return prepare_statement(text, prepared) == SQLITE_OK &&
-           (sqlite3_column_count(prepared.get()) > 0 ||
-            (sqlite3_stmt_readonly(prepared.get()) == 0 &&
-             sqlite3_strlike("BEGIN%", text.c_str(), 0) != 0));
   }
 
   /// These two return a result code.

@@ -110,6 +110,21 @@ TEST_F(ConsumerProgress, AWorkerEndsTheTransactionThatItHasAbandoned) {
   ::close(*duplicate);
 }
 
+TEST_F(ConsumerProgress, AFailureFarBelowTheTimeoutLeavesTheRetryItsWholeLockWait) {
+  backend_.store_options.statement_timeout = kTestTimeout;
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) -> Status {
+    if (messages.front()->delivery_count() == 1) {
+      std::this_thread::sleep_for(700ms);
+      return Error{ErrorCode::storage, "injected"};
+    }
+    transaction.execute("INSERT INTO ledger VALUES (current_setting('lock_timeout'))");
+    return {};
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(query_value("SELECT sender_name FROM ledger"), "0");
+}
+
 TEST_F(ConsumerProgress, ACancellationWaitsForASlowApplyWithoutFailing) {
   backend_.store_options.statement_timeout = 2s;
   queue_batch({.apply = insert_messages}, {1});

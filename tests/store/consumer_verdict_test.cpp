@@ -1,5 +1,6 @@
 // The consumer confirms only what has committed unchanged, and rejects only on committed state.
 #include <csignal>
+#include <fstream>
 
 #include "tests/store/consumer_fixture.hpp"
 
@@ -175,25 +176,51 @@ TEST_F(SqliteVerdict, NoExceptionOfACallbackEndsTheProcess) {
   wait_until([&] { return log_.contains("handle_event threw"); });
 }
 
-TEST_F(SqliteVerdict, AFailedAllocationDoesNotCountTowardTheDeliveryLimit) {
+TEST_F(SqliteVerdict, AMessageThatCausesAFailedAllocationReachesTheDeliveryLimit) {
+  open_consumer({.receiver = {.max_delivery_count = 2},
+                 .apply = [](sql::Transaction& /*transaction*/, Messages /*messages*/) -> Status {
+                   throw std::bad_alloc();
+                 }});
+  send_message(connection_, 1);
+  EXPECT_THAT(collect_tags(1, Outcome::rejected), ElementsAre(1));
+}
+
+TEST_F(SqliteVerdict, ATableThatIsMissedOnlyAtRunTimeRejectsNothing) {
+  ASSERT_TRUE(
+      backend_.execute_sql("CREATE VIRTUAL TABLE name_index USING fts5(name, content=names)"));
   open_consumer({.receiver = {.max_delivery_count = 1},
-                 .apply = [](sql::Transaction& /*transaction*/, Messages messages) {
-                   return messages.front()->delivery_count() == 1 ? throw std::bad_alloc()
-                                                                  : Status();
+                 .apply = [](sql::Transaction& transaction, Messages messages) {
+                   transaction.execute(messages.front()->delivery_count() == 1
+                                           ? "SELECT * FROM name_index"
+                                           : "SELECT 1");
+                   return Status();
                  }});
   send_message(connection_, 1);
   expect_delivered(sender_, 1);
+  EXPECT_TRUE(log_.contains("no such table"));
 }
 
-TEST_F(SqliteVerdict, ApplyRunsWithSignalsBlocked) {
+TEST_F(SqliteVerdict, ItsThreadsBlockSignalsExceptInCallbacks) {
+  const auto count_unblocked_threads = [] {
+    return std::ranges::count_if(
+        std::filesystem::directory_iterator("/proc/self/task"), [](const auto& task) {
+          std::ifstream file(task.path() / "status");
+          std::string line;
+          while (std::getline(file, line) && !line.starts_with("SigBlk:")) {
+          }
+          return file && (std::stoull(line.substr(7), nullptr, 16) >> (SIGTERM - 1) & 1U) == 0;
+        });
+  };
+  const auto initial_count = count_unblocked_threads();
   open_consumer({.apply = [](sql::Transaction& /*transaction*/, Messages /*messages*/) {
     sigset_t signals{};
     pthread_sigmask(SIG_BLOCK, nullptr, &signals);
-    EXPECT_EQ(sigismember(&signals, SIGTERM), 1);
+    EXPECT_EQ(sigismember(&signals, SIGTERM), 0);
     return Status();
   }});
   send_message(connection_, 1);
   expect_delivered(sender_, 1);
+  wait_until([&] { return count_unblocked_threads() <= initial_count; });
 }
 
 class PostgresVerdict : public ConsumerTest<PostgresBackend> {

@@ -238,6 +238,15 @@ TEST_F(PostgresStore, APoolerWithoutItsServerDoesNotHideTheNextHost) {
               IsOk());
 }
 
+TEST_F(PostgresStore, AHostListWithAnEmptyEntryPassesOverAReadOnlyServer) {
+  ASSERT_TRUE(backend_.execute_sql("ALTER ROLE test SET default_transaction_read_only = on"));
+  const PostgresServer other;
+  EXPECT_THAT(postgres::open_receipt_store({fmt::format(
+                  "{} host={},{} hostaddr=, connect_timeout=60", connection_string_,
+                  backend_.server.get_directory().string(), other.get_directory().string())}),
+              IsOk());
+}
+
 TEST_F(PostgresStore, AForkedChildDoesNotKeepATransactionOpen) {
   auto transaction = require_value(store_->begin_transaction(TransactionKind::write));
   require_value(transaction->read_rows(std::vector<std::string>{"key"}));

@@ -131,9 +131,8 @@ Status call_apply(const py::object& apply, sql::Transaction& transaction,
     }
     check_completed("apply", call_function(apply, py::make_tuple(handle, converted)));
   } catch (const py::error_already_set& error) {
-    const bool is_storage_error = error.matches(PyExc_MemoryError) ||
-                                  (error.matches(get_type("Error")) &&
-                                   py::str(error.value().attr("code")).equal(py::str("storage")));
+    const bool is_storage_error = error.matches(get_type("Error")) &&
+                                  py::str(error.value().attr("code")).equal(py::str("storage"));
     status =
         Error{is_storage_error ? ErrorCode::storage : ErrorCode::invalid_argument, error.what()};
   } catch (const std::exception& error) {
