@@ -3,6 +3,7 @@
 - **Found by** an independent tester (a model) of operations.
 - **Symptom.** With the name the open failed; without it every attach was refused.
 - **Cause.** An outbox with pending messages took no name, because a receiver might still queue them under the former one.
-- **Fix.** The attach that brings the name ends the former ownership and its queue, so the open no longer refuses.
+- **Fix.** The attach that brings the name contests the former ownership, and then ends it and its queue,
+  so the open no longer refuses.
 - **Test.** `ResubmissionTest.OutboxWithPendingMessagesCanBeNamed`. `OutboxNameTest.KeepsItsPendingMessagesWhenItIsNamed` replaces
   the test of the refusal.

@@ -7,6 +7,7 @@
   ones. Naming left the index rows under the unnamed prefix.
 - **Fix.** Each change of owner compares positions. Any stream of the same outbox name counts, unless the outbox lists it, has
   reported it up to that end, or has forgotten it as older than all listed ones. The stream of an instance that returns after
-  another gets the highest index. Naming moves the index rows.
+  another gets the highest index. Naming moves the index rows of
+  all of the outbox's streams, also the unlisted ones.
 - **Test.** `LostRecordTest.EachOfTwoAlternatingCopiesHearsOfTheOther`, `ResubmissionTest.EveryRestoreOfOneBackupIsReported` and
   `WipeJustAfterNamingIsReported`.

@@ -5,7 +5,8 @@
 - **Cause.** The watermark passed `cancelled` and `forgotten` verdicts.
 - **Fix.** A stream row (format 2) has its lowest withdrawn sequence, where `through_tag` ends. It cannot be derived, because
   trimming also makes verdicts `forgotten`. Merged write entries keep their inner tags, so `later_tags` is complete. In a row of
-  format 1 every `forgotten` counts as withdrawn, which only understates.
+  format 1 a `forgotten` run counts as
+  withdrawn, unless it is the first and 128 rejections follow it.
 - **Test.** `ResubmissionTest.SettledTagsDoNotCoverAnExpiredBatch`, `EarlierRows.StreamRowOfFormat1KeepsEveryField`, and the
   simulator's check of `settled_tags`.
 - **Cost.** Such a row keeps 1,024 tags, and what follows them is not reported. Earlier builds refuse a row of format 2. An entry

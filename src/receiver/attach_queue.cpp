@@ -38,6 +38,23 @@ bool continues_ownership(ConnectionRecord& record, const AttachRequest& request)
           request.owner_token == state.succession->owner_token);
 }
 
+/// Returns the ownership that the outbox of `request` has from before it got its name, or null.
+ConnectionRecord* find_former_record(const ShardContext& context, const ConnectionKey& key,
+                                     const AttachRequest& request) {
+  if (request.is_diagnostic || key.outbox_name.starts_with(kUnnamedOutboxPrefix)) {
+    return nullptr;
+  }
+  for (ConnectionRecord* record : context.list_records(key.sender_name)) {
+    if (record->get_source().key.outbox_name.starts_with(kUnnamedOutboxPrefix) &&
+        std::ranges::any_of(request.streams, [&](const StreamRange& stream) {
+          return record->has_stream(stream.stream_id);
+        })) {
+      return record;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 Status AttachQueue::add_attach(Instant now, SenderRecord& sender, AttachRequest request,
@@ -139,6 +156,10 @@ std::optional<AttachOperation> AttachQueue::prepare_operation(Instant now, const
   const AttachRequest& request = attach.request;
   AttachOperation operation{.key = key, .is_only_receiver = !context_.queue.is_store_shared()};
   ConnectionRecord* record = request.is_diagnostic ? nullptr : context_.find_record(key);
+  if (ConnectionRecord* former = find_former_record(context_, key, request);
+      former != nullptr && !contest_connection(now, attach, *former)) {
+    return std::nullopt;
+  }
   if (record != nullptr && record->has_ended() && record->is_writing()) {
     // Its verdicts are about to become FencedVerdicts.
     return std::nullopt;

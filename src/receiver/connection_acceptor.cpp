@@ -8,6 +8,7 @@ namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxStreamsPerSender = 4 * kMaxAttachStreams;
+constexpr std::int64_t kMaxRowGrowthCharge = 1'000'000;
 
 Error make_full_session_error() {
   return {ErrorCode::limit_exceeded,
@@ -94,7 +95,10 @@ void ConnectionAcceptor::start_attach(Instant now, ReceiverSession& session, Con
                                       const ReplyHandler& handler) {
   SenderRecord& sender = session.get_sender();
   if (sender.row_growth > 0) {
-    limiter_.charge_row_growth(now, sender.name, std::exchange(sender.row_growth, 0));
+    // One large row must not refuse the attach that lets the store trim it.
+    const std::int64_t charge = std::min(sender.row_growth, kMaxRowGrowthCharge);
+    sender.row_growth -= charge;
+    limiter_.charge_row_growth(now, sender.name, charge);
   }
   Status status = limiter_.check_allowance(now, sender.name);
   Result<AttachRequest> request = status ? decode_attach_request(request_bytes) : status.error();

@@ -87,6 +87,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void adopt_fenced_verdicts(Instant now);
   /// Call `drop_queue` first.
   std::optional<UnlistedMessage> find_unlisted_message(const AttachRequest& request) const;
+  bool has_stream(const StreamId& id) const { return streams_.get_streams().contains(id); }
   std::size_t count_streams() const { return streams_.get_streams().size(); }
 
   /// Queues the complete message `sequence` for the application.

@@ -56,6 +56,11 @@ class AttachHistory {
     return decode_state(attach_state).group_record;
   }
 
+  /// Returns whether that connection has ever reported `outbox_behind`.
+  static bool was_behind(std::span<const std::byte> attach_state) {
+    return decode_state(attach_state).outbox_behind.has_value();
+  }
+
   /// The application has taken every event so far.
   void mark_reports_seen();
   /// Acknowledges the reports that were seen. Returns whether there was one.

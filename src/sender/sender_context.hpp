@@ -42,7 +42,7 @@ struct SenderContext {
   /// The `log_id` of an outbox in memory is `instance_id`.
   OutboxIdentity outbox_identity;
   bool has_increasing_tags = true;
-  /// Whether an earlier start with this outbox had an attach accepted, for any connection.
+  /// Whether a connection of this outbox attached in an earlier start, and was never behind.
   bool had_attached = false;
 
   /// By `Route::socket_index`; null where there is none.

@@ -166,6 +166,30 @@ void remove_adopted_streams(std::span<const StoredRow> index_rows,
   }
 }
 
+/// Adds the unlisted streams that an outbox which is getting a name had without one.
+Status load_former_streams(ReceiptTransaction& transaction, AttachRows& rows) {
+  if (rows.former_connections.empty()) {
+    return {};
+  }
+  const ConnectionKey& key = rows.former_connections.front().key;
+  const RowRange range = make_prefix_range(make_index_prefix(key), kTagSeedStreamCount);
+  const auto index_rows = list_ranges(transaction, {&range, 1});
+  if (!index_rows) {
+    return index_rows.error();
+  }
+  std::vector<CachedStream> streams;
+  for (const StoredRow& row : index_rows->front()) {
+    const StreamId id = get_key_stream_id(row.key);
+    streams.push_back({id, &rows.cache->request_row(make_stream_key(id))});
+  }
+  Status status = rows.cache->load_rows();
+  std::ranges::copy_if(streams, std::back_inserter(rows.other_streams), [&](const auto& stream) {
+    return stream.find_row() != nullptr && stream.find_row()->outbox_name == key.outbox_name &&
+           std::ranges::count(rows.listed_streams, stream.id, &CachedStream::id) == 0;
+  });
+  return status;
+}
+
 /// Reads the latest streams for the positions, a new tag row, or the index of a new stream.
 Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
                            std::span<const AttachOperation> operations,
@@ -207,6 +231,7 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
   Status status = cache.load_rows();
   for (std::size_t index = 0; status && index < readers.size(); index += 2) {
     remove_adopted_streams((*index_rows)[index], (*index_rows)[index + 1], *readers[index]);
+    status = load_former_streams(transaction, *readers[index]);
   }
   return status;
 }
@@ -394,6 +419,12 @@ void register_streams(const AttachOperation& operation, const AttachRows& rows, 
       is_returning && last.get_index() <= max_index) {
     move_stream(operation.key, last, max_index + 1, index_changes);
   }
+  for (const CachedStream& stream : rows.other_streams) {
+    if (!rows.former_connections.empty() && stream.find_row() != nullptr &&
+        gains_name(*stream.find_row(), operation.key)) {
+      move_stream(operation.key, stream, stream.get_index(), index_changes);
+    }
+  }
   for (const FormerConnection& former : rows.former_connections) {
     former.connection->delete_content();
     move_reports(*former.reports, operation.key, *rows.reports);
@@ -529,6 +560,13 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   if (stored != nullptr && needs_contest(operation, *stored, incarnation)) {
     result.contest_mark = mark_contest(operation, *rows.connection);
     return result;
+  }
+  for (const FormerConnection& former : rows.former_connections) {
+    const auto* former_row = former.connection->find_content<ConnectionRow>();
+    if (former_row != nullptr && needs_contest(operation, *former_row, incarnation)) {
+      result.contest_mark = mark_contest(operation, *former.connection);
+      return result;
+    }
   }
   if (stored != nullptr && stored->instance_id == request.instance_id) {
     result.previous_attach_number = stored->attach_number;

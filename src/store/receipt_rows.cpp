@@ -156,11 +156,14 @@ class RowDecoder {
     SequenceRange dropped;
     (*this)(row.replies.recent, row.replies.pages, dropped);
     row.replies.dropped.insert(dropped);
-    // That version cannot tell a trimmed verdict from a withdrawal. A migrated stream begins with a
-    // run for all earlier sequences.
+    // That version has no withdrawn sequence. A first `forgotten` run is none if it stands for the
+    // sequences before a migrated stream, or was trimmed because of 128 later rejections.
+    const bool may_be_trimmed = is_migrated || std::ranges::count(receipts.runs, Verdict::rejected,
+                                                                  &OutcomeRun::verdict) >= 128;
     const auto withdrawn = std::ranges::find_if(receipts.runs, [&](const OutcomeRun& run) {
-      return run.verdict >= Verdict::forgotten &&
-             !(is_migrated && run.sequences.begin == 0 && run.verdict == Verdict::forgotten);
+      return run.verdict == Verdict::cancelled ||
+             (run.verdict == Verdict::forgotten &&
+              !(may_be_trimmed && &run == receipts.runs.data()));
     });
     if (withdrawn != receipts.runs.end()) {
       receipts.withdrawn_sequence = withdrawn->sequences.begin;

@@ -13,6 +13,23 @@ void widen_range(TagRange& range, const TagRange& other) {
   range.max_tag = std::max(range.max_tag, other.max_tag);
 }
 
+/// Merges the two ranges of the older half that add the fewest tags, so that the gaps between the
+/// tags of different programs remain.
+void merge_nearest_ranges(std::vector<TagRange>& ranges) {
+  std::tuple<std::uint64_t, std::size_t, std::size_t> nearest{UINT64_MAX, 1, 0};
+  for (std::size_t later = 1; later < ranges.size() / 2; ++later) {
+    for (std::size_t earlier = 0; earlier < later; ++earlier) {
+      const std::uint64_t gap_begin = std::min(ranges[earlier].max_tag, ranges[later].max_tag);
+      const std::uint64_t gap_end = std::max(ranges[earlier].min_tag, ranges[later].min_tag);
+      nearest = std::min(nearest, {gap_end - std::min(gap_begin, gap_end), later, earlier});
+    }
+  }
+  const auto [gap, later, earlier] = nearest;
+  widen_range(ranges[earlier], ranges[later]);
+  ranges[earlier].stream_id = {};
+  ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(later));
+}
+
 }  // namespace
 
 void TagRow::add_range(TagRange range) {
@@ -23,9 +40,7 @@ void TagRow::add_range(TagRange range) {
   }
   ranges.push_back(range);
   if (ranges.size() > kMaxRangeCount) {
-    widen_range(ranges[1], ranges[0]);
-    ranges[1].stream_id = {};
-    ranges.erase(ranges.begin());
+    merge_nearest_ranges(ranges);
   }
 }
 

@@ -113,6 +113,37 @@ TEST_F(ResubmissionTest, UnnamedOutboxesFlagOnlyCommonTags) {
   EXPECT_THAT(deliver_batches(spool_, {100}), IsEmpty());
 }
 
+TEST_F(ResubmissionTest, ManyStartsOfAnotherProgramFlagNoUnusedTag) {
+  deliver_batches(Outbox::in_memory(), {1});
+  for (std::uint64_t tag = 1000; tag < 1020; ++tag) {
+    deliver_batches(Outbox::in_memory(), {tag});
+  }
+  EXPECT_THAT(deliver_batches(Outbox::in_memory(), {1, 2, 1000}), ElementsAre(1, 1000));
+}
+
+TEST_F(ResubmissionTest, BackupThatIsNamedAtItsRestoreIsBehind) {
+  deliver_batches(make_outbox("outbox"), {1});
+  std::filesystem::copy(get_path("outbox"), get_path("backup"));
+  deliver_batches(make_outbox("outbox"), {2});
+  EXPECT_TRUE(
+      Gateway(make_outbox("backup", "main"), *receiver_).has_event(EventKind::outbox_behind));
+  EXPECT_THAT(deliver_batches(make_outbox("backup", "main"), {2, 3}), ElementsAre(2));
+}
+
+TEST_F(ResubmissionTest, WipedOutboxGetsTheTagsOfAReceiverThatItReachesLater) {
+  Receiver other = open_receiver({.credentials = issue_credentials("other.test")});
+  for (const char* name : {"lost", "empty"}) {
+    Sender sender = open_sender({.outbox = make_outbox(name)});
+    Connection connection =
+        unwrap_result(sender.connect({.name = "other.test", .addresses = other.get_addresses()}));
+    send_message(connection, 1);
+    consume_messages(other, 1, 2, true);
+    expect_delivered(sender, 1);
+  }
+  deliver_batches(make_outbox("lost"), {20});
+  EXPECT_EQ(Gateway(make_outbox("empty"), *receiver_).get_settled_tags().size(), 1U);
+}
+
 TEST_F(ResubmissionTest, SettledTagsDoNotCoverAnExpiredBatch) {
   {
     Gateway gateway(spool_, *receiver_);

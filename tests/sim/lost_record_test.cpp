@@ -159,6 +159,24 @@ TEST_F(LostRecordTest, StartsThatEachLeaveRejectionsAreThrottled) {
   EXPECT_GT(reason_bytes, 6'000'000U);
 }
 
+TEST_F(LostRecordTest, OneLargeRowDoesNotRefuseTheNextStart) {
+  config_.scenario.aggregators.standby = false;
+  config_.scenario.durable = false;
+  config_.receipt_mode = ReceiptMode::memory;
+  start_world();
+  access_primary() = {.reject_fraction = 1, .is_settling = false};
+  send_messages(kOriginal, kMaxPendingMessages, 1);
+  world_->run_for(10s);
+  world_->kill_sender(kOriginal);
+  access_primary().is_settling = true;
+  world_->run_for(1s);
+  world_->start_sender(kOriginal);
+  world_->run_for(1s);
+  EXPECT_GT(std::ranges::count(get_messages(), Verdict::rejected, &MessageHistory::stored_verdict),
+            62'000);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::connect_failed), 0U);
+}
+
 TEST_F(LostRecordTest, UnstoredCancellationDoesNotMakeAnOutboxBehind) {
   config_.scenario.aggregators.standby = false;
   config_.scenario.durable = false;

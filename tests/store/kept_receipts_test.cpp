@@ -119,6 +119,16 @@ TEST_F(KeptReceipts, DamagedStreamOfAnotherUnnamedOutboxIsReported) {
   EXPECT_TRUE(result && result->unlisted_tag);
 }
 
+TEST_F(KeptReceipts, CopyThatGetsANameContestsTheUnnamedOriginal) {
+  connection_.key.outbox_name = "@original";
+  connection_.attach(store_);
+  TestConnection copy = connection_;
+  copy.key.outbox_name = "named";
+  copy.restart_sender(1);
+  EXPECT_TRUE(require_value(copy.try_attach(store_, copy.make_attach(false))).contest_mark);
+  EXPECT_FALSE(connection_.is_fenced(store_));
+}
+
 TEST_F(KeptReceipts, LossWithMoreRangesThanAReplyHoldsIsWidened) {
   for (std::uint64_t index = 0; index <= kMaxPendingMessages; ++index) {
     connection_.request.confirmed.insert({200 * index, 200 * index + 199});
@@ -168,6 +178,12 @@ TEST(EarlierRows, PurgeIncludesANameThatWasNotMigrated) {
   const SqliteBackend backend;
   EXPECT_EQ(require_value(purge_receipts(*open_fixture(backend, "sqlite-v1-evicted.db"), "idle")),
             1U);
+}
+
+TEST(EarlierRows, TrimmedVerdictsOfFormat1CountAsSettled) {
+  const SqliteBackend backend;
+  const auto store = open_fixture(backend, "sqlite-rows-v1.db");
+  EXPECT_EQ(TestConnection("rejected").attach(*store).positions.at(0).tags.through_tag, 299U);
 }
 
 TEST(EarlierRows, StreamRowOfFormat1KeepsEveryField) {
