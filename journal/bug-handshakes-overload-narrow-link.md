@@ -1,20 +1,19 @@
-# Handshakes kept a narrow link overloaded
+# Handshakes keep a narrow link overloaded (open)
 
-**Found by** a developer (a model), in work that was never released. Its test fails on `6d4566f` too.
+**Found by** a developer (a model), in random simulated networks.
 
-**Symptom.** In random simulated networks, half of the collapses began while many senders connected.
+**Symptom.** Several receivers share a narrow link, and over 20% of all packets are dropped while their senders connect.
 
-**Cause.** A handshake whose fragments were dropped sent them again every 300 ms, on every route.
+**Cause,** in part: a handshake whose fragments are dropped sends them again every 300 ms, on every route.
 
-**Fix.** Once the receiver has answered, lost fragments double the timeout, up to 5 s, and the other UDP routes take
-turns at a whole fragment.
+**Two attempts failed, and were undone.**
 
-**Test.** `Carriage.BacksOffWhileAnOverloadedLinkDropsItsFragments`.
+| Attempt | What it broke |
+| --- | --- |
+| The timeout doubles up to 5 s, and the other routes take turns at a fragment | An independent tester (a model) of this change found that a wait for `authorize` counted as a loss, which delayed a failover from 2 to 12 s, and that a working route could wait 20 s for its turn. |
+| Only the fragments back off, and the timeouts in between send headers | A receiver answers a header with a retry. That first passed for a full receiver, and then for progress, so TCP never joined where UDP passes only small packets. |
 
-**Cost.** After losses, a receiver that dies during a handshake is given up 10 s later.
+The second took the drops of `pullwire-lab networks` on the seeds 201912, 202197 and 202341 only from 25, 30 and 29% to 25, 27 and 18%.
+So the handshakes are not the main cause.
 
-**Corrected** after an independent tester (a model) of this fix found that a wait for `authorize` counted as a loss,
-which delayed a failover from 2 to 12 s, and that a working route could wait 20 s for its turn. The timeouts and the
-limit on silence are now as before, so that cost is gone. Only the fragments back off, on all routes together, and the
-timeouts in between send headers. The tests are `Carriage.WaitForTheReplyDoesNotDelayTheDetectionOfSilence` and
-`LostFragmentsAreRepeatedOnEveryRoute`.
+**Tests.** `known_issues.network_collapse` shows the bug. `Carriage.WaitForTheReplyDoesNotDelayTheDetectionOfSilence` guards against the first attempt's fault.

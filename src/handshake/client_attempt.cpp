@@ -10,10 +10,6 @@ namespace {
 
 constexpr Duration kInitialTimeout = 100ms;
 constexpr Duration kMaxTimeout = 300ms;
-// If a server has answered, lost fragments may mean that the handshakes of many senders overload
-// its link. Their interval then grows fourfold, and the timeouts in between send only headers.
-constexpr Duration kMaxFragmentInterval = 5s;
-constexpr unsigned kTimeoutsBeforeBackoff = 3;
 // A full receiver spends its time on handshakes only if the waiting senders rarely ask again.
 constexpr Duration kFullServerTimeout = 800ms;
 // Covers the receiver's TLS work and its read of the receipt store.
@@ -133,7 +129,7 @@ void ClientAttempt::handle_retry(Instant now, const HandshakePacket& packet, Ins
   if (is_new_token) {
     route.next_fragment_index = 0;
     route.is_packet_due = true;
-  } else if (!is_backing_off_ && !std::exchange(is_server_full_, true)) {
+  } else if (!std::exchange(is_server_full_, true)) {
     const double factor = 1 - random_->draw_fraction() / 2;
     timeout_time_ =
         std::max(timeout_time_, now + from_seconds(to_seconds(kFullServerTimeout) * factor));
@@ -162,9 +158,6 @@ void ClientAttempt::handle_server_data(Instant now, const HandshakePacket& packe
   select_route(route, packet, arrival_time);
   progress_time_ = now;
   timeout_count_ = 0;
-  loss_count_ /= 2;
-  fragment_time_ = now;
-  is_backing_off_ = false;
   restart_timer(now);
   if (result_) {
     is_finished_ = channel_.is_acknowledged();
@@ -217,23 +210,12 @@ void ClientAttempt::handle_timeout(Instant now) {
     finish_with_error(ErrorCode::timeout, "did not complete the handshake");
   } else {
     const bool is_waiting_for_room = std::exchange(is_server_full_, false) && state_id_ == 0;
-    update_backoff(now, has_response() && !channel_.is_acknowledged() && !is_waiting_for_room);
     for (ClientRoute& route : routes_) {
       route.next_fragment_index = 0;
       route.is_packet_due = route.is_probe_due = !is_waiting_for_room || &route == current_route_;
     }
     has_current_route_answered_ = false;
     restart_timer(now);
-  }
-}
-
-void ClientAttempt::update_backoff(Instant now, bool has_lost_fragment) {
-  is_backing_off_ = has_lost_fragment && now < fragment_time_;
-  if (has_lost_fragment && !is_backing_off_ && ++loss_count_ >= kTimeoutsBeforeBackoff) {
-    const unsigned exponent = 2 * std::min(loss_count_ - kTimeoutsBeforeBackoff + 1, 4U);
-    const Duration interval = std::min(kMaxTimeout * (1U << exponent), kMaxFragmentInterval);
-    fragment_time_ =
-        now + from_seconds(to_seconds(interval) * (1 - kJitterFraction * random_->draw_fraction()));
   }
 }
 
@@ -278,8 +260,8 @@ void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQu
   std::size_t remaining_count = &route == current_route_ ? kFragmentWindowSize
                                 : state_id_ == 0         ? kMaxHelloFragmentCount
                                                          : 1;
-  const bool is_header_only = size == ProbeSize::header || (is_backing_off_ && !route.route.is_tcp);
-  auto fragment = is_header_only ? std::nullopt : channel_.find_fragment(route.next_fragment_index);
+  auto fragment =
+      size == ProbeSize::header ? std::nullopt : channel_.find_fragment(route.next_fragment_index);
   if (!fragment) {
     queue_handshake_packet(packet, route.route, output);
   }

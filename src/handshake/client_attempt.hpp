@@ -48,7 +48,6 @@ class ClientAttempt {
   void select_route(ClientRoute& route, const HandshakePacket& packet, Instant arrival_time);
   void process_input();
   void handle_timeout(Instant now);
-  void update_backoff(Instant now, bool has_lost_fragment);
   void restart_timer(Instant now);
   /// Whether UDP has had its time, so that the TCP routes may be used.
   bool is_stalled(Instant now) const;
@@ -76,11 +75,6 @@ class ClientAttempt {
   std::optional<Instant> response_time_;
   Duration round_trip_time_{};
   unsigned timeout_count_ = 0;
-  /// The repetitions of fragments since the first answer. Progress halves it.
-  unsigned loss_count_ = 0;
-  /// A timeout before this time sets `is_backing_off_`, which keeps fragments off the UDP routes.
-  Instant fragment_time_ = Instant::min();
-  bool is_backing_off_ = false;
 
   std::optional<Result<CompletedHandshake>> result_;
   bool is_request_exposed_ = false;

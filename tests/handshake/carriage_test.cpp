@@ -200,22 +200,6 @@ TEST_F(Carriage, AFleetReturnsWithinASecondOfARestartUnderLoss) {
             594);
 }
 
-TEST_F(Carriage, BacksOffWhileAnOverloadedLinkDropsItsFragments) {
-  // A full queue still has room for a header.
-  network.tamper_with_datagram = [](std::vector<std::byte>& bytes) {
-    bytes.resize(bytes.size() > kHandshakeHeaderSize ? 0 : bytes.size());
-  };
-  const TestClient& client = network.add_client(client_engine, "receiver", {}, 3);
-  network.run_for(1s);
-  const std::size_t early_size = client.sent_size;
-  network.run_for(10s);
-  EXPECT_TRUE(client.handshake->has_response());
-  EXPECT_LT(client.sent_size - early_size, 16 * kBaseDatagramSize);
-  network.tamper_with_datagram = {};
-  network.run_for(6s);
-  EXPECT_TRUE(has_succeeded(client));
-}
-
 TEST_F(Carriage, WaitForTheReplyDoesNotDelayTheDetectionOfSilence) {
   network.is_replying = false;
   const TestClient& client = network.add_client(client_engine, "receiver");
@@ -223,24 +207,6 @@ TEST_F(Carriage, WaitForTheReplyDoesNotDelayTheDetectionOfSilence) {
   network.server.reset();
   network.run_for(3s);
   EXPECT_THAT(describe_failure(client), HasSubstr("stopped answering"));
-}
-
-TEST_F(Carriage, LostFragmentsAreRepeatedOnEveryRoute) {
-  network.tamper_with_datagram = [](std::vector<std::byte>& bytes) {
-    bytes.resize(bytes.size() > kHandshakeHeaderSize ? 0 : bytes.size());
-  };
-  const TestClient& client = network.add_client(client_engine, "receiver", {}, 8);
-  network.run_for(2s);
-  ASSERT_TRUE(client.handshake->has_response());
-  network.client_datagrams.clear();
-  network.run_for(5s);
-  std::set<Address> sources;
-  for (const auto& [route, bytes] : network.client_datagrams) {
-    if (bytes.size() > kHandshakeHeaderSize) {
-      sources.insert(route.remote);
-    }
-  }
-  EXPECT_EQ(sources.size(), 8);
 }
 
 TEST_F(Carriage, VersionMismatchIsNamedAtBothEnds) {
