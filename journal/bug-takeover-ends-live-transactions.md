@@ -15,3 +15,6 @@ terminates its own running transactions.
 **Tests.** `PostgresStore.TakeoverWaitsForAnOwnerWhoseStatementIsRunning` and `TakeoverWaitsForAWriteOfItsOwnStore`.
 
 **Cost and limits.** A takeover from an owner whose statement hangs takes 4 s instead of 0.2 s.
+
+A dead consumer does not cost those 4 s: its workers set `client_connection_check_interval`, so the server ends their
+statements (`ConsumerProgress.TheServerEndsTheStatementOfAWorkerWhoseConnectionHasClosed`).

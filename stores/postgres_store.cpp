@@ -217,6 +217,11 @@ constexpr const char* kApplySettings = R"(
   SELECT set_config('tcp_keepalives_idle', '2', $1 = 1),
          set_config('tcp_keepalives_interval', '1', $1 = 1),
          set_config('tcp_user_timeout', '10000', $1 = 1))";
+/// Ends a running statement whose client has died. Servers before version 14 lack the setting,
+/// and some systems refuse it.
+constexpr const char* kWatchClient = R"(
+  SELECT set_config(name, '100', false) FROM pg_settings
+  WHERE name = 'client_connection_check_interval' AND version() ~ 'linux')";
 constexpr const char* kApplyOwnSettings = R"(
   SELECT set_config('statement_timeout', $1::text, false),
          set_config('client_min_messages', 'warning', false))";
@@ -235,6 +240,7 @@ Result<std::unique_ptr<sql::Connection>> open_connection(Connector& connector, D
                                          {kApplyOwnSettings, {timeout_ms}}};
   if (purpose == sql::ConnectionPurpose::apply) {
     statements.push_back({kMakeSessionReadOnly});
+    statements.push_back({kWatchClient});
   }
   if (const auto rows = connection->run_statements(statements, {}); !rows) {
     return rows.error();

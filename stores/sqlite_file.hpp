@@ -43,6 +43,9 @@ class DatabaseFiles {
   /// Whether a consumer of this process holds the write lock for its `apply`.
   bool is_applying() const { return applying_count_ > 0; }
   void count_applying(bool has_begun) { applying_count_ += has_begun ? 1 : -1; }
+  /// Whether a connection of this process waits for the write lock.
+  bool has_waiter() const { return waiter_count_ > 0; }
+  void count_waiter(bool has_begun) { waiter_count_ += has_begun ? 1 : -1; }
 
  private:
   const std::string path_;
@@ -51,6 +54,7 @@ class DatabaseFiles {
   const std::uint64_t wal_index_id_;
   const pid_t process_id_ = getpid();
   std::atomic<int> applying_count_ = 0;
+  std::atomic<int> waiter_count_ = 0;
   /// The first connection to a database recovers the WAL from the page cache. That includes a
   /// commit whose sync has failed, which will never reach the disk, and every commit appended to it
   /// would be lost with it. So the WAL must be checkpointed or written again.

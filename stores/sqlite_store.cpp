@@ -74,6 +74,7 @@ constexpr std::size_t kMaxPreparedStatementCount = 256;
 /// SQLite's own busy handler backs off to 100 ms, and so rarely finds the gap between the
 /// transactions of a busy application.
 constexpr std::chrono::microseconds kBusyPollInterval{50};
+constexpr std::chrono::milliseconds kMaxYieldTime{20};
 
 bool is_nan(const sql::Value& value) {
   const auto* number = std::get_if<double>(&value);
@@ -233,6 +234,20 @@ class SqliteConnection final : public sql::Connection {
     }
   }
 
+  void count_waiter(bool has_begun) {
+    if (files_) {
+      files_->count_waiter(has_begun);
+    }
+  }
+
+  /// A waiter polls, and would seldom find the gap between the transactions of a busy consumer.
+  void yield_to_waiters() const {
+    const Clock::time_point deadline = Clock::now() + kMaxYieldTime;
+    while (files_ && files_->has_waiter() && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kBusyPollInterval);
+    }
+  }
+
   Status prepare_commit() {
     const Status status = files_->check_paths(database_.get());
     return status && sqlite3_txn_state(database_.get(), "main") == SQLITE_TXN_WRITE
@@ -248,13 +263,18 @@ class SqliteConnection final : public sql::Connection {
                                "a parameter is NaN, which SQLite would store as NULL",
                                ErrorCode::invalid_argument);
     }
+    if (statement.text == kDialect.begin_write) {
+      yield_to_waiters();
+    }
     Clock::time_point start = Clock::now();
     int code = run_once(statement, columns, rows) & kPrimaryCodeMask;
     // Outside a transaction, a statement that got SQLITE_BUSY had no effect.
     while (code == SQLITE_BUSY && sqlite3_get_autocommit(database_.get()) != 0 &&
            Clock::now() - start < busy_timeout_) {
+      count_waiter(true);
       std::this_thread::sleep_for(kBusyPollInterval);
       code = run_once(statement, columns, rows) & kPrimaryCodeMask;
+      count_waiter(false);
       // A slow `apply` is no failure of the store.
       start = files_ && files_->is_applying() && !is_applying_ ? Clock::now() : start;
     }

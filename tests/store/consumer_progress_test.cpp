@@ -125,6 +125,21 @@ TEST_F(ConsumerProgress, AFailureFarBelowTheTimeoutLeavesTheRetryItsWholeLockWai
   EXPECT_EQ(query_value("SELECT sender_name FROM ledger"), "0");
 }
 
+TEST_F(ConsumerProgress, TheServerEndsTheStatementOfAWorkerWhoseConnectionHasClosed) {
+  backend_.store_options.statement_timeout = 1h;
+  backend_.store_options.takeover_timeout = 1h;
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    if (messages.front()->delivery_count() == 1) {
+      auto* handle = static_cast<PGconn*>(require_value(transaction.get_native_handle()));
+      EXPECT_EQ(PQsendQuery(handle, "SELECT pg_sleep(1000)"), 1);
+      ::shutdown(PQsocket(handle), SHUT_RDWR);
+    }
+    return Status();
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+}
+
 TEST_F(ConsumerProgress, ACancellationWaitsForASlowApplyWithoutFailing) {
   backend_.store_options.statement_timeout = 2s;
   queue_batch({.apply = insert_messages}, {1});

@@ -182,6 +182,27 @@ TEST_F(SqliteFiles, TheWalOfAReplacedFileIsRefusedUnlessItIsCopiedToo) {
   EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
 }
 
+TEST_F(SqliteFiles, ConsecutiveTransactionsLetAWaitingWriterPass) {
+  store_ = require_value(sqlite::open_receipt_store(path_, kTestTimeout));
+  // Each attach should wait for one transaction. A round on a busy host may take more.
+  wait_until([&] {
+    auto attaches = std::async([&] {
+      for (int count = 0; count < 20; ++count) {
+        std::this_thread::sleep_for(1ms);
+        connection_.attach(*store_);
+      }
+    });
+    int transaction_count = 0;
+    for (; attaches.wait_for(0s) == std::future_status::timeout; ++transaction_count) {
+      const auto transaction = require_value(store_->begin_transaction(TransactionKind::write));
+      require_value(transaction->read_rows(std::vector<std::string>{"key"}));
+      std::this_thread::sleep_for(20ms);
+      require_success(transaction->commit());
+    }
+    return transaction_count <= 35;
+  });
+}
+
 TEST_F(SqliteFiles, AClaimRefusesAWritableAttachedFile) {
   const auto claim_with_attachment = [&](const std::string& name) {
     return claim_receipt(open_client(path_, "ATTACH '" + name + "' AS books; BEGIN IMMEDIATE"));
