@@ -99,6 +99,8 @@ struct Delivery {
   Instant queue_time;
   /// From then on it has expired, and is dropped instead of handed over.
   Instant drop_time = kNever;
+  /// From its first frame to its last.
+  Duration transfer_time{};
   std::uint32_t generation = 0;
   /// Whether it has waited for its sender to answer after a start. It does so once per hand-over.
   bool has_waited_for_sender = false;

@@ -145,6 +145,8 @@ bool Reassembly::add_frame(Instant now, const DataFrame& frame) {
     return false;
   }
   const bool is_complete = slot.contents.is_complete();
+  slot.first_frame_time = std::min(slot.first_frame_time, now);
+  slot.delivery->transfer_time = now - slot.first_frame_time;
   slot.delivery->is_redelivered |= frame.may_repeat;
   slot.delivery->is_ordered = frame.is_ordered;
   slot.delivery->has_headers = frame.has_headers;

@@ -65,6 +65,7 @@ class Reassembly {
     std::unique_ptr<Delivery> delivery;
     PartialMessage contents;
     TransferClass transfer_class;
+    Instant first_frame_time = kNever;
   };
   using SlotMap = std::map<std::uint64_t, Slot>;
 

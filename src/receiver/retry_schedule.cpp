@@ -10,8 +10,10 @@ namespace {
 constexpr Duration kSecondRetryDelay = 5ms;
 constexpr double kRetryDelayFactor = 1.5;
 constexpr Duration kMaxRetryDelay = 5s;
-/// A shorter series of retries is not worth transmitting the message again.
+/// A series of retries is worth transmitting the message again only if it outlasts the message's
+/// transfer time, taken within these bounds.
 constexpr Duration kMinEvictionWait = 250ms;
+constexpr Duration kMaxEvictionWait = 5s;
 
 }  // namespace
 
@@ -186,7 +188,9 @@ void RetrySchedule::evict_deliveries(Instant now, const DeliveryFilter& is_selec
   // A message that is due is pulled again at once, so each arrival must lead to a hand-over.
   const auto has_long_wait = [&](const Delivery& delivery) {
     return (delivery.retry.due_time > now || delivery.was_released) &&
-           delivery.retry.due_time - kMinEvictionWait > delivery.retry.first_release_time;
+           delivery.retry.due_time -
+                   std::clamp(delivery.transfer_time, kMinEvictionWait, kMaxEvictionWait) >
+               delivery.retry.first_release_time;
   };
   std::unordered_map<const DeliverySource*, std::uint64_t> first_tickets;
   for (const auto& [source, blocked] : blocked_sources_) {

@@ -110,6 +110,21 @@ TEST_P(RetryTest, EvictedMessageThatIsDueWaitsForABusyApplication) {
   EXPECT_LE(get_statistics().revocations, get_messages()[0].handed_count);
 }
 
+TEST_P(RetryTest, ShortSeriesOfRetriesDoesNotRepeatALongTransfer) {
+  add_gateways(1, {make_path(20ms, 100)});
+  start_world();
+  set_policy(0, {.rate_cap = 200'000, .memory_quota = 1});
+  fail_messages(0);
+  send_messages(0, 2, 1_MiB);
+  while (get_elapsed() < 20s && (get_messages().empty() || get_messages()[0].handed_count == 0)) {
+    world_->run_for(10ms);
+  }
+  world_->run_for(1s);
+  get_receiver().access_behavior().failing_shares.clear();
+  world_->run_for(1s);
+  EXPECT_EQ(count_delivered(), 1U);
+}
+
 TEST_P(RetryTest, DeliveryLimitEndsInARejection) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.deployment.max_delivery_count = 5;
