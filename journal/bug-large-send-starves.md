@@ -9,6 +9,8 @@
 **Fix:** They take turns in the order of arrival, and `try_send` does not pass them. A thread keeps its turn for 10 ms after a
 timeout, because the Python module waits in slices.
 
+After each turn, `try_send` may take as much as that turn did; without that, busy waiting threads starved it.
+
 **Test:** `SendWaitTest.SmallMessagesDoNotTakeTheSpaceThatALargeOneWaitsFor`.
 
 **Cost:** A small message waits behind a large one although it would fit.

@@ -6,11 +6,13 @@
 
 **Cause:** Recovery scans both files to their ends, and failed at any error.
 
-**Fix:** A block that fails three reads counts as zeros, so it costs what its damage would. With more than 32 such blocks the
-device may have failed only for a while, so opening fails and salvages nothing. The receipt log shares this code.
+**Fix:** It passes over up to 32 unreadable blocks in a retired file or beyond the end of an undamaged log. The receipt log shares
+this code. A first version treated every unreadable block as damage; another tester showed that a transient error then destroyed
+an intact message.
 
-**Test:** `OutboxGapTest.OneUnreadableBlockCostsNoRecord` and `AnUnreadableFileFailsTheOpeningAndChangesNothing`.
+**Test:** `OutboxGapTest.AnUnreadableBlockFailsTheOpeningOnlyIfItMayBeInUseAndLosesNothing`.
 
 **Cost:** None.
 
-**What remains:** An unreadable block of a segment is still retried, while its connection waits.
+**What remains:** A lasting error in a used block fails each opening until the file is replaced by a copy with zeros there. An
+unreadable block of a segment is retried, while its connection waits.

@@ -9,6 +9,6 @@ cancelled message.
 
 **Fix:** At least 4,096 bytes of payloads or zeros lie between the copies. Earlier builds read such a block unchanged.
 
-**Test:** `OutboxGapTest.OneUnreadableBlockCostsNoRecord` and `LostCommitsChangeNoIdAndHideNoLoss`.
+**Test:** `OutboxGapTest.OneZeroedBlockCostsNoRecord` and `LostCommitsChangeNoIdAndHideNoLoss`.
 
 **Cost:** A small commit writes 8 KiB instead of 4 KiB, still in one synced write, so checkpoints come twice as often.

@@ -20,9 +20,10 @@ the one that it holds.
 **Test:** `RevertTest`, which replays a deployment up to the snapshot and connects the copy to the original. The fault simulation
 requires that no other fault is taken for a revert.
 
-**Cost:** Three reply parameters and a window flag, which earlier builds ignore. A message that was pending in the snapshot cannot
-be told from a later one, so it may arrive again, flagged, under another id: two histories with equal state need either that or a
-false `delivered`.
+**Cost:** Three reply parameters and a window flag, which earlier builds ignore. A first version repeated every message that was pending in
+the snapshot. Now a message keeps its id if an ack arrived after it was stored, or if the store's last attach has the same fingerprint: the
+time at which the last message was accepted, appended to the attach number. Any other pending message cannot be told from a later one, so it
+may arrive again, flagged, under another id; the alternative is a false `delivered`.
 
 **What remains:** The evidence is positions, not contents. A revert goes unnoticed if its session is gone, the sender has
 transmitted at least as many new messages as the discarded run before it attaches, and the store has no completed sequence of that

@@ -10,6 +10,8 @@
 cancel what it names. Waiting for the commit instead would make the timeout useless on a hung disk, and a second, confirming
 commit would only move the doubt.
 
+Opening allocates that file, so that a full disk does not prevent the write.
+
 **Test:** `StalledDiskTest.MessageWhoseSendTimedOutIsNotRecovered`.
 
 **Cost:** One idle thread per directory outbox, and up to 100 ms more for such a timeout.

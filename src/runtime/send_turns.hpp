@@ -18,9 +18,17 @@ class SendTurns {
     std::erase_if(waiters_, [&](const Waiter& waiter) { return waiter.expiry_time <= now; });
     return find_own_entry() == waiters_.begin() ? now : waiters_.front().expiry_time;
   }
-  /// Returns whether any thread is between `enter_queue` and `leave_queue`.
-  bool has_active_waiter() const {
-    return std::ranges::count(waiters_, kNever, &Waiter::expiry_time) != 0;
+  /// Returns whether a call that cannot wait may take space. Such calls get as much as the previous
+  /// turn took, and at least one message.
+  bool may_overtake() const {
+    return overtaking_allowance_ != 0 ||
+           std::ranges::count(waiters_, kNever, &Waiter::expiry_time) == 0;
+  }
+  /// Call it for each accepted message, before `leave_queue`.
+  void count_message(std::uint64_t charge) {
+    overtaking_allowance_ = find_own_entry() != waiters_.end()
+                                ? charge
+                                : overtaking_allowance_ - std::min(overtaking_allowance_, charge);
   }
 
   void enter_queue() {
@@ -51,6 +59,7 @@ class SendTurns {
   }
 
   std::deque<Waiter> waiters_;
+  std::uint64_t overtaking_allowance_ = 0;
 };
 
 }  // namespace pullwire

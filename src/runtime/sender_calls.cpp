@@ -24,6 +24,8 @@ std::uint64_t count_message_bytes(const OutboxEntry& entry) {
 constexpr Duration kMinSyncTimeout = 250ms;
 /// A thread that repeats `send` after a timeout, as the Python module does, keeps its turn.
 constexpr Duration kTurnRetentionTime = 10ms;
+/// A waiting `flush` tells its connections so at this interval.
+constexpr Duration kFlushInterval = 25ms;
 
 Error make_closed_error() {
   return {ErrorCode::closed, "the sender is closed"};
@@ -116,6 +118,7 @@ Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index, 
   }
   const Instant now = read_clock();
   auto id = core_.submit_message(now, connection_index, std::move(shared), options);
+  connections_[connection_index].turns.count_message(get_message_charge(size));
   end_turn(connection_index);
   if (id && !is_durable_ && batcher_.try_defer_message(now, size)) {
     poll_time_ = std::min(poll_time_, batcher_.get_deadline());
@@ -145,7 +148,7 @@ Status SenderRuntime::wait_for_capacity(Lock& lock, std::uint32_t connection_ind
     }
     const Instant now = read_clock();
     const Instant turn_time = connection.turns.find_turn_time(now);
-    if (status && turn_time > now && (deadline || connection.turns.has_active_waiter())) {
+    if (status && turn_time > now && (deadline || !connection.turns.may_overtake())) {
       status = Error{ErrorCode::would_block, "an earlier send is waiting for space"};
     }
     if (status || !deadline) {
@@ -169,7 +172,7 @@ void SenderRuntime::end_turn(std::uint32_t connection_index, Instant expiry_time
     return;
   }
   progress_condition_.notify_all();
-  if (connection.expects_writable && !connection.turns.has_active_waiter()) {
+  if (connection.expects_writable && connection.turns.may_overtake()) {
     // The core does not know of a `try_send` that was refused for a waiting thread.
     publish_event({.kind = EventKind::writable, .peer_name = connection.name});
     poll_time_ = read_clock();
@@ -268,15 +271,25 @@ FlushTargets SenderRuntime::begin_flush(std::optional<std::uint32_t> connection_
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     if (connection_index.value_or(index) == index) {
       targets.next_sequences.emplace_back(index, core_.get_progress(index).next_sequence);
-      core_.get_outbox().get_ledger(index).begin_flush();
     }
   }
-  if (is_durable_ && state_ < State::closed) {
-    // The I/O thread starts the reads that this allows.
-    poll_time_ = read_clock();
-    advance_timer();
-  }
   return targets;
+}
+
+Instant SenderRuntime::renew_flush(const FlushTargets& targets) {
+  const Instant now = read_clock();
+  bool has_backlog = false;
+  for (const auto& [index, next_sequence] : targets.next_sequences) {
+    has_backlog |=
+        core_.get_outbox().get_ledger(index).extend_flush(next_sequence, now + 2 * kFlushInterval);
+  }
+  if (!has_backlog) {
+    return kNever;
+  }
+  // The I/O thread starts the reads that this allows.
+  poll_time_ = now;
+  advance_timer();
+  return now + kFlushInterval;
 }
 
 Status SenderRuntime::finish_flush(const FlushTargets& targets, Instant deadline, bool is_closing) {
@@ -286,12 +299,13 @@ Status SenderRuntime::finish_flush(const FlushTargets& targets, Instant deadline
       if (state_ >= State::closed) {
         return make_closed_error();
       }
+      const Instant renewal_time = renew_flush(targets);
       const Instant limit = is_closing ? drain_deadline_ : deadline;
       if (read_clock() >= limit) {
         return Error{ErrorCode::timeout,
                      fmt::format("a message for '{}' has no outcome", connections_[index].name)};
       }
-      progress_condition_.wait_until(lock, limit);
+      progress_condition_.wait_until(lock, std::min(limit, renewal_time));
     }
   }
   lock.unlock();
@@ -341,7 +355,8 @@ Result<std::vector<OutboxEntry>> SenderRuntime::read_outbox(const std::string& n
                ? make_closed_error()
                : Error{ErrorCode::invalid_argument, "read_outbox needs an outbox in a directory"};
   }
-  auto entries = outbox_->read_entries(name, first_sequence);
+  auto entries =
+      outbox_->read_entries(name, first_sequence, to_expiry_time(std::chrono::system_clock::now()));
   if (entries) {
     // A payload in the journal belongs to `payload_pool_` or the application, and may not outlive
     // the sender or its outcome.

@@ -86,6 +86,8 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
     if (const Status status = bind_outbox_names(*opened, names); !status) {
       return status.error();
     }
+    // This allocates the file while the disk may still have space for it.
+    std::ignore = opened->store->note_withdrawals({});
     resources.config.outbox_identity = std::move(opened->identity);
     resources.outbox = std::move(opened->store);
     resources.config.recovered_outbox = std::move(opened->recovered);

@@ -145,6 +145,8 @@ class SenderRuntime : public ProcessBound {
   /// Tells the next start which withdrawn messages are in doubt, and waits briefly for that write.
   void note_withdrawals(Lock& lock);
   void write_withdrawals();
+  /// Calls `MessageLedger::extend_flush`, and returns when it must be called again.
+  Instant renew_flush(const FlushTargets& targets);
   /// Fails with `code` if the outbox has messages that no connection sends. Takes the lock.
   Status check_unconnected_names(ErrorCode code);
   /// Unlocks the directory of a closed sender that has nothing more to write. Takes the lock.

@@ -34,6 +34,8 @@ struct Attachment {
   std::optional<Error> error;
   /// Whether it ended because nothing answered, so that a further attempt needs no backoff.
   bool was_unanswered = false;
+  /// Whether it ended before its handshake got far enough to carry the request.
+  bool is_request_unsent = false;
   /// Whether it ended because of a revert.
   RevertedEnd reverted_end = RevertedEnd::none;
 };

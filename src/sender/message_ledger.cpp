@@ -87,9 +87,8 @@ MessageId MessageLedger::get_accepted_id(std::uint64_t sequence) const {
 
 StreamStart MessageLedger::restart_stream(Instant now) {
   const StreamStart former = streams_.back();
-  // A message with an outcome was accepted before the snapshot, and so were all before it.
   StreamStart stream{draw_stream_id(context_.random),
-                     std::max(former.first_sequence, answered_sequence_)};
+                     std::max(former.first_sequence, verified_sequence_)};
   // The random source was reverted too, and repeats itself after each revert to that snapshot.
   const auto time = static_cast<std::uint64_t>(now.time_since_epoch().count());
   for (std::size_t index = 0; index < sizeof(time); ++index) {
@@ -150,6 +149,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
     return status.error();
   }
   const std::uint64_t sequence = next_sequence_++;
+  submit_time_ = now;
   budget_.set_unstored_count(next_sequence_ - stored_sequence_);
   const std::uint64_t expiry_time = options.expires_at ? to_expiry_time(*options.expires_at) : 0;
   const bool has_headers = !options.headers.empty();
@@ -196,6 +196,9 @@ void MessageLedger::cancel_message(Instant now, std::uint64_t sequence) {
 }
 
 Instant MessageLedger::expire_messages(Instant now) {
+  if (now >= flush_expiry_time_) {
+    flush_sequence_ = 0;
+  }
   const std::uint64_t charge = budget_.get_used_charge();
   const Instant deadline = cancellations_.expire_messages(now);
   if (budget_.get_used_charge() != charge) {
@@ -328,7 +331,7 @@ void MessageLedger::load_message(Instant now, const StoredMessage* stored) {
 }
 
 bool MessageLedger::apply_outcomes(Instant now, const OutcomeRun& run) {
-  answered_sequence_ = std::max(answered_sequence_, std::min(run.sequences.end, stored_sequence_));
+  mark_verified(run.sequences.end);
   Interval sequences{run.sequences.begin,
                      std::min(run.sequences.end, queue_.get_stored_sequence())};
   while (const OutgoingMessage* message = queue_.find_pending_message(sequences)) {
@@ -524,7 +527,7 @@ void MessageLedger::confirm_sender_name(Instant now) {
 
 std::vector<StreamRange> MessageLedger::list_streams() const {
   // Past the limit the newest stream stays empty, and `check_capacity` keeps it so.
-  const std::size_t count = std::min(streams_.size(), kMaxAttachStreams);
+  const std::size_t count = std::min(streams_.size(), kMaxAttachStreams + forgotten_stream_count_);
   std::vector<StreamRange> streams;
   for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t end = index + 1 < count ? streams_[index + 1].first_sequence : kMaxCounter;

@@ -34,9 +34,14 @@ class MessageLedger {
   bool apply_outcomes(Instant now, const OutcomeRun& run);
   void acknowledge_outcome(Instant now, std::uint64_t sequence);
   bool has_unacknowledged_outcomes() const { return !unacknowledged_.empty(); }
-  /// Lets the messages accepted so far enter the window although unacknowledged outcomes fill it,
-  /// because a caller that waits for them may acknowledge nothing meanwhile.
-  void begin_flush() { flush_sequence_ = next_sequence_; }
+  /// Until `expiry_time`, lets the messages below `end_sequence` enter the window although
+  /// unacknowledged outcomes fill it, because a caller that waits for them may acknowledge nothing
+  /// meanwhile. Returns whether any of them is only on the disk.
+  bool extend_flush(std::uint64_t end_sequence, Instant expiry_time) {
+    flush_sequence_ = std::max(flush_sequence_, end_sequence);
+    flush_expiry_time_ = expiry_time;
+    return get_backlog_scope() == SendBudget::Scope::messages;
+  }
   /// Returns whether each accepted message below `end_sequence` has its completion.
   bool is_flushed(std::uint64_t end_sequence) const {
     return !queue_.has_unreported_message(end_sequence) &&
@@ -60,12 +65,21 @@ class MessageLedger {
   /// new stream, and flags all pending ones. The application keeps seeing the ids that it was
   /// given.
   StreamStart restart_stream(Instant now);
+  /// A receiver's history agrees with this process on the messages below `end_sequence`, so they
+  /// keep their ids after a revert.
+  void mark_verified(std::uint64_t end_sequence) {
+    verified_sequence_ = std::max(verified_sequence_, std::min(end_sequence, stored_sequence_));
+  }
+  /// Returns when the latest message was accepted.
+  Instant get_submit_time() const { return submit_time_; }
   /// Returns whether the outbox has that stream. Until then the connection must not attach.
   bool is_stream_synced() const { return unsynced_restart_count_ == 0; }
   /// Returns one past the last message that a copy of the outbox may have.
   std::uint64_t get_written_sequence() const;
   /// Returns whether an attach cannot list the stream for new messages.
-  bool has_excess_streams() const { return streams_.size() > kMaxAttachStreams; }
+  bool has_excess_streams() const {
+    return streams_.size() - forgotten_stream_count_ > kMaxAttachStreams;
+  }
 
   // For the OutboxScheduler.
   void handle_committed_record(Instant now, const OutboxRecord& record);
@@ -101,7 +115,8 @@ class MessageLedger {
   /// Stores the sender's name in an outbox that has none. Call it when an attach was accepted.
   void confirm_sender_name(Instant now);
 
-  /// Oldest first, at most kMaxAttachStreams. The range of the last one ends at kMaxCounter.
+  /// Oldest first, at most kMaxAttachStreams with an id. The range of the last one ends at
+  /// kMaxCounter.
   std::vector<StreamRange> list_streams() const;
   /// Returns the sequences whose outcomes the sender has.
   IntervalSet get_confirmed_sequences() const;
@@ -155,8 +170,9 @@ class MessageLedger {
   CancellationTracker cancellations_{context_, connection_index_, name_, queue_, budget_};
   std::uint64_t next_sequence_;
   std::uint64_t stored_sequence_;
-  /// The end of the messages that `begin_flush` has covered.
+  /// The arguments of `extend_flush`.
   std::uint64_t flush_sequence_ = 0;
+  Instant flush_expiry_time_;
   std::optional<std::uint64_t> last_stored_tag_;
   /// Withdrawn messages that are in the commit that is out.
   IntervalSet withdrawn_;
@@ -167,11 +183,14 @@ class MessageLedger {
   std::uint64_t next_read_charge_ = 0;
   /// Oldest first; the last takes new messages.
   std::vector<StreamStart> streams_;
+  /// How many of them have the id 0.
+  std::size_t forgotten_stream_count_ =
+      std::ranges::count(streams_, StreamId(), &StreamStart::stream_id);
   /// The former ids of the messages that `restart_stream` has moved, oldest first.
   std::vector<StreamRange> moved_ranges_;
   std::uint32_t unsynced_restart_count_ = 0;
-  /// One past the highest message for which an outcome has arrived.
-  std::uint64_t answered_sequence_ = 0;
+  std::uint64_t verified_sequence_ = 0;
+  Instant submit_time_;
   std::optional<UniqueId> store_id_;
   std::vector<std::byte> attach_state_;
   std::uint32_t unsynced_attach_state_count_ = 0;

@@ -182,6 +182,12 @@ void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) 
       session_->count_outcomes(now, *(*found)->connection, frame, is_retained);
     }
   }
+  // An ack after a revert would have ended the session.
+  for (const Attachment* attachment : attachments_) {
+    if (attachment->revert_detector != nullptr && !packet.acks.empty()) {
+      attachment->ledger->mark_verified(UINT64_MAX);
+    }
+  }
   if (packet.attach) {
     const ConnectionId id = packet.attach->connection_id;
     if (const auto reply = session_->get_connections().take_attach_reply(id)) {
@@ -315,6 +321,7 @@ Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
       continue;
     }
     attachment->was_unanswered = has_route;
+    attachment->is_request_unsent = !has_response && attachment->id;
     end_attachment(
         now, *attachment,
         has_route ? Error{ErrorCode::timeout,

@@ -6,16 +6,30 @@ namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxUnansweredRangeCount = 256;
+constexpr std::size_t kMaxFingerprintCount = 64;
+constexpr std::uint64_t kFingerprintModulus = 16'777'213;
 
 }  // namespace
 
-RevertDetector::RevertDetector(const MessageLedger& ledger)
+RevertDetector::RevertDetector(MessageLedger& ledger)
     : ledger_(ledger),
       // An earlier stream is then listed without its end.
       copied_sequence_(ledger.has_excess_streams() ? kMaxCounter
                                                    : ledger.get_progress().next_sequence) {}
 
-void RevertDetector::add_request(const AttachRequest& request) {
+void RevertDetector::add_request(AttachRequest& request) {
+  // No two runs accept a message in the same nanosecond.
+  const Fingerprint fingerprint{
+      static_cast<std::uint64_t>(ledger_.get_submit_time().time_since_epoch().count()) %
+          kFingerprintModulus,
+      ledger_.get_progress().next_sequence};
+  if (fingerprints_.empty() || fingerprints_.back().next_sequence != fingerprint.next_sequence) {
+    fingerprints_.push_back(fingerprint);
+  }
+  if (fingerprints_.size() > kMaxFingerprintCount) {
+    fingerprints_.pop_front();
+  }
+  request.attach_number = request.attach_number * kFingerprintModulus + fingerprint.value;
   if (request.is_diagnostic) {
     return;
   }
@@ -31,8 +45,14 @@ bool RevertDetector::check_reply(const AttachReply& reply) {
   if (!reply.previous_attach_number ||
       unanswered_numbers_.contains(*reply.previous_attach_number)) {
     copied_sequence_ = std::max(copied_sequence_, ledger_.get_written_sequence());
+  } else if (const auto shared = std::ranges::find(
+                 fingerprints_, *reply.previous_attach_number % kFingerprintModulus,
+                 &Fingerprint::value);
+             shared != fingerprints_.end()) {
+    ledger_.mark_verified(shared->next_sequence);
+    copied_sequence_ = std::max(copied_sequence_, shared->next_sequence);
   }
-  unanswered_numbers_.erase({latest_number_, latest_number_ + 1});
+  remove_latest_request();
   return reply.received_sequence > get_known_end() ||
          reply.completed_sequence >
              std::max(copied_sequence_, ledger_.get_queue().get_first_sequence());

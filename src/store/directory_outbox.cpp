@@ -167,8 +167,9 @@ class DirectoryOutbox final : public OutboxStore {
     return reader_.read_messages(read);
   }
   Result<std::vector<OutboxEntry>> read_entries(const std::string& connection_name,
-                                                std::uint64_t first_sequence) override {
-    return reader_.read_entries(connection_name, first_sequence);
+                                                std::uint64_t first_sequence,
+                                                std::uint64_t current_time) override {
+    return reader_.read_entries(connection_name, first_sequence, current_time);
   }
   Result<std::vector<std::uint64_t>> read_tags(const std::string& connection_name,
                                                const IntervalSet& sequences) override {

@@ -12,9 +12,7 @@
 namespace pullwire {
 namespace {
 
-/// A block counts as damaged after this many failed reads. More than kMaxUnreadableBlockCount such
-/// blocks are a failure of the device, which may end, so nothing is salvaged then.
-constexpr int kReadAttemptCount = 3;
+/// Bounds the time that a failed device takes to fail the recovery.
 constexpr std::size_t kMaxUnreadableBlockCount = 32;
 
 /// A generation and an offset in its file.
@@ -40,7 +38,7 @@ class LogReader {
 
   Result<RecoveredLog> recover() {
     const Status status = replay_log();
-    if (has_device_failed() || !status) {
+    if (has_device_failed() || !status || !are_unreadable_blocks_unused()) {
       return io_status_ ? status.error() : io_status_.error();
     }
     return std::move(result_);
@@ -298,11 +296,7 @@ class LogReader {
     while (!output.empty() && !has_device_failed()) {
       const std::span part =
           output.first(std::min(output.size(), kLogBlockSize - offset % kLogBlockSize));
-      Status status = log_.files[index]->read_bytes(offset, part);
-      for (int attempt = 1; !status && attempt < kReadAttemptCount; ++attempt) {
-        status = log_.files[index]->read_bytes(offset, part);
-      }
-      if (!status) {
+      if (const Status status = log_.files[index]->read_bytes(offset, part); !status) {
         std::ranges::fill(part, std::byte{});
         unreadable_blocks_.emplace(index, offset / kLogBlockSize);
         io_status_ = status;
@@ -310,6 +304,17 @@ class LogReader {
       offset += part.size();
       output = output.subspan(part.size());
     }
+  }
+
+  /// A read error may pass, so nothing is salvaged or overwritten on account of one.
+  bool are_unreadable_blocks_unused() const {
+    return std::ranges::all_of(unreadable_blocks_, [this](const auto& block) {
+      const auto [index, block_index] = block;
+      const std::optional<FrameHeader>& header = first_headers_[index];
+      return result_.description.damage.empty() && !result_.description.has_torn_tail &&
+             (index == result_.active_index ? block_index > next_offset_ / kLogBlockSize
+                                            : header && header->kind == FrameKind::retirement);
+    });
   }
 
   bool has_device_failed() const { return unreadable_blocks_.size() > kMaxUnreadableBlockCount; }

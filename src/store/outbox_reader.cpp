@@ -113,7 +113,8 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
 }
 
 Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& connection_name,
-                                                            std::uint64_t first_sequence) {
+                                                            std::uint64_t first_sequence,
+                                                            std::uint64_t current_time) {
   const ConnectionState& connection = state_.get_connection(connection_name);
   const auto& outcomes = connection.get_outcomes();
   const auto first_outcome = outcomes.lower_bound(first_sequence);
@@ -121,7 +122,7 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
       std::min({connection.find_live_sequence(first_sequence), connection.get_next_sequence(),
                 first_outcome == outcomes.end() ? UINT64_MAX : first_outcome->first});
   const std::uint64_t end = std::min(connection.get_next_sequence(), begin + kPageSequenceCount);
-  auto page = read_messages({connection_name, {begin, end}, kPageCharge, true});
+  auto page = read_messages({connection_name, {begin, end}, kPageCharge, true, current_time});
   if (!page) {
     return page.error();
   }

@@ -14,7 +14,8 @@ class OutboxReader {
 
   Result<OutboxReadResult> read_messages(const OutboxRead& read);
   Result<std::vector<OutboxEntry>> read_entries(const std::string& connection_name,
-                                                std::uint64_t first_sequence);
+                                                std::uint64_t first_sequence,
+                                                std::uint64_t current_time = 0);
   Result<std::vector<std::uint64_t>> read_tags(const std::string& connection_name,
                                                const IntervalSet& sequences);
   /// Calls `visit` for each entry of the connection, oldest first.

@@ -23,7 +23,8 @@ constexpr std::uint64_t get_message_charge(std::uint64_t size) {
 }
 
 /// Sequence numbers of one connection continue across its streams: a stream covers those from
-/// its `first_sequence` up to the next stream's.
+/// its `first_sequence` up to the next stream's. The id 0 stands for finished streams that were
+/// forgotten.
 struct StreamStart {
   StreamId stream_id;
   std::uint64_t first_sequence = 0;
@@ -210,8 +211,10 @@ class OutboxStore {
 
   virtual Result<OutboxReadResult> read_messages(const OutboxRead& read) = 0;
   /// Implements `Sender::read_outbox`.
+  /// `current_time` is as in OutboxRead.
   virtual Result<std::vector<OutboxEntry>> read_entries(const std::string& connection_name,
-                                                        std::uint64_t first_sequence) = 0;
+                                                        std::uint64_t first_sequence,
+                                                        std::uint64_t current_time = 0) = 0;
   /// Returns the tags of the messages and unacknowledged outcomes among `sequences`, in order.
   virtual Result<std::vector<std::uint64_t>> read_tags(const std::string& connection_name,
                                                        const IntervalSet& sequences) = 0;

@@ -132,19 +132,36 @@ TEST_F(OutboxGapTest, LostCommitsWithoutSummariesConfirmNothingInAWrongStream) {
   check_each_gap(kFirstFile);
 }
 
-TEST_F(OutboxGapTest, OneUnreadableBlockCostsNoRecord) {
+TEST_F(OutboxGapTest, OneZeroedBlockCostsNoRecord) {
   write_history();
+  for (std::size_t offset = 0; offset < original_[kFirstFile].size(); offset += kFileBlockSize) {
+    SCOPED_TRACE(offset);
+    lab::DiskImage image = original_;
+    std::fill_n(&image[kFirstFile][offset], kFileBlockSize, std::byte{});
+    disk_.restore_snapshot(image);
+    const RecoveredConnection connection =
+        require_value(open_outbox()).recovered.connections.at(name_);
+    ASSERT_THAT(connection.pending_tags, testing::Optional(testing::SizeIs(6)));
+    ASSERT_EQ(connection.outcomes.size(), 1U);
+    ASSERT_TRUE(connection.cancellations.contains(3));
+  }
+}
+
+TEST_F(OutboxGapTest, AnUnreadableBlockFailsTheOpeningOnlyIfItMayBeInUseAndLosesNothing) {
+  write_history();
+  const std::string expected = describe_outbox(require_value(open_outbox()));
   for (const char* path : {kFirstFile, kSecondFile}) {
-    for (std::size_t offset = 0; offset < original_[path].size(); offset += kFileBlockSize) {
+    const ByteSpan bytes = original_[path];
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kFileBlockSize) {
       SCOPED_TRACE(fmt::format("{} at offset {}", path, offset));
       disk_.restore_snapshot(original_);
       disk_.set_faults(
           {.unreadable_path = path, .unreadable_offset = offset, .unreadable_size = 1});
-      const RecoveredConnection connection =
-          require_value(open_outbox()).recovered.connections.at(name_);
-      ASSERT_THAT(connection.pending_tags, testing::Optional(testing::SizeIs(6)));
-      ASSERT_EQ(connection.outcomes.size(), 1U);
-      ASSERT_TRUE(connection.cancellations.contains(3));
+      // The block after the last frame may hold a further one.
+      const ByteSpan tail = bytes.subspan(std::max(offset, kFileBlockSize) - kFileBlockSize);
+      EXPECT_TRUE(open_outbox() || std::ranges::count(tail, std::byte{}) != std::ssize(tail));
+      disk_.set_faults({});
+      ASSERT_EQ(describe_outbox(require_value(open_outbox())), expected);
     }
   }
 }

@@ -409,6 +409,17 @@ TEST_F(OutboxSchedulerTest, WithdrawnMessagesAreBoundedWhileAWriteHangs) {
   EXPECT_THAT(take_storage_events(), ElementsAre(EventKind::writable));
 }
 
+TEST_F(OutboxSchedulerTest, OutcomesFillTheWindowAgainOnceNoFlushWaits) {
+  store_messages(600, 100);
+  get_ledger().extend_flush(600, now_ + 50ms);
+  for (int round = 0; round < 5; ++round) {
+    get_ledger().expire_messages(now_ += 50ms);
+    consume_window();
+    execute_requests();
+  }
+  EXPECT_EQ(take_completions().size(), kSendBuffer / kMinMessageCharge);
+}
+
 TEST_F(OutboxSchedulerTest, KeepsItsAttachStateAndTellsWhenItIsSynced) {
   const std::vector state(3, std::byte{7});
   get_ledger().store_attach_state(now_, state);

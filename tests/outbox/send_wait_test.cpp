@@ -26,5 +26,28 @@ TEST(SendWaitTest, SmallMessagesDoNotTakeTheSpaceThatALargeOneWaitsFor) {
   wait_for_event(sender, EventKind::writable);
 }
 
+TEST(SendWaitTest, TrySendGetsSpaceBetweenTheTurnsOfWaitingThreads) {
+  Receiver receiver = open_receiver();
+  Sender sender = open_sender({.max_message_size = 8_KiB});
+  Connection connection = unwrap_result(sender.connect(
+      {.name = kReceiverName, .addresses = receiver.get_addresses(), .send_buffer = 12_KiB}));
+  send_message(connection, 0, 8_KiB);
+  std::array<std::jthread, 4> threads;
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      while (connection.send(make_payload(0, 8_KiB), {}, kTestTimeout)) {
+      }
+    });
+  }
+  int accepted_count = 0;
+  for (int round = 0; round < 60; ++round) {
+    accepted_count += connection.try_send(make_payload(0, 100)) ? 1 : 0;
+    receive_message(receiver).consume();
+    expect_delivered(sender, 1);
+  }
+  sender.release_outbox();
+  EXPECT_GE(accepted_count, 25);
+}
+
 }  // namespace
 }  // namespace pullwire

@@ -88,9 +88,12 @@ class StalledDiskTest : public testing::Test {
 };
 
 TEST_F(StalledDiskTest, MessageWhoseSendTimedOutIsNotRecovered) {
+  const std::filesystem::path path = directory_.get_path() / "outbox.withdrawn";
+  const std::uint64_t block_count = std::filesystem::file_size(path) / 4_KiB;
   EXPECT_THAT(send_without_waiting(2), IsError(ErrorCode::timeout, "has not stored"));
   wait_for_faulty_write();
   expect_only_first_message();
+  EXPECT_EQ(std::filesystem::file_size(path) / 4_KiB, block_count) << "it needed free space";
 }
 
 TEST_F(StalledDiskTest, FlushDoesNotWaitForAMessageWhoseSendTimedOut) {

@@ -4,6 +4,7 @@ import json
 import subprocess
 import time
 
+import pullwire
 from command_case import COMMAND, TIMEOUT, parse_records, wait_until
 from endpoint_case import EndpointCase
 
@@ -62,3 +63,17 @@ class InspectTest(EndpointCase):
         min(self.directory.glob("out/*.segment")).unlink()
         states = self.export_states("out")
         self.assertEqual((len(states), states[0], states[-1]), (24, "damaged", "pending"))
+
+    def test_expired_message_is_listed_as_expired(self) -> None:
+        self.sender.close(TIMEOUT)
+        sender = self.open_sender(outbox=self.directory / "out")
+        connection = sender.connect("agg", [self.address])
+        expiry_time = time.time() + 1
+        connection.send(b"expired", tag=1, expires_at=expiry_time)
+        connection.send(b"pending", tag=2, expires_at=expiry_time + 3600)
+        self.close_endpoint(sender)
+        wait_until(lambda: time.time() > expiry_time + 0.01)
+        entries = self.open_sender(outbox=self.directory / "out").read_outbox("agg")
+        self.assertEqual([entry.payload for entry in entries], [None, b"pending"])
+        self.assertIs(entries[0].cancellation, pullwire.Cancellation.EXPIRED)
+        self.assertEqual(self.export_states("out"), ["expired", "pending"])

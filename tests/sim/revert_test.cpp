@@ -236,6 +236,38 @@ TEST_P(RevertTest, MessageThatWasPendingInTheSnapshotIsRepeatedOnlyWithItsFlag) 
   EXPECT_THAT(receiving_->flags[0], testing::ElementsAre(false, true));
 }
 
+TEST_P(RevertTest, MessageThatTheReceiverHeldInTheSnapshotIsNotRepeated) {
+  run_before_snapshot([](Deployment& deployment) {
+    deployment.is_holding = true;
+    deployment.send_messages(11, 5);
+    deployment.run_for(1s);
+    deployment.is_holding = false;
+  });
+  send_one_by_one(16, 3);
+  revert_sender();
+  sending_->send_messages(101, 5);
+  expect_delivered(101, 5);
+  expect_delivered(11, 5);
+}
+
+TEST_P(RevertTest, OfflineBacklogOfTheSnapshotIsNotRepeated) {
+  run_before_snapshot([](Deployment& deployment) {
+    deployment.receiver.begin_drain();
+    deployment.run_for(1s);
+    deployment.send_messages(11, 5);
+    deployment.run_for(6s);
+  });
+  ASSERT_TRUE(original_.receiver.start_process());
+  expect_delivered(11, 5);
+  send_one_by_one(16, 3);
+  revert_sender();
+  sending_->send_messages(101, 5);
+  run_for(6s);
+  expect_delivered(101, 5);
+  expect_delivered(11, 5);
+  expect_outbox_behind();
+}
+
 TEST_P(RevertTest, ReceiverReportsItsLostReceiptsAndTakesNewMessages) {
   send_one_by_one(11, 10);
   revert_receiver();

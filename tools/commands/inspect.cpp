@@ -8,6 +8,7 @@
 #include "commands/inspect_audit.hpp"
 #include "common/errors.hpp"
 #include "common/values.hpp"
+#include "sender/sender_context.hpp"
 #include "store/directory_outbox.hpp"
 #include "store/directory_receipts.hpp"
 #include "store/outbox_reader.hpp"
@@ -79,7 +80,8 @@ std::vector<OutboxEntry> read_verified_entries(const std::filesystem::path& dire
                                                std::uint64_t first_sequence) {
   std::set<std::uint64_t> damaged_sequences;
   while (true) {
-    std::vector<OutboxEntry> entries = get_value(reader->read_entries(name, first_sequence));
+    std::vector<OutboxEntry> entries = get_value(reader->read_entries(
+        name, first_sequence, to_expiry_time(std::chrono::system_clock::now())));
     bool has_new_damage = false;
     for (const OutboxEntry& entry : entries) {
       has_new_damage |= is_damaged(entry) && damaged_sequences.insert(entry.id.sequence).second;
