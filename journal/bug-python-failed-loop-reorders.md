@@ -1,20 +1,16 @@
-# The documented Python loop reordered messages after a caught exception
+# A Python loop reorders messages after a caught exception (open)
 
 **Found by** an independent tester (a model) who followed up other testers' leads.
 
-**Symptom.** Inside `try` and `except`, it committed 2, 3, 4, 5, 1. Without later messages, the failed one never came
-again.
+**Symptom.** Inside `try` and `except`, the loop that the manual showed committed 2, 3, 4, 5, 1.
 
-**Cause.** The exception released the rest of the batch, but the loop variable kept the failed message until a later one
-replaced it.
+**Cause.** The exception releases the rest of the batch, but the loop variable keeps the failed message until a later one
+replaces it.
 
-**Fix.** The iterators of a batch and of `AsyncReceiver` notice an exception that ends their loop. The next receive of
-that thread or task releases its unsettled messages, unless they have more references than the loop's variable and list
-account for. Releasing at once would break handlers that reject the message, and releasing regardless would break those
-that keep it.
+**One attempt failed, and was undone.** The next receive released the messages of a failed loop if their reference count
+suggested that only the loop had them. An independent tester (a model) of that change showed that it also released a batch
+in a retry list, and a message that a worker thread was committing. The library cannot tell a forgotten reference from one
+that the application will use.
 
-**Test.** `tests/python/test_failed_loops.py`.
-
-**Cost.** A Python call per message. If the loop's function has returned, one reference that the application keeps is
-taken for the loop variable: that message comes again, flagged, and using the old object raises `ValueError`. A message
-from `receive` belongs to no loop, and stays held while its variable does.
+**What changed.** The manual's loop releases its unsettled messages. A program with the former loop still has the fault,
+which `tests/known_issues` shows.

@@ -121,28 +121,6 @@ void bind_message(py::module_& module) {
   module.def("consume_all", consume_all, "messages"_a);
 }
 
-/// Returns an object that calls `callback` if a propagating exception drops its last reference.
-/// Python hides that exception from `__del__`, and so does pybind11 from a destructor.
-py::object watch_unwinding(const py::function& callback) {
-  PyObject* watcher = PyCapsule_New(callback.ptr(), nullptr, [](PyObject* capsule) {
-    const auto function = py::reinterpret_steal<py::object>(
-        static_cast<PyObject*>(PyCapsule_GetPointer(capsule, nullptr)));
-    // GeneratorExit is how `any` and `break` leave a generator.
-    if (PyErr_Occurred() != nullptr && PyErr_ExceptionMatches(PyExc_GeneratorExit) == 0) {
-      const py::error_scope exception;
-      if (!py::reinterpret_steal<py::object>(
-              call_without_unwinding([&] { return PyObject_CallNoArgs(function.ptr()); }))) {
-        PyErr_WriteUnraisable(function.ptr());
-      }
-    }
-  });
-  if (watcher == nullptr) {
-    throw py::error_already_set();
-  }
-  callback.inc_ref();
-  return py::reinterpret_steal<py::object>(watcher);
-}
-
 /// Calls a method of Receiver without the GIL, and raises its error if it has one.
 template <auto Method, typename... Arguments>
 void call_receiver(Receiver& receiver, Arguments... arguments) {
@@ -200,7 +178,6 @@ ReceiverOptions make_receiver_options(const Credentials& credentials,
 
 void bind_receiver(py::module_& module) {
   bind_message(module);
-  module.def("watch_unwinding", watch_unwinding);
   py::class_<Receiver, SharedReceiver> receiver(module, "Receiver");
   bind_endpoint_methods(receiver);
   receiver.def(py::init(&open_receiver))

@@ -5,13 +5,10 @@ import collections
 import contextlib
 import inspect
 import math
-import weakref
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Self
 
-from ._abandoned import LoopState
 from ._endpoints import Receiver, Sender, close_on_exit
-from ._native import watch_unwinding
 from ._native import Completion, Connection, Group, Message, PendingFlush
 from ._waiting import start_call, wait_before_cancellation
 from .types import Closed, Event, EventKind, Header, MessageId, ReceiverAddress, Timeout
@@ -135,32 +132,14 @@ class AsyncReceiver(_Adapter):
             self._add_readers(self._handle_readable)
             await self._changed.wait()
 
-    def __aiter__(self) -> AsyncIterator[Message]:
-        return _MessageIterator(self)
+    def __aiter__(self) -> Self:
+        return self
 
     async def __anext__(self) -> Message:
         try:
             return (await self.receive_batch(1))[0]
         except Closed:
             raise StopAsyncIteration from None
-
-
-class _MessageIterator:
-    """One `async for` loop. An exception that ends it abandons its current message."""
-
-    def __init__(self, receiver: AsyncReceiver) -> None:
-        self._receiver = receiver
-        self._state = LoopState()
-        self._watcher = watch_unwinding(self._state.record_exception)
-
-    def __aiter__(self) -> Self:
-        return self
-
-    async def __anext__(self) -> Message:
-        self._state.current = None
-        message = await anext(self._receiver)
-        self._state.current = weakref.ref(message)
-        return message
 
 
 class AsyncSender(_Adapter):

@@ -13,7 +13,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
 from . import _native
-from ._abandoned import MessageBatch, release_abandoned_messages
 from ._interrupts import UnreturnedItems
 from .types import (
     AuditOptions,
@@ -278,12 +277,7 @@ class Receiver(_native.Receiver):
         """Raises Closed if `close` was called before; a wait that `close` ends returns []."""
         if self._closed_flag.is_set():
             raise Closed("closed", "the receiver is closed")
-        release_abandoned_messages()
-        return MessageBatch(super().receive_batch(timeout, max_count))
-
-    def receive(self, timeout: float | None = None) -> _native.Message | None:
-        release_abandoned_messages()
-        return super().receive(timeout)
+        return super().receive_batch(timeout, max_count)
 
     def close(self, timeout: float | None) -> None:
         self._closed_flag.set_value(True)
