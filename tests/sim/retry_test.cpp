@@ -115,7 +115,8 @@ TEST_P(RetryTest, ShortSeriesOfRetriesDoesNotRepeatALongTransfer) {
   start_world();
   set_policy(0, {.rate_cap = 200'000, .memory_quota = 1});
   fail_messages(0);
-  send_messages(0, 2, 1_MiB);
+  get_sender().send_message({.size = 1_MiB, .is_ordered = false});
+  send_messages(0, 1, 1_MiB);
   while (get_elapsed() < 20s && (get_messages().empty() || get_messages()[0].handed_count == 0)) {
     world_->run_for(10ms);
   }
