@@ -10,6 +10,9 @@
 acknowledges outcomes that it never logged. The next attach reports `receipts_lost`. After either, the sender flags what it had
 transmitted, since the receiver keeps its owner token.
 
+The ack must cover a packet that was sent after a later one had arrived. A first version took any newer ack, and a tester showed that a
+late packet on a slow backup path then ended a healthy session (`LatePacketTest`).
+
 **Test:** `RevertTest.ReceiverReportsItsLostReceiptsAndTakesNewMessages` and `ReceiverGetsWhatItHadHandedOverAgainWithTheFlag`.
 
 **Cost:** 128 bytes per path. A duplicate that is more than 8 packets old is decrypted.

@@ -287,5 +287,33 @@ TEST_P(RevertTest, ReceiverGetsWhatItHadHandedOverAgainWithTheFlag) {
 
 INSTANTIATE_TEST_SUITE_P(Outboxes, RevertTest, testing::Bool());
 
+using LatePacketTest = WorldTest;
+
+TEST_F(LatePacketTest, AnAckFromBeforeTheReplayWindowIsNoEvidenceOfARevert) {
+  add_gateways(1, {make_path(2ms, 100), make_path(1400ms, 100)});
+  config_.scenario.gateways[0].paths[0].loss = 0.15;
+  config_.scenario.gateways[0].paths[1].backup = true;
+  start_world();
+  // The fast path loses each of its copies of an ack for the slow one.
+  Fabric& fabric = world_->get_environment().get_fabric();
+  std::vector<Duration> arrival_times;
+  fabric.set_filter([&](const Flow& flow) {
+    if (flow.path == 1) {
+      arrival_times.push_back(get_elapsed() + 700ms);
+    }
+    const bool is_dropped =
+        flow.path == 0 && std::ranges::any_of(arrival_times, [&](Duration time) {
+          return get_elapsed() >= time && get_elapsed() < time + 2ms;
+        });
+    return is_dropped ? std::nullopt : std::optional(Duration());
+  });
+  for (int step = 0; step < 60'000; ++step) {
+    send_messages(0, 1, 100);
+    world_->run_for(250us);
+  }
+  fabric.set_filter({});
+  expect_no_reconnect();
+}
+
 }  // namespace
 }  // namespace pullwire::sim
