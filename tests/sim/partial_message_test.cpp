@@ -21,12 +21,12 @@ TEST_F(NarrowLinkTest, FleetThatWaitsForCreditKeepsItsReservations) {
 }
 
 TEST_F(NarrowLinkTest, SlowTransfersLeaveRoomForALargestMessage) {
-  add_gateways(4, {make_path(20ms, 0.4)});
-  add_gateways(1, {make_path(20ms, 100)});
+  add_gateways(5, {make_path(20ms, 100)});
   config_.scenario.aggregators.memory_budget_bytes = 4_MiB;
   config_.deployment.max_message_size = 1_MiB;
   start_world();
-  for (std::size_t sender = 0; sender < 4; ++sender) {
+  for (std::uint32_t sender = 0; sender < 4; ++sender) {
+    set_policy(sender, {.rate_cap = 30'000});
     send_messages(sender, 1, 850_KiB);
   }
   world_->run_for(5s);
