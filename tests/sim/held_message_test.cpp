@@ -57,8 +57,7 @@ TEST_P(HeldMessageTest, RepliesStayUntilTheOutboxHasSyncedThem) {
 TEST_P(HeldMessageTest, LaterRejectionsDoNotStopTheConnection) {
   hold_first_message({.reject_fraction = 0.9});
   send_later_messages(12'000);
-  EXPECT_EQ(std::ranges::count(get_messages(), std::optional<Outcome>(), &MessageHistory::outcome),
-            1);
+  EXPECT_EQ(std::ranges::count_if(get_messages(), std::logical_not(), &MessageHistory::outcome), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Stores, HeldMessageTest,
