@@ -1,0 +1,13 @@
+# One test for each of README.md's known issues. Each checks the promised behaviour, and is reported
+# as skipped, with the text "expected failure", while that check fails. Any other failure counts.
+add_test_program(known_issues_tests lab_sim lab_networks)
+
+if(PULLWIRE_BUILD_TOOLS AND PULLWIRE_BUILD_PYTHON AND PULLWIRE_BUILD_EXAMPLES
+   AND NOT CMAKE_CXX_FLAGS_RELEASE MATCHES -fsanitize)
+  add_python_tests(PER_CASE)
+  get_directory_property(python_tests TESTS)
+  set(path_changes PYTHONPATH=path_list_append:${PROJECT_SOURCE_DIR}/tests/command
+                   PYTHONPATH=path_list_append:${PROJECT_SOURCE_DIR}/tests/python)
+  set_tests_properties(${python_tests} PROPERTIES ENVIRONMENT_MODIFICATION "${path_changes}"
+                       SKIP_REGULAR_EXPRESSION "\nOK \\(skipped=1\\)\n$")
+endif()

@@ -1,0 +1,111 @@
+// The known issues that the simulator shows.
+#include "lab/networks/judge.hpp"
+#include "lab/networks/random_network.hpp"
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+/// Marks the test as skipped with the message `symptom`, unless `is_correct` is true. An earlier or
+/// later failure still fails the test.
+void check_known_issue(bool is_correct, const std::string& symptom) {
+  if (!is_correct) {
+    GTEST_SKIP() << "expected failure: " << symptom;
+  }
+}
+
+TEST(known_issues, network_collapse) {
+  const auto scenario = networks::parse_network(networks::draw_network(201912, 60'000));
+  ASSERT_TRUE(scenario);
+  const networks::Judgement judgement = networks::simulate_and_judge(*scenario);
+  check_known_issue(!judgement[networks::Criterion::collapse].has_failed(),
+                    judgement.format_scores(false));
+}
+
+using KnownIssue = WorldTest;
+
+TEST_F(KnownIssue, EightPathsBlockTcpFallback) {
+  constexpr std::uint32_t kPathCount = 8;
+  config_.deployment.uses_tcp = true;
+  add_gateways(1, std::vector(kPathCount, make_path(30ms, 50)));
+  for (std::uint32_t path = 0; path < kPathCount; ++path) {
+    add_event(lab::EventKind::set_path, 2s, 45s, path).path_changes = {{.mtu = 1000}};
+  }
+  start_world();
+  world_->run_for(2s);
+  send_messages(0, 1, 20_KiB);
+  world_->run_for(40s);
+  check_known_issue(count_delivered() == 1, "no outcome in 40 s, although TCP works");
+}
+
+TEST_F(KnownIssue, SlowSenderFillsSmallBudget) {
+  add_gateways(1, {make_path(20ms, 0.4)});
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.deployment.max_message_size = 1_MiB;
+  config_.scenario.aggregators.memory_budget_bytes = 1536_KiB;
+  start_world();
+  send_messages(0, 1, 1_MiB);
+  world_->run_for(3s);
+  send_messages(1, 1, 1_MiB);
+  world_->run_for(15s);
+  check_known_issue(count_delivered(1) == 1, "the fast sender has no outcome in 15 s");
+}
+
+TEST_F(KnownIssue, ClockOffsetFlagsAllMessages) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.scenario.aggregators.standby = true;
+  config_.deployment.hides_standbys = true;
+  start_world();
+  run_steady_load(5s, 100);
+  get_sender().get_host().get_process().begin_suspend();
+  world_->run_for(3s);
+  world_->end_sender_suspend(0);
+  run_steady_load(20s, 100);
+  expect_all_delivered_once(5s);
+  check_known_issue(get_messages().back().flagged_count == 0,
+                    "a first hand-over is flagged 20 s after the sender's clock stopped");
+}
+
+TEST_F(KnownIssue, RateCapIgnoredByNewSessions) {
+  constexpr std::uint64_t kRateCap = 10'000;
+  constexpr std::uint64_t kMessageSize = 30'000;
+  constexpr std::uint64_t kSessionCount = 40;
+  add_gateways(1, {make_path(2ms, 1000)});
+  start_world();
+  set_policy(0, {.rate_cap = kRateCap});
+  const Duration start_time = get_elapsed();
+  for (std::uint64_t index = 0; index < kSessionCount; ++index) {
+    world_->close_sender(0);
+    world_->run_for(100ms);
+    world_->start_sender(0);
+    send_messages(0, 1, kMessageSize);
+    expect_all_delivered_once(30s);
+  }
+  const std::uint64_t rate =
+      kSessionCount * kMessageSize * 1000 / ((get_elapsed() - start_time) / 1ms);
+  check_known_issue(rate < 2 * kRateCap,
+                    fmt::format("{} bytes/s with a rate_cap of {}", rate, kRateCap));
+}
+
+TEST_F(KnownIssue, WeightIgnoredForLargeMessages) {
+  constexpr std::uint64_t kMessageSize = 1_MiB;
+  constexpr std::uint32_t kSenderCount = 6;
+  add_gateways(kSenderCount, {make_path(2ms, 1000)});
+  config_.deployment.max_message_size = 1_MiB;
+  config_.scenario.aggregators.memory_budget_bytes = 4_MiB;
+  start_world();
+  // The application takes 4 MiB/s.
+  get_receiver().access_behavior() = {.batch_size = 1,
+                                      .batch_interval = Duration(1s) / (4_MiB / kMessageSize)};
+  for (std::uint32_t sender = 0; sender < kSenderCount; ++sender) {
+    set_policy(sender, {.weight = sender % 2 == 0 ? 10U : 1U});
+    send_messages(sender, 10_MiB / kMessageSize, kMessageSize);
+  }
+  world_->run_for(7s);
+  check_known_issue(count_delivered(0) > 3 * count_delivered(1),
+                    fmt::format("{} messages at weight 10, and {} at weight 1", count_delivered(0),
+                                count_delivered(1)));
+}
+
+}  // namespace
+}  // namespace pullwire::sim

@@ -1,0 +1,404 @@
+"""Known issues of the library, on loopback."""
+
+import contextlib
+import select
+import shutil
+import socket
+import sqlite3
+import sys
+import threading
+import time
+from collections import deque
+from ipaddress import IPv4Address
+from unittest import mock
+
+import pullwire
+from command_case import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT, Process, wait_until
+from endpoint_case import EndpointCase
+from expected_failure import check_known_issue, poll_condition
+from pullwire import EventKind, ReceiverAddress, sql
+from test_receipt_store import DictionaryStore
+
+MIB = 2**20
+OLD_STORE = SOURCE_DIRECTORY / "tests/store/fixtures/sqlite-v1-evicted.db"
+CONSUMER_SCRIPT = """
+import signal, sys, pullwire.sql
+def apply(transaction, messages):
+    for message in messages:
+        {statement}
+credentials = pullwire.Credentials.load_files(*sys.argv[2:])
+database = pullwire.sql.Sqlite("ledger.db")
+with pullwire.sql.Consumer(credentials, database=database, listen=[sys.argv[1]], apply=apply):
+    print("listening")
+    sys.stdin.read()
+"""
+
+
+def has_event(endpoint: pullwire.Sender | pullwire.Receiver, kind: EventKind) -> bool:
+    return any(event.kind is kind for event in endpoint.poll_events())
+
+
+def count_pending_messages(sender: pullwire.Sender) -> int:
+    return sum(entry.pending_messages for entry in sender.get_statistics().connections)
+
+
+def consume_messages(receiver: pullwire.Receiver, failing_tag: int | None = None) -> list[int]:
+    """Consumes the available messages and returns their tags, but releases `failing_tag`."""
+    tags = []
+    while message := receiver.receive(0.01):
+        if message.tag == failing_tag:
+            message.release(1)
+        else:
+            tags.append(message.tag)
+            message.consume()
+    return tags
+
+
+def try_drain(sender: pullwire.Sender, receiver: pullwire.Receiver) -> bool:
+    consume_messages(receiver)
+    return count_pending_messages(sender) == 0
+
+
+class EndpointTest(EndpointCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.host = self.address.split(":")[0]
+        self.run_command("cert", "issue", "agg2")
+        self.members = [
+            ReceiverAddress("agg", [self.address]),
+            ReceiverAddress("agg2", [f"{self.host}:7501"]),
+        ]
+
+    def open_member(
+        self, member: ReceiverAddress, database: str = "ledger.db"
+    ) -> pullwire.Receiver:
+        store = sql.open_receipt_store(sql.Sqlite(self.directory / database))
+        credentials = self.load_credentials(member.name)
+        receiver = pullwire.Receiver(credentials, listen=member.addresses, receipts=store)
+        self.addCleanup(self.close_endpoint, receiver)
+        return receiver
+
+    def start_consumer(self, statement: str) -> Process:
+        """Starts a SQLite consumer that runs the Python `statement` for each message."""
+        script = CONSUMER_SCRIPT.format(statement=statement)
+        arguments = ["-uc", script, self.address, *self.list_pem_files("agg")]
+        consumer = self.start_program(sys.executable, *arguments)
+        consumer.wait_for_output(consumer.read_output)
+        return consumer
+
+    def run_query(self, query: str) -> list[tuple]:
+        database = sqlite3.connect(self.directory / "ledger.db", TIMEOUT, isolation_level=None)
+        with contextlib.closing(database):
+            return database.execute(query).fetchall()
+
+    def test_sqlite_restored_in_place_keeps_wal(self) -> None:
+        path = self.directory / "ledger.db"
+        for tag in (1, 2):
+            self.run_query(f"CREATE TABLE account{tag} (credit)")
+        statement = 'transaction.execute(f"INSERT INTO account{message.tag} VALUES (5)")'
+        self.assertEqual(self.start_consumer(statement).wait_for_exit(), 0)
+        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+        backup = path.read_bytes()
+        consumer, sender = self.start_consumer(statement), self.open_sender()
+        connection = sender.connect("agg", [self.address])
+        for tag in (1, 2):
+            self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+            connection.send(b"x", tag=tag)
+            self.take_completions(sender)
+        consumer.kill()
+        path.write_bytes(backup)
+        try:
+            self.open_member(self.members[0])
+        except pullwire.Error:
+            return  # Refusing the file is correct too.
+        connection.send(b"x", tag=3)
+        wait_until(lambda: sender.get_statistics().connections[0].reconnects)
+        check_known_issue(
+            poll_condition(lambda: has_event(sender, EventKind.RECEIPTS_LOST), 4)
+            or self.run_query("SELECT * FROM account1"),
+            "a confirmed row is lost without receipts_lost",
+        )
+
+    def test_python_loop_reorders_after_exception(self) -> None:
+        receiver = self.open_receiver()
+        connection = self.open_sender().connect("agg", [self.address])
+        for tag in (1, 2, 3):
+            connection.send(b"x", tag=tag)
+        attempts = []
+        while len(attempts) < 4:
+            with contextlib.suppress(OSError):
+                for message in wait_until(lambda: receiver.receive_batch(0.05)):
+                    attempts.append(message.tag)
+                    if len(attempts) == 1:
+                        raise OSError("injected")
+                    message.consume()
+        check_known_issue(attempts[1:] == [1, 2, 3], f"the commits are {attempts[1:]}")
+
+    def test_copy_hides_lost_receipts(self) -> None:
+        receipts, backup = self.directory / "receipts", self.directory / "backup"
+        outbox, copy = self.directory / "outbox", self.directory / "copy"
+
+        def drain_outbox(path, receiver) -> None:
+            with self.open_sender(outbox=path) as sender:
+                sender.connect("agg", [self.address])
+                wait_until(lambda: try_drain(sender, receiver))
+                self.take_completions(sender)
+
+        self.open_receiver(receipts=receipts).close(TIMEOUT)
+        shutil.copytree(receipts, backup)
+        sender = self.open_sender(outbox=outbox)
+        sender.connect("agg", [self.address]).send(b"x", tag=1)
+        sender.release_outbox()
+        shutil.copytree(outbox, copy)
+        with self.open_receiver(receipts=receipts) as receiver:
+            drain_outbox(outbox, receiver)
+
+        shutil.rmtree(receipts)
+        shutil.copytree(backup, receipts)
+        drain_outbox(copy, self.open_receiver(receipts=receipts))
+        sender = self.open_sender(outbox=outbox)
+        sender.connect("agg", [self.address])
+        is_reported = poll_condition(lambda: has_event(sender, EventKind.RECEIPTS_LOST), 3)
+        check_known_issue(is_reported, "no receipts_lost after the restore")
+
+    def test_expiry_truncates_settled_tags(self) -> None:
+        last_tag = 2000
+        sender = self.open_sender(outbox_name="main", increasing_tags=False)
+        connection = sender.connect("agg", [self.address])
+        sender.cancel(connection.send(b"x", tag=1), TIMEOUT)
+        for tag in range(2, last_tag + 1):
+            connection.send(b"x", tag=tag)
+        receiver = self.open_receiver(receipts=self.directory / "receipts")
+        wait_until(lambda: try_drain(sender, receiver))
+        self.close_endpoint(sender)
+        sender = self.open_sender(outbox_name="main", increasing_tags=False)
+        sender.connect("agg", [self.address])
+        tags = self.wait_for_event(sender, EventKind.OUTBOX_BEHIND).settled_tags[0]
+        max_tag = max([tags.through_tag or 0, *tags.later_tags])
+        check_known_issue(max_tag == last_tag, f"settled_tags ends at {max_tag} of {last_tag}")
+
+    def test_acknowledged_loss_repeats(self) -> None:
+        store = DictionaryStore()
+
+        def deliver_message(tag: int) -> bool:
+            """Runs a receiver for one message. Returns whether the sender got `receipts_lost`."""
+            kinds = set()
+
+            def acknowledge_and_drain() -> bool:
+                receiver.poll_events()
+                receiver.acknowledge_lost_receipts("gw1")
+                kinds.update(event.kind for event in sender.poll_events())
+                return try_drain(sender, receiver)
+
+            receiver = self.open_receiver(receipts=store)
+            connection.send(b"x", tag=tag)
+            wait_until(acknowledge_and_drain)
+            acknowledge_and_drain()
+            self.take_completions(sender)
+            receiver.close(TIMEOUT)
+            return EventKind.RECEIPTS_LOST in kinds
+
+        sender = self.open_sender(outbox_name="main")
+        connection = sender.connect("agg", [self.address])
+        deliver_message(1)
+        backup = dict(store.rows)
+        deliver_message(2)
+        store.rows = backup
+        self.assertTrue(deliver_message(3))
+        sender.close(TIMEOUT)
+        sender = self.open_sender(outbox_name="main")
+        connection = sender.connect("agg", [self.address])
+        check_known_issue(not deliver_message(4), "an acknowledged receipts_lost comes again")
+
+    def test_upgrade_flags_unused_tags(self) -> None:
+        # In this fixture, the sender "idle" has used only the tags 1000 to 1002.
+        shutil.copy(OLD_STORE, self.directory / "ledger.db")
+        self.run_command("cert", "issue", "idle")
+        receiver, sender = self.open_member(self.members[0]), self.open_sender("idle")
+        connection = sender.connect("agg", [self.address])
+        self.wait_for_event(sender, EventKind.CONNECTED)
+        connection.send(b"x", tag=5)
+
+        def acknowledge_and_receive() -> pullwire.Message | None:
+            sender.poll_events()
+            receiver.poll_events()
+            return receiver.receive(0.01)
+
+        message = wait_until(acknowledge_and_receive)
+        is_flagged = message.redelivered
+        message.consume()
+        check_known_issue(not is_flagged, "a tag that no start has used is flagged")
+
+    def test_slow_sqlite_apply_fails_storage(self) -> None:
+        is_applying, may_return, has_failed = (threading.Event() for _ in range(3))
+
+        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            is_applying.set()
+            may_return.wait(TIMEOUT)
+
+        def handle_event(receiver: pullwire.Receiver, event: pullwire.Event) -> None:
+            if event.kind is EventKind.STORAGE_FAILED:
+                has_failed.set()
+
+        consumer = sql.Consumer(
+            self.load_credentials("agg"),
+            database=sql.Sqlite(self.directory / "ledger.db"),
+            listen=[self.address],
+            apply=apply,
+            on_event=handle_event,
+        )
+        self.addCleanup(self.close_endpoint, consumer)
+        self.addCleanup(may_return.set)
+        connection = self.open_sender(increasing_tags=True).connect("agg", [self.address])
+        connection.send(b"x", tag=1)
+        wait_until(is_applying.is_set)
+        connection.send(b"x", tag=2)
+        check_known_issue(not poll_condition(has_failed.is_set), "a false storage_failed")
+
+    def test_paused_sqlite_primary(self) -> None:
+        standby = self.open_member(self.members[1])
+        primary = self.start_consumer('print("pausing"); signal.raise_signal(signal.SIGSTOP)')
+        sender = self.open_sender()
+        sender.connect("agg", [self.address], standbys=self.members[1:]).send(b"x")
+        primary.wait_for_output(
+            lambda: "pausing" in primary.read_output() or try_drain(sender, standby)
+        )
+        is_drained = poll_condition(lambda: try_drain(sender, standby), 10)
+        check_known_issue(is_drained, "the standby does not take over")
+
+    def test_removed_member_after_store_change(self) -> None:
+        receivers = [self.open_member(member) for member in self.members]
+        sender = self.open_sender(outbox=self.directory / "outbox")
+        group = sender.connect_group("ledger", self.members)
+        wait_until(lambda: all(entry.connected for entry in sender.get_statistics().connections))
+        for receiver in receivers:
+            receiver.close(TIMEOUT)
+        for key in range(20):
+            group.send(b"x", key=key)
+        sender.release_outbox()
+        receiver = self.open_member(self.members[0], "empty.db")
+        sender = self.open_sender(outbox=self.directory / "outbox")
+        sender.connect_group("ledger", self.members[:1])
+
+        def acknowledge_and_drain() -> bool:
+            sender.poll_events()
+            receiver.poll_events()
+            receiver.acknowledge_lost_receipts("gw1")
+            return try_drain(sender, receiver)
+
+        is_drained = poll_condition(acknowledge_and_drain)
+        check_known_issue(is_drained, f"{count_pending_messages(sender)} of 20 stay pending")
+
+    def test_primary_address_never_resolved_again(self) -> None:
+        hosts = self.write_file("hosts", f"{self.host:15} primary.test\n".encode())
+        self.write_file("nsswitch.conf", b"hosts: files\n")
+        script = (
+            'for name in hosts nsswitch.conf; do mount --bind $name /etc/$name; done; exec "$@"'
+        )
+        standby = self.open_member(self.members[1])
+        gateway = self.start_program(
+            *("unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"),
+            *(BIN_DIRECTORY / "durable_gateway", *self.list_pem_files("gw1")),
+            *("outbox", "100000", "10", "agg", "primary.test:7502", "agg2", f"{self.host}:7501"),
+        )
+        gateway.wait_for_output(lambda: max(consume_messages(standby), default=0) > 30)
+        # Like `self.host`, this address depends on the process ID.
+        new_host = str(IPv4Address(self.host) - 2**22)
+        with hosts.open("r+") as file:
+            file.write(f"{new_host:15}")
+        primary = self.open_member(ReceiverAddress("agg", [f"{new_host}:7502"]))
+
+        def has_returned() -> bool:
+            consume_messages(standby)
+            return bool(consume_messages(primary))
+
+        check_known_issue(poll_condition(has_returned), "the sender stays at the standby")
+
+    def test_balanced_receiver_keeps_gateways(self) -> None:
+        store = DictionaryStore()
+        self.open_receiver(receipts=store)
+        sender = self.open_sender()
+        sender.connect("agg", [self.address], standbys=[])
+        self.wait_for_event(sender, EventKind.CONNECTED)
+        with mock.patch.object(store, "begin_transaction", side_effect=OSError("injected")):
+            is_detached = poll_condition(lambda: has_event(sender, EventKind.DISCONNECTED))
+        check_known_issue(is_detached, "a receiver without its store keeps the sender")
+
+    def test_upgrade_stalls_old_aggregator(self) -> None:
+        path = self.directory / "ledger.db"
+        shutil.copy(OLD_STORE, path)
+        self.run_command("cert", "issue", "gw")
+        with self.open_member(self.members[0]), self.open_sender("gw") as sender:
+            sender.connect("agg", [self.address])
+            self.wait_for_event(sender, EventKind.CONNECTED)
+        # Release 0.1.0 writes the receipts of several senders in one transaction, and retries it.
+        statement = "INSERT INTO pullwire_receipts VALUES (?, 'x', 0, 1, 1, 0, 0, 0, '')"
+        database = self.enterContext(contextlib.closing(sqlite3.connect(path, TIMEOUT)))
+        with contextlib.suppress(sqlite3.IntegrityError), database:
+            database.executemany(statement, [("idle",), ("gw",)])
+        names = database.execute("SELECT sender_name FROM pullwire_receipts WHERE stream_id = 'x'")
+        check_known_issue(
+            ("idle",) in names.fetchall(), "the migrated sender's receipt fails another sender's"
+        )
+
+    def test_keyless_send_waits_for_member(self) -> None:
+        receivers = [self.open_member(member) for member in self.members]
+        sender = self.open_sender()
+        group = sender.connect_group("ledger", self.members)
+        keys = {group.get_member_index(key): key for key in range(64)}
+        for tag in range(1, 5):
+            group.send(bytes(4 * MIB), tag=tag, key=keys[0])
+        for tag in range(5, 15):
+            group.send(bytes(2048), tag=tag, key=keys[1])
+
+        def is_writable() -> bool:
+            for receiver in receivers:
+                consume_messages(receiver, failing_tag=1)
+            pullwire.acknowledge_all(sender.poll_completions(0))
+            return has_event(sender, EventKind.WRITABLE)
+
+        check_known_issue(
+            group.try_send(bytes(2048), tag=15) or poll_condition(is_writable),
+            f"no `writable`, with {count_pending_messages(sender)} of 14 messages pending",
+        )
+
+    def test_unordered_waits_in_backlog(self) -> None:
+        receiver = self.open_receiver(receipts=self.directory / "receipts")
+        sender = self.open_sender(outbox=self.directory / "outbox")
+        connection = sender.connect("agg", [self.address])
+        for tag in range(1, 21):
+            connection.send(bytes(MIB), tag=tag)
+        connection.send(b"x", tag=100, ordered=False)
+        is_delivered = poll_condition(lambda: 100 in consume_messages(receiver, failing_tag=1))
+        check_known_issue(is_delivered, "the unordered message waits for a failing ordered one")
+
+    def test_long_round_trip_never_connects(self) -> None:
+        one_way_delay = 2.3
+        self.open_receiver()
+        relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        relay.bind((self.host, 7501))
+        sender = self.open_sender(udp_only=True)
+        sender.connect("agg", [f"{self.host}:7501"])
+        # Like a NAT, the relay has one upstream socket for each source address.
+        upstreams: dict[tuple[str, int], socket.socket] = {}
+        sources: dict[socket.socket, tuple[str, int]] = {}
+        queue: deque[tuple[float, socket.socket, bytes, tuple[str, int]]] = deque()
+
+        def forward_and_check() -> bool:
+            while readable := select.select([relay, *sources], [], [], 0)[0]:
+                datagram, source = readable[0].recvfrom(65536)
+                due_time = time.monotonic() + one_way_delay
+                if readable[0] is not relay:
+                    queue.append((due_time, relay, datagram, sources[readable[0]]))
+                    continue
+                if source not in upstreams:
+                    upstreams[source] = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+                    sources[upstreams[source]] = source
+                queue.append((due_time, upstreams[source], datagram, (self.host, 7500)))
+            while queue and queue[0][0] <= time.monotonic():
+                _, output, datagram, destination = queue.popleft()
+                output.sendto(datagram, destination)
+            return has_event(sender, EventKind.CONNECTED)
+
+        is_connected = poll_condition(forward_and_check, 14)
+        check_known_issue(is_connected, "no connection with a round trip of 4.6 s")
