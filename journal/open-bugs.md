@@ -1,19 +1,24 @@
 # Open bugs
 
 [README.md](../README.md#known-issues) has the symptoms. The tests are in `tests/known_issues`. Each was seen to fail its final
-check, and to pass with its trigger left out. "Tester" is an independent tester (a model) of the part named, and "developer" a
+check, and, but for two seeds of the fault simulator, to pass with its trigger left out.
+"Tester" is an independent tester (a model) of the part named, and "developer" a
 model that fixed a neighbouring bug. The causes are as the finders traced them. No fix was attempted unless the row says so.
 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
+| `RevertedSenderGetsFalseOutcomes` | Developer, outcomes | Receipts hold positions, not contents. [The fix](bug-reverted-sender.md) detects every other revert that was tried; this one needs a fingerprint of each message in the receipts. |
+| `RevertReusesNonces` | Tester, reports | Packet numbers are reverted with the keys. [The fix](bug-reverted-nonces.md) ends the session after one round trip; the rest needs another packet format. |
+| `RevertRepeatsPendingMessages` | Tester, outcome fixes | A message that no ack or attach covers cannot be told from one sent after the revert. [That fix](bug-reverted-sender.md) was narrowed and kept, since the bug before it was a false `delivered`. |
 | `test_sqlite_restored_in_place_keeps_wal` | Developer, SQL stores | SQLite does not tie a WAL to its file. [The check](bug-sqlite-wal-of-replaced-file.md) compares file identities, which a restore in place keeps. It also needs extended attributes, and to open the file before any other client. |
 | `test_copy_hides_lost_receipts` | Tester, documented limits | An attach compares only the present rows. A fix was designed but not built; it needs a history of owner tokens at both ends. |
 | `test_stored_outcome_ignores_headers` | Developer, command | The outbox keeps no headers with an outcome. [The fix](bug-adoption-ignores-options.md) covers only pending files. |
 | `test_*repeat_unflagged_after_*` | Developer, command | A deleted directory looks like a first start, and an older `files.db` like a complete one. A raw file carries no time to compare with the start of a history in memory. [The fix](bug-lost-history-unflagged.md) covers the other cases. |
 | `test_expiry_truncates_settled_tags` | Tester, attach fixes | `through_tag` no longer passes a withdrawn message. [That fix](bug-withdrawn-batch-reported-settled.md) was kept, since the bug before it lost a batch. |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
+| `MissingMessageIsNotReported` | Developer, receiver queues | Not examined; it may be a fault of the oracle. |
 | `test_upgrade_stalls_old_aggregator` | Tester, operations | The migration trigger fails a transaction that has several senders' receipts, and 0.1.0 retries it without end. The test runs such a transaction, not that release. |
-| `test_unordered_waits_in_backlog` | Tester, reports | The backlog is loaded strictly by sequence, and blocked ordered messages fill the window. |
+| `test_unordered_waits_in_backlog` | Tester, reports | The backlog is loaded strictly by sequence, and blocked ordered messages fill the window. An attempt let unordered messages overtake, but needed a second `send_buffer`, which broke the bound on memory. |
 | `test_keyless_send_waits_for_member` | Tester, reports | Members are ranked by their message counts, not by free bytes, and the call then waits for that one. |
 | `test_removed_member_after_store_change` | Tester, other testers' leads | Only a connection's primary may have a new store, and a removed member's connection has only standbys. |
 | `test_paused_sqlite_primary` | Tester, documented limits | The primary holds the file's write lock. The only remedy is for the library to kill that process. |
@@ -24,8 +29,9 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_balanced_receiver_keeps_gateways` | Tester, clients | The receiver detaches only senders that list alternatives. The test checks that detach, without a balancer. |
 | `test_long_round_trip_never_connects` | Tester, network | The source port is replaced every 4 s, and `TCP_USER_TIMEOUT` is 4 s. With a standby, which the test omits, a handshake waits at most 2.5 s. |
 | `test_primary_address_never_resolved_again` | Tester, network | Names are resolved again on `connect_failed` or `disconnected`, and a failed return probe raises neither. |
+| `ResetsRestartSlowMessage` | Developer, receiver queues | Sessions end every few seconds, apparently on the other receiver's reset hints, and each restarts the partial message. |
 | `network_collapse` | Developer, random networks | Handshake retransmissions, in part. [Two attempts](bug-handshakes-overload-narrow-link.md) were undone. |
-| `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The fix](bug-slow-transfers-fill-budget.md) covers larger budgets. |
+| `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The fix](bug-slow-transfers-fill-budget.md) covers larger budgets; for smaller ones it was tried and undone. |
 | `ClockOffsetFlagsAllMessages` | Tester, operator's tools | The lease's estimate of the clock offset rises by only 1 ms a second. |
 | `test_upgrade_flags_unused_tags` | Tester, attach fixes | Earlier releases stored no stream's lowest tag, so it counts from 0. [That fix](bug-resubmission-not-flagged.md) was kept, since the bug before it left repeats unflagged. |
 | `test_acknowledged_loss_repeats` | Tester, clients | The acknowledgement reaches the store only in a later attach of the same process, and nothing starts one. |
@@ -43,4 +49,7 @@ Developers found those without a test, as the limits of their fixes:
 | `send --remove` | [bug-removal-of-long-name](bug-removal-of-long-name.md), [bug-inputs-of-one-name](bug-inputs-of-one-name.md), [bug-adopted-own-copy-removed](bug-adopted-own-copy-removed.md) |
 | An abort ends another run's attempt | [bug-abort-deletes-shared-partial](bug-abort-deletes-shared-partial.md) |
 | A damaged page | [bug-damaged-receipts-refuse-others](bug-damaged-receipts-refuse-others.md) |
+| Read errors and damage in an outbox | [bug-log-unreadable-block](bug-log-unreadable-block.md); an earlier journal has no second record of a lost stream start |
+| An outbox on a full disk | [bug-outbox-reserve-missing](bug-outbox-reserve-missing.md) |
+| Messages behind an expired, failing or deferred one | [bug-expired-message-handed-over](bug-expired-message-handed-over.md), [bug-released-messages-fill-quota](bug-released-messages-fill-quota.md), [bug-group-stays-at-hung-member](bug-group-stays-at-hung-member.md) |
 | An idle group connection keeps moving | Each member has its own TCP connection, so one can stall while another answers, which is the evidence for a failover. Counting only packets on usable paths gave 42 failovers in 53 s against 25, and was undone. |

@@ -1,7 +1,8 @@
 // The known issues that the simulator shows.
 #include "lab/networks/judge.hpp"
 #include "lab/networks/random_network.hpp"
-#include "tests/sim/world_fixture.hpp"
+#include "lab/sim/fault_simulation.hpp"
+#include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -21,6 +22,70 @@ TEST(known_issues, network_collapse) {
   check_known_issue(!judgement[networks::Criterion::collapse].has_failed(),
                     judgement.format_scores(false));
 }
+
+// An unrelated change can alter the course of a seed, and so hide its bug.
+TEST(KnownSeedIssue, ResetsRestartSlowMessage) {
+  const std::optional violation = simulate_faults(604814).violation;
+  check_known_issue(!violation, violation.value_or(""));
+}
+
+TEST(KnownSeedIssue, MissingMessageIsNotReported) {
+  const std::optional violation = simulate_faults(600116).violation;
+  check_known_issue(!violation, violation.value_or(""));
+}
+
+using KnownRevertIssue = RevertTest;
+
+TEST_P(KnownRevertIssue, RevertedSenderGetsFalseOutcomes) {
+  restart_receiver();
+  run_for(8s);
+  original_.send_messages(11, 3);
+  expect_delivered(11, 3);
+  revert_sender();
+  sending_->send_messages(101, 3);
+  run_for(20s);
+  ASSERT_EQ(sending_->outcomes.at(101), Outcome::delivered);
+  check_known_issue(receiving_->flags.contains(101), "a message that never arrived is `delivered`");
+}
+
+TEST_P(KnownRevertIssue, RevertRepeatsPendingMessages) {
+  run_before_snapshot([](Deployment& deployment) { deployment.send_messages(11, 1); });
+  send_one_by_one(12, 3);
+  revert_sender();
+  run_for(20s);
+  ASSERT_EQ(sending_->outcomes.at(11), Outcome::delivered);
+  check_known_issue(receiving_->flags[11].size() == 1, "a consumed message came again");
+}
+
+TEST_P(KnownRevertIssue, RevertReusesNonces) {
+  const auto capture_packet = [](Deployment& deployment, std::uint64_t tag) {
+    std::vector<std::byte> packet;
+    Fabric& fabric = deployment.environment.get_fabric();
+    fabric.set_observer([&](const Flow& /*flow*/, lab::Direction /*direction*/,
+                            std::span<const std::byte> bytes, const lab::Transit& /*transit*/) {
+      if (bytes.size() > packet.size()) {
+        packet.assign(bytes.begin(), bytes.end());
+      }
+    });
+    deployment.send_messages(tag, 1);
+    deployment.run_for(100ms);
+    fabric.set_observer({});
+    return packet;
+  };
+  const std::vector first = capture_packet(original_, 11);
+  const std::vector second = capture_packet(snapshots_[0], 12);
+  ASSERT_GT(std::min(first.size(), second.size()), kPacketHeaderSize);
+  ASSERT_NE(first, second);
+  // The simulator does not encrypt. These fields determine the key and the nonce.
+  const auto read_nonce_fields = [](std::span<const std::byte> packet) {
+    const PacketHeader header = read_packet_header(packet);
+    return std::tuple(header.session_id, header.path_index, header.truncated_number);
+  };
+  check_known_issue(read_nonce_fields(first) != read_nonce_fields(second),
+                    "two different packets have one session, path and packet number");
+}
+
+INSTANTIATE_TEST_SUITE_P(DurableOutbox, KnownRevertIssue, testing::Values(true));
 
 using KnownIssue = WorldTest;
 

@@ -1,0 +1,161 @@
+// A deployment in which either end can continue from a snapshot of its memory.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+
+/// A gateway and a receiver whose applications record what they see. Equal calls give equal states.
+class Deployment final : public SenderApplication, public ReceiverApplication {
+ public:
+  explicit Deployment(const lab::Scenario& scenario)
+      : environment(scenario, {}, {}),
+        receiver(environment, make_durable_config(scenario), *this),
+        sender(environment, make_sender_config(scenario, {}, 0), *this) {
+    PW_CHECK(receiver.start_process() && sender.start_process());
+  }
+
+  void run_for(Duration duration) {
+    environment.get_loop().run_until(environment.get_loop().get_time() + duration);
+  }
+
+  void send_messages(std::uint64_t first_tag, std::uint64_t count) {
+    static const std::array<std::byte, 2000> payload{};
+    for (std::uint64_t tag = first_tag; tag < first_tag + count; ++tag) {
+      ids[tag] = *sender.access_core().submit_message(sender.read_clock(), 0, {payload}, {tag});
+    }
+  }
+
+  void handle_start() override {}
+  void handle_stop(StopCause /*cause*/) override { held.clear(); }
+  void handle_completion(const Completion::Data& completion) override {
+    EXPECT_EQ(completion.id, ids[completion.tag]);
+    EXPECT_TRUE(outcomes.emplace(completion.tag, completion.outcome).second);
+    sender.access_core().acknowledge_outcome(sender.read_clock(), 0, completion.id.sequence);
+  }
+  void handle_event(const Event& event) override {
+    const bool is_at_receiver = event.peer_name == make_sender_name(0);
+    ++(is_at_receiver ? receiver_events : sender_events)[event.kind];
+    if (is_at_receiver && event.kind == EventKind::receipts_lost) {
+      receiver.acknowledge_report(event);
+    }
+  }
+  Duration process_messages() override {
+    DeliveryList handed;
+    receiver.receive_messages(256, handed, true);
+    for (std::unique_ptr<Delivery>& delivery : handed) {
+      flags[delivery->tag].push_back(delivery->is_redelivered);
+      held.push_back(std::move(delivery));
+    }
+    for (auto& delivery : is_holding ? DeliveryList() : std::exchange(held, {})) {
+      delivery->settle(Settlement::needs_receipt, Verdict::consumed);
+      receiver.settle_message(std::move(delivery));
+    }
+    return environment.get_elapsed() + 1ms;
+  }
+
+  Environment environment;
+  ReceiverHost receiver;
+  SenderHost sender;
+  /// These three are by tag.
+  std::map<std::uint64_t, MessageId> ids;
+  std::map<std::uint64_t, Outcome> outcomes;
+  /// The flag of each hand-over.
+  std::map<std::uint64_t, std::vector<bool>> flags;
+  EventCounts sender_events;
+  EventCounts receiver_events;
+  bool is_holding = false;
+  DeliveryList held;
+
+ private:
+  static ReceiverHostConfig make_durable_config(const lab::Scenario& scenario) {
+    ReceiverHostConfig config = make_receiver_config(scenario, {}, 0);
+    config.is_durable = true;
+    return config;
+  }
+};
+
+/// Each of `snapshots_` replays `original_` up to the time of the snapshot. The parameter is
+/// whether the outbox is durable.
+class RevertTest : public testing::TestWithParam<bool> {
+ protected:
+  RevertTest() {
+    run_before_snapshot([](Deployment& deployment) {
+      deployment.run_for(1s);
+      deployment.send_messages(1, 10);
+      deployment.run_for(1s);
+    });
+  }
+
+  void run_before_snapshot(const std::function<void(Deployment&)>& step) {
+    step(original_);
+    std::ranges::for_each(snapshots_, step);
+  }
+
+  void revert_sender(std::size_t index = 0) { connect_hosts(snapshots_.at(index), original_); }
+  void revert_receiver() { connect_hosts(original_, snapshots_[0]); }
+
+  void run_for(Duration duration) {
+    for (; duration > 0s; duration -= 1ms) {
+      sending_->run_for(1ms);
+      receiving_->run_for(receiving_ == sending_ ? 0ms : 1ms);
+    }
+  }
+
+  void send_one_by_one(std::uint64_t first_tag, std::uint64_t count) {
+    for (std::uint64_t tag = first_tag; tag < first_tag + count; ++tag) {
+      sending_->send_messages(tag, 1);
+      run_for(100ms);
+    }
+  }
+
+  void restart_receiver() {
+    receiving_->receiver.kill_process();
+    ASSERT_TRUE(receiving_->receiver.start_process());
+  }
+
+  void expect_delivered(std::uint64_t first_tag, std::uint64_t count) {
+    run_for(3s);
+    for (std::uint64_t tag = first_tag; tag < first_tag + count; ++tag) {
+      ASSERT_THAT(sending_->outcomes, testing::Contains(testing::Pair(tag, Outcome::delivered)));
+      ASSERT_EQ(receiving_->flags[tag].size(), 1U) << "tag " << tag;
+    }
+  }
+
+  void expect_outbox_behind() {
+    EXPECT_GE(sending_->sender_events[EventKind::outbox_behind], 1U);
+    EXPECT_EQ(receiving_->receiver_events[EventKind::outbox_behind] != 0, GetParam());
+    EXPECT_EQ(sending_->sender_events[EventKind::receipts_lost], 0U);
+  }
+
+  lab::Scenario scenario_{.durable = GetParam(), .gateways = {{.paths = {make_path(20ms, 100)}}}};
+  Deployment original_{scenario_};
+  std::array<Deployment, 2> snapshots_{Deployment(scenario_), Deployment(scenario_)};
+  Deployment* sending_ = &original_;
+  Deployment* receiving_ = &original_;
+
+ private:
+  static void forward_packets(Deployment& source, Deployment& target, Host& host) {
+    source.environment.get_fabric().set_observer([&](const Flow& flow, lab::Direction /*direction*/,
+                                                     std::span<const std::byte> bytes,
+                                                     const lab::Transit& /*transit*/) {
+      Packet* packet = target.environment.get_fabric().get_pool().allocate_packet();
+      *packet = {
+          flow, target.environment.get_loop().get_time() + 10ms, {bytes.begin(), bytes.end()}};
+      host.accept_packet(packet);
+    });
+  }
+
+  void connect_hosts(Deployment& sending, Deployment& receiving) {
+    sending_ = &sending;
+    receiving_ = &receiving;
+    sending.receiver.kill_process();
+    receiving.sender.kill_process();
+    forward_packets(sending, receiving, receiving.receiver);
+    forward_packets(receiving, sending, sending.sender);
+  }
+};
+
+}  // namespace pullwire::sim
