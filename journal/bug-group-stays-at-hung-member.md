@@ -21,3 +21,7 @@ own wait would avoid the return to a hung member, but needs a new field on the w
 moves. A forced return counts as its move, and a return no longer gives it another. Instead the connection does not
 return while that message is pending. `ConnectionDoesNotReturnWithTheMessageThatMovedIt` replaces the third test, and
 `ForcedReturnIsTheOnlyMoveOfItsMessage` is new.
+
+A second tester found that this kept a connection at a hung member that it had moved to. After 5 s there it returns by a
+drain (`MovedMessageReturnsFromAMemberThatNeverTookIt`). It stays if that member holds the message, since a message that
+is slow everywhere looks the same.

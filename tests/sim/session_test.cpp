@@ -213,6 +213,17 @@ TEST_F(SlowMemberTest, ConnectionDoesNotReturnWithTheMessageThatMovedIt) {
   world_->finish_work(60s);
 }
 
+TEST_F(SlowMemberTest, MovedMessageReturnsFromAMemberThatNeverTookIt) {
+  config_.scenario.aggregators.count = 2;
+  start_world();
+  get_receiver(0).access_behavior().hold_time = {7s, 7s};
+  get_receiver(1).access_behavior().is_receiving = false;
+  send_messages(0, 1, 100);
+  world_->run_for(30s);
+  EXPECT_EQ(count_delivered(), 1U);
+  EXPECT_EQ(count_moves(), 2U);
+}
+
 TEST_F(SlowMemberTest, ForcedReturnIsTheOnlyMoveOfItsMessage) {
   config_.scenario.aggregators.count = 2;
   start_world();
