@@ -180,6 +180,7 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   }
   if (context_.audit != nullptr) {
     delivery->queue_time = context_.audit->read_time();
+    discarded_audit_fields_.erase(delivery->id);
   }
   if (auto dropped = dropped_.extract(delivery->id)) {
     delivery->retry = dropped.mapped();
@@ -200,7 +201,14 @@ void ConnectionRecord::audit_unqueued_message(std::uint64_t sequence, AuditRecor
     record.sender_name = source_.key.sender_name;
     record.connection_name = source_.key.connection_name;
     record.id = {streams_.find_stream(sequence).write.stream_id, sequence};
-    context_.audit->add_record(record, context_.audit->read_time());
+    auto start_time = context_.audit->read_time();
+    if (const auto entry = discarded_audit_fields_.extract(record.id)) {
+      record.tag = entry.mapped().tag;
+      record.size = entry.mapped().size;
+      record.delivery_count = entry.mapped().delivery_count;
+      start_time = entry.mapped().queue_time;
+    }
+    context_.audit->add_record(record, start_time);
   }
 }
 
@@ -338,6 +346,8 @@ void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, Outcome
   const StreamId& id = stream.write.stream_id;
   dropped_.erase(dropped_.lower_bound({id, run.sequences.begin}),
                  dropped_.lower_bound({id, run.sequences.end}));
+  discarded_audit_fields_.erase(discarded_audit_fields_.lower_bound({id, run.sequences.begin}),
+                                discarded_audit_fields_.lower_bound({id, run.sequences.end}));
   if (connection_ != nullptr) {
     connection_->report_outcome(now, std::move(run));
   } else if (attach_state_.is_pending) {
@@ -401,6 +411,10 @@ void ConnectionRecord::discard_delivery(std::unique_ptr<Delivery> delivery) {
   delivery->stream->remove_outstanding(get_sequences(*delivery));
   if (delivery->retry.delivery_count != 0) {
     dropped_[delivery->id] = delivery->retry;
+  }
+  if (context_.audit != nullptr) {
+    discarded_audit_fields_[delivery->id] = {delivery->tag, delivery->payload.get_bytes().size(),
+                                             delivery->retry.delivery_count, delivery->queue_time};
   }
   free_delivery(std::move(delivery));
 }

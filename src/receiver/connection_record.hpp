@@ -148,6 +148,12 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
 
  private:
   enum class State : std::uint8_t { active, draining, ended };
+  struct AuditFields {
+    std::uint64_t tag = 0;
+    std::uint64_t size = 0;
+    std::uint32_t delivery_count = 0;
+    Instant queue_time;
+  };
 
   void add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
   void schedule_write();
@@ -188,6 +194,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   std::vector<StoredRun> recent_outcomes_;
   /// The messages that the application has had, and that were dropped without a verdict.
   std::map<MessageId, RetryState> dropped_;
+  /// With an audit log, what the record of a cancellation needs of each discarded delivery.
+  std::map<MessageId, AuditFields> discarded_audit_fields_;
   /// The sequences that the sender takes for received, but that are not in memory.
   IntervalSet evicted_;
   /// When the first evicted ordered message is due, and the earliest unordered one.

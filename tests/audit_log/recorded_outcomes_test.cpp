@@ -109,6 +109,20 @@ TEST_F(RecordedOutcomes, ReceiverRecordsMessagesThatItNeverQueued) {
   EXPECT_EQ(records[1].rejection_code, kRejectedUnknownHeader);
 }
 
+TEST_F(RecordedOutcomes, CancellationOfAnEvictedMessageHasItsTagSizeAndDeliveryCount) {
+  constexpr std::size_t kMessageSize = 4_MiB;
+  EndpointPair pair({.memory_budget = 3 * kMessageSize, .audit = audit});
+  const MessageId id = send_message(pair.connection, 7, kMessageSize);
+  receive_message(pair.receiver).release(1h);
+  wait_until([&] { return pair.receiver.get_statistics().unconsumed_bytes == 0; });
+  ASSERT_THAT(pair.sender.cancel(id), IsOk());
+  collect_completions(pair.sender, 1);
+  ASSERT_THAT(pair.receiver.close(kTestTimeout), IsOk());
+  ASSERT_THAT(read_outcomes(), ElementsAre(Pair(7, Outcome::unknown)));
+  EXPECT_EQ(records[0].size, kMessageSize);
+  EXPECT_EQ(records[0].delivery_count, 1U);
+}
+
 TEST_F(RecordedOutcomes, CloseWithAnUnsettledMessageLeavesAGap) {
   {
     EndpointPair pair({.receipts = store, .audit = audit});
