@@ -19,6 +19,10 @@ class InspectTest(EndpointCase):
         result = self.run_command("inspect", "--export", "--json", directory)
         return [row["state"] for row in parse_records(result.stdout)]
 
+    def export_cancellations(self) -> list[str | None]:
+        result = self.run_command("inspect", "--export", "--json", "out")
+        return [row["cancellation"] for row in parse_records(result.stdout)]
+
     def test_receipts_with_a_cancelled_message_are_exported(self) -> None:
         self.connection.send(b"consumed", tag=1)
         receiver = self.open_receiver(receipts=self.directory / "receipts")
@@ -31,8 +35,9 @@ class InspectTest(EndpointCase):
     def test_cancelled_message_in_an_outbox_is_not_damaged(self) -> None:
         self.sender.cancel(self.connection.send(b"cancelled", tag=1))
         self.connection.send(b"pending", tag=2)
-        wait_until(lambda: self.export_states("out")[0] != "pending")
-        self.assertEqual(self.export_states("out"), ["cancelled", "pending"])
+        wait_until(lambda: self.export_cancellations()[0])
+        self.assertEqual(self.export_states("out"), ["pending", "pending"])
+        self.assertEqual(self.export_cancellations(), ["requested", None])
 
     def test_export_omits_messages_that_are_delivered_while_it_runs(self) -> None:
         message_count = 1500
@@ -76,4 +81,5 @@ class InspectTest(EndpointCase):
         entries = self.open_sender(outbox=self.directory / "out").read_outbox("agg")
         self.assertEqual([entry.payload for entry in entries], [None, b"pending"])
         self.assertIs(entries[0].cancellation, pullwire.Cancellation.EXPIRED)
-        self.assertEqual(self.export_states("out"), ["expired", "pending"])
+        self.assertEqual(self.export_states("out"), ["pending", "pending"])
+        self.assertEqual(self.export_cancellations(), ["expired", None])

@@ -25,6 +25,7 @@ struct ExportRow {
   std::optional<std::uint64_t> tag;
   std::uint32_t rejection_code = 0;
   std::string rejection_reason;
+  Cancellation cancellation = Cancellation::none;
 };
 
 constexpr std::string_view kCsvHeader =
@@ -32,6 +33,13 @@ constexpr std::string_view kCsvHeader =
 
 Json convert_tag(std::optional<std::uint64_t> tag) {
   return tag ? Json(*tag) : Json();
+}
+
+Json convert_cancellation(Cancellation cancellation) {
+  if (cancellation == Cancellation::none) {
+    return nullptr;
+  }
+  return cancellation == Cancellation::expired ? "expired" : "requested";
 }
 
 /// A leading apostrophe keeps a spreadsheet from evaluating a peer's text as a formula.
@@ -51,7 +59,8 @@ void print_row(const ExportRow& row, const Output& output) {
                        {"state", row.state},
                        {"tag", convert_tag(row.tag)},
                        {"rejection_code", row.rejection_code},
-                       {"rejection_reason", row.rejection_reason}},
+                       {"rejection_reason", row.rejection_reason},
+                       {"cancellation", convert_cancellation(row.cancellation)}},
                       fmt::format("{},{},{},{},{},{},{},{}", quote_csv(row.peer_name),
                                   to_string(row.stream_id), row.sequences.begin, row.sequences.end,
                                   row.state, row.tag ? fmt::to_string(*row.tag) : "",
@@ -66,9 +75,7 @@ std::string_view get_state_name(const OutboxEntry& entry) {
   if (!entry.pending) {
     return to_string(entry.outcome);
   }
-  if (entry.cancellation != Cancellation::none) {
-    return entry.cancellation == Cancellation::expired ? "expired" : "cancelled";
-  }
+  // A cancelled or expired message is pending too, because a receiver may have consumed it.
   return is_damaged(entry) ? "damaged" : "pending";
 }
 
@@ -100,10 +107,10 @@ void export_rows(const std::filesystem::path& directory, const OutboxInspection&
     for (std::uint64_t sequence = 0; sequence < connection.next_sequence;) {
       const auto entries = read_verified_entries(directory, reader, name, sequence);
       for (const OutboxEntry& entry : entries) {
-        print_row(
-            {name, entry.id.stream_id, SequenceRange{entry.id.sequence, entry.id.sequence + 1},
-             get_state_name(entry), entry.tag, entry.rejection_code, entry.rejection_reason},
-            output);
+        print_row({name, entry.id.stream_id,
+                   SequenceRange{entry.id.sequence, entry.id.sequence + 1}, get_state_name(entry),
+                   entry.tag, entry.rejection_code, entry.rejection_reason, entry.cancellation},
+                  output);
       }
       sequence = entries.empty() ? UINT64_MAX : entries.back().id.sequence + 1;
     }
