@@ -101,7 +101,8 @@ struct EarlyExit {
 };
 
 std::unique_ptr<Command> parse_arguments(std::span<char*> arguments, OutputOptions& output_options,
-                                         ConfigurationFile& configuration) {
+                                         ConfigurationFile& configuration,
+                                         std::string_view ignored_table = {}) {
   CLI::App root("Moves messages over several paths, confirmed once the receiver has taken them.",
                 "pullwire");
   root.set_version_flag("--version", fmt::format("pullwire {} (wire version {})",
@@ -143,8 +144,9 @@ std::unique_ptr<Command> parse_arguments(std::span<char*> arguments, OutputOptio
                     {std::ranges::next(separator, 1, arguments.end()), arguments.end()});
   if (!configuration_path.empty()) {
     configuration.path = configuration_path;
-    apply_configuration(configuration, entries, entries[selected - commands.begin()],
-                        *selected->second);
+    CommandEntry entry = entries[selected - commands.begin()];
+    std::erase(entry.table_names, ignored_table);
+    apply_configuration(configuration, entries, entry, *selected->second);
   }
   return std::move(selected->second);
 }
@@ -157,6 +159,10 @@ int run_arguments(std::span<char*> arguments, Output& output) {
     command->parse_again = [&] {
       OutputOptions unchanged;
       return parse_arguments(arguments, unchanged, configuration);
+    };
+    command->parse_without_table = [&](std::string_view table_name) {
+      OutputOptions unchanged;
+      return parse_arguments(arguments, unchanged, configuration, table_name);
     };
     return command->run(output);
   } catch (const EarlyExit& exit) {

@@ -22,3 +22,16 @@ class DoctorTest(CommandCase):
             "both.toml", b'[send]\ncredentials = "pki/gw1"\n[receive]\ncredentials = "pki/agg"\n'
         )
         self.run_command("doctor", "--config=both.toml")
+
+    def test_credentials_of_both_tables_are_checked(self) -> None:
+        self.run_command("cert", "issue", "--renew", "--role", "sender", "gw1")
+        for sender_name, receiver_name, expected_text in (
+            ("agg", "gw1", "wrong role"),
+            ("agg", "missing", "pki/missing"),
+            ("missing", "agg", "pki/missing"),
+        ):
+            text = f'[send]\ncredentials = "pki/{sender_name}"\n'
+            text += f'[receive]\ncredentials = "pki/{receiver_name}"\n'
+            self.write_file("both.toml", text.encode())
+            result = self.run_command("doctor", "--config=both.toml", status=1)
+            self.assertIn(expected_text, result.stdout)

@@ -38,17 +38,7 @@ class DoctorCommand final : public Command {
       run_check("listen", [&] { return check_listen_address(address); });
     }
     if (endpoint_.has_credentials()) {
-      const bool is_usable =
-          run_check("credentials", [&] { return check_certificates(endpoint_.resolve_files()); });
-      if (is_usable && (!receiver_.listen.empty() || configured_keys.contains("receive"))) {
-        // The keys of [send] take precedence here, but `receive` does not use them.
-        const bool is_of_sender = configured_keys.contains("send.credentials") ||
-                                  configured_keys.contains("send.certificate");
-        run_check("role", [&] {
-          return check_receiver_role(endpoint_.load_credentials(),
-                                     is_of_sender ? Severity::warning : Severity::failure);
-        });
-      }
+      check_credentials();
     } else {
       print_finding({Severity::warning, "credentials", "none given, so no handshake is tried",
                      "pass --config or --credentials"});
@@ -73,6 +63,39 @@ class DoctorCommand final : public Command {
   }
 
  private:
+  void check_credentials() {
+    const bool is_receiver = !receiver_.listen.empty() || configured_keys.contains("receive");
+    if (!is_receiver || !configured_keys.contains("send")) {
+      check_endpoint(endpoint_, is_receiver);
+      return;
+    }
+    // The keys of [send] take precedence in `endpoint_`, but `receive` does not use them.
+    const auto command = parse_without_table("send");
+    const EndpointSettings& receiver_endpoint = dynamic_cast<DoctorCommand&>(*command).endpoint_;
+    const bool has_same_files = std::ranges::all_of(
+        std::array{"credentials", "certificate", "private_key", "authority", "revocation_list"},
+        [&](const char* key) {
+          return options.find_option(key)->values == command->options.find_option(key)->values;
+        });
+    if (!has_same_files) {
+      check_endpoint(endpoint_, false);
+    }
+    if (receiver_endpoint.has_credentials()) {
+      check_endpoint(receiver_endpoint, true);
+    } else {
+      print_finding({Severity::warning, "credentials", "none given for the receiver",
+                     "set credentials in [receive]"});
+    }
+  }
+
+  void check_endpoint(const EndpointSettings& endpoint, bool is_receiver) {
+    const bool is_usable =
+        run_check("credentials", [&] { return check_certificates(endpoint.resolve_files()); });
+    if (is_usable && is_receiver) {
+      run_check("role", [&] { return check_receiver_role(endpoint.load_credentials()); });
+    }
+  }
+
   /// A name with several addresses needs a route to only one of them.
   void check_address(const std::string& name, const std::string& address,
                      std::set<UniqueId>& store_ids) {

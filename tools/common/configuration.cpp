@@ -49,9 +49,6 @@ class Configuration {
   void apply_table(const std::string& name, Command& command, bool is_owner) const {
     if (const toml::table* table = root_[name].as_table()) {
       command.configured_keys.insert(name);
-      for (const auto& [key, node] : *table) {
-        command.configured_keys.insert(fmt::format("{}.{}", name, key.str()));
-      }
       apply_keys(*table, name + ".", command.options, is_owner ? &command : nullptr, is_owner);
     }
   }

@@ -93,11 +93,13 @@ class Command {
   }
 
   OptionSet options;
-  /// The configuration's tables that were applied, and their keys: "send", "send.to".
+  /// The configuration's tables that were applied, such as "send".
   std::set<std::string> configured_keys;
   /// Parses the arguments and the configuration file again, into a new command of the same type.
   /// Throws UsageError.
   std::function<std::unique_ptr<Command>()> parse_again;
+  /// Like `parse_again`, but ignores the configuration table `table_name`.
+  std::function<std::unique_ptr<Command>(std::string_view table_name)> parse_without_table;
 };
 
 struct CommandEntry {

@@ -31,7 +31,7 @@ std::vector<Uplink> discover_uplinks(const std::vector<Address>& destinations);
 Findings check_route(const Uplink& uplink, const Address& destination);
 Findings check_certificates(const CredentialFiles& files);
 /// A certificate that lacks the role gives a finding with `severity`.
-Findings check_receiver_role(const Credentials& credentials, Severity severity);
+Findings check_receiver_role(const Credentials& credentials);
 /// Over `uplink` alone, makes a diagnostic attach and sends full-size packets on each path.
 /// Adds the id of the receiver's receipt store to `store_ids`.
 Findings check_connection(const Credentials& credentials, const Uplink& uplink,

@@ -167,9 +167,9 @@ Findings check_certificates(const CredentialFiles& files) {
            "every user can read it: chmod o-r"}};
 }
 
-Findings check_receiver_role(const Credentials& credentials, Severity severity) {
+Findings check_receiver_role(const Credentials& credentials) {
   const Status status = credentials.context()->check_role(EndpointRole::receiver);
-  return {{status ? Severity::ok : severity, "role",
+  return {{status ? Severity::ok : Severity::failure, "role",
            status ? "the certificate is valid for a receiver" : status.error().message,
            "a receiver needs a certificate from pullwire cert issue --role receiver"}};
 }
