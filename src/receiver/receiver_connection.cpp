@@ -163,6 +163,12 @@ Status ReceiverConnection::handle_data(Instant now, const DataFrame& frame) {
   return {};
 }
 
+std::optional<Instant> ReceiverConnection::take_acknowledged_time(
+    const ConnectionStatusFrame& status) {
+  return status.outcome_index > timed_outcome_index_ ? std::exchange(timed_outcome_time_, {})
+                                                     : std::nullopt;
+}
+
 void ReceiverConnection::extend_lease(Instant expiry) {
   record_->observe_sender(expiry - kReceiverLease);
   const auto raise_expiry = [](std::atomic<Instant>& lease_expiry, Instant time) {
@@ -171,7 +177,7 @@ void ReceiverConnection::extend_lease(Instant expiry) {
     }
   };
   raise_expiry(record_->get_source().lease_expiry, expiry);
-  // After a step of either clock, `expiry` is in the past for the rest of the session.
+  // After a step of either clock, `expiry` is in the past until an outcome is acknowledged.
   constexpr Duration kMaxLeaseLag = 400ms;
   raise_expiry(
       record_->get_source().address_lease_expiry,
@@ -197,6 +203,10 @@ void ReceiverConnection::append_outcome(OutcomeRun run) {
 }
 
 void ReceiverConnection::report_outcome(Instant now, OutcomeRun run) {
+  if (!timed_outcome_time_) {
+    timed_outcome_index_ = outcome_log_.get_end_index();
+    timed_outcome_time_ = now;
+  }
   append_outcome(std::move(run));
   session_.schedule_control(now);
 }

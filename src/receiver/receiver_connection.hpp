@@ -37,6 +37,8 @@ class ReceiverConnection {
   void handle_waiting_list(Instant now, const WaitingFrame& frame);
   void handle_cancellation(Instant now, CancelFrame frame);
   Status handle_data(Instant now, const DataFrame& frame);
+  /// If `status` acknowledges the timed outcome run, returns a time before that run was sent.
+  std::optional<Instant> take_acknowledged_time(const ConnectionStatusFrame& status);
   /// Until `expiry`, the sender cannot have moved to a receiver with another store.
   void extend_lease(Instant expiry);
   /// The last call before the connection is destroyed, whichever end has detached it.
@@ -80,6 +82,9 @@ class ReceiverConnection {
   Reassembly reassembly_;
   Admission admission_;
   OutcomeLog outcome_log_;
+  /// No run from `timed_outcome_index_` on was sent before `timed_outcome_time_`.
+  std::uint64_t timed_outcome_index_ = 0;
+  std::optional<Instant> timed_outcome_time_;
 
   /// The newest status, its number and its arrival.
   ConnectionStatusFrame status_;

@@ -189,6 +189,25 @@ TEST_F(OwnershipTest, DelayedPacketIsFlaggedAfterAMoveToAnotherStore) {
   successor.access_behavior().is_settling = true;
 }
 
+TEST_F(OwnershipTest, LeaseRecoversAfterTheSendersClockHasStopped) {
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  Process& process = get_sender(kOriginal).get_host().get_process();
+  process.begin_suspend();
+  world_->run_for(3s);
+  process.end_suspend(false);
+  for (int index = 0; index < 20; ++index) {
+    send_messages(kOriginal, 1, 100);
+    world_->run_for(200ms);
+  }
+  ASSERT_EQ(count_delivered(), 20U);
+  ASSERT_EQ(get_sender(kOriginal).get_event_count(EventKind::disconnected), 0U);
+  // The acknowledgement of the first outcome shows the new offset.
+  for (std::size_t index = 1; index < get_messages().size(); ++index) {
+    EXPECT_EQ(get_messages()[index].flagged_count, 0U) << "message " << index;
+  }
+}
+
 TEST_F(OwnershipTest, OtherReceiverBehindTheAddressesEndsNoSession) {
   config_.scenario.aggregators.standby = true;
   config_.deployment.hides_standbys = true;
