@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "sql_transaction.hpp"
+#include "store/receipt_rows.hpp"
 
 namespace pullwire::sql {
 namespace {
@@ -33,6 +34,10 @@ constexpr const char* kCreateStoreTable = R"(
 constexpr const char* kInsertStore =
     "INSERT INTO pullwire_store VALUES (1, $1, $2) ON CONFLICT DO NOTHING";
 constexpr const char* kSelectStore = "SELECT schema_version, store_id FROM pullwire_store";
+
+bool is_tag_key(const std::string& key) {
+  return key.starts_with(static_cast<char>(RowKind::tags));
+}
 
 struct StoreRow {
   UniqueId id;
@@ -288,6 +293,12 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
 
   Status lock_rows(std::span<const std::string> keys) override {
     if (kind_ == TransactionKind::takeover) {
+      // A write of only tags takes no ownership, so it needs no `verify_schema`: after a restore,
+      // the ownership check before the hand-over is fenced.
+      if (!has_started() && locked_keys_.empty() && !keys.empty() &&
+          std::ranges::all_of(keys, is_tag_key)) {
+        drop_last_statement();
+      }
       locked_keys_.insert(locked_keys_.end(), keys.begin(), keys.end());
     } else if (kind_ == TransactionKind::write && store_.has_workers_ && !has_started() &&
                store_.database_.dialect.lock_rows != nullptr) {

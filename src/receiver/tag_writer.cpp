@@ -4,6 +4,22 @@
 #include "receiver/shard_context.hpp"
 
 namespace pullwire {
+namespace {
+
+constexpr std::size_t kMaxUnpacedRowCount = 8;
+constexpr Duration kIntervalPerRow = 300us;
+constexpr Duration kMaxWriteInterval = 50ms;
+
+/// Returns the minimum time from the start of a transaction of `row_count` rows to the next start.
+/// Without it, the transactions of a busy shard take the database's CPU and log syncs from the
+/// application's transactions.
+Duration get_write_interval(std::size_t row_count) {
+  const auto paced_count =
+      static_cast<std::int64_t>(row_count - std::min(row_count, kMaxUnpacedRowCount));
+  return std::min(paced_count * kIntervalPerRow, kMaxWriteInterval);
+}
+
+}  // namespace
 
 void TagWriter::add_delivery(std::unique_ptr<Delivery> delivery) {
   TagState& state = delivery->stream->connection->get_attach_state().tags;
@@ -65,6 +81,8 @@ std::unique_ptr<StoreRequest> TagWriter::take_request(Instant now) {
     range.max_tag = std::max(range.max_tag, tag);
   }
   retry_time_ = kNever;
+  next_write_time_ =
+      now + get_write_interval(context_.queue.is_store_shared() ? operations.size() : 0);
   storage_health_.begin_request(now);
   return make_store_request(write_tags, std::move(operations),
                             [this, records = std::move(records)](
@@ -76,7 +94,7 @@ std::unique_ptr<StoreRequest> TagWriter::take_request(Instant now) {
 void TagWriter::finish_request(Instant now, const RecordList& records,
                                const Result<std::vector<std::optional<TagRow>>>& rows) {
   storage_health_.report_result(rows ? Status() : rows.error(), context_.events);
-  retry_time_ = rows ? now : now + kStorageRetryInterval;
+  retry_time_ = rows ? std::max(now, next_write_time_) : now + kStorageRetryInterval;
   if (!rows) {
     move_elements(due_, written_);
     written_.swap(due_);

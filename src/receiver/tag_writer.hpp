@@ -26,7 +26,7 @@ class TagWriter {
 
   /// Returns null if nothing is due.
   std::unique_ptr<StoreRequest> take_request(Instant now);
-  /// Returns when a failed transaction is due again, if that is after `now`.
+  /// Returns when the next transaction may start, if that is after `now`.
   Instant get_deadline(Instant now) const { return retry_time_ > now ? retry_time_ : kNever; }
 
  private:
@@ -43,6 +43,8 @@ class TagWriter {
   DeliveryList due_;
   /// kNever while a request is out.
   Instant retry_time_ = Instant::min();
+  /// The earliest start of the transaction after a successful one.
+  Instant next_write_time_;
   StorageHealth storage_health_;
 };
 
