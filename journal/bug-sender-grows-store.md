@@ -4,7 +4,8 @@
 - **Symptom.** 3,000 starts with 128 rejections each left 67 MiB in a store in memory.
 - **Cause.** The limit on attaches counted only the requests' bytes.
 - **Fix.** It also counts what the name's stream rows have grown, whatever their content: 8 MB at once, and 20 KB a second.
-  One attach is charged at most 1 MB, so that a single large row refuses nothing.
- 
+  One attach is charged at most 1 MB, so that a single large row refuses nothing. A first version carried the excess over to
+  later attaches; another tester (a model) showed that one row of 12 MB then refused the ninth ordinary start.
   Merging equal rejections would not stop a sender that varies them.
-- **Test.** `LostRecordTest.StartsThatEachLeaveRejectionsAreThrottled`.
+- **Test.** `LostRecordTest.StartsThatEachLeaveRejectionsAreThrottled` and `OneLargeRowDoesNotRefuseTheNextStart`.
+- **Cost.** A name whose starts each leave over 1 MB is limited to about one start in 50 s, not to 20 KB a second.

@@ -95,9 +95,10 @@ void ConnectionAcceptor::start_attach(Instant now, ReceiverSession& session, Con
                                       const ReplyHandler& handler) {
   SenderRecord& sender = session.get_sender();
   if (sender.row_growth > 0) {
-    // One large row must not refuse the attach that lets the store trim it.
+    // One large row must refuse neither the attach that lets the store trim it nor a later one, so
+    // the growth above kMaxRowGrowthCharge is never charged.
     const std::int64_t charge = std::min(sender.row_growth, kMaxRowGrowthCharge);
-    sender.row_growth -= charge;
+    sender.row_growth = 0;
     limiter_.charge_row_growth(now, sender.name, charge);
   }
   Status status = limiter_.check_allowance(now, sender.name);

@@ -175,6 +175,11 @@ TEST_F(LostRecordTest, OneLargeRowDoesNotRefuseTheNextStart) {
   EXPECT_GT(std::ranges::count(get_messages(), Verdict::rejected, &MessageHistory::stored_verdict),
             62'000);
   EXPECT_EQ(get_sender().get_event_count(EventKind::connect_failed), 0U);
+  for (int start_number = 2; start_number <= 12; ++start_number) {
+    restart_original();
+    world_->run_for(300ms);
+    ASSERT_EQ(get_sender().get_event_count(EventKind::connect_failed), 0U) << start_number;
+  }
 }
 
 TEST_F(LostRecordTest, UnstoredCancellationDoesNotMakeAnOutboxBehind) {
