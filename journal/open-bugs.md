@@ -19,6 +19,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `MissingMessageIsNotReported` | Developer, receiver queues | Not examined; it may be a fault of the oracle. |
 | `test_upgrade_stalls_old_aggregator` | Tester, operations | The migration trigger fails a transaction that has several senders' receipts, and 0.1.0 retries it without end. The test runs such a transaction, not that release. |
 | `test_unordered_waits_in_backlog` | Tester, reports | The backlog is loaded strictly by sequence, and blocked ordered messages fill the window. An attempt let unordered messages overtake, but needed a second `send_buffer`, which broke the bound on memory. |
+| `test_pending_message_limits_starts` | Tester, outbox | An attach lists at most 1,024 contiguous streams, from the oldest unfinished one. [One attempt](bug-pending-message-limits-starts.md) was undone. |
 | `test_keyless_send_waits_for_member` | Tester, reports | Members are ranked by their message counts, not by free bytes, and the call then waits for that one. |
 | `test_removed_member_after_store_change` | Tester, other testers' leads | Only a connection's primary may have a new store, and a removed member's connection has only standbys. |
 | `test_paused_sqlite_primary` | Tester, documented limits | The primary holds the file's write lock. The only remedy is for the library to kill that process. |

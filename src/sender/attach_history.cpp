@@ -63,13 +63,8 @@ bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply
       return is_recent;
     }
     // This outbox has forgotten its own earlier streams, whose sequences are lower.
-    const bool is_in_gap = std::ranges::any_of(streams, [&](const StreamRange& stream) {
-      return stream.stream_id == StreamId() && position->settled_end > stream.sequences.begin &&
-             position->settled_end <= stream.sequences.end;
-    });
-    const bool is_forgotten =
-        is_in_gap || (position->index < oldest_listed_index &&
-                      position->settled_end <= streams.front().sequences.begin);
+    const bool is_forgotten = position->index < oldest_listed_index &&
+                              position->settled_end <= streams.front().sequences.begin;
     return !is_forgotten && (is_recent || !position->is_migrated);
   };
   return reply.unlisted_tag || std::ranges::any_of(unlisted, is_missing);

@@ -527,7 +527,7 @@ void MessageLedger::confirm_sender_name(Instant now) {
 
 std::vector<StreamRange> MessageLedger::list_streams() const {
   // Past the limit the newest stream stays empty, and `check_capacity` keeps it so.
-  const std::size_t count = std::min(streams_.size(), kMaxAttachStreams + forgotten_stream_count_);
+  const std::size_t count = std::min(streams_.size(), kMaxAttachStreams);
   std::vector<StreamRange> streams;
   for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t end = index + 1 < count ? streams_[index + 1].first_sequence : kMaxCounter;

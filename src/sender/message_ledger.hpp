@@ -77,9 +77,7 @@ class MessageLedger {
   /// Returns one past the last message that a copy of the outbox may have.
   std::uint64_t get_written_sequence() const;
   /// Returns whether an attach cannot list the stream for new messages.
-  bool has_excess_streams() const {
-    return streams_.size() - forgotten_stream_count_ > kMaxAttachStreams;
-  }
+  bool has_excess_streams() const { return streams_.size() > kMaxAttachStreams; }
 
   // For the OutboxScheduler.
   void handle_committed_record(Instant now, const OutboxRecord& record);
@@ -115,8 +113,7 @@ class MessageLedger {
   /// Stores the sender's name in an outbox that has none. Call it when an attach was accepted.
   void confirm_sender_name(Instant now);
 
-  /// Oldest first, at most kMaxAttachStreams with an id. The range of the last one ends at
-  /// kMaxCounter.
+  /// Oldest first, at most kMaxAttachStreams. The range of the last one ends at kMaxCounter.
   std::vector<StreamRange> list_streams() const;
   /// Returns the sequences whose outcomes the sender has.
   IntervalSet get_confirmed_sequences() const;
@@ -183,9 +180,6 @@ class MessageLedger {
   std::uint64_t next_read_charge_ = 0;
   /// Oldest first; the last takes new messages.
   std::vector<StreamStart> streams_;
-  /// How many of them have the id 0.
-  std::size_t forgotten_stream_count_ =
-      std::ranges::count(streams_, StreamId(), &StreamStart::stream_id);
   /// The former ids of the messages that `restart_stream` has moved, oldest first.
   std::vector<StreamRange> moved_ranges_;
   std::uint32_t unsynced_restart_count_ = 0;

@@ -194,7 +194,6 @@ Result<std::vector<std::uint64_t>> OutboxRecovery::finish_recovery(Directory& di
   std::vector<std::uint64_t> dead_ids;
   for (auto& [name, connection] : state_.connections) {
     connection.collect_garbage(dead_ids);
-    connection.forget_excess_streams();
   }
   return select_unknown_segments(state_, *ids);
 }

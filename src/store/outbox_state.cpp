@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/containers.hpp"
-#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
@@ -211,21 +210,6 @@ void ConnectionState::release_messages(SequenceRange sequences) {
     segment_charge_ -= segment.charge;
     entry = segments_.erase(entry);
   }
-}
-
-void ConnectionState::forget_excess_streams() {
-  if (streams_.size() < kMaxAttachStreams) {
-    return;
-  }
-  for (std::size_t index = 0; index + kFinishedStreamCount < streams_.size(); ++index) {
-    const Interval sequences{streams_[index].first_sequence, streams_[index + 1].first_sequence};
-    if (settled_.find_absent(sequences.begin) >= sequences.end &&
-        outcomes_.lower_bound(sequences.begin) == outcomes_.lower_bound(sequences.end)) {
-      streams_[index].stream_id = {};
-    }
-  }
-  const auto duplicates = std::ranges::unique(streams_, {}, &StreamStart::stream_id);
-  streams_.erase(duplicates.begin(), duplicates.end());
 }
 
 void ConnectionState::collect_garbage(std::vector<std::uint64_t>& segment_ids) {

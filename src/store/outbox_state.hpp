@@ -34,8 +34,6 @@ class ConnectionState {
   /// Reports the oldest sequences as damaged if their streams are lost, or if nothing but the lost
   /// checkpoint said which are finished. No attach lists them afterwards.
   void abandon_unknown_history(bool has_checkpoint);
-  /// If an attach could not list one more stream, forgets the finished ones between the others.
-  void forget_excess_streams();
   /// Forgets old streams, and appends the ids of the segments that have no live message left.
   void collect_garbage(std::vector<std::uint64_t>& segment_ids);
 

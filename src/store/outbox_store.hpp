@@ -22,9 +22,9 @@ constexpr std::uint64_t get_message_charge(std::uint64_t size) {
   return std::max(size, kMinMessageCharge);
 }
 
-/// Sequence numbers of one connection continue across its streams: a stream covers those from
-/// its `first_sequence` up to the next stream's. The id 0 stands for finished streams that were
-/// forgotten.
+/// Sequence numbers of one connection continue across its streams.
+///
+/// A stream covers those from its `first_sequence` up to the next stream's.
 struct StreamStart {
   StreamId stream_id;
   std::uint64_t first_sequence = 0;

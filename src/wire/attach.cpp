@@ -181,14 +181,13 @@ void read_request_value(RequestType type, ByteReader& value, AttachRequest& requ
   }
 }
 
-bool are_streams_valid(const std::vector<StreamRange>& streams, const IntervalSet& confirmed) {
+bool are_streams_valid(const std::vector<StreamRange>& streams) {
   std::set<StreamId> ids;
   for (std::size_t index = 0; index < streams.size(); ++index) {
     const bool is_last = index + 1 == streams.size();
     const std::uint64_t expected_end = is_last ? kMaxCounter : streams[index + 1].sequences.begin;
-    const auto [begin, end] = streams[index].sequences;
-    if (begin == end || end > expected_end ||
-        (is_last ? end : confirmed.find_absent(end)) < expected_end ||
+    if (streams[index].sequences.end != expected_end ||
+        streams[index].sequences.begin == expected_end ||
         !ids.insert(streams[index].stream_id).second) {
       return false;
     }
@@ -198,7 +197,7 @@ bool are_streams_valid(const std::vector<StreamRange>& streams, const IntervalSe
 
 bool is_request_valid(const AttachRequest& request) {
   const auto& report = request.outbox_behind;
-  return are_streams_valid(request.streams, request.confirmed) &&
+  return are_streams_valid(request.streams) &&
          request.confirmed.find_absent(0) >= request.streams.front().sequences.begin &&
          request.confirmed.size() <= kMaxPendingMessages + 1 &&
          (!report ||
@@ -281,9 +280,6 @@ std::vector<std::byte> encode_attach_request(const AttachRequest& request) {
   writer.add_parameter(RequestType::required_store_id, request.required_store_id);
   writer.add_parameter(RequestType::owner_token, request.owner_token);
   for (const StreamRange& stream : request.streams) {
-    if (stream.stream_id == StreamId()) {
-      continue;
-    }
     ValueWriter value;
     value.write_id(stream.stream_id);
     value.write_range(stream.sequences);

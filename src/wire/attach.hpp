@@ -66,8 +66,8 @@ struct AttachRequest {
   /// From the last reply that this instance, or an earlier one of its outbox, has applied.
   std::optional<UniqueId> owner_token;
   /// Oldest first, with ascending disjoint sequences. The last is the one that takes new
-  /// messages; its range ends at kMaxCounter. A range with the id 0 stands for finished streams,
-  /// and is not encoded.
+  /// messages; its range ends at kMaxCounter. Each other range ends where the next one begins;
+  /// a request with a gap is invalid.
   std::vector<StreamRange> streams;
   /// The sequences whose outcomes the sender has.
   IntervalSet confirmed;

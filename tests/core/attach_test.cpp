@@ -25,7 +25,7 @@ AttachRequest make_request() {
   return request;
 }
 
-TEST(AttachTest, RequestRoundTripsAndItsStreamsMustCoverEachUnconfirmedSequence) {
+TEST(AttachTest, RequestRoundTripsAndItsStreamsMustBeContiguous) {
   AttachRequest request = make_request();
   request.outbox_behind = {.id = {{7}}, .settled_tags = {{kOtherStream, 5, {8, 9}}}};
   const Result<AttachRequest> decoded = decode_attach_request(encode_attach_request(request));
@@ -37,11 +37,7 @@ TEST(AttachTest, RequestRoundTripsAndItsStreamsMustCoverEachUnconfirmedSequence)
             std::tuple(request.outbox_name, request.owner_token, true, false));
   EXPECT_EQ(decoded->outbox_behind.value().settled_tags.at(0).later_tags,
             (std::vector<std::uint64_t>{8, 9}));
-  request.streams[1].sequences.begin = 9;
-  EXPECT_FALSE(decode_attach_request(encode_attach_request(request)));
   request.streams[1].sequences.begin = 11;
-  EXPECT_TRUE(decode_attach_request(encode_attach_request(request)));
-  request.confirmed.erase({10, 11});
   EXPECT_FALSE(decode_attach_request(encode_attach_request(request)));
 }
 

@@ -6,11 +6,8 @@
 #include <fstream>
 #include <numeric>
 
-#include "crypto/system_random.hpp"
-#include "store/directory_outbox.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
-#include "wire/stream_id.hpp"
 
 namespace pullwire {
 namespace {
@@ -138,50 +135,6 @@ TEST_F(BacklogTest, EntriesOwnTheirPayloadsAndOutliveTheSender) {
   for (const std::uint64_t tag : {0, 1}) {
     EXPECT_TRUE(std::ranges::equal(entries.at(tag).payload.value_or(SharedPayload()).bytes,
                                    make_payload(tag, kSize)));
-  }
-}
-
-TEST_F(BacklogTest, FinishedStartsBehindAPendingMessageDoNotCountTowardTheLimit) {
-  constexpr std::uint64_t kStartCount = 1020;
-  sender_.reset();
-  SystemRandom random;
-  std::vector<OutboxRecord> records;
-  for (std::uint64_t sequence = 0; sequence < kStartCount; ++sequence) {
-    records.push_back({kReceiverName, StreamStart{draw_stream_id(random), sequence}});
-    records.push_back({kReceiverName, StoredMessage{sequence, sequence, false}});
-  }
-  ASSERT_THAT(unwrap_result(open_directory_outbox(get_posix_file_system(), random, path_))
-                  .store->commit_records(records),
-              IsOk());
-  Receiver receiver = open_receiver({.listen = addresses_});
-  const auto consume_tags = [&](std::uint64_t first_tag, std::uint64_t count) {
-    std::uint64_t consumed_count = 0;
-    wait_until([&] {
-      Message message = receive_message(receiver);
-      if (message.tag() < first_tag) {
-        message.release(100ms);
-      } else {
-        message.consume();
-        ++consumed_count;
-      }
-      return consumed_count == count;
-    });
-    expect_delivered(*sender_, count);
-    for (const Event& event : sender_->poll_events()) {
-      EXPECT_THAT(event.kind,
-                  testing::Not(testing::AnyOf(EventKind::outbox_behind, EventKind::receipts_lost)));
-    }
-  };
-  open_unconnected_sender();
-  connect_sender(*sender_, addresses_);
-  consume_tags(1, kStartCount - 1);
-  for (std::uint64_t tag = kStartCount; tag < kStartCount + 10; ++tag) {
-    start_sender();
-    send_message(*connection_, tag);
-    consume_tags(tag, 1);
-    if (tag == kStartCount + 7) {
-      consume_tags(0, 1);
-    }
   }
 }
 
