@@ -15,3 +15,6 @@ or 15 s at one receiver resets that.
 
 **Corrected** after an independent tester (a model) of this fix found that a transfer of over 15 s still never ended.
 Only an outcome, or having no message, now resets the backoff. The test is now `OutageSeriesTest`, with a second size.
+
+A second tester found that a message which the application held then kept the backoff. It now applies only while the
+receiver lacks part of a message (`OutageTest.HeldMessageDoesNotSlowLaterFailovers`).

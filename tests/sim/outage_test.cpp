@@ -18,6 +18,28 @@ TEST_F(OutageTest, OutcomesWithRepliesLeaveAReplyPathThatIsCutOneWay) {
   EXPECT_LT(get_max_latency(), 3s);
 }
 
+TEST_F(OutageTest, HeldMessageDoesNotSlowLaterFailovers) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.receipt_mode = ReceiptMode::database;
+  config_.scenario.aggregators.standby = true;
+  for (Duration time = 2s; time < 60s; time += 10s) {
+    add_event(lab::EventKind::cut_path, time, 3s);
+  }
+  start_world();
+  const auto set_settling = [this](bool is_settling) {
+    for (ObservedReceiver& receiver : world_->get_receivers()) {
+      receiver.access_behavior().is_settling = is_settling;
+    }
+  };
+  set_settling(false);
+  send_messages(0, 1, 100);
+  world_->run_for(50s);
+  const auto disconnect_count = get_sender().get_event_count(EventKind::disconnected);
+  world_->run_for(2500ms);
+  EXPECT_GT(get_sender().get_event_count(EventKind::disconnected), disconnect_count);
+  set_settling(true);
+}
+
 /// The parameter is the message's size. Its transfer takes 9 s for each MiB.
 class OutageSeriesTest : public WorldTest, public testing::WithParamInterface<std::uint64_t> {};
 
