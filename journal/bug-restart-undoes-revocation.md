@@ -19,3 +19,6 @@ receiver with receipts in memory cannot tell a restart from a first start. A sen
 list adopted from a shared store ended no open session. The tests are
 `test_inspect_reads_receipts_with_a_revocation_list` and `EndsAnOpenSessionOfAReceiverThatAdoptsIt`. A reload during an
 outage of the store is stored only once that ends.
+
+A second tester found that a stored list did not reach the anchors below the intermediate that it revoked
+(`Hierarchy.StoredListRevokesThoseBelowAnIntermediateInAFileWithoutARoot`).

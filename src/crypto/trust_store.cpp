@@ -171,9 +171,12 @@ class TrustStore::PathSearch {
       return X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY;
     }
     const auto& retained = requirements_.retained_revocations;
-    return store_->revocations_.is_revoked(path_) || (retained && retained->is_revoked(path_))
-               ? X509_V_ERR_CERT_REVOKED
-               : X509_V_OK;
+    const bool is_revoked =
+        store_->revocations_.is_revoked(path_) ||
+        (retained && !retained->is_empty() &&
+         (retained->is_revoked(path_) ||
+          !is_anchor(path_.back(), list_pointers(store_->authorities_), *retained)));
+    return is_revoked ? X509_V_ERR_CERT_REVOKED : X509_V_OK;
   }
 
   const TrustStore* store_;
@@ -218,7 +221,12 @@ ChainVerification TrustStore::verify_certificates(const std::vector<X509*>& pres
 Status TrustStore::verify_chain(
     const VerifiedChain& chain,
     const std::shared_ptr<const RevocationSet>& retained_revocations) const {
-  if (anchor_encodings_.contains(std::string_view(chain.encoding).substr(chain.anchor_offset)) &&
+  const bool may_have_lost_anchor = std::ranges::any_of(authorities_, [&](const auto& authority) {
+    return retained_revocations->contains_serial_number(
+        get_asn1_bytes(X509_get0_serialNumber(authority.get())));
+  });
+  if (!may_have_lost_anchor &&
+      anchor_encodings_.contains(std::string_view(chain.encoding).substr(chain.anchor_offset)) &&
       !may_be_revoked(chain, revocations_) && !may_be_revoked(chain, *retained_revocations)) {
     return {};
   }

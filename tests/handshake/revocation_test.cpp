@@ -58,6 +58,23 @@ TEST_F(Hierarchy, IntermediateRevokesThoseBelowItInAFileWithoutARoot) {
   }
 }
 
+TEST_F(Hierarchy, StoredListRevokesThoseBelowAnIntermediateInAFileWithoutARoot) {
+  const auto department = *authority.issue_intermediate("Department CA");
+  const auto branch = *department.issue_intermediate("Branch CA");
+  const auto office = *branch.issue_intermediate("Office CA");
+  sender = *office.issue_leaf("sender.example");
+  receiver.authority =
+      office.get_certificate() + branch.get_certificate() + department.get_certificate();
+  ASSERT_TRUE(has_succeeded(run_handshake()));
+  receiver.revocation_list = *department.issue_revocation_list({branch.get_certificate()});
+  ASSERT_TRUE(server_engine.add_revocations(
+      OpenSslEngine(parse_credentials(receiver)).encode_revocations()));
+  EXPECT_FALSE(server_engine.verify_peer(*network.incoming.at(0).peer.identity));
+  const TestClient& client = network.add_client(client_engine, "receiver.example");
+  network.run_for(1s);
+  EXPECT_THAT(describe_failure(client), HasSubstr("revoked certificate"));
+}
+
 TEST_F(Hierarchy, NewKeyOfARootRevokesACertificateOfItsOldKey) {
   receiver.revocation_list =
       edit_list(*authority.issue_revocation_list({sender.certificate}), other_authority);
