@@ -9,6 +9,7 @@ constexpr double kMinRate = 128_mbit / 1000.0;
 constexpr std::uint32_t kMaxStallCount = 3;
 /// Less credit than this says nothing about a sender: a few packets may be lost or in flight.
 constexpr std::uint64_t kMinJudgedCredit = 16_KiB;
+constexpr Duration kInitialDrainTimeout = 1s;
 
 }  // namespace
 
@@ -38,24 +39,22 @@ bool Admission::fits_sender_limits(std::uint64_t charge) const {
     if (waiter.record == &reassembly_.get_record()) {
       break;
     }
-    earlier_charge += waiter.charge;
+    if (sender_.fits_quota(waiter.older_bytes, waiter.charge)) {
+      earlier_charge += waiter.charge;
+    }
   }
-  const auto has_room = [&](std::uint64_t reserved_bytes, std::uint64_t kept_bytes,
-                            std::uint64_t bytes) {
-    const std::uint64_t quota = sender_.policy.memory_quota;
-    return (quota == 0 || reserved_bytes + kept_bytes == 0 ||
-            reserved_bytes + kept_bytes + bytes <= quota) &&
-           std::min(reserved_bytes, sender_.incomplete_bytes) + kept_bytes + bytes <=
-               context_.memory.get_incomplete_limit();
-  };
-  if (!has_room(sender_.reserved_bytes, 0, charge)) {
+  const std::uint64_t limit = context_.memory.get_incomplete_limit();
+  const std::uint64_t incomplete_bytes = sender_.incomplete_bytes;
+  if (!sender_.fits_quota(sender_.reserved_bytes + earlier_charge, charge) ||
+      incomplete_bytes + charge > limit) {
     return false;
   }
-  // A waiter then depends only on the messages from before its wait. The application may hold those
-  // for long, so one message at a time passes even a waiter that needs all the room.
-  return earlier_charge == 0 || has_room(sender_.passing_bytes, earlier_charge, charge) ||
+  // A waiter then depends only on the transfers from before its wait. Those may be slow, so one
+  // message at a time passes even a waiter that needs the whole `limit`.
+  return earlier_charge == 0 ||
+         std::min(sender_.passing_bytes, incomplete_bytes) + earlier_charge + charge <= limit ||
          (sender_.passing_bytes == 0 &&
-          !has_room(sender_.reserved_bytes, 0, sender_.limit_waiters.front().charge));
+          incomplete_bytes + sender_.limit_waiters.front().charge > limit);
 }
 
 void Admission::remove_limit_waiter() {
@@ -70,12 +69,28 @@ void Admission::update_limit_waiter(Instant now, Instant receive_time) {
     remove_limit_waiter();
     return;
   }
-  const LimitWaiter waiter{&reassembly_.get_record(), get_memory_charge(waiting_sizes_.front())};
+  LimitWaiter waiter{.record = &reassembly_.get_record(),
+                     .charge = get_memory_charge(waiting_sizes_.front()),
+                     .admission_count = sender_.admission_count,
+                     .older_bytes = sender_.reserved_bytes,
+                     .drain_timeout = kInitialDrainTimeout,
+                     .progress_time = now};
   const auto found = std::ranges::find(sender_.limit_waiters, waiter.record, &LimitWaiter::record);
-  if (found != sender_.limit_waiters.end()) {
+  if (found == sender_.limit_waiters.end()) {
+    if (!fits_sender_limits(waiter.charge)) {
+      sender_.limit_waiters.push_back(waiter);
+    }
+    return;
+  }
+  found->charge = waiter.charge;
+  const bool is_draining = sender_.fits_quota(found->older_bytes, waiter.charge) &&
+                           !sender_.fits_quota(sender_.reserved_bytes, waiter.charge);
+  if (std::exchange(found->has_progress, false) || !is_draining) {
+    found->progress_time = now;
+  } else if (now >= found->progress_time + found->drain_timeout) {
+    // The timeout doubles, so that the drain completes if the application is only slow.
+    waiter.drain_timeout = 2 * found->drain_timeout;
     *found = waiter;
-  } else if (!fits_sender_limits(waiter.charge)) {
-    sender_.limit_waiters.push_back(waiter);
   }
 }
 

@@ -422,7 +422,7 @@ void ConnectionRecord::discard_delivery(std::unique_ptr<Delivery> delivery) {
 void ConnectionRecord::free_delivery(std::unique_ptr<Delivery> delivery,
                                      std::uint64_t kept_charge) {
   const std::uint64_t charge = delivery->get_charge();
-  sender_.reserved_bytes -= charge;
+  sender_.release_memory(delivery->admission_index, charge);
   sender_.passing_bytes -= delivery->has_passed_waiter ? charge : 0;
   --context_.unsettled_count;
   context_.memory.release_fetched(charge - kept_charge);
@@ -468,14 +468,18 @@ void ConnectionRecord::pull_due_messages(Instant now) {
   if (partial && partial <= std::exchange(awaited_sequence_, partial).value_or(*partial)) {
     return;
   }
+  DeliveryList removed;
+  remove_evicted_successors(removed);
+  pull_evicted_messages(now, std::move(removed));
+}
+
+void ConnectionRecord::remove_evicted_successors(DeliveryList& removed) {
   source_.may_have_dropped_messages = true;
   context_.push_deliveries();
-  DeliveryList removed;
   if (evicted_head_) {
     context_.queue.remove_behind_evicted(source_, evicted_head_->ticket, removed);
     context_.tag_writer.remove_selected(*this, &Delivery::is_ordered, removed);
   }
-  pull_evicted_messages(now, std::move(removed));
 }
 
 void ConnectionRecord::pull_evicted_messages(Instant now, DeliveryList removed) {
@@ -483,7 +487,7 @@ void ConnectionRecord::pull_evicted_messages(Instant now, DeliveryList removed) 
     evict_delivery(std::move(delivery));
   }
   if (connection_ != nullptr && has_evicted_messages()) {
-    pull_time_ = now;
+    pull_time_ = pull_progress_time_ = now;
     pulled_end_sequence_ = connection_->get_admitted_sequence();
     connection_->pull_again(now, evicted_);
   }
@@ -500,7 +504,7 @@ void ConnectionRecord::revoke_messages(Instant now) {
 
 void ConnectionRecord::drop_queue_end(Instant now, DeliveryList removed) {
   if (has_evicted_messages()) {
-    drop_queue(now);
+    remove_evicted_successors(removed);
   }
   context_.tag_writer.remove_selected(*this, &Delivery::is_ordered, removed);
   pull_evicted_messages(now, std::move(removed));
@@ -570,8 +574,13 @@ void ConnectionRecord::verify_identities(Instant now,
 void ConnectionRecord::run_timers(Instant now) {
   check_replaced_sender(now);
   if (connection_ != nullptr && connection_->get_admitted_sequence() < pulled_end_sequence_) {
+    const std::uint64_t received_bytes = connection_->get_received_bytes();
+    if (std::exchange(pull_received_bytes_, received_bytes) != received_bytes) {
+      pull_progress_time_ = now;
+    }
     // Admission starts at the lowest sequence, so new messages get memory only between two pulls.
-    next_pull_time_ = now + std::min<Duration>(2 * (now - pull_time_), kMaxPullPause);
+    // A held message can stall a pull indefinitely, so kMaxPullPause counts from its last progress.
+    next_pull_time_ = std::min(now + 2 * (now - pull_time_), pull_progress_time_ + kMaxPullPause);
   } else {
     pulled_end_sequence_ = 0;
   }

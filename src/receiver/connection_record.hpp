@@ -170,6 +170,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void pull_due_messages(Instant now);
   /// Frees `removed`, and pulls those and the evicted messages again.
   void pull_evicted_messages(Instant now, DeliveryList removed);
+  /// Appends the messages that are ordered behind an evicted one to `removed`. A pull must follow.
+  void remove_evicted_successors(DeliveryList& removed);
   /// For a released delivery that has no verdict in the store.
   void finish_release(Instant now, std::unique_ptr<Delivery> delivery);
   /// Drops a released ordered message, and the queued ones that are ordered behind it.
@@ -206,6 +208,9 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// When the latest pull began, and what had been admitted then; 0 once that is admitted again.
   Instant pull_time_;
   std::uint64_t pulled_end_sequence_ = 0;
+  /// The connection's received bytes during that pull, and when they last changed.
+  std::uint64_t pull_received_bytes_ = 0;
+  Instant pull_progress_time_;
   Instant next_pull_time_ = Instant::min();
 
   /// The sender has durable outcomes below this.

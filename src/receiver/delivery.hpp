@@ -101,6 +101,8 @@ struct Delivery {
   Instant drop_time = kNever;
   /// From its first frame to its last.
   Duration transfer_time{};
+  /// `SenderRecord::admission_count` before its admission.
+  std::uint64_t admission_index = 0;
   std::uint32_t generation = 0;
   /// Whether it has waited for its sender to answer after a start. It does so once per hand-over.
   bool has_waited_for_sender = false;

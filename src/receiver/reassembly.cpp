@@ -64,6 +64,7 @@ void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size,
   missing_bytes_ += size;
   sender_.incomplete_bytes += charge;
   sender_.reserved_bytes += charge;
+  recent_slot_->second.delivery->admission_index = sender_.admission_count++;
   if (!sender_.limit_waiters.empty() && sender_.limit_waiters.front().record != &record_) {
     recent_slot_->second.delivery->has_passed_waiter = true;
     sender_.passing_bytes += charge;
@@ -224,7 +225,7 @@ void Reassembly::forget_messages(const IntervalSet& sequences) {
 
 void Reassembly::discard_slot(SlotMap::iterator slot) {
   const std::uint64_t charge = remove_incomplete(slot->second);
-  sender_.reserved_bytes -= charge;
+  sender_.release_memory(slot->second.delivery->admission_index, charge);
   sender_.passing_bytes -= slot->second.delivery->has_passed_waiter ? charge : 0;
   context_.memory.release_incomplete(charge);
   context_.buffer_pool.recycle_buffer(std::move(slot->second.delivery->payload));

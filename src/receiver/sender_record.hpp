@@ -18,6 +18,15 @@ class ReceiverSession;
 struct LimitWaiter {
   const ConnectionRecord* record = nullptr;
   std::uint64_t charge = 0;
+  /// `older_bytes` is the memory of the messages whose `admission_index` is below
+  /// `admission_count`. The application may hold those indefinitely, so no quota is kept while they
+  /// exclude the waiter.
+  std::uint64_t admission_count = 0;
+  std::uint64_t older_bytes = 0;
+  /// Once quota is kept, all messages count as older if none is freed for `drain_timeout`.
+  Duration drain_timeout{};
+  Instant progress_time;
+  bool has_progress = false;
 };
 
 struct SenderRecord {
@@ -30,9 +39,10 @@ struct SenderRecord {
   /// All memory that its messages hold, and the part for those not yet in the delivery queue.
   std::uint64_t reserved_bytes = 0;
   std::uint64_t incomplete_bytes = 0;
+  std::uint64_t admission_count = 0;
   /// Oldest first.
   std::vector<LimitWaiter> limit_waiters;
-  /// The part of `reserved_bytes` that was admitted ahead of a waiter. It leaves room for them.
+  /// The part of `reserved_bytes` that was admitted ahead of a waiter.
   std::uint64_t passing_bytes = 0;
   /// Verdicts that wait for the store, and have no memory charge.
   std::size_t unstored_entry_count = 0;
@@ -52,6 +62,19 @@ struct SenderRecord {
   std::uint64_t rejected_count = 0;
   std::uint64_t consumed_bytes = 0;
   std::uint64_t reconnect_count = 0;
+
+  bool fits_quota(std::uint64_t used_bytes, std::uint64_t charge) const {
+    return policy.memory_quota == 0 || used_bytes == 0 ||
+           used_bytes + charge <= policy.memory_quota;
+  }
+
+  void release_memory(std::uint64_t admission_index, std::uint64_t charge) {
+    reserved_bytes -= charge;
+    for (LimitWaiter& waiter : limit_waiters) {
+      waiter.older_bytes -= admission_index < waiter.admission_count ? charge : 0;
+      waiter.has_progress = true;
+    }
+  }
 
   bool has_other_waiter(const ConnectionRecord& record) const {
     return std::ranges::any_of(limit_waiters,

@@ -47,6 +47,24 @@ TEST_F(QueuedExpiryTest, ExpiredMessageDelaysOnlyWhatIsOrderedBehindIt) {
   get_sender().get_host().get_process().resume();
 }
 
+TEST_F(QueuedExpiryTest, SeveralExpiredMessagesDropNoUnorderedOne) {
+  start_world();
+  get_receiver().access_behavior() = {
+      .batch_size = 1, .batch_interval = 200ms, .is_receiving = false};
+  for (int count = 0; count < 4; ++count) {
+    get_sender().send_message({.size = 100, .is_ordered = false, .lifetime = 1s});
+    get_sender().send_message({.size = 100, .lifetime = 1s});
+    get_sender().send_message({.size = 100, .is_ordered = false});
+  }
+  world_->run_for(500ms);
+  get_sender().get_host().get_process().pause();
+  world_->run_for(3s);
+  get_receiver().access_behavior().is_receiving = true;
+  world_->run_for(3s);
+  EXPECT_EQ(std::ranges::count(get_messages(), 1U, &MessageHistory::handed_count), 4);
+  get_sender().get_host().get_process().resume();
+}
+
 TEST_F(QueuedExpiryTest, RetriesEndAtTheExpiryWhileTheSenderIsPaused) {
   start_world();
   get_receiver().access_behavior().release_probability = 1;

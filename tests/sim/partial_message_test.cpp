@@ -150,6 +150,39 @@ TEST_P(QuotaWaiterTest, WaiterBehindAHeldMessageStopsNoSmallerOnes) {
   EXPECT_EQ(count_delivered(kClone), 1U);
 }
 
+TEST_P(QuotaWaiterTest, HeldMessagesThatPassedTheWaiterStopNoSmallerOnes) {
+  start_both_programs({.memory_quota = 100'000});
+  get_receiver().access_behavior().is_receiving = false;
+  get_sender().send_message({.size = 40'000, .is_ordered = false});
+  DeliveryList earlier = receive_deliveries(1);
+  send_messages(kClone, 1, GetParam());
+  world_->run_for(200ms);
+  for (int count = 0; count < 4; ++count) {
+    get_sender().send_message({.size = 10'000, .is_ordered = false});
+  }
+  DeliveryList later = receive_deliveries(4);
+  EXPECT_EQ(later.size(), 4U);
+  get_receiver().access_behavior() = {};
+  release_delivery(earlier.at(0));
+  world_->run_for(200ms);
+  send_messages(kOriginal, 10, 2'000);
+  world_->run_for(2s);
+  EXPECT_EQ(count_delivered(kOriginal), 11U);
+  for (auto& delivery : later) {
+    release_delivery(delivery);
+  }
+}
+
+TEST_P(QuotaWaiterTest, BacklogOfASlowApplicationDoesNotStarveTheWaiter) {
+  start_both_programs({.memory_quota = 100'000});
+  get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 3s};
+  send_messages(kOriginal, 100, 30'000);
+  world_->run_for(1s);
+  send_messages(kClone, 1, GetParam());
+  world_->run_for(60s);
+  EXPECT_EQ(count_delivered(kClone), 1U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sizes, QuotaWaiterTest, testing::Values(70'000, 200'000));
 
 TEST_F(SiblingTest, FailingMessageDoesNotKeepAnotherProgramOutOfTheQuota) {
@@ -180,6 +213,28 @@ TEST_F(SiblingTest, RetriesOfEvictedMessagesLeaveTimeForNewOnes) {
   }
   world_->run_for(60s);
   EXPECT_NE(get_messages().at(kFailingCount).handed_count, 0U);
+}
+
+TEST_F(SiblingTest, PullThatAHeldMessageStallsStopsNoRetries) {
+  start_both_programs({.memory_quota = 100'000});
+  get_receiver().access_behavior().is_receiving = false;
+  for (const std::uint32_t size : {2'000U, 70'000U, 70'000U, 70'000U}) {
+    get_sender().send_message({.size = size, .is_ordered = false});
+  }
+  DeliveryList held;
+  int retry_count = 0;
+  for (const Duration deadline = get_elapsed() + 40s; get_elapsed() < deadline;) {
+    for (auto& delivery : receive_deliveries(1)) {
+      retry_count += delivery->tag == 0 && !held.empty() ? 1 : 0;
+      if (delivery->tag == 1 && delivery->retry.delivery_count == 3) {
+        held.push_back(std::move(delivery));
+      } else {
+        release_delivery(delivery, 1s);
+      }
+    }
+  }
+  EXPECT_GE(retry_count, 15);
+  release_delivery(held.at(0));
 }
 
 class SiblingStartTest : public SiblingTest, public testing::WithParamInterface<ReceiptMode> {
