@@ -6,9 +6,15 @@
 
 **Cause:** The program inherited the receiver's standard output.
 
-**Fix:** Its output goes through the receiver, which enlarges a pipe to 1 MiB and stops waiting for the reader after a
-signal. A first fix, with a backlog that dropped output, [lost data](bug-program-output-lost.md).
+**Not fixed; the program must block.** Its output is unbounded and may be the only copy of a confirmed file, as in
+`receive -- cat | importer`. Any buffer is finite. Once it is full, a write can only block, fail or be discarded.
+Discarding loses confirmed data, and failing stops delivery too. So the promise against loss wins, and only the result
+lines of `receive` are dropped. The wait at SIGTERM is not necessary, and is [open](open-bugs.md).
 
-**Tests:** In `tests/command/test_program_runs.py`: `test_unread_standard_output_does_not_stop_the_program`.
+**Attempts:** A relay with a backlog [lost data](bug-program-output-lost.md). One without a backlog
+[stopped other senders](bug-program-output-relay.md). Its test passed only because 200,000 bytes fit in a pipe that was
+enlarged to 1 MiB. Both were undone.
 
-**Cost and limits:** The program's standard output is never a terminal. Once the pipe is full, delivery waits.
+**Tests:** `test_unread_standard_output_blocks_only_its_writer_and_loses_nothing` in
+`tests/command/test_program_runs.py` replaces `test_unread_standard_output_does_not_stop_the_program` and the finder's
+script `unread_output_stops_program.py`. `test_blocked_program_delays_stop` is in `tests/known_issues`.

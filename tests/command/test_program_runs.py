@@ -1,6 +1,7 @@
 """The program runs once at a time for each sender, with true flags and a usable environment."""
 
 import os
+import select
 import shutil
 import subprocess
 import sys
@@ -107,30 +108,47 @@ class ProgramRunTest(TransferCase):
         self.start_script(f"({WAIT_FOR_READY}) &", "--directory=inbox")
         self.send_files(self.write_file("a", b"a"), self.write_file("b", b"b"), "--timeout=30s")
 
-    def test_unread_standard_output_does_not_stop_the_program(self) -> None:
+    def start_with_stdout(self, stdout, script: str) -> subprocess.Popen[bytes]:
         options = ["--credentials=pki/agg", f"--listen={self.address}", "--directory=inbox"]
-        receiver = self.start_with_full_stdout("receive", *options, "--", "cat")
-        self.send_files(self.write_file("x", bytes(200_000)), "--timeout=30s")
-        receiver.terminate()
-        self.assertEqual(receiver.wait(TIMEOUT), 0)
+        arguments = [COMMAND, "receive", *options, "--", "sh", "-c", script]
+        receiver = self.enterContext(subprocess.Popen(arguments, cwd=self.directory, stdout=stdout))
+        self.addCleanup(receiver.kill)
+        return receiver
 
-    def test_file_whose_output_is_blocked_at_a_stop_is_not_confirmed(self) -> None:
-        options = ["--credentials=pki/agg", f"--listen={self.address}", "--directory=inbox"]
-        program = ["sh", "-c", "touch started; cat"]
-        receiver = self.start_with_full_stdout("receive", *options, "--", *program)
+    def test_unread_standard_output_blocks_only_its_writer_and_loses_nothing(self) -> None:
+        script = '[ "$PULLWIRE_FILE_NAME" != x ] || { touch started; cat; }'
+        receiver = self.start_with_stdout(subprocess.PIPE, script)
         sender = self.start_sender(self.write_file("x", bytes(3 * MIB)))
         wait_until((self.directory / "started").exists)
-        receiver.terminate()
-        self.assertEqual(receiver.wait(TIMEOUT), 1)
+        self.send_files(self.write_file("y", b"y"), "--timeout=30s", name="gw2")
+        self.assertEqual(sender.find_records("file"), [])
+        byte_count = 0
+        while byte_count < 3 * MIB:
+            self.assertTrue(select.select([receiver.stdout], [], [], TIMEOUT)[0])
+            output = receiver.stdout.read1(MIB)
+            self.assertTrue(output)
+            byte_count += output.count(0)
+        self.assertEqual((sender.wait_for_exit(), byte_count), (0, 3 * MIB))
+
+    def test_exit_status_zero_confirms_although_standard_output_fails(self) -> None:
+        with open("/dev/full", "wb") as log:
+            self.start_with_stdout(log, f"{LOG_FLAG}; echo imported; exit 0")
+        self.send_files(self.write_file("x", b"x"), "--timeout=30s")
+        self.assertEqual(self.read_lines("flags"), ["0"])
+
+    def test_file_whose_output_is_blocked_at_a_stop_is_not_confirmed(self) -> None:
+        receiver = self.start_with_stdout(subprocess.PIPE, "touch started; cat")
+        sender = self.start_sender(self.write_file("x", bytes(3 * MIB)))
+        wait_until((self.directory / "started").exists)
+        # The first SIGTERM waits for the program, and the second ends the receiver.
+        wait_until(lambda: receiver.terminate() or receiver.poll() is not None)
+        self.assertNotEqual(receiver.returncode, 0)
+        receiver.stdout.close()
         self.start_script(LOG_FLAG, "--directory=inbox")
         self.assertEqual((sender.wait_for_exit(), self.read_lines("flags")), (0, ["1"]))
 
     def test_file_whose_output_has_no_reader_is_not_confirmed(self) -> None:
-        options = ["--credentials=pki/agg", f"--listen={self.address}", "--directory=inbox"]
-        arguments = [COMMAND, "receive", *options, "--", "sh", "-c", f"{LOG_FLAG}; cat"]
-        receiver = subprocess.Popen(arguments, cwd=self.directory, stdout=subprocess.PIPE)
-        self.enterContext(receiver)
-        self.addCleanup(receiver.terminate)
+        receiver = self.start_with_stdout(subprocess.PIPE, f"{LOG_FLAG}; exec cat")
         receiver.stdout.close()
         sender = self.start_sender(self.write_file("x", b"x"))
         wait_until(lambda: self.read_lines("flags")[1:] or sender.find_records("file"))

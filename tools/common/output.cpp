@@ -8,7 +8,6 @@
 #include <mutex>
 #include <thread>
 
-#include "base/check.hpp"
 #include "common/errors.hpp"
 #include "common/signals.hpp"
 #include "common/stream_writer.hpp"
@@ -84,17 +83,6 @@ bool have_same_destination(int first, int second) {
          first_status.st_dev == second_status.st_dev && first_status.st_ino == second_status.st_ino;
 }
 
-/// Waits for the reader of standard output. Returns false if it is blocking after a stop request.
-bool flush_results() {
-  while (!result_stream.writer->wait_until_written(kWriteTimeout)) {
-    if (is_stop_requested()) {
-      return false;
-    }
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return true;
-}
-
 }  // namespace
 
 void Output::start_writer_threads(bool may_drop_results) {
@@ -110,7 +98,11 @@ bool Output::flush_streams() {
   if (result_stream.writer == nullptr) {
     return std::ferror(stdout) == 0;
   }
-  const bool is_written = flush_results();
+  bool is_written = result_stream.writer->wait_until_written(kWriteTimeout);
+  while (!is_written && !is_stop_requested()) {
+    std::this_thread::sleep_for(kPollInterval);
+    is_written = result_stream.writer->wait_until_written(kWriteTimeout);
+  }
   diagnostic_stream.writer->wait_until_written(kWriteTimeout);
   return is_written && !has_lost_results();
 }
@@ -131,7 +123,7 @@ bool Output::wait_for_results() {
 bool Output::has_lost_results() {
   const std::lock_guard lock(print_mutex);
   return has_dropped_result ||
-         (result_stream.writer != nullptr && result_stream.writer->get_failure_count() > 0);
+         (result_stream.writer != nullptr && result_stream.writer->has_failed());
 }
 
 void Output::print_diagnostic(LogLevel level, std::string_view text) const {
@@ -140,23 +132,11 @@ void Output::print_diagnostic(LogLevel level, std::string_view text) const {
   }
 }
 
-bool Output::forward_diagnostics(std::string_view bytes) {
+void Output::forward_diagnostics(std::string_view bytes) {
   const std::lock_guard lock(print_mutex);
-  if (write_text(diagnostic_stream, std::string(bytes))) {
-    return true;
+  if (!write_text(diagnostic_stream, std::string(bytes))) {
+    diagnostic_stream.dropped_count += static_cast<std::uint64_t>(std::ranges::count(bytes, '\n'));
   }
-  diagnostic_stream.dropped_count += static_cast<std::uint64_t>(std::ranges::count(bytes, '\n'));
-  return false;
-}
-
-bool Output::forward_results(std::string_view bytes) {
-  PW_CHECK(result_stream.writer != nullptr);
-  if (!flush_results()) {
-    return false;
-  }
-  const std::uint64_t failure_count = result_stream.writer->get_failure_count();
-  result_stream.writer->add_text(std::string(bytes), SIZE_MAX);
-  return flush_results() && result_stream.writer->get_failure_count() == failure_count;
 }
 
 void Output::show_progress(std::string_view text) {

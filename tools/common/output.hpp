@@ -40,11 +40,8 @@ class Output {
   /// Prints a line of text that has no JSON form.
   void print_text(std::string_view text) const { print_result(nullptr, text); }
   void print_diagnostic(LogLevel level, std::string_view text) const;
-  /// Copies a child process's output to standard error. Returns false if it was dropped.
-  static bool forward_diagnostics(std::string_view bytes);
-  /// Copies a child process's output to standard output, and waits for it as `flush_streams` does.
-  /// Returns whether it was written. Requires `start_writer_threads`.
-  static bool forward_results(std::string_view bytes);
+  /// Copies a child process's output to standard error.
+  static void forward_diagnostics(std::string_view bytes);
   /// Replaces the progress line, if standard error is a terminal. The next print erases it.
   static void show_progress(std::string_view text);
   LogCallback make_log_callback() const;

@@ -33,9 +33,9 @@ bool StreamWriter::wait_until_written(Duration timeout) {
   return backlog_.empty();
 }
 
-std::uint64_t StreamWriter::get_failure_count() {
+bool StreamWriter::has_failed() {
   const std::lock_guard lock(mutex_);
-  return failure_count_;
+  return has_failed_;
 }
 
 void StreamWriter::run_writer() {
@@ -46,7 +46,7 @@ void StreamWriter::run_writer() {
     lock.unlock();
     const bool is_written = write_text(text);
     lock.lock();
-    failure_count_ += is_written ? 0 : 1;
+    has_failed_ = has_failed_ || !is_written;
     backlog_size_ -= text.size();
     backlog_.pop_front();
     write_start_ = read_clock();

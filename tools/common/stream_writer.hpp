@@ -21,8 +21,8 @@ class StreamWriter {
   /// Waits until everything is written, or until one write has lasted `timeout`.
   /// Returns whether everything is written.
   bool wait_until_written(Duration timeout);
-  /// Counts the texts whose write has returned an error.
-  std::uint64_t get_failure_count();
+  /// Whether a write has returned an error.
+  bool has_failed();
 
  private:
   void run_writer();
@@ -35,7 +35,7 @@ class StreamWriter {
   std::deque<std::string> backlog_;
   std::size_t backlog_size_ = 0;
   Instant write_start_;
-  std::uint64_t failure_count_ = 0;
+  bool has_failed_ = false;
 };
 
 }  // namespace pullwire::tool

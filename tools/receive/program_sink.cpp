@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <mutex>
 
 #include "common/errors.hpp"
 #include "common/signals.hpp"
@@ -22,8 +21,6 @@ namespace {
 /// A shell reports a command that a signal ended as 128 plus the signal.
 constexpr std::array kTemporaryStatuses = {EX_TEMPFAIL, 128 + SIGHUP, 128 + SIGINT, 128 + SIGKILL,
                                            128 + SIGTERM};
-/// The default of /proc/sys/fs/pipe-max-size.
-constexpr int kOutputPipeSize = 1_MiB;
 
 std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
@@ -54,10 +51,10 @@ std::vector<std::string> make_environment(const IncomingFile& file) {
   return variables;
 }
 
-/// A pipe for the programs' output, so that a stop request can end their wait for a reader.
+/// A pipe for the programs' diagnostics, which a full standard error does not block.
 class DiagnosticPipe {
  public:
-  explicit DiagnosticPipe(bool (*forward_bytes)(std::string_view)) : forward_bytes_(forward_bytes) {
+  DiagnosticPipe() {
     std::array<int, 2> ends{};
     check_call(pipe2(ends.data(), O_CLOEXEC), "pipe");
     read_end_ = UniqueDescriptor(ends[0]);
@@ -71,26 +68,17 @@ class DiagnosticPipe {
   }
 
   int get_write_end() const { return write_end_.get(); }
-  /// Counts the reads whose bytes could not be forwarded.
-  std::uint64_t get_failure_count() const { return failure_count_; }
 
-  /// On return, all that was written before the call has been forwarded.
+ private:
   void forward_available(Duration timeout) {
     pollfd request{.fd = read_end_.get(), .events = POLLIN};
-    poll(&request, 1, static_cast<int>(timeout / 1ms));
-    const std::lock_guard lock(mutex_);
-    if (poll(&request, 1, 0) > 0) {
+    if (poll(&request, 1, static_cast<int>(timeout / 1ms)) > 0) {
       const ssize_t size = read(read_end_.get(), buffer_.data(), buffer_.size());
-      if (size > 0 && !forward_bytes_({buffer_.data(), static_cast<std::size_t>(size)})) {
-        ++failure_count_;
-      }
+      Output::forward_diagnostics(
+          {buffer_.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))});
     }
   }
 
- private:
-  bool (*forward_bytes_)(std::string_view);
-  std::atomic<std::uint64_t> failure_count_ = 0;
-  std::mutex mutex_;
   UniqueDescriptor read_end_;
   UniqueDescriptor write_end_;
   /// A pipe's capacity.
@@ -101,12 +89,7 @@ class DiagnosticPipe {
 class ProgramSink final : public Sink {
  public:
   ProgramSink(std::vector<std::string> arguments, bool sends_replies, const Output& output)
-      : arguments_(std::move(arguments)), sends_replies_(sends_replies), output_(output) {
-    // Unlike a backlog in this process, the content of a pipe survives a kill.
-    if (fcntl(STDOUT_FILENO, F_GETPIPE_SZ) < kOutputPipeSize) {
-      fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kOutputPipeSize);
-    }
-  }
+      : arguments_(std::move(arguments)), sends_replies_(sends_replies), output_(output) {}
 
   bool stores_files() const override { return false; }
 
@@ -117,13 +100,11 @@ class ProgramSink final : public Sink {
       check_call(reply_file.get(), "memfd_create");
     }
     const ProgramLock lock(file.root, file.message.sender_name());
-    const std::uint64_t failure_count = results_.get_failure_count();
     const pid_t process = spawn_program(
         make_environment(file), file.partial_files.open_for_reading(file.part), reply_file, lock);
     lock.record_process(process);
     int status = 0;
     check_call(waitpid(process, &status, 0), "wait");
-    results_.forward_available(0s);
     // A file that the program asks for again is not abandoned.
     file.partial_files.renew_file(file.part);
     if (!WIFEXITED(status)) {
@@ -136,9 +117,6 @@ class ProgramSink final : public Sink {
     }
     if (WEXITSTATUS(status) != 0) {
       throw Rejection(static_cast<RejectionCode>(WEXITSTATUS(status)), reason);
-    }
-    if (results_.get_failure_count() != failure_count) {
-      throw std::runtime_error("the program's output could not be written to standard output");
     }
     if (reply_file) {
       file.reply = read_reply(reply_file, file);
@@ -172,8 +150,6 @@ class ProgramSink final : public Sink {
       posix_spawn_file_actions_adddup2(&actions, reply_file.get(), STDOUT_FILENO);
     } else if (output_.options.is_json) {
       posix_spawn_file_actions_adddup2(&actions, diagnostics_.get_write_end(), STDOUT_FILENO);
-    } else {
-      posix_spawn_file_actions_adddup2(&actions, results_.get_write_end(), STDOUT_FILENO);
     }
     // Clears FD_CLOEXEC.
     posix_spawn_file_actions_adddup2(&actions, lock.get_descriptor(), lock.get_descriptor());
@@ -200,8 +176,7 @@ class ProgramSink final : public Sink {
   std::vector<std::string> arguments_;
   bool sends_replies_;
   const Output& output_;
-  DiagnosticPipe diagnostics_{Output::forward_diagnostics};
-  DiagnosticPipe results_{Output::forward_results};
+  DiagnosticPipe diagnostics_;
 };
 
 }  // namespace
