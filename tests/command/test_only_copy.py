@@ -133,6 +133,13 @@ class SourceTest(TransferCase):
         self.assertFalse((self.directory / "x").exists())
         self.assertEqual(read_tree(self.inbox), {"x": b"x"})
 
+    def test_copy_of_another_user_is_not_replaced_without_remove(self) -> None:
+        self.start_receiver("--directory=inbox", prefix=inject_faults(f"futimens:1:{errno.EPERM}"))
+        self.run_program("cp", "-p", self.write_file("inbox/gw1/x", b"x"), "x")
+        inode = (self.inbox / "x").stat().st_ino
+        self.send_files("x", "--outbox=out")
+        self.assertEqual((self.inbox / "x").stat().st_ino, inode)
+
     def test_own_copy_that_another_user_owns_is_not_removed(self) -> None:
         self.start_receiver("--directory=inbox", prefix=inject_faults(f"futimens:1:{errno.EPERM}"))
         path = self.write_file("inbox/gw1/x", b"x")

@@ -13,9 +13,9 @@ constexpr const char* kSourceHeader = "pullwire-source";
 }  // namespace
 
 Header make_source_header(const SourceAttributes& attributes) {
-  return {kSourceHeader,
-          fmt::format("{:020} {:020} {:020} {:d}", attributes.modification_time,
-                      attributes.version_time, attributes.send_time, attributes.removes_source)};
+  return {kSourceHeader, fmt::format("{:020} {:020} {:020} {:d}", attributes.modification_time,
+                                     attributes.version_time, attributes.send_time,
+                                     static_cast<int>(attributes.removal))};
 }
 
 std::optional<SourceAttributes> parse_source_header(const std::vector<Header>& headers) {
@@ -25,8 +25,13 @@ std::optional<SourceAttributes> parse_source_header(const std::vector<Header>& h
   }
   SourceAttributes attributes;
   std::istringstream fields(header->value);
+  unsigned removal = 0;
   fields >> attributes.modification_time >> attributes.version_time >> attributes.send_time >>
-      attributes.removes_source;
+      removal;
+  if (removal > static_cast<unsigned>(SourceRemoval::possible)) {
+    return std::nullopt;
+  }
+  attributes.removal = static_cast<SourceRemoval>(removal);
   const bool is_valid = fields && attributes.version_time >= 0 && attributes.send_time >= 0;
   return is_valid ? std::optional(attributes) : std::nullopt;
 }

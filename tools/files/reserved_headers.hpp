@@ -10,6 +10,14 @@ namespace pullwire::tool {
 /// The file must not replace a different one, even with --overwrite.
 inline constexpr const char* kKeepExistingHeader = "pullwire-keep-existing";
 
+/// Whether the sender deletes a file once it is delivered.
+enum class SourceRemoval : std::uint8_t {
+  never = 0,
+  requested = 1,
+  /// A later run with --remove can adopt the file from the outbox.
+  possible = 2,
+};
+
 /// What the last part of a file states about its source. Times are Unix nanoseconds.
 struct SourceAttributes {
   std::int64_t modification_time = 0;
@@ -17,8 +25,7 @@ struct SourceAttributes {
   std::int64_t version_time = 0;
   /// The sender's clock when it made the header.
   std::int64_t send_time = 0;
-  /// Whether the sender may delete the file once it is delivered.
-  bool removes_source = false;
+  SourceRemoval removal = SourceRemoval::never;
 };
 
 /// The size of the result does not depend on `attributes`.

@@ -47,7 +47,7 @@ void copy_content(const UniqueDescriptor& source, const UniqueDescriptor& target
 bool may_be_removed_source(const IncomingPart& part, const FileVersion& version) {
   static constexpr std::array<Duration, 7> kResolutions = {1ns, 100ns, 1us, 1ms, 10ms, 1s, 2s};
   const Duration time(version.modification_time);
-  return part.source && part.source->removes_source &&
+  return part.source && part.source->removal != SourceRemoval::never &&
          std::ranges::any_of(kResolutions, [&](Duration resolution) {
            return time - time % resolution == Duration(part.source->modification_time);
          });
@@ -100,10 +100,15 @@ class Destination {
   }
 
   /// Moves the modification time of the existing file back by kOwnCopyTimeShift, which only its
-  /// owner may do.
+  /// owner may do. If that fails for a sender without --remove, throws `same_file`, which that
+  /// sender reports as delivered, and which keeps a later run from deleting the source.
   bool try_shift_time() const {
     const UniqueDescriptor existing = open_existing_file();
-    return try_shift_modification_time(existing, read_status(existing));
+    const bool is_shifted = try_shift_modification_time(existing, read_status(existing));
+    if (!is_shifted && file_.part.source && file_.part.source->removal == SourceRemoval::possible) {
+      throw make_file_rejection(RejectionCode::same_file, "the source");
+    }
+    return is_shifted;
   }
 
   /// Has the effect of `try_shift_time` on another user's file, whose content the partial file has.

@@ -31,13 +31,13 @@ std::int64_t compute_version_time(const FileVersion& version, std::int64_t now) 
                                                                     : version.birth_time;
 }
 
-SourceAttributes describe_source(const FileVersion& version, bool removes_source) {
+SourceAttributes describe_source(const FileVersion& version, SourceRemoval removal) {
   const std::int64_t now = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   const std::int64_t version_time = compute_version_time(version, now);
   return {.modification_time = version.modification_time,
           .version_time = !version.is_regular ? now : std::max<std::int64_t>(version_time, 0),
           .send_time = now,
-          .removes_source = removes_source};
+          .removal = removal};
 }
 
 }  // namespace
@@ -68,10 +68,13 @@ std::vector<Header> make_part_headers(const SendSettings& settings, const InputF
     headers.push_back({kKeepExistingHeader, "", true});
   }
   if (version && !settings.is_raw) {
-    // A later run with --remove can adopt what this one leaves in the outbox.
-    const bool may_remove =
-        !settings.sender.outbox.empty() || (settings.removes_files && input.path != "-");
-    headers.push_back(make_source_header(describe_source(*version, may_remove)));
+    SourceRemoval removal = SourceRemoval::never;
+    if (settings.removes_files && input.path != "-") {
+      removal = SourceRemoval::requested;
+    } else if (!settings.sender.outbox.empty()) {
+      removal = SourceRemoval::possible;
+    }
+    headers.push_back(make_source_header(describe_source(*version, removal)));
     // --header may use all of the library's limits.
     if (!append_headers({}, headers)) {
       headers.pop_back();
