@@ -12,6 +12,8 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `RevertRepeatsPendingMessages` | Tester, outcome fixes | A message that no ack or attach covers cannot be told from one sent after the revert. [That fix](bug-reverted-sender.md) was narrowed and kept, since the bug before it was a false `delivered`. |
 | `test_sqlite_restored_in_place_keeps_wal` | Developer, SQL stores | SQLite does not tie a WAL to its file. [The check](bug-sqlite-wal-of-replaced-file.md) compares file identities, which a restore in place keeps. It also needs extended attributes, and to open the file before any other client. |
 | `test_copy_hides_lost_receipts` | Tester, documented limits | An attach compares only the present rows. A fix was designed but not built; it needs a history of owner tokens at both ends. |
+| `test_blocked_program_delays_stop` | Tester, command | Shutdown waits for the program, and cannot tell one that is blocked from one that works. [Two attempts](bug-unread-output-stops-program.md) were undone. |
+| `test_remove_replaces_copy_of_other_user` | Tester, command fixes | Only its owner can move the time that marks a possible own copy. [That fix](bug-separate-copy-rejected.md) was kept, since the bug before it rejected the file on every run. |
 | `test_stored_outcome_ignores_headers` | Developer, command | The outbox keeps no headers with an outcome. [The fix](bug-adoption-ignores-options.md) covers only pending files. |
 | `test_*repeat_unflagged_after_*` | Developer, command | A deleted directory looks like a first start, and an older `files.db` like a complete one. A raw file carries no time to compare with the start of a history in memory. [The fix](bug-lost-history-unflagged.md) covers the other cases. |
 | `test_expiry_truncates_settled_tags` | Tester, attach fixes | `through_tag` no longer passes a withdrawn message. [That fix](bug-withdrawn-batch-reported-settled.md) was kept, since the bug before it lost a batch. |

@@ -1,9 +1,10 @@
 """Known issues of `pullwire send` and `pullwire receive`."""
 
+import errno
 import shutil
 
-from command_case import wait_until
-from expected_failure import check_known_issue
+from command_case import inject_faults, wait_until
+from expected_failure import check_known_issue, poll_condition
 from transfer_case import TransferCase
 
 
@@ -52,3 +53,20 @@ class FileTest(TransferCase):
         self.send_files("x", "--outbox=out", "--header=ledger=live")
         runs = self.read_lines("runs")
         check_known_issue("live" in runs, f"ledger=live is `delivered`, but the runs are {runs}")
+
+    def test_blocked_program_delays_stop(self) -> None:
+        options = ["--credentials=pki/agg", f"--listen={self.address}", "--directory=inbox"]
+        program = ["sh", "-c", "touch started; cat"]
+        receiver = self.start_with_full_stdout("receive", *options, "--", *program)
+        self.start_sender("x")
+        wait_until((self.directory / "started").exists)
+        receiver.terminate()
+        has_exited = poll_condition(lambda: receiver.poll() is not None)
+        check_known_issue(has_exited, "receive still runs after --drain-timeout")
+
+    def test_remove_replaces_copy_of_other_user(self) -> None:
+        self.start_receiver("--directory=inbox", prefix=inject_faults(f"futimens:1:{errno.EPERM}"))
+        self.run_program("cp", "-p", self.write_file("inbox/gw1/x", b"x"), "x")
+        inode = (self.inbox / "x").stat().st_ino
+        self.send_files("x", "--remove")
+        check_known_issue((self.inbox / "x").stat().st_ino == inode, "the copy was replaced")
