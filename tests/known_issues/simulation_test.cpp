@@ -116,19 +116,54 @@ TEST_F(KnownIssue, SlowSenderFillsSmallBudget) {
   check_known_issue(count_delivered(1) == 1, "the fast sender has no outcome in 15 s");
 }
 
-TEST_F(KnownIssue, ClockOffsetFlagsAllMessages) {
+TEST_F(KnownIssue, GroupStuckAfterMove) {
   add_gateways(1, {make_path(20ms, 100)});
-  config_.scenario.aggregators.standby = true;
-  config_.deployment.hides_standbys = true;
+  config_.scenario.aggregators.count = 2;
+  config_.scenario.aggregators.group = true;
+  config_.receipt_mode = ReceiptMode::transaction;
+  config_.has_one_database = true;
   start_world();
-  run_steady_load(5s, 100);
-  get_sender().get_host().get_process().begin_suspend();
-  world_->run_for(3s);
-  world_->end_sender_suspend(0);
-  run_steady_load(20s, 100);
-  expect_all_delivered_once(5s);
-  check_known_issue(get_messages().back().flagged_count == 0,
-                    "a first hand-over is flagged 20 s after the sender's clock stopped");
+  get_receiver(0).access_behavior().is_receiving = false;
+  get_receiver(1).access_behavior().is_settling = false;
+  send_messages(0, 1, 100);
+  world_->run_for(7s);
+  EXPECT_EQ(get_messages().back().handed_count, 1U) << "member 1 must hold the message";
+  get_receiver(0).access_behavior() = {};
+  world_->run_for(75s);
+  const bool is_delivered = count_delivered() == 1;
+  get_receiver(1).access_behavior() = {};
+  check_known_issue(is_delivered, "no outcome in 75 s, although member 0 consumes");
+}
+
+TEST_F(KnownIssue, ExpiredMessageBlocksOrderedMessages) {
+  add_gateways(1, {make_path(20ms, 100)});
+  start_world();
+  get_receiver().access_behavior().is_receiving = false;
+  get_sender().send_message({.size = 100, .lifetime = 2s});
+  get_sender().send_message({.size = 100});
+  world_->run_for(500ms);
+  get_sender().get_host().get_process().pause();
+  world_->run_for(5s);
+  get_receiver().access_behavior().is_receiving = true;
+  world_->run_for(20s);
+  const bool is_handed_over = get_messages().back().handed_count != 0;
+  get_sender().get_host().get_process().resume();
+  check_known_issue(is_handed_over, "the message behind an expired one waits for its sender");
+}
+
+TEST_F(KnownIssue, FailingOrderedMessageFillsQuota) {
+  add_gateways(1, {make_path(20ms, 100)});
+  start_world();
+  set_policy(0, {.memory_quota = 200'000});
+  get_receiver().access_behavior().release_probability = 1;
+  send_messages(0, 20, 20'000);
+  world_->run_for(2s);
+  EXPECT_NE(get_messages().front().handed_count, 0U);
+  get_sender().send_message({.size = 20'000, .is_ordered = false});
+  world_->run_for(60s);
+  const bool is_handed_over = get_messages().back().handed_count != 0;
+  get_receiver().access_behavior() = {};
+  check_known_issue(is_handed_over, "the unordered message is not handed over in 60 s");
 }
 
 TEST_F(KnownIssue, RateCapIgnoredByNewSessions) {

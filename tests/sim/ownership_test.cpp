@@ -257,5 +257,21 @@ TEST_F(OwnershipTest, DeadSessionDoesNotKeepTheMemoryOfItsName) {
   EXPECT_EQ(count_delivered(kOriginal), 1U);
 }
 
+using ClockOffsetTest = WorldTest;
+
+TEST_F(ClockOffsetTest, LeaseRecoversWithSeveralAddresses) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.scenario.aggregators.standby = true;
+  config_.deployment.hides_standbys = true;
+  start_world();
+  run_steady_load(5s, 100);
+  get_sender().get_host().get_process().begin_suspend();
+  world_->run_for(3s);
+  world_->end_sender_suspend(0);
+  run_steady_load(20s, 100);
+  expect_all_delivered_once(5s);
+  EXPECT_EQ(get_messages().back().flagged_count, 0U);
+}
+
 }  // namespace
 }  // namespace pullwire::sim

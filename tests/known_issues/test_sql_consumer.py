@@ -1,0 +1,68 @@
+"""Known issues of the transactional consumer."""
+
+import signal
+import sys
+
+import pullwire
+from command_case import wait_until
+from endpoint_case import EndpointCase
+from expected_failure import check_known_issue
+from pullwire import sql
+
+SIGNAL_SCRIPT = """
+import os, signal, sys, threading, pullwire.sql
+is_applying, may_return = threading.Event(), threading.Event()
+def apply(transaction, messages):
+    is_applying.set()
+    may_return.wait()
+credentials = pullwire.Credentials.load_files(*sys.argv[2:])
+database = pullwire.sql.Sqlite("ledger.db")
+with pullwire.sql.Consumer(credentials, database=database, listen=[sys.argv[1]], apply=apply):
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    is_applying.wait()
+    os.kill(os.getpid(), signal.SIGTERM)
+    signal.sigwait([signal.SIGTERM])
+    may_return.set()
+"""
+
+
+class ConsumerTest(EndpointCase):
+    def test_sqlite_match_value_never_rejected(self) -> None:
+        max_delivery_count = 2
+        errors = []
+
+        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            for message in messages:
+                name = bytes(message.payload).decode()
+                transaction.query("SELECT name FROM names WHERE names MATCH $1", name)
+
+        consumer = sql.Consumer(
+            self.load_credentials("agg"),
+            database=sql.Sqlite(self.directory / "ledger.db"),
+            listen=[self.address],
+            schema=["CREATE VIRTUAL TABLE names USING fts5(name)"],
+            apply=apply,
+            on_failure=lambda message, error: errors.append(str(error)),
+            max_delivery_count=max_delivery_count,
+        )
+        self.addCleanup(self.close_endpoint, consumer)
+        sender = self.open_sender()
+        sender.connect("agg", [self.address]).send(b"Smith-Jones")
+
+        def is_limit_exceeded() -> bool:
+            return sum("no such column" in error for error in errors) > max_delivery_count
+
+        completions = wait_until(lambda: is_limit_exceeded() or sender.poll_completions(0))
+        check_known_issue(
+            not is_limit_exceeded(),
+            f"{len(errors)} failures with a max_delivery_count of {max_delivery_count}",
+        )
+        self.assertEqual(completions[0].outcome, pullwire.Outcome.REJECTED)
+
+    def test_busy_consumer_takes_signals(self) -> None:
+        arguments = ["-c", SIGNAL_SCRIPT, self.address, *self.list_pem_files("agg")]
+        consumer = self.start_program(sys.executable, *arguments)
+        self.open_sender().connect("agg", [self.address]).send(b"x")
+        exit_status = consumer.wait_for_exit()
+        self.assertIn(exit_status, (0, -signal.SIGTERM))
+        check_known_issue(exit_status == 0, "a blocked SIGTERM ends the process during `apply`")
