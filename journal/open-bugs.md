@@ -36,6 +36,8 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `network_collapse` | Developer, random networks | Handshake retransmissions, in part. [Two attempts](bug-handshakes-overload-narrow-link.md) were undone. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The fix](bug-slow-transfers-fill-budget.md) covers larger budgets; for smaller ones it was tried and undone. |
 | `ClockOffsetFlagsAllMessages` | Tester, operator's tools | The lease's estimate of the clock offset rises by only 1 ms a second. |
+| `ReconnectFlagsBacklog` | Tester, core | A receiver drains an idle detached connection, and for a durable outbox no drain record of a shared store counts: a copy may have used another receiver, and a restore have removed the trace. [That fix](bug-restored-store-hides-a-copy.md) was kept, since the bug before it left repeats unflagged. |
+| `NarrowLinkFlagsFirstHandOvers` | Tester, core | The `control_interval` that the receiver imposes can exceed the 2 s lease of a sender with one address. A longer lease is safe only if the sender is known to wait as long before it uses another store. [That fix](bug-moved-address-unflagged.md) was kept, since the bug before it left repeats unflagged. |
 | `test_upgrade_flags_unused_tags` | Tester, attach fixes | Earlier releases stored no stream's lowest tag, so it counts from 0. [That fix](bug-resubmission-not-flagged.md) was kept, since the bug before it left repeats unflagged. |
 | `test_acknowledged_loss_repeats` | Tester, clients | The acknowledgement reaches the store only in a later attach of the same process, and nothing starts one. |
 | `test_slow_sqlite_apply_fails_storage` | Tester, attach fixes | The commit of tags before a hand-over, which that same fix added, counts its wait for the write lock as a stall. |
