@@ -16,11 +16,16 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_remove_replaces_copy_of_other_user` | Tester, command fixes | Only its owner can move the time that marks a possible own copy. [That fix](bug-separate-copy-rejected.md) was kept, since the bug before it rejected the file on every run. |
 | `test_stored_outcome_ignores_headers` | Developer, command | The outbox keeps no headers with an outcome. [The fix](bug-adoption-ignores-options.md) covers only pending files. |
 | `test_*repeat_unflagged_after_*` | Developer, command | A deleted directory looks like a first start, and an older `files.db` like a complete one. A raw file carries no time to compare with the start of a history in memory. [The fix](bug-lost-history-unflagged.md) covers the other cases. |
+| `test_unknown_file_repeats_unflagged` | Developer, command | A rerun sends the file as a new message, and only `receive` has a history that flags it. [The fix](bug-adopted-unknown-sent-again.md) covers raw files; for all files it was tried and undone. |
 | `test_expiry_truncates_settled_tags` | Tester, attach fixes | `through_tag` no longer passes a withdrawn message. [That fix](bug-withdrawn-batch-reported-settled.md) was kept, since the bug before it lost a batch. |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
+| `test_busy_consumer_takes_signals` | Tester, follow-up fixes | Callbacks run with the signal mask that the opening thread had, so that their child processes can get SIGTERM. That undid part of [an earlier fix](bug-consumer-threads-take-signals.md). |
 | `MissingMessageIsNotReported` | Developer, receiver queues | Not examined; it may be a fault of the oracle. |
 | `test_upgrade_stalls_old_aggregator` | Tester, operations | The migration trigger fails a transaction that has several senders' receipts, and 0.1.0 retries it without end. The test runs such a transaction, not that release. |
 | `test_unordered_waits_in_backlog` | Tester, reports | The backlog is loaded strictly by sequence, and blocked ordered messages fill the window. An attempt let unordered messages overtake, but needed a second `send_buffer`, which broke the bound on memory. |
+| `FailingOrderedMessageFillsQuota` | Developer, receiver queues | [The fix](bug-released-messages-fill-quota.md) evicts no ordered messages for their own connection, since each retry would transmit the whole backlog again. |
+| `test_sqlite_match_value_never_rejected` | Tester, follow-up fixes | SQLite has one code for a bad value and a wrong schema. [The fix](bug-consumer-blames-wrong-party.md) tells them apart by the error's text, and "no such column" can be either. |
+| `GroupStuckAfterMove` | Tester, follow-up fixes | A message may cause only one move, and a member that holds it never finishes a drain. [The fix](bug-group-stays-at-hung-member.md) covers a member that never took the message. |
 | `test_pending_message_limits_starts` | Tester, outbox | An attach lists at most 1,024 contiguous streams, from the oldest unfinished one. [One attempt](bug-pending-message-limits-starts.md) was undone. |
 | `test_keyless_send_waits_for_member` | Tester, reports | Members are ranked by their message counts, not by free bytes, and the call then waits for that one. |
 | `test_removed_member_after_store_change` | Tester, other testers' leads | Only a connection's primary may have a new store, and a removed member's connection has only standbys. |
@@ -35,9 +40,9 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `ResetsRestartSlowMessage` | Developer, receiver queues | Sessions end every few seconds, apparently on the other receiver's reset hints, and each restarts the partial message. |
 | `network_collapse` | Developer, random networks | Handshake retransmissions, in part. [Two attempts](bug-handshakes-overload-narrow-link.md) were undone. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The fix](bug-slow-transfers-fill-budget.md) covers larger budgets; for smaller ones it was tried and undone. |
-| `ClockOffsetFlagsAllMessages` | Tester, operator's tools | The lease's estimate of the clock offset rises by only 1 ms a second. |
 | `ReconnectFlagsBacklog` | Tester, core | A receiver drains an idle detached connection, and for a durable outbox no drain record of a shared store counts: a copy may have used another receiver, and a restore have removed the trace. [That fix](bug-restored-store-hides-a-copy.md) was kept, since the bug before it left repeats unflagged. |
 | `NarrowLinkFlagsFirstHandOvers` | Tester, core | The `control_interval` that the receiver imposes can exceed the 2 s lease of a sender with one address. A longer lease is safe only if the sender is known to wait as long before it uses another store. [That fix](bug-moved-address-unflagged.md) was kept, since the bug before it left repeats unflagged. |
+| `ExpiredMessageBlocksOrderedMessages` | Developer, receiver queues | Since [the fix](bug-expired-message-handed-over.md), the receiver drops an expired message, but only the sender's cancellation settles it. |
 | `test_upgrade_flags_unused_tags` | Tester, attach fixes | Earlier releases stored no stream's lowest tag, so it counts from 0. [That fix](bug-resubmission-not-flagged.md) was kept, since the bug before it left repeats unflagged. |
 | `test_acknowledged_loss_repeats` | Tester, clients | The acknowledgement reaches the store only in a later attach of the same process, and nothing starts one. |
 | `test_slow_sqlite_apply_fails_storage` | Tester, attach fixes | The commit of tags before a hand-over, which that same fix added, counts its wait for the write lock as a stall. |
@@ -50,11 +55,11 @@ Developers found those without a test, as the limits of their fixes:
 | Bug | Cause, and any attempt |
 | --- | --- |
 | A hot snapshot passes for a restart | [bug-database-restart-drops-verdicts](bug-database-restart-drops-verdicts.md) |
-| Unflagged files | [bug-adopted-unknown-sent-again](bug-adopted-unknown-sent-again.md), with one undone attempt; [bug-future-time-unflagged](bug-future-time-unflagged.md) |
+| Unflagged files | [bug-future-time-unflagged](bug-future-time-unflagged.md) |
 | `send --remove` | [bug-removal-of-long-name](bug-removal-of-long-name.md), [bug-inputs-of-one-name](bug-inputs-of-one-name.md), [bug-adopted-own-copy-removed](bug-adopted-own-copy-removed.md) |
 | An abort ends another run's attempt | [bug-abort-deletes-shared-partial](bug-abort-deletes-shared-partial.md) |
 | A damaged page | [bug-damaged-receipts-refuse-others](bug-damaged-receipts-refuse-others.md) |
 | Read errors and damage in an outbox | [bug-log-unreadable-block](bug-log-unreadable-block.md); an earlier journal has no second record of a lost stream start |
 | An outbox on a full disk | [bug-outbox-reserve-missing](bug-outbox-reserve-missing.md) |
-| Messages behind an expired, failing or deferred one | [bug-expired-message-handed-over](bug-expired-message-handed-over.md), [bug-released-messages-fill-quota](bug-released-messages-fill-quota.md), [bug-group-stays-at-hung-member](bug-group-stays-at-hung-member.md) |
+| A deferred message keeps a group at a hung member | [bug-group-stays-at-hung-member](bug-group-stays-at-hung-member.md) |
 | An idle group connection keeps moving | Each member has its own TCP connection, so one can stall while another answers, which is the evidence for a failover. Counting only packets on usable paths gave 42 failovers in 53 s against 25, and was undone. |
