@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 from collections.abc import Iterator, Sequence
@@ -28,6 +29,24 @@ echo "taken $line" >> program.log
 
 def compute_digest(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()
+
+
+def read_thread_files(process_id: int, name: str) -> dict[int, str]:
+    """Returns the file `name` of /proc for each thread id of the process."""
+    texts = {}
+    for thread_id in os.listdir(f"/proc/{process_id}/task"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            texts[int(thread_id)] = Path(f"/proc/{process_id}/task/{thread_id}/{name}").read_text()
+    return texts
+
+
+def has_stopped(process_id: int) -> bool:
+    """Whether the main thread, which starts LeakSanitizer, and each traced thread have stopped."""
+    return all(
+        re.search("State:\t[TtZX]", status)
+        for thread_id, status in read_thread_files(process_id, "status").items()
+        if thread_id == process_id or "TracerPid:\t0\n" not in status
+    )
 
 
 class LineReader:
@@ -61,14 +80,40 @@ class Node:
         self.output = LineReader(directory / f"{name}.out")
         self.processes: list[subprocess.Popen[bytes]] = []
         self.injects_faults = True
+        self.is_paused = False
 
     def is_running(self) -> bool:
         return bool(self.processes) and self.processes[-1].poll() is None
 
     def send_signal(self, number: int) -> None:
         if self.is_running():
+            self.is_paused |= number == signal.SIGSTOP
             with suppress(ProcessLookupError):
                 os.killpg(self.processes[0].pid, number)
+
+    def try_resume(self) -> bool:
+        """Ends a pause. Returns False if the SIGSTOP has not taken effect yet.
+
+        SIGCONT discards every pending SIGSTOP, also one with which LeakSanitizer attaches to a
+        thread at exit. That process would never end.
+        """
+        if self.is_paused and self.is_running():
+            process_id = self.processes[-1].pid
+            if not has_stopped(process_id):
+                # A tracer can have consumed the signal.
+                self.send_signal(signal.SIGSTOP)
+                return False
+            self.send_signal(signal.SIGCONT)
+            # A program can get the group's SIGSTOP just before it starts its own session.
+            with suppress(FileNotFoundError):
+                for child_id in " ".join(
+                    read_thread_files(process_id, "children").values()
+                ).split():
+                    with suppress(ProcessLookupError):
+                        if os.getsid(int(child_id)) == int(child_id):
+                            os.kill(int(child_id), signal.SIGCONT)
+        self.is_paused = False
+        return True
 
     def kill(self) -> None:
         self.send_signal(signal.SIGKILL)
@@ -86,6 +131,7 @@ class Node:
     def start_command(self, arguments: Sequence[Argument], producer: str | None = None) -> None:
         self.kill()
         self.processes = []
+        self.is_paused = False
         if producer:
             self.processes.append(
                 subprocess.Popen(["sh", "-c", producer], stdout=subprocess.PIPE, process_group=0)

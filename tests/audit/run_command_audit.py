@@ -78,9 +78,9 @@ class Audit:
     def recover_nodes(self, now: float) -> None:
         for node, recovery_time in list(self.recovery_times.items()):
             if recovery_time <= now:
-                del self.recovery_times[node]
-                node.send_signal(signal.SIGCONT)
                 (node.disk / "ballast").unlink(missing_ok=True)
+                if node.try_resume():
+                    del self.recovery_times[node]
 
     def fill_disk(self, node: Node) -> None:
         with suppress(OSError), (node.disk / "ballast").open("ab", buffering=0) as ballast:
@@ -126,11 +126,11 @@ class Audit:
 
     def drain_files(self) -> None:
         """Every file must now get through, without a restart by the audit."""
-        self.recover_nodes(float("inf"))
         for node in self.nodes:
             node.injects_faults = False
         deadline = time.monotonic() + 2 * TIMEOUT
         while True:
+            self.recover_nodes(float("inf"))
             for sender in self.senders:
                 sender.finish_writer()
             self.observe_and_restart()

@@ -1,10 +1,17 @@
 """The checker of the command's audit, and a short run. run_command_audit.py makes long ones."""
 
+import os
+import random
+import signal
 import subprocess
 import sys
+import tempfile
 import unittest
+from pathlib import Path
 
+from command_case import TIMEOUT, wait_until
 from command_checker import Observation, Version, check_observations
+from command_nodes import Node, has_stopped
 
 FIRST, SECOND = Version("gw/x", "1"), Version("gw/x", "2")
 WRITTEN, TAKEN = Observation("written", FIRST), Observation("taken", FIRST)
@@ -38,6 +45,45 @@ class CheckerTest(unittest.TestCase):
         for rule, observations in cases.items():
             violations = check_observations([WRITTEN, *observations])
             self.assertEqual([broken_rule for broken_rule, _ in violations], [rule])
+
+
+class NodeTest(unittest.TestCase):
+    def start_node(self, script: str) -> Node:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        node = Node(directory, "gw", random.Random(0))
+        process = subprocess.Popen(
+            [sys.executable, "-uc", script],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            process_group=0,
+        )
+        node.processes = [self.enterContext(process)]
+        self.addCleanup(node.kill)
+        return node
+
+    def test_node_that_is_not_paused_gets_no_sigcont(self) -> None:
+        node = self.start_node(
+            "from signal import *; pthread_sigmask(SIG_BLOCK, [SIGCONT]); print(); input(); "
+            "exit(SIGCONT in sigpending())"
+        )
+        [process] = node.processes
+        process.stdout.readline()
+        self.assertTrue(node.try_resume())
+        process.communicate(b"\n", TIMEOUT)
+        self.assertEqual(process.returncode, 0)
+
+    def test_child_that_has_left_the_process_group_is_resumed(self) -> None:
+        node = self.start_node(
+            "import subprocess; child = subprocess.Popen('cat', start_new_session=True); "
+            "print(child.pid); child.wait()"
+        )
+        child_id = int(node.processes[0].stdout.readline())
+        self.addCleanup(os.kill, child_id, signal.SIGKILL)
+        node.send_signal(signal.SIGSTOP)
+        os.kill(child_id, signal.SIGSTOP)
+        wait_until(lambda: has_stopped(child_id))
+        wait_until(node.try_resume)
+        self.assertFalse(has_stopped(child_id) or has_stopped(node.processes[0].pid))
 
 
 class FaultTest(unittest.TestCase):
