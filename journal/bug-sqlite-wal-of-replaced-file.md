@@ -13,5 +13,21 @@ the old one, the WAL has confirmed commits. A marker file was rejected because a
 
 **Tests.** `SqliteFiles.TheWalOfAReplacedFileIsRefusedUnlessItIsCopiedToo`.
 
-**Cost and limits.** Who replaces the file with an exact copy must copy its WAL too. Nothing is detected on a file
-system without extended attributes, or if another SQLite client checkpoints the WAL into the restored file first.
+**Cost.** Who replaces the file with an exact copy must copy its WAL too.
+
+## A restore in place
+
+**Found by** the developer (a model) of that fix.
+
+**Cause.** A copy in place keeps the file's identity. The check also needed extended attributes, and to open the file before any
+other SQLite client.
+
+**Fix.** Each commit of the library, and each claim, writes its number to one of four pages of `pullwire_commits`, and spares the
+page of the last commit before the current WAL. Only the database file has that page, so an older file lacks that number, even
+after a checkpoint. Opening and every commit verify it. A connection that finds it missing does not checkpoint when it closes;
+before, it also checkpointed a deleted WAL into a file that had been restored in place.
+
+**Tests.** `SqliteRestore` in `tests/store`, `test_sqlite_restored_in_place_keeps_wal`.
+
+**Cost and limits.** One more page in the WAL for each commit, and no further sync. The numbers show nothing for a backup from
+before that table existed, or for one that lacks only commits of other programs; there only the extended attribute applies.

@@ -10,7 +10,6 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `RevertedSenderGetsFalseOutcomes` | Developer, outcomes | Receipts hold positions, not contents. [The fix](bug-reverted-sender.md) detects every other revert that was tried; this one needs a fingerprint of each message in the receipts. |
 | `RevertReusesNonces` | Tester, reports | Packet numbers are reverted with the keys. [The fix](bug-reverted-nonces.md) ends the session after one round trip; the rest needs another packet format. |
 | `RevertRepeatsPendingMessages` | Tester, outcome fixes | A message that no ack or attach covers cannot be told from one sent after the revert. [That fix](bug-reverted-sender.md) was narrowed and kept, since the bug before it was a false `delivered`. |
-| `test_sqlite_restored_in_place_keeps_wal` | Developer, SQL stores | SQLite does not tie a WAL to its file. [The check](bug-sqlite-wal-of-replaced-file.md) compares file identities, which a restore in place keeps. It also needs extended attributes, and to open the file before any other client. |
 | `test_copy_hides_lost_receipts` | Tester, documented limits | An attach compares only the present rows. A fix was designed but not built; it needs a history of owner tokens at both ends. |
 | `test_blocked_program_delays_stop` | Tester, command | Shutdown waits for the program, and cannot tell one that is blocked from one that works. [Two attempts](bug-unread-output-stops-program.md) were undone. |
 | `test_remove_replaces_copy_of_other_user` | Tester, command fixes | Only its owner can move the time that marks a possible own copy. [That fix](bug-separate-copy-rejected.md) was kept, since the bug before it rejected the file on every run. |
@@ -54,7 +53,7 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| A hot snapshot passes for a restart | [bug-database-restart-drops-verdicts](bug-database-restart-drops-verdicts.md) |
+| A SQLite backup beside a later WAL | [bug-sqlite-wal-of-replaced-file](bug-sqlite-wal-of-replaced-file.md) |
 | Unflagged files | [bug-future-time-unflagged](bug-future-time-unflagged.md) |
 | `send --remove` | [bug-removal-of-long-name](bug-removal-of-long-name.md), [bug-inputs-of-one-name](bug-inputs-of-one-name.md), [bug-adopted-own-copy-removed](bug-adopted-own-copy-removed.md) |
 | An abort ends another run's attempt | [bug-abort-deletes-shared-partial](bug-abort-deletes-shared-partial.md) |

@@ -205,9 +205,11 @@ constexpr sql::Dialect kDialect{
                OR holder.backend_xid IN (SELECT xmax FROM pullwire_rows WHERE key = ANY($6))))
       SELECT pg_terminate_backend(pid) FROM holders)",
     .assume_login_role = "SELECT set_config('role', 'none', true)",
-    // The replay position is NULL only if the server has started without recovery.
+    // The replay position is NULL only if the server has started without recovery. A recovery also
+    // resets the statistics, whose reset time outlasts later restarts.
     .read_lineage = R"(
       SELECT hashtextextended(concat_ws(' ', pg_last_wal_replay_lsn(),
+        (SELECT encode(timestamptz_send(stats_reset), 'hex') FROM pg_stat_archiver),
         left(pg_walfile_name(pg_current_wal_lsn()), 8), pg_relation_filenode('pullwire_rows'),
         (SELECT oid FROM pg_database WHERE datname = current_database())), 0))"};
 

@@ -9,6 +9,7 @@
 #include "pullwire/sqlite.hpp"
 #include "sql_receipt_store.hpp"
 #include "sql_transaction.hpp"
+#include "sqlite_commit_chain.hpp"
 #include "sqlite_file.hpp"
 
 namespace pullwire::sqlite {
@@ -157,7 +158,14 @@ class SqliteConnection final : public sql::Connection {
   SqliteConnection& operator=(const SqliteConnection&) = delete;
 
   ~SqliteConnection() override {
+    busy_timeout_ = Duration::zero();
+    const Status status = is_borrowed_ ? Status() : verify_commits();
     set_applying(false);
+    // A checkpoint would damage a backup that was copied over the file.
+    if (!status && status.error().code == ErrorCode::corrupt_storage) {
+      sqlite3_db_config(database_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+      return;
+    }
     // The commits in a deleted WAL would end with its last descriptor.
     if (is_stale() && incarnation_ == identify_file(sqlite3_db_filename(database_.get(), "main"))) {
       sqlite3_wal_checkpoint(database_.get(), "main");
@@ -166,6 +174,7 @@ class SqliteConnection final : public sql::Connection {
 
   /// For a connection of the library's own. Defines the function of `Dialect::begin_apply`.
   void install_guard() {
+    is_borrowed_ = false;
     const auto guard_transaction = [](sqlite3_context* context, int /*count*/,
                                       sqlite3_value** arguments) {
       Guard& guard = *static_cast<Guard*>(sqlite3_user_data(context));
@@ -189,12 +198,20 @@ class SqliteConnection final : public sql::Connection {
 
   /// For a connection of the library's own, once it has opened its WAL.
   Status register_files() {
-    auto files = DatabaseFiles::register_connection(database_.get());
+    const Status status = verify_commits();
+    auto files = status ? DatabaseFiles::register_connection(database_.get()) : status.error();
     if (!files) {
       return files.error();
     }
     files_ = std::move(*files);
     return files_->checkpoint_wal(database_.get());
+  }
+
+  /// Call it before the commit of a transaction that has changed a row.
+  Status record_commit() {
+    Status status = extend_commit_chain(database_.get(), make_statement_runner());
+    has_disk_failed_ = has_disk_failed_ || !status;
+    return status;
   }
 
   Result<std::vector<sql::Row>> run_statements(std::span<const sql::Statement> statements,
@@ -248,8 +265,23 @@ class SqliteConnection final : public sql::Connection {
     }
   }
 
+  StatementRunner make_statement_runner() {
+    return [this](const sql::Statement& statement) {
+      std::vector<sql::Row> rows;
+      const Status status = run_until_not_busy(statement, {}, rows);
+      return status ? Result(std::move(rows)) : status.error();
+    };
+  }
+
+  Status verify_commits() { return verify_commit_chain(database_.get(), make_statement_runner()); }
+
   Status prepare_commit() {
-    const Status status = files_->check_paths(database_.get());
+    Status status = files_->check_paths(database_.get());
+    // The commit hook refuses a COMMIT while the guard is active.
+    if (status && !guard_.is_active &&
+        sqlite3_total_changes(database_.get()) != initial_change_count_) {
+      status = record_commit();
+    }
     return status && sqlite3_txn_state(database_.get(), "main") == SQLITE_TXN_WRITE
                ? files_->make_wal_durable(database_.get())
                : status;
@@ -265,6 +297,7 @@ class SqliteConnection final : public sql::Connection {
     }
     if (statement.text == kDialect.begin_write) {
       yield_to_waiters();
+      initial_change_count_ = sqlite3_total_changes(database_.get());
     }
     Clock::time_point start = Clock::now();
     int code = run_once(statement, columns, rows) & kPrimaryCodeMask;
@@ -356,6 +389,9 @@ class SqliteConnection final : public sql::Connection {
   DatabaseHandle database_;
   /// Null for the application's connection. It is destroyed before `database_`.
   std::shared_ptr<DatabaseFiles> files_;
+  bool is_borrowed_ = true;
+  /// `sqlite3_total_changes` at the start of the current transaction.
+  int initial_change_count_ = 0;
   bool has_disk_failed_ = false;
   bool is_applying_ = false;
   Duration busy_timeout_;
@@ -457,7 +493,8 @@ Result<std::vector<ClaimResult>> claim_receipts(sqlite3* database,
       return make_sqlite_error(database, kAttachedWriteMessage, ErrorCode::invalid_argument);
     }
   }
-  const Status status = DatabaseFiles::prepare_borrowed_commit(database);
+  Status status = DatabaseFiles::prepare_borrowed_commit(database);
+  status = status ? connection.record_commit() : status;
   return status ? sql::claim_receipts(kDialect, connection, {}, claims) : status.error();
 }
 

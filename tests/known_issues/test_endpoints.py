@@ -86,39 +86,6 @@ class EndpointTest(EndpointCase):
         consumer.wait_for_output(consumer.read_output)
         return consumer
 
-    def run_query(self, query: str) -> list[tuple]:
-        database = sqlite3.connect(self.directory / "ledger.db", TIMEOUT, isolation_level=None)
-        with contextlib.closing(database):
-            return database.execute(query).fetchall()
-
-    def test_sqlite_restored_in_place_keeps_wal(self) -> None:
-        path = self.directory / "ledger.db"
-        for tag in (1, 2):
-            self.run_query(f"CREATE TABLE account{tag} (credit)")
-        statement = 'transaction.execute(f"INSERT INTO account{message.tag} VALUES (5)")'
-        self.assertEqual(self.start_consumer(statement).wait_for_exit(), 0)
-        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
-        backup = path.read_bytes()
-        consumer, sender = self.start_consumer(statement), self.open_sender()
-        connection = sender.connect("agg", [self.address])
-        for tag in (1, 2):
-            self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
-            connection.send(b"x", tag=tag)
-            self.take_completions(sender)
-        consumer.kill()
-        path.write_bytes(backup)
-        try:
-            self.open_member(self.members[0])
-        except pullwire.Error:
-            return  # Refusing the file is correct too.
-        connection.send(b"x", tag=3)
-        wait_until(lambda: sender.get_statistics().connections[0].reconnects)
-        check_known_issue(
-            poll_condition(lambda: has_event(sender, EventKind.RECEIPTS_LOST), 4)
-            or self.run_query("SELECT * FROM account1"),
-            "a confirmed row is lost without receipts_lost",
-        )
-
     def test_python_loop_reorders_after_exception(self) -> None:
         receiver = self.open_receiver()
         connection = self.open_sender().connect("agg", [self.address])

@@ -182,6 +182,104 @@ TEST_F(SqliteFiles, TheWalOfAReplacedFileIsRefusedUnlessItIsCopiedToo) {
   EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
 }
 
+class SqliteRestore : public SqliteFiles {
+ protected:
+  void commit_receipt() {
+    ++sequence_;
+    run_write(*store_, connection_.make_write({{sequence_, sequence_ + 1}}));
+  }
+
+  /// Commits one transaction with several claims.
+  void commit_claims() {
+    const DatabaseHandle client = open_client(path_, "BEGIN IMMEDIATE");
+    for (int count = 0; count < 4; ++count) {
+      require_value(
+          sqlite::claim_receipts(client.get(), std::vector{make_claim(connection_, ++sequence_)}));
+    }
+    ASSERT_EQ(sqlite3_exec(client.get(), "COMMIT", nullptr, nullptr, nullptr), SQLITE_OK);
+  }
+
+  std::string take_backup() const {
+    sqlite3_int64 size = 0;
+    const std::unique_ptr<unsigned char, decltype(&sqlite3_free)> bytes(
+        sqlite3_serialize(open_client(path_, "").get(), "main", &size, 0), sqlite3_free);
+    return {bytes.get(), bytes.get() + size};
+  }
+
+  /// Another process copies it, because closing a descriptor drops this process's locks on the
+  /// file.
+  void restore_in_place(const std::string& backup) const {
+    std::ofstream(path_ + ".backup") << backup;
+    ChildProcess copy({"cp", path_ + ".backup", path_}, directory_.get_path() / "output");
+    ASSERT_EQ(copy.wait_for_exit(), 0);
+  }
+
+  /// Returns a backup that lacks a commit which is not in the WAL either.
+  std::string take_outdated_backup() {
+    std::string backup = take_backup();
+    commit_receipt();
+    open_client(path_, "PRAGMA schema_version; PRAGMA wal_checkpoint");
+    commit_receipt();
+    return backup;
+  }
+
+  /// Opens a copy of `backup` beside a copy of the current WAL.
+  bool can_open_with_wal(const std::string& backup, bool has_other_client) {
+    const std::string path = fmt::format("{}.{}", path_, ++copy_count_);
+    std::ofstream(path) << backup;
+    std::filesystem::copy(wal_path_, path + "-wal");
+    if (has_other_client) {
+      open_client(path, "PRAGMA synchronous = OFF; PRAGMA wal_checkpoint(TRUNCATE)");
+    }
+    const auto store = sqlite::open_receipt_store(path);
+    EXPECT_TRUE(store || store.error().code == ErrorCode::corrupt_storage);
+    return static_cast<bool>(store);
+  }
+
+  std::uint64_t sequence_ = 0;
+  int copy_count_ = 0;
+};
+
+TEST_F(SqliteRestore, ABackupOpensWithAWalUnlessACommitIsInNeither) {
+  const std::array checkpoints{"PRAGMA wal_checkpoint", "PRAGMA wal_checkpoint(TRUNCATE)",
+                               "PRAGMA wal_checkpoint; PRAGMA user_version = 1"};
+  std::string previous_backup = take_backup();
+  commit_receipt();
+  for (const std::string checkpoint : checkpoints) {
+    for (const int commit_count : {1, 1, 2, 5, 1}) {
+      const std::string outdated_backup = previous_backup;
+      const std::string complete_backup = take_backup();
+      open_client(path_, "PRAGMA schema_version; " + checkpoint);
+      for (int count = 0; count < commit_count; ++count) {
+        previous_backup = take_backup();
+        sequence_ % 3 == 0 ? commit_claims() : commit_receipt();
+      }
+      SCOPED_TRACE(fmt::format("{} commits after {}", commit_count, checkpoint));
+      EXPECT_FALSE(can_open_with_wal(outdated_backup, false));
+      EXPECT_FALSE(can_open_with_wal(outdated_backup, true));
+      EXPECT_TRUE(can_open_with_wal(complete_backup, commit_count == 1));
+    }
+  }
+}
+
+TEST_F(SqliteRestore, AnOpenFileThatIsOverwrittenTakesNoCommitAndStaysIntact) {
+  const std::string backup = take_outdated_backup();
+  restore_in_place(backup);
+  EXPECT_THAT(write_receipt(), fails_with(ErrorCode::corrupt_storage, "-wal"));
+  EXPECT_THAT(sqlite::open_receipt_store(path_), fails_with(ErrorCode::corrupt_storage, "-wal"));
+  EXPECT_TRUE(directory_.read_file("ledger.db") == backup);
+  EXPECT_THAT(claim_receipt(open_client(path_, "BEGIN IMMEDIATE")),
+              fails_with(ErrorCode::corrupt_storage, "-wal"));
+}
+
+TEST_F(SqliteRestore, ADeletedWalIsNotCheckpointedIntoAnOverwrittenFile) {
+  restore_in_place(take_outdated_backup());
+  std::filesystem::remove(wal_path_);
+  std::filesystem::remove(path_ + "-shm");
+  EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
+  EXPECT_EQ(connection_.read_outcomes(*store_), "");
+}
+
 TEST_F(SqliteFiles, ConsecutiveTransactionsLetAWaitingWriterPass) {
   store_ = require_value(sqlite::open_receipt_store(path_, kTestTimeout));
   // Each attach should wait for one transaction. A round on a busy host may take more.

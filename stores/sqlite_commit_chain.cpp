@@ -1,0 +1,156 @@
+#include "sqlite_commit_chain.hpp"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "sqlite_file.hpp"
+
+namespace pullwire::sqlite {
+namespace {
+
+constexpr std::size_t kSlotCount = 4;
+
+constexpr const char* kFindTable =
+    "SELECT 1 FROM main.sqlite_master WHERE name = 'pullwire_commits'";
+constexpr const char* kCreateTable = R"(
+  CREATE TABLE IF NOT EXISTS main.pullwire_commits (
+    slot INTEGER PRIMARY KEY, commit_number INTEGER, first_number INTEGER,
+    wal_salt INTEGER, wal_frame_count INTEGER, file_change_time INTEGER, padding BLOB))";
+constexpr const char* kInsertSlots = R"(
+  INSERT INTO main.pullwire_commits
+  SELECT column1, column1, column1, 0, 0, 0, zeroblob($1 / 2) FROM (VALUES (1), (2), (3), (4)))";
+constexpr const char* kSelectSlots = R"(
+  SELECT slot, commit_number, first_number, wal_salt, wal_frame_count, file_change_time
+  FROM main.pullwire_commits ORDER BY commit_number)";
+constexpr const char* kUpdateSlot = R"(
+  UPDATE main.pullwire_commits
+  SET padding = zeroblob($1 / 2), commit_number = $3, first_number = $4,
+      wal_salt = $5, wal_frame_count = $6, file_change_time = $7
+  WHERE slot = $2)";
+
+/// The files as a transaction finds them. Its commit may start a new WAL, which has another salt.
+struct FileState {
+  std::int64_t wal_salt = 0;
+  std::int64_t wal_frame_count = 0;
+  std::int64_t change_time = 0;
+  bool operator==(const FileState&) const = default;
+};
+
+struct Slot {
+  std::int64_t index = 0;
+  std::int64_t commit_number = 0;
+  /// The number of the first commit that found this `wal_salt`.
+  std::int64_t first_number = 0;
+  FileState files;
+
+  /// Returns the numbers that may be the last one before the current WAL, if this is the latest
+  /// commit. That WAL began with this commit, with commit `first_number - 1`, or after either.
+  std::array<std::int64_t, 3> list_required_numbers() const {
+    return {commit_number - 1, first_number - 1, first_number - 2};
+  }
+};
+
+Result<FileState> read_file_state(sqlite3* database) {
+  // SQLite's "WAL-mode File Format" defines the header of the WAL index, as 32-bit words.
+  constexpr int kRegionSize = 32768;
+  constexpr std::size_t kFrameCountIndex = 4;
+  constexpr std::size_t kSaltIndex = 8;
+  sqlite3_file* file = nullptr;
+  volatile void* region = nullptr;
+  struct stat attributes {};
+  if (sqlite3_file_control(database, "main", SQLITE_FCNTL_FILE_POINTER, &file) != SQLITE_OK ||
+      file->pMethods->xShmMap(file, 0, kRegionSize, 0, &region) != SQLITE_OK || region == nullptr ||
+      ::stat(sqlite3_db_filename(database, "main"), &attributes) != 0) {
+    return make_sqlite_error(database, "cannot read the file's attributes or its -shm");
+  }
+  const auto* header = static_cast<const volatile std::uint32_t*>(region);
+  return FileState{
+      static_cast<std::int64_t>(std::uint64_t{header[kSaltIndex]} << 32U | header[kSaltIndex + 1]),
+      header[kFrameCountIndex],
+      attributes.st_ctim.tv_sec * 1'000'000'000 + attributes.st_ctim.tv_nsec};
+}
+
+/// Returns the slots by ascending `commit_number`, or none for a new table.
+Result<std::vector<Slot>> read_verified_slots(sqlite3* database,
+                                              const StatementRunner& run_statement) {
+  const auto rows = run_statement({kSelectSlots});
+  if (!rows) {
+    return rows.error();
+  }
+  std::vector<Slot> slots;
+  for (const sql::Row& row : *rows) {
+    const auto get_column = [&](std::size_t index) {
+      const auto* value = std::get_if<std::int64_t>(&row.at(index));
+      return value != nullptr ? *value : 0;
+    };
+    slots.push_back({get_column(0),
+                     get_column(1),
+                     get_column(2),
+                     {get_column(3), get_column(4), get_column(5)}});
+  }
+  const auto is_present = [&](std::int64_t number) {
+    return std::ranges::count(slots, number, &Slot::commit_number) == 1;
+  };
+  const bool has_duplicate =
+      std::ranges::adjacent_find(slots, {}, &Slot::commit_number) != slots.end();
+  if (slots.empty() || (slots.size() == kSlotCount && !has_duplicate &&
+                        std::ranges::all_of(slots.back().list_required_numbers(), is_present))) {
+    return slots;
+  }
+  return make_sqlite_error(database,
+                           "pullwire_commits shows that the file was combined with the -wal of "
+                           "another version of it, so commits are missing. Stop its programs, "
+                           "restore the backup again, and delete the -wal and the -shm",
+                           ErrorCode::corrupt_storage);
+}
+
+}  // namespace
+
+Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
+  // Cached pages would hide that the file was overwritten.
+  sqlite3_db_release_memory(database);
+  const auto tables = run_statement({kFindTable});
+  if (!tables || tables->empty()) {
+    return tables ? Status() : tables.error();
+  }
+  const auto slots = read_verified_slots(database, run_statement);
+  return slots ? Status() : slots.error();
+}
+
+Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
+  const Result<FileState> files = read_file_state(database);
+  auto rows = files ? run_statement({kCreateTable}) : files.error();
+  rows = rows ? run_statement({"PRAGMA main.page_size"}) : rows;
+  auto slots = rows ? read_verified_slots(database, run_statement) : rows.error();
+  if (!slots) {
+    return slots.error();
+  }
+  const sql::Value page_size = rows->at(0).at(0);
+  if (slots->empty()) {
+    rows = run_statement({kInsertSlots, {page_size}});
+    slots = rows ? read_verified_slots(database, run_statement) : rows.error();
+  } else if (slots->back().files.change_time != files->change_time) {
+    const Status status = verify_commit_chain(database, run_statement);
+    slots = status ? slots : status.error();
+  }
+  // A transaction with several claims takes one number.
+  if (!slots || slots->back().files == *files) {
+    return slots ? Status() : slots.error();
+  }
+  Slot next = slots->back();
+  ++next.commit_number;
+  if (next.files.wal_salt != files->wal_salt) {
+    next.first_number = next.commit_number;
+  }
+  const Slot& unused = *std::ranges::find_if(*slots, [&](const Slot& slot) {
+    return std::ranges::count(next.list_required_numbers(), slot.commit_number) == 0;
+  });
+  rows = run_statement({kUpdateSlot,
+                        {page_size, unused.index, next.commit_number, next.first_number,
+                         files->wal_salt, files->wal_frame_count, files->change_time}});
+  return rows ? Status() : rows.error();
+}
+
+}  // namespace pullwire::sqlite

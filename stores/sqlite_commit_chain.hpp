@@ -1,0 +1,22 @@
+// Detects a database file that was combined with the WAL of a later state of that file.
+//
+// SQLite applies a WAL to whichever content the file has, and the result lacks the commits between
+// the two. So each commit of the library writes its number to one of four rows, each on a page of
+// its own, and spares the row of the last commit before the current WAL. Only the database file has
+// that page, so an older file lacks that number, even after a checkpoint.
+#pragma once
+
+#include <sqlite3.h>
+
+#include "sql_connection.hpp"
+
+namespace pullwire::sqlite {
+
+using StatementRunner = std::function<Result<std::vector<sql::Row>>(const sql::Statement&)>;
+
+/// Fails with `corrupt_storage` if a commit is missing. `run_statement` uses `database`.
+Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement);
+/// Verifies the chain, and adds the current transaction, which holds the write lock.
+Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement);
+
+}  // namespace pullwire::sqlite
