@@ -65,13 +65,13 @@ bool test_late_address() {
   EXPECT_EQ(ioctl(control.get(), SIOCSIFFLAGS, &loopback), 0);
   LogRecorder log;
   EndpointPair pair({}, {.uplinks = {{.local_address = "192.0.2.7"}}, .log = log.make_callback()});
-  EXPECT_TRUE(log.contains("is unavailable"));
+  wait_until([&] { return log.contains("is unavailable"); });
 
   ifreq alias{.ifr_ifrn = {"lo:1"}};
   alias.ifr_addr = to_socket_address(*parse_numeric_address({"192.0.2.7"}), AF_INET).generic;
   EXPECT_EQ(ioctl(control.get(), SIOCSIFADDR, &alias), 0);
   transfer_messages(pair.sender, pair.connection, pair.receiver, 0);
-  EXPECT_TRUE(log.contains("is available"));
+  wait_until([&] { return log.contains("is available"); });
   return true;
 }
 
