@@ -25,3 +25,12 @@ return while that message is pending. `ConnectionDoesNotReturnWithTheMessageThat
 A second tester found that this kept a connection at a hung member that it had moved to. After 5 s there it returns by a
 drain (`MovedMessageReturnsFromAMemberThatNeverTookIt`). It stays if that member holds the message, since a message that
 is slow everywhere looks the same.
+
+A third tester found that the drain can lead back to a member that still hangs. All these cases had one cause: the limit
+of one move never ended. It cannot hold together with "every message gets through". In one execution a message takes a
+time T at every member; in another the first two members hang, and the first recovers. Until T the sender sees the same
+in both, for every T, and it must move in the second. So the limit now ends after 45 s, which doubles with each further
+move, and the next move tries the next member. A message that is slow everywhere still finishes.
+Tests: `SlowMemberTest.MovedMessageLeavesAMemberThatHoldsItForGood`, `MessageLeavesAHungMemberAgainAfterADrainHasReturnedIt`
+and `HealthyMemberTest`; `MessageThatTakesMinutesEverywhereIsFinished` guards the doubling. Cost: a message that the
+application holds for over 45 s can come again, flagged, once for each doubling.

@@ -63,14 +63,17 @@ Result<GroupLayout> SenderRuntime::connect_group(const GroupOptions& options) no
   return layout;
 }
 
-Result<std::uint32_t> SenderRuntime::choose_connection(std::uint32_t group_index,
-                                                       std::uint32_t first_index,
-                                                       const SendOptions& options,
-                                                       std::optional<Instant> deadline) noexcept {
+Result<SenderRuntime::Destination> SenderRuntime::choose_connection(
+    std::uint32_t group_index, std::uint32_t first_index, const SendOptions& options,
+    std::optional<Instant> deadline) noexcept {
   Lock lock(mutex_);
   ConnectionGroup& group = core_.get_group(group_index);
-  const auto index = static_cast<std::uint32_t>(
-      first_index + (options.key ? group.find_member(*options.key) : group.find_shortest_queue()));
+  if (!options.key) {
+    const auto member_index = group.find_shortest_queue([](std::size_t) { return true; });
+    return Destination{static_cast<std::uint32_t>(first_index + member_index.value_or(0)), &group,
+                       first_index};
+  }
+  const auto index = static_cast<std::uint32_t>(first_index + group.find_member(*options.key));
   while (state_ == State::open && options.ordered && !group.check_key_order(*options.key)) {
     if (!deadline || read_clock() >= *deadline) {
       connections_[index].expects_writable |= !deadline;
@@ -81,7 +84,29 @@ Result<std::uint32_t> SenderRuntime::choose_connection(std::uint32_t group_index
     }
     progress_condition_.wait_until(lock, *deadline);
   }
-  return index;
+  return Destination{index};
+}
+
+bool SenderRuntime::try_change_member(Destination& destination, std::uint64_t size,
+                                      bool expects_writable) {
+  if (destination.group == nullptr) {
+    return false;
+  }
+  const Instant now = read_clock();
+  const auto member_index = destination.group->find_shortest_queue([&](std::size_t offset) {
+    const auto index = static_cast<std::uint32_t>(destination.first_index + offset);
+    return core_.check_capacity(index, size) &&
+           connections_[index].turns.find_turn_time(now) <= now;
+  });
+  if (member_index) {
+    destination.connection_index =
+        static_cast<std::uint32_t>(destination.first_index + *member_index);
+    return true;
+  }
+  for (std::size_t offset = 0; offset < destination.group->count_members(); ++offset) {
+    connections_[destination.first_index + offset].expects_writable |= expects_writable;
+  }
+  return false;
 }
 
 Result<MessageId> SenderRuntime::send_to_group(std::uint32_t group_index, std::uint32_t first_index,
@@ -89,15 +114,15 @@ Result<MessageId> SenderRuntime::send_to_group(std::uint32_t group_index, std::u
                                                std::optional<Duration> timeout) {
   options.ordered = options.ordered && options.key.has_value();
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
-  const Result<std::uint32_t> index =
+  const Result<Destination> destination =
       choose_connection(group_index, first_index, options, deadline);
-  if (!index) {
-    return index.error();
+  if (!destination) {
+    return destination.error();
   }
   if (deadline && *deadline != kNever) {
     timeout = std::max(Duration(), *deadline - read_clock());
   }
-  return send_message(*index, std::move(payload), options, timeout);
+  return send_to_destination(*destination, std::move(payload), options, timeout);
 }
 
 Result<Group> Sender::connect_group(const GroupOptions& options) {

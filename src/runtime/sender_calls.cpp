@@ -71,9 +71,9 @@ void SenderRuntime::register_connection(Instant now, const std::string& name,
   advance_timer();
 }
 
-Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Payload payload,
-                                              const SendOptions& options,
-                                              std::optional<Duration> timeout) {
+Result<MessageId> SenderRuntime::send_to_destination(Destination destination, Payload payload,
+                                                     const SendOptions& options,
+                                                     std::optional<Duration> timeout) {
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
   if (!options.headers.empty()) {
     const auto* shared = std::get_if<SharedPayload>(&payload);
@@ -89,7 +89,7 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
     // A refused message wastes its copy, which for a short one costs less than the lock.
     if (bytes->size() > kMaxDatagramSize) {
       Lock lock(mutex_);
-      if (const Status status = wait_for_capacity(lock, connection_index, bytes->size(), deadline);
+      if (const Status status = wait_for_capacity(lock, destination, bytes->size(), deadline);
           !status) {
         return status.error();
       }
@@ -98,14 +98,14 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
       payload = payload_pool_.copy_payload(*bytes);
     } catch (const std::bad_alloc&) {
       const std::lock_guard lock(mutex_);
-      end_turn(connection_index);
+      end_turn(destination.connection_index);
       throw;
     }
   }
-  return submit_message(connection_index, std::move(payload), options, deadline);
+  return submit_message(destination, std::move(payload), options, deadline);
 }
 
-Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index, Payload&& payload,
+Result<MessageId> SenderRuntime::submit_message(Destination destination, Payload&& payload,
                                                 const SendOptions& options,
                                                 std::optional<Instant> deadline) noexcept {
   Lock lock(mutex_);
@@ -113,9 +113,10 @@ Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index, 
   SharedPayload shared = bytes != nullptr ? payload_packer_.copy_payload(*bytes)
                                           : std::get<SharedPayload>(std::move(payload));
   const std::size_t size = shared.bytes.size();
-  if (const Status status = wait_for_capacity(lock, connection_index, size, deadline); !status) {
+  if (const Status status = wait_for_capacity(lock, destination, size, deadline); !status) {
     return status.error();
   }
+  const std::uint32_t connection_index = destination.connection_index;
   const Instant now = read_clock();
   auto id = core_.submit_message(now, connection_index, std::move(shared), options);
   connections_[connection_index].turns.count_message(get_message_charge(size));
@@ -137,9 +138,10 @@ Result<MessageId> SenderRuntime::submit_message(std::uint32_t connection_index, 
   return id;
 }
 
-Status SenderRuntime::wait_for_capacity(Lock& lock, std::uint32_t connection_index,
-                                        std::uint64_t size, std::optional<Instant> deadline) {
+Status SenderRuntime::wait_for_capacity(Lock& lock, Destination& destination, std::uint64_t size,
+                                        std::optional<Instant> deadline) {
   while (state_ == State::open) {
+    const std::uint32_t connection_index = destination.connection_index;
     ConnectionState& connection = connections_[connection_index];
     Status status = core_.check_capacity(connection_index, size);
     if (!status && status.error().code != ErrorCode::would_block) {
@@ -150,6 +152,10 @@ Status SenderRuntime::wait_for_capacity(Lock& lock, std::uint32_t connection_ind
     const Instant turn_time = connection.turns.find_turn_time(now);
     if (status && turn_time > now && (deadline || !connection.turns.may_overtake())) {
       status = Error{ErrorCode::would_block, "an earlier send is waiting for space"};
+    }
+    if (!status && try_change_member(destination, size, !deadline)) {
+      end_turn(connection_index);
+      return {};
     }
     if (status || !deadline) {
       connection.expects_writable |= !status;

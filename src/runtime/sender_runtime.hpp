@@ -51,7 +51,9 @@ class SenderRuntime : public ProcessBound {
                                   std::optional<Duration> timeout);
   /// Never blocks without a `timeout`. If the copy of `payload` throws, the call had no effect.
   Result<MessageId> send_message(std::uint32_t connection_index, Payload payload,
-                                 const SendOptions& options, std::optional<Duration> timeout);
+                                 const SendOptions& options, std::optional<Duration> timeout) {
+    return send_to_destination({connection_index}, std::move(payload), options, timeout);
+  }
   Status cancel_message(const MessageId& id, Duration timeout);
   void announce_message(std::uint32_t connection_index, std::uint64_t size, Duration delay);
   void acknowledge_outcomes(std::span<const Completion> completions) noexcept;
@@ -91,6 +93,14 @@ class SenderRuntime : public ProcessBound {
   void shut_down();
 
  private:
+  struct Destination {
+    std::uint32_t connection_index = 0;
+    /// Set for a message without a key, which may change to any member of this group.
+    ConnectionGroup* group = nullptr;
+    /// The index of the group's first connection.
+    std::uint32_t first_index = 0;
+  };
+
   using Lock = std::unique_lock<FairMutex>;
   enum class State : std::uint8_t { open, draining, closed, shut_down };
 
@@ -128,15 +138,21 @@ class SenderRuntime : public ProcessBound {
   /// Follows the core's acceptance of a connection.
   void register_connection(Instant now, const std::string& name,
                            const ReceiverEndpoints& endpoints);
-  Result<std::uint32_t> choose_connection(std::uint32_t group_index, std::uint32_t first_index,
-                                          const SendOptions& options,
-                                          std::optional<Instant> deadline) noexcept;
+  Result<Destination> choose_connection(std::uint32_t group_index, std::uint32_t first_index,
+                                        const SendOptions& options,
+                                        std::optional<Instant> deadline) noexcept;
+  /// Changes `destination` to a member that can take `size` bytes now, or returns false. With
+  /// `expects_writable`, EventKind::writable then follows when any member can.
+  bool try_change_member(Destination& destination, std::uint64_t size, bool expects_writable);
+  Result<MessageId> send_to_destination(Destination destination, Payload payload,
+                                        const SendOptions& options,
+                                        std::optional<Duration> timeout);
   /// After a success the thread keeps its turn, which `end_turn` must end.
-  Status wait_for_capacity(Lock& lock, std::uint32_t connection_index, std::uint64_t size,
+  Status wait_for_capacity(Lock& lock, Destination& destination, std::uint64_t size,
                            std::optional<Instant> deadline);
   /// A further call of this thread until `expiry_time` continues its turn.
   void end_turn(std::uint32_t connection_index, Instant expiry_time = Instant::min());
-  Result<MessageId> submit_message(std::uint32_t connection_index, Payload&& payload,
+  Result<MessageId> submit_message(Destination destination, Payload&& payload,
                                    const SendOptions& options,
                                    std::optional<Instant> deadline) noexcept;
   /// Withdraws the message if it is not stored by `deadline`.

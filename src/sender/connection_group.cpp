@@ -42,19 +42,20 @@ ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, std::strin
   }
 }
 
-std::size_t ConnectionGroup::find_shortest_queue() {
-  std::size_t best_index = 0;
+std::optional<std::size_t> ConnectionGroup::find_shortest_queue(
+    const std::function<bool(std::size_t)>& is_eligible) {
+  std::optional<std::size_t> best_index;
   std::pair best_rank(true, UINT64_MAX);
   for (std::size_t offset = 0; offset < members_.size(); ++offset) {
     const std::size_t index = (next_member_index_ + offset) % members_.size();
     const std::pair rank(connections_[index]->find_attachment() == nullptr,
                          connections_[index]->get_ledger().count_pending_messages());
-    if (rank < best_rank) {
+    if (rank < best_rank && is_eligible(index)) {
       best_index = index;
       best_rank = rank;
     }
   }
-  next_member_index_ = best_index + 1;
+  next_member_index_ = best_index ? *best_index + 1 : next_member_index_;
   return best_index;
 }
 
@@ -85,7 +86,19 @@ void ConnectionGroup::remove_finished_routes() {
 
 Instant ConnectionGroup::update_state(Instant now) {
   remove_finished_routes();
+  follow_store_change();
   return std::min(share_tag_ceiling(now), check_waits(now));
+}
+
+void ConnectionGroup::follow_store_change() {
+  const std::span connections(connections_);
+  for (SenderConnection* removed : connections.subspan(members_.size())) {
+    removed->set_accepts_new_store(
+        std::ranges::all_of(connections.first(members_.size()), [&](SenderConnection* member) {
+          return member->get_history().has_reply() &&
+                 member->get_ledger().get_store_id() != removed->get_ledger().get_store_id();
+        }));
+  }
 }
 
 bool ConnectionGroup::is_much_faster(Instant now, const ReceiverEndpoint& endpoint,
@@ -129,8 +142,12 @@ Instant ConnectionGroup::check_waits(Instant now) {
   for (SenderConnection* connection : connections_) {
     const Duration wait =
         connection->find_active_endpoint() ? connection->get_wait_meter().get_wait(now) : 0s;
-    for (std::size_t index = 0; wait >= kMinSlowWait && index < connection->count_receivers();
-         ++index) {
+    if (wait < kMinSlowWait || !connection->may_leave_slow_receiver(now)) {
+      continue;
+    }
+    for (std::size_t offset = 0; offset < connection->count_receivers(); ++offset) {
+      const std::size_t index =
+          (connection->get_first_target_index() + offset) % connection->count_receivers();
       if (is_much_faster(now, connection->get_endpoint(index), connection->get_wait_meter())) {
         connection->move_from_slow_receiver(now, index);
         has_slow_connection = true;

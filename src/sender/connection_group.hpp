@@ -2,6 +2,7 @@
 // and moves them away from a slow member.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "sender/group_routing.hpp"
@@ -16,11 +17,13 @@ class ConnectionGroup {
                   std::vector<SenderConnection*> connections);
 
   const std::string& get_name() const { return name_; }
+  std::size_t count_members() const { return members_.size(); }
   /// These two return an index into `connections`.
   std::size_t find_member(std::uint64_t key) const {
     return choose_member(members_, sender_hash_, key);
   }
-  std::size_t find_shortest_queue();
+  std::optional<std::size_t> find_shortest_queue(
+      const std::function<bool(std::size_t)>& is_eligible);
   /// Returns false while a recovered message of another connection may have `key`.
   /// EventKind::writable for the key's connection then follows.
   bool check_key_order(std::uint64_t key);
@@ -41,6 +44,9 @@ class ConnectionGroup {
   };
 
   void remove_finished_routes();
+  /// A removed member's connection has no primary that could introduce a new store. It takes one
+  /// once no member has its former store.
+  void follow_store_change();
   Instant share_tag_ceiling(Instant now);
   Instant check_waits(Instant now);
   /// Returns whether the group's connections at `endpoint` show that it is much faster than the

@@ -32,8 +32,13 @@ class SenderConnection {
   }
   WaitMeter& get_wait_meter() { return attachment_->wait_meter; }
   /// Leaves a slow receiver for the one at `index`: by a drain if that is quick, else by a
-  /// takeover. Does nothing while the message that has caused the previous move is pending.
+  /// takeover. Requires `may_leave_slow_receiver`.
   void move_from_slow_receiver(Instant now, std::size_t index);
+  bool may_leave_slow_receiver(Instant now);
+  /// Returns where the search for a faster receiver starts, modulo `count_receivers`.
+  std::size_t get_first_target_index();
+  /// While it is set, a standby may have another store than the previous receiver.
+  void set_accepts_new_store(bool accepts_new_store) { accepts_new_store_ = accepts_new_store; }
 
   /// Follows what has happened to its attachments, and runs its timers. Returns when it should next
   /// be called.
@@ -49,6 +54,14 @@ class SenderConnection {
     /// The receiver has been asked to drain, for a move to `target_index_`.
     draining,
   };
+  /// The latest move that a message's wait has caused.
+  struct SlowMove {
+    std::uint64_t sequence;
+    std::size_t target_index;
+    Instant time;
+    /// How long after `time` the same message may cause the next move.
+    Duration delay;
+  };
 
   /// Returns whether the standbys or addresses may lead to more than one running receiver.
   bool has_alternatives() const;
@@ -61,7 +74,8 @@ class SenderConnection {
   /// Returns the index of the first other receiver whose session is open and answers.
   std::optional<std::size_t> find_open_alternative() const;
   void detach_from_receiver(Instant now, const Error& error);
-  bool may_leave_slow_receiver();
+  /// Returns whether the message of `slow_move_` is pending.
+  bool has_moved_message();
   void begin_drain(Instant now, std::size_t target_index, bool is_forced);
   void postpone_return(Instant now);
   Duration draw_jitter(Duration maximum);
@@ -76,6 +90,7 @@ class SenderConnection {
   std::vector<ReceiverEndpoint*> endpoints_;
   bool is_diagnostic_;
   bool is_held_ = false;
+  bool accepts_new_store_ = false;
   MessageLedger ledger_;
   AttachHistory history_;
   RevertDetector revert_detector_{ledger_};
@@ -114,8 +129,7 @@ class SenderConnection {
   /// When a drain is abandoned or, if it is forced, becomes a takeover.
   Instant drain_deadline_;
   bool is_drain_forced_ = false;
-  /// The message whose wait has caused the move to this receiver.
-  std::optional<std::uint64_t> slow_sequence_;
+  std::optional<SlowMove> slow_move_;
 };
 
 }  // namespace pullwire

@@ -124,6 +124,81 @@ TEST_F(GroupTest, MessagesWithoutAKeyAvoidALongQueue) {
   }
 }
 
+/// Member 0 has the fewest pending messages, and no member has room for `payload_`.
+class FullGroupTest : public GroupTest {
+ protected:
+  static constexpr std::size_t kBufferSize = 64_KiB;
+
+  FullGroupTest() {
+    for (Receiver& receiver : receivers_) {
+      EXPECT_TRUE(receiver.set_sender_policy(kSenderName, {.paused = true}));
+    }
+    std::vector<Connection> connections = group_.get_connections();
+    for (std::size_t index = 0; index < connections.size(); ++index) {
+      for (std::size_t count = 0; count <= index; ++count) {
+        unwrap_result(connections[index].try_send(make_payload(0, kBufferSize / (index + 1))));
+      }
+    }
+  }
+
+  void drain_last_member() {
+    EXPECT_TRUE(receivers_.back().set_sender_policy(kSenderName, {}));
+    std::size_t outcome_count = 0;
+    wait_until([&] {
+      for (Message& message : receivers_.back().receive_batch(1ms)) {
+        message.payload().size() == kBufferSize / 3 ? message.consume() : message.release();
+      }
+      for (Completion& completion : sender_.poll_completions(0ms)) {
+        completion.acknowledge();
+        ++outcome_count;
+      }
+      return outcome_count == 3;
+    });
+  }
+
+  Sender sender_ = open_sender({.max_message_size = kBufferSize});
+  Group group_ = unwrap_result(
+      sender_.connect_group({.name = "ledger", .members = members_, .send_buffer = kBufferSize}));
+  std::vector<std::byte> payload_ = make_payload(0, 8_KiB);
+};
+
+TEST_F(FullGroupTest, WritableFollowsOnceAnyMemberHasRoomForAMessageWithoutAKey) {
+  EXPECT_THAT(group_.try_send(payload_), IsError(ErrorCode::would_block, "send buffer"));
+  drain_last_member();
+  wait_for_event(sender_, EventKind::writable);
+  for (int count = 0; count < 8; ++count) {
+    EXPECT_TRUE(group_.try_send(payload_));
+  }
+}
+
+TEST_F(FullGroupTest, WaitingMessageWithoutAKeyTakesTheFirstMemberWithRoom) {
+  EXPECT_THAT(group_.send(payload_, {}, 1ms), IsError(ErrorCode::timeout, "send buffer"));
+  const std::jthread sending([&] {
+    for (int count = 0; count < 8; ++count) {
+      ASSERT_TRUE(group_.send(payload_, {}, kTestTimeout));
+    }
+  });
+  drain_last_member();
+}
+
+TEST_F(GroupTest, RemovedMemberDrainsIntoTheNewStoreOfTheOthers) {
+  {
+    Sender sender = open_durable_sender();
+    Group group = connect_group(sender);
+    send_tags(group, 1, 37);
+    consume_tags(36);
+    finish_sender(sender, 36);
+    receivers_.clear();
+    send_tags(group, 37, 73);
+  }
+  receivers_.push_back(open_receiver({.credentials = issue_credentials(members_[0].name)}));
+  members_[0].addresses = receivers_[0].get_addresses();
+  Sender sender = open_durable_sender();
+  EXPECT_EQ(connect_group(sender, 1).get_connections().size(), 3U);
+  EXPECT_THAT(consume_tags(36), testing::Each(testing::Field(&HandOver::is_flagged, true)));
+  flush_sender(sender);
+}
+
 TEST_F(GroupTest, KeyOfARemovedMemberWaitsForItsRecoveredMessages) {
   std::uint64_t moved_key = 0;
   {

@@ -266,6 +266,57 @@ TEST_F(SlowMemberTest, MessageThatIsSlowEverywhereMovesOnce) {
   EXPECT_EQ(count_moves(), 1U);
 }
 
+TEST_F(SlowMemberTest, MovedMessageLeavesAMemberThatHoldsItForGood) {
+  config_.scenario.aggregators.count = 2;
+  start_world();
+  get_receiver(0).access_behavior().is_receiving = false;
+  get_receiver(1).access_behavior().is_settling = false;
+  send_messages(0, 1, 100);
+  world_->run_for(7s);
+  EXPECT_EQ(get_messages().back().handed_count, 1U);
+  get_receiver(0).access_behavior() = {};
+  world_->run_for(75s);
+  EXPECT_EQ(count_delivered(), 1U);
+}
+
+TEST_F(SlowMemberTest, MessageLeavesAHungMemberAgainAfterADrainHasReturnedIt) {
+  config_.scenario.aggregators.count = 2;
+  start_world();
+  get_receiver(0).access_behavior().is_receiving = false;
+  get_receiver(1).access_behavior().is_receiving = false;
+  send_messages(0, 1, 100);
+  world_->run_for(30s);
+  ASSERT_EQ(count_moves(), 2U);
+  get_receiver(1).access_behavior() = {};
+  world_->run_for(30s);
+  EXPECT_EQ(count_delivered(), 1U);
+}
+
+class HealthyMemberTest : public SlowMemberTest, public testing::WithParamInterface<int> {};
+
+TEST_P(HealthyMemberTest, IsReachedAlthoughAllOthersHang) {
+  start_world();
+  for (int index = 0; index < 3; ++index) {
+    get_receiver(index).access_behavior().is_settling = index == GetParam();
+  }
+  send_messages(0, 1, 100);
+  world_->run_for(60s);
+  EXPECT_EQ(count_delivered(), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Standbys, HealthyMemberTest, testing::Values(1, 2));
+
+TEST_F(SlowMemberTest, MessageThatTakesMinutesEverywhereIsFinished) {
+  start_world();
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.access_behavior().hold_time = {150s, 150s};
+  }
+  send_messages(0, 1, 100);
+  world_->run_for(300s);
+  EXPECT_EQ(count_delivered(), 1U);
+  EXPECT_LE(count_moves(), 3U);
+}
+
 /// The connection is at the standby, and the primary is not running.
 class ReturnTest : public StandbyTest {
  protected:
