@@ -8,12 +8,16 @@ namespace pullwire {
 
 void AdmissionQueue::push_request(AccountIndex index, const MemoryRequest& request) {
   positions_.resize(accounts_.size());
-  const std::uint64_t number = contains(index) ? positions_[index].request_number : ++last_number_;
+  Position& position = positions_[index];
+  const Entry entry =
+      contains(index)
+          ? Entry{index, request, position.request_number, position.finish_time}
+          : Entry{index, request, ++last_number_, virtual_time_ + request.turn_fraction};
   remove_request(index);
   Queue& queue = queues_[request.transfer_class];
-  queue.insert(std::ranges::upper_bound(queue, number, {}, &Entry::number),
-               {index, request, number});
-  positions_[index].request_number = number;
+  queue.insert(std::ranges::upper_bound(queue, entry.get_order(), {}, &Entry::get_order), entry);
+  position.request_number = entry.number;
+  position.finish_time = entry.finish_time;
 }
 
 void AdmissionQueue::remove_request(AccountIndex index) {
@@ -22,7 +26,8 @@ void AdmissionQueue::remove_request(AccountIndex index) {
   }
   const std::uint64_t number = std::exchange(positions_[index].request_number, 0);
   for (Queue& queue : queues_) {
-    const auto found = std::ranges::lower_bound(queue, number, {}, &Entry::number);
+    const auto found = std::ranges::lower_bound(
+        queue, std::pair(positions_[index].finish_time, number), {}, &Entry::get_order);
     if (found != queue.end() && found->number == number) {
       queue.erase(found);
     }
@@ -38,7 +43,7 @@ const AdmissionQueue::Entry* AdmissionQueue::find_oldest_request(Blockage& block
     }
     if (const Entry& entry = queue.front(); !memory_.has_pool_room(entry.request)) {
       blockage.is_pool_full[entry.request.transfer_class] = true;
-    } else if (oldest == nullptr || entry.number < oldest->number) {
+    } else if (oldest == nullptr || entry.get_order() < oldest->get_order()) {
       oldest = &entry;
     }
   }
@@ -76,7 +81,8 @@ AdmissionQueue::Choice AdmissionQueue::choose_request(const Entry& oldest, doubl
       total_bytes += static_cast<double>(entry.request.bytes);
       ++count;
       // An account passes each request at most once, which keeps the round robin fair.
-      if (seconds > max_seconds && positions_[entry.index].admission_number < oldest.number) {
+      if (seconds > max_seconds && positions_[entry.index].admission_number < oldest.number &&
+          entry.request.turn_fraction <= oldest.request.turn_fraction) {
         longest = &entry;
         max_seconds = seconds;
       }
@@ -112,6 +118,7 @@ AdmissionQueue::Blockage AdmissionQueue::admit_requests(double link_rate,
     }
     memory_.get_pools().add_bytes(admission.request.transfer_class, admission.request.bytes);
     admissions.push_back(admission);
+    virtual_time_ = std::max(virtual_time_, oldest->finish_time);
     remove_request(admission.index);
     positions_[admission.index].admission_number = last_number_;
     // The bound keeps an earlier mix from deciding a later one.

@@ -10,7 +10,8 @@
 namespace pullwire {
 
 /// Holds at most one request per account. A session asks again after each admission, so serving the
-/// oldest request whose pool has room is a round robin.
+/// oldest request whose pool has room is a round robin. A request that uses only a part of its turn
+/// is queued behind only that part of a round, as in self-clocked fair queueing.
 ///
 /// A slow transfer holds memory and leaves the link idle, and a fast one does the opposite, so the
 /// link stays full only if both are admitted side by side. The longest waiting transfer therefore
@@ -47,11 +48,16 @@ class AdmissionQueue {
     AccountIndex index;
     MemoryRequest request;
     std::uint64_t number;
+    /// The value of `virtual_time_` at which it is due.
+    double finish_time;
+
+    std::pair<double, std::uint64_t> get_order() const { return {finish_time, number}; }
   };
   using Queue = std::deque<Entry>;
   struct Position {
     /// Of its queued request; 0 if it has none.
     std::uint64_t request_number = 0;
+    double finish_time = 0;
     /// The highest number of any request at its latest admission.
     std::uint64_t admission_number = 0;
   };
@@ -72,6 +78,8 @@ class AdmissionQueue {
   TransferClassArray<Queue> queues_;
   std::vector<Position> positions_;
   std::uint64_t last_number_ = 0;
+  /// Counts rounds.
+  double virtual_time_ = 0;
   /// The sum of Choice::excess_seconds over the admissions.
   double excess_seconds_ = 0;
 };

@@ -42,6 +42,8 @@ struct TransferClassArray : std::array<Value, static_cast<std::size_t>(TransferC
 struct MemoryRequest {
   std::uint64_t bytes = 0;
   TransferClass transfer_class = TransferClass::small;
+  /// The part of its sender's turn that it uses. That is below 1 only at a weight above 1.
+  double turn_fraction = 1;
 };
 
 /// Returns the part of `budget` that the pools leave to small messages.

@@ -239,6 +239,8 @@ MemoryRequest Admission::take_request(Instant now, Instant receive_time) {
                                        ? context_.memory.get_budget() / 16
                                        : kTurnBytes * sender_.policy.weight;
   MemoryRequest request{.transfer_class = classify_message(waiting_sizes_.front())};
+  // A larger message counts as kTurnBytes, so a turn has one such message for each unit of weight.
+  std::uint64_t used_turn_bytes = 0;
   for (std::size_t index = 0; index < waiting_sizes_.size(); ++index) {
     const std::uint64_t total = request.bytes + get_memory_charge(waiting_sizes_[index]);
     if ((index != 0 && (total > turn_bytes || missing_bytes + request.bytes > lead_bytes ||
@@ -246,8 +248,11 @@ MemoryRequest Admission::take_request(Instant now, Instant receive_time) {
         !fits_sender_limits(total)) {
       break;
     }
+    used_turn_bytes += std::min(kTurnBytes, total - request.bytes);
     request.bytes = total;
   }
+  const std::uint64_t unit_count = (used_turn_bytes + kTurnBytes - 1) / kTurnBytes;
+  request.turn_fraction = std::min(1.0, static_cast<double>(unit_count) / sender_.policy.weight);
   if (request.bytes != 0) {
     requested_class_ = request.transfer_class;
   }

@@ -309,7 +309,9 @@ void ReceiverShard::set_sender_policy(Instant now, const std::string& sender_nam
                                       const SenderPolicy& policy) {
   context_->policies[sender_name] = policy;
   if (const auto found = context_->senders.find(sender_name); found != context_->senders.end()) {
-    found->second.policy = policy;
+    if (std::exchange(found->second.policy, policy).rate_cap != policy.rate_cap) {
+      found->second.rate_cap_time = now;
+    }
     std::ranges::for_each(found->second.sessions, &ReceiverSession::mark_changed);
     check_time_ = now;
   }

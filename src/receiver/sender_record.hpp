@@ -52,6 +52,8 @@ struct SenderRecord {
 
   /// Link credit that was granted, less what its arrivals have earned.
   DecayingSum unearned_credit{kCreditRecoveryTime};
+  /// When `policy.rate_cap` has covered the credit of all its sessions so far, the ended ones too.
+  Instant rate_cap_time;
   /// Set while it has more than kMaxEntryCount entries.
   bool has_excess_entries = false;
   /// Its entries are counted again at this time, or sooner after many frames.

@@ -134,6 +134,9 @@ double SessionCredit::update_allowance(Instant now) {
   const auto arrived =
       static_cast<double>(counters.arrived + counters.late - previous.arrived - previous.late);
   recent_bytes_.add_value(now, arrived);
+  if (const auto rate_cap = static_cast<double>(sender_.policy.rate_cap); rate_cap != 0) {
+    sender_.rate_cap_time = std::max(sender_.rate_cap_time, now) + from_seconds(granted / rate_cap);
+  }
   context_.report.observation.expired_bytes += counters.expired - previous.expired;
   return get_max_unearned_credit() -
          sender_.unearned_credit.add_value(now, granted - kCreditPerArrivedByte * arrived);

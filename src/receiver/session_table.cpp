@@ -44,7 +44,10 @@ Result<SessionTable::OpenedSession> SessionTable::open_session(Instant now, Send
   do {
     id.number = context_.random.draw_value<std::uint32_t>();
   } while (sessions_.contains(id.number));
-  const Result<Budget::OpenedAccount> account = context_.budget.open_account(id);
+  const Result<Budget::OpenedAccount> account = context_.budget.open_account(
+      id,
+      static_cast<double>(sender.policy.rate_cap) / static_cast<double>(sender.sessions.size() + 1),
+      sender.rate_cap_time);
   if (!account) {
     return account.error();
   }

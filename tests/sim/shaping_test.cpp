@@ -73,6 +73,46 @@ TEST_F(ShapingTest, RateCapHoldsBackOneSenderOnly) {
   EXPECT_EQ(count_delivered(1), 500U);
 }
 
+TEST_F(ShapingTest, RateCapHoldsAcrossSessions) {
+  constexpr std::uint64_t kRateCap = 10'000;
+  constexpr std::uint64_t kSessionCount = 40;
+  add_gateways(1, {make_path(2ms, 1000)});
+  start_world();
+  set_policy(0, {.rate_cap = kRateCap});
+  for (const auto& [message_size, pause] : {std::pair(30'000U, 100ms), std::pair(3'000U, 10ms)}) {
+    const Duration start_time = get_elapsed();
+    for (std::uint64_t index = 0; index < kSessionCount; ++index) {
+      world_->close_sender(0);
+      world_->run_for(pause);
+      world_->start_sender(0);
+      send_messages(0, 1, message_size);
+      expect_all_delivered_once(30s);
+    }
+    const std::uint64_t rate =
+        kSessionCount * message_size * 1000 / ((get_elapsed() - start_time) / 1ms);
+    EXPECT_LT(rate, kRateCap * 11 / 10);
+    EXPECT_GT(rate, kRateCap / 2);
+  }
+}
+
+TEST_F(ShapingTest, WeightsDivideMemoryAmongLargeMessages) {
+  constexpr std::uint64_t kMessageSize = 1_MiB;
+  constexpr std::uint32_t kSenderCount = 6;
+  add_gateways(kSenderCount, {make_path(2ms, 1000)});
+  config_.deployment.max_message_size = 1_MiB;
+  config_.scenario.aggregators.memory_budget_bytes = 4_MiB;
+  start_world();
+  // The application takes 4 MiB/s.
+  get_receiver().access_behavior() = {.batch_size = 1,
+                                      .batch_interval = Duration(1s) / (4_MiB / kMessageSize)};
+  for (std::uint32_t sender = 0; sender < kSenderCount; ++sender) {
+    set_policy(sender, {.weight = sender % 2 == 0 ? 10U : 1U});
+    send_messages(sender, 10_MiB / kMessageSize, kMessageSize);
+  }
+  world_->run_for(7s);
+  EXPECT_GT(count_delivered(0), 3 * count_delivered(1));
+}
+
 TEST_F(ShapingTest, LiftedRateCapHoldsNothingBack) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.deployment.standing_credit = 0;
