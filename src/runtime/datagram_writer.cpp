@@ -37,6 +37,7 @@ bool DatagramWriter::write_transmits(const TransmitQueue& queue,
                                      std::span<const Transmit> transmits,
                                      std::span<const UdpSocket* const> sockets) {
   bool is_complete = true;
+  blocked_transmits_.clear();
   for (std::size_t socket_index = 0; socket_index < sockets.size(); ++socket_index) {
     const UdpSocket* socket = sockets[socket_index];
     batch_.clear();
@@ -123,6 +124,9 @@ bool DatagramWriter::write_batch(const UdpSocket& socket, const TransmitQueue& q
       continue;
     }
     const Transmit& refused = batch_[index++];
+    if (errno == EAGAIN) {
+      blocked_transmits_.push_back(refused);
+    }
     if (refused.size > refused.segment_size && is_segmentation_error(errno) &&
         write_segments(socket, queue, refused)) {
       if (unsegmented_routes_.size() == kMaxUnsegmentedRouteCount) {

@@ -23,6 +23,11 @@ class DatagramWriter {
   /// The same for the UDP routes among `transmits`, whose bytes are in `queue`.
   bool write_transmits(const TransmitQueue& queue, std::span<const Transmit> transmits,
                        std::span<const UdpSocket* const> sockets);
+  /// Returns what the latest write lost to a full send buffer. Each copy of a reply is an entry.
+  std::span<const Transmit> get_blocked_transmits() const { return blocked_transmits_; }
+  /// Makes one system call per datagram and returns whether all of them succeeded.
+  static bool write_segments(const UdpSocket& socket, const TransmitQueue& queue,
+                             const Transmit& transmit);
 
  private:
   struct Slot {
@@ -36,12 +41,10 @@ class DatagramWriter {
   /// Appends `transmit` to the batch, or sends both if its route refuses segmentation.
   bool add_transmit(const UdpSocket& socket, const TransmitQueue& queue, const Transmit& transmit);
   bool write_batch(const UdpSocket& socket, const TransmitQueue& queue);
-  /// Makes one system call per datagram and returns whether all of them succeeded.
-  static bool write_segments(const UdpSocket& socket, const TransmitQueue& queue,
-                             const Transmit& transmit);
 
   /// The transmits of one socket.
   std::vector<Transmit> batch_;
+  std::vector<Transmit> blocked_transmits_;
   std::vector<Slot> slots_;
   std::vector<mmsghdr> headers_;
   std::set<Route> unsegmented_routes_;

@@ -24,6 +24,8 @@ class Datapath {
   virtual void write_datagrams(Instant now, const TransmitQueue& queue) = 0;
   /// Returns the descriptors that become readable with input, unless it registers them itself.
   virtual std::vector<int> list_descriptors() const { return {}; }
+  /// Follows a receiver's last write. Closes the sockets that it has opened on the listen port.
+  virtual void close_send_sockets() {}
 };
 
 using DatapathList = std::vector<std::unique_ptr<Datapath>>;

@@ -1,5 +1,7 @@
 #include "runtime/handshake_thread.hpp"
 
+#include <algorithm>
+
 namespace pullwire {
 
 HandshakeThread::HandshakeThread(TlsEngine& engine, RandomSource& random, DatapathList datapaths,
@@ -19,6 +21,7 @@ void HandshakeThread::stop() {
   if (thread_.joinable()) {
     thread_.join();
   }
+  std::ranges::for_each(datapaths_, &Datapath::close_send_sockets);
 }
 
 void HandshakeThread::post_datagram(const Datagram& datagram) {

@@ -75,6 +75,7 @@ bool ShardThread::stop() {
   });
   inbox_.publish_events(events_);
   flush_datagrams(read_clock(), datapaths_, output_);
+  std::ranges::for_each(datapaths_, &Datapath::close_send_sockets);
   return is_drained;
 }
 

@@ -20,8 +20,14 @@ bool UdpListener::read_datagrams(const BatchHandler& handle_batch) {
   return has_more;
 }
 
-void UdpListener::write_datagrams(Instant /*now*/, const TransmitQueue& queue) {
+void UdpListener::write_datagrams(Instant now, const TransmitQueue& queue) {
   writer_.write_transmits(queue, queue.get_transmits(), sockets_);
+  for (const Transmit& transmit : writer_.get_blocked_transmits()) {
+    if (!overflow_writer_) {
+      overflow_writer_ = std::make_unique<OverflowWriter>();
+    }
+    overflow_writer_->write_transmit(now, *sockets_[transmit.route.socket_index], queue, transmit);
+  }
 }
 
 std::vector<int> UdpListener::list_descriptors() const {

@@ -4,6 +4,7 @@
 #include "runtime/datagram_reader.hpp"
 #include "runtime/datagram_writer.hpp"
 #include "runtime/datapath.hpp"
+#include "runtime/overflow_writer.hpp"
 #include "runtime/reply_router.hpp"
 
 namespace pullwire {
@@ -16,6 +17,7 @@ class UdpListener final : public Datapath {
   bool read_datagrams(const BatchHandler& handle_batch) override;
   void write_datagrams(Instant now, const TransmitQueue& queue) override;
   std::vector<int> list_descriptors() const override;
+  void close_send_sockets() override { overflow_writer_.reset(); }
 
  private:
   /// A larger batch leaves the first-level cache before it is decrypted.
@@ -29,6 +31,8 @@ class UdpListener final : public Datapath {
   const std::vector<const UdpSocket*> sockets_;
   const std::unique_ptr<Input> input_;
   DatagramWriter writer_;
+  /// Created when a send buffer is first full.
+  std::unique_ptr<OverflowWriter> overflow_writer_;
 };
 
 }  // namespace pullwire

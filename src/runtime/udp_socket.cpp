@@ -87,33 +87,57 @@ Result<UdpSocket> UdpSocket::open_uplink(const std::string& interface,
   return result;
 }
 
+Result<UdpSocket> UdpSocket::open_listener(const Address& address, bool is_ipv6_only,
+                                           bool shares_port) {
+  auto socket = create_socket(select_family(address));
+  if (!socket) {
+    return socket;
+  }
+  const bool is_ipv4 = address.is_ipv4();
+  socket->is_wildcard_listener_ = is_wildcard(address);
+  socket->is_ipv6_only_ = is_ipv6_only;
+  // Without GRO, the kernel delivers datagrams one by one.
+  std::ignore = socket->set_option(SOL_UDP, UDP_GRO, 1);
+  if (const Status status = set_socket_options(
+          socket->get_descriptor(),
+          {{"SO_REUSEPORT", SOL_SOCKET, SO_REUSEPORT, shares_port ? 1 : 0},
+           {"IPV6_V6ONLY", IPPROTO_IPV6, IPV6_V6ONLY, is_ipv6_only ? 1 : 0, !is_ipv4},
+           {"IP_PKTINFO", IPPROTO_IP, IP_PKTINFO, socket->is_wildcard_listener_ ? 1 : 0, is_ipv4},
+           {"IPV6_RECVPKTINFO", IPPROTO_IPV6, IPV6_RECVPKTINFO,
+            socket->is_wildcard_listener_ ? 1 : 0, !is_ipv4}});
+      !status) {
+    return status.error();
+  }
+  if (const Status status = socket->bind_address(address); !status) {
+    return status.error();
+  }
+  return socket;
+}
+
+Result<UdpSocket> UdpSocket::open_send_only_socket() const {
+  if (!set_option(SOL_SOCKET, SO_REUSEPORT, 1)) {
+    return make_errno_error("setsockopt SO_REUSEPORT");
+  }
+  auto socket = open_listener(local_address_, is_ipv6_only_, true);
+  // The program selects only the listeners. A single listener has had none so far.
+  if (const Status status = socket ? attach_steering_program(*socket, listener_count_) : Status();
+      !status) {
+    return status.error();
+  }
+  return socket;
+}
+
 Result<std::vector<UdpSocket>> UdpSocket::open_listeners(const Address& address, bool is_ipv6_only,
                                                          std::uint32_t count) {
   std::vector<UdpSocket> sockets;
   while (sockets.size() < count) {
-    auto socket = create_socket(select_family(address));
+    // The first socket binds without SO_REUSEPORT, so it fails if another receiver has the port.
+    auto socket = open_listener(sockets.empty() ? address : sockets.front().local_address_,
+                                is_ipv6_only, !sockets.empty());
     if (!socket) {
       return socket.error();
     }
-    const bool is_ipv4 = address.is_ipv4();
-    socket->is_wildcard_listener_ = is_wildcard(address);
-    // Without GRO, the kernel delivers datagrams one by one.
-    std::ignore = socket->set_option(SOL_UDP, UDP_GRO, 1);
-    // The first socket binds without SO_REUSEPORT, so it fails if another receiver has the port.
-    if (const Status status = set_socket_options(
-            socket->get_descriptor(),
-            {{"SO_REUSEPORT", SOL_SOCKET, SO_REUSEPORT, sockets.empty() ? 0 : 1},
-             {"IPV6_V6ONLY", IPPROTO_IPV6, IPV6_V6ONLY, is_ipv6_only ? 1 : 0, !is_ipv4},
-             {"IP_PKTINFO", IPPROTO_IP, IP_PKTINFO, socket->is_wildcard_listener_ ? 1 : 0, is_ipv4},
-             {"IPV6_RECVPKTINFO", IPPROTO_IPV6, IPV6_RECVPKTINFO,
-              socket->is_wildcard_listener_ ? 1 : 0, !is_ipv4}});
-        !status) {
-      return status.error();
-    }
-    const Address& bound_address = sockets.empty() ? address : sockets.front().local_address_;
-    if (const Status status = socket->bind_address(bound_address); !status) {
-      return status.error();
-    }
+    socket->listener_count_ = count;
     if (count > 1 && !socket->set_option(SOL_SOCKET, SO_REUSEPORT, 1)) {
       return make_errno_error("setsockopt SO_REUSEPORT");
     }

@@ -22,6 +22,9 @@ class UdpSocket {
   static Result<std::vector<UdpSocket>> open_listeners(const Address& address, bool is_ipv6_only,
                                                        std::uint32_t count);
 
+  /// Opens a socket with this listener's address and a send buffer of its own. It gets no input.
+  Result<UdpSocket> open_send_only_socket() const;
+
   int get_descriptor() const { return descriptor_.get(); }
   /// Returns AF_INET or AF_INET6.
   int get_family() const { return family_; }
@@ -36,6 +39,8 @@ class UdpSocket {
 
  private:
   static Result<UdpSocket> create_socket(int family);
+  static Result<UdpSocket> open_listener(const Address& address, bool is_ipv6_only,
+                                         bool shares_port);
   Status bind_address(const Address& address);
   /// Whether the kernel accepted the option.
   bool set_option(int level, int name, int value) const;
@@ -44,6 +49,9 @@ class UdpSocket {
   int family_ = 0;
   Address local_address_;
   bool is_wildcard_listener_ = false;
+  /// The arguments of `open_listeners`.
+  bool is_ipv6_only_ = false;
+  std::uint32_t listener_count_ = 0;
 };
 
 }  // namespace pullwire
