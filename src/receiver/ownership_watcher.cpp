@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kWatchInterval = 200ms;
 constexpr std::uint32_t kMaxFailedIntervalCount = 5;
+/// A sender without alternatives may still reach another receiver, through a load balancer or a new
+/// address. It is detached only after errors, and later, as a detach can flag its messages.
+constexpr std::uint32_t kMaxErrorIntervalCount = 25;
 
 void apply_check(Instant now, ConnectionRecord& record, const CheckResult& result) {
   if (!record.is_active()) {
@@ -40,8 +43,11 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
   std::vector<std::shared_ptr<ConnectionRecord>> records;
   std::vector<CheckOperation> operations;
   const bool is_unavailable = ++failed_interval_count_ > kMaxFailedIntervalCount;
+  const bool has_error = has_failed_request_ || context_.receipt_writer.has_failed();
+  error_interval_count_ = has_error ? error_interval_count_ + 1 : 0;
   for (const auto& [key, record] : context_.records) {
-    if (is_unavailable && record->get_attach_state().has_alternatives) {
+    if (is_unavailable && (record->get_attach_state().has_alternatives ||
+                           error_interval_count_ > kMaxErrorIntervalCount)) {
       record->detach_sender(
           now, {ErrorCode::store_unavailable, "the receiver cannot reach its receipt store"});
     }
@@ -65,6 +71,7 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
       [this, records = std::move(records)](Instant time, const auto& /*operations*/,
                                            const auto& results) {
         is_request_out_ = false;
+        has_failed_request_ = !results;
         storage_health_.report_result(results ? Status() : results.error(), context_.events);
         if (results) {
           context_.queue.clear_failed_check(context_.events);

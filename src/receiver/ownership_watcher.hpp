@@ -26,6 +26,9 @@ class OwnershipWatcher {
   bool is_request_out_ = false;
   /// The intervals since the store last worked. Unlike a time, a pause of this process adds none.
   std::uint32_t failed_interval_count_ = 0;
+  /// The consecutive intervals in which the latest check or write had ended with an error.
+  std::uint32_t error_interval_count_ = 0;
+  bool has_failed_request_ = false;
   StorageHealth storage_health_;
 };
 
