@@ -77,6 +77,7 @@ class GreedyHandshake final : public ClientHandshake {
     return inner_->poll_transmit(now, output);
   }
   void report_refusal() override { inner_->report_refusal(); }
+  std::optional<std::uint64_t> get_client_id() const override { return inner_->get_client_id(); }
   bool has_response() const override { return inner_->has_response(); }
   std::optional<Result<CompletedHandshake>> take_result() override {
     std::optional<Result<CompletedHandshake>> result = inner_->take_result();

@@ -19,6 +19,7 @@ class ClientAttempt {
   /// As in ClientHandshake.
   bool handle_datagram(Instant now, const Datagram& datagram);
   Instant poll_transmit(Instant now, TransmitQueue& output);
+  std::uint64_t get_client_id() const { return client_id_; }
   bool has_response() const { return response_time_.has_value(); }
   /// Call it after `poll_transmit`, which sends the last acknowledgement.
   std::optional<Result<CompletedHandshake>> take_result();

@@ -64,6 +64,8 @@ class ClientHandshake {
   virtual std::optional<Result<CompletedHandshake>> take_result() = 0;
   /// Says that the reply was a refusal, so that the next handshake prefers the other addresses.
   virtual void report_refusal() {}
+  /// Returns the `client_id` that answers to it carry, if it has one.
+  virtual std::optional<std::uint64_t> get_client_id() const { return std::nullopt; }
 };
 
 class ClientHandshakeFactory {

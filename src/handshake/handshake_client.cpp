@@ -63,6 +63,8 @@ class TlsClientHandshake final : public ClientHandshake {
     return is_finished_ ? std::exchange(result_, std::nullopt) : std::nullopt;
   }
 
+  std::optional<std::uint64_t> get_client_id() const override { return attempt_->get_client_id(); }
+
   void report_refusal() override {
     if (const auto address = attempt_->get_server_address()) {
       schedule_.record_failure(*address);

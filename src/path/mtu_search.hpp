@@ -18,6 +18,8 @@ class MtuSearch {
   /// Returns whether the path seems to drop even packets of the base size. It then carries no
   /// data while another path can, so its probes follow a timer.
   bool is_below_base() const { return is_below_base_; }
+  /// Counts the large data packets that were lost in that state.
+  std::uint64_t get_black_hole_loss_count() const { return black_hole_loss_count_; }
   /// Assumes that until a probe of the base size has arrived.
   void require_base_probe() {
     is_below_base_ = true;
@@ -40,6 +42,7 @@ class MtuSearch {
   std::uint32_t base_mtu_;
   std::uint32_t max_mtu_;
   std::uint32_t mtu_;
+  std::uint64_t black_hole_loss_count_ = 0;
   bool is_below_base_ = false;
   /// The smallest size that is assumed not to pass.
   std::uint32_t failed_size_;

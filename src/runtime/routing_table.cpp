@@ -171,7 +171,7 @@ void RoutingTable::run_request(nlmsghdr& request,
 }
 
 std::vector<DefaultInterface> RoutingTable::list_default_interfaces() {
-  std::map<std::uint32_t, bool> is_backup_by_index;
+  std::map<std::uint32_t, DefaultInterface> interface_by_index;
   for (const std::uint8_t family : {AF_INET, AF_INET6}) {
     std::map<std::uint32_t, std::uint32_t> metric_by_index;
     std::uint32_t lowest_metric = UINT32_MAX;
@@ -187,14 +187,21 @@ std::vector<DefaultInterface> RoutingTable::list_default_interfaces() {
     });
     if (metric_by_index.size() > 1) {
       for (const auto& [index, metric] : metric_by_index) {
-        is_backup_by_index[index] |= metric > lowest_metric;
+        DefaultInterface& interface =
+            interface_by_index
+                .try_emplace(index, DefaultInterface{.index = index, .is_backup = true})
+                .first->second;
+        const bool is_backup = metric > lowest_metric;
+        (family == AF_INET ? interface.is_ipv4_backup : interface.is_ipv6_backup) = is_backup;
+        interface.is_backup &= is_backup;
       }
     }
   }
   std::vector<DefaultInterface> interfaces;
-  for (const auto& [index, is_backup] : is_backup_by_index) {
-    if (std::string name = find_interface_name(index); !name.empty()) {
-      interfaces.push_back({index, std::move(name), is_backup});
+  for (auto& [index, interface] : interface_by_index) {
+    interface.name = find_interface_name(index);
+    if (!interface.name.empty()) {
+      interfaces.push_back(std::move(interface));
     }
   }
   std::ranges::stable_sort(interfaces, {}, &DefaultInterface::is_backup);
@@ -264,10 +271,16 @@ std::uint32_t RoutingTable::find_owning_interface(const Address& local) {
 
 bool RoutingTable::is_alternative_interface(const Address& source, const Address& destination,
                                             std::uint32_t interface_index) {
-  const Entry chosen = look_up_route({source, destination}).value_or(Entry());
+  return look_up_route({source, destination}).value_or(Entry()).interface_index !=
+             interface_index &&
+         is_eligible_interface(source, destination, interface_index);
+}
+
+bool RoutingTable::is_eligible_interface(const Address& source, const Address& destination,
+                                         std::uint32_t interface_index) {
   // With a source address, IPv6 takes the interface only as a preference.
-  return chosen.is_main_default && interface_index != 0 &&
-         chosen.interface_index != interface_index &&
+  return interface_index != 0 &&
+         look_up_route({source, destination}).value_or(Entry()).is_main_default &&
          look_up_route({{}, destination, interface_index}).value_or(Entry()).is_main_default &&
          !has_opaque_rule(get_family(destination));
 }

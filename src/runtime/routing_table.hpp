@@ -17,7 +17,10 @@ namespace pullwire {
 struct DefaultInterface {
   std::uint32_t index = 0;
   std::string name;
-  /// Another interface has a default route of the same IP version with a lower metric.
+  /// Another interface has a default route of that IP version with a lower metric.
+  bool is_ipv4_backup = false;
+  bool is_ipv6_backup = false;
+  /// Whether it is a backup for each IP version in which it is one of several.
   bool is_backup = false;
   bool operator==(const DefaultInterface&) const = default;
 };
@@ -52,6 +55,9 @@ class RoutingTable {
   /// decides, or might: a query cannot tell which mark the firewall gives to a packet.
   bool is_alternative_interface(const Address& source, const Address& destination,
                                 std::uint32_t interface_index);
+  /// The same, but also true for the interface that the kernel has chosen.
+  bool is_eligible_interface(const Address& source, const Address& destination,
+                             std::uint32_t interface_index);
 
  private:
   struct Entry;

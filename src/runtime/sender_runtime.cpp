@@ -212,11 +212,17 @@ void SenderRuntime::poll_core() {
   const Instant now = read_clock();
   has_new_connection_ = false;
   batcher_.finish_batch();
+  discovery_.poll_routes(now);
   poll_time_ = core_.poll_transmit(now, output_);
   if (unread_sockets_.any()) {
     poll_time_ = now;
   }
   uplinks_.write_datagrams(now, output_);
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (core_.take_primary_failure_flag(index)) {
+      resolver_.refresh_connection(index);
+    }
+  }
   collect_output(now);
   payload_pool_.trim_cache(now);
 }

@@ -25,12 +25,20 @@ bool UdpUplink::read_datagrams(const BatchHandler& handle_batch) {
     return false;
   }
   bool has_more = false;
+  std::map<Address, const UdpSocket*> late_handshake_sockets;
   const auto read_socket = [&](const UdpSocket& socket) {
     const std::span<Datagram> datagrams = reader_.read_datagrams(socket, binding_.index);
     for (Datagram& datagram : datagrams) {
       // A reset comes from a receiver that lacks the session, such as another behind a balancer.
       if (get_packet_kind(datagram.bytes) != PacketKind::reset_hint) {
         silences_.add_reply(datagram.route.remote);
+        if (const auto dedicated = dedicated_sockets_.find(datagram.route.remote);
+            dedicated != dedicated_sockets_.end() && &dedicated->second.socket != &socket) {
+          silences_.add_late_reply(datagram.route.remote);
+          if (get_packet_kind(datagram.bytes) == PacketKind::handshake) {
+            late_handshake_sockets[datagram.route.remote] = &socket;
+          }
+        }
       }
       datagram.route.local = {};
     }
@@ -39,7 +47,14 @@ bool UdpUplink::read_datagrams(const BatchHandler& handle_batch) {
   };
   read_socket(*socket_);
   for (const auto& [remote, dedicated] : dedicated_sockets_) {
+    if (dedicated.replaced_socket) {
+      read_socket(*dedicated.replaced_socket);
+    }
     read_socket(dedicated.socket);
+  }
+  // The token in the answer is valid only from that port.
+  for (const auto& [remote, socket] : late_handshake_sockets) {
+    restore_source_port(remote, socket);
   }
   return has_more;
 }
@@ -52,11 +67,14 @@ void UdpUplink::assign_socket(Instant now, const TransmitQueue& queue, Transmit&
   }
   if ((transmit.has_probe || get_packet_kind(queue.get_bytes(transmit)) == PacketKind::handshake) &&
       silences_.add_probe(now, route.remote)) {
-    replace_source_port(route.remote);
+    replace_source_port(now, route.remote);
   }
   if (const auto dedicated = dedicated_sockets_.find(route.remote);
       dedicated != dedicated_sockets_.end()) {
     dedicated->second.send_time = now;
+    if (now >= dedicated->second.close_time) {
+      close_socket(dedicated->second.replaced_socket);
+    }
     const UdpSocket* socket = &dedicated->second.socket;
     route.socket_index = std::ranges::find(write_sockets_, socket) - write_sockets_.begin();
     if (route.socket_index == write_sockets_.size()) {
@@ -65,20 +83,53 @@ void UdpUplink::assign_socket(Instant now, const TransmitQueue& queue, Transmit&
   }
 }
 
-void UdpUplink::replace_source_port(const Address& remote) {
+void UdpUplink::replace_source_port(Instant now, const Address& remote) {
   Result<UdpSocket> socket = create_socket();
   if (!socket) {
     return;  // The next period of silence tries again.
   }
-  if (const auto previous = dedicated_sockets_.find(remote); previous != dedicated_sockets_.end()) {
-    poller_.remove_socket(previous->second.socket.get_descriptor());
+  const auto entry = dedicated_sockets_.find(remote);
+  if (entry == dedicated_sockets_.end()) {
+    dedicated_sockets_.emplace(remote, DedicatedSocket{*std::move(socket)});
+    return;
   }
-  dedicated_sockets_.insert_or_assign(remote, DedicatedSocket{*std::move(socket)});
+  DedicatedSocket& dedicated = entry->second;
+  std::optional previous = std::exchange(dedicated.socket, *std::move(socket));
+  if (dedicated.replaced_socket) {
+    close_socket(previous);
+  } else {
+    dedicated.replaced_socket = std::move(previous);
+    dedicated.close_time = now + SilenceDetector::kExtendedTimeout;
+  }
+}
+
+void UdpUplink::restore_source_port(const Address& remote, const UdpSocket* socket) {
+  DedicatedSocket& dedicated = dedicated_sockets_.at(remote);
+  poller_.remove_socket(dedicated.socket.get_descriptor());
+  if (dedicated.replaced_socket && &*dedicated.replaced_socket == socket) {
+    dedicated.socket = *std::move(dedicated.replaced_socket);
+    dedicated.replaced_socket = std::nullopt;
+  } else {
+    close_socket(dedicated.replaced_socket);
+    dedicated_sockets_.erase(remote);
+  }
+}
+
+void UdpUplink::close_socket(std::optional<UdpSocket>& socket) {
+  if (socket) {
+    poller_.remove_socket(socket->get_descriptor());
+    socket.reset();
+  }
 }
 
 void UdpUplink::close_unused_sockets(Instant now) {
   next_cleanup_time_ = now + kUnusedSocketTimeout;
   silences_.erase_older_than(now - kUnusedSocketTimeout);
+  for (auto& [remote, dedicated] : dedicated_sockets_) {
+    if (now >= dedicated.close_time) {
+      close_socket(dedicated.replaced_socket);
+    }
+  }
   std::erase_if(dedicated_sockets_, [&](const auto& element) {
     const bool is_unused = now > element.second.send_time + kUnusedSocketTimeout;
     if (is_unused) {
@@ -144,11 +195,9 @@ void UdpUplink::open_socket() {
 }
 
 void UdpUplink::close_sockets() {
-  if (socket_) {
-    poller_.remove_socket(socket_->get_descriptor());
-    socket_.reset();
-  }
-  for (const auto& [remote, dedicated] : std::exchange(dedicated_sockets_, {})) {
+  close_socket(socket_);
+  for (auto& [remote, dedicated] : std::exchange(dedicated_sockets_, {})) {
+    close_socket(dedicated.replaced_socket);
     poller_.remove_socket(dedicated.socket.get_descriptor());
   }
 }

@@ -40,13 +40,19 @@ class UdpUplink final : public Datapath {
   struct DedicatedSocket {
     UdpSocket socket;
     Instant send_time;
+    /// An earlier socket, which stays open until `close_time` to detect late replies.
+    std::optional<UdpSocket> replaced_socket;
+    Instant close_time;
   };
 
   /// Returns a socket that the poller watches.
   Result<UdpSocket> create_socket();
   /// Makes `transmit.route.socket_index` an index into `write_sockets_`.
   void assign_socket(Instant now, const TransmitQueue& queue, Transmit& transmit);
-  void replace_source_port(const Address& remote);
+  void replace_source_port(Instant now, const Address& remote);
+  /// Returns to `socket`, which is `socket_` or the `replaced_socket` of `remote`.
+  void restore_source_port(const Address& remote, const UdpSocket* socket);
+  void close_socket(std::optional<UdpSocket>& socket);
   void close_unused_sockets(Instant now);
   unsigned look_up_interface_index() const;
   void open_socket();

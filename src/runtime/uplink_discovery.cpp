@@ -7,6 +7,8 @@
 namespace pullwire {
 namespace {
 
+constexpr Duration kRoutePollInterval = 1s;
+
 bool is_default_uplink(const Uplink& uplink) {
   return uplink.interface.empty() && uplink.local_address.empty();
 }
@@ -60,6 +62,14 @@ void UplinkDiscovery::handle_route_changes(Instant now) {
   update_uplinks(now);
 }
 
+void UplinkDiscovery::poll_routes(Instant now) {
+  if (discovered_.empty() || now < next_poll_time_) {
+    return;
+  }
+  next_poll_time_ = now + kRoutePollInterval;
+  handle_route_changes(now);
+}
+
 void UplinkDiscovery::close_sockets() {
   if (table_) {
     poller_.remove_socket(table_->get_descriptor());
@@ -93,8 +103,12 @@ void UplinkDiscovery::read_interfaces() {
 bool UplinkDiscovery::is_current(const DiscoveredUplink& uplink) {
   return table_ && std::ranges::count(interfaces_, uplink.interface) != 0 &&
          std::ranges::all_of(uplink.is_used_by_destination, [&](const auto& entry) {
-           return entry.second ==
-                  table_->is_alternative_interface({}, entry.first, uplink.interface.index);
+           // A path stays when the kernel moves its own route there, as it may move back at any
+           // time.
+           const auto& [destination, is_used] = entry;
+           return is_used
+                      ? table_->is_eligible_interface({}, destination, uplink.interface.index)
+                      : !table_->is_alternative_interface({}, destination, uplink.interface.index);
          });
 }
 
@@ -125,7 +139,8 @@ void UplinkDiscovery::add_discovered_uplink(Instant now, const DefaultInterface&
     return entry->second ? std::optional(uplink->interface.name) : std::nullopt;
   };
   if (const Status status = uplinks_.add_uplink(
-          now, {.interface = interface.name, .backup = interface.is_backup}, find_name);
+          now, {.interface = interface.name, .backup = interface.is_ipv4_backup}, find_name,
+          interface.is_ipv6_backup);
       !status) {
     logger_.write_line(LogLevel::warning, status.error().message);
     return;

@@ -21,6 +21,9 @@ class UplinkDiscovery {
   Status remove_uplink(Instant now, const Uplink& uplink);
   /// Follows SenderPoller::kRoutingIndex.
   void handle_route_changes(Instant now);
+  /// Queries the routes again, at most once a second. The kernel also selects its default route by
+  /// the state of each router's neighbor entry, and sends no notification when that changes it.
+  void poll_routes(Instant now);
   void close_sockets();
 
  private:
@@ -48,6 +51,7 @@ class UplinkDiscovery {
   std::vector<DefaultInterface> interfaces_;
   std::vector<std::shared_ptr<DiscoveredUplink>> discovered_;
   std::map<Address, std::string> default_names_;
+  Instant next_poll_time_;
 };
 
 }  // namespace pullwire

@@ -31,7 +31,8 @@ Error make_uplink_error(const Uplink& uplink, std::string_view cause) {
 }
 
 Status UplinkSet::add_uplink(Instant now, const Uplink& uplink,
-                             decltype(UplinkConfig::find_name) find_name) {
+                             decltype(UplinkConfig::find_name) find_name,
+                             std::optional<bool> is_ipv6_backup) {
   if (!is_interface_name(uplink.interface)) {
     return make_uplink_error(
         uplink, "has an invalid interface; expected at most 15 bytes without '/', ':' or spaces");
@@ -49,6 +50,7 @@ Status UplinkSet::add_uplink(Instant now, const Uplink& uplink,
                     const Address&) { return std::optional(name); };
   }
   UplinkConfig config{.is_backup = uplink.backup,
+                      .is_ipv6_backup = is_ipv6_backup,
                       .supports_ipv4 = !local_address || local_address->is_ipv4(),
                       .supports_ipv6 = !local_address || !local_address->is_ipv4(),
                       .find_name = std::move(find_name)};

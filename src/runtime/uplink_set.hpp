@@ -20,7 +20,8 @@ class UplinkSet {
 
   /// Without `find_name`, the uplink serves every destination of its IP versions.
   Status add_uplink(Instant now, const Uplink& uplink,
-                    decltype(UplinkConfig::find_name) find_name = {});
+                    decltype(UplinkConfig::find_name) find_name = {},
+                    std::optional<bool> is_ipv6_backup = std::nullopt);
   Status remove_uplink(Instant now, const Uplink& uplink);
   /// Closes every socket, without telling the core.
   void close_sockets();

@@ -50,7 +50,7 @@ std::vector<Route> ReceiverEndpoint::list_routes(std::size_t max_count) const {
     }
   }
   std::ranges::stable_partition(routes, [&](const Route& route) {
-    return !context_.uplinks[route.socket_index]->config.is_backup;
+    return !context_.uplinks[route.socket_index]->config.is_backup_for(route.remote);
   });
   return routes;
 }
@@ -95,6 +95,7 @@ void ReceiverEndpoint::end_attachment(Instant now, Attachment& attachment, const
   }
   attachment.connection = nullptr;
   attachment.error = error;
+  has_failed_attach_ |= !attachment.reply;
   std::erase(attachments_, &attachment);
   detach_time_ = now;
   has_change_ = true;
@@ -135,7 +136,8 @@ void ReceiverEndpoint::end_reverted_session(Instant now, RevertedEnd end) {
 bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
   const PacketKind kind = get_packet_kind(datagram.bytes);
   if (kind == PacketKind::handshake) {
-    return handshake_ && handshake_->client->handle_datagram(now, datagram);
+    return (handshake_ && handshake_->client->handle_datagram(now, datagram)) ||
+           response_timeout_.handle_late_answer(now, datagram);
   }
   if (kind == PacketKind::invalid || !session_) {
     return false;
@@ -158,6 +160,7 @@ bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
   if (packet != nullptr) {
     receive_time_ = now;
     reset_detector_.handle_valid_packet();
+    black_hole_detector_.handle_valid_packet(now, *session_);
     handle_packet(now, *packet);
   }
   return packet != nullptr;
@@ -273,6 +276,8 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
   parameters_ = *reply->session;
   expiry_time_ = now + result->peer.valid_for;
   reset_detector_ = {};
+  black_hole_detector_ = {};
+  response_timeout_.set_round_trip_time(result->round_trip_time);
   if (has_tcp_uplinks()) {
     tcp_fallback_.emplace(result->peer.route);
   }
@@ -285,16 +290,21 @@ Instant ReceiverEndpoint::check_session(Instant now) {
   const Instant silence_start = session_->get_silence_start();
   has_change_ |= std::exchange(is_silent_, silence_start != kNever) != (silence_start != kNever);
   // A handshake finds a receiver that has restarted, which frames of a silent session cannot.
+  const bool prefers_handshake = !has_attached_connection() || reset_detector_.has_other_receiver();
   const Instant silence_deadline =
       silence_start == kNever
           ? kNever
-          : silence_start + (has_attached_connection() ? kDisconnectSilence : kFailoverSilence);
+          : silence_start + (prefers_handshake ? kFailoverSilence : kDisconnectSilence);
   const Instant unused_deadline =
       attachments_.empty() ? detach_time_ + kUnusedSessionTimeout : kNever;
   if (reset_detector_.is_session_reset(*session_)) {
     end_session(now, {ErrorCode::closed, "the receiver no longer knows the session"});
   } else if (now >= silence_deadline) {
     end_session(now, make_silence_error(now - silence_start));
+  } else if (black_hole_detector_.is_session_blocked(tcp_fallback_.has_value())) {
+    close_session(now,
+                  {ErrorCode::network, fmt::format("no path to {} carries datagrams of {} bytes",
+                                                   receiver_.name, kBaseDatagramSize)});
   } else if (session_->is_exhausted()) {
     end_session(now, {ErrorCode::limit_exceeded, "the session keys reached their usage limit"});
   } else if (now >= expiry_time_) {
@@ -310,8 +320,9 @@ Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
   const bool has_response = session_ || (handshake_ && handshake_->client->has_response());
   Instant deadline = kNever;
   for (Attachment* attachment : attachments_) {
-    const Duration timeout = has_response ? kAttachTimeout
-                             : has_route  ? attachment->response_timeout
+    const Duration min_timeout = response_timeout_.get_minimum();
+    const Duration timeout = has_response ? std::max(kAttachTimeout, 4 * min_timeout)
+                             : has_route  ? std::max(attachment->response_timeout, min_timeout)
                                           : kResolutionTimeout;
     if (attachment->reply) {
       continue;
@@ -319,6 +330,10 @@ Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
     if (now < attachment->start_time + timeout) {
       deadline = std::min(deadline, attachment->start_time + timeout);
       continue;
+    }
+    if (handshake_ && handshake_->attachment == attachment && !has_response) {
+      response_timeout_.add_expired_handshake(attachment->start_time,
+                                              handshake_->client->get_client_id());
     }
     attachment->was_unanswered = has_route;
     attachment->is_request_unsent = !has_response && attachment->id;

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "sender/attachment.hpp"
+#include "sender/black_hole_detector.hpp"
 #include "sender/reset_detector.hpp"
+#include "sender/response_timeout.hpp"
 #include "sender/tcp_fallback.hpp"
 
 namespace pullwire {
@@ -45,6 +47,8 @@ class ReceiverEndpoint {
   /// Returns, once, whether an attachment has got a reply or has ended, or the session has fallen
   /// silent.
   bool take_change_flag() { return std::exchange(has_change_, false); }
+  /// Returns, once, whether an attachment has ended without a reply.
+  bool take_failure_flag() { return std::exchange(has_failed_attach_, false); }
 
   /// Returns false if `datagram` is not a valid one of this receiver.
   bool handle_datagram(Instant now, const Datagram& datagram);
@@ -82,6 +86,8 @@ class ReceiverEndpoint {
   bool have_addresses_changed_ = false;
   std::vector<Attachment*> attachments_;
   bool has_change_ = false;
+  bool has_failed_attach_ = false;
+  ResponseTimeout response_timeout_;
 
   /// At most one of the two exists.
   std::optional<Handshake> handshake_;
@@ -94,6 +100,7 @@ class ReceiverEndpoint {
   Instant detach_time_;
   bool is_silent_ = false;
   ResetDetector reset_detector_;
+  BlackHoleDetector black_hole_detector_;
   std::optional<TcpFallback> tcp_fallback_;
   /// Close frames that wait for the next `poll_transmit`.
   TransmitQueue close_packets_;

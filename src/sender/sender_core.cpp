@@ -149,6 +149,10 @@ void SenderCore::set_addresses(std::uint32_t connection_index, std::size_t recei
   connections_.at(connection_index)->get_endpoint(receiver_index).set_addresses(addresses);
 }
 
+bool SenderCore::take_primary_failure_flag(std::uint32_t connection_index) {
+  return connections_.at(connection_index)->get_endpoint(0).take_failure_flag();
+}
+
 void SenderCore::verify_peers(Instant now,
                               const std::function<Status(const PeerIdentity&)>& verify) {
   for (const auto& endpoint : endpoints_) {

@@ -43,6 +43,8 @@ struct SenderConfig {
 
 struct UplinkConfig {
   bool is_backup = false;
+  /// If set, it replaces `is_backup` for IPv6 destinations.
+  std::optional<bool> is_ipv6_backup;
   bool supports_ipv4 = true;
   bool supports_ipv6 = true;
   /// Returns PathStatistics::uplink for a destination, or nothing if the uplink does not serve it.
@@ -51,6 +53,10 @@ struct UplinkConfig {
   };
   /// Describes the TCP connection to a destination. Set for all uplinks, or else for none.
   std::function<SendState(const Address&)> get_tcp_state;
+
+  bool is_backup_for(const Address& destination) const {
+    return destination.is_ipv4() ? is_backup : is_ipv6_backup.value_or(is_backup);
+  }
 };
 
 struct ResolvedReceiver {
@@ -114,6 +120,9 @@ class SenderCore {
   ConnectionGroup& get_group(std::uint32_t group_index) const { return *groups_.at(group_index); }
   void set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
                      const std::vector<Address>& addresses);
+  /// Returns, once, whether an attach at the connection's primary has failed. While the connection
+  /// is at a standby, no event reports that.
+  bool take_primary_failure_flag(std::uint32_t connection_index);
   /// Ends each session for which `verify` fails; its connections start a new handshake.
   void verify_peers(Instant now, const std::function<Status(const PeerIdentity&)>& verify);
 

@@ -31,11 +31,17 @@ std::vector<Route> TcpFallback::select_routes(std::vector<Route> udp_routes) {
   std::erase_if(
       states_, [&](const auto& entry) { return std::ranges::count(udp_routes, entry.first) == 0; });
   const bool is_down = began_on_tcp && is_first_call;
-  std::vector<Route> routes = udp_routes;
   for (const Route& route : udp_routes) {
-    const RouteState& state =
-        states_.try_emplace(route, RouteState{is_down, is_down}).first->second;
-    if (state.has_tcp_path && routes.size() < kMaxPathCount) {
+    states_.try_emplace(route, RouteState{is_down, is_down});
+  }
+  std::vector<Route> routes = udp_routes;
+  if (routes.size() == kMaxPathCount &&
+      std::ranges::all_of(states_, [](const auto& entry) { return entry.second.is_udp_down; })) {
+    // It gets its path back when any other UDP path works again.
+    routes.pop_back();
+  }
+  for (const Route& route : udp_routes) {
+    if (states_.at(route).has_tcp_path && routes.size() < kMaxPathCount) {
       routes.push_back(select_transport(route, true));
     }
   }

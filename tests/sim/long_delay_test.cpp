@@ -71,5 +71,27 @@ TEST_F(LongDelayTest, DeadSenderLosesItsMemoryOnceItIsSilent) {
   EXPECT_LT(world_->finish_work() / 1ms, 6'000);
 }
 
+/// The parameters are the round trip in milliseconds, and whether there is a standby.
+class LongRoundTripTest : public WorldTest,
+                          public testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(LongRoundTripTest, MessagesAreDelivered) {
+  const auto [milliseconds, has_standby] = GetParam();
+  add_gateways(1, {make_path(milliseconds * 1ms, 100)});
+  config_.receipt_mode = ReceiptMode::database;
+  config_.scenario.aggregators.standby = has_standby;
+  start_world();
+  for (std::size_t count = 1; count <= 3; ++count) {
+    send_messages(0, 1, 20_KiB);
+    world_->run_for(20 * milliseconds * 1ms);
+    EXPECT_EQ(count_delivered(), count);
+  }
+  EXPECT_LE(get_sender().get_event_count(EventKind::disconnected), has_standby ? 1U : 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(RoundTrips, LongRoundTripTest,
+                         testing::Combine(testing::Values(2800, 4600, 6000, 8000),
+                                          testing::Bool()));
+
 }  // namespace
 }  // namespace pullwire::sim

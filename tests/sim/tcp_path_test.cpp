@@ -112,6 +112,45 @@ TEST_F(TcpPathTest, TcpFindsRoomAmongEightUplinks) {
   expect_no_reconnect();
 }
 
+TEST_F(TcpPathTest, TcpReplacesOneOfEightUndersizedUdpPaths) {
+  add_gateways(1, std::vector(kMaxPathCount, make_path(30ms, 50)));
+  for (std::uint32_t path = 0; path < kMaxPathCount; ++path) {
+    add_event(lab::EventKind::set_path, 2s, 45s, path).path_changes = {{.mtu = 1000}};
+  }
+  start_world();
+  world_->run_for(2s);
+  send_messages(0, 1, 20_KiB);
+  expect_all_delivered_once(10s);
+  world_->run_for(45s);
+  run_steady_load(3s, 4_KiB);
+  EXPECT_EQ(count_tcp_paths(), 0);
+  EXPECT_TRUE(get_path(kMaxPathCount - 1).usable);
+  expect_no_reconnect();
+}
+
+TEST_F(TcpPathTest, TcpIsFoundAlthoughDeadUplinksTakeTheFreePaths) {
+  add_gateways(1, std::vector(kMaxPathCount - 1, make_path(30ms, 50)));
+  add_event(lab::EventKind::cut_path, 2s, 60s);
+  for (std::uint32_t path = 1; path < kMaxPathCount - 1; ++path) {
+    add_event(lab::EventKind::set_path, 2s, 60s, path).path_changes = {{.mtu = 1000}};
+  }
+  start_world();
+  world_->run_for(2s);
+  send_messages(0, 1, 20_KiB);
+  expect_all_delivered_once(15s);
+}
+
+TEST_F(TcpPathTest, BlackHoleWithoutTcpIsReported) {
+  config_.deployment.uses_tcp = false;
+  add_gateways(1, {make_path(30ms, 50)});
+  change_path(2s, 30s, {.mtu = 1000});
+  start_world();
+  world_->run_for(2s);
+  send_messages(0, 1, 20_KiB);
+  world_->run_for(25s);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::disconnected), 1U);
+}
+
 TEST_F(TcpPathTest, ShortOutageOpensNoConnection) {
   add_gateways(1, {make_path(30ms, 50)});
   add_event(lab::EventKind::cut_path, 2s, 700ms);

@@ -1,0 +1,8 @@
+# A sender never returned to a primary with a new address
+
+- **Found by** an independent tester (a model) of the network.
+- **Symptom.** It stayed at its standby, and probed the old address.
+- **Cause.** Names were resolved again only on `connect_failed` or `disconnected`, and a failed return probe raises neither.
+- **Fix.** Any failed attach at the primary resolves the connection's names again.
+- **Test.** `test_primary_address_is_resolved_again`.
+- **Cost.** One lookup per name and failed probe.

@@ -1,0 +1,54 @@
+// Learns how long a distant receiver needs to answer a handshake.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "handshake/handshake_packet.hpp"
+
+namespace pullwire {
+
+/// Only an answer raises the timeout, so a dead receiver delays a failover only by the configured
+/// one.
+class ResponseTimeout {
+ public:
+  /// Returns the lower bound on `Attachment::response_timeout`.
+  Duration get_minimum() const { return minimum_; }
+
+  void set_round_trip_time(Duration round_trip_time) {
+    minimum_ = std::min(round_trip_time * 3 / 2, kMaxTimeout);
+    expired_handshakes_.clear();
+  }
+  void add_expired_handshake(Instant start_time, std::optional<std::uint64_t> client_id) {
+    minimum_ = {};
+    std::erase_if(expired_handshakes_, [&](const ExpiredHandshake& handshake) {
+      return handshake.start_time + kMaxTimeout < start_time;
+    });
+    expired_handshakes_.push_back({start_time, client_id});
+  }
+  /// Returns whether the handshake packet `datagram` answers an expired handshake.
+  bool handle_late_answer(Instant now, const Datagram& datagram) {
+    const auto packet = parse_handshake_packet(datagram.bytes);
+    const auto found = packet ? std::ranges::find(expired_handshakes_, packet->client_id,
+                                                  &ExpiredHandshake::client_id)
+                              : expired_handshakes_.end();
+    if (found == expired_handshakes_.end()) {
+      return false;
+    }
+    set_round_trip_time(now - found->start_time);
+    return true;
+  }
+
+ private:
+  static constexpr Duration kMaxTimeout = 15s;
+
+  struct ExpiredHandshake {
+    Instant start_time;
+    std::optional<std::uint64_t> client_id;
+  };
+
+  Duration minimum_{};
+  std::vector<ExpiredHandshake> expired_handshakes_;
+};
+
+}  // namespace pullwire

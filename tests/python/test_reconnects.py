@@ -1,0 +1,96 @@
+"""Receivers that are distant, have moved, or have lost their store."""
+
+import select
+import socket
+import time
+from collections import deque
+from ipaddress import IPv4Address
+from unittest import mock
+
+import pullwire
+from command_case import BIN_DIRECTORY, wait_until
+from endpoint_case import EndpointCase
+from pullwire import EventKind
+from test_receipt_store import DictionaryStore
+
+
+def consume_messages(receiver: pullwire.Receiver) -> list[int]:
+    messages = receiver.receive_batch(0.01)
+    tags = [message.tag for message in messages]
+    for message in messages:
+        message.consume()
+    return tags
+
+
+class ReconnectTest(EndpointCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.host = self.address.split(":")[0]
+
+    def test_primary_address_is_resolved_again(self) -> None:
+        hosts = self.write_file("hosts", f"{self.host:15} primary.test\n".encode())
+        self.write_file("nsswitch.conf", b"hosts: files\n")
+        script = (
+            'for name in hosts nsswitch.conf; do mount --bind $name /etc/$name; done; exec "$@"'
+        )
+        store = DictionaryStore()
+        standby = self.open_receiver(receipts=store)
+        gateway = self.start_program(
+            *("unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"),
+            *(BIN_DIRECTORY / "durable_gateway", *self.list_pem_files("gw1")),
+            *("outbox", "100000", "10", "agg", "primary.test:7502", "agg", self.address),
+        )
+        gateway.wait_for_output(lambda: max(consume_messages(standby), default=0) > 30)
+        # Like `self.host`, this address depends on the process ID.
+        new_host = str(IPv4Address(self.host) - 2**22)
+        with hosts.open("r+") as file:
+            file.write(f"{new_host:15}")
+        self.address = f"{new_host}:7502"
+        primary = self.open_receiver(receipts=store)
+
+        def has_returned() -> bool:
+            consume_messages(standby)
+            return bool(consume_messages(primary))
+
+        wait_until(has_returned)
+
+    def test_receiver_without_its_store_detaches_a_sender_with_one_address(self) -> None:
+        store = DictionaryStore()
+        receiver, sender = self.open_receiver(receipts=store), self.open_sender()
+        connection = sender.connect("agg", [self.address])
+        self.wait_for_event(sender, EventKind.CONNECTED)
+        with mock.patch.object(store, "begin_transaction", side_effect=OSError("injected")):
+            event = self.wait_for_event(sender, EventKind.DISCONNECTED)
+        self.assertIn("cannot reach its receipt store", str(event.error))
+        connection.send(b"x", tag=1)
+        self.assertEqual(wait_until(lambda: consume_messages(receiver)), [1])
+
+    def test_long_round_trip_connects(self) -> None:
+        one_way_delay = 2.3
+        self.open_receiver()
+        relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        relay.bind((self.host, 7501))
+        sender = self.open_sender(udp_only=True)
+        sender.connect("agg", [f"{self.host}:7501"])
+        # Like a NAT, the relay has one upstream socket for each source address.
+        upstreams: dict[tuple[str, int], socket.socket] = {}
+        sources: dict[socket.socket, tuple[str, int]] = {}
+        queue: deque[tuple[float, socket.socket, bytes, tuple[str, int]]] = deque()
+
+        def forward_and_check() -> bool:
+            while readable := select.select([relay, *sources], [], [], 0)[0]:
+                datagram, source = readable[0].recvfrom(65536)
+                due_time = time.monotonic() + one_way_delay
+                if readable[0] is not relay:
+                    queue.append((due_time, relay, datagram, sources[readable[0]]))
+                    continue
+                if source not in upstreams:
+                    upstreams[source] = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+                    sources[upstreams[source]] = source
+                queue.append((due_time, upstreams[source], datagram, (self.host, 7500)))
+            while queue and queue[0][0] <= time.monotonic():
+                _, output, datagram, destination = queue.popleft()
+                output.sendto(datagram, destination)
+            return any(event.kind is EventKind.CONNECTED for event in sender.poll_events())
+
+        wait_until(forward_and_check)

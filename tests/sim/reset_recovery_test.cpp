@@ -1,0 +1,62 @@
+// When resets end a session, and how soon its messages get through afterwards.
+#include "lab/sim/fault_simulation.hpp"
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+using ResetRecoveryTest = WorldTest;
+
+TEST(ResetSeedTest, SlowMessageOutlastsTheResetsOfAnotherHost) {
+  EXPECT_EQ(simulate_faults(604814).violation, std::nullopt);
+}
+
+TEST_F(ResetRecoveryTest, ResetsFromAnotherHostDoNotRestartASlowMessage) {
+  lab::PathSpec path = make_path(8ms, 6);
+  path.loss = 0.1;
+  add_gateways(1, {path});
+  config_.scenario.aggregators.standby = true;
+  config_.deployment.hides_standbys = true;
+  config_.deployment.standing_credit = 0;
+  config_.receipt_mode = ReceiptMode::transaction;
+  start_world();
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    ReceiverHost& host = receiver.get_host();
+    const std::string name = make_sender_name(0);
+    host.access_shard(name).set_sender_policy(host.read_clock(), name, {.rate_cap = 8000});
+  }
+  send_messages(0, 1, 1_MiB);
+  world_->run_for(200s);
+  EXPECT_EQ(count_delivered(), 1U);
+  expect_no_reconnect();
+}
+
+TEST_F(ResetRecoveryTest, RestartedReceiverWithANewStoreCostsOnlyTheLease) {
+  constexpr Duration kRoundTripTime = 20ms;
+  constexpr Duration kQuietTime = kFailoverQuietTime + kSingleAddressLeaseMargin;
+  add_gateways(1, {make_path(kRoundTripTime, 100), make_path(2 * kRoundTripTime, 100)});
+  start_world();
+  world_->kill_receiver(0);
+  world_->start_receiver(0);
+  send_messages(0, 1, 100);
+  const Duration start_time = get_elapsed();
+  const auto measure_time_until = [&](const auto& condition) {
+    while (!condition() && get_elapsed() < start_time + 10s) {
+      world_->run_for(1ms);
+    }
+    return get_elapsed() - start_time;
+  };
+  const Duration reset_time = measure_time_until(
+      [&] { return get_sender().get_event_count(EventKind::disconnected) != 0; });
+  // The first valid packet shows that the sender has finished its handshake.
+  const Duration session_time =
+      measure_time_until([&] { return get_statistics().packets_received != 0; });
+  expect_all_delivered_once(kQuietTime + 1s);
+  const Duration lease_wait = reset_time + kQuietTime - session_time;
+  EXPECT_GT(session_time, reset_time + kRoundTripTime);
+  EXPECT_GT(get_max_latency(), reset_time + kQuietTime);
+  EXPECT_LT(get_max_latency() - lease_wait, 12 * kRoundTripTime);
+}
+
+}  // namespace
+}  // namespace pullwire::sim
