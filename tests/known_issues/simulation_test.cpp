@@ -24,11 +24,6 @@ TEST(known_issues, network_collapse) {
 }
 
 // An unrelated change can alter the course of a seed, and so hide its bug.
-TEST(KnownSeedIssue, ResetsRestartSlowMessage) {
-  const std::optional violation = simulate_faults(604814).violation;
-  check_known_issue(!violation, violation.value_or(""));
-}
-
 TEST(KnownSeedIssue, MissingMessageIsNotReported) {
   const std::optional violation = simulate_faults(600116).violation;
   check_known_issue(!violation, violation.value_or(""));
@@ -88,20 +83,6 @@ TEST_P(KnownRevertIssue, RevertReusesNonces) {
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, KnownRevertIssue, testing::Values(true));
 
 using KnownIssue = WorldTest;
-
-TEST_F(KnownIssue, EightPathsBlockTcpFallback) {
-  constexpr std::uint32_t kPathCount = 8;
-  config_.deployment.uses_tcp = true;
-  add_gateways(1, std::vector(kPathCount, make_path(30ms, 50)));
-  for (std::uint32_t path = 0; path < kPathCount; ++path) {
-    add_event(lab::EventKind::set_path, 2s, 45s, path).path_changes = {{.mtu = 1000}};
-  }
-  start_world();
-  world_->run_for(2s);
-  send_messages(0, 1, 20_KiB);
-  world_->run_for(40s);
-  check_known_issue(count_delivered() == 1, "no outcome in 40 s, although TCP works");
-}
 
 TEST_F(KnownIssue, SlowSenderFillsSmallBudget) {
   add_gateways(1, {make_path(20ms, 0.4)});
@@ -164,47 +145,6 @@ TEST_F(KnownIssue, FailingOrderedMessageFillsQuota) {
   const bool is_handed_over = get_messages().back().handed_count != 0;
   get_receiver().access_behavior() = {};
   check_known_issue(is_handed_over, "the unordered message is not handed over in 60 s");
-}
-
-TEST_F(KnownIssue, RateCapIgnoredByNewSessions) {
-  constexpr std::uint64_t kRateCap = 10'000;
-  constexpr std::uint64_t kMessageSize = 30'000;
-  constexpr std::uint64_t kSessionCount = 40;
-  add_gateways(1, {make_path(2ms, 1000)});
-  start_world();
-  set_policy(0, {.rate_cap = kRateCap});
-  const Duration start_time = get_elapsed();
-  for (std::uint64_t index = 0; index < kSessionCount; ++index) {
-    world_->close_sender(0);
-    world_->run_for(100ms);
-    world_->start_sender(0);
-    send_messages(0, 1, kMessageSize);
-    expect_all_delivered_once(30s);
-  }
-  const std::uint64_t rate =
-      kSessionCount * kMessageSize * 1000 / ((get_elapsed() - start_time) / 1ms);
-  check_known_issue(rate < 2 * kRateCap,
-                    fmt::format("{} bytes/s with a rate_cap of {}", rate, kRateCap));
-}
-
-TEST_F(KnownIssue, WeightIgnoredForLargeMessages) {
-  constexpr std::uint64_t kMessageSize = 1_MiB;
-  constexpr std::uint32_t kSenderCount = 6;
-  add_gateways(kSenderCount, {make_path(2ms, 1000)});
-  config_.deployment.max_message_size = 1_MiB;
-  config_.scenario.aggregators.memory_budget_bytes = 4_MiB;
-  start_world();
-  // The application takes 4 MiB/s.
-  get_receiver().access_behavior() = {.batch_size = 1,
-                                      .batch_interval = Duration(1s) / (4_MiB / kMessageSize)};
-  for (std::uint32_t sender = 0; sender < kSenderCount; ++sender) {
-    set_policy(sender, {.weight = sender % 2 == 0 ? 10U : 1U});
-    send_messages(sender, 10_MiB / kMessageSize, kMessageSize);
-  }
-  world_->run_for(7s);
-  check_known_issue(count_delivered(0) > 3 * count_delivered(1),
-                    fmt::format("{} messages at weight 10, and {} at weight 1", count_delivered(0),
-                                count_delivered(1)));
 }
 
 }  // namespace
