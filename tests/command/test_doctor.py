@@ -35,3 +35,11 @@ class DoctorTest(CommandCase):
             self.write_file("both.toml", text.encode())
             result = self.run_command("doctor", "--config=both.toml", status=1)
             self.assertIn(expected_text, result.stdout)
+
+    def test_send_table_does_not_get_the_credentials_of_the_receive_table(self) -> None:
+        self.start_receiver("--directory=inbox")
+        text = f'[send]\nto = ["{self.address}"]\nreceiver_name = "agg"\n'
+        self.write_file("both.toml", f'{text}[receive]\ncredentials = "pki/agg"\n'.encode())
+        output = self.run_command("doctor", "--config=both.toml").stdout
+        self.assertRegex(output, r"warning +credentials +none given.*\n.*\[send\]")
+        self.assertNotIn("answered", output)

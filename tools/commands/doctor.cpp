@@ -24,6 +24,10 @@ class DoctorCommand final : public Command {
 
   int run(const Output& output) override {
     output_ = &output;
+    if (configured_keys.contains("send")) {
+      // `send` does not use the keys of [receive].
+      endpoint_ = dynamic_cast<DoctorCommand&>(*parse_without_table("receive")).endpoint_;
+    }
     const bool is_sender = !sender_.connection.addresses.empty();
     std::vector<ReceiverAddress> receivers = sender_.connection.standbys;
     if (is_sender) {
@@ -37,12 +41,7 @@ class DoctorCommand final : public Command {
     for (const std::string& address : receiver_.listen) {
       run_check("listen", [&] { return check_listen_address(address); });
     }
-    if (endpoint_.has_credentials()) {
-      check_credentials();
-    } else {
-      print_finding({Severity::warning, "credentials", "none given, so no handshake is tried",
-                     "pass --config or --credentials"});
-    }
+    check_credentials();
     std::set<UniqueId> primary_store_ids;
     for (const ReceiverAddress& receiver : receivers) {
       std::set<UniqueId> store_ids;
@@ -69,26 +68,30 @@ class DoctorCommand final : public Command {
       check_endpoint(endpoint_, is_receiver);
       return;
     }
-    // The keys of [send] take precedence in `endpoint_`, but `receive` does not use them.
+    const auto sender_command = parse_without_table("receive");
     const auto command = parse_without_table("send");
     const EndpointSettings& receiver_endpoint = dynamic_cast<DoctorCommand&>(*command).endpoint_;
     const bool has_same_files = std::ranges::all_of(
         std::array{"credentials", "certificate", "private_key", "authority", "revocation_list"},
         [&](const char* key) {
-          return options.find_option(key)->values == command->options.find_option(key)->values;
+          return sender_command->options.find_option(key)->values ==
+                 command->options.find_option(key)->values;
         });
     if (!has_same_files) {
       check_endpoint(endpoint_, false);
     }
-    if (receiver_endpoint.has_credentials()) {
-      check_endpoint(receiver_endpoint, true);
-    } else {
-      print_finding({Severity::warning, "credentials", "none given for the receiver",
-                     "set credentials in [receive]"});
-    }
+    check_endpoint(receiver_endpoint, true);
   }
 
   void check_endpoint(const EndpointSettings& endpoint, bool is_receiver) {
+    if (!endpoint.has_credentials()) {
+      print_finding(
+          {Severity::warning, "credentials",
+           is_receiver ? "none given for the receiver" : "none given, so no handshake is tried",
+           fmt::format("pass --credentials, or --config with credentials in [{}]",
+                       is_receiver ? "receive" : "send")});
+      return;
+    }
     const bool is_usable =
         run_check("credentials", [&] { return check_certificates(endpoint.resolve_files()); });
     if (is_usable && is_receiver) {
