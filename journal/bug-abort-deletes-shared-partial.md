@@ -14,6 +14,9 @@ is handled as before.
 
 **Tests:** In `tests/command/test_partial_files.py`: `test_run_that_stops_leaves_the_file_to_a_slower_run`.
 
-**Cost and limits:** After a kill and an interrupted rerun, the partial file stays for 30 s, or for `--partial-timeout`
-if the receiver restarts meanwhile. A run whose parts are over 30 s apart can still lose an attempt. A receiver of the
-previous release ignores the offset.
+**Second fix:** A run whose parts were over 30 s apart still lost an attempt, and so did any silent run when an outbox
+aborted an earlier run's attempt. That abort now names the earlier run's stream, and the 30 s apply only on a full disk.
+The tests are in `tests/command/test_aborts.py`.
+
+**Cost and limits:** A killed run cannot be told from a paused one, so after a kill and an interrupted rerun the partial
+file stays for `--partial-timeout`, as after the kill alone. A receiver that restarts forgets who wrote a file.

@@ -14,5 +14,10 @@ be `unknown` without ever having been sent, and a rerun to `receive` then delive
 
 **Tests:** In `tests/command/test_outcomes.py`: `test_file_in_the_outbox_that_ends_as_unknown_is_not_sent_again`.
 
-**Cost and limits:** Such a file needs another run. `--watch` prints `unknown` and tries it again later. An aggregator
-that reads the file header must recognize a repeat by its transfer identifier, as `receive` does.
+**Second fix:** Every other attempt after an `unknown` has the must-understand header `pullwire-repeat`, unless `receive`
+itself gave that answer. `receive` flags the file. Another aggregator's library rejects it unseen, and `send` prints
+`unknown`. The tests are `test_unknown_file_reaches_no_aggregator_that_cannot_flag_it` and
+`test_unknown_file_reaches_receive_with_a_flag`.
+
+**Cost and limits:** Such a file needs another run, or a restart of `--watch`, also with an earlier `receive`. That run is a
+resubmission, which an aggregator recognizes by its tag or transfer identifier.

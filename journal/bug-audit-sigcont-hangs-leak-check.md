@@ -3,7 +3,7 @@
 **Found by:** A run of the whole suite under AddressSanitizer, at a high load.
 
 **Symptom:** `test_directory_and_program_under_random_faults` failed once with "no progress". A batch-mode `send` printed
-nothing after a run that had succeeded. The logs were lost, so the cause below matches that failure and is not proven to be it.
+nothing after a run that had succeeded. A loop of that seed repeated it, with the hung process still traced.
 
 **Cause:** The harness sent SIGCONT at the end of every pause and of every full disk. SIGCONT discards pending stop
 signals, also those with which LeakSanitizer attaches to threads at exit. Its tracer then waits for ever, after the

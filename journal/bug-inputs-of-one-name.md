@@ -15,3 +15,7 @@ content with 1003. Refusing it at the sender would also have refused runs to a p
 
 **Cost and limits:** A receiver of the previous release rejects the later input for its unknown header. A later run may
 replace the file, as `--overwrite` asks.
+
+**From an outbox,** both inputs were still removed if their messages lacked that header, because an earlier release or two
+runs had stored them. With `--remove`, such inputs are no longer adopted: they are sent again, which `receive` flags. The
+test is `test_inputs_of_one_name_that_earlier_runs_have_stored_are_not_both_removed`.

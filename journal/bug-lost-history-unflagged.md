@@ -15,6 +15,21 @@ header is flagged for 90 days.
 **Tests:** In `tests/command/test_program_runs.py`: `test_file_older_than_a_replaced_history_is_flagged`,
 `test_file_older_than_a_history_in_memory_is_flagged`, `test_history_and_transfer_of_the_previous_release_continue`.
 
-**Cost and limits:** Without `--directory`, the first hand-over of a file that is older than the process is flagged.
-Still unflagged: a raw file, or one from an older sender, after a restart without `--directory`; a repeat after the
-whole directory was deleted while `receive` was stopped; and one after an older `files.db` was restored.
+**Second fix:** Repeats stayed unflagged after the directory was deleted, after `files.db` was restored, for raw files, and
+when a message from a clock that is ahead had waited. One rule covers them: a file is flagged unless the history is known
+to be complete since the file was made.
+
+- Every new history starts with a gap. A first start and a start after the directory was deleted see the same empty disk and
+  the same messages, so both must flag.
+- A restore starts a gap. It shows as another incarnation of the receipt store, as a commit count below that in
+  `files.db-commits`, as times that were set on that file, or as a database that is newer than its log.
+- A raw file has `pullwire-source` too, if its message has room. A file without it counts as old.
+- The sender's clock offset is bounded once per stream, with the age of its oldest unconfirmed message.
+
+The tests are in `tests/command/test_history.py`. Three in `test_program_runs.py` expected no flag for a file that was older
+than the first start, and now create it afterwards.
+
+**Cost and limits:** A file that is older than a receiver's first start is flagged, and so is every file of an earlier `send`
+for 90 days after a gap. Each commit writes one more page and 8 bytes. A file system that is rolled back to a snapshot has
+exactly the state of a receiver that was stopped at that time, and a plain `send` keeps no state, so neither end can tell;
+only flagging every waiting file at every restart would cover it.

@@ -10,7 +10,8 @@ file twice.
 **Fix:** The lock file also has the boot id and the start time of the process, so that it is recognized without the
 lock, and a reused process id is not.
 
-**Tests:** In `tests/command/test_program_runs.py`: `test_repeat_waits_for_a_program_that_closes_its_descriptors`.
+**Tests:** In `tests/command/test_program_runs.py`: `test_repeat_waits_for_a_program_that_closes_its_descriptors`,
+`test_process_that_has_reused_the_id_of_a_program_delays_no_file`.
 
 **Cost and limits:** Only the lock protects a program whose receiver is killed between its start and that record, or one
 that /proc hides.

@@ -15,5 +15,11 @@ unlinked.
 **Tests:** In `tests/command/test_only_copy.py`: `test_next_version_of_a_long_name_is_not_removed`,
 `test_kill_during_the_removal_of_a_long_name_leaves_nothing_hidden`.
 
-**Cost and limits:** If a full disk refuses the rename itself, the real path is still checked and unlinked, because
-nothing else can free space. A long name waits for room for its staging directory.
+**On a full disk** the real path was at first still checked and unlinked, so the loss remained. Every call that frees a
+directory entry destroys whatever that name has at the moment, so no removal is safe without a name that no producer uses.
+The file now stays, and is tried again after another removal has succeeded, or with `--watch` at intervals. The tests are
+`test_removal_on_a_full_disk_does_not_unlink_the_name_that_a_producer_uses` and
+`test_file_is_removed_from_a_full_disk_once_another_has_made_room`. They replace
+`test_file_is_removed_from_a_disk_without_room_for_another_name`, which demanded the unsafe unlink.
+
+**Cost and limits:** If the disk refuses every rename, delivered files stay until something else frees a block.

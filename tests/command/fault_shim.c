@@ -4,7 +4,9 @@
 // every call. ACTION is an errno value, "kill", "stop" or "block" (before the call), "kill_after",
 // or "print", which writes FUNCTION and the path of its first argument, a descriptor, to standard
 // output. The rule "statx:0:remap" shows other inode numbers and whole seconds, as sshfs does.
-// The FUNCTION "end_of_file" is a read at the end of a file whose mode has the sticky bit.
+// The rule "clock:SECONDS:ahead" adds SECONDS to the real-time clock and to the times of `statx`.
+// The FUNCTION "end_of_file" is a read at the end of a file whose mode has the sticky bit,
+// and "staging_directory" is the creation of such a directory by `send --remove`.
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -19,6 +21,8 @@
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { max_rule_count = 8, max_name_size = 32 };
@@ -124,12 +128,36 @@ int renameat2(int source_directory, const char* source, int target_directory, co
                source, target_directory, target, flags);
 }
 
+int mkdirat(int directory, const char* path, mode_t mode) {
+  FORWARD_CALL(mkdirat,
+               strstr(path, ".pullwire-removing-") == path ? "staging_directory" : "mkdirat",
+               directory, directory, path, mode);
+}
+
 int unlink(const char* path) {
   FORWARD_CALL(unlink, "unlink", -1, path);
 }
 
 int unlinkat(int directory, const char* path, int flags) {
   FORWARD_CALL(unlinkat, "unlinkat", directory, directory, path, flags);
+}
+
+static int get_clock_offset(void) {
+  for (const struct Rule* rule = rules; rule < rules + max_rule_count; ++rule) {
+    // A sanitizer reads the clock before its `strcmp` works, and before any rule is parsed.
+    if (rule->function[0] != '\0' && strcmp(rule->function, "clock") == 0) {
+      return rule->call_number;
+    }
+  }
+  return 0;
+}
+
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = (int)syscall(SYS_clock_gettime, clock, time);
+  if (result == 0 && clock == CLOCK_REALTIME) {
+    time->tv_sec += get_clock_offset();
+  }
+  return result;
 }
 
 int statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) {
@@ -141,6 +169,11 @@ int statx(int directory, const char* path, int flags, unsigned mask, struct stat
       status->stx_mtime.tv_nsec = 0;
       status->stx_mask &= ~STATX_BTIME;
     }
+  }
+  if (result == 0) {
+    status->stx_mtime.tv_sec += get_clock_offset();
+    status->stx_ctime.tv_sec += get_clock_offset();
+    status->stx_btime.tv_sec += get_clock_offset();
   }
   return result;
 }

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from command_case import TIMEOUT, inject_faults, parse_records, read_tree, wait_until
+from test_removal import is_stopped
 from transfer_case import (
     MIB,
     WAIT_FOR_READY,
@@ -42,6 +43,14 @@ class OverwriteTest(TransferCase):
         south = self.write_file("south/x", b"south")
         outcomes = list_outcomes(self.send_files("--remove", "north", "south", status=1))
         self.assertEqual(outcomes, [("north/x", "delivered"), ("south/x", "rejected")])
+        self.assertEqual((read_tree(self.inbox), south.exists()), ({"x": b"north"}, True))
+
+    def test_inputs_of_one_name_that_earlier_runs_have_stored_are_not_both_removed(self) -> None:
+        self.fill_outbox(1, self.write_file("north/x", b"north"))
+        south = self.write_file("south/x", b"south")
+        self.fill_outbox(2, south)
+        self.start_receiver("--directory=inbox", "--overwrite")
+        self.send_files("--remove", "--outbox=out", "north", "south", status=1)
         self.assertEqual((read_tree(self.inbox), south.exists()), ({"x": b"north"}, True))
 
     def test_watched_input_waits_until_another_of_the_same_name_is_taken(self) -> None:
@@ -170,13 +179,25 @@ class SourceTest(TransferCase):
                 self.assertEqual(os.listdir(path.parent), [])
                 self.assertEqual(read_tree(self.inbox), {LONG_NAME: content})
 
-    def test_file_is_removed_from_a_disk_without_room_for_another_name(self) -> None:
+    def test_removal_on_a_full_disk_does_not_unlink_the_name_that_a_producer_uses(self) -> None:
         self.start_receiver("--directory=inbox")
-        path = self.write_file("x", b"x")
-        sender = self.start_sender(
-            "x", "--remove", prefix=inject_faults(f"renameat2:0:{errno.ENOSPC}")
-        )
-        self.assertEqual((sender.wait_for_exit(), path.exists()), (0, False))
+        path = self.write_file("x", b"old")
+        prefix = inject_faults(f"renameat2:0:{errno.ENOSPC}", "unlinkat:1:stop")
+        sender = self.start_sender("x", "--remove", prefix=prefix)
+        wait_until(lambda: sender.child.poll() is not None or is_stopped(sender))
+        self.write_file("new", b"new").rename(path)
+        sender.child.send_signal(signal.SIGCONT)
+        self.assertEqual((sender.wait_for_exit(), path.read_bytes()), (1, b"new"))
+        self.assertIn("not removing x: rename: No space", sender.read_errors())
+
+    def test_file_is_removed_from_a_full_disk_once_another_has_made_room(self) -> None:
+        receiver = self.start_receiver("--directory=inbox")
+        for name in "ab":
+            self.write_file(f"source/{name}", b"x")
+        prefix = inject_faults(f"renameat2:1:{errno.ENOSPC}")
+        self.assertEqual(self.start_sender("source", "--remove", prefix=prefix).wait_for_exit(), 0)
+        self.assertEqual(os.listdir(self.directory / "source"), [])
+        self.assertEqual((receiver.stop(), len(receiver.find_records("file"))), (0, 2))
 
     def test_file_that_was_changed_through_a_mapping_is_not_removed(self) -> None:
         self.start_script(f"touch started; {WAIT_FOR_READY}; cat >> taken")

@@ -68,6 +68,40 @@ class OutboxOutcomeTest(TransferCase):
         self.send_files("x", "--outbox=out", "--header=ledger=live")
         self.assertEqual(self.read_lines("runs")[::2], ["test x", "live x"])
 
+    def test_stored_outcome_counts_only_for_the_same_options(self) -> None:
+        self.start_script("echo $PULLWIRE_HEADER_LEDGER >> runs")
+        arguments = [self.write_file("x", b"x"), "--outbox=out"]
+        for options, expected_runs in (
+            (["--header=ledger=live"], ["test", "live"]),
+            (["--header=ledger=test"], ["test"]),
+            (["--header=ledger=test", "--raw"], ["test", "test"]),
+            ([], ["test", ""]),
+        ):
+            self.write_file("runs", b"")
+            sender = self.start_with_full_stdout(
+                "send", *self.list_sender_options(), *arguments, "--header=ledger=test"
+            )
+            wait_until(lambda: self.read_lines("runs") and not self.count_pending_messages())
+            sender.kill()
+            sender.wait()
+            self.send_files(*arguments, *options)
+            self.assertEqual(self.read_lines("runs"), expected_runs)
+        self.assertLessEqual(len(list(self.directory.glob("out/options-*"))), 2)
+
+    def test_unknown_file_reaches_no_aggregator_that_cannot_flag_it(self) -> None:
+        arguments = self.store_unknown_file()
+        program = [BIN_DIRECTORY / "reject_messages", *self.list_pem_files("agg")]
+        self.start_program(*program, self.address, "0")
+        [record, _] = self.send_files(*arguments, status=1)
+        self.assertEqual(record["outcome"], "unknown")
+        self.assertIn("pullwire-repeat", record["reason"])
+
+    def test_unknown_file_reaches_receive_with_a_flag(self) -> None:
+        arguments = self.store_unknown_file()
+        self.start_script("echo $PULLWIRE_REDELIVERED >> flags", "--directory=inbox")
+        self.send_files(*arguments)
+        self.assertEqual(self.read_lines("flags"), ["1"])
+
     def test_expiry_of_an_earlier_run_does_not_fail_this_one(self) -> None:
         self.fill_outbox(1, self.write_file("x", b"x"), "--expire-after=1s")
         time.sleep(1)
@@ -75,14 +109,19 @@ class OutboxOutcomeTest(TransferCase):
         self.send_files("x", "--outbox=out")
         self.assertEqual(read_tree(self.inbox), {"x": b"x"})
 
-    def test_file_in_the_outbox_that_ends_as_unknown_is_not_sent_again(self) -> None:
-        arguments = [self.write_file("x", b"x"), "--raw", "--outbox=out"]
+    def store_unknown_file(self, *options: str) -> list[str]:
+        """Returns the arguments of a run that adopts the file."""
+        arguments = [str(self.write_file("x", b"x")), *options, "--outbox=out"]
         receiver = self.start_script("kill -9 $PPID", "--directory=inbox")
         sender = self.start_sender(*arguments)
         receiver.child.wait(TIMEOUT)
         sender.kill()
         # This run cancels the message, whose outcome only the receiver can decide.
         self.send_files(*arguments, "--expire-after=1ms", "--timeout=1s", status=1)
+        return arguments
+
+    def test_file_in_the_outbox_that_ends_as_unknown_is_not_sent_again(self) -> None:
+        arguments = self.store_unknown_file("--raw")
         self.start_script("echo run >> runs", "--directory=inbox")
         self.assertEqual(self.send_files(*arguments, status=1)[0]["outcome"], "unknown")
         self.assertEqual(self.read_lines("runs"), [])

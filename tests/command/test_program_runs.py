@@ -3,8 +3,10 @@
 import os
 import select
 import shutil
+import struct
 import subprocess
 import sys
+from pathlib import Path
 
 from command_case import COMMAND, TIMEOUT, read_tree, wait_until
 from transfer_case import MIB, WAIT_FOR_READY, TransferCase
@@ -22,9 +24,8 @@ class FlagTest(TransferCase):
         self.assertEqual(flags, [False, True] * 50)
 
     def test_file_older_than_a_replaced_history_is_flagged(self) -> None:
-        self.write_file("x", b"x")
         receiver = self.start_script(LOG_FLAG, "--directory=inbox")
-        self.send_files("x")
+        self.send_files(self.write_file("x", b"x"))
         self.send_files("x", "--raw")
         receiver.stop()
         shutil.rmtree(self.directory / "inbox/.receipts")
@@ -36,6 +37,7 @@ class FlagTest(TransferCase):
         self.assertEqual("".join(self.read_lines("flags")), "001100")
 
     def test_repeat_is_flagged_after_a_deleted_history_without_a_directory(self) -> None:
+        self.start_script(LOG_FLAG, "--receipts=receipts").stop()
         self.write_file("x", b"x")
         for _ in range(2):
             receiver = self.start_script(LOG_FLAG, "--receipts=receipts")
@@ -104,6 +106,27 @@ class ProgramRunTest(TransferCase):
         wrapper = f"{sys.executable} wrapper.py"
         self.check_repeat_waits_for_the_first_run("--directory=inbox", wrapper=wrapper)
 
+    def test_process_that_has_reused_the_id_of_a_program_delays_no_file(self) -> None:
+        receiver = self.start_script("true", "--directory=inbox")
+        self.send_files("-")
+        receiver.stop()
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        start_time = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
+
+        def record_process(identity: str) -> None:
+            self.write_file("record", struct.pack("i", os.getpid()) + identity.encode()).rename(
+                self.directory / "inbox/.locks/gw1"
+            )
+
+        record_process(f"{boot_id} {start_time}")
+        receiver = self.start_script("true", "--directory=inbox")
+        sender = self.start_sender(self.write_file("x", b"x"))
+        receiver.wait_for_error("still running")
+        record_process(f"{boot_id} {start_time - 1}")
+        self.assertEqual(sender.wait_for_exit(), 0)
+        record_process(f"earlier-boot {start_time}")
+        self.send_files("-")
+
     def test_background_process_of_the_program_delays_no_file(self) -> None:
         self.start_script(f"({WAIT_FOR_READY}) &", "--directory=inbox")
         self.send_files(self.write_file("a", b"a"), self.write_file("b", b"b"), "--timeout=30s")
@@ -133,6 +156,8 @@ class ProgramRunTest(TransferCase):
     def test_exit_status_zero_confirms_although_standard_output_fails(self) -> None:
         with open("/dev/full", "wb") as log:
             self.start_with_stdout(log, f"{LOG_FLAG}; echo imported; exit 0")
+        # A file that is older than the history would be flagged.
+        wait_until((self.directory / "inbox/.receipts/files.db-commits").exists)
         self.send_files(self.write_file("x", b"x"), "--timeout=30s")
         self.assertEqual(self.read_lines("flags"), ["0"])
 
@@ -140,15 +165,27 @@ class ProgramRunTest(TransferCase):
         receiver = self.start_with_stdout(subprocess.PIPE, "touch started; cat")
         sender = self.start_sender(self.write_file("x", bytes(3 * MIB)))
         wait_until((self.directory / "started").exists)
-        # The first SIGTERM waits for the program, and the second ends the receiver.
-        wait_until(lambda: receiver.terminate() or receiver.poll() is not None)
-        self.assertNotEqual(receiver.returncode, 0)
+        receiver.terminate()
+        self.assertEqual(receiver.wait(TIMEOUT), 1)
+        self.start_script(LOG_FLAG, "--directory=inbox").wait_for_error("still running")
         receiver.stdout.close()
-        self.start_script(LOG_FLAG, "--directory=inbox")
         self.assertEqual((sender.wait_for_exit(), self.read_lines("flags")), (0, ["1"]))
 
+    def test_stop_waits_for_a_program_that_is_not_blocked(self) -> None:
+        receiver = self.start_with_stdout(subprocess.PIPE, "kill $PPID; sleep 7")
+        self.send_files("-")
+        self.assertEqual(receiver.wait(TIMEOUT), 0)
+
+    def test_full_standard_output_stops_no_silent_program_and_no_shutdown(self) -> None:
+        options = ["--credentials=pki/agg", f"--listen={self.address}", "--directory=inbox"]
+        receiver = self.start_with_full_stdout("receive", *options, "--", "true")
+        self.send_files(self.write_file("x", bytes(200_000)), "--timeout=30s")
+        receiver.terminate()
+        # Its own lines are lost.
+        self.assertEqual(receiver.wait(TIMEOUT), 1)
+
     def test_file_whose_output_has_no_reader_is_not_confirmed(self) -> None:
-        receiver = self.start_with_stdout(subprocess.PIPE, f"{LOG_FLAG}; exec cat")
+        receiver = self.start_with_stdout(subprocess.PIPE, f"{LOG_FLAG}; cat; exit $?")
         receiver.stdout.close()
         sender = self.start_sender(self.write_file("x", b"x"))
         wait_until(lambda: self.read_lines("flags")[1:] or sender.find_records("file"))

@@ -36,13 +36,6 @@ std::size_t compute_batch_size(std::uint32_t job_count) {
   return std::clamp<std::size_t>(limit.rlim_cur / 4 / job_count, 1, kMaxBatchSize);
 }
 
-bool has_receipt_store(const std::filesystem::path& directory) {
-  std::error_code error;
-  return std::ranges::any_of(
-      std::filesystem::directory_iterator(directory, error),
-      [](const auto& entry) { return entry.path().filename().native().starts_with("receipts."); });
-}
-
 class ReceiveCommand final : public Command {
  public:
   ReceiveCommand() {
@@ -92,7 +85,9 @@ class ReceiveCommand final : public Command {
     Output::start_writer_threads(true);
     check_options();
     credentials_ = endpoint_.load_credentials();
-    settings_.receiver.known_headers.emplace_back(kKeepExistingHeader);
+    for (const char* name : {kKeepExistingHeader, kProbeHeader, kRepeatHeader}) {
+      settings_.receiver.known_headers.emplace_back(name);
+    }
     std::optional<TemporarySpool> spool;
     if (directory_.empty()) {
       spool.emplace(std::filesystem::temp_directory_path(),
@@ -148,12 +143,12 @@ class ReceiveCommand final : public Command {
   bool run_receiver(const std::filesystem::path& root, Sink& sink, const Output& output) {
     open_or_create_directory(root);
     const std::filesystem::path receipts_directory = get_receipts_directory();
-    const bool has_predecessor = std::exchange(has_opened_history_, true) ||
-                                 has_received_files(root) || has_receipt_store(receipts_directory);
     auto receipts = receipts_directory.empty()
                         ? ReceiptStore::in_memory()
                         : get_value(ReceiptStore::in_directory(receipts_directory));
-    FileHistory history(receipts_directory, has_predecessor);
+    const std::uint64_t incarnation =
+        get_value(receipts->begin_transaction(TransactionKind::read))->get_incarnation();
+    FileHistory history(receipts_directory, incarnation);
     PartialFileWriters writers;
     MetricsServer metrics_port(metrics_);
     Receiver receiver =
@@ -165,8 +160,9 @@ class ReceiveCommand final : public Command {
         make_receiver_collector([&] { return receiver.get_statistics(true); }, metrics_.limits),
         output);
     print_addresses(receiver, credentials_, output);
-    const BatchContext context{root,  history, writers, sink, compute_batch_size(job_count_),
-                               output};
+    SenderClocks clocks(receiver);
+    const BatchContext context{
+        root, history, writers, clocks, sink, compute_batch_size(job_count_), output};
     serve_senders(receiver, context);
     if (is_stop_requested()) {
       check_status(receiver.close(drain_timeout_));
@@ -203,6 +199,16 @@ class ReceiveCommand final : public Command {
       handle_lost_receipts(receiver, context.output);
     }
     dispatcher.drain_queues(drain_timeout_);
+    if (!dispatcher.finish_batches()) {
+      context.output.print_diagnostic(
+          LogLevel::error,
+          "standard output is full, so the program is left running and its file is not confirmed");
+      dispatcher.release_queues();
+      static_cast<void>(receiver.close(kPollInterval));
+      Output::flush_streams();
+      // As after a kill, the program's lock must stay for the next receiver.
+      std::_Exit(kExitFailure);
+    }
   }
 
   void handle_lost_receipts(Receiver& receiver, const Output& output) {
@@ -266,7 +272,6 @@ class ReceiveCommand final : public Command {
   std::atomic<bool> overwrites_ = false;
   bool accepts_lost_receipts_ = false;
   bool sends_replies_ = false;
-  bool has_opened_history_ = false;
   std::atomic<Duration> partial_timeout_{std::chrono::days(7)};
   std::uint32_t job_count_ = 4;
   Duration drain_timeout_ = 5s;

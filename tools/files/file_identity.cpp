@@ -95,7 +95,7 @@ PartTag PartTag::from_part(const FilePart& part) {
 
 std::optional<PartTag> PartTag::parse_value(std::uint64_t value) {
   const PartTag tag(value);
-  const bool is_valid = value >> kMarkerShift == kMarker && tag.get_kind() <= Kind::abort;
+  const bool is_valid = value >> kMarkerShift == kMarker && tag.get_kind() <= Kind::probe;
   return is_valid ? std::optional(tag) : std::nullopt;
 }
 

@@ -30,14 +30,11 @@ struct FileVersion {
 UniqueId make_transfer_id(std::string_view name, const FileVersion& version);
 /// Whether the sender of `part` read the file with `version`, on this host or through NFS.
 bool is_source_file(const FilePart& part, const FileVersion& version);
-/// Other mounts have their own inode numbers. A receiver whose copy may be the source moves its
-/// modification time back by this much, and a sender that sees the change keeps the file.
-inline constexpr Duration kOwnCopyTimeShift = 2s;
 
 /// The tag of a message of `send`. An outbox keeps it even when the payload is gone.
 class PartTag {
  public:
-  enum class Kind : std::uint8_t { first, middle, last, whole, abort };
+  enum class Kind : std::uint8_t { first, middle, last, whole, abort, probe };
 
   /// `part.digest` must be set in a last part.
   static PartTag from_part(const FilePart& part);

@@ -61,7 +61,8 @@ struct FilePart {
   bool is_last = false;
   /// The sender has given up the file. Such a part has no data.
   bool is_abort = false;
-  /// Of the whole file. Set in the last part.
+  /// Of the whole file. Set in the last part. In the abort part for an earlier run's attempt, it
+  /// starts with that run's stream id.
   Digest digest{};
   std::string name;
   std::span<const std::byte> data;

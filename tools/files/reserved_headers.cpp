@@ -13,9 +13,8 @@ constexpr const char* kSourceHeader = "pullwire-source";
 }  // namespace
 
 Header make_source_header(const SourceAttributes& attributes) {
-  return {kSourceHeader, fmt::format("{:020} {:020} {:020} {:d}", attributes.modification_time,
-                                     attributes.version_time, attributes.send_time,
-                                     static_cast<int>(attributes.removal))};
+  return {kSourceHeader, fmt::format("{:020} {:020} {:020}", attributes.modification_time,
+                                     attributes.version_time, attributes.send_time)};
 }
 
 std::optional<SourceAttributes> parse_source_header(const std::vector<Header>& headers) {
@@ -25,20 +24,15 @@ std::optional<SourceAttributes> parse_source_header(const std::vector<Header>& h
   }
   SourceAttributes attributes;
   std::istringstream fields(header->value);
-  unsigned removal = 0;
-  fields >> attributes.modification_time >> attributes.version_time >> attributes.send_time >>
-      removal;
-  if (removal > static_cast<unsigned>(SourceRemoval::possible)) {
-    return std::nullopt;
-  }
-  attributes.removal = static_cast<SourceRemoval>(removal);
+  fields >> attributes.modification_time >> attributes.version_time >> attributes.send_time;
   const bool is_valid = fields && attributes.version_time >= 0 && attributes.send_time >= 0;
   return is_valid ? std::optional(attributes) : std::nullopt;
 }
 
 std::vector<Header> list_user_headers(std::vector<Header> headers) {
   std::erase_if(headers, [](const Header& header) {
-    return header.name == kSourceHeader || header.name == kKeepExistingHeader;
+    return header.name == kSourceHeader || header.name == kKeepExistingHeader ||
+           header.name == kProbeHeader || header.name == kRepeatHeader;
   });
   return headers;
 }

@@ -10,22 +10,21 @@ namespace pullwire::tool {
 /// The file must not replace a different one, even with --overwrite.
 inline constexpr const char* kKeepExistingHeader = "pullwire-keep-existing";
 
-/// Whether the sender deletes a file once it is delivered.
-enum class SourceRemoval : std::uint8_t {
-  never = 0,
-  requested = 1,
-  /// A later run with --remove can adopt the file from the outbox.
-  possible = 2,
-};
+/// An earlier attempt may have been taken. An application that cannot flag the file refuses it.
+inline constexpr const char* kRepeatHeader = "pullwire-repeat";
+/// Makes an abort part a probe. The value is the name of an entry that the sender has created
+/// beside the source; a receiver that has it beside its copy rejects the probe with `same_file`.
+inline constexpr const char* kProbeHeader = "pullwire-probe";
+/// The reply to a last part if the receiver has kept an existing file that may be the source.
+inline constexpr const char* kExistingCopyReply = "pullwire: an identical file has this name";
 
-/// What the last part of a file states about its source. Times are Unix nanoseconds.
+/// What the first and last parts of a file state about its source. Times are Unix nanoseconds.
 struct SourceAttributes {
   std::int64_t modification_time = 0;
   /// No run can have sent this version of the file earlier.
   std::int64_t version_time = 0;
   /// The sender's clock when it made the header.
   std::int64_t send_time = 0;
-  SourceRemoval removal = SourceRemoval::never;
 };
 
 /// The size of the result does not depend on `attributes`.

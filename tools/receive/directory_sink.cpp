@@ -42,21 +42,15 @@ void copy_content(const UniqueDescriptor& source, const UniqueDescriptor& target
   sync_file(target);
 }
 
-/// Whether a mount can show a file with `version` as the source of `part`, which is to be deleted.
-/// Such a mount keeps the modification time, but may lower its resolution.
-bool may_be_removed_source(const IncomingPart& part, const FileVersion& version) {
+/// Whether a mount can show a file with `version` as the source of `part`. Such a mount keeps the
+/// modification time, but may lower its resolution. A raw file gets a new name.
+bool may_be_mounted_source(const IncomingPart& part, const FileVersion& version) {
   static constexpr std::array<Duration, 7> kResolutions = {1ns, 100ns, 1us, 1ms, 10ms, 1s, 2s};
   const Duration time(version.modification_time);
-  return part.source && part.source->removal != SourceRemoval::never &&
-         std::ranges::any_of(kResolutions, [&](Duration resolution) {
+  return version.is_regular && part.transfer_id != UniqueId() &&
+         (!part.source || std::ranges::any_of(kResolutions, [&](Duration resolution) {
            return time - time % resolution == Duration(part.source->modification_time);
-         });
-}
-
-bool try_shift_modification_time(const UniqueDescriptor& file, const struct stat& status) {
-  std::array times = {status.st_atim, status.st_mtim};
-  times[1].tv_sec -= kOwnCopyTimeShift / 1s;
-  return futimens(file.get(), times.data()) == 0;
+         }));
 }
 
 /// The place of one file in the directory.
@@ -86,6 +80,9 @@ class Destination {
     if (is_source_file(file_.part, version)) {
       throw make_file_rejection(RejectionCode::same_file, "the source");
     }
+    if (may_be_mounted_source(file_.part, version)) {
+      file_.reply = kExistingCopyReply;
+    }
     return true;
   }
 
@@ -96,38 +93,13 @@ class Destination {
 
   bool may_be_source() const {
     const auto version = FileVersion::read_version(parent_.get(), name_);
-    return version && may_be_removed_source(file_.part, *version);
+    return version && may_be_mounted_source(file_.part, *version) &&
+           faccessat(parent_.get(), name_.c_str(), R_OK, AT_EACCESS) == 0;
   }
 
-  /// Moves the modification time of the existing file back by kOwnCopyTimeShift, which only its
-  /// owner may do. If that fails for a sender without --remove, throws `same_file`, which that
-  /// sender reports as delivered, and which keeps a later run from deleting the source.
-  bool try_shift_time() const {
-    const UniqueDescriptor existing = open_existing_file();
-    const bool is_shifted = try_shift_modification_time(existing, read_status(existing));
-    if (!is_shifted && file_.part.source && file_.part.source->removal == SourceRemoval::possible) {
-      throw make_file_rejection(RejectionCode::same_file, "the source");
-    }
-    return is_shifted;
-  }
-
-  /// Has the effect of `try_shift_time` on another user's file, whose content the partial file has.
-  void replace_with_shifted_copy() const {
-    const struct stat status = read_status(open_existing_file());
-    try {
-      publish_file(true);
-      const UniqueDescriptor copy = open_existing_file();
-      fchmod(copy.get(), (status.st_mode & ACCESSPERMS) | S_IRUSR);
-      if (try_shift_modification_time(copy, status)) {
-        return;
-      }
-    } catch (const std::system_error& error) {
-      if (error.code().value() != EPERM && error.code().value() != EACCES &&
-          error.code().value() != EROFS) {
-        throw;
-      }
-    }
-    throw make_file_rejection(RejectionCode::same_file, "the source");
+  bool has_probe_entry() const {
+    return static_cast<bool>(
+        open_if_exists(parent_.get(), file_.part.probe_name, O_PATH | O_NOFOLLOW));
   }
 
   /// Returns false if the name exists and `overwrites` is false.
@@ -194,9 +166,6 @@ class DirectorySink final : public Sink {
     const Destination destination(file);
     reject_permanent_errors([&] {
       if (destination.may_be_source() && destination.has_expected_content()) {
-        if (!destination.try_shift_time()) {
-          destination.replace_with_shifted_copy();
-        }
         return;
       }
       if (!destination.publish_file(overwrites_ && !file.part.keeps_existing &&
@@ -211,11 +180,12 @@ class DirectorySink final : public Sink {
   bool has_file(const IncomingFile& file) override {
     const Destination destination(file);
     bool has_content = false;
-    reject_permanent_errors([&] {
-      has_content = destination.has_expected_content() &&
-                    (!destination.may_be_source() || destination.try_shift_time());
-    });
+    reject_permanent_errors([&] { has_content = destination.has_expected_content(); });
     return has_content;
+  }
+
+  bool has_probe_entry(const IncomingFile& file) override {
+    return Destination(file).has_probe_entry();
   }
 
   /// Includes the ancestors, since a crash may have come between their creation and their sync.

@@ -8,6 +8,7 @@ namespace pullwire::tool {
 namespace {
 
 constexpr Duration kStallReportInterval = 30s;
+constexpr Duration kFullOutputTimeout = 1s;
 
 /// Counts no failure. The library keeps back those that are ordered behind a failed message.
 void release_without_delay(std::deque<Message>& messages) {
@@ -80,6 +81,20 @@ void Dispatcher::report_stalls() {
 void Dispatcher::drain_queues(Duration timeout) {
   std::unique_lock lock(mutex_);
   changed_.wait_until(lock, make_deadline(timeout), [&] { return queues_.empty(); });
+}
+
+bool Dispatcher::finish_batches() {
+  stop_workers();
+  std::unique_lock lock(mutex_);
+  Instant deadline = make_deadline(kFullOutputTimeout);
+  while (!changed_.wait_for(lock, 10ms, [&] { return queues_.size() == ready_senders_.size(); })) {
+    if (!context_.sink.is_output_full()) {
+      deadline = make_deadline(kFullOutputTimeout);
+    } else if (read_clock() >= deadline) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void Dispatcher::run_worker() {

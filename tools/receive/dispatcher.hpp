@@ -28,6 +28,9 @@ class Dispatcher {
   void report_stalls();
   /// Waits up to `timeout` until no message is left.
   void drain_queues(Duration timeout);
+  /// Starts no further batch, and waits for those in progress. Returns false if one is left after
+  /// standard output has been full for a second; the destructor would then wait for its reader.
+  bool finish_batches();
 
  private:
   struct Queue {

@@ -7,7 +7,8 @@ namespace {
 
 /// Also the time that senders get to resume their files after a long stop of the receiver.
 constexpr Duration kMaxInterval = 10min;
-/// The time that other runs of `send` get to continue a file that one has aborted.
+/// The time that other runs of `send` get to continue a file that one has aborted, while the
+/// disk is full.
 constexpr Duration kAbortedFileTimeout = 30s;
 
 void remove_expired(const BatchContext& context, Duration partial_timeout,
@@ -34,8 +35,10 @@ std::jthread start_expiry_thread(const BatchContext& context,
     std::unique_lock lock(mutex);
     Instant last_expiry = read_clock();
     while (stopped.wait_for(lock, stop, 1s, [] { return false; }), !stop.stop_requested()) {
-      context.writers.remove_aborted_files(kAbortedFileTimeout,
-                                           std::bind_front(remove_partial_file, context.root));
+      if (is_spool_full(context.root)) {
+        context.writers.remove_aborted_files(kAbortedFileTimeout,
+                                             std::bind_front(remove_partial_file, context.root));
+      }
       if (read_clock() - last_expiry >= std::min<Duration>(partial_timeout, kMaxInterval)) {
         remove_expired(context, partial_timeout, stop);
         last_expiry = read_clock();

@@ -148,9 +148,12 @@ class Batch {
     if (part.history_key) {
       entry.record = context_.history.find_record(*part.history_key);
     }
+    const auto version_time =
+        part.source ? std::optional(context_.clocks.convert_version_time(message, *part.source))
+                    : std::nullopt;
     entry.is_repeat =
-        message.redelivered() || entry.record ||
-        (part.is_last && part.history_key && context_.history.may_lack_record(part.source));
+        message.redelivered() || part.has_repeat_header || entry.record ||
+        (part.is_last && part.history_key && context_.history.may_lack_record(version_time));
     if (const auto verdict = find_verdict(entry)) {
       entry.rejection = verdict->rejection;
       entry.reply = verdict->reply;
@@ -200,6 +203,8 @@ class Batch {
           context_.sink.take_file(file);
         } else if (entry.action == Action::find_file && !context_.sink.has_file(file)) {
           throw make_missing_part_rejection(file.message, entry.part);
+        } else if (!entry.part.probe_name.empty() && context_.sink.has_probe_entry(file)) {
+          throw make_file_rejection(RejectionCode::same_file, "the source");
         }
       } catch (const Rejection& rejection) {
         entry.rejection = rejection;

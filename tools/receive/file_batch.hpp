@@ -5,6 +5,7 @@
 
 #include "receive/file_history.hpp"
 #include "receive/partial_file_writers.hpp"
+#include "receive/sender_clocks.hpp"
 #include "receive/sinks.hpp"
 
 namespace pullwire::tool {
@@ -14,6 +15,7 @@ struct BatchContext {
   std::filesystem::path root;
   FileHistory& history;
   PartialFileWriters& writers;
+  SenderClocks& clocks;
   Sink& sink;
   /// Bounds the descriptors that one batch holds.
   std::size_t max_message_count;

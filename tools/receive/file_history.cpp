@@ -1,12 +1,15 @@
 #include "receive/file_history.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <ranges>
 
 #include "common/errors.hpp"
+#include "files/file_io.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -16,11 +19,14 @@ namespace {
 constexpr const char* kSetup = R"(
   PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
   PRAGMA wal_autocheckpoint = 100; PRAGMA wal_checkpoint(TRUNCATE);)";
+constexpr const char* kCounterSuffix = "-commits";
 constexpr const char* kCreateTables = R"(
-  CREATE TABLE files (
+  CREATE TABLE IF NOT EXISTS files (
     key BLOB NOT NULL UNIQUE, time INTEGER NOT NULL, settled_message TEXT NOT NULL,
     rejection_code INTEGER NOT NULL, rejection_reason TEXT NOT NULL);
-  CREATE TABLE gaps (end_time INTEGER NOT NULL);)";
+  CREATE TABLE IF NOT EXISTS gaps (end_time INTEGER NOT NULL);
+  CREATE TABLE IF NOT EXISTS state (incarnation INTEGER NOT NULL, commit_count INTEGER NOT NULL);
+  DELETE FROM state;)";
 
 void check_result(sqlite3* database, int result) {
   if (result == SQLITE_OK || result == SQLITE_ROW || result == SQLITE_DONE) {
@@ -84,16 +90,28 @@ std::int64_t read_file_clock() {
   return (std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)).count();
 }
 
+/// Such a log would supply the current count, and hide the restore. A kill inside a checkpoint
+/// looks the same.
+bool is_newer_than_log(const std::string& path) {
+  const auto database = FileVersion::read_version(AT_FDCWD, path);
+  const auto log = FileVersion::read_version(AT_FDCWD, path + "-wal");
+  const auto counter = FileVersion::read_version(AT_FDCWD, path + kCounterSuffix);
+  return database && log && counter && log->size > 0 &&
+         database->change_time > std::max(log->modification_time, counter->modification_time);
+}
+
 bool has_table(sqlite3* database, const char* name) {
   return Statement(database, "SELECT 1 FROM sqlite_schema WHERE name = ?").run_with(name);
 }
 
 }  // namespace
 
-FileHistory::FileHistory(const std::filesystem::path& directory, bool has_predecessor)
+FileHistory::FileHistory(const std::filesystem::path& directory, std::uint64_t incarnation)
     : path_(directory.empty() ? "" : absolute(directory / "files.db")),
+      incarnation_(static_cast<std::int64_t>(incarnation)),
+      has_stale_log_(is_newer_than_log(path_)),
       database_(nullptr, sqlite3_close),
-      gap_end_time_(has_predecessor || path_.empty() ? read_file_clock() : 0) {
+      gap_end_time_(read_file_clock()) {
   sqlite3* database = nullptr;
   const int result = sqlite3_open(path_.c_str(), &database);
   database_.reset(database);
@@ -109,15 +127,11 @@ FileHistory::FileHistory(const std::filesystem::path& directory, bool has_predec
   }
 }
 
-bool FileHistory::may_lack_record(const std::optional<SourceAttributes>& source) {
+bool FileHistory::may_lack_record(std::optional<std::int64_t> version_time) {
   const auto lock = lock_database();
-  const std::int64_t now = std::chrono::system_clock::now().time_since_epoch() / 1ns;
-  if (!source) {
-    return !path_.empty() && Duration(now - gap_end_time_) < kHistoryAge;
-  }
-  // A send time in the future shows how far the sender's clock is ahead, at least.
-  const std::int64_t clock_offset = std::max<std::int64_t>(source->send_time - now, 0);
-  return gap_end_time_ != 0 && source->version_time - clock_offset < gap_end_time_;
+  // A record from before that time would have been deleted.
+  const std::int64_t retention_start = read_file_clock() - kHistoryAge / 1ns;
+  return std::max(version_time.value_or(0), retention_start) < gap_end_time_;
 }
 
 std::optional<HistoryRecord> FileHistory::find_record(const UniqueId& key) {
@@ -156,8 +170,10 @@ void FileHistory::store_records(const std::vector<HistoryRecord>& records) {
     };
     std::ranges::for_each(std::views::values(deferred_records_), insert_record);
     std::ranges::for_each(records, insert_record);
+    Statement(database_.get(), "UPDATE state SET commit_count = ?").run_with(++commit_count_);
     execute_statements("COMMIT");
     deferred_records_.clear();
+    write_commit_counter();
   } catch (const std::runtime_error&) {
     // On a full disk, the checkpoint lets the next commit reuse the log's blocks.
     sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
@@ -205,20 +221,54 @@ void FileHistory::set_up_database() {
   // An earlier attempt may have failed inside its transaction.
   sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
   execute_statements(kSetup);
-  if (!has_table(database_.get(), "files")) {
+  if (!path_.empty()) {
+    counter_file_ = open_file(AT_FDCWD, path_.native() + kCounterSuffix, O_RDWR | O_CREAT);
+  }
+  const auto read_column = [&](const char* table, const char* column) {
+    if (!has_table(database_.get(), table)) {
+      return std::optional<std::int64_t>();
+    }
+    Statement select(database_.get(), fmt::format("SELECT max({}) FROM {}", column, table).c_str());
+    select.run_with();
+    return std::optional(select.read_integer(0));
+  };
+  const std::optional<std::int64_t> counter = read_commit_counter();
+  const std::optional<std::int64_t> commit_count = read_column("state", "commit_count");
+  // A new history may replace a lost one. One of an earlier release has no state and no counter.
+  const bool is_complete =
+      commit_count ? !has_stale_log_ && counter && *counter <= *commit_count &&
+                         read_column("state", "incarnation") == incarnation_
+                   : has_table(database_.get(), "files") && read_status(counter_file_).st_size == 0;
+  commit_count_ = std::max(counter, commit_count).value_or(0);
+  if (!is_complete || !commit_count) {
     execute_statements("BEGIN");
     execute_statements(kCreateTables);
-    Statement(database_.get(), "INSERT INTO gaps VALUES (?)").run_with(gap_end_time_);
+    Statement(database_.get(), "INSERT INTO gaps VALUES (?)")
+        .run_with(is_complete ? 0 : gap_end_time_);
+    Statement(database_.get(), "INSERT INTO state VALUES (?, ?)")
+        .run_with(incarnation_, ++commit_count_);
     execute_statements("COMMIT");
-  } else if (has_table(database_.get(), "gaps")) {
-    Statement select(database_.get(), "SELECT max(end_time) FROM gaps");
-    select.run_with();
-    gap_end_time_ = select.read_integer(0);
-  } else {
-    // An earlier release has created it.
-    gap_end_time_ = 0;
+    write_commit_counter();
   }
+  gap_end_time_ = read_column("gaps", "end_time").value_or(0);
   is_set_up_ = true;
+}
+
+std::optional<std::int64_t> FileHistory::read_commit_counter() const {
+  std::int64_t count = 0;
+  if (!counter_file_ || pread(counter_file_.get(), &count, sizeof count, 0) != sizeof count) {
+    return std::nullopt;
+  }
+  const FileVersion version = FileVersion::read_version(counter_file_);
+  const bool is_valid = version.modification_time == version.change_time && count < INT64_MAX / 2;
+  return is_valid ? std::optional(count) : std::nullopt;
+}
+
+void FileHistory::write_commit_counter() const {
+  // It needs no sync: after a power loss it is at most the database's count.
+  if (counter_file_) {
+    write_at(counter_file_, 0, std::as_bytes(std::span(&commit_count_, 1)));
+  }
 }
 
 void FileHistory::execute_statements(const char* text) {

@@ -8,7 +8,6 @@
 #include <mutex>
 
 #include "files/file_identity.hpp"
-#include "files/reserved_headers.hpp"
 
 struct sqlite3;
 
@@ -29,13 +28,14 @@ struct HistoryRecord {
 /// Thread-safe. Every method throws std::runtime_error.
 class FileHistory {
  public:
-  /// With an empty `directory`, the history ends with the process. `has_predecessor` states that
-  /// files have been received before, so that a new history replaces a lost one.
-  FileHistory(const std::filesystem::path& directory, bool has_predecessor);
+  /// With an empty `directory`, the history ends with the process. `incarnation` is that of the
+  /// receipt store in `directory`.
+  FileHistory(const std::filesystem::path& directory, std::uint64_t incarnation);
 
   std::optional<HistoryRecord> find_record(const UniqueId& key);
-  /// Whether a file with `source` can have been handed over before this history began.
-  bool may_lack_record(const std::optional<SourceAttributes>& source);
+  /// Whether a file that exists since `version_time`, in Unix nanoseconds, can have been handed
+  /// over before the time from which on this history is known to be complete.
+  bool may_lack_record(std::optional<std::int64_t> version_time);
   /// Returns once `records` are synced.
   void store_records(const std::vector<HistoryRecord>& records);
   /// Keeps `records` in memory, and makes the next `store_records` store them too.
@@ -49,14 +49,22 @@ class FileHistory {
   /// Sets the database up if that has failed so far, so that a full disk does not prevent a start.
   std::unique_lock<std::mutex> lock_database();
   void set_up_database();
+  /// Returns nothing if the counter file is missing, or has had its times set as by a restore.
+  std::optional<std::int64_t> read_commit_counter() const;
+  void write_commit_counter() const;
   void execute_statements(const char* text);
 
   std::filesystem::path path_;
+  std::int64_t incarnation_;
+  /// Whether the database file was written after its log, as by a restore after a kill.
+  bool has_stale_log_;
+  /// The database has the same count, or a higher one, unless it was restored from a backup.
+  UniqueDescriptor counter_file_;
+  std::int64_t commit_count_ = 0;
   std::mutex mutex_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_;
   bool is_set_up_ = false;
-  /// In Unix nanoseconds. Files that were handed over before it have no record; 0 if there are
-  /// none.
+  /// In Unix nanoseconds. Files that were handed over before it may have no record.
   std::int64_t gap_end_time_ = 0;
   std::map<UniqueId, HistoryRecord> deferred_records_;
   struct stat status_ {};

@@ -13,9 +13,18 @@ bool PartialFileWriters::add_part(const Message& message, const IncomingPart& pa
   const Writer initial{.start_time = part.offset == 0 ? now : Instant::min()};
   Writer& writer = writers.try_emplace(message.id().stream_id, initial).first->second;
   writer.last_time = now;
-  if (part.is_abort && part.offset != 0 && writers.size() > 1) {
-    abort_times_.try_emplace(key, now);
-    return true;
+  if (part.is_abort) {
+    StreamId aborted_stream_id;
+    std::copy_n(part.digest.begin(), aborted_stream_id.bytes.size(),
+                aborted_stream_id.bytes.begin());
+    if (aborted_stream_id != message.id().stream_id) {
+      writers.erase(aborted_stream_id);
+    }
+    // A sender of an earlier release does not state whose attempt it aborts.
+    if (writers.size() > 1 && (part.offset != 0 || aborted_stream_id != StreamId())) {
+      abort_times_.try_emplace(key, now);
+      return true;
+    }
   }
   // A part that a full disk refuses is retried even if its sender is dead.
   if (!part.is_retry || part.is_last) {
@@ -33,7 +42,9 @@ void PartialFileWriters::remove_writer(const Message& message, const IncomingPar
 
 void PartialFileWriters::remove_all_writers(const Message& message, const IncomingPart& part) {
   const std::lock_guard lock(mutex_);
-  writers_.erase({message.sender_name(), part.partial_name});
+  const FileKey key(message.sender_name(), part.partial_name);
+  writers_.erase(key);
+  abort_times_.erase(key);
 }
 
 void PartialFileWriters::remove_idle_writers(Duration age) {
@@ -43,6 +54,7 @@ void PartialFileWriters::remove_idle_writers(Duration age) {
     std::erase_if(writers, [&](const auto& entry) { return now - entry.second.last_time > age; });
   }
   std::erase_if(writers_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(abort_times_, [&](const auto& entry) { return !writers_.contains(entry.first); });
 }
 
 void PartialFileWriters::remove_aborted_files(

@@ -14,8 +14,8 @@ namespace pullwire::tool {
 class PartialFileWriters {
  public:
   /// Records `part`, and returns whether another writer needs its partial file. One that has been
-  /// silent since this writer began the file counts as dead, unless this writer aborts its own
-  /// attempt, which may have been shorter than the interval between two parts.
+  /// silent since this writer began the file counts as dead, except at an abort, which ends
+  /// only one attempt.
   bool add_part(const Message& message, const IncomingPart& part);
   void remove_writer(const Message& message, const IncomingPart& part);
   /// For a partial file that is being deleted.

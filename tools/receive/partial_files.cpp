@@ -85,6 +85,12 @@ IncomingPart read_incoming_part(const Message& message) {
   const std::vector<Header> headers = message.headers();
   part.source = parse_source_header(headers);
   part.keeps_existing = std::ranges::count(headers, kKeepExistingHeader, &Header::name) > 0;
+  part.has_repeat_header = std::ranges::count(headers, kRepeatHeader, &Header::name) > 0;
+  if (const auto probe = std::ranges::find(headers, kProbeHeader, &Header::name);
+      probe != headers.end() && part.is_abort) {
+    part.probe_name = std::filesystem::path(probe->value).filename();
+    check_file_name(part.probe_name);
+  }
   part.is_retry = message.delivery_count() > 1;
   const bool is_from_send = PartTag::parse_value(message.tag()).has_value();
   if (header || is_from_send) {
@@ -193,8 +199,9 @@ void PartialFiles::sync_directories() const {
   }
 }
 
-bool has_received_files(const std::filesystem::path& root) {
-  return exists(root / kPartialDirectory);
+bool is_spool_full(const std::filesystem::path& root) {
+  std::error_code error;
+  return space(root / kPartialDirectory, error).available < 1_MiB;
 }
 
 void remove_partial_file(const std::filesystem::path& root, const std::string& sender_name,

@@ -25,6 +25,10 @@ struct IncomingPart : FilePart {
   std::optional<SourceAttributes> source;
   /// Whether it has kKeepExistingHeader.
   bool keeps_existing = false;
+  /// Whether it has kRepeatHeader.
+  bool has_repeat_header = false;
+  /// The value of kProbeHeader in an abort part, or empty.
+  std::string probe_name;
   /// Whether this receiver has had the message before.
   bool is_retry = false;
 };
@@ -61,8 +65,8 @@ class PartialFiles {
   UniqueDescriptor directory_;
 };
 
-/// Whether a receiver has written a partial file below `root`, at any time.
-bool has_received_files(const std::filesystem::path& root);
+/// Whether the partial files below `root` have no room for one more part of the largest size.
+bool is_spool_full(const std::filesystem::path& root);
 
 /// After a failure, the file stays until `remove_old_partial_files` deletes it.
 void remove_partial_file(const std::filesystem::path& root, const std::string& sender_name,

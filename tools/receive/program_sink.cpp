@@ -22,6 +22,13 @@ namespace {
 constexpr std::array kTemporaryStatuses = {EX_TEMPFAIL, 128 + SIGHUP, 128 + SIGINT, 128 + SIGKILL,
                                            128 + SIGTERM};
 
+/// Returns no event if standard output is full, and POLLERR or POLLHUP if it has no reader.
+int poll_standard_output() {
+  pollfd request{.fd = STDOUT_FILENO, .events = POLLOUT};
+  poll(&request, 1, 0);
+  return request.revents;
+}
+
 std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
   for (std::string& text : strings) {
@@ -92,6 +99,7 @@ class ProgramSink final : public Sink {
       : arguments_(std::move(arguments)), sends_replies_(sends_replies), output_(output) {}
 
   bool stores_files() const override { return false; }
+  bool is_output_full() const override { return inherits_output() && poll_standard_output() == 0; }
 
   void take_file(const IncomingFile& file) override {
     UniqueDescriptor reply_file;
@@ -112,7 +120,9 @@ class ProgramSink final : public Sink {
     }
     const std::string reason =
         fmt::format("the program exited with status {}", WEXITSTATUS(status));
-    if (std::ranges::count(kTemporaryStatuses, WEXITSTATUS(status)) > 0) {
+    const bool has_lost_reader = WEXITSTATUS(status) == 128 + SIGPIPE && inherits_output() &&
+                                 (poll_standard_output() & (POLLERR | POLLHUP)) != 0;
+    if (has_lost_reader || std::ranges::count(kTemporaryStatuses, WEXITSTATUS(status)) > 0) {
       throw std::runtime_error(reason);
     }
     if (WEXITSTATUS(status) != 0) {
@@ -124,6 +134,8 @@ class ProgramSink final : public Sink {
   }
 
  private:
+  bool inherits_output() const { return !sends_replies_ && !output_.options.is_json; }
+
   /// The program has taken the file, so an invalid reply cannot fail it.
   std::string read_reply(const UniqueDescriptor& reply_file, const IncomingFile& file) const {
     std::string reply(kMaxReplySize + 1, '\0');

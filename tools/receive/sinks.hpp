@@ -15,7 +15,7 @@ struct IncomingFile {
   const IncomingPart& part;
   /// Whether it may have been handed over before.
   bool is_repeat;
-  /// `take_file` may set it.
+  /// `take_file` and `has_file` may set it.
   std::string& reply;
   /// Whether another run of `send` still needs the partial file.
   bool is_shared;
@@ -34,6 +34,10 @@ class Sink {
   virtual void take_file(const IncomingFile& file) = 0;
   /// Called instead if the partial file is gone. Returns whether the sink has this file already.
   virtual bool has_file(const IncomingFile& /*file*/) { return false; }
+  /// Returns whether the file's directory has the entry `part.probe_name`.
+  virtual bool has_probe_entry(const IncomingFile& /*file*/) { return false; }
+  /// Whether `take_file` may be waiting for the reader of standard output.
+  virtual bool is_output_full() const { return false; }
   /// Makes the taking of `files`, which are of one sender, durable.
   virtual void sync_files(const std::vector<IncomingFile>& /*files*/) {}
 };

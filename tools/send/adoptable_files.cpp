@@ -20,10 +20,53 @@ void AdoptableFiles::add_file(const RecoveredFile& file,
   }
 }
 
-bool AdoptableFiles::adopt_input(const InputFile& input) {
+std::vector<InputFile> AdoptableFiles::adopt_inputs(std::deque<InputFile>& inputs) {
+  // By the index of the input.
+  std::map<std::size_t, Match> matches;
+  std::map<std::uint64_t, std::size_t> indexes_by_sequence;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    try {
+      if (const auto match = find_match(inputs[index])) {
+        matches.emplace(index, *match);
+        indexes_by_sequence[match->candidate.file->parts.back().id.sequence] = index;
+      }
+    } catch (const std::runtime_error&) {
+      // The attempt to send it reports the error.
+      continue;
+    }
+  }
+  // If one input's messages can replace another's file, their outcomes allow no removal.
+  std::set<std::string> conflicting_names;
+  std::map<std::string, std::filesystem::path> first_paths;
+  for (const auto& [sequence, index] : indexes_by_sequence) {
+    const std::filesystem::path path = get_original_path(inputs[index].path);
+    const auto& content = matches.at(index).candidate.file->content;
+    if (first_paths.try_emplace(inputs[index].name, path).first->second != path &&
+        settings_.removes_files && !settings_.is_raw && !(content && content->keeps_existing)) {
+      conflicting_names.insert(inputs[index].name);
+    }
+  }
+  std::vector<InputFile> adopted_inputs;
+  for (std::size_t index = 0; InputFile & input : std::exchange(inputs, {})) {
+    if (const auto match = matches.find(index++); match != matches.end()) {
+      Transfer& transfer = *match->second.candidate.transfer;
+      transfer.is_adopted = !conflicting_names.contains(input.name);
+      if (transfer.is_adopted) {
+        transfer.input = adopted_inputs.emplace_back(std::move(input));
+        transfer.state = match->second.state;
+        transfer.identity = match->second.identity;
+        continue;
+      }
+    }
+    inputs.push_back(std::move(input));
+  }
+  return adopted_inputs;
+}
+
+std::optional<AdoptableFiles::Match> AdoptableFiles::find_match(const InputFile& input) {
   if ((candidates_by_prefix_.empty() && candidates_by_name_and_size_.empty()) ||
       input.path == "-" || !is_regular_file(input.path)) {
-    return false;
+    return std::nullopt;
   }
   FileReader reader(input, make_read_options(settings_, input));
   std::vector<Candidate> candidates;
@@ -38,7 +81,7 @@ bool AdoptableFiles::adopt_input(const InputFile& input) {
   std::optional<OutgoingPart> part;
   while (!part || !part->tag.is_last()) {
     if (candidates.empty() || is_stop_requested() || !reader.get_state().version.is_regular) {
-      return false;
+      return std::nullopt;
     }
     part = reader.read_part();
   }
@@ -47,13 +90,10 @@ bool AdoptableFiles::adopt_input(const InputFile& input) {
                               ? file->tag.value().get_value() == part->tag.get_value()
                               : file->content.value().digest == reader.get_state().digest;
     if (is_match && !std::exchange(transfer->is_adopted, true)) {
-      transfer->input = input;
-      transfer->state = reader.get_state();
-      transfer->identity = reader.get_first_tag().get_identity();
-      return true;
+      return Match{{file, transfer}, reader.get_state(), reader.get_first_tag().get_identity()};
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace pullwire::tool

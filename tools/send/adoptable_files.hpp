@@ -14,15 +14,24 @@ class AdoptableFiles {
   /// Ignores a file whose last part gets no completion, or has another --raw or --header than this
   /// run. `file` must outlive this object.
   void add_file(const RecoveredFile& file, const std::shared_ptr<Transfer>& transfer);
-  /// Links `input` to the transfer that has its content. Returns false if there is none.
-  /// Throws std::runtime_error if `input` cannot be read.
-  bool adopt_input(const InputFile& input);
+  /// Links each of `inputs` to the transfer that has its content, if any. Removes those from
+  /// `inputs`, and returns them.
+  std::vector<InputFile> adopt_inputs(std::deque<InputFile>& inputs);
 
  private:
   struct Candidate {
     const RecoveredFile* file;
     std::shared_ptr<Transfer> transfer;
   };
+  struct Match {
+    Candidate candidate;
+    SourceState state;
+    std::uint64_t identity = 0;
+  };
+
+  /// Returns the candidate with the content of `input`, and marks it as adopted.
+  /// Throws std::runtime_error if `input` cannot be read.
+  std::optional<Match> find_match(const InputFile& input);
 
   const SendSettings& settings_;
   std::map<std::uint64_t, std::vector<Candidate>> candidates_by_prefix_;

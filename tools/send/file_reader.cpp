@@ -48,10 +48,11 @@ bool is_readable_now(const UniqueDescriptor& file) {
 }  // namespace
 
 OutgoingPart make_abort_part(const UniqueId& transfer_id, const std::string& name, PartTag tag,
-                             std::uint64_t offset) {
+                             std::uint64_t offset, const StreamId& stream_id) {
   const auto buffer = std::make_shared<std::vector<std::byte>>(get_part_header_size(name));
-  write_part_header({.transfer_id = transfer_id, .offset = offset, .is_abort = true, .name = name},
-                    *buffer);
+  FilePart part{.transfer_id = transfer_id, .offset = offset, .is_abort = true, .name = name};
+  std::ranges::copy(stream_id.bytes, part.digest.begin());
+  write_part_header(part, *buffer);
   return {{*buffer, buffer}, tag.with_kind(PartTag::Kind::abort)};
 }
 

@@ -20,9 +20,10 @@ struct ReadOptions {
 };
 
 /// Returns the message that tells the receiver to discard what it has of a file. `offset` is 0
-/// for the attempt of an earlier run, and otherwise the end of this run's first part.
+/// for the attempt of an earlier run, which had `stream_id`, and otherwise the end of this run's
+/// first part.
 OutgoingPart make_abort_part(const UniqueId& transfer_id, const std::string& name, PartTag tag,
-                             std::uint64_t offset = 0);
+                             std::uint64_t offset = 0, const StreamId& stream_id = {});
 
 /// The constructor and `read_part` throw std::runtime_error.
 class FileReader {

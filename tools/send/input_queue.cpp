@@ -7,6 +7,7 @@
 #include <set>
 
 #include "files/file_io.hpp"
+#include "send/probe_entry.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -37,7 +38,8 @@ void list_directory(const InputFile& directory, const ListingOptions& options,
     const bool is_directory = is_subdirectory(descriptor, entry_name);
     const auto name = (options.restores_removals ? get_original_path(path) : path).filename();
     if (options.restores_removals && is_directory && is_staging_directory(path)) {
-      if (unlinkat(descriptor.get(), entry_name.c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) {
+      if (!is_probe_in_use(descriptor, entry_name) &&
+          unlinkat(descriptor.get(), entry_name.c_str(), AT_REMOVEDIR) != 0 && errno != ENOENT) {
         directories.push_back(
             {.path = path, .name = directory.name, .is_listed = true, .root = root});
       }
@@ -97,6 +99,7 @@ void InputQueue::scan_directories(const std::vector<std::filesystem::path>& dire
       if (is_new || (file.retry_time && (now >= *file.retry_time || version != file.version))) {
         input.attempt_count = version == file.version ? file.input.attempt_count : 0;
         input.may_be_taken = version == file.version && file.input.may_be_taken;
+        input.needs_repeat_header = input.may_be_taken && file.input.needs_repeat_header;
         input.delivered_state = file.input.delivered_state;
         file = {input, version};
         waiting_files_.push_back(std::move(input));

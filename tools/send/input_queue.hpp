@@ -26,6 +26,8 @@ struct InputFile {
   std::uint32_t attempt_count = 0;
   /// Whether one of those ended as `unknown`.
   bool may_be_taken = false;
+  /// Whether the next attempt needs kRepeatHeader.
+  bool needs_repeat_header = false;
   /// Another input has the same name, so this one must not replace a file at the receiver.
   bool keeps_existing = false;
   /// Set if it was delivered, and only its removal is left.

@@ -31,13 +31,12 @@ std::int64_t compute_version_time(const FileVersion& version, std::int64_t now) 
                                                                     : version.birth_time;
 }
 
-SourceAttributes describe_source(const FileVersion& version, SourceRemoval removal) {
+SourceAttributes describe_source(const FileVersion& version) {
   const std::int64_t now = std::chrono::system_clock::now().time_since_epoch() / 1ns;
   const std::int64_t version_time = compute_version_time(version, now);
   return {.modification_time = version.modification_time,
-          .version_time = !version.is_regular ? now : std::max<std::int64_t>(version_time, 0),
-          .send_time = now,
-          .removal = removal};
+          .version_time = !version.is_regular ? INT64_MAX : std::max<std::int64_t>(version_time, 0),
+          .send_time = now};
 }
 
 }  // namespace
@@ -62,21 +61,21 @@ SendOptions make_send_options(const SendSettings& settings) {
 }
 
 std::vector<Header> make_part_headers(const SendSettings& settings, const InputFile& input,
-                                      const std::optional<FileVersion>& version) {
+                                      const std::optional<FileVersion>& version,
+                                      std::uint64_t payload_size) {
   std::vector<Header> headers = settings.headers;
   if (input.keeps_existing) {
     headers.push_back({kKeepExistingHeader, "", true});
   }
-  if (version && !settings.is_raw) {
-    SourceRemoval removal = SourceRemoval::never;
-    if (settings.removes_files && input.path != "-") {
-      removal = SourceRemoval::requested;
-    } else if (!settings.sender.outbox.empty()) {
-      removal = SourceRemoval::possible;
-    }
-    headers.push_back(make_source_header(describe_source(*version, removal)));
-    // --header may use all of the library's limits.
-    if (!append_headers({}, headers)) {
+  if (input.needs_repeat_header) {
+    headers.push_back({kRepeatHeader, "", true});
+  }
+  if (version) {
+    headers.push_back(make_source_header(describe_source(*version)));
+    // --header may use all of the library's limits, and a raw file all of its message.
+    if (const auto block = append_headers({}, headers);
+        !block || (settings.is_raw &&
+                   payload_size + block->bytes.size() > settings.endpoint.max_message_size)) {
       headers.pop_back();
     }
   }
@@ -86,8 +85,8 @@ std::vector<Header> make_part_headers(const SendSettings& settings, const InputF
 ReadOptions make_read_options(const SendSettings& settings, const InputFile& input) {
   const std::uint64_t max_size = settings.endpoint.max_message_size;
   const std::uint64_t limit = settings.is_raw ? max_size : std::min(max_size, kDefaultPartSize);
-  const std::uint64_t headers_size =
-      measure_headers(make_part_headers(settings, input, FileVersion()));
+  const std::uint64_t headers_size = measure_headers(make_part_headers(
+      settings, input, settings.is_raw ? std::nullopt : std::optional(FileVersion()), 0));
   return {.message_size = limit - std::min(limit, headers_size),
           .is_raw = settings.is_raw,
           .checks_closed = settings.removes_files && !settings.assumes_closed};

@@ -8,9 +8,10 @@ namespace pullwire::tool {
 
 /// Returns what every part of every file has. Throws UsageError for an invalid --header.
 SendOptions make_send_options(const SendSettings& settings);
-/// `version` is set for the last part of a file.
+/// `version` is set for the first and the last part of a file.
 std::vector<Header> make_part_headers(const SendSettings& settings, const InputFile& input,
-                                      const std::optional<FileVersion>& version);
+                                      const std::optional<FileVersion>& version,
+                                      std::uint64_t payload_size);
 /// Leaves room for the headers in each message. Throws std::runtime_error.
 ReadOptions make_read_options(const SendSettings& settings, const InputFile& input);
 

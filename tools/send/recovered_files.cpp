@@ -34,7 +34,8 @@ RecoveredMessage describe_message(const OutboxEntry& entry) {
     result.content = {payload.size(), digest.finish_digest(), list_user_headers(entry.headers)};
   } else if (result.header->is_last) {
     result.content = {result.header->offset + result.data_size, result.header->digest,
-                      list_user_headers(entry.headers)};
+                      list_user_headers(entry.headers),
+                      std::ranges::count(entry.headers, kKeepExistingHeader, &Header::name) > 0};
   }
   if (!result.tag && result.header) {
     // Release 0.1.0 set no tags.
@@ -60,7 +61,7 @@ std::map<std::uint64_t, RecoveredMessage> list_messages(OutboxReader& reader,
 }
 
 bool is_cut_off(const RecoveredFile& file) {
-  return !file.is_whole && file.tag && file.tag->get_kind() != PartTag::Kind::abort;
+  return !file.is_whole && file.tag && file.tag->get_kind() < PartTag::Kind::abort;
 }
 
 void add_message(std::vector<RecoveredFile>& files, const RecoveredMessage& message) {
@@ -91,10 +92,15 @@ void add_message(std::vector<RecoveredFile>& files, const RecoveredMessage& mess
 RecoveredFiles read_recovered_files(const std::filesystem::path& outbox,
                                     const std::string& receiver_name) {
   RecoveredFiles result;
+  StreamId last_stream_id;
   const OutboxInspection inspection = get_value(inspect_outbox(get_posix_file_system(), outbox));
   for (const auto& [name, connection] : inspection.recovered.connections) {
     if (name == receiver_name) {
+      result.first_sequence = result.next_sequence = connection.next_sequence;
+      last_stream_id =
+          connection.streams.empty() ? StreamId() : connection.streams.back().stream_id;
       for (const auto& [sequence, message] : list_messages(*inspection.reader, name, connection)) {
+        result.first_sequence = std::min(result.first_sequence, sequence);
         add_message(result.files, message);
       }
     } else if (const auto count =
@@ -106,8 +112,8 @@ RecoveredFiles read_recovered_files(const std::filesystem::path& outbox,
     return result;
   }
   if (const RecoveredFile& last = result.files.back(); is_cut_off(last)) {
-    result.abort_part =
-        make_abort_part(last.transfer_id, last.name.empty() ? "-" : last.name, last.tag.value());
+    result.abort_part = make_abort_part(last.transfer_id, last.name.empty() ? "-" : last.name,
+                                        last.tag.value(), 0, last_stream_id);
   } else if (last.parts.empty()) {
     result.files.pop_back();
   }

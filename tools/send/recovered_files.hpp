@@ -17,6 +17,8 @@ struct RecoveredFile {
     Digest digest{};
     /// Those of --header.
     std::vector<Header> headers;
+    /// Whether it has kKeepExistingHeader.
+    bool keeps_existing = false;
   };
 
   /// Both are known only if a pending message has a file header.
@@ -38,6 +40,9 @@ struct RecoveredFile {
 
 struct RecoveredFiles {
   std::vector<RecoveredFile> files;
+  /// The messages of `files` are in this range.
+  std::uint64_t first_sequence = 0;
+  std::uint64_t next_sequence = 0;
   /// Set if the last of `files` was cut off. Once this is stored, later runs know that it was seen.
   std::optional<OutgoingPart> abort_part;
   /// The messages without an acknowledged outcome, for each other receiver name that has any.

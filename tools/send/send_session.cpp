@@ -6,6 +6,7 @@
 
 #include "common/errors.hpp"
 #include "common/signals.hpp"
+#include "files/reserved_headers.hpp"
 #include "send/part_options.hpp"
 
 namespace pullwire::tool {
@@ -53,7 +54,10 @@ int SendSession::transfer_files(const ReloadFunction& reload_settings) {
     const bool has_more_work = send_parts();
     handle_results();
     if (!settings_.is_watching && !has_unfinished_files()) {
-      break;
+      results_.retry_blocked_removals();
+      if (!has_unfinished_files()) {
+        break;
+      }
     }
     if (read_clock() >= deadline) {
       stop_reason_ = "--timeout expired";
@@ -76,11 +80,15 @@ void SendSession::resume_files(RecoveredFiles recovered) {
                     "not send; drain them with --receiver-name {} and its --to",
                     settings_.sender.outbox.native(), count, name, name));
   }
+  const OptionRecords& records = option_records_.emplace(
+      settings_, connect_options_.name, recovered.first_sequence, recovered.next_sequence);
   AdoptableFiles whole_files(settings_);
   std::vector<std::shared_ptr<Transfer>> transfers;
   for (const RecoveredFile& file : recovered.files) {
     const auto transfer = std::make_shared<Transfer>(InputFile{.name = file.name});
-    transfer->identity = file.identity;
+    // The entry of an earlier run's probe is gone, so its answer means nothing.
+    transfer->is_abort_only = file.tag && file.tag->get_kind() == PartTag::Kind::probe;
+    transfer->identity = transfer->is_abort_only ? std::nullopt : file.identity;
     if (file.content) {
       transfer->headers = file.content->headers;
     }
@@ -91,12 +99,16 @@ void SendSession::resume_files(RecoveredFiles recovered) {
       }
     }
     recovered_message_count_ += file.parts.size();
-    whole_files.add_file(file, transfer);
+    if (file.content ||
+        (!file.parts.empty() && !records.has_other_options(file.parts.back().id.sequence))) {
+      whole_files.add_file(file, transfer);
+    }
     if (!file.is_whole) {
       transfer->set_failure("incomplete", "that run ended before the file did; send it again");
     } else if (file.identity && !file.name.empty() && !file.tag.value().is_first()) {
       transfer->abort_part = make_abort_part(file.transfer_id, file.name,
-                                             PartTag::from_part({.transfer_id = file.transfer_id}));
+                                             PartTag::from_part({.transfer_id = file.transfer_id}),
+                                             0, file.parts.back().id.stream_id);
     }
     transfers.push_back(transfer);
     if (recovered.abort_part && &file == &recovered.files.back()) {
@@ -115,21 +127,12 @@ void SendSession::resume_files(RecoveredFiles recovered) {
 }
 
 void SendSession::adopt_inputs(AdoptableFiles& files) {
-  std::erase_if(inputs_.get_waiting_files(), [&](const InputFile& input) {
-    try {
-      if (!files.adopt_input(input)) {
-        return false;
-      }
-    } catch (const std::runtime_error&) {
-      // The attempt to send it reports the error.
-      return false;
-    }
+  for (const InputFile& input : files.adopt_inputs(inputs_.get_waiting_files())) {
     if (!settings_.is_raw) {
       inputs_.claim_name(input);
     }
     must_expire_adopted_files_ = settings_.expire_after.has_value();
-    return true;
-  });
+  }
 }
 
 void SendSession::finish_transfer(Transfer& transfer) {
@@ -158,14 +161,15 @@ bool SendSession::send_parts() {
 }
 
 bool SendSession::can_open_next_file() {
-  if (!abort_parts_.empty() || inputs_.get_waiting_files().empty()) {
-    return !abort_parts_.empty();
+  if (has_control_part() || inputs_.get_waiting_files().empty()) {
+    return has_control_part();
   }
   const InputFile& input = inputs_.get_waiting_files().front();
   return !inputs_.has_name_collision(input) ||
-         std::ranges::none_of(ledger_.get_pending_parts(), [&](const TransferLedger::Part& part) {
-           return part.transfer->input.name == input.name;
-         });
+         (!results_.has_waiting_probes() &&
+          std::ranges::none_of(ledger_.get_pending_parts(), [&](const TransferLedger::Part& part) {
+            return part.transfer->input.name == input.name;
+          }));
 }
 
 void SendSession::open_next_file() {
@@ -173,6 +177,10 @@ void SendSession::open_next_file() {
     current_ = std::make_shared<Transfer>(Transfer{.outcome = "not_sent", .is_abort_only = true});
     part_ = std::move(abort_parts_.front());
     abort_parts_.pop_front();
+    return;
+  }
+  if (results_.can_start_probe()) {
+    start_probe();
     return;
   }
   InputFile input = std::move(inputs_.get_waiting_files().front());
@@ -205,6 +213,15 @@ void SendSession::open_next_file() {
   }
 }
 
+void SendSession::start_probe() {
+  current_ = results_.start_probe();
+  if (current_) {
+    const UniqueId id = hash_fields({current_->probe->get_name(), current_->input.name});
+    part_ = make_abort_part(id, current_->input.name, PartTag::from_part({.transfer_id = id}));
+    part_->tag = part_->tag.with_kind(PartTag::Kind::probe);
+  }
+}
+
 bool SendSession::send_next_part() {
   if (reader_ && current_->has_failed()) {
     abandon_file("");
@@ -226,16 +243,24 @@ bool SendSession::submit_part() {
   // The part that aborts a file must arrive whatever has ended the others.
   SendOptions options = reader_ ? send_options_ : SendOptions();
   if (reader_) {
-    options.headers = make_part_headers(
-        settings_, current_->input,
-        part.tag.is_last() ? std::optional(reader_->get_state().version) : std::nullopt);
+    if (option_records_) {
+      option_records_->record_options();
+    }
+    options.headers = make_part_headers(settings_, current_->input,
+                                        part.tag.is_first() || part.tag.is_last()
+                                            ? std::optional(reader_->get_state().version)
+                                            : std::nullopt,
+                                        part.payload.bytes.size());
+  } else if (current_->probe) {
+    options.headers = {{kProbeHeader, current_->probe->get_name(), true}};
   }
   options.tag = part.tag.get_value();
   const auto id = connection_.value().try_send(part.payload, options);
   if (!id && id.error().code == ErrorCode::would_block) {
     return false;
   }
-  ledger_.add_part(current_, get_value(id), part.data_size, part.tag.is_last());
+  ledger_.add_part(current_, get_value(id), part.data_size,
+                   part.tag.is_last() || current_->probe != nullptr);
   if (part.tag.get_kind() == PartTag::Kind::first) {
     current_->abort_part =
         make_abort_part(reader_->get_transfer_id(), current_->input.name, part.tag, part.data_size);
@@ -283,6 +308,7 @@ void SendSession::withdraw_parts(const Transfer& transfer) {
 
 bool SendSession::has_unfinished_files() {
   return (current_ && !current_->is_abort_only) || !inputs_.get_waiting_files().empty() ||
+         results_.has_waiting_probes() ||
          std::ranges::any_of(ledger_.get_pending_parts(), [](const TransferLedger::Part& part) {
            return !part.transfer->is_abort_only;
          });
@@ -368,9 +394,9 @@ void SendSession::wait_for_work() {
 }
 
 void SendSession::drain_messages(Instant deadline) {
-  while (handle_results(), (current_ || !abort_parts_.empty() || ledger_.has_pending_messages()) &&
+  while (handle_results(), (current_ || has_control_part() || ledger_.has_pending_messages()) &&
                                read_clock() < deadline) {
-    if (!current_ && !abort_parts_.empty()) {
+    if (!current_ && has_control_part()) {
       open_next_file();
     }
     if (!current_ || !send_next_part()) {

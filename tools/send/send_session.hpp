@@ -2,6 +2,7 @@
 #pragma once
 
 #include "send/adoptable_files.hpp"
+#include "send/option_records.hpp"
 #include "send/transfer_results.hpp"
 
 namespace pullwire::tool {
@@ -28,7 +29,10 @@ class SendSession {
   bool send_next_part();
   /// An input waits for an earlier one of the same name, whose next attempt must not follow it.
   bool can_open_next_file();
+  /// Whether an abort part or a probe can be submitted.
+  bool has_control_part() const { return !abort_parts_.empty() || results_.can_start_probe(); }
   void open_next_file();
+  void start_probe();
   bool submit_part();
   void abandon_file(std::string_view reason);
   void close_file();
@@ -63,6 +67,8 @@ class SendSession {
   Sender sender_;
   std::optional<Connection> connection_;
   MetricsServer metrics_;
+  /// Set with --outbox.
+  std::optional<OptionRecords> option_records_;
 
   /// The file whose parts are being submitted. It has no reader once it is abandoned.
   std::shared_ptr<Transfer> current_;

@@ -67,39 +67,19 @@ std::filesystem::path hide_source(const UniqueDescriptor& directory, const std::
   if (error == 0) {
     return hidden_name;
   }
-  if (error == ENOSPC || error == EDQUOT) {
-    // Only the removal can free the space that another name needs.
-    return name;
-  }
   if (error != EEXIST && error != ENAMETOOLONG) {
     throw std::system_error(error, std::generic_category(), "rename");
   }
-  UniqueId suffix;
-  SystemRandom().fill_bytes(std::as_writable_bytes(std::span(suffix.bytes)));
-  const std::filesystem::path staging_name = std::string(kStagingPrefix) + to_string(suffix);
-  check_call(mkdirat(directory.get(), staging_name.c_str(), 0777), "create a staging directory");
+  const std::filesystem::path staging_name = create_staging_directory(directory);
   const UniqueDescriptor staging =
       open_file(directory.get(), staging_name, O_DIRECTORY | O_NOFOLLOW);
   check_call(renameat2(directory.get(), name.c_str(), staging.get(), name.c_str(), 0), "rename");
   return staging_name / name;
 }
 
-/// Throws if the receiver has marked the file as its own copy.
-bool is_same_version(const FileVersion& version, const SourceState& state) {
-  FileVersion shifted = state.version;
-  // Unsigned, because any time can be set.
-  shifted.modification_time =
-      static_cast<std::int64_t>(static_cast<std::uint64_t>(shifted.modification_time) -
-                                std::uint64_t{kOwnCopyTimeShift / 1ns});
-  if (version.has_same_modification(shifted)) {
-    throw std::runtime_error("it is the receiver's own copy");
-  }
-  return version.has_same_modification(state.version);
-}
-
 /// A write through a memory mapping may change no time, so only the content can tell.
 bool is_unchanged(const UniqueDescriptor& file, const SourceState& state) {
-  if (!is_same_version(FileVersion::read_version(file), state)) {
+  if (!FileVersion::read_version(file).has_same_modification(state.version)) {
     return false;
   }
   DigestBuilder content;
@@ -132,7 +112,7 @@ bool remove_existing_source(const std::filesystem::path& root, const std::filesy
     const UniqueDescriptor target_directory = open_parent_directory(root, target);
     const auto version = FileVersion::read_version(target_directory.get(), target.filename());
     check_call(version ? 0 : -1, "statx");
-    if (!is_same_version(*version, state)) {
+    if (!version->has_same_modification(state.version)) {
       restore_source(root, target);
       return false;
     }
@@ -209,6 +189,14 @@ std::filesystem::path get_original_path(const std::filesystem::path& path) {
   }
   return name.starts_with(kRemovalPrefix) ? path.parent_path() / name.substr(kRemovalPrefix.size())
                                           : path;
+}
+
+std::string create_staging_directory(const UniqueDescriptor& directory) {
+  UniqueId suffix;
+  SystemRandom().fill_bytes(std::as_writable_bytes(std::span(suffix.bytes)));
+  std::string name = std::string(kStagingPrefix) + to_string(suffix);
+  check_call(mkdirat(directory.get(), name.c_str(), 0777), "create a staging directory");
+  return name;
 }
 
 bool is_staging_directory(const std::filesystem::path& path) {

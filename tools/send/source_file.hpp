@@ -11,6 +11,10 @@ struct SourceState {
   /// Standard input may start in the middle of its file.
   std::uint64_t start_offset = 0;
   Digest digest{};
+  /// Whether only a probe can tell that the file is not the receiver's own copy.
+  bool needs_probe = false;
+  /// Whether that is because a reply was dropped, so that the receiver may not know probes.
+  bool has_dropped_reply = false;
 };
 
 /// Some process has the file open for writing.
@@ -41,6 +45,8 @@ void sync_removal(const std::filesystem::path& root, const std::filesystem::path
 /// `remove_source` gives a file a hidden name first, or moves it into a staging directory, and a
 /// kill can leave it there. Returns the path that such a file had, and any other `path` unchanged.
 std::filesystem::path get_original_path(const std::filesystem::path& path);
+/// Creates an empty staging directory in `directory`, and returns its random name.
+std::string create_staging_directory(const UniqueDescriptor& directory);
 bool is_staging_directory(const std::filesystem::path& path);
 /// Moves a file back to its original path, if that is free. Returns where it is now.
 std::filesystem::path restore_source(const std::filesystem::path& root,

@@ -1,5 +1,7 @@
 #include "send/transfer_ledger.hpp"
 
+#include "files/reserved_headers.hpp"
+
 namespace pullwire::tool {
 namespace {
 
@@ -64,7 +66,12 @@ void TransferLedger::handle_completion(Completion completion) {
   const bool is_delivered = completion.outcome() == Outcome::delivered;
   if (is_delivered) {
     delivered_bytes_ += part.data_size;
-    transfer.reply += completion.reply();
+    const bool has_existing_copy = completion.reply() == kExistingCopyReply;
+    transfer.reply += has_existing_copy ? "" : completion.reply();
+    if (transfer.state && part.is_last) {
+      transfer.state->needs_probe = has_existing_copy || completion.reply_dropped();
+      transfer.state->has_dropped_reply = completion.reply_dropped();
+    }
   }
   if (part.is_last) {
     transfer.is_last_part_delivered = is_delivered;

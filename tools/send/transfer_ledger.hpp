@@ -7,6 +7,7 @@
 
 #include "pullwire/sender.hpp"
 #include "send/file_reader.hpp"
+#include "send/probe_entry.hpp"
 
 namespace pullwire::tool {
 
@@ -37,6 +38,8 @@ struct Transfer {
   bool is_adopted = false;
   /// Whether it only carries the abort part of a transfer that is reported by itself.
   bool is_abort_only = false;
+  /// Set if it only carries the probe for `input`, which is delivered.
+  std::shared_ptr<ProbeEntry> probe;
   /// Set while the receiver may have a partial file that it has not been told to delete.
   std::optional<OutgoingPart> abort_part;
 

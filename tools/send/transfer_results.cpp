@@ -10,6 +10,13 @@ constexpr std::uint32_t kMaxAttemptCount = 3;
 constexpr Duration kMaxRetryDelay = 300s;
 /// Scans that find a file open and unchanged before that is reported.
 constexpr std::uint32_t kOpenWarningScanCount = 10;
+constexpr const char* kUnprobedReason = "the receiver has not confirmed that its copy is separate";
+
+bool is_disk_full(const std::runtime_error& error) {
+  const auto* failure = dynamic_cast<const std::system_error*>(&error);
+  return failure != nullptr &&
+         (failure->code().value() == ENOSPC || failure->code().value() == EDQUOT);
+}
 
 bool is_lost_at_receiver(const Transfer& transfer) {
   return transfer.has_file_rejection(RejectionCode::missing_part) ||
@@ -30,6 +37,10 @@ bool is_regular_input(const InputFile& input) {
 }  // namespace
 
 void TransferResults::finish_transfer(Transfer& transfer) {
+  if (transfer.probe) {
+    finish_probe(transfer);
+    return;
+  }
   if (transfer.has_file_rejection(RejectionCode::same_file) &&
       (!settings_.removes_files || transfer.input.path == "-")) {
     // The receiver has verified and synced it; it refuses only to prevent the removal.
@@ -87,6 +98,8 @@ void TransferResults::handle_failure(Transfer& transfer) {
                     transfer.outcome, transfer.reason.empty() ? "" : ": ", transfer.reason);
     transfer.outcome = "unknown";
   }
+  // A receiver that has answered as `receive` does flags the repeat from its history.
+  input.needs_repeat_header = transfer.outcome == "unknown" && !is_lost_at_receiver(transfer);
   input.may_be_taken = transfer.outcome == "unknown";
   if (may_retry_ && !settings_.is_watching && is_lost && is_regular_input(input) &&
       ++input.attempt_count < kMaxAttemptCount) {
@@ -120,21 +133,80 @@ void TransferResults::wait_for_writer(InputFile input) {
 }
 
 void TransferResults::remove_file(InputFile input) {
-  const auto report_reason = [&](std::string_view reason) {
-    output_.print_diagnostic(LogLevel::error,
-                             fmt::format("not removing {}: {}", input.path.native(), reason));
-    ++unremoved_count_;
-  };
+  const SourceState& state = input.delivered_state.value();
+  if (state.needs_probe && !settings_.is_raw) {
+    waiting_probes_.push_back(std::move(input));
+    return;
+  }
   try {
-    if (!remove_source(input.root, input.path, input.delivered_state.value(),
-                       settings_.assumes_closed)) {
-      report_reason("it has changed since it was read");
+    if (remove_source(input.root, input.path, state, settings_.assumes_closed)) {
+      has_freed_space_ = true;
+    } else {
+      report_unremoved_file(input, "it has changed since it was read");
     }
     unsynced_removals_.try_emplace(input.path.parent_path(), input);
     inputs_.forget_file(input);
   } catch (const std::runtime_error& error) {
-    report_reason(error.what());
-    defer_with_backoff(input);
+    handle_removal_error(std::move(input), error);
+  }
+}
+
+void TransferResults::report_unremoved_file(const InputFile& input, std::string_view reason) {
+  output_.print_diagnostic(LogLevel::error,
+                           fmt::format("not removing {}: {}", input.path.native(), reason));
+  ++unremoved_count_;
+}
+
+void TransferResults::handle_removal_error(InputFile input, const std::runtime_error& error) {
+  if (!settings_.is_watching && is_disk_full(error)) {
+    blocked_removals_.emplace_back(std::move(input), error.what());
+    return;
+  }
+  report_unremoved_file(input, error.what());
+  defer_with_backoff(std::move(input));
+}
+
+void TransferResults::retry_blocked_removals() {
+  if (std::exchange(has_freed_space_, false)) {
+    for (auto& [input, error] : std::exchange(blocked_removals_, {})) {
+      inputs_.get_waiting_files().push_back(std::move(input));
+    }
+  }
+}
+
+bool TransferResults::can_start_probe() const {
+  return has_waiting_probes() &&
+         (probe_entry_.expired() || waiting_probes_.front().path.parent_path() == probe_directory_);
+}
+
+std::shared_ptr<Transfer> TransferResults::start_probe() {
+  auto transfer = std::make_shared<Transfer>(std::move(waiting_probes_.front()));
+  waiting_probes_.pop_front();
+  try {
+    transfer->probe = probe_entry_.expired() ? std::make_shared<ProbeEntry>(transfer->input)
+                                             : probe_entry_.lock();
+  } catch (const std::system_error& error) {
+    handle_removal_error(transfer->input, error);
+    return nullptr;
+  }
+  probe_entry_ = transfer->probe;
+  probe_directory_ = transfer->input.path.parent_path();
+  return transfer;
+}
+
+void TransferResults::finish_probe(const Transfer& transfer) {
+  InputFile input = transfer.input;
+  const bool is_other_application = transfer.rejection_code == kRejectedUnknownHeader &&
+                                    input.delivered_state.value().has_dropped_reply;
+  if (transfer.has_file_rejection(RejectionCode::same_file)) {
+    report_unremoved_file(input, "it is the receiver's own copy");
+    input.delivered_state.reset();
+    inputs_.defer_file(input, kNoTimeout);
+  } else if ((transfer.has_failed() && !is_other_application) || !transfer.probe->is_present()) {
+    handle_removal_error(std::move(input), std::runtime_error(kUnprobedReason));
+  } else {
+    input.delivered_state.value().needs_probe = false;
+    remove_file(std::move(input));
   }
 }
 
@@ -155,7 +227,15 @@ void TransferResults::report_waiting_files(std::string_view reason) {
       Transfer transfer{std::move(input)};
       transfer.set_failure("not_sent", reason);
       handle_failure(transfer);
+    } else {
+      report_unremoved_file(input, reason);
     }
+  }
+  for (const InputFile& input : std::exchange(waiting_probes_, {})) {
+    report_unremoved_file(input, kUnprobedReason);
+  }
+  for (const auto& [input, error] : std::exchange(blocked_removals_, {})) {
+    report_unremoved_file(input, error);
   }
 }
 

@@ -21,11 +21,18 @@ class TransferResults {
   void finish_transfer(Transfer& transfer);
   /// For a file that is not sent yet because it is open for writing, with --watch.
   void wait_for_writer(InputFile input);
-  /// Deletes a file that has `input.delivered_state`, or reports why it stays.
+  /// Deletes a file that has `input.delivered_state`, queues its probe, or reports why it stays.
   void remove_file(InputFile input);
+  bool has_waiting_probes() const { return !waiting_probes_.empty(); }
+  /// Probes share one entry, so those of another directory wait until that is unused.
+  bool can_start_probe() const;
+  /// Returns the transfer of the next probe, or null after reporting a failure.
+  std::shared_ptr<Transfer> start_probe();
+  /// Queues the removals that lacked disk space again, if another one has succeeded since.
+  void retry_blocked_removals();
   /// Makes the removals so far durable, with one sync per directory.
   void sync_removals();
-  /// Reports each input that is still waiting as `not_sent`.
+  /// Reports each input that is still waiting as `not_sent`, or as not removed.
   void report_waiting_files(std::string_view reason);
   /// From now on, no file is queued again.
   void stop_retrying() { may_retry_ = false; }
@@ -39,6 +46,9 @@ class TransferResults {
   /// Erases the entries of `incomplete_identities_` that `transfer` decides: its own, and if it is
   /// delivered, those of other attempts that are not known to have other headers.
   void erase_expected_files(const Transfer& transfer);
+  void finish_probe(const Transfer& transfer);
+  void report_unremoved_file(const InputFile& input, std::string_view reason);
+  void handle_removal_error(InputFile input, const std::runtime_error& error);
   void handle_failure(Transfer& transfer);
   void print_transfer(const Transfer& transfer) const;
   void defer_with_backoff(InputFile input);
@@ -50,6 +60,12 @@ class TransferResults {
   std::size_t delivered_count_ = 0;
   std::size_t failed_count_ = 0;
   std::size_t unremoved_count_ = 0;
+  std::deque<InputFile> waiting_probes_;
+  std::weak_ptr<ProbeEntry> probe_entry_;
+  std::filesystem::path probe_directory_;
+  /// Without --watch, the removals that lacked disk space, with their errors.
+  std::vector<std::pair<InputFile, std::string>> blocked_removals_;
+  bool has_freed_space_ = false;
   /// One removed file of each directory that has not been synced.
   std::map<std::filesystem::path, InputFile> unsynced_removals_;
   /// Files that the outbox held a part of, and that this run has not delivered.

@@ -1,0 +1,93 @@
+"""A file is flagged unless the history is known to be complete since the file was made."""
+
+import shutil
+import time
+
+from command_case import inject_faults
+from transfer_case import MIB, TransferCase
+
+LOG_FLAG = "printf $PULLWIRE_REDELIVERED >> flags"
+DIRECTORY = ["--directory=inbox"]
+
+
+class HistoryTest(TransferCase):
+    def deliver_files(self, receive_options: list[str], names: str, *send_options: str) -> str:
+        """Starts a receiver, creates those of the files `names` that are new, and returns flags."""
+        receiver = self.start_script(LOG_FLAG, *receive_options)
+        flags = self.write_file("flags", b"")
+        for name in names:
+            if not (self.directory / name).exists():
+                self.write_file(name, b"x")
+        self.send_files(*names, *send_options)
+        receiver.stop()
+        return flags.read_text()
+
+    def test_raw_repeat_is_flagged_after_a_restart_without_a_directory(self) -> None:
+        self.assertEqual(self.deliver_files([], "a", "--raw"), "0")
+        self.assertEqual(self.deliver_files([], "ab", "--raw"), "10")
+
+    def test_raw_repeat_without_room_for_its_age_is_flagged(self) -> None:
+        self.write_file("a", bytes(4 * MIB))
+        self.deliver_files([], "a", "--raw")
+        self.assertEqual(self.deliver_files([], "a", "--raw"), "1")
+
+    def test_repeat_is_flagged_after_the_directory_was_deleted(self) -> None:
+        self.assertEqual(self.deliver_files(DIRECTORY, "a"), "0")
+        shutil.rmtree(self.directory / "inbox")
+        self.assertEqual(self.deliver_files(DIRECTORY, "ab"), "10")
+
+    def test_repeat_is_flagged_after_a_restore(self) -> None:
+        self.deliver_files(DIRECTORY, "a")
+        for names, script in (
+            ("bc", "cp backup/files.db inbox/.receipts"),
+            ("de", "cp -p backup/files.db* inbox/.receipts"),
+            ("fg", "cp backup/* inbox/.receipts"),
+            ("hi", "rm -r inbox/.receipts; cp -a backup inbox/.receipts"),
+        ):
+            self.run_program("sh", "-c", "rm -rf backup; cp -a inbox/.receipts backup")
+            self.assertEqual(self.deliver_files(DIRECTORY, names[0]), "0")
+            self.run_program("sh", "-c", script)
+            self.assertEqual(self.deliver_files(DIRECTORY, names), "10", script)
+
+    def test_restore_under_the_log_of_a_killed_receiver_is_noticed(self) -> None:
+        self.deliver_files(DIRECTORY, "a")
+        database = self.directory / "inbox/.receipts/files.db"
+        backup = database.read_bytes()
+        receiver = self.start_script("true", *DIRECTORY)
+        self.write_file("b", b"x")
+        self.send_files("-")
+        receiver.kill()
+        # File times advance in ticks of up to 10 ms.
+        time.sleep(0.05)
+        database.write_bytes(backup)
+        self.assertEqual(self.deliver_files(DIRECTORY, "bc"), "10")
+
+    def test_restart_and_kill_flag_no_waiting_file(self) -> None:
+        receiver = self.start_script("true", *DIRECTORY)
+        self.write_file("a", b"x")
+        self.write_file("b", b"x")
+        self.send_files("-")
+        receiver.kill()
+        for name in "ab":
+            self.assertEqual(self.deliver_files(DIRECTORY, name), "0")
+
+    def test_upgrade_flags_no_waiting_file(self) -> None:
+        self.extract_fixture("history-6d4566f.tar.gz")
+        self.write_file("a", b"x")
+        self.assertEqual(self.deliver_files(DIRECTORY, "a"), "0")
+
+    def test_delayed_repeat_from_a_clock_that_is_ahead_is_flagged(self) -> None:
+        prefix = inject_faults("clock:3600:ahead", "fsync:0:print")
+        receiver = self.start_script(LOG_FLAG)
+        path = self.write_file("x", b"x")
+        self.assertEqual(self.start_sender(path, prefix=prefix).wait_for_exit(), 0)
+        receiver.stop()
+        sender = self.start_sender(path, prefix=prefix)
+        sender.wait_for_record("fsync")
+        # The message waits for longer after the history's start than the file existed before it.
+        self.write_file("a.toml", b"[receive.senders.gw1]\npaused = true\n")
+        receiver = self.start_script(LOG_FLAG, "--config=a.toml")
+        time.sleep(time.time() - path.stat().st_mtime)
+        self.write_file("a.toml", b"")
+        self.run_command("reload", str(receiver.child.pid))
+        self.assertEqual((sender.wait_for_exit(), self.read_lines("flags")), (0, ["01"]))
