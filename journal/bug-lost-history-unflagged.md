@@ -22,7 +22,7 @@ to be complete since the file was made.
 - Every new history starts with a gap. A first start and a start after the directory was deleted see the same empty disk and
   the same messages, so both must flag.
 - A restore starts a gap. It shows as another incarnation of the receipt store, as a commit count below that in
-  `files.db-commits`, as times that were set on that file, or as a database that is newer than its log.
+  `files.db-commits`, as a change time of that file other than the one that it holds, or as a database that is newer than its log.
 - A raw file has `pullwire-source` too, if its message has room. A file without it counts as old.
 - The sender's clock offset is bounded once per stream, with the age of its oldest unconfirmed message.
 
@@ -30,6 +30,6 @@ The tests are in `tests/command/test_history.py`. Three in `test_program_runs.py
 than the first start, and now create it afterwards.
 
 **Cost and limits:** A file that is older than a receiver's first start is flagged, and so is every file of an earlier `send`
-for 90 days after a gap. Each commit writes one more page and 8 bytes. A file system that is rolled back to a snapshot has
+for 90 days after a gap. Each commit writes one more page and 16 bytes. A file system that is rolled back to a snapshot has
 exactly the state of a receiver that was stopped at that time, and a plain `send` keeps no state, so neither end can tell;
 only flagging every waiting file at every restart would cover it.

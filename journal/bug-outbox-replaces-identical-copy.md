@@ -12,4 +12,4 @@ receiver [replaced the copy](bug-separate-copy-rejected.md) whose time it could 
 
 **Tests:** In `tests/command/test_only_copy.py`: `test_copy_of_another_user_is_not_replaced_without_remove`.
 
-**Cost and limits:** The receiver counts a rejection. With `--remove` the copy is [still replaced](open-bugs.md).
+**Cost and limits:** The rule has since been [replaced](bug-own-copy-marked-by-time.md).

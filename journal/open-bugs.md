@@ -11,11 +11,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `RevertReusesNonces` | Tester, reports | Packet numbers are reverted with the keys. [The fix](bug-reverted-nonces.md) ends the session after one round trip; the rest needs another packet format. |
 | `RevertRepeatsPendingMessages` | Tester, outcome fixes | A message that no ack or attach covers cannot be told from one sent after the revert. [That fix](bug-reverted-sender.md) was narrowed and kept, since the bug before it was a false `delivered`. |
 | `test_copy_hides_lost_receipts` | Tester, documented limits | An attach compares only the present rows. A fix was designed but not built; it needs a history of owner tokens at both ends. |
-| `test_blocked_program_delays_stop` | Tester, command | Shutdown waits for the program, and cannot tell one that is blocked from one that works. [Two attempts](bug-unread-output-stops-program.md) were undone. |
-| `test_remove_replaces_copy_of_other_user` | Tester, command fixes | Only its owner can move the time that marks a possible own copy. [That fix](bug-separate-copy-rejected.md) was kept, since the bug before it rejected the file on every run. |
-| `test_stored_outcome_ignores_headers` | Developer, command | The outbox keeps no headers with an outcome. [The fix](bug-adoption-ignores-options.md) covers only pending files. |
-| `test_*repeat_unflagged_after_*` | Developer, command | A deleted directory looks like a first start, and an older `files.db` like a complete one. A raw file carries no time to compare with the start of a history in memory. [The fix](bug-lost-history-unflagged.md) covers the other cases. |
-| `test_unknown_file_repeats_unflagged` | Developer, command | A rerun sends the file as a new message, and only `receive` has a history that flags it. [The fix](bug-adopted-unknown-sent-again.md) covers raw files; for all files it was tried and undone. |
+| `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers every restore by copying. The test imitates the snapshot. |
 | `test_expiry_truncates_settled_tags` | Tester, attach fixes | `through_tag` no longer passes a withdrawn message. [That fix](bug-withdrawn-batch-reported-settled.md) was kept, since the bug before it lost a batch. |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
 | `test_busy_consumer_takes_signals` | Tester, follow-up fixes | Callbacks run with the signal mask that the opening thread had, so that their child processes can get SIGTERM. That undid part of [an earlier fix](bug-consumer-threads-take-signals.md). |
@@ -54,9 +50,6 @@ Developers found those without a test, as the limits of their fixes:
 | Bug | Cause, and any attempt |
 | --- | --- |
 | A SQLite backup beside a later WAL | [bug-sqlite-wal-of-replaced-file](bug-sqlite-wal-of-replaced-file.md) |
-| Unflagged files | [bug-future-time-unflagged](bug-future-time-unflagged.md) |
-| `send --remove` | [bug-removal-of-long-name](bug-removal-of-long-name.md), [bug-inputs-of-one-name](bug-inputs-of-one-name.md), [bug-adopted-own-copy-removed](bug-adopted-own-copy-removed.md) |
-| An abort ends another run's attempt | [bug-abort-deletes-shared-partial](bug-abort-deletes-shared-partial.md) |
 | A damaged page | [bug-damaged-receipts-refuse-others](bug-damaged-receipts-refuse-others.md) |
 | Read errors and damage in an outbox | [bug-log-unreadable-block](bug-log-unreadable-block.md); an earlier journal has no second record of a lost stream start |
 | An outbox on a full disk | [bug-outbox-reserve-missing](bug-outbox-reserve-missing.md) |

@@ -41,6 +41,7 @@ class HistoryTest(TransferCase):
         for names, script in (
             ("bc", "cp backup/files.db inbox/.receipts"),
             ("de", "cp -p backup/files.db* inbox/.receipts"),
+            ("jk", "cp backup/files.db* inbox/.receipts"),
             ("fg", "cp backup/* inbox/.receipts"),
             ("hi", "rm -r inbox/.receipts; cp -a backup inbox/.receipts"),
         ):

@@ -90,6 +90,17 @@ std::int64_t read_file_clock() {
   return (std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)).count();
 }
 
+/// The content of the counter file.
+struct CommitCounter {
+  /// No restore can bring a file's change time back.
+  bool is_written_at(std::int64_t change_time) const {
+    return write_time <= change_time && write_time >= change_time - 10ms / 1ns;
+  }
+
+  std::int64_t count = 0;
+  std::int64_t write_time = 0;
+};
+
 /// Such a log would supply the current count, and hide the restore. A kill inside a checkpoint
 /// looks the same.
 bool is_newer_than_log(const std::string& path) {
@@ -255,19 +266,25 @@ void FileHistory::set_up_database() {
 }
 
 std::optional<std::int64_t> FileHistory::read_commit_counter() const {
-  std::int64_t count = 0;
-  if (!counter_file_ || pread(counter_file_.get(), &count, sizeof count, 0) != sizeof count) {
-    return std::nullopt;
-  }
-  const FileVersion version = FileVersion::read_version(counter_file_);
-  const bool is_valid = version.modification_time == version.change_time && count < INT64_MAX / 2;
-  return is_valid ? std::optional(count) : std::nullopt;
+  CommitCounter counter;
+  const bool is_valid =
+      counter_file_ && pread(counter_file_.get(), &counter, sizeof counter, 0) == sizeof counter &&
+      counter.is_written_at(FileVersion::read_version(counter_file_).change_time) &&
+      counter.count < INT64_MAX / 2;
+  return is_valid ? std::optional(counter.count) : std::nullopt;
 }
 
 void FileHistory::write_commit_counter() const {
-  // It needs no sync: after a power loss it is at most the database's count.
-  if (counter_file_) {
-    write_at(counter_file_, 0, std::as_bytes(std::span(&commit_count_, 1)));
+  // It needs no sync: after a power loss it is invalid, or at most the database's count.
+  CommitCounter counter{commit_count_, read_file_clock()};
+  // The write can be delayed, and the file system can have its own clock.
+  for (int attempt = 0; counter_file_ && attempt < 4; ++attempt) {
+    write_at(counter_file_, 0, std::as_bytes(std::span(&counter, 1)));
+    const std::int64_t change_time = FileVersion::read_version(counter_file_).change_time;
+    if (counter.is_written_at(change_time)) {
+      return;
+    }
+    counter.write_time = change_time;
   }
 }
 

@@ -49,7 +49,7 @@ class FileHistory {
   /// Sets the database up if that has failed so far, so that a full disk does not prevent a start.
   std::unique_lock<std::mutex> lock_database();
   void set_up_database();
-  /// Returns nothing if the counter file is missing, or has had its times set as by a restore.
+  /// Returns nothing if the counter file is missing, or was last changed by another program.
   std::optional<std::int64_t> read_commit_counter() const;
   void write_commit_counter() const;
   void execute_statements(const char* text);
