@@ -9,5 +9,5 @@
   withdrawn, unless it is the first and 128 rejections follow it.
 - **Test.** `ResubmissionTest.SettledTagsDoNotCoverAnExpiredBatch`, `EarlierRows.StreamRowOfFormat1KeepsEveryField`, and the
   simulator's check of `settled_tags`.
-- **Cost.** Such a row keeps 1,024 tags, and what follows them is not reported. Earlier builds refuse a row of format 2. An entry
+- **Cost.** [The list was cut](bug-expiry-truncates-settled-tags.md) after 1,024 tags. Earlier builds refuse a row of format 2. An entry
   says nothing of other streams: a later stream's `through_tag` can be above an earlier one's unsettled tag.

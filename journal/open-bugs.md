@@ -10,9 +10,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `RevertedSenderGetsFalseOutcomes` | Developer, outcomes | Receipts hold positions, not contents. [The fix](bug-reverted-sender.md) detects every other revert that was tried; this one needs a fingerprint of each message in the receipts. |
 | `RevertReusesNonces` | Tester, reports | Packet numbers are reverted with the keys. [The fix](bug-reverted-nonces.md) ends the session after one round trip; the rest needs another packet format. |
 | `RevertRepeatsPendingMessages` | Tester, outcome fixes | A message that no ack or attach covers cannot be told from one sent after the revert. [That fix](bug-reverted-sender.md) was narrowed and kept, since the bug before it was a false `delivered`. |
-| `test_copy_hides_lost_receipts` | Tester, documented limits | An attach compares only the present rows. A fix was designed but not built; it needs a history of owner tokens at both ends. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers every restore by copying. The test imitates the snapshot. |
-| `test_expiry_truncates_settled_tags` | Tester, attach fixes | `through_tag` no longer passes a withdrawn message. [That fix](bug-withdrawn-batch-reported-settled.md) was kept, since the bug before it lost a batch. |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
 | `test_busy_consumer_takes_signals` | Tester, follow-up fixes | Callbacks run with the signal mask that the opening thread had, so that their child processes can get SIGTERM. That undid part of [an earlier fix](bug-consumer-threads-take-signals.md). |
 | `MissingMessageIsNotReported` | Developer, receiver queues | Not examined; it may be a fault of the oracle. |
@@ -35,11 +33,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `ResetsRestartSlowMessage` | Developer, receiver queues | Sessions end every few seconds, apparently on the other receiver's reset hints, and each restarts the partial message. |
 | `network_collapse` | Developer, random networks | Handshake retransmissions, in part. [Two attempts](bug-handshakes-overload-narrow-link.md) were undone. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The fix](bug-slow-transfers-fill-budget.md) covers larger budgets; for smaller ones it was tried and undone. |
-| `ReconnectFlagsBacklog` | Tester, core | A receiver drains an idle detached connection, and for a durable outbox no drain record of a shared store counts: a copy may have used another receiver, and a restore have removed the trace. [That fix](bug-restored-store-hides-a-copy.md) was kept, since the bug before it left repeats unflagged. |
-| `NarrowLinkFlagsFirstHandOvers` | Tester, core | The `control_interval` that the receiver imposes can exceed the 2 s lease of a sender with one address. A longer lease is safe only if the sender is known to wait as long before it uses another store. [That fix](bug-moved-address-unflagged.md) was kept, since the bug before it left repeats unflagged. |
 | `ExpiredMessageBlocksOrderedMessages` | Developer, receiver queues | Since [the fix](bug-expired-message-handed-over.md), the receiver drops an expired message, but only the sender's cancellation settles it. |
-| `test_upgrade_flags_unused_tags` | Tester, attach fixes | Earlier releases stored no stream's lowest tag, so it counts from 0. [That fix](bug-resubmission-not-flagged.md) was kept, since the bug before it left repeats unflagged. |
-| `test_acknowledged_loss_repeats` | Tester, clients | The acknowledgement reaches the store only in a later attach of the same process, and nothing starts one. |
 | `test_slow_sqlite_apply_fails_storage` | Tester, attach fixes | The commit of tags before a hand-over, which that same fix added, counts its wait for the write lock as a stall. |
 | `RateCapIgnoredByNewSessions` | Tester, network | Each new session gets standing credit whatever the cap, and the cap's accounting is per session. |
 | `WeightIgnoredForLargeMessages` | Tester, network | A turn is 64 KiB times the weight but at least one message, and the excess is not carried over. |

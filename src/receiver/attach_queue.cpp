@@ -16,8 +16,6 @@ constexpr int kSilentRoundTripCount = 4;
 constexpr Duration kMinSilence = 100ms;
 /// Beyond one round trip, whose last report may be from a time of long delays.
 constexpr Duration kMaxExtraSilence = 2s;
-/// Another receiver needs two watches, a round trip to its sender and a write to refute a contest.
-constexpr Duration kContestTimeout = 1250ms;
 constexpr Duration kContestPollInterval = 100ms;
 /// Exceeds a refused sender's backoff, since an attach tests more of the store than a probe does.
 constexpr Duration kStoreProbeInterval = 10s;
@@ -323,6 +321,9 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   } else if (record == nullptr || !record->is_active()) {
     // A token that continues promises that its owner remembers every hand-over.
     return lost_error;
+  } else if (record->get_attach_state().retention.has_lapsed(now)) {
+    record->begin_drain();
+    return lost_error;
   } else if (request.owner_token == result.ownership.owner_token) {
     record->get_attach_state().succession.reset();
   }
@@ -332,6 +333,8 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   state.instance_id = request.instance_id;
   state.attach_number = request.attach_number;
   state.has_alternatives = request.has_alternatives;
+  state.retention.handle_attach(now,
+                                request.has_durable_outbox && context_.queue.is_store_shared());
   state.tags.is_increasing = request.has_increasing_tags;
   state.tags.may_begin_with_zero =
       request.has_durable_outbox || !request.outbox_name.starts_with(kUnnamedOutboxPrefix);
@@ -344,12 +347,17 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   }
   result.pending_reports.key = operation.key;
   context_.reports.replace_reports(now, result.pending_reports);
+  if (result.receipts_lost &&
+      context_.reports.is_sender_loss_acknowledged(result.receipts_lost->id)) {
+    result.receipts_lost.reset();
+  }
 
   AttachReply reply{.owner_token = result.ownership.owner_token,
                     .positions = std::move(result.positions),
                     .unlisted_tag = result.unlisted_tag,
                     .receipts_lost = std::move(result.receipts_lost),
-                    .max_handed_tag = result.max_handed_tag};
+                    .max_handed_tag = result.max_handed_tag,
+                    .mark_ids = std::move(result.mark_ids)};
   reply.previous_attach_number = result.previous_attach_number;
   reply.completed_sequence = result.completed_sequence;
   if (state.succession) {

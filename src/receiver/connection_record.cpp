@@ -18,6 +18,9 @@ constexpr std::uint64_t kReceiptCharge = 256;
 /// With four round trips, how long a sender has to answer after another program's start.
 constexpr Duration kSuccessorTimeout = 1s;
 constexpr Duration kMaxPullPause = 5s;
+/// Retained ownerships leave a sender name half of the streams that it may have in use.
+constexpr std::size_t kMaxRetainedCount = 64;
+constexpr std::size_t kMaxRetainedStreamCount = 32;
 
 bool is_cancelled(const Delivery& delivery) {
   return delivery.stream->cancelled.contains(delivery.id.sequence);
@@ -595,7 +598,10 @@ void ConnectionRecord::run_timers(Instant now) {
     recent_outcomes_.clear();
     if (!streams_.has_outstanding_messages()) {
       drop_queue(now);
-      begin_drain();
+      if (sender_.use_count > kMaxRetainedCount || count_streams() > kMaxRetainedStreamCount ||
+          !attach_state_.retention.retain_ownership(now)) {
+        begin_drain();
+      }
     }
   }
 }

@@ -8,6 +8,7 @@
 
 #include "pullwire/audit.hpp"
 #include "receiver/delivery.hpp"
+#include "receiver/ownership_retention.hpp"
 #include "receiver/stream_table.hpp"
 
 namespace pullwire {
@@ -50,6 +51,7 @@ struct AttachState {
   TagState tags;
   /// The ownership before this one, if only a clean restart of the store has ended it.
   std::optional<Ownership> restarted_ownership;
+  OwnershipRetention retention;
 };
 
 /// Deliveries share its ownership, so it may be destroyed on any thread, and after its shard.
@@ -88,6 +90,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// Call `drop_queue` first.
   std::optional<UnlistedMessage> find_unlisted_message(const AttachRequest& request) const;
   bool has_stream(const StreamId& id) const { return streams_.get_streams().contains(id); }
+  bool has_outstanding_messages() const { return streams_.has_outstanding_messages(); }
   std::size_t count_streams() const { return streams_.get_streams().size(); }
 
   /// Queues the complete message `sequence` for the application.
@@ -125,7 +128,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   bool has_loss_report() const { return is_held_; }
   void set_held(bool is_held);
   bool has_evicted_messages() const { return !evicted_.empty(); }
-  /// Also drains an ownership that has neither a sender nor a message.
+  /// Also drains an ownership that has neither a sender nor a message, unless it is retained.
   void run_timers(Instant now);
 
   /// While it is set nothing is handed over, and the drain begins once nothing is outstanding.

@@ -73,8 +73,7 @@ void DeliveryQueue::set_suspended_time(Duration suspended_time) {
 }
 
 bool DeliveryQueue::was_suspended(const DeliverySource& source) const {
-  return source.lease_expiry.load() != kNever &&
-         suspended_time_.load() > source.suspended_time.load() + kMinSuspension;
+  return suspended_time_.load() > source.suspended_time.load() + kMinSuspension;
 }
 
 void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed) {

@@ -68,8 +68,8 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
   storage_health_.begin_request(now);
   return make_store_request(
       check_ownerships, std::move(operations),
-      [this, records = std::move(records)](Instant time, const auto& /*operations*/,
-                                           const auto& results) {
+      [this, now, records = std::move(records)](Instant time, const auto& /*operations*/,
+                                                const auto& results) {
         is_request_out_ = false;
         has_failed_request_ = !results;
         storage_health_.report_result(results ? Status() : results.error(), context_.events);
@@ -80,6 +80,8 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
           failed_interval_count_ = 0;
         }
         for (std::size_t index = 0; results && index < records.size(); ++index) {
+          records[index]->get_attach_state().retention.handle_check(
+              time, now, (*results)[index].contest_mark.has_value());
           apply_check(time, *records[index], (*results)[index]);
         }
       });

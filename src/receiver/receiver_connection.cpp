@@ -33,7 +33,13 @@ ReceiverConnection::ReceiverConnection(Instant now, ShardContext& context, Recei
   // The sender's outbox may not have synced the outcomes that it confirms.
   record_->set_completed_sequence(0);
   record_->get_source().lease_expiry = request.has_alternatives ? now : kNever;
-  record_->get_source().address_lease_expiry = now + kSingleAddressLeaseMargin;
+  // The sender may never get the reply, so the attach proves nothing for the queued messages.
+  if (!record_->has_outstanding_messages()) {
+    record_->get_source().address_lease_expiry = now + kSingleAddressLeaseMargin;
+  }
+  if (accepted.reply.receipts_lost) {
+    loss_report_id_ = accepted.reply.receipts_lost->id;
+  }
   record_->get_source().suspended_time = context.queue.get_suspended_time();
   for (OutcomeRun& run : accepted.outcomes) {
     append_outcome(std::move(run));
@@ -99,6 +105,10 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
                                       get_outcome_timeout(session_status.round_trip_time));
   handle_synced_outcomes(status.synced_outcome_index,
                          std::min(status.completed_sequence, completed_sequence_));
+  if (status.acknowledges_loss && loss_report_id_) {
+    context_.reports.acknowledge_sender_loss(record_->get_source().key, *loss_report_id_);
+    loss_report_id_.reset();
+  }
   record_->set_drain_request(now, status.requests_drain);
   count_sender_entries(now, 0);
   if (outcome_log_.size() > 4 * kMaxPendingMessages) {
@@ -169,7 +179,7 @@ std::optional<Instant> ReceiverConnection::take_acknowledged_time(
                                                      : std::nullopt;
 }
 
-void ReceiverConnection::extend_lease(Instant expiry) {
+void ReceiverConnection::extend_lease(Instant expiry, Duration extension) {
   record_->observe_sender(expiry - kReceiverLease);
   const auto raise_expiry = [](std::atomic<Instant>& lease_expiry, Instant time) {
     if (time > lease_expiry.load(std::memory_order_relaxed)) {
@@ -179,13 +189,14 @@ void ReceiverConnection::extend_lease(Instant expiry) {
   raise_expiry(record_->get_source().lease_expiry, expiry);
   // After a step of either clock, `expiry` is in the past until an outcome is acknowledged.
   constexpr Duration kMaxLeaseLag = 400ms;
-  raise_expiry(
-      record_->get_source().address_lease_expiry,
-      std::max(expiry, session_.get_receive_time() - kMaxLeaseLag) + kSingleAddressLeaseMargin);
+  raise_expiry(record_->get_source().address_lease_expiry,
+               std::max(expiry, session_.get_receive_time() - kMaxLeaseLag) +
+                   kSingleAddressLeaseMargin + extension);
 }
 
 void ReceiverConnection::handle_detach(Instant now, const Error& error) {
   sender_.active_time = now;
+  record_->get_attach_state().retention.handle_detach(now, error.code);
   context_.events.push_back({EventKind::disconnected, sender_.name, error});
 }
 

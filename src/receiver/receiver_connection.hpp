@@ -40,7 +40,7 @@ class ReceiverConnection {
   /// If `status` acknowledges the timed outcome run, returns a time before that run was sent.
   std::optional<Instant> take_acknowledged_time(const ConnectionStatusFrame& status);
   /// Until `expiry`, the sender cannot have moved to a receiver with another store.
-  void extend_lease(Instant expiry);
+  void extend_lease(Instant expiry, Duration extension);
   /// The last call before the connection is destroyed, whichever end has detached it.
   void handle_detach(Instant now, const Error& error);
 
@@ -73,6 +73,8 @@ class ReceiverConnection {
   SenderRecord& sender_;
   const std::shared_ptr<ConnectionRecord> record_;
   ConnectionId id_;
+  /// The `receipts_lost` report of the attach reply, until the sender acknowledges it.
+  std::optional<UniqueId> loss_report_id_;
   /// The sequences that the sender has confirmed or that are in the outcome log.
   IntervalSet reported_;
   std::uint64_t reported_count_;

@@ -79,13 +79,16 @@ void ReportTracker::remove_absent_reports(Instant read_time,
 
 std::unique_ptr<StoreRequest> ReportTracker::take_request(Instant now, bool is_store_shared) {
   const bool is_poll_due = is_store_shared && !reports_.empty() && now >= poll_time_;
-  if (now < request_time_ || (has_read_store_ && acknowledged_ids_.empty() && !is_poll_due)) {
+  if (now < request_time_ || (has_read_store_ && !has_acknowledgements() && !is_poll_due)) {
     return nullptr;
   }
   poll_time_ = now + kPollInterval;
   std::vector<ReportAcknowledgement> acknowledgements;
   for (const auto& [id, key] : acknowledged_ids_) {
     acknowledgements.push_back({key, id});
+  }
+  for (const auto& [id, key] : sender_acknowledged_ids_) {
+    acknowledgements.push_back({key, id, true});
   }
   request_time_ = kNever;
   return make_store_request(
@@ -106,7 +109,8 @@ std::unique_ptr<StoreRequest> ReportTracker::take_request(Instant now, bool is_s
           }
         }
         for (const ReportAcknowledgement& acknowledgement : stored) {
-          acknowledged_ids_.erase(acknowledgement.report_id);
+          (acknowledgement.is_from_sender ? sender_acknowledged_ids_ : acknowledged_ids_)
+              .erase(acknowledgement.report_id);
         }
       });
 }

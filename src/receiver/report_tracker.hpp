@@ -25,12 +25,19 @@ class ReportTracker {
   std::size_t count_reports() const { return reports_.size(); }
   /// Acknowledges the sender's reports of `kind` that were raised until `raise_time`.
   void acknowledge_reports(const std::string& sender_name, EventKind kind, Instant raise_time);
+  /// Removes the sending application's `receipts_lost` report `id` from the store.
+  void acknowledge_sender_loss(const ConnectionKey& key, const UniqueId& id) {
+    sender_acknowledged_ids_.emplace(id, key);
+  }
+  bool is_sender_loss_acknowledged(const UniqueId& id) const {
+    return sender_acknowledged_ids_.contains(id);
+  }
 
   /// The first request reads the reports that earlier receivers have left. With a shared store,
   /// later ones remove those that another receiver has acknowledged.
   std::unique_ptr<StoreRequest> take_request(Instant now, bool is_store_shared);
   /// Whether an acknowledgement waits for a store that has not failed.
-  bool is_writing() const { return !acknowledged_ids_.empty() && !has_failed_; }
+  bool is_writing() const { return has_acknowledgements() && !has_failed_; }
 
  private:
   struct Report {
@@ -38,6 +45,9 @@ class ReportTracker {
     Instant raise_time;
   };
 
+  bool has_acknowledgements() const {
+    return !acknowledged_ids_.empty() || !sender_acknowledged_ids_.empty();
+  }
   void add_reports(Instant now, const PendingReports& reports);
   void add_report(Instant now, const ConnectionKey& key, EventKind kind,
                   const std::optional<RollbackReport>& report);
@@ -49,6 +59,7 @@ class ReportTracker {
   std::map<std::pair<ConnectionKey, EventKind>, Report> reports_;
   /// The acknowledgements that the store does not have yet.
   std::map<UniqueId, ConnectionKey> acknowledged_ids_;
+  std::map<UniqueId, ConnectionKey> sender_acknowledged_ids_;
   bool has_read_store_ = false;
   bool has_failed_ = false;
   /// kNever while a request is out.

@@ -36,6 +36,9 @@ void merge_event(Event& queued, Event added) {
   for (const StreamRange& range : added.ranges) {
     merge_range(queued.ranges, range);
   }
+  if (added.kind == EventKind::outbox_behind && added.error) {
+    queued.error = added.error;
+  }
   for (SettledTags& tags : added.settled_tags) {
     const auto same_stream =
         std::ranges::find(queued.settled_tags, tags.stream_id, &SettledTags::stream_id);

@@ -1,5 +1,7 @@
 #include "sender/attach_history.hpp"
 
+#include <fmt/core.h>
+
 #include "wire/parameters.hpp"
 
 namespace pullwire {
@@ -16,10 +18,29 @@ enum class StateType : std::uint64_t {
   group_record = 7,
   reported_end = 8,
   listed_streams = 9,
+  further_tags = 10,
+  known_marks = 11,
+  lease_extension = 12,
 };
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
 constexpr std::size_t kMaxReportedEndCount = 8 * kLatestStreamCount;
+
+/// Bounds the `later_tags` of one stream in an event to 8 MiB.
+constexpr std::size_t kMaxReportedTagCount = std::size_t{1} << 20U;
+
+/// Appends `further` to `tags`. Returns whether they then cover every settled message.
+bool append_further_tags(const FurtherTags& further, std::vector<std::uint64_t>& tags) {
+  for (const auto& [first_tag, step, count] : further.series) {
+    for (std::uint64_t index = 0; index < count; ++index) {
+      if (tags.size() == kMaxReportedTagCount) {
+        return false;
+      }
+      tags.push_back(first_tag + index * step);
+    }
+  }
+  return !further.is_truncated;
+}
 
 template <typename T>
 void keep_last_elements(std::vector<T>& elements, std::size_t count) {
@@ -113,6 +134,17 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::reported_end:
         state.reported_ends.push_back({value.read_fixed<StreamId>(), value.read_varint()});
         break;
+      case StateType::further_tags: {
+        const auto stream_id = value.read_fixed<StreamId>();
+        state.further_tags[stream_id] = read_further_tags(value);
+        break;
+      }
+      case StateType::known_marks:
+        state.known_marks.emplace().decode_ids(value);
+        break;
+      case StateType::lease_extension:
+        state.lease_extension = std::chrono::seconds(value.read_varint(kMaxLeaseExtension / 1s));
+        break;
       case StateType::listed_streams:
         state.listed_streams.decode_streams(value);
         break;
@@ -141,7 +173,25 @@ void AttachHistory::store_state(Instant now) {
     writer.add_parameter(StateType::reported_end, value.take_bytes());
   }
   writer.add_parameter(StateType::listed_streams, state_.listed_streams.encode_streams());
+  for (const auto& [stream_id, tags] : state_.further_tags) {
+    ValueWriter value;
+    value.write_id(stream_id);
+    write_further_tags(value, tags);
+    writer.add_parameter(StateType::further_tags, value.take_bytes());
+  }
+  if (state_.known_marks) {
+    writer.add_parameter(StateType::known_marks, state_.known_marks->encode_ids());
+  }
+  if (state_.lease_extension != Duration()) {
+    writer.add_parameter(StateType::lease_extension,
+                         static_cast<std::uint64_t>(state_.lease_extension / 1s));
+  }
   ledger_.store_attach_state(now, writer.take_bytes());
+}
+
+void AttachHistory::store_lease_extension(Instant now, Duration extension) {
+  state_.lease_extension = extension;
+  store_state(now);
 }
 
 void AttachHistory::store_group_record(Instant now, std::vector<std::byte> record) {
@@ -179,6 +229,9 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
                         .acknowledged_loss_id = state_.acknowledged_loss_id};
   request.has_increasing_tags = context_.has_increasing_tags;
   state_.listed_streams.extend_request(request);
+  if (state_.known_marks) {
+    request.mark_ids = state_.known_marks->list_ids();
+  }
   if (has_unstored_report()) {
     request.outbox_behind = state_.outbox_behind;
   }
@@ -216,6 +269,7 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   state_.owner_token = reply.owner_token;
   state_.is_report_stored = state_.outbox_behind.has_value();
   state_.listed_streams.record_request(request_);
+  (state_.known_marks ? *state_.known_marks : state_.known_marks.emplace()).add_reply(reply);
   has_reply_ = true;
   compare_positions(now, reply);
   if (const auto& loss = reply.receipts_lost;
@@ -292,6 +346,7 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
     if (position.has_same_outbox_name) {
       std::erase_if(report.settled_tags, [&](const auto& tags) { return tags.stream_id == id; });
       report.settled_tags.push_back(position.tags);
+      state_.further_tags[id] = position.further_tags;
     }
     if (position.settled_end > request_.get_listed_end(id)) {
       std::erase_if(state_.reported_ends, [&](const auto& end) { return end.stream_id == id; });
@@ -299,6 +354,10 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
     }
   }
   keep_last_elements(report.settled_tags, kLatestStreamCount);
+  std::erase_if(state_.further_tags, [&](const auto& entry) {
+    return (entry.second.series.empty() && !entry.second.is_truncated) ||
+           std::ranges::count(report.settled_tags, entry.first, &SettledTags::stream_id) == 0;
+  });
   keep_last_elements(state_.reported_ends, kMaxReportedEndCount);
   report.id = context_.random.draw_value<UniqueId>();
   state_.outbox_behind = std::move(report);
@@ -310,9 +369,19 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
 }
 
 void AttachHistory::report_outbox_behind() {
-  context_.events.push_back({.kind = EventKind::outbox_behind,
-                             .peer_name = connection_name_,
-                             .settled_tags = state_.outbox_behind->settled_tags});
+  Event event{.kind = EventKind::outbox_behind,
+              .peer_name = connection_name_,
+              .settled_tags = state_.outbox_behind->settled_tags};
+  for (SettledTags& tags : event.settled_tags) {
+    const auto further = state_.further_tags.find(tags.stream_id);
+    if (further != state_.further_tags.end() &&
+        !append_further_tags(further->second, tags.later_tags)) {
+      event.error = {ErrorCode::limit_exceeded,
+                     fmt::format("stream {} has more settled messages than its {} later_tags",
+                                 to_string(tags.stream_id), tags.later_tags.size())};
+    }
+  }
+  context_.events.push_back(std::move(event));
 }
 
 void AttachHistory::mark_reports_seen() {
@@ -330,6 +399,9 @@ bool AttachHistory::acknowledge_reports(Instant now) {
     state_.acknowledged_loss_id = seen_loss_id_;
   }
   state_.is_report_acknowledged |= acknowledges_behind;
+  if (acknowledges_behind) {
+    state_.further_tags.clear();
+  }
   if (acknowledges_loss || acknowledges_behind) {
     store_state(now);
   }

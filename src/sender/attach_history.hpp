@@ -1,6 +1,9 @@
 // What one connection carries from attach to attach: its owner's token, and its rollback reports.
 #pragma once
 
+#include <map>
+
+#include "sender/known_marks.hpp"
 #include "sender/listed_streams.hpp"
 #include "sender/message_ledger.hpp"
 #include "wire/attach.hpp"
@@ -48,6 +51,10 @@ class AttachHistory {
   /// From now on, the ledger flags the messages whose tags are at most the highest ceiling so far.
   void raise_tag_ceiling(Instant now, std::optional<std::uint64_t> ceiling);
 
+  /// The highest ConnectionStatusFrame::lease_extension that a receiver may still rely on.
+  Duration get_lease_extension() const { return state_.lease_extension; }
+  void store_lease_extension(Instant now, Duration extension);
+
   /// The record is opaque here, and empty for a connection outside a group.
   const std::vector<std::byte>& get_group_record() const { return state_.group_record; }
   void store_group_record(Instant now, std::vector<std::byte> record);
@@ -65,6 +72,9 @@ class AttachHistory {
   void mark_reports_seen();
   /// Acknowledges the reports that were seen. Returns whether there was one.
   bool acknowledge_reports(Instant now);
+  bool is_loss_acknowledged(const AttachReply& reply) const {
+    return reply.receipts_lost && reply.receipts_lost->id == state_.acknowledged_loss_id;
+  }
 
  private:
   struct State {
@@ -80,6 +90,11 @@ class AttachHistory {
     /// The settled ends that an `outbox_behind` has reported and the outbox lacks, the latest last.
     std::vector<MessageId> reported_ends;
     ListedStreams listed_streams;
+    /// Of the streams in `outbox_behind`, until it is acknowledged.
+    std::map<StreamId, FurtherTags> further_tags;
+    /// Not set until this build has applied a reply.
+    std::optional<KnownMarks> known_marks;
+    Duration lease_extension{};
   };
 
   static State decode_state(std::span<const std::byte> bytes);

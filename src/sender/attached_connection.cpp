@@ -160,6 +160,7 @@ ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter sessi
     queue_.repeat_cancellations();
   }
   has_requested_drain_ = is_draining();
+  is_acknowledgement_due_ = false;
   unreported_outcome_bytes_ = 0;
   const std::uint64_t first_sequence = queue_.get_first_sequence();
   return {.connection_id = get_id(),
@@ -172,7 +173,9 @@ ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter sessi
           .limiter = get_limiter(session_limiter),
           .requests_drain = is_draining(),
           .later_outcomes = find_later_outcomes(),
-          .synced_outcome_index = sync_tracker_.update_synced_index(queue_, get_outcome_index())};
+          .synced_outcome_index = sync_tracker_.update_synced_index(queue_, get_outcome_index()),
+          .acknowledges_loss = acknowledges_loss_,
+          .lease_extension = lease_extension_};
 }
 
 bool AttachedConnection::is_waiting_list_due() const {

@@ -31,8 +31,14 @@ class AttachedConnection {
   std::uint64_t get_outcome_index() const { return received_outcomes_.find_absent(0); }
   void set_mode(Mode mode) { mode_ = mode; }
   bool is_draining() const { return mode_ == Mode::draining; }
-  /// Returns whether it has begun or ceased to drain since its last status.
-  bool is_status_due() const { return is_draining() != has_requested_drain_; }
+  /// These set the fields of ConnectionStatusFrame.
+  void acknowledge_loss() { is_acknowledgement_due_ |= !std::exchange(acknowledges_loss_, true); }
+  void set_lease_extension(Duration extension) { lease_extension_ = extension; }
+  Duration get_lease_extension() const { return lease_extension_; }
+  /// Returns whether a flag has changed since its last status.
+  bool is_status_due() const {
+    return is_draining() != has_requested_drain_ || is_acknowledgement_due_;
+  }
   /// Returns the wire bytes that it could send if the session had credit.
   std::uint64_t get_backlog() const;
   /// Returns when the oldest byte of that backlog was submitted, or kNever.
@@ -108,6 +114,9 @@ class AttachedConnection {
   std::optional<DetachFrame> detach_;
   Mode mode_ = Mode::active;
   bool has_requested_drain_ = false;
+  bool acknowledges_loss_ = false;
+  bool is_acknowledgement_due_ = false;
+  Duration lease_extension_{};
 };
 
 }  // namespace pullwire

@@ -40,6 +40,9 @@ class SenderConnection {
   /// While it is set, a standby may have another store than the previous receiver.
   void set_accepts_new_store(bool accepts_new_store) { accepts_new_store_ = accepts_new_store; }
 
+  /// Like `AttachHistory::acknowledge_reports`, and tells the receiver of an acknowledged loss.
+  bool acknowledge_reports(Instant now);
+
   /// Follows what has happened to its attachments, and runs its timers. Returns when it should next
   /// be called.
   Instant update_state(Instant now);
@@ -68,6 +71,9 @@ class SenderConnection {
   void start_attachment(Instant now, std::optional<Attachment>& attachment, std::size_t index,
                         bool is_diagnostic);
   void handle_reply(Instant now);
+  void send_loss_acknowledgement();
+  /// Lets the receiver's lease outlast two of its control intervals.
+  void update_lease_extension(Instant now);
   void handle_revert(Instant now, RevertedEnd end);
   void handle_failed_attach(Instant now, const Error& error, bool was_unanswered);
   void handle_detach(Instant now, const Error& error);
@@ -107,6 +113,8 @@ class SenderConnection {
   Instant failover_time_;
   /// The same without alternatives, while the previous receiver may have messages in its queue.
   Instant address_move_time_;
+  /// When a status may last have had the lease extension that `history_` has stored.
+  Instant extension_use_time_;
   /// The end of the pause that `failover_time_` imposes on this attachment.
   Instant resume_time_;
   FailoverDetector failover_detector_;

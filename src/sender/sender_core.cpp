@@ -278,7 +278,7 @@ void SenderCore::mark_reports_seen() {
 bool SenderCore::acknowledge_reports(Instant now) {
   bool has_acknowledged = false;
   for (const auto& connection : connections_) {
-    has_acknowledged |= connection->get_history().acknowledge_reports(now);
+    has_acknowledged |= connection->acknowledge_reports(now);
   }
   return has_acknowledged;
 }

@@ -434,10 +434,15 @@ void register_streams(const AttachOperation& operation, const AttachRows& rows, 
 /// Adds the tags that were settled without the tag row: under another outbox name, or by an earlier
 /// release. Returns the row's highest tag.
 std::optional<std::uint64_t> update_tag_row(const AttachRows& rows) {
-  if (lacks_tag_row(rows)) {
+  const bool is_new = lacks_tag_row(rows);
+  if (is_new) {
     rows.tags->change_content<TagRow>();
   }
   const TagRow& tags = std::get<TagRow>(rows.tags->content);
+  // A range from 0 also covers the streams that were evicted, are damaged or were not read.
+  const bool has_all_streams =
+      is_new && rows.horizon->version == 0 && !has_damaged_unlisted_stream(rows) &&
+      rows.other_streams.size() + rows.listed_streams.size() < kTagSeedStreamCount;
   for (const auto* streams : {&rows.other_streams, &rows.listed_streams}) {
     for (const CachedStream& stream : *streams) {
       const StreamRow* row = stream.find_row();
@@ -447,7 +452,8 @@ std::optional<std::uint64_t> update_tag_row(const AttachRows& rows) {
                range.min_tag <= max_tag && max_tag <= range.max_tag;
       };
       if (max_tag != 0 && std::ranges::none_of(tags.ranges, covers_stream)) {
-        rows.tags->change_content<TagRow>().add_range({stream.id, 0, max_tag});
+        rows.tags->change_content<TagRow>().add_range(
+            {stream.id, has_all_streams ? row->receipts.find_min_tag() : 0, max_tag});
       }
     }
   }
@@ -463,6 +469,38 @@ IntervalSet forget_sequences(const CachedStream& stream, const IntervalSet& sequ
   return missing;
 }
 
+/// Returns those of `confirmed` whose receipts the store has lost, even if it has others by now.
+IntervalSet find_lost_sequences(const AttachRequest& request, const CachedStream& stream,
+                                const IntervalSet& confirmed) {
+  IntervalSet lost = forget_sequences(stream, confirmed);
+  if (request.mark_ids) {
+    auto& marks = std::get<StreamRow>(stream.cached->content).pending_marks;
+    for (const Interval& range : take_replaced_sequences(marks, confirmed, *request.mark_ids)) {
+      stream.cached->is_changed = true;
+      lost.insert(range);
+    }
+  }
+  return lost;
+}
+
+/// Gives each listed stream a PendingMark of the messages that a copy of the outbox may have too.
+void mark_pending_messages(const AttachOperation& operation, const AttachRows& rows) {
+  const AttachRequest& request = operation.request;
+  const auto id =
+      ByteReader(std::as_bytes(std::span(operation.random_id.bytes))).read_fixed<std::uint32_t>();
+  IntervalSet exposed;
+  exposed.insert({0, request.exposed_sequence});
+  for (std::size_t index = 0; index < request.streams.size(); ++index) {
+    const CachedStream& stream = rows.listed_streams[index];
+    IntervalSet pending = exposed.intersect(request.streams[index].sequences)
+                              .subtract(stream.find_row()->receipts.list_settled());
+    if (!pending.empty()) {
+      add_pending_mark(stream.cached->change_content<StreamRow>().pending_marks,
+                       {id, std::move(pending)});
+    }
+  }
+}
+
 /// Fills `outcomes`, and returns the confirmed ranges that the store lacked.
 std::vector<StreamRange> compare_streams(const AttachOperation& operation, const AttachRows& rows,
                                          std::vector<OutcomeRun>& outcomes) {
@@ -473,7 +511,7 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
     const StreamRange& listed = request.streams[index];
     const CachedStream& stream = rows.listed_streams[index];
     const IntervalSet confirmed = request.confirmed.intersect(listed.sequences);
-    const IntervalSet lost = forget_sequences(stream, confirmed);
+    const IntervalSet lost = find_lost_sequences(request, stream, confirmed);
     // An outbox lists only its latest streams. If a loss reaches its horizon, any earlier message
     // may be lost too.
     if (lost_ranges.empty() && !lost.empty() && unlisted_end != 0 &&
@@ -528,7 +566,8 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
            .settled_end = row->receipts.settled_end,
            .max_tag = row->receipts.max_tag,
            .tags = row->receipts.get_tags(stream.id),
-           .is_migrated = row->outbox_name.empty()});
+           .is_migrated = row->outbox_name.empty(),
+           .further_tags = row->receipts.get_further_tags()});
     }
   }
   // A report has only the latest streams, and the tags of all would not fit in a reply.
@@ -536,6 +575,7 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
   for (StreamPosition& position : std::views::reverse(positions)) {
     if (position.settled_end != 0 && ++settled_count > kLatestStreamCount) {
       position.tags.later_tags.clear();
+      position.further_tags = {};
     }
   }
   return positions;
@@ -587,6 +627,15 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   register_streams(operation, rows, is_returning, index_changes);
   update_reports(operation, compare_streams(operation, rows, result.outcomes), row, *rows.reports,
                  result);
+  if (request.has_durable_outbox &&
+      (has_positions || result.ownership != result.previous_ownership)) {
+    mark_pending_messages(operation, rows);
+  }
+  for (const CachedStream& stream : rows.listed_streams) {
+    for (const PendingMark& mark : stream.find_row()->pending_marks) {
+      result.mark_ids.insert(mark.id);
+    }
+  }
   if (has_positions) {
     result.positions = list_positions(operation.key, rows);
   }

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint8_t kRowFormatVersion = 1;
 constexpr std::uint8_t kStreamRowFormatVersion = 2;
-/// No row has more tags: see `StreamReceipts::trim_tags` and kMaxEntryCount.
+/// No row has more series of tags: see `StreamReceipts::trim_tags` and kMaxEntryCount.
 constexpr std::uint64_t kMaxTagCount = 64 * kMaxPendingMessages;
 
 template <typename Value, typename Type>
@@ -55,11 +55,15 @@ void visit_fields(auto& visit, Is<StoredReply> auto& reply) {
 void visit_fields(auto& visit, Is<ReplyPageRow> auto& row) {
   visit(row.replies);
 }
+void visit_fields(auto& visit, Is<PendingMark> auto& mark) {
+  visit(mark.id, mark.sequences);
+}
 void visit_fields(auto& visit, Is<StreamRow> auto& row) {
   visit(row.sender_name, row.outbox_name, row.index, row.trusted_sequence,
         row.receipts.first_sequence, row.receipts.settled_end, row.receipts.max_tag,
         row.receipts.runs, row.receipts.tags, row.replies.recent, row.replies.pages,
         row.replies.dropped, row.receipts.withdrawn_sequence, row.completed_sequence);
+  visit.visit_trailing(row.pending_marks);
 }
 void visit_fields(auto& visit, Is<TagRange> auto& range) {
   visit(range.stream_id, range.min_tag, range.max_tag);
@@ -85,6 +89,7 @@ class RowEncoder {
   explicit RowEncoder(std::string& output) : output_(output) {}
 
   void operator()(const auto&... fields) { (write_field(fields), ...); }
+  void visit_trailing(const auto&... fields) { (*this)(fields...); }
 
  private:
   void write_field(std::uint64_t value) {
@@ -105,18 +110,27 @@ class RowEncoder {
   void write_field(const std::string& text) { write_field(std::string_view(text)); }
   /// Writes each series of equal differences once, with its length.
   void write_field(const std::vector<StreamReceipts::Tag>& tags) {
-    const auto get_difference = [&](std::size_t index) {
-      const StreamReceipts::Tag previous = index == 0 ? StreamReceipts::Tag() : tags[index - 1];
-      return std::pair(tags[index].sequence - previous.sequence,
-                       tags[index].value - previous.value);
-    };
-    write_field(tags.size());
-    for (std::size_t begin = 0, end = 0; begin < tags.size(); begin = end) {
-      const auto difference = get_difference(begin);
-      while (end < tags.size() && get_difference(end) == difference) {
-        ++end;
+    // The differences of the sequence and the value, and how often they occur.
+    std::vector<std::array<std::uint64_t, 3>> groups;
+    std::uint64_t tag_count = 0;
+    const auto add_group = [&](std::uint64_t distance, std::uint64_t step, std::uint64_t count) {
+      if (!groups.empty() && groups.back()[0] == distance && groups.back()[1] == step) {
+        groups.back()[2] += count;
+      } else if (count != 0) {
+        groups.push_back({distance, step, count});
       }
-      (*this)(difference.first, difference.second, end - begin - 1);
+      tag_count += count;
+    };
+    StreamReceipts::Tag previous;
+    for (const StreamReceipts::Tag& tag : tags) {
+      const std::uint64_t first = tag.get_first_sequence();
+      add_group(first - previous.sequence, tag.get_value(first) - previous.value, 1);
+      add_group(1, tag.step, tag.earlier_count);
+      previous = tag;
+    }
+    write_field(tag_count);
+    for (const auto& [distance, step, count] : groups) {
+      (*this)(distance, step, count - 1);
     }
   }
   template <typename T>
@@ -146,6 +160,10 @@ class RowDecoder {
   explicit RowDecoder(ByteReader& input) : input_(input) {}
 
   void operator()(auto&... fields) { (read_field(fields), ...); }
+  /// Reads fields that a row of an earlier build ends without.
+  void visit_trailing(auto&... fields) {
+    ((input_.get_remaining() > sizeof(std::uint32_t) ? read_field(fields) : void()), ...);
+  }
 
   /// Reads a stream row of kRowFormatVersion.
   void read_former_stream(StreamRow& row, bool is_migrated) {
@@ -188,13 +206,26 @@ class RowDecoder {
     }
   }
   void read_field(std::vector<StreamReceipts::Tag>& tags) {
-    const std::uint64_t tag_count = input_.read_varint(kMaxTagCount);
-    for (StreamReceipts::Tag tag; tags.size() < tag_count && input_.is_valid();) {
+    std::uint64_t remaining_count = input_.read_varint(kMaxCounter);
+    for (StreamReceipts::Tag tag; remaining_count != 0 && input_.is_valid();) {
       StreamReceipts::Tag difference;
       read_field(difference);
-      for (auto count = input_.read_varint(tag_count - tags.size() - 1) + 1; count > 0; --count) {
+      std::uint64_t count = input_.read_varint(remaining_count - 1) + 1;
+      remaining_count -= count;
+      const auto continues_series = [&] {
+        return !tags.empty() && difference.sequence == 1 &&
+               (tag.earlier_count == 0 || tag.step == difference.value);
+      };
+      for (; count != 0 && !continues_series() && tags.size() <= kMaxTagCount; --count) {
         tag = {tag.sequence + difference.sequence, tag.value + difference.value};
         tags.push_back(tag);
+      }
+      if (tags.size() > kMaxTagCount) {
+        input_.mark_invalid();
+      } else if (count != 0) {
+        tag = {tag.sequence + count, tag.value + count * difference.value,
+               tag.earlier_count + count, difference.value};
+        tags.back() = tag;
       }
     }
   }

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "store/pending_marks.hpp"
 #include "store/stream_receipts.hpp"
 #include "store/tag_ranges.hpp"
 #include "wire/attach.hpp"
@@ -84,6 +85,8 @@ struct StreamRow {
   ReplyIndex replies;
   /// The highest `StreamWrite::completed_sequence`.
   std::uint64_t completed_sequence = 0;
+  /// Oldest first.
+  std::vector<PendingMark> pending_marks;
 };
 
 /// Trimmed verdicts of consecutive sequences. Written once.

@@ -60,7 +60,9 @@ Status acknowledge_reports(RowCache& cache,
     auto* reports = rows[index]->find_content<ReportRow>();
     const UniqueId& id = acknowledgements[index].report_id;
     if (reports != nullptr &&
-        (remove_report(id, reports->receiver_loss) || remove_report(id, reports->outbox_behind))) {
+        (acknowledgements[index].is_from_sender ? remove_report(id, reports->sender_loss)
+                                                : remove_report(id, reports->receiver_loss) ||
+                                                      remove_report(id, reports->outbox_behind))) {
       store_reports(*reports, *rows[index]);
     }
   }

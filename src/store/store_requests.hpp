@@ -67,6 +67,8 @@ struct AttachResult {
   /// The ownership that the store had before this attach, and `ReceiptTransaction::read_lineage`.
   Ownership previous_ownership;
   std::uint64_t lineage = 0;
+  /// See AttachReply::mark_ids.
+  std::set<std::uint32_t> mark_ids;
 };
 
 /// The part of a write that concerns one stream. The fields are as in Receipt.
@@ -132,10 +134,12 @@ struct CheckResult {
   TagRow tags;
 };
 
-/// The receiving application has acknowledged the report `report_id`. Needs no ownership.
+/// An application has acknowledged the report `report_id`. Needs no ownership.
 struct ReportAcknowledgement {
   ConnectionKey key;
   UniqueId report_id;
+  /// Whether it is the sending application's `receipts_lost`.
+  bool is_from_sender = false;
 };
 
 /// A key occurs at most once in a request. Each result has the index of its operation.

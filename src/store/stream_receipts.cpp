@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "wire/attach.hpp"
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire {
@@ -35,6 +34,25 @@ void insert_run(std::vector<OutcomeRun>& runs, OutcomeRun run) {
   }
 }
 
+/// Extends `later` over `earlier` if they form one series, and returns whether they do.
+bool merge_tags(const StreamReceipts::Tag& earlier, StreamReceipts::Tag& later) {
+  const std::uint64_t step = later.get_value(later.get_first_sequence()) - earlier.value;
+  if (earlier.sequence + 1 != later.get_first_sequence() ||
+      (earlier.earlier_count != 0 && earlier.step != step) ||
+      (later.earlier_count != 0 && later.step != step)) {
+    return false;
+  }
+  later.earlier_count += earlier.earlier_count + 1;
+  later.step = step;
+  return true;
+}
+
+/// Returns the first sequence that `SettledTags::through_tag` does not cover.
+std::uint64_t find_tag_watermark(const StreamReceipts& receipts) {
+  return std::min(receipts.find_unsettled(receipts.first_sequence),
+                  receipts.withdrawn_sequence.value_or(UINT64_MAX));
+}
+
 }  // namespace
 
 IntervalSet StreamReceipts::add_run(const OutcomeRun& run) {
@@ -61,22 +79,30 @@ IntervalSet StreamReceipts::add_run(const OutcomeRun& run) {
 }
 
 void StreamReceipts::add_tag(std::uint64_t sequence, std::uint64_t value) {
-  const auto position = std::ranges::lower_bound(tags, sequence, {}, &Tag::sequence);
-  if (position == tags.end() || position->sequence != sequence) {
-    tags.insert(position, {sequence, value});
+  auto position = std::ranges::lower_bound(tags, sequence, {}, &Tag::sequence);
+  if (position != tags.end() && position->get_first_sequence() <= sequence) {
+    return;
+  }
+  if (Tag tag{sequence, value}; position != tags.begin() && merge_tags(position[-1], tag)) {
+    *--position = tag;
+  } else {
+    position = tags.insert(position, tag);
+  }
+  if (std::next(position) != tags.end() && merge_tags(*position, position[1])) {
+    tags.erase(position);
   }
 }
 
 void StreamReceipts::trim_tags() {
   const std::uint64_t withdrawn = withdrawn_sequence.value_or(UINT64_MAX);
   std::size_t kept_count = 0;
-  // How many of the next tags become later tags if the watermark stops at the gap before them.
+  // How many of the next series are reported if the watermark stops at the gap before them.
   std::size_t later_count = 0;
   std::uint64_t end = first_sequence;
   bool is_after_withdrawal = false;
   auto tag = tags.begin();
   for (const OutcomeRun& run : runs) {
-    if (run.sequences.begin > end && end <= withdrawn) {
+    if (run.sequences.begin > end) {
       later_count = kMaxLaterTags;
     }
     end = run.sequences.end;
@@ -86,8 +112,9 @@ void StreamReceipts::trim_tags() {
       }
       const bool is_last =
           std::next(tag) == tags.end() ||
-          tag[1].sequence >= (is_after_withdrawal ? end : std::min(end, withdrawn));
-      if (is_last || (later_count != 0 && kept_count < kMaxPendingMessages)) {
+          tag[1].get_first_sequence() >= (is_after_withdrawal ? end : std::min(end, withdrawn));
+      const bool ends_earlier_run = tag->get_first_sequence() < run.sequences.begin;
+      if (is_last || ends_earlier_run || (later_count != 0 && kept_count < kMaxPendingMessages)) {
         tags[kept_count++] = *tag;
       }
       later_count -= later_count != 0 ? 1 : 0;
@@ -156,20 +183,60 @@ void StreamReceipts::append_outcomes(SequenceRange range, std::vector<OutcomeRun
 
 std::optional<std::uint64_t> StreamReceipts::find_tag(std::uint64_t sequence) const {
   const auto tag = std::ranges::lower_bound(tags, sequence, {}, &Tag::sequence);
-  return tag != tags.end() && tag->sequence == sequence ? std::optional(tag->value) : std::nullopt;
+  return tag != tags.end() && tag->get_first_sequence() <= sequence
+             ? std::optional(tag->get_value(sequence))
+             : std::nullopt;
+}
+
+std::uint64_t StreamReceipts::find_min_tag() const {
+  std::uint64_t min_tag = max_tag.value_or(0);
+  std::uint64_t end = first_sequence;
+  for (const Tag& tag : tags) {
+    const bool is_ascending = tag.earlier_count == 0 || tag.step <= tag.value / tag.earlier_count;
+    if (tag.get_first_sequence() != end || !is_ascending) {
+      return 0;
+    }
+    min_tag = std::min(min_tag, tag.get_value(end));
+    end = tag.sequence + 1;
+  }
+  return end >= settled_end ? min_tag : 0;
 }
 
 SettledTags StreamReceipts::get_tags(const StreamId& stream_id) const {
   SettledTags result{.stream_id = stream_id};
-  const std::uint64_t watermark =
-      std::min(find_unsettled(first_sequence), withdrawn_sequence.value_or(UINT64_MAX));
-  for (const auto& [sequence, value] : tags) {
-    if (sequence < watermark) {
-      result.through_tag = value;
-    } else if (result.later_tags.size() < kMaxLaterTags) {
-      result.later_tags.push_back(value);
+  const std::uint64_t watermark = find_tag_watermark(*this);
+  for (const Tag& tag : tags) {
+    if (tag.get_first_sequence() < watermark) {
+      result.through_tag = tag.get_value(std::min(tag.sequence, watermark - 1));
+    }
+    for (std::uint64_t sequence = std::max(watermark, tag.get_first_sequence());
+         sequence <= tag.sequence && result.later_tags.size() < kMaxLaterTags; ++sequence) {
+      result.later_tags.push_back(tag.get_value(sequence));
     }
   }
+  return result;
+}
+
+FurtherTags StreamReceipts::get_further_tags() const {
+  const std::uint64_t watermark = find_tag_watermark(*this);
+  FurtherTags result;
+  IntervalSet listed;
+  std::uint64_t skip_count = kMaxLaterTags;
+  std::size_t series_count = 0;
+  for (auto tag = std::ranges::lower_bound(tags, watermark, {}, &Tag::sequence);
+       tag != tags.end() && series_count++ < kMaxLaterTags; ++tag) {
+    const std::uint64_t begin = std::max(watermark, tag->get_first_sequence());
+    const std::uint64_t count = listed.insert({begin, tag->sequence + 1});
+    if (count > skip_count) {
+      result.series.push_back({tag->get_value(begin + skip_count), tag->step, count - skip_count});
+    }
+    skip_count -= std::min(skip_count, count);
+  }
+  result.is_truncated =
+      series_count > kMaxLaterTags || std::ranges::any_of(runs, [&](const OutcomeRun& run) {
+        return run.verdict < Verdict::forgotten &&
+               listed.find_absent(std::max(watermark, run.sequences.begin)) < run.sequences.end;
+      });
   return result;
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "wire/attach.hpp"
 #include "wire/frames.hpp"
 
 namespace pullwire {
@@ -11,9 +12,16 @@ namespace pullwire {
 /// A sequence has at most one verdict, and the first one stands. A stream that was consumed in
 /// order has one run and one tag.
 struct StreamReceipts {
+  /// The tag `value` of `sequence`, and those of the `earlier_count` sequences directly before it.
+  /// Each is `step` above the previous one, modulo 2^64.
   struct Tag {
+    std::uint64_t get_first_sequence() const { return sequence - earlier_count; }
+    std::uint64_t get_value(std::uint64_t other) const { return value - (sequence - other) * step; }
+
     std::uint64_t sequence = 0;
     std::uint64_t value = 0;
+    std::uint64_t earlier_count = 0;
+    std::uint64_t step = 0;
   };
 
   /// Gives the verdict of `run` to those of its sequences that have none, and returns them.
@@ -33,8 +41,12 @@ struct StreamReceipts {
   /// Appends the verdicts of the settled sequences in `range`, ascending.
   void append_outcomes(SequenceRange range, std::vector<OutcomeRun>& outcomes) const;
   std::optional<std::uint64_t> find_tag(std::uint64_t sequence) const;
+  /// Returns the lowest tag if every sequence below `settled_end` has one, and otherwise 0.
+  std::uint64_t find_min_tag() const;
   /// `stream_id` is copied into the result.
   SettledTags get_tags(const StreamId& stream_id) const;
+  /// Returns what follows the `later_tags` of `get_tags`.
+  FurtherTags get_further_tags() const;
 
   std::uint64_t first_sequence = 0;
   /// One past the highest sequence that was consumed or rejected.

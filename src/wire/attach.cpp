@@ -29,6 +29,7 @@ enum class RequestType : std::uint64_t {
   outbox_behind = 15,
   increasing_tags = 16,
   loss_horizon = 17,
+  mark_ids = 18,
 };
 enum class ReplyType : std::uint64_t {
   refusal = 1,
@@ -45,6 +46,7 @@ enum class ReplyType : std::uint64_t {
   received_sequence = 12,
   completed_sequence = 13,
   max_handed_tag = 14,
+  mark_ids = 15,
 };
 enum class ReportType : std::uint64_t { id = 1, lost_ranges = 2, settled_tags = 3 };
 enum class PositionType : std::uint64_t {
@@ -54,6 +56,7 @@ enum class PositionType : std::uint64_t {
   max_tag = 4,
   tags = 5,
   migrated = 6,
+  further_tags = 7,
 };
 enum class TagsType : std::uint64_t { stream_id = 1, through_tag = 2, later_tags = 3 };
 
@@ -87,6 +90,25 @@ SettledTags read_tags(ByteReader& reader) {
   return tags;
 }
 
+std::vector<std::byte> encode_mark_ids(const std::set<std::uint32_t>& ids) {
+  ValueWriter writer;
+  for (const std::uint32_t id : ids) {
+    writer.write_varint(id);
+  }
+  return writer.take_bytes();
+}
+
+std::set<std::uint32_t> read_mark_ids(ByteReader& reader) {
+  std::set<std::uint32_t> ids;
+  while (reader.get_remaining() != 0) {
+    ids.insert(static_cast<std::uint32_t>(reader.read_varint(UINT32_MAX)));
+  }
+  if (ids.size() > kMaxMarkIdCount) {
+    reader.mark_invalid();
+  }
+  return ids;
+}
+
 std::vector<std::byte> encode_position(const StreamPosition& position) {
   ParameterWriter<PositionType> writer;
   writer.add_parameter(PositionType::index, position.index);
@@ -95,6 +117,11 @@ std::vector<std::byte> encode_position(const StreamPosition& position) {
   writer.add_parameter(PositionType::max_tag, position.max_tag);
   writer.add_parameter(PositionType::tags, encode_tags(position.tags));
   writer.add_flag(PositionType::migrated, position.is_migrated);
+  if (!position.further_tags.series.empty() || position.further_tags.is_truncated) {
+    ValueWriter value;
+    write_further_tags(value, position.further_tags);
+    writer.add_parameter(PositionType::further_tags, value.take_bytes());
+  }
   return writer.take_bytes();
 }
 
@@ -116,6 +143,9 @@ StreamPosition read_position(ByteReader& reader) {
         break;
       case PositionType::tags:
         position.tags = read_tags(value);
+        break;
+      case PositionType::further_tags:
+        position.further_tags = read_further_tags(value);
         break;
       case PositionType::migrated:
         position.is_migrated = true;
@@ -174,6 +204,9 @@ void read_request_value(RequestType type, ByteReader& value, AttachRequest& requ
       break;
     case RequestType::increasing_tags:
       request.has_increasing_tags = true;
+      break;
+    case RequestType::mark_ids:
+      request.mark_ids = read_mark_ids(value);
       break;
     case RequestType::loss_horizon:
       request.loss_horizon = value.read_varint(kMaxCounter);
@@ -262,6 +295,23 @@ RollbackReport read_rollback_report(ByteReader& reader) {
   return report;
 }
 
+void write_further_tags(ValueWriter& writer, const FurtherTags& tags) {
+  writer.write_varint(tags.is_truncated ? 1 : 0);
+  for (const auto& [first_tag, step, count] : tags.series) {
+    writer.write_varint(first_tag);
+    writer.write_varint(step);
+    writer.write_varint(count);
+  }
+}
+
+FurtherTags read_further_tags(ByteReader& reader) {
+  FurtherTags tags{.is_truncated = reader.read_varint() != 0};
+  while (reader.get_remaining() != 0) {
+    tags.series.push_back({reader.read_varint(), reader.read_varint(), reader.read_varint()});
+  }
+  return tags;
+}
+
 std::uint64_t AttachRequest::get_listed_end(const StreamId& stream_id) const {
   const auto listed = std::ranges::find(streams, stream_id, &StreamRange::stream_id);
   return listed == streams.end() ? 0 : listed->sequences.end;
@@ -290,6 +340,9 @@ std::vector<std::byte> encode_attach_request(const AttachRequest& request) {
   writer.add_parameter(RequestType::acknowledged_loss_id, request.acknowledged_loss_id);
   writer.add_flag(RequestType::increasing_tags, request.has_increasing_tags);
   writer.add_parameter(RequestType::loss_horizon, request.loss_horizon);
+  if (request.mark_ids) {
+    writer.add_parameter(RequestType::mark_ids, encode_mark_ids(*request.mark_ids));
+  }
   if (request.outbox_behind) {
     writer.add_parameter(RequestType::outbox_behind,
                          encode_rollback_report(*request.outbox_behind));
@@ -332,11 +385,21 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
   writer.add_parameter(ReplyType::previous_attach_number, reply->previous_attach_number);
   writer.add_parameter(ReplyType::received_sequence, reply->received_sequence);
   writer.add_parameter(ReplyType::completed_sequence, reply->completed_sequence);
+  if (!reply->mark_ids.empty()) {
+    writer.add_parameter(ReplyType::mark_ids, encode_mark_ids(reply->mark_ids));
+  }
   if (reply->receipts_lost) {
     writer.add_parameter(ReplyType::receipts_lost, encode_rollback_report(*reply->receipts_lost));
   }
   std::vector<std::byte> bytes = writer.take_bytes();
   if (bytes.size() > kMaxAttachSize) {
+    AttachReply shorter = *reply;
+    for (StreamPosition& position : shorter.positions) {
+      if (!position.further_tags.series.empty()) {
+        position.further_tags = {.is_truncated = true};
+        return encode_attach_reply(shorter);
+      }
+    }
     return encode_attach_reply(Error{
         ErrorCode::limit_exceeded, fmt::format("the attach reply has {} bytes; expected at most {}",
                                                bytes.size(), kMaxAttachSize)});
@@ -379,6 +442,9 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
         break;
       case ReplyType::unlisted_tag:
         reply.unlisted_tag = value.read_varint();
+        break;
+      case ReplyType::mark_ids:
+        reply.mark_ids = read_mark_ids(value);
         break;
       case ReplyType::max_handed_tag:
         reply.max_handed_tag = value.read_varint();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,11 +13,15 @@
 
 namespace pullwire {
 
+class ValueWriter;
+
 /// The bound on an encoded request and on an encoded reply.
 inline constexpr std::size_t kMaxAttachSize = 191 * 1024;
 /// An attach reads this many of the latest streams besides those that it lists.
 inline constexpr std::size_t kLatestStreamCount = 8;
 inline constexpr std::size_t kMaxLaterTags = 1024;
+/// Exceeds the marks that the rows of kMaxAttachStreams streams can have.
+inline constexpr std::size_t kMaxMarkIdCount = 9000;
 inline constexpr std::size_t kMaxOutboxNameSize = 255;
 /// The first character of the name of an outbox that the application has not named.
 inline constexpr char kUnnamedOutboxPrefix = '@';
@@ -27,6 +32,20 @@ struct RollbackReport {
   UniqueId id;
   std::vector<StreamRange> lost_ranges;
   std::vector<SettledTags> settled_tags;
+};
+
+/// The tags that continue a stream's kMaxLaterTags `later_tags`.
+struct FurtherTags {
+  /// Each tag is `step` above the previous one, modulo 2^64.
+  struct Series {
+    std::uint64_t first_tag = 0;
+    std::uint64_t step = 0;
+    std::uint64_t count = 0;
+  };
+
+  std::vector<Series> series;
+  /// Whether the stream has a settled message that neither list covers.
+  bool is_truncated = false;
 };
 
 /// What the store has of one stream.
@@ -42,6 +61,7 @@ struct StreamPosition {
   SettledTags tags;
   /// Whether a release with wire version 3 wrote it, for a connection that is not known.
   bool is_migrated = false;
+  FurtherTags further_tags;
 };
 
 struct AttachRequest {
@@ -83,6 +103,8 @@ struct AttachRequest {
   /// A loss in a stream that begins at or below this, or in the first, may include unlisted
   /// streams.
   std::uint64_t loss_horizon = 0;
+  /// The `mark_ids` of earlier replies. Not set if an earlier build has applied the latest reply.
+  std::optional<std::set<std::uint32_t>> mark_ids;
 };
 
 struct AttachReply {
@@ -106,6 +128,8 @@ struct AttachReply {
   std::optional<RollbackReport> receipts_lost;
   /// For a first attach: the highest tag that may have been handed over.
   std::optional<std::uint64_t> max_handed_tag;
+  /// The ids of every PendingMark of the listed streams.
+  std::set<std::uint32_t> mark_ids;
   /// The remaining fields let a sender notice that its memory was reverted to a snapshot.
   /// The number of the connection's previous attach in the store, if this instance made it.
   std::optional<std::uint64_t> previous_attach_number;
@@ -124,10 +148,15 @@ std::vector<std::byte> encode_rollback_report(const RollbackReport& report);
 /// Reads the rest of `reader`.
 RollbackReport read_rollback_report(ByteReader& reader);
 
+void write_further_tags(ValueWriter& writer, const FurtherTags& tags);
+/// Reads the rest of `reader`.
+FurtherTags read_further_tags(ByteReader& reader);
+
 std::vector<std::byte> encode_attach_request(const AttachRequest& request);
 Result<AttachRequest> decode_attach_request(std::span<const std::byte> bytes);
 
-/// An error is a refusal. So is the result for a reply above kMaxAttachSize: nothing is cut.
+/// An error is a refusal. So is the result for a reply that is above kMaxAttachSize even with
+/// its `further_tags` truncated.
 std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply);
 Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes);
 

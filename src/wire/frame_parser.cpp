@@ -92,10 +92,14 @@ void read_connection_status(ByteReader& reader, ConnectionStatusFrame& frame) {
   frame.window_epoch = read_field(reader, kMaxCounter);
   frame.oldest_age = std::chrono::milliseconds(read_field(reader, kMaxAgeMilliseconds));
   frame.limiter = read_enumerator(reader, kWireLimiters);
-  frame.requests_drain = (read_field(reader) & kDrainFlag) != 0;
+  const std::uint64_t flags = read_field(reader);
+  frame.requests_drain = (flags & kDrainFlag) != 0;
+  frame.acknowledges_loss = (flags & kLossAcknowledgedFlag) != 0;
   frame.later_outcomes.begin = frame.outcome_index + read_field(reader, kMaxCounter);
   frame.later_outcomes.end = frame.later_outcomes.begin + read_field(reader, kMaxCounter);
   frame.synced_outcome_index = read_field(reader, kMaxCounter);
+  frame.lease_extension =
+      std::chrono::seconds(read_field(reader, static_cast<std::uint64_t>(kMaxLeaseExtension / 1s)));
 }
 
 void read_waiting(ByteReader& reader, WaitingFrame& frame) {

@@ -47,6 +47,8 @@ inline constexpr Duration kReceiverLease = 400ms;
 inline constexpr Duration kFailoverQuietTime = 500ms;
 /// Both are this much longer for a sender with one address, which seldom moves to another receiver.
 inline constexpr Duration kSingleAddressLeaseMargin = 1600ms;
+/// Twice the longest control interval. See ConnectionStatusFrame::lease_extension.
+inline constexpr Duration kMaxLeaseExtension = 2 * kMaxRoundTripTime;
 
 /// Returns how long a receiver may hold back a packet acknowledgement.
 constexpr Duration get_max_ack_delay(Duration round_trip_time) {

@@ -37,6 +37,8 @@ TEST(AttachTest, RequestRoundTripsAndItsStreamsMustBeContiguous) {
             std::tuple(request.outbox_name, request.owner_token, true, false));
   EXPECT_EQ(decoded->outbox_behind.value().settled_tags.at(0).later_tags,
             (std::vector<std::uint64_t>{8, 9}));
+  request.streams[1].sequences.begin = 9;
+  EXPECT_FALSE(decode_attach_request(encode_attach_request(request)));
   request.streams[1].sequences.begin = 11;
   EXPECT_FALSE(decode_attach_request(encode_attach_request(request)));
 }

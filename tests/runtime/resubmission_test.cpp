@@ -164,6 +164,53 @@ TEST_F(ResubmissionTest, SettledTagsDoNotCoverAnExpiredBatch) {
   EXPECT_THAT(tags.later_tags, ElementsAre(3, 4, 5));
 }
 
+class SettledTagsTest : public ResubmissionTest {
+ protected:
+  /// Delivers `tags` after an expired batch. Returns the `outbox_behind` of an empty outbox, at its
+  /// second start, so that the report has been stored and recovered.
+  Event report_after_expiry(const Tags& tags) {
+    {
+      Gateway gateway(make_outbox("outbox", "main"), *receiver_);
+      const SendOptions expired{.tag = 1, .expires_at = std::chrono::system_clock::now() - 1s};
+      EXPECT_THAT(gateway.connection.send(make_payload(1, 1), expired, kTestTimeout), IsOk());
+      for (const std::uint64_t tag : tags) {
+        wait_until([&] {
+          return static_cast<bool>(gateway.connection.try_send(make_payload(tag, 1), {.tag = tag}));
+        });
+      }
+      for (std::size_t index = 0; index < tags.size(); ++index) {
+        receive_message(*receiver_).consume();
+      }
+      collect_completions(gateway.sender, tags.size() + 1);
+    }
+    deliver_batches(make_outbox("empty", "main"), {});
+    const Gateway gateway(make_outbox("empty", "main"), *receiver_);
+    return gateway.events.at(0);
+  }
+};
+
+TEST_F(SettledTagsTest, EveryTagAfterAnExpiredBatchIsListed) {
+  Tags tags;
+  for (std::uint64_t index = 0; index < 3000; ++index) {
+    tags.push_back(2 + 3 * index + index / 100);
+  }
+  const Event event = report_after_expiry(tags);
+  EXPECT_EQ(event.settled_tags.at(0).through_tag, std::nullopt);
+  EXPECT_EQ(event.settled_tags.at(0).later_tags, tags);
+  EXPECT_FALSE(event.error);
+}
+
+TEST_F(SettledTagsTest, ListThatExceedsItsLimitComesWithAnError) {
+  Tags tags;
+  for (std::uint64_t index = 0; index < 2100; ++index) {
+    tags.push_back(2 + index * index);
+  }
+  const Event event = report_after_expiry(tags);
+  tags.resize(2048);
+  EXPECT_EQ(event.settled_tags.at(0).later_tags, tags);
+  EXPECT_EQ(event.error.value_or(Error{ErrorCode::closed}).code, ErrorCode::limit_exceeded);
+}
+
 TEST_F(ResubmissionTest, IntactUnnamedOutboxGetsNoTagsOfAnother) {
   deliver_batches(make_outbox("first"), {1});
   deliver_batches(make_outbox("second"), {100});

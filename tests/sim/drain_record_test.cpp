@@ -95,7 +95,7 @@ TEST_P(DrainRecordTest, DurableOutboxTrustsOnlyAStoreThatOneProcessHasHadOpen) {
   world_->run_for(35s);
   isolate_pairs({});
   expect_all_delivered_once(20s);
-  EXPECT_EQ(get_messages()[0].flagged_count, GetParam() == ReceiptMode::directory ? 0U : 1U);
+  EXPECT_EQ(get_messages()[0].flagged_count, 0U);
 
   get_receiver().get_host().begin_drain(10s);
   world_->run_for(200ms);

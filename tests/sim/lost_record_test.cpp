@@ -104,6 +104,47 @@ TEST_F(LostRecordTest, LossOfAReceiptFromManyStartsLaterIsReported) {
   EXPECT_EQ(get_sender().get_lost_ranges()[0].stream_id, get_messages()[0].id.stream_id);
 }
 
+TEST_F(LostRecordTest, LossIsReportedAlthoughACopyHasDeliveredTheMessageAgain) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  deliver_message(kOriginal);
+  RowMap backup = get_database().take_backup();
+  send_messages(kOriginal, 1, 100);
+  world_->clone_outbox(take_outbox_snapshot());
+  world_->run_for(1s);
+  world_->kill_sender(kOriginal);
+  world_->restore_database(0, std::move(backup));
+  world_->start_sender(kClone);
+  run_until([&] { return get_messages()[1].handed_count == 2; });
+  world_->run_for(1s);
+  world_->kill_sender(kClone);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    restart_original();
+    deliver_message(kOriginal);
+  }
+  EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
+  EXPECT_EQ(get_receiver().get_event_count(EventKind::receipts_lost), 1U);
+  ASSERT_EQ(get_sender().get_lost_ranges().size(), 1U);
+  EXPECT_EQ(get_sender().get_lost_ranges()[0].sequences.begin, 1U);
+  EXPECT_EQ(get_sender().get_lost_ranges()[0].sequences.end, 2U);
+}
+
+TEST_F(LostRecordTest, LossIsReportedToAnOutboxInMemoryUntilItIsAcknowledged) {
+  config_.scenario.aggregators.standby = false;
+  config_.scenario.durable = false;
+  start_world();
+  deliver_message(kOriginal);
+  get_sender().set_report_delay(1h);
+  world_->restore_database(0, {});
+  deliver_message(kOriginal);
+  get_sender().set_report_delay(0s);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    restart_original();
+    deliver_message(kOriginal);
+    EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 2U);
+  }
+}
+
 /// The parameter is the time from the restart of the database to the application's verdicts.
 class DatabaseRestartTest : public StandbyTest, public testing::WithParamInterface<Duration> {
  protected:
@@ -249,6 +290,57 @@ TEST_F(LostRecordTest, QueueOfASilentSenderWithOneAddressIsFlagged) {
   run_until([&] { return get_messages()[0].handed_count == 1; });
   EXPECT_EQ(get_messages()[0].flagged_count, 1U);
   isolate_pairs({});
+}
+
+TEST_F(LostRecordTest, AttachWhoseReplyIsLostDoesNotExtendTheLease) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  access_primary().is_receiving = false;
+  send_and_wait();
+  isolate_pairs({{kOriginal, kPrimary}});
+  world_->run_for(20s);
+  isolate_pairs({});
+  get_receiver().call_at_next_attach(make_sender_name(kOriginal), [&] {
+    get_sender().get_host().get_process().pause();
+    access_primary().is_receiving = true;
+  });
+  run_until([&] { return get_messages()[0].handed_count == 1; });
+  EXPECT_EQ(get_messages()[0].flagged_count, 1U);
+  get_sender().get_host().get_process().resume();
+}
+
+TEST_F(LostRecordTest, SuspensionEndsTheLeaseOfASenderWithOneAddress) {
+  config_.scenario.aggregators.standby = false;
+  config_.receipt_mode = ReceiptMode::memory;
+  start_world();
+  access_primary().is_receiving = false;
+  send_and_wait();
+  isolate_pairs({{kOriginal, kPrimary}});
+  get_receiver().get_host().get_process().begin_suspend();
+  world_->run_for(20s);
+  get_receiver().get_host().get_process().end_suspend(true);
+  access_primary().is_receiving = true;
+  run_until([&] { return get_messages()[0].handed_count == 1; });
+  EXPECT_EQ(get_messages()[0].flagged_count, 1U);
+  isolate_pairs({});
+}
+
+TEST_F(LostRecordTest, PausedReceiverDoesNotKeepAnIdleOwnership) {
+  start_world();
+  isolate_pairs({{kOriginal, kPrimary}, {kOriginal, kStandby}, {kClone, kPrimary}});
+  send_and_wait();
+  world_->run_for(35s);
+  get_receiver().get_host().get_process().pause();
+  RowMap backup = get_database().take_backup();
+  start_clone();
+  run_until([&] { return count_delivered() == 1; });
+  world_->kill_sender(kClone);
+  world_->kill_receiver(kStandby);
+  world_->restore_database(0, std::move(backup), false);
+  isolate_pairs({{kClone, kPrimary}});
+  get_receiver().get_host().get_process().resume();
+  run_until([&] { return get_messages()[0].handed_count == 2; });
+  EXPECT_EQ(get_messages()[0].flagged_count, 2U);
 }
 
 TEST_F(LostRecordTest, SenderWithOneAddressWaitsOutTheLeaseBeforeAnotherStore) {

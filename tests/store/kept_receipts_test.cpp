@@ -151,6 +151,26 @@ TEST_F(KeptReceipts, MigratedStreamsBelongToTheConnectionThatListsThem) {
   EXPECT_THAT(other.attach(store_).positions, IsEmpty());
 }
 
+TEST_F(KeptReceipts, UpgradeFlagsFromTheLowestTagOnlyIfEveryTagIsKnown) {
+  const StreamId exact_id = draw_id();
+  const std::vector<LegacyReceipt> receipts{
+      {"exact", exact_id, 1, {0, 1}, Verdict::consumed, 1000},
+      {"exact", exact_id, 1, {1, 2}, Verdict::consumed, 1002},
+      {"merged", draw_id(), 1, {0, 2}, Verdict::consumed, 1002}};
+  require_success(import_legacy_receipts(store_, receipts));
+  for (const auto& [name, min_tag] : {std::pair("exact", 1000U), std::pair("merged", 0U)}) {
+    TestConnection connection(name);
+    connection.request.has_increasing_tags = true;
+    connection.attach(store_);
+    const std::string key = make_tag_key(connection.key);
+    const VersionedValue row = store_.copy_rows().at(key);
+    const auto tags = std::get<TagRow>(decode_row(key, {key, row.version, row.value}).value());
+    ASSERT_THAT(tags.ranges, SizeIs(1));
+    EXPECT_EQ(tags.ranges[0].min_tag, min_tag);
+    EXPECT_EQ(tags.ranges[0].max_tag, 1002U);
+  }
+}
+
 TEST(PostgresLineage, OutlastsOnlyACleanRestart) {
   PostgresServer server;
   const auto read_lineage = [&] {

@@ -28,7 +28,8 @@ EXPECTED_FRAMES = [
     "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate=6 round_trip_us=8"
     " reply_path=7 unsent_age_us=13 unscheduled_target=14 exposed_count=16 displaced_count=15",
     "connection_status connection=3 outcome_index=9 completed_sequence=10 window_epoch=11"
-    " oldest_age_ms=12 limiter=3 flags=64 requests_drain=0",
+    " oldest_age_ms=12 limiter=3 flags=66 requests_drain=0 acknowledges_loss=1"
+    " later_outcomes_gap=0 later_outcomes_count=0 synced_outcome_index=0 lease_extension_s=6",
     "spend path_spend=4000000000",
     "write_off path=1 path_spend=2000 unscheduled_spend=3000",
     "waiting connection=5 first_sequence=1 count=2 size=300 size=4",
@@ -123,7 +124,7 @@ class DissectorTest(CommandCase):
         )
         sampled_flags = ["Unordered", "MayRepeat", "UnorderedRun", "Repair", "Extensions"]
         sampled_flags += ["Headers", "Open", "Throttled", "Congested", "Drain", "Grease"]
-        sampled_flags += ["LossReport", "ReplyDropped", "SenderReverted"]
+        sampled_flags += ["LossReport", "ReplyDropped", "SenderReverted", "LossAcknowledged"]
         self.assertCountEqual(re.findall(r"\bk(\w+)Flag =", codec), sampled_flags)
 
     def test_damaged_packets_stay_encrypted(self) -> None:

@@ -75,7 +75,9 @@ void print_sender_frames(PacketPrinter& printer) {
                                             .completed_sequence = 10,
                                             .window_epoch = 11,
                                             .oldest_age = std::chrono::milliseconds(12),
-                                            .limiter = Limiter::memory});
+                                            .limiter = Limiter::memory,
+                                            .acknowledges_loss = true,
+                                            .lease_extension = std::chrono::seconds(6)});
   printer.print_frame(std::uint32_t{4'000'000'000});
   printer.print_frame(
       WriteOffFrame{.path_index = 1, .path_spend = 2000, .unscheduled_spend = 3000});

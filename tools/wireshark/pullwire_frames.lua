@@ -93,8 +93,9 @@ local FRAMES = {
   [0x0d] = {name = "connection", fields = "connection"},
   [0x0e] = {name = "connection_status", value_names = {limiter = LIMITERS},
             fields = "connection outcome_index completed_sequence window_epoch oldest_age_ms "
-                     .. "limiter flags requests_drain:flag later_outcomes_gap "
-                     .. "later_outcomes_count synced_outcome_index"},
+                     .. "limiter flags requests_drain:flag acknowledges_loss:flag "
+                     .. "later_outcomes_gap later_outcomes_count synced_outcome_index "
+                     .. "lease_extension_s"},
   [0x0f] = {name = "connection_window",
             fields = "connection flags open:flag throttled:flag loss_report:flag "
                      .. "admitted_sequence window_epoch revoked_sequence"},

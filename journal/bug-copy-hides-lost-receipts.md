@@ -1,0 +1,14 @@
+# A copy of the outbox hid a loss of receipts
+
+- **Found by** an independent tester (a model) of the documented limits.
+- **Symptom.** After a restore of the receipts, a copy delivered three confirmed messages again. Neither end got `receipts_lost`.
+- **Cause.** An attach compared only the present verdicts.
+- **Fix.** When the owner or the instance of a durable outbox changes, each stream row gets a `PendingMark`: an id and the exposed sequences
+  without a verdict. Every reply lists the ids, and the outbox stores them ahead of any outcome of that attachment. An outbox that confirms a
+  marked sequence without knowing the mark had its outcome from before it, when the store had no verdict, so that receipt was lost.
+  A history of owner tokens would have missed a backup taken within one ownership, and gives no ranges.
+- **Test.** `LostRecordTest.LossIsReportedAlthoughACopyHasDeliveredTheMessageAgain` and
+  `test_loss_is_reported_after_a_copy_has_delivered_the_message_again`.
+- **Cost.** Such an attach writes the rows of its pending streams, in the same transaction; a mark takes about 12 bytes. Earlier builds refuse the
+  row. Both ends must be upgraded.
+- **Remaining.** A row keeps 8 marks of 16 ranges each.

@@ -1,0 +1,32 @@
+#include "sender/known_marks.hpp"
+
+#include "wire/parameters.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::ptrdiff_t kMaxFormerIdCount = 16;
+
+}  // namespace
+
+void KnownMarks::add_reply(const AttachReply& reply) {
+  std::erase_if(ids_, [&](std::uint32_t id) { return reply.mark_ids.contains(id); });
+  ids_.erase(ids_.begin(), ids_.end() - std::min(std::ssize(ids_), kMaxFormerIdCount));
+  ids_.insert(ids_.end(), reply.mark_ids.begin(), reply.mark_ids.end());
+}
+
+std::vector<std::byte> KnownMarks::encode_ids() const {
+  ValueWriter writer;
+  for (const std::uint32_t id : ids_) {
+    writer.write_varint(id);
+  }
+  return writer.take_bytes();
+}
+
+void KnownMarks::decode_ids(ByteReader& reader) {
+  while (reader.get_remaining() != 0) {
+    ids_.push_back(static_cast<std::uint32_t>(reader.read_varint(UINT32_MAX)));
+  }
+}
+
+}  // namespace pullwire

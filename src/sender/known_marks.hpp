@@ -1,0 +1,24 @@
+// The ids of the pending marks that an outbox has had in attach replies.
+#pragma once
+
+#include "wire/attach.hpp"
+
+namespace pullwire {
+
+/// See PendingMark. The latest ids that a reply lacks are kept too, because a restore or a failover
+/// may lead back to a store that has them.
+class KnownMarks {
+ public:
+  void add_reply(const AttachReply& reply);
+  std::set<std::uint32_t> list_ids() const { return {ids_.begin(), ids_.end()}; }
+
+  std::vector<std::byte> encode_ids() const;
+  /// Reads the rest of `reader`.
+  void decode_ids(ByteReader& reader);
+
+ private:
+  /// Those of the latest reply are the last.
+  std::vector<std::uint32_t> ids_;
+};
+
+}  // namespace pullwire
