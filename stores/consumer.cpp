@@ -1,13 +1,14 @@
 // The threads of a Consumer. journal/transactional-consumer.md gives the reasons.
+#include <pthread.h>
 #include <unistd.h>
 
 #include <condition_variable>
 #include <csignal>
-#include <deque>
 #include <mutex>
 #include <thread>
 #include <utility>
 
+#include "batch_queue.hpp"
 #include "consumer_worker.hpp"
 #include "sql_receipt_store.hpp"
 #include "sql_transaction.hpp"
@@ -40,11 +41,29 @@ class ScopedSignalMask {
   sigset_t previous_mask_{};
 };
 
+/// The signal mask for the child of a `fork` on this thread, if it runs a callback.
+const sigset_t*& get_child_signal_mask() {
+  thread_local const sigset_t* mask = nullptr;
+  return mask;
+}
+
+[[gnu::constructor(101)]] void register_fork_handler() {
+  pthread_atfork(nullptr, nullptr,
+                 [] { pthread_sigmask(SIG_SETMASK, get_child_signal_mask(), nullptr); });
+}
+
+/// Lets `callback` get the signals of its own faults, and no other. Its forks get `child_mask`.
 template <typename Return, typename... Arguments>
-void bind_signal_mask(std::function<Return(Arguments...)>& callback, const sigset_t& mask) {
+void bind_signal_mask(std::function<Return(Arguments...)>& callback, const sigset_t& child_mask) {
+  sigset_t mask{};
+  sigfillset(&mask);
+  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) {
+    sigdelset(&mask, signal_number);
+  }
   if (callback) {
-    callback = [mask, inner = std::move(callback)](Arguments... arguments) {
+    callback = [mask, child_mask, inner = std::move(callback)](Arguments... arguments) {
       const ScopedSignalMask scope(mask);
+      get_child_signal_mask() = &child_mask;
       return inner(arguments...);
     };
   }
@@ -69,7 +88,6 @@ class Consumer::Runtime {
     sigset_t all_signals{};
     sigfillset(&all_signals);
     const ScopedSignalMask scope(all_signals);
-    // A process that a callback starts inherits the mask, and must be able to get SIGTERM.
     bind_signal_mask(options_.apply, scope.get_previous_mask());
     bind_signal_mask(options_.handle_event, scope.get_previous_mask());
     bind_signal_mask(options_.handle_failure, scope.get_previous_mask());
@@ -110,7 +128,7 @@ class Consumer::Runtime {
 
  private:
   struct WorkerQueue {
-    std::deque<sql::PendingMessage> messages;
+    sql::BatchQueue messages;
     std::condition_variable changed;
   };
 
@@ -143,10 +161,10 @@ class Consumer::Runtime {
       WorkerQueue& queue =
           queues_[(hash(pending.key.sender_name) * 31 + hash(pending.key.connection_name)) %
                   queues_.size()];
-      queue.messages.push_back(std::move(pending));
-      if (queue.messages.size() == 1) {
+      if (queue.messages.empty()) {
         queue.changed.notify_one();
       }
+      queue.messages.push_message(std::move(pending));
     }
     return !close_deadline_;
   }
@@ -157,13 +175,7 @@ class Consumer::Runtime {
       return;
     }
     for (WorkerQueue& queue : queues_) {
-      for (sql::PendingMessage& pending : std::exchange(queue.messages, {})) {
-        if (returned_.blocks(pending)) {
-          returned_.add_message(std::move(pending));
-        } else {
-          queue.messages.push_back(std::move(pending));
-        }
-      }
+      queue.messages.return_blocked_messages(returned_);
     }
     sql::ReturnedMessages returned = std::exchange(returned_, {});
     lock.unlock();
@@ -198,17 +210,17 @@ class Consumer::Runtime {
         return;
       }
       std::vector<sql::PendingMessage> batch;
-      for (; !queue.messages.empty() && batch.size() < options_.max_batch_size;
-           queue.messages.pop_front()) {
-        if (returned_.blocks(queue.messages.front()) || is_past_deadline()) {
-          returned_.add_message(std::move(queue.messages.front()));
+      for (sql::PendingMessage& pending : queue.messages.take_batch(options_.max_batch_size)) {
+        if (returned_.blocks(pending) || is_past_deadline()) {
+          returned_.add_message(std::move(pending));
         } else {
-          batch.push_back(std::move(queue.messages.front()));
+          batch.push_back(std::move(pending));
         }
       }
       lock.unlock();
       sql::ReturnedMessages returned = worker.apply_messages(std::move(batch));
       lock.lock();
+      queue.messages.finish_batch(worker.get_isolated_counts(), options_.max_batch_size);
       for (sql::PendingMessage& pending : returned.messages) {
         returned_.add_message(std::move(pending));
       }

@@ -253,6 +253,7 @@ void ReturnedMessages::add_message(PendingMessage pending) {
 }
 
 ReturnedMessages ConsumerWorker::apply_messages(std::vector<PendingMessage> messages) {
+  isolated_counts_.clear();
   Batch batch;
   for (PendingMessage& pending : messages) {
     if (const auto failure = failed_ids_.extract(pending.message.id()); !failure) {
@@ -442,6 +443,9 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
       // The receiver finds its verdict in the store. No later message has to wait for that.
       pending.message.release(Duration::zero());
     } else if (is_committed && *is_committed) {
+      if (is_rejected(&pending)) {
+        ++isolated_counts_[pending.key.sender_name];
+      }
       pending.message.settle_committed(receipts[index]);
     }
   }
@@ -449,7 +453,11 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
 }
 
 void ConsumerWorker::roll_back_transaction() {
-  if (!connection_->run_statement({"ROLLBACK"})) {
+  std::vector<Statement> statements{{"ROLLBACK"}};
+  if (database_.dialect.reset_session != nullptr) {
+    statements.push_back({database_.dialect.reset_session});
+  }
+  if (!connection_->run_statements(statements, {})) {
     abandon_connection();
   }
 }
@@ -470,6 +478,7 @@ void ConsumerWorker::return_failed_message(PendingMessage& pending, const Error&
   if (failed_ids_.size() >= kMaxFailedIdCount) {
     failed_ids_.clear();
   }
+  ++isolated_counts_[pending.key.sender_name];
   failed_ids_[message.id()] = pending.may_be_blocked;
   const Duration delay =
       std::clamp(message.delivery_count() > 1 ? kRetryDelayFactor * attempt_time : Duration(),

@@ -51,6 +51,8 @@ class ConsumerWorker {
 
   /// Settles each of `messages`, or returns it.
   ReturnedMessages apply_messages(std::vector<PendingMessage> messages);
+  /// Returns, by sender name, how many messages that call has rejected or returned as failed.
+  const std::map<std::string, std::size_t>& get_isolated_counts() const { return isolated_counts_; }
   /// Call it periodically while there are no messages.
   void maintain_connection();
 
@@ -85,6 +87,7 @@ class ConsumerWorker {
   std::unique_ptr<Connection> connection_;
   std::int64_t process_id_ = 0;
   ReturnedMessages returned_;
+  std::map<std::string, std::size_t> isolated_counts_;
   /// Each of these messages gets a transaction of its own when it comes again. The value is
   /// `PendingMessage::may_be_blocked`.
   std::map<MessageId, bool> failed_ids_;

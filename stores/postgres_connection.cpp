@@ -148,18 +148,27 @@ std::string_view get_error_field(const PGresult* result, int field) {
 
 /// Returns whether the statement failed because of its values, and not of the database's state.
 bool is_data_error(const PGresult* result) {
-  // The SQLSTATE classes of bad values, violated constraints and exceptions that routines raise.
-  constexpr std::array<std::string_view, 9> kDataErrorClasses{"21", "22", "23", "27", "2F",
-                                                              "38", "44", "54", "P0"};
+  // PostgreSQL's SQLSTATE classes, except those of bad values, violated constraints and exceptions
+  // that routines raise. A class that it does not define is an application's own exception.
+  constexpr auto kDatabaseErrorClasses = std::to_array<std::string_view>(
+      {"",   "00", "01", "02", "03", "08", "09", "0A", "0B", "0F", "0L", "0P",
+       "0Z", "24", "25", "26", "28", "2B", "2D", "34", "39", "3B", "3D", "3F",
+       "40", "42", "53", "55", "57", "58", "72", "F0", "HV", "XX"});
+  // These parsers report a malformed value with the SQLSTATE of a malformed statement.
+  constexpr auto kValueParserFiles = std::to_array<std::string_view>(
+      {"tsquery.c", "tsvector_parser.c", "jsonpath_scan.l", "jsonpath_gram.y", "hstore_io.c",
+       "ltree_io.c", "ltxtquery_io.c"});
   constexpr std::string_view kCheckViolation = "23514";
   constexpr std::string_view kSequenceExhausted = "2200H";
   const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
   const std::string_view table_name = get_error_field(result, PG_DIAG_TABLE_NAME);
   const bool is_partition_missing = state == kCheckViolation && !table_name.empty() &&
                                     get_error_field(result, PG_DIAG_CONSTRAINT_NAME).empty();
-  return std::ranges::count(kDataErrorClasses, state.substr(0, 2)) != 0 && !is_partition_missing &&
-         state != kSequenceExhausted && table_name != "pullwire_rows" &&
-         table_name != "pullwire_keys";
+  const bool is_about_data =
+      std::ranges::count(kDatabaseErrorClasses, state.substr(0, 2)) == 0 ||
+      std::ranges::count(kValueParserFiles, get_error_field(result, PG_DIAG_SOURCE_FILE)) != 0;
+  return is_about_data && !is_partition_missing && state != kSequenceExhausted &&
+         table_name != "pullwire_rows" && table_name != "pullwire_keys";
 }
 
 bool is_disk_error(const PGresult* result) {

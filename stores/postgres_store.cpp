@@ -70,7 +70,15 @@ constexpr std::array kCreateTables{
 
 #undef PULLWIRE_FUNCTION_SETTINGS
 
-/// The lock makes a migration wait for the writes that have passed the check.
+constexpr const char* kDropReceiptGuard = R"(
+  DO $$ BEGIN
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_migration'
+               AND tgrelid = 'pullwire_receipts'::regclass) THEN
+      SET LOCAL lock_timeout = '1s';
+      DROP TRIGGER pullwire_migration ON pullwire_receipts;
+    END IF;
+  END $$)";
+
 constexpr std::array kGuardLegacyTables{
     // A restore of a dump of version 1 keeps the newer tables, whose receipts then lack their
     // effects.
@@ -83,19 +91,14 @@ constexpr std::array kGuardLegacyTables{
          END IF;
        END $$)",
     "CREATE INDEX IF NOT EXISTS pullwire_receipts_by_stream ON pullwire_receipts (stream_id)",
+    kDropReceiptGuard,
     R"(CREATE OR REPLACE FUNCTION pullwire_refuse_migrated_sender() RETURNS trigger AS $$ BEGIN
-         IF (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name FOR SHARE)
-             = 'pullwire-schema2' THEN
-           RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
-         END IF;
-         RETURN NEW;
+         RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
        END $$ LANGUAGE plpgsql)",
     R"(DO $$ BEGIN
          CREATE TRIGGER pullwire_migration BEFORE UPDATE ON pullwire_senders
            FOR EACH ROW WHEN (OLD.owner_id = 'pullwire-schema2')
            EXECUTE FUNCTION pullwire_refuse_migrated_sender();
-         CREATE TRIGGER pullwire_migration BEFORE INSERT ON pullwire_receipts
-           FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender();
        EXCEPTION WHEN duplicate_object THEN
        END $$)"};
 
@@ -131,12 +134,15 @@ constexpr const char* kRequireDurableCommit = R"(
                     CASE WHEN current_setting('synchronous_commit') IN ('off', 'local') THEN 'on'
                          ELSE current_setting('synchronous_commit') END, true))";
 
-/// A worker's session refuses every write outside the transaction that `kBeginApply` starts.
-constexpr const char* kMakeSessionReadOnly = "SET default_transaction_read_only = on";
-constexpr std::array kBeginApply{"BEGIN READ WRITE",
+/// If the transaction that this starts is rolled back, the session refuses every write. A commit
+/// leaves it writable, as a pooler may give it to another client.
+constexpr std::array kBeginApply{"BEGIN", "SET default_transaction_read_only = on", "COMMIT",
+                                 "BEGIN READ WRITE",
                                  // The server's own default still holds: NULL restores it.
                                  R"(SELECT set_config('transaction_read_only',
-                         set_config('default_transaction_read_only', NULL, true), true))",
+                         set_config('default_transaction_read_only', NULL, false), true),
+              set_config('pullwire.initial_role', current_setting('role'), true),
+              set_config('pullwire.initial_search_path', current_setting('search_path'), true))",
                                  // A commit runs the query of a held cursor, and this one fails.
                                  R"(DECLARE pullwire_open_transaction CURSOR WITH HOLD FOR
        SELECT current_setting('apply must not end its transaction'))"};
@@ -145,9 +151,11 @@ constexpr sql::Dialect kDialect{
     .begin_write = "BEGIN ISOLATION LEVEL READ COMMITTED",
     .begin_apply = kBeginApply,
     .end_apply = "CLOSE pullwire_open_transaction",
+    .reset_session = "RESET default_transaction_read_only",
     .prepare_commit = kRequireDurableCommit,
     .suspend_apply_settings = R"(
-      SELECT set_config('pullwire.' || name, current_setting(name), true), set_config(name, NULL, true)
+      SELECT set_config('pullwire.' || name, current_setting(name), true),
+             set_config(name, current_setting('pullwire.initial_' || name), true)
       FROM unnest('{role, search_path}'::text[]) AS name)",
     .resume_apply_settings = R"(
       SELECT set_config(name, current_setting('pullwire.' || name), true)
@@ -161,6 +169,7 @@ constexpr sql::Dialect kDialect{
       WHERE oid = to_regclass('pullwire_store'))",
     .create_tables = kCreateTables,
     .guard_legacy_tables = kGuardLegacyTables,
+    .drop_receipt_guard = kDropReceiptGuard,
     .verify_schema = kVerifySchema,
     .lock_rows = "SELECT pullwire_lock_rows($1)",
     .abort_transaction = "DO 'BEGIN RAISE serialization_failure; END'",
@@ -177,8 +186,9 @@ constexpr sql::Dialect kDialect{
       ORDER BY name
       ON CONFLICT (sender_name) DO UPDATE SET epoch = s.epoch + 1, owner_id = $1
       WHERE s.owner_id <> $1)",
-    .select_legacy_receipts = "SELECT * FROM pullwire_receipts WHERE sender_name = ANY($1)",
-    .delete_legacy_receipts = "DELETE FROM pullwire_receipts WHERE sender_name = ANY($1)",
+    // An older receiver may insert a receipt between two statements.
+    .select_legacy_receipts =
+        "DELETE FROM pullwire_receipts WHERE sender_name = ANY($1) RETURNING *",
     .find_legacy_streams =
         "SELECT DISTINCT ON (stream_id) * FROM pullwire_receipts WHERE stream_id = ANY($1)",
     .get_process_id = "SELECT pg_backend_pid()",
@@ -241,7 +251,6 @@ Result<std::unique_ptr<sql::Connection>> open_connection(Connector& connector, D
   std::vector<sql::Statement> statements{{kApplySettings, {std::int64_t{0}}},
                                          {kApplyOwnSettings, {timeout_ms}}};
   if (purpose == sql::ConnectionPurpose::apply) {
-    statements.push_back({kMakeSessionReadOnly});
     statements.push_back({kWatchClient});
   }
   if (const auto rows = connection->run_statements(statements, {}); !rows) {

@@ -18,7 +18,8 @@ struct Statement {
   bool must_change_row = false;
 };
 
-/// Called now and then while a statement has no result, with the time that it has taken.
+/// Called now and then while a statement has no result, with the time that it has taken. SQLite
+/// calls it only while a consumer of this process holds the write lock for its `apply`.
 using WaitCallback = std::function<Status(Duration wait_time)>;
 
 /// Not thread-safe. Closing a connection rolls its transaction back.
@@ -50,6 +51,8 @@ struct Dialect {
   /// Nothing can commit until `end_apply`, which fails if that transaction has ended.
   std::span<const char* const> begin_apply;
   const char* end_apply;
+  /// Follows the ROLLBACK of that transaction. May be null.
+  const char* reset_session;
   /// Makes the COMMIT that follows it durable. Null if each one is.
   const char* prepare_commit;
   /// The first undoes the settings of `apply` that hide the store's tables, and the second restores
@@ -67,7 +70,9 @@ struct Dialect {
   /// These two can be repeated. The second is for a database with the tables of schema version 1.
   std::span<const char* const> create_tables;
   std::span<const char* const> guard_legacy_tables;
-  /// Fails unless all that these two create is complete, which it is not during a restore.
+  /// Removes the trigger with which earlier builds refused the late receipts of a migrated sender.
+  const char* drop_receipt_guard;
+  /// Fails unless all that the two lists create is complete, which it is not during a restore.
   const char* verify_schema;
 
   /// Takes a batch of keys. Null if a transaction holds the only write lock.
@@ -84,7 +89,8 @@ struct Dialect {
   const char* update_rows;
   const char* delete_rows;
 
-  /// These three take a batch of sender names. The first gives them to the owner $1.
+  /// These three take a batch of sender names. The first gives them to the owner $1. The third
+  /// is null if the second also deletes.
   const char* take_legacy_senders;
   const char* select_legacy_receipts;
   const char* delete_legacy_receipts;

@@ -7,9 +7,11 @@
 #include <atomic>
 #include <chrono>
 #include <mutex>
+#include <thread>
 #include <utility>
 
 #include "sql_transaction.hpp"
+#include "store/application_wait.hpp"
 #include "store/receipt_rows.hpp"
 
 namespace pullwire::sql {
@@ -25,6 +27,8 @@ constexpr std::chrono::seconds kIdleConnectionTimeout{10};
 /// A pooled connection checks again after this long that it leads to the complete store.
 constexpr std::chrono::seconds kVerificationInterval{1};
 constexpr std::chrono::milliseconds kMinAbandonedWait{500};
+/// Exceeds the longest sleep of SQLite's busy handler.
+constexpr std::chrono::milliseconds kMaxTagWritePause{120};
 
 constexpr const char* kCreateStoreTable = R"(
   CREATE TABLE IF NOT EXISTS pullwire_store (
@@ -107,9 +111,12 @@ struct ConnectionPool {
   std::mutex mutex;
   std::vector<PooledConnection> idle_connections;
   StoreActivity activity;
+  /// Held by a write of only tags, if the database has one write lock. Guards the time below.
+  std::mutex tag_write_mutex;
+  Clock::time_point next_tag_write_time;
 };
 
-class SqlReceiptStore final : public ConsumerStore {
+class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource {
  public:
   SqlReceiptStore(Database database, const UniqueId& id)
       : database_(std::move(database)), id_(id) {}
@@ -298,11 +305,15 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
       if (!has_started() && locked_keys_.empty() && !keys.empty() &&
           std::ranges::all_of(keys, is_tag_key)) {
         drop_last_statement();
+        pace_tag_write();
       }
       locked_keys_.insert(locked_keys_.end(), keys.begin(), keys.end());
     } else if (kind_ == TransactionKind::write && store_.has_workers_ && !has_started() &&
                store_.database_.dialect.lock_rows != nullptr) {
-      if (Status status = wait_for_workers(keys); !status) {
+      awaited_keys_ = keys;
+      Status status = wait_for_workers(keys);
+      awaited_keys_ = {};
+      if (!status) {
         return status;
       }
     }
@@ -310,7 +321,14 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
   }
 
   Status commit() override {
+    const Clock::time_point start = Clock::now();
     Status status = RowTransaction::commit();
+    if (tag_write_lock_) {
+      const Clock::time_point now = Clock::now();
+      store_.get_pool().next_tag_write_time =
+          now + std::min<Duration>(now - start, kMaxTagWritePause);
+      tag_write_lock_.unlock();
+    }
     is_open_ = false;
     return status;
   }
@@ -323,6 +341,16 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
   }
 
  private:
+  /// Tag writes follow each other as long as messages arrive. They leave SQLite's write lock free
+  /// for half of the time, because the application's connection only polls for it.
+  void pace_tag_write() {
+    if (store_.database_.dialect.lock_rows == nullptr) {
+      ConnectionPool& pool = store_.get_pool();
+      tag_write_lock_ = std::unique_lock(pool.tag_write_mutex);
+      std::this_thread::sleep_until(pool.next_tag_write_time);
+    }
+  }
+
   /// Tries to lock `keys` for as long as a worker of this process has one of them, since a slow
   /// `apply` is no failure of the store. It must precede all other statements.
   Status wait_for_workers(std::span<const std::string> keys) {
@@ -346,6 +374,13 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
 
   /// A paused or unreachable former owner would hold its row locks indefinitely.
   Status handle_wait(Duration wait_time) override {
+    const bool has_one_lock = store_.database_.dialect.lock_rows == nullptr;
+    if (has_one_lock || store_.get_activity().is_locked_by_worker(awaited_keys_)) {
+      *store_.application_wait_time = Clock::now();
+    }
+    if (has_one_lock) {
+      return {};
+    }
     if (kind_ == TransactionKind::write) {
       store_.terminate_abandoned_blockers(pooled_.process_id, wait_time);
     }
@@ -359,6 +394,9 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
   TransactionKind kind_;
   bool is_open_;
   std::vector<std::string> locked_keys_;
+  /// Those of a running `wait_for_workers`.
+  std::span<const std::string> awaited_keys_;
+  std::unique_lock<std::mutex> tag_write_lock_;
 };
 
 Result<std::unique_ptr<ReceiptTransaction>> SqlReceiptStore::begin_transaction(
@@ -389,6 +427,12 @@ Result<std::shared_ptr<ConsumerStore>> open_consumer_store(Database database) {
   }
   if (!row) {
     return row.error();
+  }
+  if (row->has_legacy_tables) {
+    // Only older receivers need this, so it may fail, as it does for a role that is not the owner.
+    if (const auto other = database.open_connection(ConnectionPurpose::setup)) {
+      std::ignore = (*other)->run_statement({database.dialect.drop_receipt_guard});
+    }
   }
   auto store = std::make_shared<SqlReceiptStore>(std::move(database), row->id);
   auto pooled = store->adopt_connection(std::move(*connection));

@@ -199,7 +199,7 @@ Result<std::vector<LegacyReceipt>> RowTransaction::take_legacy_receipts(
   // The triggers on the legacy tables know a migrated name by this owner.
   queue_statement({dialect_.take_legacy_senders, {Blob{"pullwire-schema2"}}, names});
   Status status = add_receipts({.text = dialect_.select_legacy_receipts, .batch = names});
-  if (!receipts.empty()) {
+  if (!receipts.empty() && dialect_.delete_legacy_receipts != nullptr) {
     queue_statement({.text = dialect_.delete_legacy_receipts, .batch = names});
   }
   Statement search{dialect_.find_legacy_streams};

@@ -52,6 +52,13 @@ struct Slot {
   }
 };
 
+/// Returns 0 for a missing file.
+std::int64_t read_change_time(sqlite3* database) {
+  struct stat attributes {};
+  ::stat(sqlite3_db_filename(database, "main"), &attributes);
+  return attributes.st_ctim.tv_sec * 1'000'000'000 + attributes.st_ctim.tv_nsec;
+}
+
 Result<FileState> read_file_state(sqlite3* database) {
   // SQLite's "WAL-mode File Format" defines the header of the WAL index, as 32-bit words.
   constexpr int kRegionSize = 32768;
@@ -59,17 +66,14 @@ Result<FileState> read_file_state(sqlite3* database) {
   constexpr std::size_t kSaltIndex = 8;
   sqlite3_file* file = nullptr;
   volatile void* region = nullptr;
-  struct stat attributes {};
   if (sqlite3_file_control(database, "main", SQLITE_FCNTL_FILE_POINTER, &file) != SQLITE_OK ||
-      file->pMethods->xShmMap(file, 0, kRegionSize, 0, &region) != SQLITE_OK || region == nullptr ||
-      ::stat(sqlite3_db_filename(database, "main"), &attributes) != 0) {
-    return make_sqlite_error(database, "cannot read the file's attributes or its -shm");
+      file->pMethods->xShmMap(file, 0, kRegionSize, 0, &region) != SQLITE_OK || region == nullptr) {
+    return make_sqlite_error(database, "cannot read its -shm");
   }
   const auto* header = static_cast<const volatile std::uint32_t*>(region);
   return FileState{
       static_cast<std::int64_t>(std::uint64_t{header[kSaltIndex]} << 32U | header[kSaltIndex + 1]),
-      header[kFrameCountIndex],
-      attributes.st_ctim.tv_sec * 1'000'000'000 + attributes.st_ctim.tv_nsec};
+      header[kFrameCountIndex], read_change_time(database)};
 }
 
 /// Returns the slots by ascending `commit_number`, or none for a new table.
@@ -117,6 +121,11 @@ Status verify_commit_chain(sqlite3* database, const StatementRunner& run_stateme
   }
   const auto slots = read_verified_slots(database, run_statement);
   return slots ? Status() : slots.error();
+}
+
+bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement) {
+  const auto slots = read_verified_slots(database, run_statement);
+  return slots && !slots->empty() && slots->back().files.change_time == read_change_time(database);
 }
 
 Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement) {

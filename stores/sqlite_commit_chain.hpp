@@ -16,6 +16,8 @@ using StatementRunner = std::function<Result<std::vector<sql::Row>>(const sql::S
 
 /// Fails with `corrupt_storage` if a commit is missing. `run_statement` uses `database`.
 Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement);
+/// Returns whether nothing has changed the database file since the last commit in the chain.
+bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement);
 /// Verifies the chain, and adds the current transaction, which holds the write lock.
 Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement);
 

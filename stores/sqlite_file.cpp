@@ -253,6 +253,14 @@ Status DatabaseFiles::check_paths(sqlite3* database) const {
              : make_replacement_error(database);
 }
 
+bool DatabaseFiles::lacks_wal() const {
+  const DatabaseFiles current(path_);
+  std::error_code error;
+  return current.database_id_ == database_id_ && current.wal_id_ != wal_id_ &&
+         (current.wal_id_ == 0 || (current.wal_index_id_ == wal_index_id_ &&
+                                   std::filesystem::is_empty(path_ + "-wal", error)));
+}
+
 Status DatabaseFiles::checkpoint_wal(sqlite3* database) {
   const int code = is_wal_durable_
                        ? SQLITE_OK

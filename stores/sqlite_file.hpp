@@ -36,6 +36,8 @@ class DatabaseFiles {
 
   /// Fails if one of the files was deleted, moved or replaced.
   Status check_paths(sqlite3* database) const;
+  /// Returns whether the WAL was deleted, and no other one is in use for the same database file.
+  bool lacks_wal() const;
   /// Tries once, without waiting, to move the WAL into the database file.
   Status checkpoint_wal(sqlite3* database);
   /// Call it before each commit, with the write lock.

@@ -11,6 +11,7 @@
 #include "sql_transaction.hpp"
 #include "sqlite_commit_chain.hpp"
 #include "sqlite_file.hpp"
+#include "sqlite_statement_monitor.hpp"
 
 namespace pullwire::sqlite {
 namespace {
@@ -29,12 +30,6 @@ constexpr std::array kGuardLegacyTables{
        WHEN OLD.owner_id = CAST('pullwire-schema2' AS BLOB) BEGIN
          SELECT RAISE(ABORT,
            'a newer release of pullwire has migrated this sender; upgrade this receiver');
-       END)",
-    R"(CREATE TRIGGER IF NOT EXISTS pullwire_receipt_migration BEFORE INSERT ON pullwire_receipts
-       WHEN (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name)
-            = CAST('pullwire-schema2' AS BLOB) BEGIN
-         SELECT RAISE(ABORT,
-           'a newer release of pullwire has migrated this sender; upgrade this receiver');
        END)"};
 
 constexpr std::array kBeginApply{"BEGIN IMMEDIATE", "SELECT pullwire_guard_transaction(1)"};
@@ -48,6 +43,7 @@ constexpr sql::Dialect kDialect{
     .select_store_schema = "SELECT 1",
     .create_tables = kCreateTables,
     .guard_legacy_tables = kGuardLegacyTables,
+    .drop_receipt_guard = "DROP TRIGGER IF EXISTS pullwire_receipt_migration",
     .verify_schema = "SELECT 1 FROM pullwire_rows WHERE 1 = 0",
     .read_rows = "SELECT key, version, value FROM pullwire_rows WHERE key = $1",
     .list_rows = R"(
@@ -116,16 +112,6 @@ sql::Value read_column(sqlite3_stmt* statement, int index) {
   return type == SQLITE_BLOB ? sql::Value(sql::Blob{std::move(bytes)}) : std::move(bytes);
 }
 
-/// SQLITE_ERROR stands both for a value that a function refuses and for a missing table, even
-/// while a statement runs. Only the message tells them apart.
-bool is_value_error(std::string_view message) {
-  constexpr std::array kPrefixes{
-      "malformed JSON",       "JSON ",           "bad JSON path",      "integer overflow",
-      "LIKE or GLOB pattern", "malformed MATCH", "fts5: syntax error", "unterminated string"};
-  return std::ranges::any_of(kPrefixes,
-                             [&](const char* prefix) { return message.starts_with(prefix); });
-}
-
 ErrorCode convert_code(int code) {
   if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB) {
     return ErrorCode::corrupt_storage;
@@ -133,21 +119,6 @@ ErrorCode convert_code(int code) {
   return code == SQLITE_CONSTRAINT || code == SQLITE_TOOBIG || code == SQLITE_MISMATCH
              ? ErrorCode::invalid_argument
              : ErrorCode::storage;
-}
-
-/// Temporary and in-memory databases have no file name.
-bool is_attached_file(sqlite3* database, const char* schema_name) {
-  const char* path = sqlite3_db_filename(database, schema_name);
-  return path != nullptr && *path != 0 && path != sqlite3_db_filename(database, "main");
-}
-
-int refuse_attached_write(void* database, int action, const char* /*table_name*/,
-                          const char* /*column_name*/, const char* schema_name,
-                          const char* /*trigger_name*/) {
-  const bool is_write =
-      action == SQLITE_INSERT || action == SQLITE_UPDATE || action == SQLITE_DELETE;
-  return is_write && is_attached_file(static_cast<sqlite3*>(database), schema_name) ? SQLITE_DENY
-                                                                                    : SQLITE_OK;
 }
 
 class SqliteConnection final : public sql::Connection {
@@ -159,22 +130,16 @@ class SqliteConnection final : public sql::Connection {
 
   ~SqliteConnection() override {
     busy_timeout_ = Duration::zero();
-    const Status status = is_borrowed_ ? Status() : verify_commits();
+    if (!is_borrowed_) {
+      prepare_close();
+    }
     set_applying(false);
-    // A checkpoint would damage a backup that was copied over the file.
-    if (!status && status.error().code == ErrorCode::corrupt_storage) {
-      sqlite3_db_config(database_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-      return;
-    }
-    // The commits in a deleted WAL would end with its last descriptor.
-    if (is_stale() && incarnation_ == identify_file(sqlite3_db_filename(database_.get(), "main"))) {
-      sqlite3_wal_checkpoint(database_.get(), "main");
-    }
   }
 
   /// For a connection of the library's own. Defines the function of `Dialect::begin_apply`.
   void install_guard() {
     is_borrowed_ = false;
+    monitor_.install_hooks(database_.get());
     const auto guard_transaction = [](sqlite3_context* context, int /*count*/,
                                       sqlite3_value** arguments) {
       Guard& guard = *static_cast<Guard*>(sqlite3_user_data(context));
@@ -215,7 +180,7 @@ class SqliteConnection final : public sql::Connection {
   }
 
   Result<std::vector<sql::Row>> run_statements(std::span<const sql::Statement> statements,
-                                               const sql::WaitCallback& /*handle_wait*/) override {
+                                               const sql::WaitCallback& handle_wait) override {
     std::vector<sql::Row> rows;
     for (const sql::Statement& statement : statements) {
       rows.clear();
@@ -225,7 +190,8 @@ class SqliteConnection final : public sql::Connection {
       const sql::Row no_columns;
       for (const sql::Row& columns :
            statement.batch.empty() ? std::span(&no_columns, 1) : std::span(statement.batch)) {
-        if (const Status status = run_until_not_busy(statement, columns, rows); !status) {
+        if (const Status status = run_until_not_busy(statement, columns, rows, handle_wait);
+            !status) {
           return status.error();
         }
       }
@@ -275,6 +241,20 @@ class SqliteConnection final : public sql::Connection {
 
   Status verify_commits() { return verify_commit_chain(database_.get(), make_statement_runner()); }
 
+  /// The checkpoint at a close must not reach a file that was restored, or that has a new WAL.
+  void prepare_close() {
+    const Status status = verify_commits();
+    if (is_stale() || (!status && status.error().code == ErrorCode::corrupt_storage)) {
+      sqlite3_db_config(database_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    }
+    // The commits in a deleted WAL would end with its last descriptor.
+    if (status && files_ && files_->lacks_wal() &&
+        is_file_unchanged(database_.get(), make_statement_runner())) {
+      sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
+      sqlite3_wal_checkpoint(database_.get(), "main");
+    }
+  }
+
   Status prepare_commit() {
     Status status = files_->check_paths(database_.get());
     // The commit hook refuses a COMMIT while the guard is active.
@@ -288,7 +268,8 @@ class SqliteConnection final : public sql::Connection {
   }
 
   Status run_until_not_busy(const sql::Statement& statement, const sql::Row& columns,
-                            std::vector<sql::Row>& rows) {
+                            std::vector<sql::Row>& rows,
+                            const sql::WaitCallback& handle_wait = {}) {
     constexpr int kPrimaryCodeMask = 0xff;
     if (std::ranges::any_of(statement.parameters, is_nan)) {
       return make_sqlite_error(database_.get(),
@@ -309,7 +290,10 @@ class SqliteConnection final : public sql::Connection {
       code = run_once(statement, columns, rows) & kPrimaryCodeMask;
       count_waiter(false);
       // A slow `apply` is no failure of the store.
-      start = files_ && files_->is_applying() && !is_applying_ ? Clock::now() : start;
+      if (files_ && files_->is_applying() && !is_applying_) {
+        std::ignore = handle_wait ? handle_wait(Clock::now() - start) : Status();
+        start = Clock::now();
+      }
     }
     set_applying(guard_.is_active && !guard_.is_rolled_back);
     if (code == SQLITE_DONE &&
@@ -320,6 +304,8 @@ class SqliteConnection final : public sql::Connection {
     std::string message = sqlite3_errmsg(database_.get());
     if (code == SQLITE_DONE) {
       message = "a row of pullwire_rows has another version";
+    } else if (code == SQLITE_BUSY) {
+      message += " by another connection, such as one of a process that is paused in a transaction";
     } else if (code == SQLITE_MISUSE) {
       message = "text must be exactly one statement";
     } else if (code == SQLITE_AUTH) {
@@ -329,7 +315,7 @@ class SqliteConnection final : public sql::Connection {
     } else if (sqlite3_extended_errcode(database_.get()) == SQLITE_CONSTRAINT_COMMITHOOK) {
       message = kGuardMessage;
       code = SQLITE_ERROR;
-    } else if (code == SQLITE_ERROR && is_value_error(message)) {
+    } else if (code == SQLITE_ERROR && monitor_.is_value_error(statement.text.c_str())) {
       code = SQLITE_MISMATCH;
     }
     return make_sqlite_error(database_.get(), message, convert_code(code));
@@ -374,7 +360,7 @@ class SqliteConnection final : public sql::Connection {
     if (std::cmp_not_equal(number, sqlite3_bind_parameter_count(prepared.get()))) {
       return SQLITE_RANGE;
     }
-    while ((code = sqlite3_step(prepared.get())) == SQLITE_ROW) {
+    while ((code = monitor_.step_statement(prepared.get())) == SQLITE_ROW) {
       sql::Row& row = rows.emplace_back();
       for (int column = 0; column < sqlite3_column_count(prepared.get()); ++column) {
         row.push_back(read_column(prepared.get(), column));
@@ -386,6 +372,7 @@ class SqliteConnection final : public sql::Connection {
 
   /// Closing `database_` calls a hook that writes to it.
   Guard guard_;
+  StatementMonitor monitor_;
   DatabaseHandle database_;
   /// Null for the application's connection. It is destroyed before `database_`.
   std::shared_ptr<DatabaseFiles> files_;
@@ -419,7 +406,6 @@ Result<std::unique_ptr<sql::Connection>> open_connection(const std::filesystem::
   if (const Status status = DatabaseFiles::check_before_use(handle); !status) {
     return status.error();
   }
-  sqlite3_set_authorizer(handle, refuse_attached_write, handle);
   auto connection = std::make_unique<SqliteConnection>(std::move(database), busy_timeout);
   connection->install_guard();
   auto rows = connection->run_statements(

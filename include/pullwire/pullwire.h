@@ -1,4 +1,6 @@
-/* The C ABI. It mirrors the C++ API, whose headers state the semantics and the threading rules.
+/* The C ABI. It wraps the C++ API, whose headers state the semantics and the threading rules.
+ * A send has no `sync_timeout`: its `timeout` covers the sync. No receipt that an application
+ * makes has the verdict `cancelled`, so pullwire_verdict omits it.
  *
  * - A function that can fail returns a status; pullwire_get_last_error() then has the message.
  *   The variants in pullwire/with_error.h return it, for callers that change threads.

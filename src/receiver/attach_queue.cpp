@@ -92,7 +92,9 @@ Instant AttachQueue::run_timers(Instant now) {
     for (Attach& attach : attaches) {
       if (now >= attach.expiry) {
         finish_attach(now, attach,
-                      Error{ErrorCode::store_unavailable, "the receipt store does not answer"});
+                      Error{ErrorCode::store_unavailable,
+                            "the receipt store does not answer" +
+                                (store_status_ ? "" : ": " + store_status_.error().message)});
       }
       deadline = std::min(deadline, attach.handler ? attach.expiry : kNever);
     }
@@ -231,7 +233,7 @@ void AttachQueue::observe_incarnation(Instant now, std::uint64_t incarnation) {
 }
 
 std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
-  storage_health_.check_stall(now, context_.events);
+  context_.queue.check_write_stall(now, storage_health_, context_.events);
   if (is_request_out_) {
     return nullptr;
   }
@@ -258,7 +260,8 @@ std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
       [this](Instant time, const std::vector<AttachOperation>& executed, auto& results) {
         is_request_out_ = false;
         store_probe_time_ = results ? kNever : time + kStoreProbeInterval;
-        storage_health_.report_result(results ? Status() : results.error(), context_.events);
+        store_status_ = results ? Status() : results.error();
+        storage_health_.report_result(store_status_, context_.events);
         for (std::size_t index = 0; index < executed.size(); ++index) {
           handle_result(time, executed[index],
                         results ? std::move((*results)[index])

@@ -75,6 +75,8 @@ class AttachQueue {
   bool is_request_out_ = false;
   /// An attach may expire before the store's error arrives, which would then be reported nowhere.
   StorageHealth storage_health_;
+  /// The result of the latest request.
+  Status store_status_;
   /// After a failure, when a transaction without attaches tests the store.
   Instant store_probe_time_ = kNever;
   /// The store's latest incarnation, and since when it has lasted.

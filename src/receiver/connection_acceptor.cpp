@@ -35,7 +35,10 @@ Error ConnectionAcceptor::report_refusal(const std::string& sender_name, const E
   switch (error.code) {
     case ErrorCode::storage:
     case ErrorCode::store_unavailable:
-      return {ErrorCode::store_unavailable, "the receiver cannot reach its receipt store"};
+      return {ErrorCode::store_unavailable,
+              error.message.find("database is locked") != std::string::npos
+                  ? "the receiver cannot write to its receipt store: database is locked"
+                  : "the receiver cannot reach its receipt store"};
     case ErrorCode::corrupt_storage:
       return {error.code, "the receiver's store has damaged receipts of this connection"};
     default:

@@ -41,6 +41,16 @@ class DeliveryQueue {
   bool is_store_shared() const { return is_store_shared_; }
   /// Call it before a second receiver of this process uses the store.
   void mark_store_shared() { is_store_shared_ = true; }
+  /// Call it before any other thread uses the queue. See ApplicationWaitSource.
+  void set_application_wait_time(std::shared_ptr<const std::atomic<Instant>> time) {
+    application_wait_time_ = std::move(time);
+  }
+  /// Reports a write that has hung, unless writes have recently waited for the application.
+  void check_write_stall(Instant now, StorageHealth& health, std::vector<Event>& events) const {
+    if (!application_wait_time_ || now >= application_wait_time_->load() + kStorageStallTime) {
+      health.check_stall(now, events);
+    }
+  }
   /// The total time for which the host was suspended, which `Instant` does not count.
   Duration get_suspended_time() const { return suspended_time_; }
   /// A value below an earlier one is ignored.
@@ -127,6 +137,7 @@ class DeliveryQueue {
   const ApplicationTraits traits_;
   const std::uint32_t max_delivery_count_;
   std::atomic<bool> is_store_shared_;
+  std::shared_ptr<const std::atomic<Instant>> application_wait_time_;
   std::atomic<Duration> suspended_time_{};
   /// Counts the checks that have begun.
   std::atomic<std::uint64_t> check_round_ = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "receiver/connection_record.hpp"
+#include "receiver/delivery_queue.hpp"
 #include "receiver/sender_record.hpp"
 
 namespace pullwire {
@@ -14,7 +15,7 @@ ReceiptWriter::~ReceiptWriter() {
 }
 
 std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::vector<Event>& events) {
-  storage_health_.check_stall(now, events);
+  queue_.check_write_stall(now, storage_health_, events);
   if (is_request_out_ || now < retry_time_) {
     return nullptr;
   }

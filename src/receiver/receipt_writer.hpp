@@ -11,11 +11,12 @@
 namespace pullwire {
 
 class ConnectionRecord;
+class DeliveryQueue;
 
 /// One transaction is out at a time, and one that fails is repeated until it succeeds.
 class ReceiptWriter {
  public:
-  ReceiptWriter() = default;
+  explicit ReceiptWriter(const DeliveryQueue& queue) : queue_(queue) {}
   ReceiptWriter(const ReceiptWriter&) = delete;
   ReceiptWriter& operator=(const ReceiptWriter&) = delete;
   ~ReceiptWriter();
@@ -35,6 +36,7 @@ class ReceiptWriter {
  private:
   using RecordList = std::vector<std::shared_ptr<ConnectionRecord>>;
 
+  const DeliveryQueue& queue_;
   RecordList due_records_;
   /// Those of the transaction that is out, or that must be repeated with `failed_operations_`.
   RecordList written_records_;

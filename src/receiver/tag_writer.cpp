@@ -57,7 +57,7 @@ void TagWriter::remove_selected(ConnectionRecord& record, const DeliveryFilter& 
 }
 
 std::unique_ptr<StoreRequest> TagWriter::take_request(Instant now) {
-  storage_health_.check_stall(now, context_.events);
+  context_.queue.check_write_stall(now, storage_health_, context_.events);
   // After a failure, even an empty transaction tells when the store has recovered.
   if (now < retry_time_ || (due_.empty() && !storage_health_.has_failed())) {
     return nullptr;

@@ -5,6 +5,8 @@
 #include <map>
 #include <mutex>
 
+#include "store/application_wait.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -36,6 +38,9 @@ StoreExecutor::StoreExecutor(std::shared_ptr<ReceiptStore> store, DeliveryQueue&
     : store_(std::move(store)),
       queue_(queue),
       may_block_(store_->is_durable() || store_->is_shared()) {
+  if (const auto* source = dynamic_cast<const ApplicationWaitSource*>(store_.get())) {
+    queue.set_application_wait_time(source->application_wait_time);
+  }
   OpenReceivers& receivers = get_open_receivers();
   const std::lock_guard lock(receivers.mutex);
   for (const auto& [other_queue, other_store] : receivers.stores) {

@@ -5,7 +5,7 @@ import sqlite3
 import sys
 
 import pullwire
-from command_case import TIMEOUT, Process
+from command_case import TIMEOUT, Process, wait_until
 from endpoint_case import EndpointCase
 from pullwire import EventKind, sql
 
@@ -59,3 +59,26 @@ class SqliteFaultTest(EndpointCase):
             path.with_name(path.name + suffix).unlink()
         self.open_receiver(receipts=sql.open_receipt_store(sql.Sqlite(path)))
         self.wait_for_event(sender, EventKind.RECEIPTS_LOST)
+
+    def test_paused_sqlite_primary(self) -> None:
+        self.run_command("cert", "issue", "agg2")
+        addresses = [self.address.split(":")[0] + ":7501"]
+        statement = 'print("pausing"); signal.raise_signal(signal.SIGSTOP)'
+        primary = self.start_consumer(statement)
+        sender = self.open_sender()
+        standbys = [pullwire.ReceiverAddress("agg2", addresses)]
+        sender.connect("agg", [self.address], standbys=standbys).send(b"x")
+        primary.wait_for_output(lambda: "pausing" in primary.read_output())
+        store = sql.open_receipt_store(sql.Sqlite(self.directory / "ledger.db"))
+        standby = pullwire.Receiver(self.load_credentials("agg2"), listen=addresses, receipts=store)
+        self.addCleanup(self.close_endpoint, standby)
+        for endpoint in (standby, sender):
+            wait_until(
+                lambda: any(
+                    event.kind is EventKind.CONNECT_FAILED and "database is locked" in str(event)
+                    for event in endpoint.poll_events()
+                )
+            )
+        primary.kill()
+        self.receive_message(standby).consume()
+        self.assertEqual(self.take_completions(sender)[0].outcome, pullwire.Outcome.DELIVERED)

@@ -1,6 +1,8 @@
 // The consumer keeps committing beside slow statements, locks and outages in PostgreSQL.
 #include <sys/socket.h>
 
+#include <numeric>
+
 #include "tests/store/consumer_fixture.hpp"
 
 namespace pullwire {
@@ -65,6 +67,81 @@ TEST_F(ConsumerProgress, AReplyCommitsAfterApplyHasChangedItsRoleAndSearchPath) 
   }});
   send_message(connection_, 1);
   EXPECT_EQ(collect_completions(sender_, 1).front().reply(), "reference");
+}
+
+TEST_F(ConsumerProgress, AReplyCommitsWithASearchPathThatWasSetForTheSession) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE SCHEMA books"));
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    transaction.execute("SET search_path = books, public");
+    transaction.set_reply(*messages.front(), "reference");
+    return Status();
+  }});
+  send_message(connection_, 0);
+  expect_delivered(sender_, 1);
+  // The store's other sessions need this function only for writes.
+  ASSERT_TRUE(
+      backend_.execute_sql("ALTER FUNCTION pullwire_replace_rows SET SCHEMA books;"
+                           "CREATE FUNCTION pullwire_replace_rows() RETURNS int RETURN 0"));
+  send_message(connection_, 0);
+  wait_until([&] { return failure_count_ > 0 || !sender_.poll_completions(0s).empty(); });
+  EXPECT_EQ(failure_count_, 0);
+}
+
+// A pooler may give the session to another client as it is.
+TEST_F(ConsumerProgress, AWorkersSessionIsWritableBetweenItsTransactions) {
+  const auto handle = std::make_shared<PGconn*>();
+  open_consumer(
+      {.apply =
+           [handle](sql::Transaction& transaction, Messages messages) {
+             *handle = static_cast<PGconn*>(require_value(transaction.get_native_handle()));
+             if (messages.front()->delivery_count() == 1) {
+               // This shows the state in which a commit leaves the session.
+               PQclear(PQexec(*handle, "CLOSE ALL; COMMIT"));
+               EXPECT_STREQ(PQparameterStatus(*handle, "default_transaction_read_only"), "off");
+               PQclear(PQexec(*handle, "SET default_transaction_read_only = on"));
+               PQclear(PQexec(*handle, "BEGIN"));
+             }
+             return Error{ErrorCode::storage, "injected"};
+           },
+       .handle_failure =
+           [handle](const Message& /*message*/, const Error& /*error*/) {
+             EXPECT_STREQ(PQparameterStatus(*handle, "default_transaction_read_only"), "off");
+           }});
+  send_message(connection_, 1);
+  wait_until([&] { return failure_count_ > 0; });
+}
+
+TEST_F(ConsumerProgress, ABacklogOfRejectedMessagesDoesNotDelayAnotherSender) {
+  constexpr std::size_t kBacklogCount = 2000;
+  constexpr std::size_t kHealthyCount = 150;
+  const auto last_rejected_tag = std::make_shared<std::atomic<std::uint64_t>>(0);
+  const auto apply = [last_rejected_tag](sql::Transaction& transaction, Messages messages) {
+    for (const Message* message : messages) {
+      if (message->sender_name() != kSenderName) {
+        transaction.execute("INSERT INTO ledger (tag) VALUES ($1)", last_rejected_tag->load());
+        continue;
+      }
+      transaction.reject(*message, 1, "refused");
+      *last_rejected_tag = message->tag();
+    }
+    return Status();
+  };
+  std::vector<std::uint64_t> tags(kBacklogCount);
+  std::iota(tags.begin(), tags.end(), 1);
+  queue_batch({.apply = apply, .worker_count = 1, .max_batch_size = 50}, tags);
+  const auto get_held_bytes = [this] {
+    return consumer_->get_receiver().get_statistics().unconsumed_bytes;
+  };
+  const std::uint64_t message_bytes = get_held_bytes() / (kBacklogCount + 1);
+  Sender other = open_sender({.credentials = issue_credentials("other.test")});
+  Connection connection = connect_sender(other, {get_private_address()});
+  for (std::uint64_t tag = 1; tag <= kHealthyCount; ++tag) {
+    send_message(connection, tag);
+  }
+  wait_until([&] { return get_held_bytes() >= (kBacklogCount + kHealthyCount) * message_bytes; });
+  is_blocked_ = false;
+  expect_delivered(other, kHealthyCount);
+  EXPECT_LT(std::stoul(query_value("SELECT max(tag) FROM ledger")), kBacklogCount);
 }
 
 TEST_F(ConsumerProgress, AWorkerThatCannotConnectRaisesStorageFailed) {

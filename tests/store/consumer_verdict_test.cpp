@@ -2,7 +2,9 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/storage_health.hpp"
 #include "tests/store/consumer_fixture.hpp"
+#include "tests/support/forked_child.hpp"
 
 namespace pullwire {
 namespace {
@@ -120,7 +122,40 @@ TYPED_TEST(ConsumerVerdict, AFullDiskRaisesStorageFailedAlthoughTheReceiptsFit) 
   EXPECT_TRUE(this->log_.contains("storage_recovered"));
 }
 
-using SqliteVerdict = ConsumerTest<SqliteBackend>;
+TYPED_TEST(ConsumerVerdict, WritesThatWaitForASlowApplyRaiseNoStorageFailed) {
+  this->queue_batch({.apply = insert_messages}, {1, 2});
+  ASSERT_THAT(this->sender_.cancel(this->message_ids_[2]), IsOk());
+  std::this_thread::sleep_for(kStorageStallTime + 1500ms);
+  EXPECT_FALSE(this->log_.contains("storage_failed"));
+  this->is_blocked_ = false;
+  EXPECT_THAT(this->collect_tags(3, Outcome::delivered), ::testing::IsSupersetOf({0, 1}));
+}
+
+template <typename Backend>
+class StatementErrorTest : public ConsumerTest<Backend> {
+ protected:
+  /// Fails one message with each statement, and expects that only `counted_statements` reject it.
+  void expect_rejections(const std::vector<std::string>& counted_statements,
+                         std::vector<std::string> statements) {
+    statements.insert(statements.begin(), counted_statements.begin(), counted_statements.end());
+    this->open_consumer({.receiver = {.max_delivery_count = 1},
+                         .apply = [statements](sql::Transaction& transaction, Messages messages) {
+                           if (messages.front()->delivery_count() == 1) {
+                             transaction.execute(statements.at(messages.front()->tag()));
+                           }
+                           return Status();
+                         }});
+    for (std::size_t tag = 0; tag < statements.size(); ++tag) {
+      send_message(this->connection_, tag);
+      EXPECT_EQ(this->collect_tags(1, Outcome::rejected).contains(tag),
+                tag < counted_statements.size())
+          << statements[tag];
+    }
+    EXPECT_EQ(this->failure_count_, std::ssize(statements));
+  }
+};
+
+using SqliteVerdict = StatementErrorTest<SqliteBackend>;
 
 TEST_F(SqliteVerdict, StatementsAfterAnAutomaticRollbackDoNotCommit) {
   const auto apply = [](sql::Transaction& transaction, Messages messages) {
@@ -200,7 +235,23 @@ TEST_F(SqliteVerdict, ATableThatIsMissedOnlyAtRunTimeRejectsNothing) {
   EXPECT_TRUE(log_.contains("no such table"));
 }
 
-TEST_F(SqliteVerdict, ItsThreadsBlockSignalsExceptInCallbacks) {
+TEST_F(SqliteVerdict, OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE VIRTUAL TABLE names USING fts5(name);
+    CREATE TABLE cities (other_column);
+    CREATE VIRTUAL TABLE city_index USING fts5(name, content=cities);
+    CREATE VIRTUAL TABLE incomplete USING fts5(name);
+    DROP TABLE incomplete_docsize)"));
+  expect_rejections(
+      {"SELECT * FROM names WHERE names MATCH 'Smith-Jones' ORDER BY rank",
+       "SELECT * FROM names WHERE names MATCH '*x'", "SELECT 'a' LIKE 'a' ESCAPE 'xy'",
+       "SELECT abs(-9223372036854775808)", "SELECT ntile(0) OVER ()",
+       "SELECT json(name) FROM pragma_table_info('cities')"},
+      {"SELECT Jones FROM names", "SELECT * FROM city_index", "INSERT INTO incomplete VALUES ('a')",
+       "RELEASE missing", "BEGIN"});
+}
+
+TEST_F(SqliteVerdict, ItsThreadsBlockSignalsAndTheChildOfAForkDoesNot) {
   const auto count_unblocked_threads = [] {
     return std::ranges::count_if(
         std::filesystem::directory_iterator("/proc/self/task"), [](const auto& task) {
@@ -213,9 +264,14 @@ TEST_F(SqliteVerdict, ItsThreadsBlockSignalsExceptInCallbacks) {
   };
   const auto initial_count = count_unblocked_threads();
   open_consumer({.apply = [](sql::Transaction& /*transaction*/, Messages /*messages*/) {
-    sigset_t signals{};
-    pthread_sigmask(SIG_BLOCK, nullptr, &signals);
-    EXPECT_EQ(sigismember(&signals, SIGTERM), 0);
+    const auto is_blocked = [](int signal_number) {
+      sigset_t signals{};
+      pthread_sigmask(SIG_BLOCK, nullptr, &signals);
+      return sigismember(&signals, signal_number) == 1;
+    };
+    EXPECT_TRUE(is_blocked(SIGTERM));
+    EXPECT_FALSE(is_blocked(SIGSEGV));
+    EXPECT_TRUE(ForkedChild([&] { return !is_blocked(SIGTERM); }).join_child());
     return Status();
   }});
   send_message(connection_, 1);
@@ -223,7 +279,7 @@ TEST_F(SqliteVerdict, ItsThreadsBlockSignalsExceptInCallbacks) {
   wait_until([&] { return count_unblocked_threads() <= initial_count; });
 }
 
-class PostgresVerdict : public ConsumerTest<PostgresBackend> {
+class PostgresVerdict : public StatementErrorTest<PostgresBackend> {
  protected:
   /// Returns when new sessions have the setting, and so all others have been signalled.
   void reload_setting(const std::string& name, const std::string& value) {
@@ -319,6 +375,14 @@ TEST_F(PostgresVerdict, AMissingPartitionOrAnExhaustedSequenceRejectsNothing) {
   ASSERT_TRUE(backend_.execute_sql("CREATE TABLE other_tags PARTITION OF ledger DEFAULT"));
   ASSERT_TRUE(backend_.execute_sql("ALTER SEQUENCE ids NO MAXVALUE"));
   expect_delivered(sender_, 1);
+}
+
+TEST_F(PostgresVerdict, OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit) {
+  expect_rejections(
+      {"DO $$ BEGIN RAISE SQLSTATE '45000'; END $$", "DO $$ BEGIN RAISE SQLSTATE 'U0001'; END $$",
+       "SELECT to_tsquery('Smith Jones')", "SELECT '$ $'::text::jsonpath"},
+      {"SELECT Smith Jones Brown", "SELECT 1; SELECT 2", "SELECT FROM missing",
+       "DO 'BEGIN RAISE deadlock_detected; END'"});
 }
 
 TEST_F(PostgresVerdict, TheUnusedResultOfAStatementMayHaveAnyType) {

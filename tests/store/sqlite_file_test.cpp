@@ -4,6 +4,7 @@
 #include <fstream>
 #include <future>
 
+#include "store/receipt_rows.hpp"
 #include "tests/store/consumer_fixture.hpp"
 #include "tests/support/forked_child.hpp"
 
@@ -280,6 +281,27 @@ TEST_F(SqliteRestore, ADeletedWalIsNotCheckpointedIntoAnOverwrittenFile) {
   EXPECT_EQ(connection_.read_outcomes(*store_), "");
 }
 
+TEST_F(SqliteRestore, ADeletedWalIsNotCheckpointedIntoABackupThatItWouldContinue) {
+  const std::string backup = take_backup();
+  commit_receipt();
+  restore_in_place(backup);
+  std::filesystem::remove(wal_path_);
+  std::filesystem::remove(path_ + "-shm");
+  store_.reset();
+  EXPECT_TRUE(directory_.read_file("ledger.db") == backup);
+}
+
+TEST_F(SqliteRestore, AConnectionWithADeletedWalLeavesTheFilesOfItsSuccessorUnchanged) {
+  commit_receipt();
+  std::filesystem::remove(wal_path_);
+  std::filesystem::remove(path_ + "-shm");
+  std::ofstream(wal_path_) << "later commits";
+  const std::string expected_content = directory_.read_file("ledger.db");
+  store_.reset();
+  EXPECT_TRUE(directory_.read_file("ledger.db") == expected_content);
+  EXPECT_TRUE(std::filesystem::exists(wal_path_));
+}
+
 TEST_F(SqliteFiles, ConsecutiveTransactionsLetAWaitingWriterPass) {
   store_ = require_value(sqlite::open_receipt_store(path_, kTestTimeout));
   // Each attach should wait for one transaction. A round on a busy host may take more.
@@ -299,6 +321,28 @@ TEST_F(SqliteFiles, ConsecutiveTransactionsLetAWaitingWriterPass) {
     }
     return transaction_count <= 35;
   });
+}
+
+TEST_F(SqliteFiles, ATagWriteLeavesTheLockFreeForAsLongAsThePreviousOneHeldIt) {
+  static constexpr std::chrono::milliseconds kWriteTime{10};
+  const auto write_slowly = [](int descriptor, const void* data, size_t size, off_t offset) {
+    std::this_thread::sleep_for(kWriteTime);
+    return ::pwrite(descriptor, data, size, offset);
+  };
+  const std::array keys{make_tag_key({"sender", "outbox", "connection"})};
+  const auto first = require_value(store_->begin_transaction(TransactionKind::takeover));
+  const auto second = require_value(store_->begin_transaction(TransactionKind::takeover));
+  require_success(first->lock_rows(keys));
+  require_success(first->write_rows({{keys[0], 1, "value"}}));
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  vfs->xSetSystemCall(vfs, "pwrite64", reinterpret_cast<sqlite3_syscall_ptr>(+write_slowly));
+  const auto start = std::chrono::steady_clock::now();
+  EXPECT_THAT(first->commit(), IsOk());
+  vfs->xSetSystemCall(vfs, nullptr, nullptr);
+  require_success(second->lock_rows(keys));
+  require_value(second->read_rows(keys));
+  // The commit has written two pages, each with a header.
+  EXPECT_GE(std::chrono::steady_clock::now() - start, 2 * 4 * kWriteTime);
 }
 
 TEST_F(SqliteFiles, AClaimRefusesAWritableAttachedFile) {

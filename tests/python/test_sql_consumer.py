@@ -1,12 +1,10 @@
-"""Known issues of the transactional consumer."""
+"""The transactional consumer's delivery limit and signal mask."""
 
-import signal
 import sys
 
 import pullwire
 from command_case import wait_until
 from endpoint_case import EndpointCase
-from expected_failure import check_known_issue
 from pullwire import sql
 
 SIGNAL_SCRIPT = """
@@ -53,16 +51,11 @@ class ConsumerTest(EndpointCase):
             return sum("no such column" in error for error in errors) > max_delivery_count
 
         completions = wait_until(lambda: is_limit_exceeded() or sender.poll_completions(0))
-        check_known_issue(
-            not is_limit_exceeded(),
-            f"{len(errors)} failures with a max_delivery_count of {max_delivery_count}",
-        )
+        self.assertEqual(len(errors), max_delivery_count)
         self.assertEqual(completions[0].outcome, pullwire.Outcome.REJECTED)
 
     def test_busy_consumer_takes_signals(self) -> None:
         arguments = ["-c", SIGNAL_SCRIPT, self.address, *self.list_pem_files("agg")]
         consumer = self.start_program(sys.executable, *arguments)
         self.open_sender().connect("agg", [self.address]).send(b"x")
-        exit_status = consumer.wait_for_exit()
-        self.assertIn(exit_status, (0, -signal.SIGTERM))
-        check_known_issue(exit_status == 0, "a blocked SIGTERM ends the process during `apply`")
+        self.assertEqual(consumer.wait_for_exit(), 0)
