@@ -367,7 +367,8 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
     reply.drained_sequences = state.succession->drained_sequences;
     reply.exclusive_time = now - state.succession->exclusive_since.value_or(now);
   }
-  return AcceptedAttach{record, std::move(reply), std::move(*done), std::move(result.outcomes)};
+  return AcceptedAttach{record, std::move(reply), std::move(*done), std::move(result.outcomes),
+                        std::move(result.deferred_sequences)};
 }
 
 }  // namespace pullwire

@@ -21,6 +21,8 @@ struct AcceptedAttach {
   /// The sequences not to hand over, and the stored verdicts that the sender lacks.
   IntervalSet done;
   std::vector<OutcomeRun> outcomes;
+  /// See AttachResult::deferred_sequences.
+  IntervalSet deferred_sequences;
 };
 
 /// The attaches of one connection are decided in the order of their arrival, and those of different

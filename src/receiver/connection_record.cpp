@@ -352,7 +352,12 @@ void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, Outcome
   discarded_audit_fields_.erase(discarded_audit_fields_.lower_bound({id, run.sequences.begin}),
                                 discarded_audit_fields_.lower_bound({id, run.sequences.end}));
   if (connection_ != nullptr) {
-    connection_->report_outcome(now, std::move(run));
+    // A restored outbox has given the stream's unlisted sequences to new messages.
+    run.sequences = {std::max(run.sequences.begin, stream.sequences.begin),
+                     std::min(run.sequences.end, stream.sequences.end)};
+    if (run.sequences.begin < run.sequences.end) {
+      connection_->report_outcome(now, std::move(run));
+    }
   } else if (attach_state_.is_pending) {
     recent_outcomes_.push_back({id, std::move(run)});
   }
@@ -593,6 +598,9 @@ void ConnectionRecord::run_timers(Instant now) {
   if (context_.queue.was_suspended(source_)) {
     // Only a new attach shows that the sender has had no other receiver meanwhile.
     detach_sender(now, {ErrorCode::closed, "the receiver's host was suspended"});
+  }
+  if (connection_ != nullptr && connection_->needs_further_attach()) {
+    detach_sender(now, {ErrorCode::closed, "the next attach has further stored outcomes"});
   }
   if (connection_ == nullptr && !attach_state_.is_pending) {
     recent_outcomes_.clear();

@@ -42,7 +42,15 @@ ReceiverConnection::ReceiverConnection(Instant now, ShardContext& context, Recei
   }
   record_->get_source().suspended_time = context.queue.get_suspended_time();
   for (OutcomeRun& run : accepted.outcomes) {
-    append_outcome(std::move(run));
+    IntervalSet sequences;
+    sequences.insert(run.sequences);
+    for (const Interval& range : sequences.subtract(accepted.deferred_sequences)) {
+      run.sequences = range;
+      append_outcome(run);
+    }
+  }
+  if (!accepted.deferred_sequences.empty()) {
+    reattach_outcome_index_ = outcome_log_.get_end_index();
   }
 }
 

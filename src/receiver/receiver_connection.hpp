@@ -41,6 +41,8 @@ class ReceiverConnection {
   std::optional<Instant> take_acknowledged_time(const ConnectionStatusFrame& status);
   /// Until `expiry`, the sender cannot have moved to a receiver with another store.
   void extend_lease(Instant expiry, Duration extension);
+  /// Returns whether the sender has all outcomes of an attach that has deferred others.
+  bool needs_further_attach() const { return status_.outcome_index >= reattach_outcome_index_; }
   /// The last call before the connection is destroyed, whichever end has detached it.
   void handle_detach(Instant now, const Error& error);
 
@@ -84,6 +86,7 @@ class ReceiverConnection {
   Reassembly reassembly_;
   Admission admission_;
   OutcomeLog outcome_log_;
+  std::uint64_t reattach_outcome_index_ = UINT64_MAX;
   /// No run from `timed_outcome_index_` on was sent before `timed_outcome_time_`.
   std::uint64_t timed_outcome_index_ = 0;
   std::optional<Instant> timed_outcome_time_;

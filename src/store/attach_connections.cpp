@@ -52,7 +52,9 @@ struct AttachRows {
   /// Null unless the store keeps trimmed verdicts.
   RowCache* page_cache = nullptr;
   /// For each listed stream, the trimmed verdicts of its unconfirmed sequences.
-  std::vector<StreamReceipts> trimmed_verdicts;
+  std::vector<PagedVerdicts> trimmed_verdicts;
+  /// The tags of purged streams of no known connection. Null unless `tags` is missing.
+  CachedRow* migrated_tags = nullptr;
 };
 
 /// The names under which streams are stored that have not been migrated yet.
@@ -118,15 +120,17 @@ Status request_pages(ReceiptTransaction& transaction, const AttachRequest& reque
   IntervalSet sequences;
   sequences.insert({0, request.is_diagnostic ? 0 : kMaxCounter});
   sequences = sequences.subtract(request.confirmed);
+  std::size_t run_count = kMaxPagedRunCount;
   for (const CachedStream& stream : rows.listed_streams) {
-    Result<StreamReceipts> verdicts = StreamReceipts();
+    Result<PagedVerdicts> verdicts = PagedVerdicts();
     if (const StreamRow* row = stream.find_row()) {
       StreamReplies(*rows.cache, stream.id, *stream.cached).request_pages(sequences);
-      verdicts = read_verdict_pages(transaction, stream.id, row->receipts, sequences);
+      verdicts = read_verdict_pages(transaction, stream.id, row->receipts, sequences, run_count);
     }
     if (!verdicts) {
       return verdicts.error();
     }
+    run_count -= std::min(run_count, verdicts->verdicts.runs.size());
     rows.trimmed_verdicts.push_back(std::move(*verdicts));
   }
   return {};
@@ -200,6 +204,9 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
     const AttachOperation& operation = operations[index];
     const std::vector<CachedStream>& listed = rows[index].listed_streams;
     request_former_connections(cache, operation, rows[index]);
+    if (lacks_tag_row(rows[index])) {
+      rows[index].migrated_tags = &cache.request_row(make_tag_key({operation.key.sender_name}));
+    }
     if (Status status = request_pages(transaction, operation.request, rows[index]); !status) {
       return status;
     }
@@ -436,7 +443,8 @@ void register_streams(const AttachOperation& operation, const AttachRows& rows, 
 std::optional<std::uint64_t> update_tag_row(const AttachRows& rows) {
   const bool is_new = lacks_tag_row(rows);
   if (is_new) {
-    rows.tags->change_content<TagRow>();
+    const auto* migrated = rows.migrated_tags->find_content<TagRow>();
+    rows.tags->change_content<TagRow>() = migrated != nullptr ? *migrated : TagRow();
   }
   const TagRow& tags = std::get<TagRow>(rows.tags->content);
   // A range from 0 also covers the streams that were evicted, are damaged or were not read.
@@ -447,11 +455,7 @@ std::optional<std::uint64_t> update_tag_row(const AttachRows& rows) {
     for (const CachedStream& stream : *streams) {
       const StreamRow* row = stream.find_row();
       const std::uint64_t max_tag = row != nullptr ? row->receipts.max_tag.value_or(0) : 0;
-      const auto covers_stream = [&](const TagRange& range) {
-        return (range.stream_id == stream.id || range.stream_id == StreamId()) &&
-               range.min_tag <= max_tag && max_tag <= range.max_tag;
-      };
-      if (max_tag != 0 && std::ranges::none_of(tags.ranges, covers_stream)) {
+      if (max_tag != 0 && !tags.covers_tag(stream.id, max_tag)) {
         rows.tags->change_content<TagRow>().add_range(
             {stream.id, has_all_streams ? row->receipts.find_min_tag() : 0, max_tag});
       }
@@ -533,7 +537,7 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
                                          find_evicted_end(*horizon, stream.id, *stream.find_row()));
       forget_sequences(stream, unconfirmed.intersect({0, end}));
     }
-    StreamReceipts verdicts = rows.trimmed_verdicts[index];
+    StreamReceipts verdicts = rows.trimmed_verdicts[index].verdicts;
     for (const OutcomeRun& run : stream.find_row()->receipts.runs) {
       verdicts.add_run(run);
     }
@@ -634,6 +638,11 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   for (const CachedStream& stream : rows.listed_streams) {
     for (const PendingMark& mark : stream.find_row()->pending_marks) {
       result.mark_ids.insert(mark.id);
+    }
+  }
+  for (const PagedVerdicts& verdicts : rows.trimmed_verdicts) {
+    for (const Interval& range : verdicts.deferred_sequences) {
+      result.deferred_sequences.insert(range);
     }
   }
   if (has_positions) {

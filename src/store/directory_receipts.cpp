@@ -1,6 +1,7 @@
 #include "store/directory_receipts.hpp"
 
 #include <condition_variable>
+#include <ranges>
 #include <utility>
 
 #include "crypto/system_random.hpp"
@@ -191,12 +192,25 @@ Result<ReceiptInspection> read_directory(FileSystem& file_system,
   }
   exported->erase(kRevocationRowKey);
   ReceiptInspection inspection{*description};
-  for (auto& [key, row] : *exported) {
+  // In this order, the verdict pages precede the stream rows, whose `forgotten` they override.
+  std::map<StreamId, StreamReceipts> verdicts;
+  for (auto& [key, row] : std::views::reverse(*exported)) {
     std::optional<RowContent> content = decode_row(key, {{}, row.version, std::move(row.value)});
     if (!content) {
       return Error{ErrorCode::corrupt_storage, path.string() + " has a damaged receipt row"};
     }
-    if (auto* stream = std::get_if<StreamRow>(&*content)) {
+    if (const auto* page = std::get_if<VerdictPageRow>(&*content)) {
+      auto& runs = verdicts[get_key_stream_id(key.substr(0, 1 + sizeof(StreamId)))].runs;
+      runs.insert(runs.end(), page->runs.rbegin(), page->runs.rend());
+    } else if (auto* stream = std::get_if<StreamRow>(&*content)) {
+      StreamReceipts& merged = verdicts[get_key_stream_id(key)];
+      std::vector<OutcomeRun> runs = std::exchange(merged.runs, {});
+      std::ranges::reverse(runs);
+      std::ranges::move(stream->receipts.runs, std::back_inserter(runs));
+      for (const OutcomeRun& run : runs) {
+        merged.add_run(run);
+      }
+      stream->receipts.runs = std::move(merged.runs);
       inspection.senders[stream->sender_name][get_key_stream_id(key)] = std::move(stream->receipts);
     }
   }

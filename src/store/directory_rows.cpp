@@ -19,12 +19,15 @@ enum class RecordType : std::uint8_t {
   /// Precedes the rows of its frame.
   page = 4,
   incarnation = 5,
+  /// Like `page`.
+  mirrored_page = 6,
 };
 
 constexpr const char* kStampFileName = "receipts.stamp";
 constexpr std::size_t kMaxCachedRowCount = 32768;
 /// Bounds the delay of a commit, however many pages there are.
 constexpr std::size_t kMaxRewrittenPageCount = 128;
+constexpr std::size_t kMaxRepairedPageCount = 16;
 constexpr std::uint64_t kPageRecordSize = 48;
 
 std::uint64_t estimate_record_size(const RowMap::value_type& row) {
@@ -40,7 +43,7 @@ void encode_changes(const PageMap& pages, const RowMap& rows,
     body.write_fixed(*incarnation);
   }
   for (const auto& [first_key, page] : pages) {
-    body.write_fixed(RecordType::page);
+    body.write_fixed(page.is_mirrored ? RecordType::mirrored_page : RecordType::page);
     body.write_string(first_key);
     body.write_varint(page.offset);
     body.write_varint(page.size);
@@ -62,10 +65,10 @@ void DirectoryRows::replay_frame(FrameKind kind, ByteReader& body) {
     if (type == RecordType::row) {
       const RowView row = read_row(body);
       changes.rows[std::string(row.key)] = {row.version, std::string(row.value)};
-    } else if (type == RecordType::page) {
+    } else if (type == RecordType::page || type == RecordType::mirrored_page) {
       PageLocation& page = changes.pages[std::string(body.read_string(kMaxRowKeySize))];
       page = {body.read_varint(INT64_MAX), body.read_varint(UINT32_MAX),
-              body.read_fixed<std::uint32_t>()};
+              body.read_fixed<std::uint32_t>(), type == RecordType::mirrored_page};
     } else if (type == RecordType::incarnation) {
       changes.incarnation = body.read_fixed<Incarnation>();
     } else if (type == RecordType::legacy_receipt) {
@@ -172,7 +175,10 @@ std::uint64_t DirectoryRows::estimate_state_size() const {
 
 Result<PageMap> DirectoryRows::write_pages(Directory& directory, std::size_t max_row_count) {
   PageMap written;
-  if (logged_rows_.size() <= max_row_count) {
+  const bool is_log_full = logged_rows_.size() > max_row_count;
+  std::set<std::string> unprotected_keys =
+      pages_.take_unprotected_keys(is_log_full ? 0 : kMaxRepairedPageCount);
+  if (!is_log_full && unprotected_keys.empty()) {
     return written;
   }
   struct PageChanges {
@@ -183,9 +189,15 @@ Result<PageMap> DirectoryRows::write_pages(Directory& directory, std::size_t max
   for (const auto& [key, row] : logged_rows_) {
     const auto page = pages_.find_page(key);
     if (changes.empty() || changes.back().page != page) {
+      if (!is_log_full && unprotected_keys.erase(page->first) == 0) {
+        continue;
+      }
       changes.push_back({page});
     }
     changes.back().rows.push_back({key, row.version, row.value});
+  }
+  for (const std::string& key : unprotected_keys) {
+    changes.push_back({pages_.find_page(key)});
   }
   // The pages with the most changes free the most memory for each write.
   std::ranges::stable_sort(changes, std::greater(),
@@ -207,7 +219,7 @@ Result<VersionedValue> DirectoryRows::find_row(const std::string& key) {
       return found->second;
     }
   }
-  const Result<RowPages::Page> page = pages_.read_page(pages_.find_page(key)->second);
+  const Result<RowPages::Page> page = pages_.read_page(*pages_.find_page(key));
   if (!page) {
     return page.error();
   }
@@ -243,7 +255,7 @@ Result<std::vector<StoredRow>> DirectoryRows::list_rows(const RowRange& range,
     if (row != page.rows.end()) {
       lowest = row->key < lowest.key ? *row : lowest;
     } else if (next_page != pages_.get_pages().end() && next_page->first < lowest.key) {
-      auto loaded = pages_.read_page(next_page->second);
+      auto loaded = pages_.read_page(*next_page);
       if (!loaded) {
         return loaded.error();
       }
@@ -268,14 +280,14 @@ Result<std::vector<StoredRow>> DirectoryRows::list_rows(const RowRange& range,
 
 Result<RowMap> DirectoryRows::export_rows() const {
   RowMap rows = logged_rows_;
-  for (const auto& [first_key, location] : pages_.get_pages()) {
-    const Result<RowPages::Page> page = pages_.read_page(location);
+  for (const auto& entry : pages_.get_pages()) {
+    const Result<RowPages::Page> page = pages_.read_page(entry);
     if (!page) {
       return page.error();
     }
     if (page->is_damaged) {
       return Error{ErrorCode::corrupt_storage, fmt::format("the page at offset {} of {} is damaged",
-                                                           location.offset, kPageFileName)};
+                                                           entry.second.offset, kPageFileName)};
     }
     for (const RowView& row : page->rows) {
       rows.try_emplace(std::string(row.key), row.version, std::string(row.value));

@@ -47,7 +47,8 @@ class DirectoryRows {
   std::uint64_t estimate_state_size() const;
 
   /// If the log holds more than `max_row_count` rows, durably writes some of them to new pages,
-  /// and returns those. They must be applied before the next call.
+  /// and otherwise rewrites pages that lack a second copy. Returns the new pages, which must be
+  /// applied before the next call.
   Result<PageMap> write_pages(Directory& directory, std::size_t max_row_count);
 
   Status check_page_file() const { return pages_.check_file(); }

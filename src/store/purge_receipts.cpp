@@ -27,6 +27,18 @@ bool replace_with_tombstone(RowCache& cache, const StreamId& stream_id) {
   return std::exchange(row.receipts, std::move(tombstone)).settled_end != 0;
 }
 
+/// An attach creates a missing tag row from the indexed streams, which a purged one no longer is.
+void keep_tag_range(RowCache& cache, const std::string& index_key) {
+  const StreamId stream_id = get_key_stream_id(index_key);
+  const auto* row = cache.request_row(make_stream_key(stream_id)).find_content<StreamRow>();
+  const std::uint64_t max_tag = row != nullptr ? row->receipts.max_tag.value_or(0) : 0;
+  CachedRow& cached = cache.request_row(convert_to_tag_key(index_key));
+  const auto* tags = cached.find_content<TagRow>();
+  if (max_tag != 0 && (tags == nullptr || !tags->covers_tag(stream_id, max_tag))) {
+    cached.change_content<TagRow>().add_range({stream_id, 0, max_tag});
+  }
+}
+
 /// Requires that the streams' rows are loaded. Adds their number to `stream_count`.
 Status purge_streams(ReceiptTransaction& transaction, RowCache& cache,
                      std::span<const StreamId> stream_ids, std::uint64_t& stream_count) {
@@ -84,6 +96,7 @@ Result<std::size_t> delete_rows(ReceiptStore& store, RowKind kind, const std::st
         for (const StoredRow& row : listed->front()) {
           rows.push_back(&cache.request_locked_row(row.key));
           if (kind == RowKind::index) {
+            cache.request_locked_row(convert_to_tag_key(row.key));
             cache.request_row(make_stream_key(streams.emplace_back(get_key_stream_id(row.key))));
           }
         }
@@ -92,6 +105,9 @@ Result<std::size_t> delete_rows(ReceiptStore& store, RowKind kind, const std::st
         }
         for (CachedRow* row : rows) {
           row->delete_content();
+        }
+        for (std::size_t index = 0; index < streams.size(); ++index) {
+          keep_tag_range(cache, listed->front()[index].key);
         }
         row_count = rows.size();
         return purge_streams(transaction, cache, streams, stream_count);

@@ -247,12 +247,6 @@ class RowDecoder {
   ByteReader& input_;
 };
 
-std::uint32_t compute_checksum(std::string_view key, std::uint64_t version, std::string_view body) {
-  const std::uint32_t checksum = extend_crc32c(extend_crc32c(0, std::as_bytes(std::span(key))),
-                                               std::as_bytes(std::span(&version, 1)));
-  return extend_crc32c(checksum, std::as_bytes(std::span(body)));
-}
-
 std::string make_key(RowKind kind, const auto&... fields) {
   std::string key;
   key.reserve(64);
@@ -332,6 +326,11 @@ std::string make_tag_key(const ConnectionKey& key) {
   return make_shared_key(RowKind::tags, key);
 }
 
+std::string convert_to_tag_key(std::string_view index_key) {
+  constexpr std::size_t kSuffixSize = sizeof(std::uint64_t) + sizeof(StreamId);
+  return make_key(RowKind::tags).append(index_key.substr(1, index_key.size() - 1 - kSuffixSize));
+}
+
 std::string make_index_prefix(const ConnectionKey& key) {
   return make_shared_key(RowKind::index, key);
 }
@@ -349,10 +348,25 @@ StreamId get_key_stream_id(std::string_view key) {
       .read_fixed<StreamId>();
 }
 
+std::uint64_t get_key_end_sequence(std::string_view key) {
+  // Only the last 8 bytes remain.
+  std::uint64_t sequence = 0;
+  for (const char byte : key) {
+    sequence = (sequence << 8U) | static_cast<std::uint8_t>(byte);
+  }
+  return sequence;
+}
+
 RowRange make_prefix_range(const std::string& prefix, std::size_t max_count) {
   std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
   end.back() = static_cast<char>(static_cast<std::uint8_t>(end.back()) + 1);
   return {prefix, std::move(end), max_count};
+}
+
+std::uint32_t compute_checksum(std::string_view key, std::uint64_t version, std::string_view body) {
+  const std::uint32_t checksum = extend_crc32c(extend_crc32c(0, std::as_bytes(std::span(key))),
+                                               std::as_bytes(std::span(&version, 1)));
+  return extend_crc32c(checksum, std::as_bytes(std::span(body)));
 }
 
 StoredRow encode_row(std::string key, std::uint64_t version, const RowContent& content) {

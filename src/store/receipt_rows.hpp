@@ -133,6 +133,8 @@ std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequen
 std::string make_verdict_key(const StreamId& stream_id, std::uint64_t end_sequence);
 /// All unnamed outboxes share a tag row.
 std::string make_tag_key(const ConnectionKey& key);
+/// Returns the key of the tag row that covers the stream of an index row.
+std::string convert_to_tag_key(std::string_view index_key);
 /// Returns the prefix of the index rows that an attach of `key` reads. All unnamed outboxes share
 /// it. Migrated streams have an empty outbox name and connection name.
 std::string make_index_prefix(const ConnectionKey& key);
@@ -141,11 +143,15 @@ std::string make_index_key(const ConnectionKey& key, std::uint64_t index,
                            const StreamId& stream_id);
 /// Takes the key of a stream row or an index row.
 StreamId get_key_stream_id(std::string_view key);
+/// Takes the key of a verdict page.
+std::uint64_t get_key_end_sequence(std::string_view key);
 RowRange make_prefix_range(const std::string& prefix, std::size_t max_count);
 
 /// The value is empty for `std::monostate`.
 StoredRow encode_row(std::string key, std::uint64_t version, const RowContent& content);
 /// Returns nothing if the row is damaged. The checksum covers `key` and the version too.
 std::optional<RowContent> decode_row(std::string_view key, const StoredRow& row);
+/// Returns the checksum that ends a value, after `body`.
+std::uint32_t compute_checksum(std::string_view key, std::uint64_t version, std::string_view body);
 
 }  // namespace pullwire

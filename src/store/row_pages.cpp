@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "store/crc32c.hpp"
+#include "store/receipt_rows.hpp"
 
 namespace pullwire {
 namespace {
@@ -12,9 +14,33 @@ namespace {
 /// Only a page with a larger row exceeds this by much.
 constexpr std::uint64_t kPageSize = 32_KiB;
 
+/// Returns the distance between the two copies of `page`.
+std::uint64_t get_copy_size(const PageLocation& page) {
+  return (page.size + kFileBlockSize - 1) / kFileBlockSize * kFileBlockSize;
+}
+
+std::uint64_t get_last_copy_offset(const PageLocation& page) {
+  return page.offset + (page.is_mirrored ? get_copy_size(page) : 0);
+}
+
 Interval get_extent(const PageLocation& page) {
-  return {page.offset,
-          page.offset + (page.size + kFileBlockSize - 1) / kFileBlockSize * kFileBlockSize};
+  return {page.offset, get_last_copy_offset(page) + get_copy_size(page)};
+}
+
+/// Returns whether `page` differs only in the values of its rows from the one with `checksum`. A
+/// value ends with a CRC of the page's polynomial, so with that recomputed, no change of the value
+/// changes the page's CRC. A changed key, or a block that has kept an earlier page, still does.
+bool has_intact_keys(const RowPages::Page& page, std::uint32_t checksum) {
+  std::vector<std::byte> bytes = page.bytes;
+  for (const auto& [key, version, value] : page.rows) {
+    if (value.size() > sizeof(checksum) && key != kRevocationRowKey) {
+      const std::string_view body = value.substr(0, value.size() - sizeof(checksum));
+      const std::uint32_t row_checksum = compute_checksum(key, version, body);
+      const std::ptrdiff_t offset = std::as_bytes(std::span(body)).data() - page.bytes.data();
+      std::memcpy(bytes.data() + offset + body.size(), &row_checksum, sizeof(row_checksum));
+    }
+  }
+  return extend_crc32c(0, bytes) == checksum;
 }
 
 std::uint64_t estimate_size(const RowView& row) {
@@ -45,6 +71,11 @@ Status RowPages::open_file(Directory& directory) {
   if (!file) {
     return file.error();
   }
+  for (const auto& [first_key, page] : pages_) {
+    if (page.size != 0 && !page.is_mirrored) {
+      unprotected_keys_.insert(first_key);
+    }
+  }
   file_ = std::move(*file);
   return check_file();
 }
@@ -62,22 +93,47 @@ Status RowPages::check_file() const {
   return file_ ? file_->check_path() : Status();
 }
 
-Result<RowPages::Page> RowPages::read_page(const PageLocation& location) const {
+Result<RowPages::Page> RowPages::read_copy(const PageLocation& location,
+                                           std::uint64_t offset) const {
   Page page{.bytes = std::vector<std::byte>(location.size)};
   if (location.size != 0) {
-    if (const Status status = file_->read_bytes(location.offset, page.bytes); !status) {
+    if (const Status status = file_->read_bytes(offset, page.bytes); !status) {
       return status.error();
     }
   }
   ByteReader reader(page.bytes);
-  if (extend_crc32c(0, page.bytes) != location.checksum) {
-    reader.mark_invalid();
-  }
   while (reader.get_remaining() > 0) {
     page.rows.push_back(read_row(reader));
   }
-  page.is_damaged = !reader.is_valid();
+  page.has_damaged_values = extend_crc32c(0, page.bytes) != location.checksum;
+  page.is_damaged =
+      !reader.is_valid() || (page.has_damaged_values && !has_intact_keys(page, location.checksum));
   return page;
+}
+
+Result<RowPages::Page> RowPages::read_page(const PageMap::value_type& entry) const {
+  const auto& [first_key, location] = entry;
+  Result<Page> page = read_copy(location, location.offset);
+  if (location.is_mirrored && (!page || page->has_damaged_values)) {
+    Result<Page> mirror = read_copy(location, get_last_copy_offset(location));
+    if (mirror && !mirror->has_damaged_values) {
+      unprotected_keys_.insert(first_key);
+      return mirror;
+    }
+    // A read error may be transient, so it is returned rather than the other copy's damage.
+    if (page && (!mirror || page->is_damaged)) {
+      return mirror;
+    }
+  }
+  return page;
+}
+
+std::set<std::string> RowPages::take_unprotected_keys(std::size_t max_count) {
+  std::set<std::string> keys;
+  while (keys.size() < max_count && !unprotected_keys_.empty()) {
+    keys.insert(unprotected_keys_.extract(unprotected_keys_.begin()));
+  }
+  return keys;
 }
 
 Status RowPages::rewrite_page(Directory& directory, const std::string& first_key,
@@ -89,7 +145,7 @@ Status RowPages::rewrite_page(Directory& directory, const std::string& first_key
     }
     file_ = std::move(*file);
   }
-  const Result<Page> page = read_page(pages_.at(first_key));
+  const Result<Page> page = read_page(*find_page(first_key));
   if (!page || page->is_damaged) {
     return page ? Status() : page.error();
   }
@@ -122,25 +178,29 @@ Status RowPages::rewrite_page(Directory& directory, const std::string& first_key
 Status RowPages::write_page(std::string_view first_key, const FrameBody& body, PageMap& written) {
   std::vector<ByteSpan> pieces;
   body.append_pieces(pieces);
-  PageLocation page{.size = count_bytes(pieces)};
+  PageLocation page{.size = count_bytes(pieces), .is_mirrored = true};
   for (const ByteSpan piece : pieces) {
     page.checksum = extend_crc32c(page.checksum, piece);
   }
   if (page.size != 0) {
     page.offset = std::ranges::find_if(free_space_, [&](const Interval& space) {
-                    return space.end - space.begin >= page.size;
+                    return space.end - space.begin >= 2 * get_copy_size(page);
                   })->begin;
     free_space_.erase(get_extent(page));
   }
   written.emplace(first_key, page);
-  return page.size == 0 ? Status() : file_->write_bytes(page.offset, pieces);
+  if (page.size == 0) {
+    return {};
+  }
+  const Status status = file_->write_bytes(page.offset, pieces);
+  return status ? file_->write_bytes(get_last_copy_offset(page), pieces) : status;
 }
 
 void RowPages::replace_pages(const PageMap& pages) {
   // Pages are only split, so the first of each group has the key of the one that it replaces.
   for (const auto& [first_key, page] : pages) {
     pages_.insert_or_assign(first_key, page);
-    end_offset_ = std::max({end_offset_, page.size, page.offset + page.size});
+    end_offset_ = std::max({end_offset_, page.size, get_last_copy_offset(page) + page.size});
   }
 }
 

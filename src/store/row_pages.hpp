@@ -2,6 +2,8 @@
 // the reasons.
 #pragma once
 
+#include <set>
+
 #include "base/interval_set.hpp"
 #include "store/log_frame.hpp"
 #include "store/row_map.hpp"
@@ -15,6 +17,8 @@ struct PageLocation {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   std::uint32_t checksum = 0;
+  /// Whether a second copy begins in the file block after the first one's last.
+  bool is_mirrored = false;
 };
 /// By the first key of the page's range, which ends where the next one begins.
 using PageMap = std::map<std::string, PageLocation, std::less<>>;
@@ -38,6 +42,7 @@ class RowPages {
     std::vector<std::byte> bytes;
     std::vector<RowView> rows;
     bool is_damaged = false;
+    bool has_damaged_values = false;
   };
 
   const PageMap& get_pages() const { return pages_; }
@@ -48,7 +53,12 @@ class RowPages {
   /// Fails if the file was deleted, moved, replaced or cut short.
   Status check_file() const;
 
-  Result<Page> read_page(const PageLocation& location) const;
+  /// Reads an intact copy, or else one whose damage is confined to values. Those then fail their
+  /// own checksums.
+  Result<Page> read_page(const PageMap::value_type& entry) const;
+  /// Returns, once each, the first keys of up to `max_count` pages that are known to lack a second
+  /// intact copy.
+  std::set<std::string> take_unprotected_keys(std::size_t max_count);
   /// Writes the rows of page `first_key` with `changes` to free space, without a sync, and adds the
   /// new pages to `written`. An empty value deletes a row. A damaged page stays as it is.
   Status rewrite_page(Directory& directory, const std::string& first_key,
@@ -60,6 +70,7 @@ class RowPages {
   void reclaim_space();
 
  private:
+  Result<Page> read_copy(const PageLocation& location, std::uint64_t offset) const;
   Status write_page(std::string_view first_key, const FrameBody& body, PageMap& written);
 
   std::unique_ptr<File> file_;
@@ -70,6 +81,7 @@ class RowPages {
   std::uint64_t end_offset_ = 0;
   /// In bytes, at multiples of kFileBlockSize.
   IntervalSet free_space_;
+  mutable std::set<std::string> unprotected_keys_;
 };
 
 }  // namespace pullwire

@@ -67,6 +67,8 @@ struct AttachResult {
   /// The ownership that the store had before this attach, and `ReceiptTransaction::read_lineage`.
   Ownership previous_ownership;
   std::uint64_t lineage = 0;
+  /// Those that `outcomes` has as `forgotten` although a later attach may find their verdicts.
+  IntervalSet deferred_sequences;
   /// See AttachReply::mark_ids.
   std::set<std::uint32_t> mark_ids;
 };

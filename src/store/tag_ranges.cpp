@@ -49,6 +49,13 @@ std::optional<std::uint64_t> TagRow::find_max_tag() const {
                         : std::optional(std::ranges::max(ranges, {}, &TagRange::max_tag).max_tag);
 }
 
+bool TagRow::covers_tag(const StreamId& stream_id, std::uint64_t tag) const {
+  return std::ranges::any_of(ranges, [&](const TagRange& range) {
+    return (range.stream_id == stream_id || range.stream_id == StreamId()) &&
+           range.min_tag <= tag && tag <= range.max_tag;
+  });
+}
+
 void ForeignTags::add_row(const TagRow& row, const StreamId& own_stream_id) {
   for (const TagRange& range : row.ranges) {
     if (range.stream_id != own_stream_id) {

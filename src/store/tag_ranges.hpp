@@ -21,6 +21,8 @@ struct TagRow {
   /// Widens the stream's range to include `range`.
   void add_range(TagRange range);
   std::optional<std::uint64_t> find_max_tag() const;
+  /// Returns whether `tag` is in the stream's range or in a merged one.
+  bool covers_tag(const StreamId& stream_id, std::uint64_t tag) const;
 
   /// The most recently added one is the last.
   std::vector<TagRange> ranges;

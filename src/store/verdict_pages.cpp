@@ -1,14 +1,9 @@
 #include "store/verdict_pages.hpp"
 
 #include <array>
+#include <ranges>
 
 namespace pullwire {
-namespace {
-
-/// An attach may have only this many outcome runs from pages, or its outcome log would overflow.
-constexpr std::size_t kMaxRunCount = 2 * kMaxPendingMessages;
-
-}  // namespace
 
 void trim_receipts(RowCache* page_cache, const StreamId& stream_id, CachedRow& cached,
                    const IntervalSet& synced) {
@@ -33,9 +28,9 @@ RowRange make_verdict_page_range(const StreamId& stream_id) {
   return {make_verdict_key(stream_id, 0), make_verdict_key(stream_id, UINT64_MAX), INT32_MAX};
 }
 
-Result<StreamReceipts> read_verdict_pages(ReceiptTransaction& transaction,
-                                          const StreamId& stream_id, const StreamReceipts& receipts,
-                                          const IntervalSet& sequences) {
+Result<PagedVerdicts> read_verdict_pages(ReceiptTransaction& transaction, const StreamId& stream_id,
+                                         const StreamReceipts& receipts,
+                                         const IntervalSet& sequences, std::size_t max_run_count) {
   IntervalSet forgotten;
   for (const OutcomeRun& run : receipts.runs) {
     if (run.verdict == Verdict::forgotten) {
@@ -43,29 +38,35 @@ Result<StreamReceipts> read_verdict_pages(ReceiptTransaction& transaction,
     }
   }
   forgotten = forgotten.subtract(forgotten.subtract(sequences));
-  StreamReceipts verdicts;
-  if (forgotten.empty()) {
-    return verdicts;
+  if (forgotten.empty() || max_run_count == 0) {
+    return PagedVerdicts{.deferred_sequences = std::move(forgotten)};
   }
   const std::string last_key = make_verdict_key(stream_id, forgotten.back().end);
   const auto rows = list_ranges(
       transaction, std::array{RowRange{make_verdict_key(stream_id, forgotten.front().begin + 1),
-                                       last_key, kMaxRunCount},
+                                       last_key, max_run_count},
                               RowRange{last_key, make_verdict_page_range(stream_id).end, 1}});
   if (!rows) {
     return rows.error();
   }
-  for (const std::vector<StoredRow>& range_rows : *rows) {
-    for (const StoredRow& row : range_rows) {
-      const std::optional<RowContent> content = decode_row(row.key, row);
-      if (content && verdicts.runs.size() < kMaxRunCount) {
-        for (const OutcomeRun& run : std::get<VerdictPageRow>(*content).runs) {
-          verdicts.add_run(run);
-        }
+  PagedVerdicts result;
+  std::size_t run_count = 0;
+  for (const StoredRow& row : std::views::join(*rows)) {
+    if (const std::optional<RowContent> content = decode_row(row.key, row)) {
+      for (const OutcomeRun& run : std::get<VerdictPageRow>(*content).runs) {
+        result.verdicts.add_run(run);
+        ++run_count;
       }
+    } else {
+      ++run_count;
+    }
+    if (run_count >= max_run_count) {
+      forgotten.erase({0, get_key_end_sequence(row.key)});
+      result.deferred_sequences = std::move(forgotten);
+      break;
     }
   }
-  return verdicts;
+  return result;
 }
 
 }  // namespace pullwire

@@ -1,4 +1,5 @@
 // Flags and reports for a gateway that has lost messages which it had sent.
+#include "store/verdict_pages.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -209,6 +210,37 @@ TEST_F(SettledTagsTest, ListThatExceedsItsLimitComesWithAnError) {
   tags.resize(2048);
   EXPECT_EQ(event.settled_tags.at(0).later_tags, tags);
   EXPECT_EQ(event.error.value_or(Error{ErrorCode::closed}).code, ErrorCode::limit_exceeded);
+}
+
+TEST_F(ResubmissionTest, RestoredBacklogGetsItsOutcomesOverSeveralAttaches) {
+  constexpr std::size_t kMessageCount = 2 * kMaxPagedRunCount;
+  {
+    Gateway gateway(make_outbox("outbox"), *receiver_);
+    for (std::uint64_t tag = 1; tag < kMessageCount; ++tag) {
+      wait_until([&] {
+        return static_cast<bool>(gateway.connection.try_send(make_payload(tag, 1), {.tag = tag}));
+      });
+    }
+    send_message(gateway.connection, kMessageCount);
+  }
+  std::filesystem::copy(get_path("outbox"), get_path("backup"),
+                        std::filesystem::copy_options::recursive);
+  {
+    Gateway gateway(make_outbox("outbox"), *receiver_);
+    // Each batch becomes a verdict page.
+    constexpr std::size_t kBatchSize = 1024;
+    for (std::size_t count = 1; count <= kMessageCount; ++count) {
+      receive_message(*receiver_).reject(7, "bad");
+      if (count % kBatchSize == 0) {
+        collect_completions(gateway.sender, kBatchSize);
+      }
+    }
+  }
+  Gateway gateway(make_outbox("backup"), *receiver_);
+  for (const Completion& completion : collect_completions(gateway.sender, kMessageCount)) {
+    ASSERT_EQ(completion.outcome(), Outcome::rejected) << completion.tag();
+  }
+  EXPECT_FALSE(receiver_->receive(0s));
 }
 
 TEST_F(ResubmissionTest, IntactUnnamedOutboxGetsNoTagsOfAnother) {

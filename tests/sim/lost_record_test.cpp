@@ -237,6 +237,23 @@ TEST_F(LostRecordTest, UnstoredCancellationDoesNotMakeAnOutboxBehind) {
   EXPECT_EQ(count_behind_reports(kOriginal), 0U);
 }
 
+TEST_F(LostRecordTest, NewMessageOfARestoredOutboxGetsNoVerdictOfTheDiscardedRun) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  deliver_message(kOriginal);
+  const DiskSnapshot backup = take_outbox_snapshot();
+  get_receiver().get_host().set_extra_store_delay(2s);
+  get_sender().send_message({.size = 1, .lifetime = 0s});
+  world_->run_for(100ms);
+  get_receiver().get_host().set_extra_store_delay({});
+  world_->restore_outbox(kOriginal, backup);
+  world_->start_sender(kOriginal);
+  access_primary().hold_time = {6s, 6s};
+  send_and_wait();
+  world_->finish_work(20s);
+  EXPECT_EQ(get_messages().at(2).outcome, Outcome::delivered);
+}
+
 TEST_F(LostRecordTest, WipedStoreLearnsOfEveryGap) {
   config_.scenario.aggregators.standby = false;
   config_.scenario.durable = false;

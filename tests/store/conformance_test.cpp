@@ -151,7 +151,8 @@ TYPED_TEST(Conformance, PurgeLeavesTombstones) {
     run_write(*this->store_, connection->make_write({{0, 3}}));
   }
   EXPECT_EQ(require_value(purge_receipts(*this->store_, "gw")), 1U);
-  EXPECT_EQ(list_all_rows(*this->store_).size(), 1U + 3U);
+  // The purged name keeps its tombstone and its tag row.
+  EXPECT_EQ(list_all_rows(*this->store_).size(), 2U + 3U);
   EXPECT_TRUE(retired.is_fenced(*this->store_));
   EXPECT_EQ(retired.read_outcomes(*this->store_), "0-3 forgotten");
   EXPECT_EQ(other.read_outcomes(*this->store_), "0-3 consumed");

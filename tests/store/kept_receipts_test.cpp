@@ -65,7 +65,11 @@ TEST_F(KeptReceipts, DurableStoreKeepsTrimmedVerdictsUntilAPurge) {
   connection_.request.confirmed.insert({62, kMessageCount});
   EXPECT_EQ(connection_.read_outcomes(store_), "60-61 consumed, 61-62 rejected 7 bad");
   require_value(purge_receipts(store_, "gw"));
-  EXPECT_THAT(list_all_rows(store_), SizeIs(1));
+  EXPECT_THAT(
+      list_all_rows(store_),
+      ElementsAre(::testing::Field(&StoredRow::key,
+                                   make_stream_key(connection_.request.streams[0].stream_id)),
+                  ::testing::Field(&StoredRow::key, make_tag_key(connection_.key))));
 }
 
 TEST_F(KeptReceipts, TagsAfterASecondGapAreReportedOnceTheFirstIsSettled) {
@@ -88,6 +92,19 @@ TEST_F(KeptReceipts, PurgeForgetsOnlyVerdictsAndHidesNoLaterOne) {
   EXPECT_EQ(connection_.read_outcomes(store_), "5-6 forgotten");
   consume_range(6, 7);
   EXPECT_THAT(TestConnection().attach(store_).positions, SizeIs(1));
+}
+
+TEST_F(KeptReceipts, PurgeKeepsTagsThatWereSettledWithoutATagRow) {
+  connection_.attach(store_);
+  consume_range(0, 3);
+  const LegacyReceipt receipt{"migrated", draw_id(), 1, {0, 3}, Verdict::consumed, 102};
+  require_success(import_legacy_receipts(store_, {&receipt, 1}));
+  for (const char* name : {"gw", "migrated"}) {
+    require_value(purge_receipts(store_, name));
+    TestConnection connection(name);
+    connection.request.has_increasing_tags = true;
+    EXPECT_EQ(connection.attach(store_).max_handed_tag, 102U) << name;
+  }
 }
 
 TEST_F(KeptReceipts, PurgeEndsTheRefusalForAStreamWithoutAReceipt) {

@@ -51,6 +51,23 @@ TEST(Migration, ReceiptLogVersions1And2) {
   expect_first_fixture<DirectoryBackend>("receipts-v2");
 }
 
+TEST(Migration, PagesWithOneCopyGetASecond) {
+  for (std::size_t offset = 0, file_size = 1; offset < file_size; offset += kFileBlockSize) {
+    const DirectoryBackend backend;
+    load_fixture(backend, "receipts-v3-pages");
+    TestConnection("new").attach(*require_value(backend.open_store()));
+    const std::filesystem::path path = backend.directory.get_path() / "receipts.pages";
+    file_size = std::filesystem::file_size(path);
+    std::fstream(path).seekp(static_cast<std::streamoff>(offset))
+        << std::string(kFileBlockSize, '\0');
+    const auto store = require_value(backend.open_store());
+    for (std::uint8_t index = 1; index <= 4; ++index) {
+      EXPECT_EQ(TestConnection(fmt::format("gw{}", index), make_id(index)).read_outcomes(*store),
+                "0-3 consumed");
+    }
+  }
+}
+
 TEST(Migration, SqliteSchemaVersion1) {
   expect_first_fixture<SqliteBackend>("sqlite-v1");
 }

@@ -74,6 +74,14 @@ TEST(Crashes, ReceiptStoreKeepsWhatItConfirmedOrRecovered) {
   run_seeds(run_receipt_crashes);
 }
 
+/// Flips a bit in the first byte of each occurrence of `pattern`.
+void damage_occurrences(std::span<std::byte> bytes, std::span<const std::byte> pattern) {
+  while (const auto found = std::ranges::search(bytes, pattern)) {
+    found.front() ^= std::byte{1};
+    bytes = {found.end(), bytes.end()};
+  }
+}
+
 class ReceiptDirectory : public ::testing::Test {
  protected:
   ReceiptDirectory() {
@@ -89,6 +97,28 @@ class ReceiptDirectory : public ::testing::Test {
     return open_directory_receipts(disk_, random_, "/receipts", kSmallLog, 64);
   }
 
+  lab::DiskImage damage_both_copies(const lab::DiskImage& intact, std::size_t offset) const {
+    lab::DiskImage image = intact;
+    const std::span rest = std::span(intact.at(page_path_)).subspan(offset);
+    damage_occurrences(image[page_path_], rest.first(std::min<std::size_t>(rest.size(), 128)));
+    return image;
+  }
+
+  std::size_t count_refused_connections(const lab::DiskImage& image) {
+    disk_.restore_snapshot(image);
+    const auto store = require_value(open_store());
+    std::size_t refused_count = 0;
+    for (TestConnection connection : connections_) {
+      if (const auto result = connection.try_attach(*store)) {
+        EXPECT_EQ(describe_runs(result->outcomes), "0-3 consumed");
+      } else {
+        EXPECT_THAT(result, fails_with(ErrorCode::corrupt_storage, "damaged"));
+        ++refused_count;
+      }
+    }
+    return refused_count;
+  }
+
   lab::FakeDisk disk_{1};
   SystemRandom random_;
   std::vector<TestConnection> connections_{1500};
@@ -98,7 +128,8 @@ class ReceiptDirectory : public ::testing::Test {
 TEST_F(ReceiptDirectory, OldRowsLeaveTheLogAndKeepTheirOutcomes) {
   const std::size_t page_bytes = disk_.take_snapshot().at(page_path_).size();
   EXPECT_LT(disk_.get_used_bytes() - page_bytes, 100_KiB);
-  EXPECT_LT(page_bytes, 1_MiB);
+  // Each page has two copies.
+  EXPECT_LT(page_bytes / 2, 1_MiB);
   EXPECT_EQ(require_value(inspect_receipts(disk_, "/receipts")).senders.size(),
             connections_.size());
   const auto store = require_value(open_store());
@@ -107,24 +138,30 @@ TEST_F(ReceiptDirectory, OldRowsLeaveTheLogAndKeepTheirOutcomes) {
   }
 }
 
+TEST_F(ReceiptDirectory, DamageToOneCopyOfAPageRefusesNobody) {
+  const lab::DiskImage intact = disk_.take_snapshot();
+  for (std::size_t offset = 0; offset + kFileBlockSize < intact.at(page_path_).size();
+       offset += 100_KiB) {
+    lab::DiskImage image = intact;
+    std::ranges::fill(std::span(image[page_path_]).subspan(offset, kFileBlockSize), std::byte{});
+    EXPECT_EQ(count_refused_connections(image), 0U) << offset;
+  }
+}
+
+TEST_F(ReceiptDirectory, DamageToAValueInBothCopiesRefusesOnlyItsSender) {
+  lab::DiskImage image = disk_.take_snapshot();
+  // The instance id is only in the value of the connection row.
+  damage_occurrences(image[page_path_],
+                     std::as_bytes(std::span(connections_[700].request.instance_id.bytes)));
+  EXPECT_EQ(count_refused_connections(image), 1U);
+}
+
 TEST_F(ReceiptDirectory, ADamagedPageCostsOnlyItsRows) {
   const lab::DiskImage intact = disk_.take_snapshot();
   std::size_t max_refused_count = 0;
-  for (std::size_t offset = 9; offset < intact.at(page_path_).size(); offset += 100_KiB) {
-    lab::DiskImage image = intact;
-    image[page_path_][offset] ^= std::byte{1};
-    disk_.restore_snapshot(image);
-    const auto store = require_value(open_store());
-    std::size_t refused_count = 0;
-    for (TestConnection connection : connections_) {
-      if (const auto result = connection.try_attach(*store)) {
-        ASSERT_EQ(describe_runs(result->outcomes), "0-3 consumed");
-      } else {
-        ASSERT_THAT(result, fails_with(ErrorCode::corrupt_storage, "damaged"));
-        ++refused_count;
-      }
-    }
-    max_refused_count = std::max(max_refused_count, refused_count);
+  for (std::size_t offset = 1; offset < intact.at(page_path_).size(); offset += 100_KiB) {
+    max_refused_count =
+        std::max(max_refused_count, count_refused_connections(damage_both_copies(intact, offset)));
   }
   EXPECT_GT(max_refused_count, 0U);
   EXPECT_LT(max_refused_count, connections_.size() / 2);
@@ -133,9 +170,7 @@ TEST_F(ReceiptDirectory, ADamagedPageCostsOnlyItsRows) {
 TEST_F(ReceiptDirectory, ADamagedPageHidesNoReceiptFromAnEmptyOutbox) {
   const lab::DiskImage intact = disk_.take_snapshot();
   for (std::size_t offset = 9; offset < intact.at(page_path_).size(); offset += 16_KiB) {
-    lab::DiskImage image = intact;
-    image[page_path_][offset] ^= std::byte{1};
-    disk_.restore_snapshot(image);
+    disk_.restore_snapshot(damage_both_copies(intact, offset));
     const auto store = require_value(open_store());
     for (std::size_t index = 0; index < connections_.size(); index += 100) {
       const auto result = TestConnection(connections_[index].key.sender_name).try_attach(*store);
@@ -144,6 +179,24 @@ TEST_F(ReceiptDirectory, ADamagedPageHidesNoReceiptFromAnEmptyOutbox) {
       }
     }
   }
+}
+
+TEST_F(ReceiptDirectory, InspectionHasTheTrimmedVerdicts) {
+  TestConnection connection;
+  std::string outcomes;
+  {
+    const auto store = require_value(open_store());
+    connection.attach(*store);
+    for (std::uint64_t sequence = 0; sequence < 600; ++sequence) {
+      const Verdict verdict = sequence % 3 == 0 ? Verdict::rejected : Verdict::consumed;
+      WriteOperation write = connection.make_write({{sequence, sequence + 1}, verdict});
+      write.streams.at(0).completed_sequence = sequence;
+      run_write(*store, write);
+    }
+    outcomes = connection.read_outcomes(*store);
+  }
+  const ReceiptInspection inspection = require_value(inspect_receipts(disk_, "/receipts"));
+  EXPECT_EQ(describe_runs(inspection.senders.at("gw").begin()->second.runs), outcomes);
 }
 
 TEST(ReceiptFiles, NothingIsConfirmedWithoutThePageFile) {
