@@ -44,7 +44,6 @@ Developers found those without a test, as the limits of their fixes:
 | Bug | Cause, and any attempt |
 | --- | --- |
 | A SQLite backup beside a later WAL | [bug-sqlite-wal-of-replaced-file](bug-sqlite-wal-of-replaced-file.md) |
-| A damaged page | [bug-damaged-receipts-refuse-others](bug-damaged-receipts-refuse-others.md) |
 | Read errors and damage in an outbox | [bug-log-unreadable-block](bug-log-unreadable-block.md); an earlier journal has no second record of a lost stream start |
 | An outbox on a full disk | [bug-outbox-reserve-missing](bug-outbox-reserve-missing.md) |
 | A deferred message keeps a group at a hung member | [bug-group-stays-at-hung-member](bug-group-stays-at-hung-member.md) |
