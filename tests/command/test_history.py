@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from command_case import inject_faults
+from command_case import inject_faults, wait_until
 from transfer_case import MIB, TransferCase
 
 LOG_FLAG = "printf $PULLWIRE_REDELIVERED >> flags"
@@ -62,6 +62,26 @@ class HistoryTest(TransferCase):
         time.sleep(0.05)
         database.write_bytes(backup)
         self.assertEqual(self.deliver_files(DIRECTORY, "bc"), "10")
+
+    def test_restore_under_a_running_receiver_stops_no_sender(self) -> None:
+        for index, copy_options in enumerate(([], ["--remove-destination"])):
+            shutil.rmtree(self.directory / "inbox", ignore_errors=True)
+            receiver = self.start_receiver(*DIRECTORY)
+            self.send_files(*(self.write_file(f"old/{name}", b"x") for name in range(400)))
+            receiver.stop()
+            (self.directory / "inbox/.receipts/files.db").rename(self.directory / "backup")
+            receiver = self.start_receiver(*DIRECTORY)
+            # After this restart, the log has only some pages of the database.
+            receiver.stop()
+            receiver = self.start_receiver(*DIRECTORY)
+            path = self.write_file(f"x{index}", b"x")
+            self.send_files(path)
+            self.run_program("cp", *copy_options, "backup", "inbox/.receipts/files.db")
+            wait_until(lambda: receiver.find_records("listening")[1:])
+            new_paths = [self.write_file(f"new/{name}", b"x") for name in range(400)]
+            self.send_files(path, *new_paths, "--timeout=50s")
+            receiver.stop()
+            self.assertTrue(receiver.find_records("file")[1]["redelivered"])
 
     def test_restart_and_kill_flag_no_waiting_file(self) -> None:
         receiver = self.start_script("true", *DIRECTORY)

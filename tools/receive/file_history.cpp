@@ -15,10 +15,10 @@ namespace pullwire::tool {
 namespace {
 
 // Exclusive locking needs no shared memory, so it works on NFS. The checkpoint rewrites what an
-// earlier process may have left only in the page cache.
+// earlier process may have left only in the page cache, and the read before it opens the log.
 constexpr const char* kSetup = R"(
   PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-  PRAGMA wal_autocheckpoint = 100; PRAGMA wal_checkpoint(TRUNCATE);)";
+  PRAGMA wal_autocheckpoint = 100; PRAGMA schema_version; PRAGMA wal_checkpoint(TRUNCATE);)";
 constexpr const char* kCounterSuffix = "-commits";
 constexpr const char* kCreateTables = R"(
   CREATE TABLE IF NOT EXISTS files (
@@ -138,6 +138,13 @@ FileHistory::FileHistory(const std::filesystem::path& directory, std::uint64_t i
   }
 }
 
+FileHistory::~FileHistory() {
+  if (is_overwritten()) {
+    // An invalid counter makes the next start record a gap.
+    std::ignore = ftruncate(counter_file_.get(), 1);
+  }
+}
+
 bool FileHistory::may_lack_record(std::optional<std::int64_t> version_time) {
   const auto lock = lock_database();
   // A record from before that time would have been deleted.
@@ -184,11 +191,13 @@ void FileHistory::store_records(const std::vector<HistoryRecord>& records) {
     Statement(database_.get(), "UPDATE state SET commit_count = ?").run_with(++commit_count_);
     execute_statements("COMMIT");
     deferred_records_.clear();
+    record_write_time();
     write_commit_counter();
   } catch (const std::runtime_error&) {
     // On a full disk, the checkpoint lets the next commit reuse the log's blocks.
     sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
     sqlite3_wal_checkpoint(database_.get(), nullptr);
+    record_write_time();
     throw;
   }
 }
@@ -207,13 +216,17 @@ bool FileHistory::remove_old_records(Duration age) {
             "DELETE FROM files WHERE rowid IN (SELECT rowid FROM files ORDER BY rowid LIMIT 1000) "
             "AND time < ?")
       .run_with(read_unix_time() - age / 1s);
+  record_write_time();
   return sqlite3_changes(database_.get()) > 0;
 }
 
-bool FileHistory::is_displaced() const {
+bool FileHistory::is_displaced() {
   struct stat status {};
   if (path_.empty()) {
     return false;
+  }
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock && is_overwritten()) {
+    return true;
   }
   return stat(path_.c_str(), &status) == 0
              ? status.st_dev != status_.st_dev || status.st_ino != status_.st_ino
@@ -225,16 +238,49 @@ std::unique_lock<std::mutex> FileHistory::lock_database() {
   if (!is_set_up_) {
     set_up_database();
   }
+  if (is_overwritten()) {
+    throw std::runtime_error(fmt::format("the file history {} was overwritten", path_.native()));
+  }
   return lock;
+}
+
+void FileHistory::record_write_time() {
+  written_version_ = FileVersion::read_version(AT_FDCWD, path_);
+}
+
+bool FileHistory::is_overwritten() const {
+  const auto version = FileVersion::read_version(AT_FDCWD, path_);
+  return version && written_version_ && !version->has_same_modification(*written_version_);
+}
+
+void FileHistory::reset_if_damaged() {
+  execute_statements("PRAGMA locking_mode = EXCLUSIVE");
+  const auto check_row = [](void* /*context*/, int /*count*/, char** values, char** /*names*/) {
+    return std::string_view(*values) == "ok" ? 0 : 1;
+  };
+  const int result =
+      sqlite3_exec(database_.get(), "PRAGMA integrity_check(1)", check_row, nullptr, nullptr);
+  if (result != SQLITE_ABORT && result != SQLITE_CORRUPT && result != SQLITE_NOTADB) {
+    check_result(database_.get(), result);
+    return;
+  }
+  sqlite3_db_config(database_.get(), SQLITE_DBCONFIG_RESET_DATABASE, 1, nullptr);
+  const int reset_result = sqlite3_exec(database_.get(), "VACUUM", nullptr, nullptr, nullptr);
+  sqlite3_db_config(database_.get(), SQLITE_DBCONFIG_RESET_DATABASE, 0, nullptr);
+  check_result(database_.get(), reset_result);
 }
 
 void FileHistory::set_up_database() {
   // An earlier attempt may have failed inside its transaction.
   sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
-  execute_statements(kSetup);
   if (!path_.empty()) {
     counter_file_ = open_file(AT_FDCWD, path_.native() + kCounterSuffix, O_RDWR | O_CREAT);
   }
+  const std::optional<std::int64_t> counter = read_commit_counter();
+  if (has_stale_log_ || !counter) {
+    reset_if_damaged();
+  }
+  execute_statements(kSetup);
   const auto read_column = [&](const char* table, const char* column) {
     if (!has_table(database_.get(), table)) {
       return std::optional<std::int64_t>();
@@ -243,7 +289,6 @@ void FileHistory::set_up_database() {
     select.run_with();
     return std::optional(select.read_integer(0));
   };
-  const std::optional<std::int64_t> counter = read_commit_counter();
   const std::optional<std::int64_t> commit_count = read_column("state", "commit_count");
   // A new history may replace a lost one. One of an earlier release has no state and no counter.
   const bool is_complete =
@@ -262,6 +307,7 @@ void FileHistory::set_up_database() {
     write_commit_counter();
   }
   gap_end_time_ = read_column("gaps", "end_time").value_or(0);
+  record_write_time();
   is_set_up_ = true;
 }
 

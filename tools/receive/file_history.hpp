@@ -31,6 +31,9 @@ class FileHistory {
   /// With an empty `directory`, the history ends with the process. `incarnation` is that of the
   /// receipt store in `directory`.
   FileHistory(const std::filesystem::path& directory, std::uint64_t incarnation);
+  FileHistory(const FileHistory&) = delete;
+  FileHistory& operator=(const FileHistory&) = delete;
+  ~FileHistory();
 
   std::optional<HistoryRecord> find_record(const UniqueId& key);
   /// Whether a file that exists since `version_time`, in Unix nanoseconds, can have been handed
@@ -42,13 +45,18 @@ class FileHistory {
   void defer_records(const std::vector<HistoryRecord>& records);
   /// Deletes some of the records that are older than `age`. Returns whether there were any.
   bool remove_old_records(Duration age);
-  /// Whether the history's file has been deleted, moved or replaced.
-  bool is_displaced() const;
+  /// Whether the history's file has been deleted, moved, replaced or overwritten.
+  bool is_displaced();
 
  private:
   /// Sets the database up if that has failed so far, so that a full disk does not prevent a start.
   std::unique_lock<std::mutex> lock_database();
   void set_up_database();
+  /// Empties a database that a restore has combined with another one's log.
+  void reset_if_damaged();
+  /// These two require `mutex_`. The first follows each write.
+  void record_write_time();
+  bool is_overwritten() const;
   /// Returns nothing if the counter file is missing, or was last changed by another program.
   std::optional<std::int64_t> read_commit_counter() const;
   void write_commit_counter() const;
@@ -68,6 +76,7 @@ class FileHistory {
   std::int64_t gap_end_time_ = 0;
   std::map<UniqueId, HistoryRecord> deferred_records_;
   struct stat status_ {};
+  std::optional<FileVersion> written_version_;
 };
 
 }  // namespace pullwire::tool
