@@ -16,7 +16,7 @@ has none, so it never tried TCP. An earlier attempt covered every path but the f
 until a path carries data and each path that has answered is usable, for at most 10 s more. In the same experiment 59 of
 60 runs were right; the other had no handshake within its 3 s.
 
-**Test.** `test_doctor_tries_tcp_after_a_handshake_that_ended_on_udp` forces that order with a firewall rule. The
-snapshot has no test that fails reliably; the experiment above is its evidence.
+**Test.** `test_doctor_tries_tcp_after_a_handshake_that_ended_on_udp` forces that order with a firewall rule.
+`test_doctor_waits_for_a_path_that_answers_after_its_timeout` opens TCP only after the time of the former snapshot.
 
 **Cost.** A path that carries no data is reported after 13 s instead of 3.

@@ -2,7 +2,9 @@
 
 import os
 import sys
+import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from command_case import COMMAND, CommandCase, Process, parse_records, wait_until
 from network_case import NetworkCase
@@ -110,6 +112,19 @@ class TcpTest(NetworkCase):
         self.assertIn("UDP passes only small packets", output)
         self.assertIn("the session runs over TCP", output)
         self.assertIn("no full-size packet", self.run_doctor(1, "--udp-only"))
+
+    def test_doctor_waits_for_a_path_that_answers_after_its_timeout(self) -> None:
+        self.start_aggregator()
+        self.address = "10.0.3.2:7500"
+        udp_rule = "udp length > 1000 @th,64,8 < 128 counter drop"
+        self.set_filter(udp_rule, "tcp dport 7500 reject with tcp reset")
+        with ThreadPoolExecutor() as executor:
+            output = executor.submit(self.run_doctor, 0)
+            listing = "nft list chain inet firewall test"
+            wait_until(lambda: "packets 0 " not in self.run_script("internet", listing))
+            time.sleep(3.2)
+            self.set_filter(udp_rule)
+            self.assertIn("the session runs over TCP", output.result())
 
     def test_idle_connections_do_not_exhaust_the_receiver(self) -> None:
         self.set_filter("meta l4proto udp drop")
