@@ -9,7 +9,7 @@ delivered.
 
 **Fix.** A receiver merges its lists with a row of its durable receipt store when it starts and after each reload, and
 admits no sender before it has read that row. Refusing to start would also be safe, but would stop all other senders. A
-receiver with receipts in memory cannot tell a restart from a first start. A sender does not store its lists yet.
+receiver with receipts in memory cannot tell a restart from a first start.
 
 **Test.** The `StoredRevocationTest`s.
 
@@ -22,3 +22,13 @@ outage of the store is stored only once that ends.
 
 A second tester found that a stored list did not reach the anchors below the intermediate that it revoked
 (`Hierarchy.StoredListRevokesThoseBelowAnIntermediateInAFileWithoutARoot`).
+
+Three leads of those testers were reproduced and fixed later:
+
+- `set_credentials` returned before a new list was stored, so a kill undid it. It now waits up to 5 s, and otherwise returns
+  `store_unavailable` with the credentials in use; refusing them would keep the revoked sender connected.
+  `ReloadSucceedsOnlyOnceTheListIsStored`
+- After a read that failed with `corrupt_storage`, the row was neither read nor written again. That is now retried, while
+  senders are admitted. A readable row with a damaged value was already replaced. `ReplacesADamagedRow`
+- A sender's restart undid the revocation of a receiver. A directory outbox now has `revocations.pem`. With an outbox in
+  memory, a restart cannot be told from a first start. `test_revocation_of_a_receiver_outlasts_a_restart_of_the_sender`

@@ -303,10 +303,9 @@ Status ReceiverRuntime::set_credentials(Credentials credentials) {
     return status;
   }
   update_reset_secret();
-  revocation_store_.synchronize_lists();
   verify_peers();
   authorize_senders();
-  return {};
+  return revocation_store_.store_lists();
 }
 
 void ReceiverRuntime::verify_peers() {

@@ -31,6 +31,11 @@ Status write_row(ReceiptStore& store, const StoredRow& row) {
 
 }  // namespace
 
+Error make_unstored_lists_error(const std::string& cause) {
+  return {ErrorCode::store_unavailable,
+          "the credentials are in use, but their revocation lists are not stored: " + cause};
+}
+
 RevocationStore::RevocationStore(const std::shared_ptr<ReceiptStore>& store, OpenSslEngine& engine,
                                  const Logger& logger, std::function<void()> verify_peers)
     : engine_(engine), logger_(logger), verify_peers_(std::move(verify_peers)) {
@@ -64,6 +69,18 @@ void RevocationStore::synchronize_lists() {
   }
 }
 
+Status RevocationStore::store_lists() {
+  const std::string value = engine_.encode_revocations();
+  synchronize_lists();
+  std::unique_lock lock(mutex_);
+  if (condition_.wait_for(lock, kMaxWaitTime,
+                          [&] { return !is_running_ || value == stored_value_; })) {
+    return {};
+  }
+  return make_unstored_lists_error(attempt_status_ ? "the receipt store has not answered"
+                                                   : attempt_status_.error().message);
+}
+
 void RevocationStore::close(Instant deadline) {
   std::unique_lock lock(mutex_);
   condition_.wait_until(lock, std::min(deadline, make_deadline(kMaxWaitTime)),
@@ -87,22 +104,33 @@ void RevocationStore::start_read(Duration delay) {
                    [this, row] { apply_row(*row); }});
 }
 
-void RevocationStore::start_write(StoredRow row) {
+void RevocationStore::start_write(const StoredRow& row) {
   const auto status = std::make_shared<Status>();
-  pool_.post_task({[weak_store = std::weak_ptr(store_), row = std::move(row), status] {
+  pool_.post_task({[weak_store = std::weak_ptr(store_), row, status] {
                      if (const auto store = weak_store.lock()) {
                        *status = write_row(*store, row);
                      }
                    },
-                   [this, status] { finish_attempt(*status); }});
+                   [this, status, value = row.value] {
+                     if (*status) {
+                       const std::lock_guard lock(mutex_);
+                       stored_value_ = value;
+                     }
+                     finish_attempt(*status);
+                   }});
 }
 
 void RevocationStore::apply_row(const Result<StoredRow>& row) {
-  if (!row && row.error().code != ErrorCode::corrupt_storage) {
+  if (!row) {
+    if (row.error().code == ErrorCode::corrupt_storage) {
+      // Damage may last, so senders do not wait for the retries.
+      const std::lock_guard lock(mutex_);
+      load_status_ = {};
+    }
     finish_attempt(row.error());
     return;
   }
-  const Result<bool> has_further_list = row ? engine_.add_revocations(row->value) : row.error();
+  const Result<bool> has_further_list = engine_.add_revocations(row->value);
   if (!has_further_list) {
     logger_.write_line(
         LogLevel::error,
@@ -118,10 +146,12 @@ void RevocationStore::apply_row(const Result<StoredRow>& row) {
     const std::lock_guard lock(mutex_);
     load_status_ = {};
     condition_.notify_all();
-    if (row && value != row->value) {
+    // A read can return a value whose commit has failed.
+    if (value != row->value || (has_failed_ && !value.empty() && value != stored_value_)) {
       start_write({row->key, row->version + 1, std::move(value)});
       return;
     }
+    stored_value_ = row->value;
   }
   finish_attempt({});
 }
@@ -129,6 +159,7 @@ void RevocationStore::apply_row(const Result<StoredRow>& row) {
 void RevocationStore::finish_attempt(const Status& status) {
   std::unique_lock lock(mutex_);
   const bool had_failed = std::exchange(has_failed_, !status);
+  attempt_status_ = status;
   load_status_ = load_status_ ? load_status_ : status;
   is_running_ = has_failed_ || is_outdated_;
   if (is_running_) {

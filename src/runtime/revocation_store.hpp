@@ -8,6 +8,9 @@
 
 namespace pullwire {
 
+/// The error of a `set_credentials` that has taken effect, but would not outlast a restart.
+Error make_unstored_lists_error(const std::string& cause);
+
 /// Thread-safe. Does nothing for a store that is not durable.
 class RevocationStore {
  public:
@@ -21,6 +24,8 @@ class RevocationStore {
   Status get_load_status() const;
   /// Exchanges the lists of the engine and the store in the background, until that succeeds.
   void synchronize_lists();
+  /// As `synchronize_lists`, and waits a few seconds if the store lacks a list of the engine.
+  Status store_lists();
   /// Waits a few seconds, and at most until `deadline`, for an exchange that has not failed yet,
   /// and releases the store.
   void close(Instant deadline);
@@ -28,7 +33,7 @@ class RevocationStore {
  private:
   /// These two require `mutex_`.
   void start_read(Duration delay);
-  void start_write(StoredRow row);
+  void start_write(const StoredRow& row);
   void apply_row(const Result<StoredRow>& row);
   void finish_attempt(const Status& status);
 
@@ -39,6 +44,10 @@ class RevocationStore {
   std::condition_variable condition_;
   std::shared_ptr<ReceiptStore> store_;
   Status load_status_;
+  /// Of the last attempt.
+  Status attempt_status_;
+  /// The value that the row is known to have had.
+  std::string stored_value_;
   bool is_running_ = false;
   /// Whether the engine's lists may have changed since the running attempt began.
   bool is_outdated_ = false;

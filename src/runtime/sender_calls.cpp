@@ -499,13 +499,14 @@ Status SenderRuntime::set_credentials(Credentials credentials) {
                  fmt::format("credentials has the name '{}'; expected the sender's name '{}'",
                              credentials.name(), name)};
   }
-  return update_if_open([&](Instant now) {
+  const Status update_status = update_if_open([&](Instant now) {
     if (Status status = engine_.set_credentials(std::move(credentials)); !status) {
       return status;
     }
     core_.verify_peers(now, std::bind_front(&OpenSslEngine::verify_peer, &engine_));
     return Status();
   });
+  return update_status ? revocation_file_.store_lists() : update_status;
 }
 
 }  // namespace pullwire

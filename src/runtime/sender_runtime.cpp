@@ -112,6 +112,7 @@ Result<std::shared_ptr<SenderRuntime>> SenderRuntime::open(SenderOptions options
     return resources.error();
   }
   auto runtime = std::make_shared<SenderRuntime>(options, std::move(*resources));
+  runtime->revocation_file_.load_lists(runtime->logger_);
   if (options.uplinks.empty()) {
     options.uplinks.emplace_back();
   }
@@ -147,6 +148,7 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       audit_log_(std::move(resources.audit_log)),
       sender_name_(resources.config.sender_name),
       engine_(std::move(options.credentials), std::move(options.key_log)),
+      revocation_file_(options.outbox.value_or(Outbox()).directory, engine_),
       is_durable_(resources.outbox != nullptr),
       has_explicit_acknowledgement_(options.explicit_acknowledgement),
       outbox_(std::move(resources.outbox)),

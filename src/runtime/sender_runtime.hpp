@@ -15,6 +15,7 @@
 #include "runtime/name_resolver.hpp"
 #include "runtime/payload_pool.hpp"
 #include "runtime/pending_flush.hpp"
+#include "runtime/revocation_file.hpp"
 #include "runtime/send_batcher.hpp"
 #include "runtime/send_turns.hpp"
 #include "runtime/uplink_discovery.hpp"
@@ -179,6 +180,7 @@ class SenderRuntime : public ProcessBound {
   const std::string sender_name_;
   SystemRandom random_;
   OpenSslEngine engine_;
+  RevocationFile revocation_file_;
   TlsClientHandshakeFactory handshakes_{engine_, random_};
   PayloadPool payload_pool_;
   const bool is_durable_;

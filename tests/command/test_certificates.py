@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from command_case import COMMAND, TIMEOUT, CommandCase
+from command_case import COMMAND, TIMEOUT, CommandCase, wait_until
 
 
 class CertificateTest(CommandCase):
@@ -107,6 +107,35 @@ class CertificateTest(CommandCase):
         self.send_files("-")
         receiver.stop()
         self.assertIn("gw1", self.run_command("inspect", "inbox/.receipts").stdout)
+
+    def test_renewal_keeps_the_role_after_the_directory_was_moved(self) -> None:
+        self.run_command("cert", "issue", "--renew", "--role=sender", "gw1")
+        (self.directory / "pki/gw1").rename(self.directory / "deployed")
+        self.run_command("cert", "issue", "--renew", "gw1")
+        options = ["--credentials=pki/gw1", f"--listen={self.address}"]
+        self.assertIn("wrong role", self.run_command("doctor", *options, status=1).stdout)
+
+    def test_revocation_of_a_receiver_outlasts_a_restart_of_the_sender(self) -> None:
+        (self.directory / "source").mkdir()
+        sender = self.start_sender("--outbox=out", "--watch", "--remove", "source")
+        wait_until((self.directory / "out").exists)
+        self.run_command("cert", "revoke", "agg")
+        path = self.directory / "pki/gw1/revocation_list.pem"
+        shutil.copy(self.directory / "pki/revocation_list.pem", path)
+        obstacle = self.directory / "out/revocations.pem.new"
+        obstacle.mkdir()
+        result = self.run_command("reload", str(sender.child.pid), status=1)
+        self.assertIn("error: the credentials are in use, but", result.stderr)
+        obstacle.rmdir()
+        self.run_command("reload", str(sender.child.pid))
+        sender.kill()
+        path.unlink()
+        self.start_receiver("--directory=inbox")
+        arguments = ["send", *self.list_sender_options(), "-", "--outbox=out"]
+        self.assertIn("revoked", self.run_command(*arguments, status=1).stderr)
+        self.write_file("out/revocations.pem", bytes(100))
+        self.assertIn("damaged", self.run_command(*arguments).stderr)
+        self.assertNotIn("damaged", self.run_command(*arguments).stderr)
 
     def test_allow_is_case_sensitive(self) -> None:
         self.start_receiver("--directory=inbox", "--allow=GW1")

@@ -19,12 +19,13 @@ class FaultyStore final : public ReceiptStore {
       is_blocking_reads_.wait(true);
     }
     if (is_failing_) {
-      return Error{ErrorCode::storage, kErrorText};
+      return Error{error_code_, kErrorText};
     }
     return inner_->begin_transaction(kind);
   }
 
   void set_failing(bool is_failing) { is_failing_ = is_failing; }
+  void set_error_code(ErrorCode code) { error_code_ = code; }
   void set_blocking_reads(bool is_blocking) {
     is_blocking_reads_ = is_blocking;
     is_blocking_reads_.notify_all();
@@ -32,6 +33,7 @@ class FaultyStore final : public ReceiptStore {
 
  private:
   std::shared_ptr<ReceiptStore> inner_ = ReceiptStore::in_memory();
+  std::atomic<ErrorCode> error_code_ = ErrorCode::storage;
   std::atomic<bool> is_failing_ = false;
   std::atomic<bool> is_blocking_reads_ = false;
 };

@@ -25,6 +25,12 @@ class StoredRevocationTest : public testing::Test {
     ASSERT_THAT(receiver.close(kTestTimeout), IsOk());
   }
 
+  bool has_stored_list() {
+    const auto transaction = unwrap_result(store_->begin_transaction(TransactionKind::read));
+    const auto rows = unwrap_result(transaction->read_rows(std::vector<std::string>{"v"}));
+    return !rows.empty() && rows.front().value.find(list_) != std::string::npos;
+  }
+
   static void expect_revoked(EndpointPair& pair) {
     send_message(pair.connection, 0);
     wait_until([&] {
@@ -74,6 +80,32 @@ TEST_F(StoredRevocationTest, EndsAnOpenSessionOfAReceiverThatAdoptsIt) {
   store_->set_blocking_reads(false);
   EXPECT_EQ(wait_for_event(pair.sender, EventKind::disconnected).error.value().code,
             ErrorCode::authentication);
+}
+
+TEST_F(StoredRevocationTest, ReloadSucceedsOnlyOnceTheListIsStored) {
+  EndpointPair pair = open_pair("");
+  store_->set_failing(true);
+  const Status status = pair.receiver.set_credentials(make_credentials(list_));
+  store_->set_failing(false);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::store_unavailable);
+  expect_revoked(pair);
+  wait_until(
+      [&] { return static_cast<bool>(pair.receiver.set_credentials(make_credentials(list_))); });
+  EXPECT_TRUE(has_stored_list());
+}
+
+TEST_F(StoredRevocationTest, ReplacesADamagedRow) {
+  {
+    const auto transaction = unwrap_result(store_->begin_transaction(TransactionKind::write));
+    ASSERT_THAT(transaction->write_rows({{"v", 1, "damaged"}}), IsOk());
+    ASSERT_THAT(transaction->commit(), IsOk());
+  }
+  store_->set_error_code(ErrorCode::corrupt_storage);
+  store_->set_failing(true);
+  const EndpointPair pair = open_pair(list_);
+  store_->set_failing(false);
+  wait_until([&] { return has_stored_list(); });
 }
 
 TEST_F(StoredRevocationTest, IsLiftedByANewerList) {

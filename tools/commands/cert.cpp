@@ -135,10 +135,16 @@ RoleLimit parse_role(const std::string& text) {
   return std::nullopt;
 }
 
-RoleLimit read_role(const fs::path& path) {
-  const auto chain = get_value(parse_certificates(read_text_file(path), path.native()));
-  const bool is_sender = has_role(chain.front().get(), EndpointRole::sender);
-  if (is_sender == has_role(chain.front().get(), EndpointRole::receiver)) {
+/// Returns the role of the latest endpoint certificate in `record`, if it has one.
+RoleLimit read_role(const std::string& record, const std::string& name) {
+  if (record.find("BEGIN CERTIFICATE") == std::string::npos) {
+    return std::nullopt;
+  }
+  auto chain = get_value(parse_certificates(record, name));
+  std::erase_if(chain,
+                [](const auto& certificate) { return X509_check_ca(certificate.get()) != 0; });
+  const bool is_sender = !chain.empty() && has_role(chain.back().get(), EndpointRole::sender);
+  if (chain.empty() || is_sender == has_role(chain.back().get(), EndpointRole::receiver)) {
     return std::nullopt;
   }
   return is_sender ? EndpointRole::sender : EndpointRole::receiver;
@@ -183,7 +189,9 @@ class IssueCommand final : public CertCommand {
     bool has_unlimited_certificate = false;
     for (const std::string& name : names_) {
       const fs::path previous = directory_ / name / kCredentialNames.certificate;
-      const RoleLimit role = role_ ? *role_ : exists(previous) ? read_role(previous) : std::nullopt;
+      const RoleLimit role =
+          role_ ? *role_
+                : read_role(exists(previous) ? read_text_file(previous) : read_record(name), name);
       has_unlimited_certificate |= !role_ && !role;
       issue_credentials(authority, name, role, output);
     }

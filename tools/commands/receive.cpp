@@ -187,9 +187,9 @@ class ReceiveCommand final : public Command {
       if (const auto tokens = take_reload_request()) {
         const auto apply = [&](Command& command) {
           auto& next = dynamic_cast<ReceiveCommand&>(command);
-          apply_settings(next, receiver);
+          Status status = apply_settings(next, receiver);
           dispatcher.release_queues();
-          return std::vector<std::string>();
+          return status;
         };
         reload_command(*this,
                        {"allow", "link_rate", "memory_budget", "overwrite", "accept_lost_receipts",
@@ -239,7 +239,7 @@ class ReceiveCommand final : public Command {
   }
 
   /// Changes nothing if it throws.
-  void apply_settings(ReceiveCommand& next, Receiver& receiver) {
+  Status apply_settings(ReceiveCommand& next, Receiver& receiver) {
     next.check_options();
     const std::uint64_t link_rate = next.settings_.receiver.link_rate;
     check_status(
@@ -248,7 +248,7 @@ class ReceiveCommand final : public Command {
                                        .max_message_size = endpoint_.max_message_size}));
     const Credentials credentials = next.endpoint_.load_credentials();
     // The last step that can fail. A setting that is undone would have had its effect meanwhile.
-    check_status(receiver.set_credentials(credentials));
+    Status status = check_credentials_applied(receiver.set_credentials(credentials));
     credentials_ = credentials;
     settings_.allowed_patterns = next.settings_.allowed_patterns;
     for (const std::string& name : settings_.allow_list->set_patterns(settings_.allowed_patterns)) {
@@ -264,6 +264,7 @@ class ReceiveCommand final : public Command {
     accepts_lost_receipts_ = next.accepts_lost_receipts_;
     partial_timeout_ = next.partial_timeout_.load();
     drain_timeout_ = next.drain_timeout_;
+    return status;
   }
 
   std::vector<std::string> program_;

@@ -86,8 +86,7 @@ class SendCommand final : public Command {
         keys.emplace_back("paths");
       }
       const auto apply = [&](Command& next) {
-        apply_settings(dynamic_cast<SendCommand&>(next), sender);
-        return std::vector<std::string>();
+        return apply_settings(dynamic_cast<SendCommand&>(next), sender);
       };
       reload_command(*this, keys, apply, tokens, output);
     });
@@ -116,15 +115,16 @@ class SendCommand final : public Command {
     }
   }
 
-  void apply_settings(const SendCommand& next, Sender& sender) {
+  Status apply_settings(const SendCommand& next, Sender& sender) {
     if (settings_.is_watching) {
       next.check_paths();
     }
     const Credentials credentials = next.settings_.endpoint.load_credentials();
     const std::vector<Uplink> previous_uplinks = settings_.sender.uplinks;
+    Status status;
     try {
       set_uplinks(list_uplinks(next.settings_.sender), sender);
-      check_status(sender.set_credentials(credentials));
+      status = check_credentials_applied(sender.set_credentials(credentials));
     } catch (const std::runtime_error&) {
       set_uplinks(previous_uplinks, sender);
       throw;
@@ -134,6 +134,7 @@ class SendCommand final : public Command {
     if (settings_.is_watching && next.settings_.is_watching) {
       settings_.paths = next.settings_.paths;
     }
+    return status;
   }
 
   void set_uplinks(const std::vector<Uplink>& uplinks, Sender& sender) {

@@ -64,18 +64,28 @@ std::vector<std::string> list_unapplied_keys(Command& running, Command& next,
 
 }  // namespace
 
+Status check_credentials_applied(const Status& status) {
+  if (!status && status.error().code != ErrorCode::store_unavailable) {
+    throw_error(status.error());
+  }
+  return status;
+}
+
 void reload_command(Command& command, const std::vector<std::string_view>& reloadable_keys,
-                    const std::function<std::vector<std::string>(Command&)>& apply_settings,
+                    const std::function<Status(Command&)>& apply_settings,
                     const std::vector<int>& tokens, const Output& output) {
   std::string error_text;
   try {
     const std::unique_ptr<Command> next = command.parse_again();
-    std::vector<std::string> keys = list_unapplied_keys(command, *next, reloadable_keys);
-    std::ranges::move(apply_settings(*next), std::back_inserter(keys));
-    output.print_result({{"event", "reloaded"}, {"needs_restart", keys}},
-                        "reloaded the configuration and the credentials");
+    const std::vector<std::string> keys = list_unapplied_keys(command, *next, reloadable_keys);
+    if (const Status status = apply_settings(*next)) {
+      output.print_result({{"event", "reloaded"}, {"needs_restart", keys}},
+                          "reloaded the configuration and the credentials");
+    } else {
+      error_text = status.error().message + (keys.empty() ? "" : "; ");
+    }
     if (!keys.empty()) {
-      error_text = fmt::format("only a restart applies the change of {}", fmt::join(keys, ", "));
+      error_text += fmt::format("only a restart applies the change of {}", fmt::join(keys, ", "));
     }
   } catch (const std::runtime_error& error) {
     error_text = fmt::format("keeping the previous credentials and settings: {}", error.what());

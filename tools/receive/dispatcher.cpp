@@ -129,6 +129,10 @@ void Dispatcher::run_worker() {
 }
 
 bool Dispatcher::run_batch(const std::string& sender_name, std::deque<Message>& messages) {
+  // A reload releases the queues only after its revocation list is stored.
+  if (messages.front().is_revoked()) {
+    return false;
+  }
   try {
     take_batch(context_, messages);
     return true;
