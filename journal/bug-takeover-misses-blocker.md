@@ -9,6 +9,6 @@
 **Fix.** The waiter is found in `pg_locks`. If the role may not terminate the holder, the user who logged in tries. A
 start in the future counts as an unknown age, for which the attach's own wait decides.
 
-**Tests.** `PostgresStore.TakeoverEndsAPausedOwnerAfterSetRole`. The clock step has no test here.
+**Tests.** `PostgresStore.TakeoverEndsAPausedOwnerAfterSetRole` and `TakeoverEndsAPausedOwnerAfterTheClockWasSetBack`.
 
 **Cost and limits.** None.

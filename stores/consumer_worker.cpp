@@ -5,7 +5,7 @@
 #include <thread>
 #include <utility>
 
-#include "sql_transaction.hpp"
+#include "serializable_transaction.hpp"
 
 namespace pullwire::sql {
 namespace {
@@ -41,11 +41,12 @@ std::int64_t get_lock_timeout_ms(const Message& message) {
 }
 
 /// Tells the store which rows a worker has locked, and ends abandoned transactions that block it.
-class WorkerTransaction final : public RowTransaction {
+class WorkerTransaction final : public SerializableTransaction {
  public:
   WorkerTransaction(ConsumerStore& store, const ConsumerWorker& worker, Connection& connection,
-                    std::int64_t process_id)
-      : RowTransaction(store.get_database().dialect, connection, {}),
+                    std::int64_t process_id, bool is_serializable)
+      : SerializableTransaction(store.get_database().dialect, connection,
+                                is_serializable ? &store : nullptr),
         store_(store),
         worker_(worker),
         process_id_(process_id) {
@@ -59,11 +60,11 @@ class WorkerTransaction final : public RowTransaction {
 
   Status lock_rows(std::span<const std::string> keys) override {
     store_.get_activity().set_worker_keys(&worker_, keys);
-    return RowTransaction::lock_rows(keys);
+    return SerializableTransaction::lock_rows(keys);
   }
 
   Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) override {
-    auto rows = RowTransaction::read_rows(keys);
+    auto rows = SerializableTransaction::read_rows(keys);
     has_locks_ = true;
     return rows;
   }
@@ -287,6 +288,13 @@ Status ConsumerWorker::open_connection() {
     if (!opened) {
       return opened.error();
     }
+    if (const char* query = database_.dialect.serializable.check_level) {
+      const auto rows = opened->connection->run_statement({query});
+      if (!rows) {
+        return rows.error();
+      }
+      is_serializable_ = !rows->empty();
+    }
     connection_ = std::move(opened->connection);
     process_id_ = opened->process_id;
   }
@@ -407,7 +415,7 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
   for (const PendingMessage* pending : batch) {
     receipts.push_back(pending->receipt);
   }
-  WorkerTransaction rows(store_, *this, *connection_, process_id_);
+  WorkerTransaction rows(store_, *this, *connection_, process_id_, is_serializable_);
   const auto claims = pullwire::claim_receipts(rows, receipts);
   if (!claims) {
     return claims.error();

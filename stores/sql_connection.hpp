@@ -43,6 +43,16 @@ class Connection {
   }
 };
 
+/// For SerializableTransaction. All are null if the database has no predicate locks.
+struct SerializableStatements {
+  /// Returns a row if the session's transactions are SERIALIZABLE.
+  const char* check_level;
+  const char* read_incarnation;
+  /// These two take a batch of key, version and value, and fail if a row has an unexpected version.
+  const char* lock_rows;
+  const char* update_rows;
+};
+
 /// The statements that differ between databases.
 struct Dialect {
   /// Begins a transaction in which each statement sees everything committed before it.
@@ -107,6 +117,7 @@ struct Dialect {
   const char* assume_login_role;
   /// Returns the value of `ReceiptTransaction::read_lineage`. May be null.
   const char* read_lineage;
+  SerializableStatements serializable;
 };
 
 enum class ConnectionPurpose : std::uint8_t {

@@ -11,6 +11,7 @@
 #include <fstream>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <thread>
 #include <utility>
@@ -104,23 +105,42 @@ Error make_fork_error(const std::string& path) {
               "it in this one; fork before opening it, or use exec or spawn"};
 }
 
+/// Returns the numbers of this process's descriptors for `path`, or nothing without /proc.
+std::optional<std::vector<std::string>> list_descriptors(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::directory_iterator entries("/proc/self/fd", error);
+  if (error) {
+    return std::nullopt;
+  }
+  std::vector<std::string> descriptors;
+  for (const auto& entry : entries) {
+    if (std::filesystem::equivalent(entry.path(), path, error)) {
+      descriptors.push_back(entry.path().filename());
+    }
+  }
+  return descriptors;
+}
+
 /// A child inherits SQLite's record of the parent's locks without the locks, and then takes none.
 /// Opening the file to ask with F_GETLK would release this process's locks on it.
 bool lacks_file_lock(const std::string& path) {
-  std::error_code error;
-  bool is_open = false;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
-    if (std::filesystem::equivalent(entry.path(), path, error)) {
-      is_open = true;
-      std::ifstream information("/proc/self/fdinfo" / entry.path().filename());
-      for (std::string line; std::getline(information, line);) {
-        if (line.starts_with("lock:")) {
-          return false;
-        }
+  const auto descriptors = list_descriptors(path).value_or(std::vector<std::string>());
+  for (const std::string& descriptor : descriptors) {
+    std::ifstream information("/proc/self/fdinfo/" + descriptor);
+    for (std::string line; std::getline(information, line);) {
+      if (line.starts_with("lock:")) {
+        return false;
       }
     }
   }
-  return is_open;
+  return !descriptors.empty();
+}
+
+/// All connections of a process share one WAL index. While the application's keeps a deleted one
+/// open, a new connection uses it too, and so shares no lock with other processes.
+bool has_wal_index_moved(const std::string& path) {
+  const auto descriptors = list_descriptors(path + "-shm");
+  return descriptors && descriptors->empty();
 }
 
 WalOwner read_wal_owner(const std::string& wal_path) {
@@ -219,7 +239,7 @@ Result<std::shared_ptr<DatabaseFiles>> DatabaseFiles::register_connection(sqlite
     return files;
   }
   auto files = std::make_shared<DatabaseFiles>(path);
-  if (files->wal_id_ == 0 || has_database_moved(database)) {
+  if (files->wal_id_ == 0 || has_database_moved(database) || has_wal_index_moved(path)) {
     return make_replacement_error(database);
   }
   // Without the attribute, as on a file system that has none, any WAL is accepted.
@@ -239,7 +259,7 @@ Status DatabaseFiles::prepare_borrowed_commit(sqlite3* database) {
   }
   const auto files = find_open_files(path);
   if (!files) {
-    return rewrite_wal(database);
+    return has_wal_index_moved(path) ? make_replacement_error(database) : rewrite_wal(database);
   }
   const Status status = check_before_use(database);
   return status ? files->make_wal_durable(database) : status;

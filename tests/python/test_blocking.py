@@ -2,6 +2,8 @@
 
 import array
 import ast
+import contextlib
+import ctypes
 import gc
 import threading
 import time
@@ -107,6 +109,34 @@ class ConnectedTest(EndpointCase):
         self.assertRaises(ValueError, self.receiver.receive, float("nan"))
         self.assertRaises(pullwire.Timeout, self.sender.close, 0)
         self.assertRaises(pullwire.Closed, self.connection.send, b"x")
+
+    def test_a_waiting_send_keeps_its_turn_while_another_thread_holds_the_gil(self) -> None:
+        def send_large_message(connection: pullwire.Connection) -> None:
+            with contextlib.suppress(pullwire.Closed):
+                connection.send(bytes(4 * 2**20))
+
+        def try_overtake(connection: pullwire.Connection) -> bool:
+            ctypes.PyDLL(None).usleep(100_000)
+            with contextlib.suppress(pullwire.Timeout):
+                return bool(connection.send(b"x", timeout=0))
+            return False
+
+        # On a busy host, the scheduler can cost the sending thread its turn too.
+        def is_turn_kept() -> bool:
+            sender = self.open_sender()
+            connection = sender.connect(
+                "agg", [self.address.split(":")[0] + ":7599"], send_buffer=4 * 2**20
+            )
+            connection.send(b"x")
+            thread = threading.Thread(target=send_large_message, args=[connection])
+            thread.start()
+            thread.join(0.2)
+            was_overtaken = any(try_overtake(connection) for _ in range(5))
+            self.close_endpoint(sender)
+            thread.join()
+            return not was_overtaken
+
+        wait_until(is_turn_kept)
 
     def test_waiting_releases_the_gil_and_ends_at_close(self) -> None:
         payloads = []

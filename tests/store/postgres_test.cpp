@@ -99,6 +99,18 @@ TEST_F(PostgresStore, SnapshotIsolationHidesNeitherACommitNorATakeover) {
   }
 }
 
+// These functions hide the built-in ones, so new sessions see a clock that was set back.
+TEST_F(PostgresStore, TakeoverEndsAPausedOwnerAfterTheClockWasSetBack) {
+  const ConnectionHandle paused = pause_in_claim(connection_);
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE FUNCTION now() RETURNS timestamptz RETURN pg_catalog.now() - interval '1 h';
+    CREATE FUNCTION clock_timestamp() RETURNS timestamptz
+      RETURN pg_catalog.clock_timestamp() - interval '1 h';
+    ALTER ROLE test SET search_path = public, pg_catalog)"));
+  open_store(connection_string_);
+  EXPECT_THAT(connection_.try_attach(*store_), IsOk());
+}
+
 TEST_F(PostgresStore, TakeoverEndsAllTransactionsOfAPausedOwnerAtOnce) {
   std::vector<TestConnection> connections(8);
   std::vector<ConnectionHandle> paused;

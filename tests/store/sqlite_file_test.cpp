@@ -169,6 +169,19 @@ TEST_F(SqliteFiles, AClaimIntoADeletedWalFails) {
   EXPECT_THAT(claim_receipt(client), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
 }
 
+TEST_F(SqliteFiles, NothingCommitsWhileTheApplicationKeepsADeletedWalIndexOpen) {
+  DatabaseHandle client = open_client(path_, "SELECT * FROM pullwire_rows");
+  const auto is_refused = fails_with(ErrorCode::storage, "deleted, moved or replaced");
+  std::filesystem::remove(path_ + "-shm");
+  EXPECT_THAT(write_receipt(), is_refused);
+  EXPECT_THAT(write_receipt(), is_refused);
+  std::ofstream(path_ + "-shm") << "of another process";
+  EXPECT_THAT(write_receipt(), is_refused);
+  EXPECT_THAT(claim_receipt(open_client(path_, "BEGIN IMMEDIATE")), is_refused);
+  client.reset();
+  EXPECT_THAT(write_receipt(), IsOk());
+}
+
 TEST_F(SqliteFiles, TheWalOfAReplacedFileIsRefusedUnlessItIsCopiedToo) {
   if (::setxattr(path_.c_str(), "user.test", "", 0, 0) != 0) {
     GTEST_SKIP() << "the temporary directory's file system has no extended attributes";

@@ -1,4 +1,8 @@
 // Sender, Connection and Completion.
+#include <atomic>
+#include <csignal>
+#include <future>
+
 #include "pollable_flag.hpp"
 #include "runtime/pending_flush.hpp"
 #include "support.hpp"
@@ -113,6 +117,39 @@ py::object record_acceptance(py::list& accepted, const MessageId& id) {
   return convert_id(id);
 }
 
+/// A signal may wait for one interval of the calling thread and one of the sending thread.
+constexpr Duration kSendInterval = kSignalInterval / 2;
+
+/// Repeats `try_interval` until it has a result or a signal handler raises. Another thread does so,
+/// because one that waits for the GIL between two calls loses its turn for the send buffer.
+py::object continue_send(py::list& accepted,
+                         const std::function<std::optional<Result<MessageId>>()>& try_interval) {
+  std::atomic<bool> is_interrupted = false;
+  auto future = std::async(std::launch::async, [&] {
+    sigset_t signals{};
+    sigfillset(&signals);
+    pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+    std::optional<Result<MessageId>> id;
+    while (!id && !is_interrupted) {
+      id = try_interval();
+    }
+    return id;
+  });
+  try {
+    while (call_without_gil([&] { return future.wait_for(kSendInterval); }) !=
+           std::future_status::ready) {
+      check_signals();
+    }
+  } catch (const py::error_already_set&) {
+    is_interrupted = true;
+    if (const auto id = call_without_gil([&] { return future.get(); }); id && *id) {
+      record_acceptance(accepted, **id);
+    }
+    throw;
+  }
+  return record_acceptance(accepted, get_value(future.get().value()));
+}
+
 /// `Target` is Connection or Group. Only the latter takes a `key`.
 template <typename Target, typename... Key>
 py::object send_payload(Target& target, py::list& accepted, const py::buffer& payload,
@@ -124,16 +161,17 @@ py::object send_payload(Target& target, py::list& accepted, const py::buffer& pa
   const auto start = std::chrono::steady_clock::now();
   const auto get_remaining = [&] { return limit - (std::chrono::steady_clock::now() - start); };
   // Only the wait for space is split into intervals: a timeout of the sync withdraws the message.
-  return record_acceptance(accepted, get_value(wait_interruptibly(
-                                         timeout,
-                                         [&](Duration interval) {
-                                           options.sync_timeout = get_remaining();
-                                           return target.send(view.get_bytes(), options, interval);
-                                         },
-                                         [&](const Result<MessageId>& id) {
-                                           return id || id.error().code != ErrorCode::timeout ||
-                                                  get_remaining() <= Duration();
-                                         })));
+  const auto try_interval = [&]() -> std::optional<Result<MessageId>> {
+    const Duration remaining = get_remaining();
+    options.sync_timeout = remaining;
+    auto id =
+        target.send(view.get_bytes(), options, std::clamp(remaining, Duration(), kSendInterval));
+    const bool is_final =
+        id || id.error().code != ErrorCode::timeout || get_remaining() <= Duration();
+    return is_final ? std::optional(std::move(id)) : std::nullopt;
+  };
+  auto id = call_without_gil(try_interval);
+  return id ? record_acceptance(accepted, get_value(*id)) : continue_send(accepted, try_interval);
 }
 
 template <typename Target, typename... Key>

@@ -1,0 +1,59 @@
+// A PostgreSQL consumer whose transactions are SERIALIZABLE.
+#include "tests/store/consumer_fixture.hpp"
+
+namespace pullwire {
+namespace {
+
+struct SerializableBackend : PostgresBackend {
+  Result<Consumer> open_consumer(ConsumerOptions options) const {
+    return postgres::open_consumer(
+        {server.get_connection_string() + " options=--default_transaction_isolation=serializable"},
+        std::move(options));
+  }
+};
+
+using SerializableConsumer = ConsumerTest<SerializableBackend>;
+
+TEST_F(SerializableConsumer, TheReceiptsOfDifferentSendersDoNotConflict) {
+  const auto apply = [this](sql::Transaction& transaction, Messages messages) {
+    const Message& message = *messages.front();
+    if (message.sender_name() == kSenderName && message.delivery_count() == 1) {
+      is_blocked_ = true;
+      wait_until([this] { return !is_blocked_; });
+    }
+    transaction.execute("INSERT INTO ledger (tag) VALUES ($1)", message.tag());
+    transaction.set_reply(message, "reference");
+    return Status();
+  };
+  open_consumer({.apply = apply});
+  Consumer other_consumer = require_value(backend_.open_consumer(
+      {.receiver = {.credentials = issue_credentials(kReceiverName), .listen = {"127.0.0.1:0"}},
+       .apply = apply}));
+  Sender other = open_sender({.credentials = issue_credentials("other.test")});
+  Connection connection = connect_sender(other, other_consumer.get_receiver().get_addresses());
+  send_message(connection_, 1);
+  wait_until([this] { return is_blocked_.load(); });
+  send_message(connection, 2);
+  expect_delivered(other, 1);
+  is_blocked_ = false;
+  EXPECT_EQ(collect_completions(sender_, 1).front().reply(), "reference");
+  EXPECT_EQ(failure_count_, 0);
+  EXPECT_EQ(query_value("SELECT sum(tag) FROM ledger"), "3");
+}
+
+TEST_F(SerializableConsumer, AClaimLocksTheOwnershipAndChecksTheVersionOfItsReceipt) {
+  queue_batch({.apply = insert_messages}, {});
+  EXPECT_EQ(query_value(R"(SELECT count(*) - (SELECT count(*) FROM (
+                             SELECT FROM pullwire_rows FOR NO KEY UPDATE SKIP LOCKED) AS unlocked)
+                           FROM pullwire_rows)"),
+            "1");
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    UPDATE pullwire_rows SET version = -version
+    WHERE key IN (SELECT key FROM pullwire_rows FOR NO KEY UPDATE SKIP LOCKED))"));
+  is_blocked_ = false;
+  wait_until([&] { return log_.contains("has another version"); });
+  EXPECT_EQ(query_value("SELECT count(*) - count(DISTINCT key) FROM pullwire_rows"), "0");
+}
+
+}  // namespace
+}  // namespace pullwire
