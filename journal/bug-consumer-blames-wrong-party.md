@@ -20,3 +20,17 @@ a failed allocation must count, since a payload can declare any size.
 
 **Cost and limits.** A message for which no partition will ever exist is retried until it is cancelled or `apply`
 rejects it.
+
+## Errors that the lists lacked
+
+**Found by** independent testers (models) of that fix and of the clients.
+
+**Symptom.** A value that failed an FTS5 `MATCH` with "no such column", `to_tsquery`, or a trigger with its own SQLSTATE was retried
+without limit.
+
+**Fix.** In SQLite no message text is read. A wrong schema fails a compilation, of the statement or of a query that a virtual table
+prepares while it runs; the authorizer and the trace hook show that. Any other `SQLITE_ERROR` of a query or a write counts, if it has a
+reason. In PostgreSQL the list now has the classes that do not count, so an application's own class does, as do the errors of the
+parsers of `tsquery` and similar types.
+
+**Tests.** `OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit` for both databases, `test_sqlite_match_value_never_rejected`.

@@ -6,10 +6,12 @@
 
 **Cause.** They inherited the caller's mask.
 
-**Fix.** They start with all signals blocked, like the library's other threads. Callbacks run with the mask of the
-thread that opened the consumer: with all signals blocked there too, SIGTERM could not end a process that `apply` had
-started.
+**Fix.** They block all signals, like the library's other threads; a callback gets only those of its own faults. The child of a
+`fork` in a callback gets the mask of the thread that opened the consumer. For a while the callbacks themselves had that mask, so
+that SIGTERM could end their children, but an independent tester (a model) showed that a busy consumer was then killed as before.
 
-**Tests.** `SqliteVerdict.ItsThreadsBlockSignalsExceptInCallbacks`.
+**Tests.** `SqliteVerdict.ItsThreadsBlockSignalsAndTheChildOfAForkDoesNot`, `test_busy_consumer_takes_signals`.
 
-**Cost and limits.** A signal that was not blocked before the open can still reach a thread during a callback.
+**Cost and limits.** A child of `posix_spawn` or `vfork` inherits the blocked signals unless its caller sets a mask. Those calls run
+no fork handler and copy the thread's mask, so no library can block a signal for the thread and not for the child. The promise about
+the library's threads won.

@@ -12,3 +12,6 @@ the commit, for deferred triggers.
 **Tests.** `ConsumerProgress.AReplyCommitsAfterApplyHasChangedItsRoleAndSearchPath`.
 
 **Cost and limits.** Two more statements in a batch with replies.
+
+**A regression,** found by an independent tester (a model) of the clients: the defaults lack a `search_path` that a pooler sets for the
+session. The values at the start of the transaction now apply. Test: `AReplyCommitsWithASearchPathThatWasSetForTheSession`.

@@ -16,3 +16,7 @@ transaction has ended.
 
 **Cost and limits.** Up to three more statements for each batch, in the existing round trips. It guards against
 mistakes: `apply` can still replace the hook, or begin a transaction `READ WRITE`.
+
+**A regression,** found by an independent tester (a model) of the clients: a pooler that resets no settings gave the read-only
+session to other clients. It is now read-only only from an early rollback until the worker's own. That costs three more statements in
+the first round trip of a batch. Test: `AWorkersSessionIsWritableBetweenItsTransactions`.

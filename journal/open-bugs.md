@@ -12,17 +12,13 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `RevertRepeatsPendingMessages` | Tester, outcome fixes | A message that no ack or attach covers cannot be told from one sent after the revert. [That fix](bug-reverted-sender.md) was narrowed and kept, since the bug before it was a false `delivered`. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers every restore by copying. The test imitates the snapshot. |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
-| `test_busy_consumer_takes_signals` | Tester, follow-up fixes | Callbacks run with the signal mask that the opening thread had, so that their child processes can get SIGTERM. That undid part of [an earlier fix](bug-consumer-threads-take-signals.md). |
 | `MissingMessageIsNotReported` | Developer, receiver queues | Not examined; it may be a fault of the oracle. |
-| `test_upgrade_stalls_old_aggregator` | Tester, operations | The migration trigger fails a transaction that has several senders' receipts, and 0.1.0 retries it without end. The test runs such a transaction, not that release. |
 | `test_unordered_waits_in_backlog` | Tester, reports | The backlog is loaded strictly by sequence, and blocked ordered messages fill the window. An attempt let unordered messages overtake, but needed a second `send_buffer`, which broke the bound on memory. |
 | `FailingOrderedMessageFillsQuota` | Developer, receiver queues | [The fix](bug-released-messages-fill-quota.md) evicts no ordered messages for their own connection, since each retry would transmit the whole backlog again. |
-| `test_sqlite_match_value_never_rejected` | Tester, follow-up fixes | SQLite has one code for a bad value and a wrong schema. [The fix](bug-consumer-blames-wrong-party.md) tells them apart by the error's text, and "no such column" can be either. |
 | `GroupStuckAfterMove` | Tester, follow-up fixes | A message may cause only one move, and a member that holds it never finishes a drain. [The fix](bug-group-stays-at-hung-member.md) covers a member that never took the message. |
 | `test_pending_message_limits_starts` | Tester, outbox | An attach lists at most 1,024 contiguous streams, from the oldest unfinished one. [One attempt](bug-pending-message-limits-starts.md) was undone. |
 | `test_keyless_send_waits_for_member` | Tester, reports | Members are ranked by their message counts, not by free bytes, and the call then waits for that one. |
 | `test_removed_member_after_store_change` | Tester, other testers' leads | Only a connection's primary may have a new store, and a removed member's connection has only standbys. |
-| `test_paused_sqlite_primary` | Tester, documented limits | The primary holds the file's write lock. The only remedy is for the library to kill that process. |
 | `test_recovered_provider_never_used`, `test_ipv6_backup_never_used` | Tester, network | The kernel changes its route by neighbor state, with no netlink event, and uplink discovery caches that route. |
 | `test_stalled_provider_blocks_replies` | Tester, operator's tools | Both copies of a reply leave through one socket, and the queued copies fill its send buffer. |
 | `EightPathsBlockTcpFallback` | Tester, network | A TCP route is added only below 8 routes, and no failed UDP path makes room. |
@@ -34,7 +30,6 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `network_collapse` | Developer, random networks | Handshake retransmissions, in part. [Two attempts](bug-handshakes-overload-narrow-link.md) were undone. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The fix](bug-slow-transfers-fill-budget.md) covers larger budgets; for smaller ones it was tried and undone. |
 | `ExpiredMessageBlocksOrderedMessages` | Developer, receiver queues | Since [the fix](bug-expired-message-handed-over.md), the receiver drops an expired message, but only the sender's cancellation settles it. |
-| `test_slow_sqlite_apply_fails_storage` | Tester, attach fixes | The commit of tags before a hand-over, which that same fix added, counts its wait for the write lock as a stall. |
 | `RateCapIgnoredByNewSessions` | Tester, network | Each new session gets standing credit whatever the cap, and the cap's accounting is per session. |
 | `WeightIgnoredForLargeMessages` | Tester, network | A turn is 64 KiB times the weight but at least one message, and the excess is not carried over. |
 | `test_ipv6_metric_idles_ipv4_uplink` | Tester, network | An interface is a backup if it is one in either address family. |

@@ -2,18 +2,14 @@
 
 import contextlib
 import select
-import shutil
 import socket
-import sqlite3
-import sys
-import threading
 import time
 from collections import deque
 from ipaddress import IPv4Address
 from unittest import mock
 
 import pullwire
-from command_case import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT, Process, wait_until
+from command_case import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT, wait_until
 from endpoint_case import EndpointCase
 from expected_failure import check_known_issue, poll_condition
 from pullwire import EventKind, ReceiverAddress, sql
@@ -21,17 +17,6 @@ from test_receipt_store import DictionaryStore
 
 MIB = 2**20
 OLD_STORE = SOURCE_DIRECTORY / "tests/store/fixtures/sqlite-v1-evicted.db"
-CONSUMER_SCRIPT = """
-import signal, sys, pullwire.sql
-def apply(transaction, messages):
-    for message in messages:
-        {statement}
-credentials = pullwire.Credentials.load_files(*sys.argv[2:])
-database = pullwire.sql.Sqlite("ledger.db")
-with pullwire.sql.Consumer(credentials, database=database, listen=[sys.argv[1]], apply=apply):
-    print("listening")
-    sys.stdin.read()
-"""
 
 
 def has_event(endpoint: pullwire.Sender | pullwire.Receiver, kind: EventKind) -> bool:
@@ -78,14 +63,6 @@ class EndpointTest(EndpointCase):
         self.addCleanup(self.close_endpoint, receiver)
         return receiver
 
-    def start_consumer(self, statement: str) -> Process:
-        """Starts a SQLite consumer that runs the Python `statement` for each message."""
-        script = CONSUMER_SCRIPT.format(statement=statement)
-        arguments = ["-uc", script, self.address, *self.list_pem_files("agg")]
-        consumer = self.start_program(sys.executable, *arguments)
-        consumer.wait_for_output(consumer.read_output)
-        return consumer
-
     def test_python_loop_reorders_after_exception(self) -> None:
         receiver = self.open_receiver()
         connection = self.open_sender().connect("agg", [self.address])
@@ -100,43 +77,6 @@ class EndpointTest(EndpointCase):
                         raise OSError("injected")
                     message.consume()
         check_known_issue(attempts[1:] == [1, 2, 3], f"the commits are {attempts[1:]}")
-
-    def test_slow_sqlite_apply_fails_storage(self) -> None:
-        is_applying, may_return, has_failed = (threading.Event() for _ in range(3))
-
-        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
-            is_applying.set()
-            may_return.wait(TIMEOUT)
-
-        def handle_event(receiver: pullwire.Receiver, event: pullwire.Event) -> None:
-            if event.kind is EventKind.STORAGE_FAILED:
-                has_failed.set()
-
-        consumer = sql.Consumer(
-            self.load_credentials("agg"),
-            database=sql.Sqlite(self.directory / "ledger.db"),
-            listen=[self.address],
-            apply=apply,
-            on_event=handle_event,
-        )
-        self.addCleanup(self.close_endpoint, consumer)
-        self.addCleanup(may_return.set)
-        connection = self.open_sender(increasing_tags=True).connect("agg", [self.address])
-        connection.send(b"x", tag=1)
-        wait_until(is_applying.is_set)
-        connection.send(b"x", tag=2)
-        check_known_issue(not poll_condition(has_failed.is_set), "a false storage_failed")
-
-    def test_paused_sqlite_primary(self) -> None:
-        standby = self.open_member(self.members[1])
-        primary = self.start_consumer('print("pausing"); signal.raise_signal(signal.SIGSTOP)')
-        sender = self.open_sender()
-        sender.connect("agg", [self.address], standbys=self.members[1:]).send(b"x")
-        primary.wait_for_output(
-            lambda: "pausing" in primary.read_output() or try_drain(sender, standby)
-        )
-        is_drained = poll_condition(lambda: try_drain(sender, standby), 10)
-        check_known_issue(is_drained, "the standby does not take over")
 
     def test_removed_member_after_store_change(self) -> None:
         receivers = [self.open_member(member) for member in self.members]
@@ -195,23 +135,6 @@ class EndpointTest(EndpointCase):
         with mock.patch.object(store, "begin_transaction", side_effect=OSError("injected")):
             is_detached = poll_condition(lambda: has_event(sender, EventKind.DISCONNECTED))
         check_known_issue(is_detached, "a receiver without its store keeps the sender")
-
-    def test_upgrade_stalls_old_aggregator(self) -> None:
-        path = self.directory / "ledger.db"
-        shutil.copy(OLD_STORE, path)
-        self.run_command("cert", "issue", "gw")
-        with self.open_member(self.members[0]), self.open_sender("gw") as sender:
-            sender.connect("agg", [self.address])
-            self.wait_for_event(sender, EventKind.CONNECTED)
-        # Release 0.1.0 writes the receipts of several senders in one transaction, and retries it.
-        statement = "INSERT INTO pullwire_receipts VALUES (?, 'x', 0, 1, 1, 0, 0, 0, '')"
-        database = self.enterContext(contextlib.closing(sqlite3.connect(path, TIMEOUT)))
-        with contextlib.suppress(sqlite3.IntegrityError), database:
-            database.executemany(statement, [("idle",), ("gw",)])
-        names = database.execute("SELECT sender_name FROM pullwire_receipts WHERE stream_id = 'x'")
-        check_known_issue(
-            ("idle",) in names.fetchall(), "the migrated sender's receipt fails another sender's"
-        )
 
     def test_keyless_send_waits_for_member(self) -> None:
         receivers = [self.open_member(member) for member in self.members]

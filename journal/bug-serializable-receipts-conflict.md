@@ -1,0 +1,18 @@
+# Serializable consumers conflicted on their own receipts
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** With a default isolation level of SERIALIZABLE, an `apply` of 300 ms that only inserted rows failed at
+every retry while another worker committed.
+
+**Cause.** Since [workers use that level](bug-consumer-lowers-isolation.md), each lookup of a receipt took a predicate
+lock on an index page that other workers then wrote to.
+
+**Fix.** At that level a worker reads the receipts through another connection. It locks and updates them by version with
+`ON CONFLICT`, which takes no predicate lock. Lookups by tuple id were rejected, since three tuple locks become a page
+lock, and an exclusive retry because a paused worker would then block all others.
+
+**Tests.** `SerializableConsumer`.
+
+**Cost and limits.** Two more round trips for each batch, only at that level. Deleting a page of replies still takes a
+predicate lock, and so does `claim_receipts` in the application's own serializable transaction.
