@@ -1,8 +1,9 @@
 """SIGHUP, `pullwire reload` and the systemd units."""
 
 import signal
+from pathlib import Path
 
-from command_case import SOURCE_DIRECTORY, CommandCase, Process, wait_until
+from command_case import COMMAND, SOURCE_DIRECTORY, CommandCase, Process, wait_until
 
 
 class ReloadTest(CommandCase):
@@ -85,3 +86,16 @@ class ReloadTest(CommandCase):
         self.assertRegex(
             self.run_command("--version").stdout, r"^pullwire \S+ \(wire version \d+\)"
         )
+
+
+class SimultaneousReloadTest(CommandCase):
+    def test_simultaneous_reloads_are_each_answered(self) -> None:
+        receiver = self.start_receiver("--directory=inbox").child
+        receiver.send_signal(signal.SIGSTOP)
+        arguments = [COMMAND, "reload", "--timeout=50s", str(receiver.pid)]
+        reloads = [self.start_program(*arguments) for _ in range(3)]
+        # Each sleeps while it waits for its answer or its turn.
+        for process in reloads:
+            wait_until(lambda: "State:\tS" in Path(f"/proc/{process.child.pid}/status").read_text())
+        receiver.send_signal(signal.SIGCONT)
+        self.assertEqual([process.wait_for_exit() for process in reloads], [0] * 3)

@@ -1,7 +1,9 @@
 #include "common/reload.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
@@ -9,6 +11,7 @@
 
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "common/errors.hpp"
 #include "runtime/system.hpp"
@@ -47,6 +50,17 @@ void send_reload_signal(pid_t process, int token) {
   information.si_value.sival_int = token;
   check_call(syscall(SYS_rt_tgsigqueueinfo, process, process, SIGHUP, &information),
              "signal process", std::to_string(process));
+}
+
+/// The kernel merges a SIGHUP with a pending one and drops its token, so requesters take turns.
+/// Returns without the lock at `deadline`, and if /proc does not show `process`.
+UniqueDescriptor lock_process(pid_t process, Instant deadline) {
+  UniqueDescriptor lock(open(fmt::format("/proc/{}", process).c_str(), O_DIRECTORY | O_CLOEXEC));
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
+         read_clock() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+  return lock;
 }
 
 std::vector<std::string> list_unapplied_keys(Command& running, Command& next,
@@ -103,9 +117,11 @@ void request_reload(pid_t process, Duration timeout) {
   const int token = std::uniform_int_distribution<int>(1)(random);
   const UniqueDescriptor reply(check_call(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
   check_call(bind(reply.get(), ReplyAddress(token).get_pointer(), sizeof(sockaddr_un)), "bind");
+  const Instant deadline = make_deadline(timeout);
+  const UniqueDescriptor lock = lock_process(process, deadline);
   send_reload_signal(process, token);
   pollfd request{.fd = reply.get(), .events = POLLIN};
-  const timespec limit = to_timespec(timeout);
+  const timespec limit = to_timespec(std::max<Duration>(deadline - read_clock(), 0s));
   if (check_call(ppoll(&request, 1, &limit, nullptr), "poll") == 0) {
     throw std::runtime_error(
         fmt::format("process {} has not answered in {}; it must be a `send` or `receive` in this "
