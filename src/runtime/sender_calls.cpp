@@ -71,6 +71,12 @@ void SenderRuntime::register_connection(Instant now, const std::string& name,
   advance_timer();
 }
 
+Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Payload payload,
+                                              const SendOptions& options,
+                                              std::optional<Duration> timeout) {
+  return send_to_destination({connection_index}, std::move(payload), options, timeout);
+}
+
 Result<MessageId> SenderRuntime::send_to_destination(Destination destination, Payload payload,
                                                      const SendOptions& options,
                                                      std::optional<Duration> timeout) {

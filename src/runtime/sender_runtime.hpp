@@ -52,9 +52,7 @@ class SenderRuntime : public ProcessBound {
                                   std::optional<Duration> timeout);
   /// Never blocks without a `timeout`. If the copy of `payload` throws, the call had no effect.
   Result<MessageId> send_message(std::uint32_t connection_index, Payload payload,
-                                 const SendOptions& options, std::optional<Duration> timeout) {
-    return send_to_destination({connection_index}, std::move(payload), options, timeout);
-  }
+                                 const SendOptions& options, std::optional<Duration> timeout);
   Status cancel_message(const MessageId& id, Duration timeout);
   void announce_message(std::uint32_t connection_index, std::uint64_t size, Duration delay);
   void acknowledge_outcomes(std::span<const Completion> completions) noexcept;
