@@ -10,6 +10,8 @@
 - **A second restart** clears the replay position, so a hot snapshot that was restarted before the attach passed for a restart; the
   developer (a model) of the fix found that. The lineage now also has the reset time of the archiver's statistics, which every
   recovery sets and a clean restart keeps. A token in an unlogged table would do the same, but needs a migration and new grants.
+- **The replay position** also made the first clean restart after a recovery drop verdicts, as an independent tester (a model) of the
+  clients found. It now only marks that an incarnation continues no earlier one.
 - **Limit.** Stop the server, copy it, start it, let the application commit and call `consume()`, and restore the copy, all before
   the receiver reaches the server. The files and all that the receiver sees then equal those of one clean restart with a
   `consume()` during it, so the verdict is stored.

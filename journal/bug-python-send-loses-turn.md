@@ -2,7 +2,8 @@
 
 **Found by** an independent tester (a model) of the clients.
 
-**Symptom.** A `send` of 4 MiB beside small ones timed out after 30 s. It needed 4.5 s.
+**Symptom.** A `send` of 4 MiB beside small ones timed out after 30 s. It needed 4.5 s. The tester saw that in one of
+ten runs.
 
 **Cause.** It took the GIL every 50 ms to check for signals, and kept its turn for only 10 ms meanwhile.
 

@@ -8,11 +8,16 @@ rows that the primary had confirmed since.
 **Cause.** Its connection still had the deleted files open. Closing it checkpointed the old WAL into the live file, and
 SQLite deleted the current `-wal` by name.
 
-**Fix.** A stale connection never checkpoints at its close. It saves the commits of a deleted WAL only if no other WAL
-is in use and the file has not changed since the last commit.
+**Fix.** A stale connection never checkpoints at its close. It saves the commits of a deleted WAL only if the file has no other
+WAL, and either its `-shm` remains or the file has not changed since the last commit.
+
+The same tester then corrupted the whole file by deleting the `-wal` under two busy aggregators: one began a new WAL while the other
+still used the old one, through the same index. So the library now opens a file that lacks its `-wal` or `-shm` only when no
+connection of any process has it open, which an exclusive lock shows. A thread of each store closes its stale idle connections.
 
 **Tests.** `SqliteRestore.ADeletedWalIsNotCheckpointedIntoABackupThatItWouldContinue` and
-`AConnectionWithADeletedWalLeavesTheFilesOfItsSuccessorUnchanged`.
+`AConnectionWithADeletedWalLeavesTheFilesOfItsSuccessorUnchanged`; `SqliteFiles.NoWalIsCreatedWhileAnotherConnectionUsesADeletedOne`
+and `AnIdleStoreClosesItsStaleConnections`.
 
-**Cost and limits.** A WAL that is deleted after a partial checkpoint, before the next commit, is not saved. The
-application's own connections are beyond the library's control.
+**Cost and limits.** One thread for each SQLite store. After such a deletion the store fails until every other client has closed the
+file. What other clients do to it is beyond the library's control.

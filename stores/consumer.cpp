@@ -10,6 +10,7 @@
 
 #include "batch_queue.hpp"
 #include "consumer_worker.hpp"
+#include "scoped_signal_mask.hpp"
 #include "sql_receipt_store.hpp"
 #include "sql_transaction.hpp"
 
@@ -25,22 +26,6 @@ constexpr std::chrono::milliseconds kReceiveTimeout{20};
 constexpr std::size_t kReceiveCount = 8192;
 constexpr std::chrono::milliseconds kMaintenanceInterval{200};
 
-/// Sets this thread's signal mask while it exists. Threads that start meanwhile inherit it.
-class ScopedSignalMask {
- public:
-  explicit ScopedSignalMask(const sigset_t& mask) {
-    pthread_sigmask(SIG_SETMASK, &mask, &previous_mask_);
-  }
-  ScopedSignalMask(const ScopedSignalMask&) = delete;
-  ScopedSignalMask& operator=(const ScopedSignalMask&) = delete;
-  ~ScopedSignalMask() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
-
-  const sigset_t& get_previous_mask() const { return previous_mask_; }
-
- private:
-  sigset_t previous_mask_{};
-};
-
 /// The signal mask for the child of a `fork` on this thread, if it runs a callback.
 const sigset_t*& get_child_signal_mask() {
   thread_local const sigset_t* mask = nullptr;
@@ -55,8 +40,7 @@ const sigset_t*& get_child_signal_mask() {
 /// Lets `callback` get the signals of its own faults, and no other. Its forks get `child_mask`.
 template <typename Return, typename... Arguments>
 void bind_signal_mask(std::function<Return(Arguments...)>& callback, const sigset_t& child_mask) {
-  sigset_t mask{};
-  sigfillset(&mask);
+  sigset_t mask = make_full_signal_set();
   for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) {
     sigdelset(&mask, signal_number);
   }
@@ -85,9 +69,7 @@ class Consumer::Runtime {
   ~Runtime() { std::ignore = close(Duration::zero()); }
 
   void start_threads() {
-    sigset_t all_signals{};
-    sigfillset(&all_signals);
-    const ScopedSignalMask scope(all_signals);
+    const ScopedSignalMask scope(make_full_signal_set());
     bind_signal_mask(options_.apply, scope.get_previous_mask());
     bind_signal_mask(options_.handle_event, scope.get_previous_mask());
     bind_signal_mask(options_.handle_failure, scope.get_previous_mask());

@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 #include <utility>
 
+#include "scoped_signal_mask.hpp"
 #include "sql_transaction.hpp"
 #include "store/application_wait.hpp"
 #include "store/receipt_rows.hpp"
@@ -114,7 +116,22 @@ struct ConnectionPool {
   /// Held by a write of only tags, if the database has one write lock. Guards the time below.
   std::mutex tag_write_mutex;
   Clock::time_point next_tag_write_time;
+  /// Runs `close_stale_connections`, if the database is a file.
+  std::jthread stale_connection_closer;
 };
+
+/// While any process has a stale connection, even an idle one, none can open the database again.
+void close_stale_connections(const std::stop_token& stop_token, ConnectionPool* pool) {
+  constexpr std::chrono::milliseconds kCheckInterval{250};
+  std::condition_variable_any condition;
+  std::unique_lock lock(pool->mutex);
+  while (!condition.wait_for(lock, stop_token, kCheckInterval,
+                             [&] { return stop_token.stop_requested(); })) {
+    std::erase_if(pool->idle_connections, [](const PooledConnection& idle) {
+      return idle.connection->is_stale() && Clock::now() > idle.use_time + kVerificationInterval;
+    });
+  }
+}
 
 class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource {
  public:
@@ -163,6 +180,17 @@ class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource
     pooled.process_id = std::get<std::int64_t>(rows->at(0).at(0));
     get_activity().mark_idle(pooled.process_id);
     return pooled;
+  }
+
+  Status start_stale_connection_closer() {
+    const ScopedSignalMask scope(make_full_signal_set());
+    try {
+      get_pool().stale_connection_closer = std::jthread(close_stale_connections, &get_pool());
+    } catch (const std::system_error& error) {
+      return Error{ErrorCode::limit_exceeded,
+                   std::string("cannot start a thread: ") + error.what()};
+    }
+    return {};
   }
 
   void return_connection(PooledConnection connection) {
@@ -231,8 +259,9 @@ class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource
   /// After a server restart, all are broken.
   void close_idle_connections() {
     ConnectionPool& pool = get_pool();
+    std::vector<PooledConnection> closed;
     const std::scoped_lock lock(pool.mutex);
-    pool.idle_connections.clear();
+    closed.swap(pool.idle_connections);
   }
 
   /// `target_ids` is $5 of `Dialect::terminate_blockers`.
@@ -292,6 +321,8 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
       store_.get_activity().mark_abandoned(pooled_.process_id);
     }
     if (has_failed()) {
+      // The checkpoint of a stale connection would wait for this one's lock.
+      pooled_.connection.reset();
       store_.close_idle_connections();
     } else if (!is_open_) {
       store_.return_connection(std::move(pooled_));
@@ -440,6 +471,11 @@ Result<std::shared_ptr<ConsumerStore>> open_consumer_store(Database database) {
     return pooled.error();
   }
   store->return_connection(std::move(*pooled));
+  if (store->get_database().dialect.lock_rows == nullptr) {
+    if (const Status status = store->start_stale_connection_closer(); !status) {
+      return status.error();
+    }
+  }
   return std::shared_ptr<ConsumerStore>(std::move(store));
 }
 

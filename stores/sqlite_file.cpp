@@ -143,6 +143,29 @@ bool has_wal_index_moved(const std::string& path) {
   return descriptors && descriptors->empty();
 }
 
+/// Returns whether another connection may be using a WAL or a WAL index that was deleted. A new one
+/// would share no lock with it, or its index without its frames. `database` must be unused.
+bool is_deleted_file_in_use(sqlite3* database) {
+  constexpr int kWriteVersionOffset = 18;
+  constexpr char kWalVersion = 2;
+  const std::string path = get_database_path(database);
+  sqlite3_file* file = nullptr;
+  char version = 0;
+  if ((identify_file((path + "-wal").c_str()) != 0 &&
+       identify_file((path + "-shm").c_str()) != 0) ||
+      sqlite3_file_control(database, "main", SQLITE_FCNTL_FILE_POINTER, &file) != SQLITE_OK ||
+      file->pMethods == nullptr ||
+      file->pMethods->xRead(file, &version, 1, kWriteVersionOffset) != SQLITE_OK ||
+      version != kWalVersion) {
+    return false;
+  }
+  // In WAL mode, each connection holds a shared lock until it closes.
+  const bool is_unused = file->pMethods->xLock(file, SQLITE_LOCK_SHARED) == SQLITE_OK &&
+                         file->pMethods->xLock(file, SQLITE_LOCK_EXCLUSIVE) == SQLITE_OK;
+  file->pMethods->xUnlock(file, SQLITE_LOCK_NONE);
+  return !is_unused;
+}
+
 WalOwner read_wal_owner(const std::string& wal_path) {
   WalOwner owner{};
   ::getxattr(wal_path.c_str(), kWalOwnerAttribute, owner.data(), sizeof(owner));
@@ -227,6 +250,19 @@ Status DatabaseFiles::check_before_use(sqlite3* database) {
   return {};
 }
 
+Status DatabaseFiles::wait_for_stale_connections(sqlite3* database, Duration timeout) {
+  const auto start = std::chrono::steady_clock::now();
+  while (is_deleted_file_in_use(database)) {
+    if (std::chrono::steady_clock::now() - start >= timeout) {
+      Error error = make_replacement_error(database);
+      error.message += ", and another connection still uses it";
+      return error;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return {};
+}
+
 Result<std::shared_ptr<DatabaseFiles>> DatabaseFiles::register_connection(sqlite3* database) {
   const std::string path = get_database_path(database);
   if (is_forked_child() && !find_open_files(path) && lacks_file_lock(path)) {
@@ -275,10 +311,11 @@ Status DatabaseFiles::check_paths(sqlite3* database) const {
 
 bool DatabaseFiles::lacks_wal() const {
   const DatabaseFiles current(path_);
-  std::error_code error;
-  return current.database_id_ == database_id_ && current.wal_id_ != wal_id_ &&
-         (current.wal_id_ == 0 || (current.wal_index_id_ == wal_index_id_ &&
-                                   std::filesystem::is_empty(path_ + "-wal", error)));
+  return current.database_id_ == database_id_ && current.wal_id_ == 0;
+}
+
+bool DatabaseFiles::has_wal_index() const {
+  return DatabaseFiles(path_).wal_index_id_ == wal_index_id_;
 }
 
 Status DatabaseFiles::checkpoint_wal(sqlite3* database) {

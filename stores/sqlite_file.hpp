@@ -27,6 +27,8 @@ class DatabaseFiles {
   static Status check_before_open(const std::filesystem::path& path);
   /// Call it before the first statement of a new connection, which would apply the WAL.
   static Status check_before_use(sqlite3* database);
+  /// Call it next. It waits until no connection of any process uses a deleted WAL or WAL index.
+  static Status wait_for_stale_connections(sqlite3* database, Duration timeout);
   /// For a connection that has opened its WAL.
   static Result<std::shared_ptr<DatabaseFiles>> register_connection(sqlite3* database);
   /// For the application's connection, which holds the write lock.
@@ -36,8 +38,9 @@ class DatabaseFiles {
 
   /// Fails if one of the files was deleted, moved or replaced.
   Status check_paths(sqlite3* database) const;
-  /// Returns whether the WAL was deleted, and no other one is in use for the same database file.
+  /// Returns whether the same database file now has no WAL.
   bool lacks_wal() const;
+  bool has_wal_index() const;
   /// Tries once, without waiting, to move the WAL into the database file.
   Status checkpoint_wal(sqlite3* database);
   /// Call it before each commit, with the write lock.

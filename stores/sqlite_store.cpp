@@ -247,11 +247,13 @@ class SqliteConnection final : public sql::Connection {
     if (is_stale() || (!status && status.error().code == ErrorCode::corrupt_storage)) {
       sqlite3_db_config(database_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
     }
-    // The commits in a deleted WAL would end with its last descriptor.
+    // The commits in a deleted WAL would end with its last descriptor. A restore changes the file,
+    // and deletes the WAL index too.
     if (status && files_ && files_->lacks_wal() &&
-        is_file_unchanged(database_.get(), make_statement_runner())) {
+        (files_->has_wal_index() || is_file_unchanged(database_.get(), make_statement_runner()))) {
       sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
-      sqlite3_wal_checkpoint(database_.get(), "main");
+      sqlite3_busy_timeout(database_.get(), kDefaultBusyTimeout / std::chrono::milliseconds(1));
+      sqlite3_wal_checkpoint_v2(database_.get(), "main", SQLITE_CHECKPOINT_FULL, nullptr, nullptr);
     }
   }
 
@@ -404,6 +406,10 @@ Result<std::unique_ptr<sql::Connection>> open_connection(const std::filesystem::
                  "cannot open SQLite database " + path.string() + ": " + sqlite3_errstr(code)};
   }
   if (const Status status = DatabaseFiles::check_before_use(handle); !status) {
+    return status.error();
+  }
+  if (const Status status = DatabaseFiles::wait_for_stale_connections(handle, busy_timeout);
+      !status) {
     return status.error();
   }
   auto connection = std::make_unique<SqliteConnection>(std::move(database), busy_timeout);

@@ -315,9 +315,12 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
     record = &context_.replace_record(*attach.sender, operation.key, result.ownership);
     record->get_source().start_count = result.start_count;
     record->get_attach_state().succession = make_succession(request, result);
+    // An incarnation with this bit in its lineage began with a recovery, so it continues no other.
+    constexpr std::uint64_t kRecoveryBit = std::uint64_t{1} << 63U;
     lineages_[result.ownership.incarnation] = result.lineage;
     const auto previous = lineages_.find(result.previous_ownership.incarnation);
-    if (result.lineage != 0 && previous != lineages_.end() && previous->second == result.lineage &&
+    if (result.lineage != 0 && previous != lineages_.end() &&
+        (previous->second & ~kRecoveryBit) == result.lineage &&
         previous->first != result.ownership.incarnation && !result.pending_reports.receipts_lost) {
       record->get_attach_state().restarted_ownership = result.previous_ownership;
     }

@@ -40,6 +40,17 @@ TEST_F(PostgresRestore, AVerdictOutlastsACleanRestart) {
   EXPECT_FALSE(is_message_repeated());
 }
 
+TEST_F(PostgresRestore, AVerdictOutlastsACleanRestartOfAServerThatHadRecovered) {
+  server_.crash_server();
+  message_.value().consume();
+  server_.start_server();
+  Message repeated = receive_message(receiver_);
+  server_.stop_server();
+  repeated.consume();
+  server_.start_server();
+  EXPECT_FALSE(is_message_repeated());
+}
+
 // A hot snapshot has the same files as a crashed server.
 TEST_F(PostgresRestore, AVerdictIsDroppedAfterARecoveryAndACleanRestart) {
   server_.crash_server();

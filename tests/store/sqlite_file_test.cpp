@@ -182,6 +182,24 @@ TEST_F(SqliteFiles, NothingCommitsWhileTheApplicationKeepsADeletedWalIndexOpen) 
   EXPECT_THAT(write_receipt(), IsOk());
 }
 
+TEST_F(SqliteFiles, NoWalIsCreatedWhileAnotherConnectionUsesADeletedOne) {
+  DatabaseHandle client = open_client(path_, "SELECT * FROM pullwire_rows");
+  std::filesystem::remove(wal_path_);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
+  }
+  EXPECT_FALSE(std::filesystem::exists(wal_path_));
+  client.reset();
+  EXPECT_THAT(write_receipt(), IsOk());
+}
+
+TEST_F(SqliteFiles, AnIdleStoreClosesItsStaleConnections) {
+  ASSERT_THAT(write_receipt(), IsOk());
+  std::filesystem::remove(wal_path_);
+  wait_until([&] { return static_cast<bool>(sqlite::open_receipt_store(path_)); });
+  EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+}
+
 TEST_F(SqliteFiles, TheWalOfAReplacedFileIsRefusedUnlessItIsCopiedToo) {
   if (::setxattr(path_.c_str(), "user.test", "", 0, 0) != 0) {
     GTEST_SKIP() << "the temporary directory's file system has no extended attributes";
