@@ -121,9 +121,6 @@ class PULLWIRE_API ReceiptTransaction {
   /// Returns a number that changes whenever the database may have lost a commit while receivers
   /// kept running, as in a restart or a failover. Called after `read_rows`.
   virtual std::uint64_t get_incarnation() const { return 0; }
-  /// Returns a number that two incarnations share only if the later one has every commit of the
-  /// earlier, as after a clean restart; or 0 if that is not known.
-  virtual Result<std::uint64_t> read_lineage() { return 0; }
   /// For a store that has LegacyReceipts. Deletes and returns all those of `sender_names`, and
   /// fences older receivers for these names. Adds, without deleting it, a receipt of each of
   /// `stream_ids` that is stored under another name.

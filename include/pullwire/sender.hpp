@@ -177,6 +177,8 @@ class PULLWIRE_API Connection {
   Status flush(Duration timeout);
 
   RecoveredState get_recovered_state() const;
+  /// Returns the id of the receiver's receipt store, or nothing unless it is connected.
+  std::optional<UniqueId> get_receipt_store_id() const;
 
  private:
   friend class PendingFlush;

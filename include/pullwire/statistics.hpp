@@ -53,8 +53,6 @@ struct ConnectionStatistics {
   std::uint64_t delivered_bytes = 0;
   std::uint64_t reconnects = 0;
   std::vector<PathStatistics> paths;
-  /// At a sender that is connected, the id of the receiver's receipt store.
-  std::optional<UniqueId> receipt_store_id;
 };
 
 /// Link credit in wire bytes:

@@ -156,9 +156,6 @@ struct Event {
   std::vector<StreamRange> ranges;
   /// Oldest stream first.
   std::vector<SettledTags> settled_tags;
-  /// Whether this `storage_failed` names the cause of an earlier one, which reported a stall. One
-  /// `storage_recovered` follows both.
-  bool continues_failure = false;
 };
 
 }  // namespace pullwire

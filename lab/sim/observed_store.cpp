@@ -3,10 +3,11 @@
 #include <array>
 
 #include "base/check.hpp"
+#include "store/lineage_source.hpp"
 
 namespace pullwire::sim {
 
-class ObservedStore::Transaction final : public ReceiptTransaction {
+class ObservedStore::Transaction final : public ReceiptTransaction, public LineageSource {
  public:
   Transaction(ObservedStore& store, std::unique_ptr<ReceiptTransaction> inner, CommitFault fault)
       : store_(store), inner_(std::move(inner)), fault_(fault) {}

@@ -15,6 +15,14 @@ inline constexpr Duration kStorageRetryInterval = 100ms;
 /// A request that takes longer is reported as `storage_failed`.
 inline constexpr std::chrono::seconds kStorageStallTime{5};
 
+inline constexpr std::string_view kAfterStallSuffix = " (after the reported stall)";
+
+/// Returns whether a `storage_failed` names the cause of an earlier one, which reported a stall.
+/// One `storage_recovered` follows both.
+inline bool is_continued_failure(const Event& event) {
+  return event.error && event.error->message.ends_with(kAfterStallSuffix);
+}
+
 class StorageHealth {
  public:
   /// The request ends with `report_result`.
@@ -42,12 +50,16 @@ class StorageHealth {
   void enter_state(State state, const Status& status, std::vector<Event>& events) {
     stall_time_ = kNever;
     const bool had_failed = has_failed();
-    if (std::exchange(state_, state) != state) {
-      events.push_back(status ? Event{.kind = EventKind::storage_recovered}
-                              : Event{.kind = EventKind::storage_failed,
-                                      .error = status.error(),
-                                      .continues_failure = had_failed});
+    if (std::exchange(state_, state) == state) {
+      return;
     }
+    if (status) {
+      events.push_back({.kind = EventKind::storage_recovered});
+      return;
+    }
+    Error error = status.error();
+    error.message += had_failed ? kAfterStallSuffix : "";
+    events.push_back({.kind = EventKind::storage_failed, .error = std::move(error)});
   }
 
   State state_ = State::healthy;

@@ -84,7 +84,7 @@ class AttachQueue {
   /// The store's latest incarnation, and since when it has lasted.
   std::optional<std::uint64_t> incarnation_;
   Instant incarnation_time_;
-  /// The `ReceiptTransaction::read_lineage` of each incarnation in which an attach was accepted.
+  /// The `LineageSource::read_lineage` of each incarnation in which an attach was accepted.
   std::map<std::uint64_t, std::uint64_t> lineages_;
   /// Every owner token of this queue ends with the second half of its first.
   std::optional<UniqueId> first_token_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/storage_health.hpp"
 #include "wire/attach.hpp"
 
 namespace pullwire {
@@ -54,7 +55,8 @@ void merge_event(Event& queued, Event added) {
 
 void EventQueue::count_event(const Event& event) {
   const EventKind kind = event.kind;
-  failing_storage_count_ += kind == EventKind::storage_failed && !event.continues_failure ? 1 : 0;
+  failing_storage_count_ +=
+      kind == EventKind::storage_failed && !is_continued_failure(event) ? 1 : 0;
   failing_storage_count_ -= kind == EventKind::storage_recovered ? 1 : 0;
   health_.storage_failing = failing_storage_count_ != 0;
   health_.storage_faults +=

@@ -66,6 +66,13 @@ RecoveredState Connection::get_recovered_state() const {
   return call_unless_inherited(*runtime_, [&] { return runtime_->get_recovered_state(index_); });
 }
 
+std::optional<UniqueId> Connection::get_receipt_store_id() const {
+  return call_unless_inherited(*runtime_, [&] {
+    return runtime_->inspect_core(
+        [&](const SenderCore& core) { return core.get_receipt_store_id(index_); });
+  });
+}
+
 Result<Sender> Sender::open(SenderOptions options) {
   auto runtime = SenderRuntime::open(std::move(options));
   if (!runtime) {

@@ -47,6 +47,10 @@ class SenderConnection {
   /// be called.
   Instant update_state(Instant now);
   ConnectionStatistics get_statistics(Instant now) const;
+  bool is_connected() const { return state_ >= State::connected && !attachment_->error; }
+  std::optional<UniqueId> get_receipt_store_id() const {
+    return is_connected() ? std::optional(attachment_->reply->store_id) : std::nullopt;
+  }
 
  private:
   enum class State : std::uint8_t {

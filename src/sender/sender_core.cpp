@@ -303,6 +303,10 @@ RecoveredState SenderCore::get_recovered_state(std::uint32_t connection_index) c
   return connections_.at(connection_index)->get_ledger().get_recovered_state();
 }
 
+std::optional<UniqueId> SenderCore::get_receipt_store_id(std::uint32_t connection_index) const {
+  return connections_.at(connection_index)->get_receipt_store_id();
+}
+
 SenderStatistics SenderCore::get_statistics(Instant now) const {
   SenderStatistics statistics = context_->statistics;
   for (const auto& connection : connections_) {

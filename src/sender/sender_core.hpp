@@ -170,6 +170,7 @@ class SenderCore {
   };
   Progress get_progress(std::uint32_t connection_index) const;
   RecoveredState get_recovered_state(std::uint32_t connection_index) const;
+  std::optional<UniqueId> get_receipt_store_id(std::uint32_t connection_index) const;
   SenderStatistics get_statistics(Instant now) const;
 
   /// Tells the receivers, and gives each message that is not stored its final outcome. Those of

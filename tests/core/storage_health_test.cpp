@@ -19,7 +19,8 @@ TEST(StorageHealthTest, ReportsTheErrorThatEndsAStallOnce) {
 
   ASSERT_EQ(events.size(), 3);
   EXPECT_EQ(events[0].kind, EventKind::storage_failed);
-  EXPECT_EQ(events[1].error.value_or(Error()).message, error.message);
+  EXPECT_EQ(events[1].error.value_or(Error()).message,
+            error.message + std::string(kAfterStallSuffix));
   EXPECT_EQ(events[2].kind, EventKind::storage_recovered);
 }
 

@@ -183,12 +183,12 @@ Findings check_connection(const Credentials& credentials, const Uplink& uplink,
                                           .uplinks = {{uplink.interface, uplink.local_address}},
                                           .outbox = Outbox::in_memory(),
                                           .udp_only = is_udp_only}));
-  get_value(
+  const Connection connection = get_value(
       sender.connect({.name = receiver.name, .addresses = receiver.addresses, .diagnostic = true}));
   Findings findings = {wait_for_connection(sender, label, receiver.name, timeout)};
   if (findings.front().severity == Severity::ok) {
     const std::vector<PathStatistics> paths = wait_for_mtu_search(sender, timeout);
-    if (const auto store_id = sender.get_statistics().connections.at(0).receipt_store_id) {
+    if (const auto store_id = connection.get_receipt_store_id()) {
       store_ids.insert(*store_id);
     }
     for (const PathStatistics& path : paths) {
