@@ -13,3 +13,7 @@ their own connection too. Ordered ones are not, since the sender would then tran
 **Tests.** The two failing-message cases of `SiblingTest`.
 
 **Cost.** The evicted messages are transmitted again.
+
+**Extended.** That left an unordered message of the same connection waiting for good. A connection's status now says that
+one waits, and only then are its ordered messages evicted for it. Test:
+`SiblingTest.FailingOrderedMessageDoesNotKeepAnUnorderedOneOutOfTheQuota`.

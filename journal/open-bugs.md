@@ -14,8 +14,6 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
 | `MissingMessageIsNotReported` | Developer, receiver queues | Not examined; it may be a fault of the oracle. |
 | `test_unordered_waits_in_backlog` | Tester, reports | The backlog is loaded strictly by sequence, and blocked ordered messages fill the window. An attempt let unordered messages overtake, but needed a second `send_buffer`, which broke the bound on memory. |
-| `FailingOrderedMessageFillsQuota` | Developer, receiver queues | [The fix](bug-released-messages-fill-quota.md) evicts no ordered messages for their own connection, since each retry would transmit the whole backlog again. |
-| `GroupStuckAfterMove` | Tester, follow-up fixes | A message may cause only one move, and a member that holds it never finishes a drain. [The fix](bug-group-stays-at-hung-member.md) covers a member that never took the message. |
 | `test_pending_message_limits_starts` | Tester, outbox | An attach lists at most 1,024 contiguous streams, from the oldest unfinished one. [One attempt](bug-pending-message-limits-starts.md) was undone. |
 | `test_keyless_send_waits_for_member` | Tester, reports | Members are ranked by their message counts, not by free bytes, and the call then waits for that one. |
 | `test_removed_member_after_store_change` | Tester, other testers' leads | Only a connection's primary may have a new store, and a removed member's connection has only standbys. |
@@ -41,5 +39,4 @@ Developers found those without a test, as the limits of their fixes:
 | A SQLite backup beside a later WAL | [bug-sqlite-wal-of-replaced-file](bug-sqlite-wal-of-replaced-file.md) |
 | Read errors and damage in an outbox | [bug-log-unreadable-block](bug-log-unreadable-block.md); an earlier journal has no second record of a lost stream start |
 | An outbox on a full disk | [bug-outbox-reserve-missing](bug-outbox-reserve-missing.md) |
-| A deferred message keeps a group at a hung member | [bug-group-stays-at-hung-member](bug-group-stays-at-hung-member.md) |
 | An idle group connection keeps moving | Each member has its own TCP connection, so one can stall while another answers, which is the evidence for a failover. Counting only packets on usable paths gave 42 failovers in 53 s against 25, and was undone. |

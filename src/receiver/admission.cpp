@@ -139,6 +139,9 @@ void Admission::fill_window(Instant now, ConnectionWindowFrame& window) {
   window.admitted_sequence = reassembly_.get_admitted_sequence();
   window.window_epoch = advertised_epoch_ = epoch_;
   window.revoked_sequence = revoked_sequence_;
+  if (echoed_epoch_ != epoch_) {
+    window.kept_sequences = reassembly_.list_done_sequences(revoked_sequence_, kMaxKeptRanges);
+  }
   if (std::exchange(is_advertised_open_, window.is_open) && !window.is_open) {
     closed_time_ = now;
   }

@@ -18,9 +18,20 @@ constexpr std::uint64_t kReceiptCharge = 256;
 /// With four round trips, how long a sender has to answer after another program's start.
 constexpr Duration kSuccessorTimeout = 1s;
 constexpr Duration kMaxPullPause = 5s;
+/// Replaces that while bytes keep arriving.
+constexpr Duration kMaxBusyPullPause = 20s;
+/// A retry takes about this long, after which the message has an outcome or a new due time.
+constexpr Duration kRetryMargin = 1s;
+/// A message that is ordered behind a released one is parked within this time of its arrival,
+/// unless the application is slow.
+constexpr Duration kMaxParkingTime = 1s;
 /// Retained ownerships leave a sender name half of the streams that it may have in use.
 constexpr std::size_t kMaxRetainedCount = 64;
 constexpr std::size_t kMaxRetainedStreamCount = 32;
+
+std::pair<std::uint64_t, Instant> sample_retries(const DeliverySource& source) {
+  return {source.delayed_count.load(), source.retry_time.load()};
+}
 
 bool is_cancelled(const Delivery& delivery) {
   return delivery.stream->cancelled.contains(delivery.id.sequence);
@@ -190,6 +201,7 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   }
   context_.tag_writer.add_delivery(std::move(delivery));
   ++context_.unsettled_count;
+  ++delivery_count_;
 }
 
 void ConnectionRecord::add_verdict(OutcomeRun run) {
@@ -346,6 +358,7 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
 
 void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, OutcomeRun run) {
   StreamTable::mark_stored(stream, run.sequences);
+  stream.needs_trim |= run.verdict == Verdict::rejected || !run.reply.empty();
   const StreamId& id = stream.write.stream_id;
   dropped_.erase(dropped_.lower_bound({id, run.sequences.begin}),
                  dropped_.lower_bound({id, run.sequences.end}));
@@ -433,6 +446,7 @@ void ConnectionRecord::free_delivery(std::unique_ptr<Delivery> delivery,
   sender_.release_memory(delivery->admission_index, charge);
   sender_.passing_bytes -= delivery->has_passed_waiter ? charge : 0;
   --context_.unsettled_count;
+  --delivery_count_;
   context_.memory.release_fetched(charge - kept_charge);
   context_.buffer_pool.recycle_buffer(std::move(delivery->payload));
   for (ReceiverSession* session : sender_.sessions) {
@@ -447,7 +461,7 @@ void ConnectionRecord::free_delivery(std::unique_ptr<Delivery> delivery,
 void ConnectionRecord::evict_delivery(std::unique_ptr<Delivery> delivery) {
   const RetryState& retry = delivery->retry;
   if (!delivery->is_ordered) {
-    evicted_due_time_ = std::min(evicted_due_time_, retry.due_time);
+    evicted_unordered_.emplace(retry.due_time, delivery->id.sequence);
   } else if (!evicted_head_ || retry.ticket < evicted_head_->ticket) {
     evicted_head_ = retry;
   }
@@ -468,7 +482,15 @@ void ConnectionRecord::drop_queue(Instant now) {
 }
 
 void ConnectionRecord::pull_due_messages(Instant now) {
-  if (!evicted_head_ && now < next_pull_time_) {
+  const bool is_head_due = evicted_head_ && now >= evicted_head_->due_time;
+  const auto has_due_unordered = [&] {
+    return !evicted_unordered_.empty() && now >= evicted_unordered_.begin()->first;
+  };
+  // Admission starts at the lowest sequence, so new messages get memory only between two pulls.
+  // A held message can stall a pull indefinitely, so kMaxPullPause counts from the last progress.
+  const bool is_paused = now < std::min(next_pull_time_, pull_progress_time_ + kMaxPullPause) &&
+                         (!is_head_due || has_waiting_unordered());
+  if (is_paused || !(is_head_due || has_due_unordered())) {
     return;
   }
   // A pull restarts the partial messages behind the first evicted one, so one completes before it.
@@ -476,9 +498,23 @@ void ConnectionRecord::pull_due_messages(Instant now) {
   if (partial && partial <= std::exchange(awaited_sequence_, partial).value_or(*partial)) {
     return;
   }
-  DeliveryList removed;
-  remove_evicted_successors(removed);
-  pull_evicted_messages(now, std::move(removed));
+  IntervalSet sequences;
+  if (is_head_due) {
+    DeliveryList removed;
+    remove_evicted_successors(removed);
+    for (auto& delivery : removed) {
+      evict_delivery(std::move(delivery));
+    }
+    evicted_head_.reset();
+    sequences = evicted_;
+    for (const auto& [due_time, sequence] : evicted_unordered_) {
+      sequences.erase({sequence, sequence + 1});
+    }
+  }
+  while (has_due_unordered()) {
+    sequences.insert_value(evicted_unordered_.extract(evicted_unordered_.begin()).mapped());
+  }
+  pull_messages(now, sequences);
 }
 
 void ConnectionRecord::remove_evicted_successors(DeliveryList& removed) {
@@ -494,14 +530,18 @@ void ConnectionRecord::pull_evicted_messages(Instant now, DeliveryList removed) 
   for (auto& delivery : removed) {
     evict_delivery(std::move(delivery));
   }
-  if (connection_ != nullptr && has_evicted_messages()) {
+  evicted_head_.reset();
+  evicted_unordered_.clear();
+  pull_messages(now, evicted_);
+}
+
+void ConnectionRecord::pull_messages(Instant now, const IntervalSet& sequences) {
+  if (connection_ != nullptr && !sequences.empty()) {
     pull_time_ = pull_progress_time_ = now;
     pulled_end_sequence_ = connection_->get_admitted_sequence();
-    connection_->pull_again(now, evicted_);
+    connection_->pull_again(now, sequences);
   }
-  evicted_.clear();
-  evicted_head_.reset();
-  evicted_due_time_ = kNever;
+  evicted_ = evicted_.subtract(sequences);
   awaited_sequence_.reset();
 }
 
@@ -579,21 +619,42 @@ void ConnectionRecord::verify_identities(Instant now,
   }
 }
 
+bool ConnectionRecord::has_waiting_unordered() const {
+  return connection_ != nullptr && connection_->has_waiting_unordered();
+}
+
+bool ConnectionRecord::waits_for_retry(Instant now) const {
+  const Instant retry_time = source_.retry_time;
+  const bool has_retry = now - kRetryMargin < retry_time;
+  if (!has_retry && !has_evicted_messages()) {
+    return false;
+  }
+  return (has_retry && now >= retry_time) || retry_sample_ != sample_retries(source_) ||
+         now < retry_activity_time_ + kMaxParkingTime;
+}
+
+void ConnectionRecord::trim_streams() {
+  if (is_active() && streams_.trim_streams(completed_sequence_)) {
+    schedule_write();
+  }
+}
+
 void ConnectionRecord::run_timers(Instant now) {
   check_replaced_sender(now);
+  const std::uint64_t received_bytes =
+      connection_ != nullptr ? connection_->get_received_bytes() : 0;
+  if (std::exchange(pull_received_bytes_, received_bytes) != received_bytes) {
+    pull_progress_time_ = now;
+  }
   if (connection_ != nullptr && connection_->get_admitted_sequence() < pulled_end_sequence_) {
-    const std::uint64_t received_bytes = connection_->get_received_bytes();
-    if (std::exchange(pull_received_bytes_, received_bytes) != received_bytes) {
-      pull_progress_time_ = now;
-    }
-    // Admission starts at the lowest sequence, so new messages get memory only between two pulls.
-    // A held message can stall a pull indefinitely, so kMaxPullPause counts from its last progress.
-    next_pull_time_ = std::min(now + 2 * (now - pull_time_), pull_progress_time_ + kMaxPullPause);
+    next_pull_time_ = now + std::min(2 * (now - pull_time_), kMaxBusyPullPause);
   } else {
     pulled_end_sequence_ = 0;
   }
-  if (now >= std::min(evicted_due_time_, evicted_head_ ? evicted_head_->due_time : kNever)) {
-    pull_due_messages(now);
+  pull_due_messages(now);
+  const std::pair sample = sample_retries(source_);
+  if (std::exchange(retry_sample_, sample) != sample || sample.first >= delivery_count_) {
+    retry_activity_time_ = now;
   }
   if (context_.queue.was_suspended(source_)) {
     // Only a new attach shows that the sender has had no other receiver meanwhile.

@@ -128,6 +128,11 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   bool has_loss_report() const { return is_held_; }
   void set_held(bool is_held);
   bool has_evicted_messages() const { return !evicted_.empty(); }
+  bool has_waiting_unordered() const;
+  /// Returns whether the waits of its messages may all be due to released ones.
+  bool waits_for_retry(Instant now) const;
+  /// Call it when the sender detaches, since no later write may follow to trim its streams.
+  void trim_streams();
   /// Also drains an ownership that has neither a sender nor a message, unless it is retained.
   void run_timers(Instant now);
 
@@ -169,8 +174,9 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void report_outcome(Instant now, StreamRecord& stream, OutcomeRun run);
   /// Returns whether a message that was handed over before `delivery` has yet to arrive again.
   bool follows_dropped_message(const Delivery& delivery) const;
-  /// Pulls the evicted messages again, and what is ordered behind them.
+  /// Pulls the evicted messages that are due again, and what is ordered behind them.
   void pull_due_messages(Instant now);
+  void pull_messages(Instant now, const IntervalSet& sequences);
   /// Frees `removed`, and pulls those and the evicted messages again.
   void pull_evicted_messages(Instant now, DeliveryList removed);
   /// Appends the messages that are ordered behind an evicted one to `removed`. A pull must follow.
@@ -203,18 +209,24 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   std::map<MessageId, AuditFields> discarded_audit_fields_;
   /// The sequences that the sender takes for received, but that are not in memory.
   IntervalSet evicted_;
-  /// When the first evicted ordered message is due, and the earliest unordered one.
+  /// When the first evicted ordered message is due, and each unordered one's sequence by due time.
   std::optional<RetryState> evicted_head_;
-  Instant evicted_due_time_ = kNever;
+  std::multimap<Instant, std::uint64_t> evicted_unordered_;
   /// The partial message whose completion the due evicted ones wait for.
   std::optional<std::uint64_t> awaited_sequence_;
   /// When the latest pull began, and what had been admitted then; 0 once that is admitted again.
   Instant pull_time_;
   std::uint64_t pulled_end_sequence_ = 0;
-  /// The connection's received bytes during that pull, and when they last changed.
+  /// The connection's received bytes, and when they last changed.
   std::uint64_t pull_received_bytes_ = 0;
   Instant pull_progress_time_;
   Instant next_pull_time_ = Instant::min();
+  /// The deliveries that are in memory.
+  std::uint64_t delivery_count_ = 0;
+  /// `DeliverySource::delayed_count` and `retry_time` at the latest `run_timers`, and when they
+  /// last changed or covered every delivery.
+  std::pair<std::uint64_t, Instant> retry_sample_;
+  Instant retry_activity_time_;
 
   /// The sender has durable outcomes below this.
   std::uint64_t completed_sequence_ = 0;

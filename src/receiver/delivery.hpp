@@ -42,6 +42,8 @@ struct DeliverySource {
   std::uint64_t start_count = 0;
   /// The latest due time of a released message that has not been cancelled.
   std::atomic<Instant> retry_time = Instant::min();
+  /// How many of its messages the RetrySchedule has delayed or parked.
+  std::atomic<std::uint64_t> delayed_count = 0;
   /// One past the highest sequence whose cancellation had to wait for a delivery. The shard decides
   /// what follows a release below it.
   std::atomic<std::uint64_t> cancelled_end = 0;

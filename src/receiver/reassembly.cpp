@@ -32,6 +32,17 @@ bool Reassembly::has_unordered_reservations() const {
   return !slots_.empty() && slots_.rbegin()->first >= admitted_sequence_;
 }
 
+IntervalSet Reassembly::list_done_sequences(std::uint64_t sequence,
+                                            std::size_t max_range_count) const {
+  IntervalSet sequences;
+  for (auto range = done_.find_first({sequence, kMaxCounter});
+       range && sequences.size() < max_range_count;
+       range = done_.find_first({range->end, kMaxCounter})) {
+    sequences.insert(*range);
+  }
+  return sequences;
+}
+
 bool Reassembly::needs_admission(std::uint64_t sequence) {
   return sequence >= admitted_sequence_ && find_slot(sequence) == slots_.end() &&
          !done_.contains(sequence);

@@ -38,6 +38,8 @@ class Reassembly {
   std::uint64_t get_received_bytes() const { return received_bytes_; }
   /// Returns whether a message beyond `get_admitted_sequence` holds memory.
   bool has_unordered_reservations() const;
+  /// Returns the first `max_range_count` ranges from `sequence` on whose frames would be ignored.
+  IntervalSet list_done_sequences(std::uint64_t sequence, std::size_t max_range_count) const;
   bool needs_admission(std::uint64_t sequence);
 
   /// Takes over the message's memory reservation. Requires `needs_admission(sequence)`.

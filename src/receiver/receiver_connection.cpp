@@ -5,8 +5,6 @@
 namespace pullwire {
 namespace {
 
-/// A retry takes about this long, after which the message has an outcome or a new due time.
-constexpr Duration kRetryMargin = 1s;
 constexpr Duration kEntryCountInterval = 50ms;
 constexpr std::size_t kFramesPerEntryCount = 512;
 /// Fewer synced replies and rejections are not worth a write.
@@ -205,6 +203,7 @@ void ReceiverConnection::extend_lease(Instant expiry, Duration extension) {
 void ReceiverConnection::handle_detach(Instant now, const Error& error) {
   sender_.active_time = now;
   record_->get_attach_state().retention.handle_detach(now, error.code);
+  record_->trim_streams();
   context_.events.push_back({EventKind::disconnected, sender_.name, error});
 }
 
@@ -250,8 +249,7 @@ ConnectionWindowFrame ReceiverConnection::make_window(Instant now) {
       policy.memory_quota != 0 && sender_.reserved_bytes > policy.memory_quota / 2;
   window.is_throttled = policy.paused || policy.rate_cap != 0 || is_quota_used ||
                         context_.memory.is_paused() || record_->is_held() ||
-                        record_->has_evicted_messages() ||
-                        now - kRetryMargin < record_->get_source().retry_time.load();
+                        record_->waits_for_retry(now);
   return window;
 }
 

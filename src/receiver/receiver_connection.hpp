@@ -57,6 +57,7 @@ class ReceiverConnection {
   void revoke_window(Instant now);
   /// Returns the window, which the sender is about to be told.
   ConnectionWindowFrame make_window(Instant now);
+  bool has_waiting_unordered() const { return status_.has_waiting_unordered; }
 
   ConnectionStatistics get_statistics(Instant now) const;
 

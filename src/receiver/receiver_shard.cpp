@@ -24,9 +24,10 @@ constexpr Duration kSenderRetention = 10min;
 bool holds_contended_quota(const Delivery& delivery) {
   const ConnectionRecord& record = *delivery.stream->connection;
   const SenderRecord& sender = record.get_sender();
-  // What its own connection has behind an ordered message would only be evicted in turn.
+  // Ordered messages of its own connection would only be evicted in turn.
   return sender.policy.memory_quota != 0 &&
-         (delivery.is_ordered ? sender.has_other_waiter(record) : !sender.limit_waiters.empty());
+         (delivery.is_ordered && !record.has_waiting_unordered() ? sender.has_other_waiter(record)
+                                                                 : !sender.limit_waiters.empty());
 }
 
 }  // namespace

@@ -26,6 +26,16 @@ Duration get_retry_delay(std::uint32_t failure_count) {
                to_seconds(kSecondRetryDelay) * std::pow(kRetryDelayFactor, failure_count - 2)));
 }
 
+void RetrySchedule::count_added(const Delivery& delivery) {
+  bytes_ += delivery.get_charge();
+  ++delivery.source->delayed_count;
+}
+
+void RetrySchedule::count_removed(const Delivery& delivery) {
+  bytes_ -= delivery.get_charge();
+  --delivery.source->delayed_count;
+}
+
 void RetrySchedule::add_blocker(const Delivery& delivery) {
   if (delivery.is_ordered) {
     add_blocker(*delivery.source, delivery.retry.ticket);
@@ -42,7 +52,7 @@ void RetrySchedule::remove_blocker(const DeliverySource& source, std::uint64_t t
   tickets.erase(ticket);
   while (!parked.empty() && (tickets.empty() || parked.begin()->first < *tickets.begin())) {
     ready.push_back(std::move(parked.extract(parked.begin()).mapped()));
-    bytes_ -= ready.back()->get_charge();
+    count_removed(*ready.back());
   }
   if (tickets.empty()) {
     blocked_sources_.erase(found);
@@ -61,20 +71,20 @@ void RetrySchedule::delay_delivery(std::unique_ptr<Delivery> delivery) {
   std::atomic<Instant>& retry_time = delivery->source->retry_time;
   retry_time = std::max(retry_time.load(), delivery->retry.due_time);
   add_blocker(*delivery);
-  bytes_ += delivery->get_charge();
+  count_added(*delivery);
   const Instant due_time = delivery->retry.due_time;
   delayed_.emplace(due_time, std::move(delivery));
 }
 
 void RetrySchedule::park_delivery(std::unique_ptr<Delivery> delivery) {
-  bytes_ += delivery->get_charge();
+  count_added(*delivery);
   auto& slot = blocked_sources_.at(delivery->source.get()).parked[delivery->retry.ticket];
   slot = std::move(delivery);
 }
 
 void RetrySchedule::add_due_retry(std::unique_ptr<Delivery> delivery) {
   if (is_blocked(*delivery)) {
-    bytes_ -= delivery->get_charge();
+    count_removed(*delivery);
     park_delivery(std::move(delivery));
   } else {
     due_retries_.push_back(std::move(delivery));
@@ -83,7 +93,7 @@ void RetrySchedule::add_due_retry(std::unique_ptr<Delivery> delivery) {
 
 void RetrySchedule::make_ready(std::unique_ptr<Delivery> delivery, DeliveryList& ready) {
   const Delivery& moved = *ready.emplace_back(std::move(delivery));
-  bytes_ -= moved.get_charge();
+  count_removed(moved);
   remove_blocker(*moved.source, moved.retry.ticket, ready);
 }
 

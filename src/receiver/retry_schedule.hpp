@@ -87,6 +87,8 @@ class RetrySchedule {
     std::optional<std::uint64_t> eviction_ticket;
   };
 
+  void count_added(const Delivery& delivery);
+  void count_removed(const Delivery& delivery);
   bool has_blocker(const Delivery& delivery) const;
   void take_parked(const DeliverySource& source, const DeliveryFilter& is_selected,
                    DeliveryList& taken);

@@ -83,6 +83,19 @@ void StreamTable::set_synced_sequences(const IntervalSet& sequences) {
   }
 }
 
+bool StreamTable::trim_streams(std::uint64_t completed_sequence) {
+  bool needs_write = false;
+  for (StreamRecord* stream : listed_streams_) {
+    const auto [begin, end] = stream->sequences;
+    if (begin < completed_sequence && std::exchange(stream->needs_trim, false)) {
+      mark_changed(*stream);
+      stream->write.synced_sequences.insert({begin, std::min(end, completed_sequence)});
+      needs_write = true;
+    }
+  }
+  return needs_write;
+}
+
 void StreamTable::mark_stored(StreamRecord& stream, SequenceRange sequences) {
   stream.decided.insert(sequences);
   stream.remove_outstanding(sequences);

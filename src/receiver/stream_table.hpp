@@ -26,6 +26,8 @@ struct StreamRecord {
   IntervalSet skipped;
   /// The highest tag of the messages that were queued.
   std::uint64_t max_tag = 0;
+  /// Whether a reply or a rejection was stored since `trim_streams`.
+  bool needs_trim = false;
   /// The next write. The store has every verdict below its `min_watermark`.
   StreamWrite write;
   /// Set while a write is out: the value of `min_watermark` after it.
@@ -67,6 +69,9 @@ class StreamTable {
   bool add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
   void add_lookup(StreamRecord& stream, std::uint64_t sequence);
   void set_synced_sequences(const IntervalSet& sequences);
+  /// Has the next write drop the replies and old rejections below `completed_sequence`. Returns
+  /// false if there are none.
+  bool trim_streams(std::uint64_t completed_sequence);
   static void mark_stored(StreamRecord& stream, SequenceRange sequences);
   /// Moves the entries and lookups to `operation`. One write may be out at a time.
   void take_writes(std::uint64_t completed_sequence, WriteOperation& operation);

@@ -48,7 +48,7 @@ std::optional<std::uint64_t> AttachedConnection::apply_window(const ConnectionWi
   if (std::exchange(window_, window).window_epoch >= window.window_epoch) {
     return std::nullopt;
   }
-  queue_.rewind_to(window.revoked_sequence);
+  queue_.rewind_to(window.revoked_sequence, window.kept_sequences);
   repairs_.clear();
   restart_waiting_list();
   return queue_.get_position(window.revoked_sequence);
@@ -175,7 +175,8 @@ ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter sessi
           .later_outcomes = find_later_outcomes(),
           .synced_outcome_index = sync_tracker_.update_synced_index(queue_, get_outcome_index()),
           .acknowledges_loss = acknowledges_loss_,
-          .lease_extension = lease_extension_};
+          .lease_extension = lease_extension_,
+          .has_waiting_unordered = queue_.has_waiting_unordered(window_.admitted_sequence)};
 }
 
 bool AttachedConnection::is_waiting_list_due() const {

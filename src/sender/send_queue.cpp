@@ -197,12 +197,17 @@ void SendQueue::mark_next_stored() {
   (overtakes ? urgent_ : unsent_).insert(positions);
   if (message.is_ordered) {
     ordered_end_position_ = positions.end;
+  } else {
+    unordered_.insert_value(message.sequence);
   }
 }
 
 void SendQueue::mark_answered(std::uint64_t sequence) {
   OutgoingMessage& message = access_message(sequence);
   message.state = OutgoingMessage::State::answered;
+  if (!message.is_ordered) {
+    unordered_.erase({sequence, sequence + 1});
+  }
   if (message.is_cancelled) {
     cancellations_.erase({sequence, sequence + 1});
     unsent_cancellations_.erase({sequence, sequence + 1});
@@ -322,10 +327,11 @@ std::uint64_t SendQueue::mark_lost(Interval positions) {
   return count;
 }
 
-void SendQueue::rewind_to(std::uint64_t sequence) {
+void SendQueue::rewind_to(std::uint64_t sequence, const IntervalSet& kept_sequences) {
   repeat_cancellations();
-  visit_pending_messages({sequence, stored_sequence_}, [this](const OutgoingMessage& message) {
-    if (message.is_cancelled) {
+  visit_pending_messages({sequence, stored_sequence_}, [&](const OutgoingMessage& message) {
+    if (message.is_cancelled ||
+        (kept_sequences.contains(message.sequence) && is_acked(message.sequence))) {
       return;
     }
     const Interval positions = get_positions(message);

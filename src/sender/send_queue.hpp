@@ -66,6 +66,11 @@ class SendQueue {
   }
   /// The messages from `first_sequence` on have got identities that no receiver knows.
   void reset_announced(std::uint64_t first_sequence) { announced_sequence_ = first_sequence; }
+  /// Returns whether the latest pending unordered message has yet to be admitted or acked.
+  bool has_waiting_unordered(std::uint64_t admitted_sequence) const {
+    return !unordered_.empty() &&
+           (unordered_.back().end > admitted_sequence || !is_acked(unordered_.back().end - 1));
+  }
   /// Returns whether a stored message is not completed.
   bool has_stored_messages() const { return get_first_sequence() < stored_sequence_; }
   /// A sequence that the queue does not hold reads as a completed message of size 0.
@@ -122,8 +127,9 @@ class SendQueue {
   void mark_acked(Interval positions);
   /// Queues the unacked part of `positions` ahead of new data, and returns its size.
   std::uint64_t mark_lost(Interval positions);
-  /// Forgets that anything from `sequence` on was sent or acked.
-  void rewind_to(std::uint64_t sequence);
+  /// Forgets that anything from `sequence` on was sent or acked, except the acked messages of
+  /// `kept_sequences`.
+  void rewind_to(std::uint64_t sequence, const IntervalSet& kept_sequences = {});
   /// With `was_drained`, the receiver handed over no message that is still pending.
   void end_session(bool was_drained);
 
@@ -171,6 +177,8 @@ class SendQueue {
   PositionSet urgent_;
   PositionSet unsent_;
   IntervalSet acked_;
+  /// The sequences of the stored unordered messages that are pending.
+  IntervalSet unordered_;
   /// The sequences of the announced cancellations without an outcome.
   IntervalSet cancellations_;
   IntervalSet unsent_cancellations_;

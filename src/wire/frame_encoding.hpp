@@ -25,6 +25,7 @@ inline constexpr std::uint64_t kThrottledFlag = 2;
 inline constexpr std::uint64_t kLossReportFlag = 4;
 inline constexpr std::uint64_t kDrainFlag = 1;
 inline constexpr std::uint64_t kLossAcknowledgedFlag = 2;
+inline constexpr std::uint64_t kWaitingUnorderedFlag = 4;
 inline constexpr std::uint64_t kReplyDroppedFlag = 1;
 /// Set in each of those, and never given a meaning, so that a reader must ignore unknown flags.
 inline constexpr std::uint64_t kGreaseFlag = 64;

@@ -95,6 +95,7 @@ void read_connection_status(ByteReader& reader, ConnectionStatusFrame& frame) {
   const std::uint64_t flags = read_field(reader);
   frame.requests_drain = (flags & kDrainFlag) != 0;
   frame.acknowledges_loss = (flags & kLossAcknowledgedFlag) != 0;
+  frame.has_waiting_unordered = (flags & kWaitingUnorderedFlag) != 0;
   frame.later_outcomes.begin = frame.outcome_index + read_field(reader, kMaxCounter);
   frame.later_outcomes.end = frame.later_outcomes.begin + read_field(reader, kMaxCounter);
   frame.synced_outcome_index = read_field(reader, kMaxCounter);
@@ -160,6 +161,13 @@ void read_connection_window(ByteReader& reader, ConnectionWindowFrame& frame) {
   frame.admitted_sequence = read_field(reader, 2 * kMaxCounter);
   frame.window_epoch = read_field(reader, kMaxCounter);
   frame.revoked_sequence = read_field(reader, 2 * kMaxCounter);
+  frame.kept_sequences.clear();
+  std::uint64_t end = frame.revoked_sequence;
+  for (std::size_t count = 0; count < kMaxKeptRanges && reader.get_remaining() != 0; ++count) {
+    const std::uint64_t begin = end + read_field(reader, kMaxCounter);
+    end = begin + read_field(reader, kMaxCounter);
+    frame.kept_sequences.insert({begin, end});
+  }
 }
 
 void read_ack(ByteReader& reader, AckFrame& frame) {

@@ -97,25 +97,6 @@ TEST_F(KnownIssue, SlowSenderFillsSmallBudget) {
   check_known_issue(count_delivered(1) == 1, "the fast sender has no outcome in 15 s");
 }
 
-TEST_F(KnownIssue, GroupStuckAfterMove) {
-  add_gateways(1, {make_path(20ms, 100)});
-  config_.scenario.aggregators.count = 2;
-  config_.scenario.aggregators.group = true;
-  config_.receipt_mode = ReceiptMode::transaction;
-  config_.has_one_database = true;
-  start_world();
-  get_receiver(0).access_behavior().is_receiving = false;
-  get_receiver(1).access_behavior().is_settling = false;
-  send_messages(0, 1, 100);
-  world_->run_for(7s);
-  EXPECT_EQ(get_messages().back().handed_count, 1U) << "member 1 must hold the message";
-  get_receiver(0).access_behavior() = {};
-  world_->run_for(75s);
-  const bool is_delivered = count_delivered() == 1;
-  get_receiver(1).access_behavior() = {};
-  check_known_issue(is_delivered, "no outcome in 75 s, although member 0 consumes");
-}
-
 TEST_F(KnownIssue, ExpiredMessageBlocksOrderedMessages) {
   add_gateways(1, {make_path(20ms, 100)});
   start_world();
@@ -130,21 +111,6 @@ TEST_F(KnownIssue, ExpiredMessageBlocksOrderedMessages) {
   const bool is_handed_over = get_messages().back().handed_count != 0;
   get_sender().get_host().get_process().resume();
   check_known_issue(is_handed_over, "the message behind an expired one waits for its sender");
-}
-
-TEST_F(KnownIssue, FailingOrderedMessageFillsQuota) {
-  add_gateways(1, {make_path(20ms, 100)});
-  start_world();
-  set_policy(0, {.memory_quota = 200'000});
-  get_receiver().access_behavior().release_probability = 1;
-  send_messages(0, 20, 20'000);
-  world_->run_for(2s);
-  EXPECT_NE(get_messages().front().handed_count, 0U);
-  get_sender().send_message({.size = 20'000, .is_ordered = false});
-  world_->run_for(60s);
-  const bool is_handed_over = get_messages().back().handed_count != 0;
-  get_receiver().access_behavior() = {};
-  check_known_issue(is_handed_over, "the unordered message is not handed over in 60 s");
 }
 
 }  // namespace

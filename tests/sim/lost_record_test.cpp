@@ -200,6 +200,25 @@ TEST_F(LostRecordTest, StartsThatEachLeaveRejectionsAreThrottled) {
   EXPECT_GT(reason_bytes, 6'000'000U);
 }
 
+TEST_F(LostRecordTest, RunsThatCloseAfterTheirRejectionsAreNotThrottled) {
+  config_.scenario.aggregators.standby = false;
+  config_.scenario.durable = false;
+  config_.receipt_mode = ReceiptMode::memory;
+  start_world();
+  access_primary() = {.batch_size = 4000, .reject_fraction = 1};
+  for (int run = 0; run < 20; ++run) {
+    access_primary().is_receiving = false;
+    send_messages(kOriginal, 4000, 1);
+    world_->run_for(1s);
+    access_primary().is_receiving = true;
+    world_->finish_work(10s);
+    world_->close_sender(kOriginal);
+    world_->run_for(20ms);
+    world_->start_sender(kOriginal);
+  }
+  EXPECT_EQ(get_sender().get_event_count(EventKind::connect_failed), 0U);
+}
+
 TEST_F(LostRecordTest, OneLargeRowDoesNotRefuseTheNextStart) {
   config_.scenario.aggregators.standby = false;
   config_.scenario.durable = false;

@@ -204,6 +204,54 @@ TEST_F(SiblingTest, FailingUnorderedMessagesDoNotFillTheQuotaOfTheirConnection) 
   EXPECT_EQ(receive_tags(1), Tags{1});
 }
 
+TEST_F(SiblingTest, FailingOrderedMessageDoesNotKeepAnUnorderedOneOutOfTheQuota) {
+  start_both_programs({.memory_quota = 200'000});
+  get_receiver().access_behavior().release_probability = 1;
+  send_messages(kOriginal, 20, 20'000);
+  world_->run_for(2s);
+  EXPECT_NE(get_messages().front().handed_count, 0U);
+  get_sender().send_message({.size = 20'000, .is_ordered = false});
+  world_->run_for(20s);
+  EXPECT_NE(get_messages().back().handed_count, 0U);
+}
+
+TEST_F(SiblingTest, RetriesOfAnEvictedOrderedBacklogLeaveTimeForALargeUnorderedMessage) {
+  config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
+  config_.deployment.max_message_size = 256_KiB;
+  start_both_programs({.rate_cap = 50'000});
+  get_receiver().access_behavior().release_probability = 1;
+  send_messages(kOriginal, 1, 100);
+  send_messages(kOriginal, 16, 50'000);
+  world_->run_for(25s);
+  get_sender().send_message({.size = 250'000, .is_ordered = false});
+  world_->run_for(60s);
+  EXPECT_NE(get_messages().back().handed_count, 0U);
+  set_policy(kOriginal, {});
+}
+
+TEST_F(SiblingTest, DueMessageIsPulledWithoutTheOtherEvictedOnes) {
+  constexpr std::size_t kDeferredCount = 12;
+  start_both_programs({.rate_cap = 50'000, .memory_quota = 400'000});
+  get_receiver().access_behavior().is_receiving = false;
+  get_sender().send_message({.size = 100, .is_ordered = false});
+  release_delivery(receive_deliveries(1).at(0), 60s);
+  const Duration due_time = get_elapsed() + 60s;
+  for (std::size_t count = 0; count < kDeferredCount; ++count) {
+    get_sender().send_message({.size = 100'000, .is_ordered = false});
+    release_delivery(receive_deliveries(1).at(0), 100s);
+  }
+  ASSERT_LT(get_elapsed(), due_time);
+  DeliveryList retried = receive_deliveries(1, due_time + 1s - get_elapsed());
+  release_delivery(retried.at(0), 20s);
+  get_sender().send_message({.size = 50'000, .is_ordered = false});
+  const std::uint64_t packet_count = get_statistics().packets_received;
+  EXPECT_EQ(receive_tags(1, 4s), Tags{kDeferredCount + 1});
+  world_->run_for(10s);
+  EXPECT_LT(get_statistics().packets_received - packet_count, 300U);
+  set_policy(kOriginal, {});
+  world_->run_for(80s);
+}
+
 TEST_F(SiblingTest, RetriesOfEvictedMessagesLeaveTimeForNewOnes) {
   constexpr Tag kFailingCount = 400;
   start_both_programs({.memory_quota = 10'000});

@@ -292,6 +292,37 @@ TEST_F(SlowMemberTest, MessageLeavesAHungMemberAgainAfterADrainHasReturnedIt) {
   EXPECT_EQ(count_delivered(), 1U);
 }
 
+class DeferredMessageTest : public SlowMemberTest {
+ protected:
+  /// Has member 0 defer its first message for 20 s.
+  void defer_message(bool is_ordered) {
+    start_world();
+    get_receiver(0).access_behavior().is_receiving = false;
+    get_sender().send_message({.size = 100, .is_ordered = is_ordered});
+    DeliveryList deliveries;
+    for (; deliveries.empty() && get_elapsed() < 10s; world_->run_for(1ms)) {
+      get_receiver(0).get_host().receive_messages(1, deliveries);
+    }
+    get_receiver(0).get_host().release_message(std::move(deliveries.at(0)), 20s);
+    get_receiver(0).access_behavior().is_receiving = true;
+  }
+};
+
+TEST_F(DeferredMessageTest, DoesNotKeepItsConnectionAtAHungMember) {
+  defer_message(false);
+  run_load_on_all(3s);
+  EXPECT_EQ(count_moves(), 0U);
+  get_receiver(0).access_behavior().is_settling = false;
+  run_load_on_all(3s);
+  EXPECT_EQ(count_moves(), 1U);
+}
+
+TEST_F(DeferredMessageTest, MessagesBehindItMoveNothing) {
+  defer_message(true);
+  run_load_on_all(8s);
+  EXPECT_EQ(count_moves(), 0U);
+}
+
 class HealthyMemberTest : public SlowMemberTest, public testing::WithParamInterface<int> {};
 
 TEST_P(HealthyMemberTest, IsReachedAlthoughAllOthersHang) {

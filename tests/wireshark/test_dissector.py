@@ -28,7 +28,7 @@ EXPECTED_FRAMES = [
     "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate=6 round_trip_us=8"
     " reply_path=7 unsent_age_us=13 unscheduled_target=14 exposed_count=16 displaced_count=15",
     "connection_status connection=3 outcome_index=9 completed_sequence=10 window_epoch=11"
-    " oldest_age_ms=12 limiter=3 flags=66 requests_drain=0 acknowledges_loss=1"
+    " oldest_age_ms=12 limiter=3 flags=70 requests_drain=0 acknowledges_loss=1 waiting_unordered=1"
     " later_outcomes_gap=0 later_outcomes_count=0 synced_outcome_index=0 lease_extension_s=6",
     "spend path_spend=4000000000",
     "write_off path=1 path_spend=2000 unscheduled_spend=3000",
@@ -44,7 +44,7 @@ EXPECTED_FRAMES = [
     " latency_target_us=10 output_delay_us=11 control_interval_us=12 max_rate=13 max_burst=14"
     " unscheduled_limit=15",
     "connection_window connection=2 flags=69 open=1 throttled=0 loss_report=1"
-    " admitted_sequence=7 window_epoch=8 revoked_sequence=9",
+    " admitted_sequence=7 window_epoch=8 revoked_sequence=9 kept_gap=2 kept_length=4",
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",
     "outcomes connection=4 first_index=10 index_count=3 run_count=3"
     " verdict=1 sequence=20 message_count=5"
@@ -125,6 +125,7 @@ class DissectorTest(CommandCase):
         sampled_flags = ["Unordered", "MayRepeat", "UnorderedRun", "Repair", "Extensions"]
         sampled_flags += ["Headers", "Open", "Throttled", "Congested", "Drain", "Grease"]
         sampled_flags += ["LossReport", "ReplyDropped", "SenderReverted", "LossAcknowledged"]
+        sampled_flags += ["WaitingUnordered"]
         self.assertCountEqual(re.findall(r"\bk(\w+)Flag =", codec), sampled_flags)
 
     def test_damaged_packets_stay_encrypted(self) -> None:

@@ -77,7 +77,8 @@ void print_sender_frames(PacketPrinter& printer) {
                                             .oldest_age = std::chrono::milliseconds(12),
                                             .limiter = Limiter::memory,
                                             .acknowledges_loss = true,
-                                            .lease_extension = std::chrono::seconds(6)});
+                                            .lease_extension = std::chrono::seconds(6),
+                                            .has_waiting_unordered = true});
   printer.print_frame(std::uint32_t{4'000'000'000});
   printer.print_frame(
       WriteOffFrame{.path_index = 1, .path_spend = 2000, .unscheduled_spend = 3000});
@@ -105,12 +106,15 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .max_burst = 14,
                                   .unscheduled_limit = 15,
                                   .is_sender_reverted = true});
+  IntervalSet kept_sequences;
+  kept_sequences.insert({11, 15});
   printer.print_frame(ConnectionWindowFrame{.connection_id = 2,
                                             .admitted_sequence = 7,
                                             .is_open = true,
                                             .window_epoch = 8,
                                             .revoked_sequence = 9,
-                                            .has_loss_report = true});
+                                            .has_loss_report = true,
+                                            .kept_sequences = kept_sequences});
   printer.print_frame(AckFrame{.path_index = 2,
                                .delay = microseconds(3),
                                .ranges = {{{490, 500}, {400, 420}}},

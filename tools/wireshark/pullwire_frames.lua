@@ -41,6 +41,15 @@ local function read_waiting(reader)
   end
 end
 
+local function read_connection_window(reader)
+  reader:read_fields("connection flags")
+  reader:add_flags("open throttled loss_report")
+  reader:read_fields("admitted_sequence window_epoch revoked_sequence")
+  while reader:get_remaining() > 0 do
+    reader:read_fields("kept_gap kept_length")
+  end
+end
+
 local function read_ack(reader)
   reader:read_fields("path delay_us")
   for index = 0, reader:read_field("further_range_count") do
@@ -94,11 +103,11 @@ local FRAMES = {
   [0x0e] = {name = "connection_status", value_names = {limiter = LIMITERS},
             fields = "connection outcome_index completed_sequence window_epoch oldest_age_ms "
                      .. "limiter flags requests_drain:flag acknowledges_loss:flag "
-                     .. "later_outcomes_gap later_outcomes_count synced_outcome_index "
-                     .. "lease_extension_s"},
-  [0x0f] = {name = "connection_window",
+                     .. "waiting_unordered:flag later_outcomes_gap later_outcomes_count "
+                     .. "synced_outcome_index lease_extension_s"},
+  [0x0f] = {name = "connection_window", read = read_connection_window,
             fields = "connection flags open:flag throttled:flag loss_report:flag "
-                     .. "admitted_sequence window_epoch revoked_sequence"},
+                     .. "admitted_sequence window_epoch revoked_sequence kept_gap kept_length"},
   [0x10] = {name = "attach",
             fields = "connection received_size payload_size offset size bytes:bytes"},
   [0x11] = {name = "detach", value_names = {error = ERRORS},
