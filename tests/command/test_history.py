@@ -1,7 +1,9 @@
 """A file is flagged unless the history is known to be complete since the file was made."""
 
 import shutil
+import sqlite3
 import time
+from contextlib import closing
 
 from command_case import inject_faults, wait_until
 from transfer_case import MIB, TransferCase
@@ -64,24 +66,23 @@ class HistoryTest(TransferCase):
         self.assertEqual(self.deliver_files(DIRECTORY, "bc"), "10")
 
     def test_restore_under_a_running_receiver_stops_no_sender(self) -> None:
+        database = self.directory / "inbox/.receipts/files.db"
         for index, copy_options in enumerate(([], ["--remove-destination"])):
-            shutil.rmtree(self.directory / "inbox", ignore_errors=True)
-            receiver = self.start_receiver(*DIRECTORY)
-            self.send_files(*(self.write_file(f"old/{name}", b"x") for name in range(400)))
-            receiver.stop()
-            (self.directory / "inbox/.receipts/files.db").rename(self.directory / "backup")
-            receiver = self.start_receiver(*DIRECTORY)
-            # After this restart, the log has only some pages of the database.
-            receiver.stop()
+            self.start_receiver(*DIRECTORY).stop()
+            shutil.copy(database, self.directory / "backup")
+            with closing(sqlite3.connect(self.directory / "backup")) as backup, backup:
+                rows = [(f"{index} {row}".encode(), int(time.time())) for row in range(1000)]
+                backup.executemany("INSERT INTO files VALUES (?, ?, '', 0, '')", rows)
             receiver = self.start_receiver(*DIRECTORY)
             path = self.write_file(f"x{index}", b"x")
             self.send_files(path)
-            self.run_program("cp", *copy_options, "backup", "inbox/.receipts/files.db")
+            self.run_program("cp", *copy_options, "backup", database)
             wait_until(lambda: receiver.find_records("listening")[1:])
-            new_paths = [self.write_file(f"new/{name}", b"x") for name in range(400)]
-            self.send_files(path, *new_paths, "--timeout=50s")
+            self.send_files(path)
             receiver.stop()
             self.assertTrue(receiver.find_records("file")[1]["redelivered"])
+            with closing(sqlite3.connect(database)) as history:
+                self.assertEqual(history.execute("PRAGMA integrity_check").fetchall(), [("ok",)])
 
     def test_restart_and_kill_flag_no_waiting_file(self) -> None:
         receiver = self.start_script("true", *DIRECTORY)

@@ -147,7 +147,9 @@ class DissectorTest(CommandCase):
         relay.bind(("127.0.0.1", 0))
         relay.settimeout(0.05)
         self.address = f"127.0.0.1:{relay.getsockname()[1]}"
-        sender = self.start_sender("--raw", "--key-log=keys", self.write_file("x", content))
+        # The file fills its message, which therefore has no headers.
+        options = ["--raw", f"--max-message-size={len(content)}", "--key-log=keys"]
+        sender = self.start_sender(*options, self.write_file("x", content))
         datagrams: list[Datagram] = []
         while sender.child.poll() is None:
             try:
