@@ -34,10 +34,14 @@ class PacketBuilder {
   /// Call it before `commit_packet`, which authenticates the mark.
   void mark_unscheduled() { bytes_[0] |= std::byte{kUnscheduledBit}; }
 
-  void commit_packet(PacketProtector& protector, const Route& route, bool is_separate = false) {
+  /// Returns `read_tag_prefix` of the packet.
+  std::uint64_t commit_packet(PacketProtector& protector, const Route& route,
+                              bool is_separate = false) {
     protector.seal_packet(path_index_, packet_number_, bytes_.first(get_size()));
+    const std::uint64_t tag_prefix = read_tag_prefix(bytes_.first(get_size()));
     output_.set_batch_class(static_cast<std::uint8_t>(bytes_[0]) & kUnscheduledBit);
     output_.commit_datagram(route, get_size(), is_separate);
+    return tag_prefix;
   }
 
  private:

@@ -7,10 +7,6 @@ constexpr std::size_t kMaxReplayRanges = 48;
 /// Ranges that end further than this below the highest packet were acknowledged many times.
 constexpr std::uint64_t kAckHistory = 512;
 
-std::uint64_t read_tag_prefix(std::span<const std::byte> packet) {
-  return ByteReader(packet.last(kAuthenticationTagSize)).read_fixed<std::uint64_t>();
-}
-
 }  // namespace
 
 bool ReceivedPackets::is_duplicate(const PacketHeader& header) const {
@@ -42,6 +38,8 @@ std::optional<ReceivedPackets::Arrival> ReceivedPackets::open_packet(PacketProte
   }
   expected_number_ = std::max(expected_number_, number + 1);
   numbers_.insert_value(number);
+  ++digest_.packet_count;
+  digest_.tag_sum += static_cast<std::uint32_t>(read_tag_prefix(packet));
   fingerprints_[number % fingerprints_.size()] = {number, read_tag_prefix(packet)};
   if (numbers_.size() > kMaxReplayRanges) {
     window_begin_ = numbers_.front().end;
@@ -51,6 +49,7 @@ std::optional<ReceivedPackets::Arrival> ReceivedPackets::open_packet(PacketProte
 }
 
 void ReceivedPackets::fill_ack_ranges(AckFrame& frame) const {
+  frame.digest = digest_;
   frame.range_count = 0;
   for (auto range = numbers_.end(); range != numbers_.begin();) {
     --range;

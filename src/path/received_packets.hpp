@@ -39,7 +39,7 @@ class ReceivedPackets {
                            std::span<std::byte> packet) const;
 
   bool empty() const { return numbers_.empty(); }
-  /// Fills the ranges of `frame`. Requires a received packet.
+  /// Fills the ranges and the digest of `frame`. Requires a received packet.
   void fill_ack_ranges(AckFrame& frame) const;
 
  private:
@@ -50,6 +50,7 @@ class ReceivedPackets {
   };
 
   IntervalSet numbers_;
+  PacketDigest digest_;
   std::uint64_t window_begin_ = 0;
   std::uint64_t expected_number_ = 0;
   /// Of the latest packets, by their numbers modulo the size.

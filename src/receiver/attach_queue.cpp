@@ -366,6 +366,8 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
                     .mark_ids = std::move(result.mark_ids)};
   reply.previous_attach_number = result.previous_attach_number;
   reply.completed_sequence = result.completed_sequence;
+  reply.fingerprints = record->get_stream_table().list_fingerprints(request.confirmed,
+                                                                    std::move(result.fingerprints));
   if (state.succession) {
     reply.drained_sequences = state.succession->drained_sequences;
     reply.exclusive_time = now - state.succession->exclusive_since.value_or(now);

@@ -180,6 +180,7 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   StreamRecord& stream = streams_.find_stream(sequence);
   stream.outstanding.insert_value(sequence);
   stream.max_tag = std::max(stream.max_tag, delivery->tag);
+  stream.fingerprints.add_fingerprint(sequence, delivery->fingerprint);
   delivery->source = {shared_from_this(), &source_};
   delivery->stream = &stream;
   delivery->id = {stream.write.stream_id, sequence};
@@ -348,6 +349,7 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
     const std::uint64_t charge =
         std::min(kReceiptCharge + run.reply.size(), delivery->get_charge());
     add_entry(stream, std::move(run), delivery->tag);
+    stream.write.fingerprints.emplace_back(delivery->id.sequence, delivery->fingerprint);
     if (delivery->is_at_delivery_limit) {
       blocker_tickets_.push_back(delivery->retry.ticket);
     }

@@ -91,6 +91,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   std::optional<UnlistedMessage> find_unlisted_message(const AttachRequest& request) const;
   bool has_stream(const StreamId& id) const { return streams_.get_streams().contains(id); }
   bool has_outstanding_messages() const { return streams_.has_outstanding_messages(); }
+  const StreamTable& get_stream_table() const { return streams_; }
   std::size_t count_streams() const { return streams_.get_streams().size(); }
 
   /// Queues the complete message `sequence` for the application.

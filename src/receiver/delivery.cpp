@@ -1,6 +1,7 @@
 #include "receiver/delivery.hpp"
 
 #include "budget/memory_ledger.hpp"
+#include "store/receipt_token.hpp"
 
 namespace pullwire {
 
@@ -26,7 +27,7 @@ Receipt Delivery::make_receipt(Verdict receipt_verdict, std::uint32_t code,
   return {.sender_name = source->key.sender_name,
           .outbox_name = source->key.outbox_name,
           .connection_name = source->key.connection_name,
-          .ownership = source->ownership,
+          .ownership = embed_fingerprint(source->ownership, id.sequence, fingerprint),
           .stream_id = id.stream_id,
           .first_sequence = first_sequence,
           .min_watermark = min_watermark,

@@ -13,6 +13,7 @@
 #include "pullwire/receipts.hpp"
 #include "store/tag_ranges.hpp"
 #include "wire/headers.hpp"
+#include "wire/message_fingerprint.hpp"
 
 namespace pullwire {
 
@@ -89,6 +90,7 @@ struct Delivery {
   MessageId id;
   std::uint64_t tag = 0;
   Buffer payload;
+  MessageFingerprint fingerprint;
   /// As in Receipt.
   std::uint64_t first_sequence = 0;
   std::uint64_t min_watermark = 0;

@@ -153,6 +153,14 @@ bool Reassembly::add_frame(Instant now, const DataFrame& frame) {
   }
   Slot& slot = found->second;
   const std::uint64_t previous_bytes = slot.contents.get_received_bytes();
+  if (frame.offset == 0) {
+    const MessageFingerprint fingerprint = parse_fingerprint(frame.extensions);
+    if (slot.delivery->fingerprint.value == 0) {
+      slot.delivery->fingerprint = fingerprint;
+    } else if (slot.delivery->fingerprint.value != fingerprint.value) {
+      return false;
+    }
+  }
   if (!slot.contents.add_frame(frame)) {
     return false;
   }

@@ -44,6 +44,20 @@ bool StreamTable::has_outstanding_messages() const {
                              [](const auto& entry) { return !entry.second.outstanding.empty(); });
 }
 
+std::vector<SequenceFingerprint> StreamTable::list_fingerprints(
+    const IntervalSet& confirmed, std::vector<SequenceFingerprint> fingerprints) const {
+  for (const StreamRecord* stream : listed_streams_) {
+    stream->fingerprints.append_unconfirmed(stream->sequences, confirmed, fingerprints);
+  }
+  std::ranges::sort(fingerprints);
+  fingerprints.erase(std::unique(fingerprints.begin(), fingerprints.end()), fingerprints.end());
+  // Two runs of a sender diverge in the latest stream that they share.
+  if (fingerprints.size() > kMaxReplyFingerprintCount) {
+    fingerprints.erase(fingerprints.begin(), fingerprints.end() - kMaxReplyFingerprintCount);
+  }
+  return fingerprints;
+}
+
 void StreamTable::mark_changed(StreamRecord& stream) {
   if (!stream.has_changes()) {
     changed_streams_.push_back(&stream);
@@ -110,7 +124,8 @@ void StreamTable::take_writes(std::uint64_t completed_sequence, WriteOperation& 
     operation.streams.push_back({write.stream_id, write.first_sequence, write.min_watermark,
                                  completed_sequence, std::exchange(write.entries, {}),
                                  std::exchange(write.lookups, {}),
-                                 std::exchange(write.synced_sequences, {})});
+                                 std::exchange(write.synced_sequences, {}), write.fingerprints});
+    write.fingerprints.clear();
     stream->written_watermark = stream->decided.find_absent(0);
   }
   changed_streams_.clear();

@@ -28,6 +28,8 @@ struct StreamRecord {
   std::uint64_t max_tag = 0;
   /// Whether a reply or a rejection was stored since `trim_streams`.
   bool needs_trim = false;
+  /// Of the messages that were queued.
+  FingerprintChain fingerprints;
   /// The next write. The store has every verdict below its `min_watermark`.
   StreamWrite write;
   /// Set while a write is out: the value of `min_watermark` after it.
@@ -64,6 +66,9 @@ class StreamTable {
   StreamRecord& get_stream(const StreamId& id) { return streams_.at(id); }
   const std::map<StreamId, StreamRecord>& get_streams() const { return streams_; }
   bool has_outstanding_messages() const;
+  /// Returns AttachReply::fingerprints, of which the store has `fingerprints`.
+  std::vector<SequenceFingerprint> list_fingerprints(
+      const IntervalSet& confirmed, std::vector<SequenceFingerprint> fingerprints) const;
 
   /// Returns false if it has extended an earlier entry.
   bool add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);

@@ -16,6 +16,7 @@ enum class StateType : std::uint64_t {
   report_acknowledged = 5,
   tag_ceiling = 6,
   group_record = 7,
+  stream_end = 24,
   reported_end = 8,
   listed_streams = 9,
   further_tags = 10,
@@ -25,6 +26,7 @@ enum class StateType : std::uint64_t {
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
 constexpr std::size_t kMaxReportedEndCount = 8 * kLatestStreamCount;
+constexpr std::size_t kMaxStreamEndCount = 64;
 
 /// Bounds the `later_tags` of one stream in an event to 8 MiB.
 constexpr std::size_t kMaxReportedTagCount = std::size_t{1} << 20U;
@@ -131,6 +133,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::group_record:
         state.group_record = read_remaining_bytes(value);
         break;
+      case StateType::stream_end:
+        state.stream_ends.push_back({value.read_fixed<StreamId>(), value.read_varint()});
+        break;
       case StateType::reported_end:
         state.reported_ends.push_back({value.read_fixed<StreamId>(), value.read_varint()});
         break;
@@ -166,12 +171,16 @@ void AttachHistory::store_state(Instant now) {
   if (!state_.group_record.empty()) {
     writer.add_parameter(StateType::group_record, state_.group_record);
   }
-  for (const MessageId& end : state_.reported_ends) {
-    ValueWriter value;
-    value.write_id(end.stream_id);
-    value.write_varint(end.sequence);
-    writer.add_parameter(StateType::reported_end, value.take_bytes());
-  }
+  const auto add_ends = [&](StateType type, const std::vector<MessageId>& ends) {
+    for (const MessageId& end : ends) {
+      ValueWriter value;
+      value.write_id(end.stream_id);
+      value.write_varint(end.sequence);
+      writer.add_parameter(type, value.take_bytes());
+    }
+  };
+  add_ends(StateType::reported_end, state_.reported_ends);
+  add_ends(StateType::stream_end, state_.stream_ends);
   writer.add_parameter(StateType::listed_streams, state_.listed_streams.encode_streams());
   for (const auto& [stream_id, tags] : state_.further_tags) {
     ValueWriter value;
@@ -196,6 +205,18 @@ void AttachHistory::store_lease_extension(Instant now, Duration extension) {
 
 void AttachHistory::store_group_record(Instant now, std::vector<std::byte> record) {
   state_.group_record = std::move(record);
+  store_state(now);
+}
+
+void AttachHistory::store_stream_end(Instant now, const StreamId& stream_id,
+                                     std::optional<std::uint64_t> sequence) {
+  std::erase_if(state_.stream_ends, [&](const MessageId& end) {
+    return end.stream_id == stream_id || end.sequence < ledger_.get_progress().completed_sequence;
+  });
+  if (sequence) {
+    state_.stream_ends.push_back({stream_id, *sequence});
+  }
+  keep_last_elements(state_.stream_ends, kMaxStreamEndCount);
   store_state(now);
 }
 

@@ -45,6 +45,13 @@ class AttachHistory {
   void restart_attaches() { has_reply_ = false; }
   void skip_attach_numbers(std::uint64_t count) { attach_number_ += count; }
 
+  /// No backup of this outbox precedes a message of these streams at or above these sequences, so
+  /// a receiver that has one which the outbox lacks has it from a discarded run.
+  const std::vector<MessageId>& get_stream_ends() const { return state_.stream_ends; }
+  /// Replaces the entry of `stream_id` in `get_stream_ends`, or removes it.
+  void store_stream_end(Instant now, const StreamId& stream_id,
+                        std::optional<std::uint64_t> sequence);
+
   /// Returns whether tags tell the messages that may be resubmissions.
   bool flags_resubmissions() const;
   const std::optional<std::uint64_t>& get_tag_ceiling() const { return state_.tag_ceiling; }
@@ -87,6 +94,7 @@ class AttachHistory {
     /// The highest tag that may have taken effect without the outbox knowing.
     std::optional<std::uint64_t> tag_ceiling;
     std::vector<std::byte> group_record;
+    std::vector<MessageId> stream_ends;
     /// The settled ends that an `outbox_behind` has reported and the outbox lacks, the latest last.
     std::vector<MessageId> reported_ends;
     ListedStreams listed_streams;

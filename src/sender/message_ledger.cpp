@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "store/crc32c.hpp"
 #include "wire/stream_id.hpp"
 
 namespace pullwire {
@@ -25,6 +26,17 @@ Outcome to_outcome(Verdict verdict) {
     default:
       return Outcome::unknown;
   }
+}
+
+/// Two runs of a reverted sender differ in `now` unless their clock is coarse.
+std::uint32_t compute_fingerprint(std::uint32_t previous_value, Instant now, std::uint64_t tag,
+                                  std::span<const std::byte> payload) {
+  constexpr std::size_t kMaxHashedSize = 4096;
+  const std::array<std::uint64_t, 3> fields = {
+      static_cast<std::uint64_t>(now.time_since_epoch().count()), tag, payload.size()};
+  const std::uint32_t checksum = extend_crc32c(previous_value, std::as_bytes(std::span(fields)));
+  return std::max(1U,
+                  extend_crc32c(checksum, payload.first(std::min(payload.size(), kMaxHashedSize))));
 }
 
 void append_id(std::vector<StreamRange>& ranges, const MessageId& id) {
@@ -57,6 +69,9 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
   streams_.push_back({draw_stream_id(context.random), recovered.next_sequence});
   statistics_.pending_messages = recovered.pending_messages.count_values();
+  if (const IntervalSet confirmed = get_confirmed_sequences(); !confirmed.empty()) {
+    mark_verified(confirmed.back().end);
+  }
   if (recovered.pending_tags) {
     recovered_state_.pending_tags = std::move(*recovered.pending_tags);
   } else {
@@ -70,10 +85,14 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
   }
 }
 
-MessageId MessageLedger::get_message_id(std::uint64_t sequence) const {
+const StreamStart& MessageLedger::get_stream(std::uint64_t sequence) const {
   const auto next = std::ranges::upper_bound(streams_, sequence, {}, &StreamStart::first_sequence);
-  PW_CHECK(next != streams_.begin());
-  return {std::prev(next)->stream_id, sequence};
+  return next == streams_.begin() ? *next : *std::prev(next);
+}
+
+MessageId MessageLedger::get_message_id(std::uint64_t sequence) const {
+  PW_CHECK(sequence >= streams_.front().first_sequence);
+  return {get_stream(sequence).stream_id, sequence};
 }
 
 MessageId MessageLedger::get_accepted_id(std::uint64_t sequence) const {
@@ -85,36 +104,46 @@ MessageId MessageLedger::get_accepted_id(std::uint64_t sequence) const {
   return get_message_id(sequence);
 }
 
-StreamStart MessageLedger::restart_stream(Instant now) {
-  const StreamStart former = streams_.back();
-  StreamStart stream{draw_stream_id(context_.random),
-                     std::max(former.first_sequence, verified_sequence_)};
+StreamStart MessageLedger::restart_stream(Instant now, std::uint64_t first_sequence) {
+  const StreamStart former = get_stream(first_sequence);
+  StreamStart stream{draw_stream_id(context_.random), first_sequence};
   // The random source was reverted too, and repeats itself after each revert to that snapshot.
   const auto time = static_cast<std::uint64_t>(now.time_since_epoch().count());
   for (std::size_t index = 0; index < sizeof(time); ++index) {
     stream.stream_id.bytes[index] ^= static_cast<std::uint8_t>(time >> (8 * index));
   }
-  if (moved_ranges_.empty() || moved_ranges_.back().sequences.end < next_sequence_) {
-    moved_ranges_.push_back({former.stream_id, {stream.first_sequence, next_sequence_}});
+  auto next = std::ranges::upper_bound(streams_, first_sequence, {}, &StreamStart::first_sequence);
+  const bool is_last = next == streams_.end();
+  moved_ranges_.push_back(
+      {former.stream_id, {first_sequence, is_last ? next_sequence_ : next->first_sequence}});
+  if (first_sequence == former.first_sequence) {
+    next = streams_.erase(std::prev(next));
   }
-  if (stream.first_sequence == former.first_sequence) {
-    streams_.pop_back();
+  next = streams_.insert(next, stream);
+  if (is_last) {
+    queue_.reset_announced(first_sequence);
   }
-  streams_.push_back(stream);
-  queue_.reset_announced(stream.first_sequence);
   IntervalSet accepted;
   accepted.insert({0, next_sequence_});
   flag_sequences(accepted);
   if (context_.is_durable) {
-    context_.outbox.add_stream_restart(now, connection_index_, {name_, stream});
-    unsynced_restart_count_ = 1;
+    // In the outbox, a stream start replaces all later ones.
+    unsynced_streams_.assign(next, streams_.end());
+    for (const StreamStart& start : unsynced_streams_) {
+      context_.outbox.add_stream_restart(now, connection_index_, {name_, start});
+    }
     // The record of `former` may still wait, and would replace that one.
     if (stored_sequence_ <= former.first_sequence) {
       context_.outbox.add_record(now, connection_index_, {name_, stream});
-      ++unsynced_restart_count_;
+      unsynced_streams_.push_back(stream);
     }
   }
   return stream;
+}
+
+std::optional<std::uint32_t> MessageLedger::request_fingerprint(std::uint64_t sequence) {
+  return backlog_.contains(sequence) ? requested_fingerprints_[sequence]
+                                     : queue_.get_message(sequence).fingerprint.value;
 }
 
 std::uint64_t MessageLedger::get_written_sequence() const {
@@ -150,6 +179,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   }
   const std::uint64_t sequence = next_sequence_++;
   submit_time_ = now;
+  last_fingerprint_ = compute_fingerprint(last_fingerprint_, now, options.tag, payload.bytes);
   budget_.set_unstored_count(next_sequence_ - stored_sequence_);
   const std::uint64_t expiry_time = options.expires_at ? to_expiry_time(*options.expires_at) : 0;
   const bool has_headers = !options.headers.empty();
@@ -161,7 +191,8 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
     context_.outbox.add_record(
         now, connection_index_,
         {name_, StoredMessage{sequence, options.tag, options.ordered, payload, false, has_headers,
-                              expiry_time, Cancellation::none, context_.has_increasing_tags}});
+                              expiry_time, Cancellation::none, context_.has_increasing_tags,
+                              last_fingerprint_}});
   }
   if (backlog_.empty() && budget_.has_window_room(payload.bytes.size())) {
     queue_message({.payload = std::move(payload),
@@ -170,7 +201,8 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
                    .is_ordered = options.ordered,
                    .may_repeat = flagged_tag_ceiling_ && options.tag <= *flagged_tag_ceiling_,
                    .has_headers = has_headers,
-                   .expiry_time = expiry_time});
+                   .expiry_time = expiry_time,
+                   .fingerprint = {last_fingerprint_}});
   } else {
     backlog_.add_message(now, sequence);
   }
@@ -231,6 +263,15 @@ SendBudget::Scope MessageLedger::get_backlog_scope() const {
 }
 
 std::optional<OutboxRead> MessageLedger::plan_read() const {
+  std::vector<std::uint64_t> sequences;
+  for (const auto& [sequence, fingerprint] : requested_fingerprints_) {
+    if (!fingerprint && sequence < stored_sequence_) {
+      sequences.push_back(sequence);
+    }
+  }
+  if (!sequences.empty()) {
+    return OutboxRead{.connection_name = name_, .fingerprint_sequences = std::move(sequences)};
+  }
   const std::uint64_t begin = queue_.get_next_sequence();
   if (begin >= stored_sequence_ ||
       !budget_.has_window_room(next_read_charge_, get_backlog_scope())) {
@@ -245,6 +286,9 @@ std::optional<OutboxRead> MessageLedger::plan_read() const {
 }
 
 void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
+  for (const auto& [sequence, fingerprint] : result.fingerprints) {
+    requested_fingerprints_[sequence] = fingerprint;
+  }
   std::vector<StreamRange> damaged;
   auto next = result.messages.begin();
   next_read_charge_ = result.next_charge;
@@ -315,7 +359,8 @@ void MessageLedger::load_message(Instant now, const StoredMessage* stored) {
                .may_repeat = flagged_tag_ceiling_ && stored->tag <= *flagged_tag_ceiling_,
                .is_cancelled = stored->is_damaged,
                .has_headers = stored->has_headers,
-               .expiry_time = stored->expiry_time};
+               .expiry_time = stored->expiry_time,
+               .fingerprint = {stored->fingerprint}};
   }
   const std::uint64_t sequence = backlog_.get_first_sequence();
   const std::optional<OutcomeRun> outcome = backlog_.take_first_message(message);
@@ -447,8 +492,8 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
   } else if (std::holds_alternative<StoredAttachState>(record.change)) {
     --unsynced_attach_state_count_;
   } else if (const auto* stream = std::get_if<StreamStart>(&record.change);
-             stream != nullptr && *stream == streams_.back() && !is_stream_synced()) {
-    --unsynced_restart_count_;
+             stream != nullptr && !is_stream_synced() && *stream == unsynced_streams_.front()) {
+    unsynced_streams_.pop_front();
   }
 }
 

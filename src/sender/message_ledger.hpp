@@ -61,10 +61,17 @@ class MessageLedger {
   /// Returns when it should next be called.
   Instant expire_messages(Instant now);
 
-  /// After a revert of the sender's memory, moves the messages that it may have accepted since to a
-  /// new stream, and flags all pending ones. The application keeps seeing the ids that it was
-  /// given.
-  StreamStart restart_stream(Instant now);
+  /// After a revert of the sender's memory, moves the messages from `first_sequence` to the end of
+  /// their stream to a new one, and flags all pending ones. The application keeps seeing the ids
+  /// that it was given.
+  StreamStart restart_stream(Instant now, std::uint64_t first_sequence);
+  /// Returns the stream of `sequence`, or the oldest one if that is forgotten.
+  const StreamStart& get_stream(std::uint64_t sequence) const;
+  /// Returns the fingerprint of a message, or 0 if it has none or is no longer pending. Returns
+  /// nothing until the outbox has read it.
+  std::optional<std::uint32_t> request_fingerprint(std::uint64_t sequence);
+  void clear_requested_fingerprints() { requested_fingerprints_.clear(); }
+  std::uint64_t get_verified_sequence() const { return verified_sequence_; }
   /// A receiver's history agrees with this process on the messages below `end_sequence`, so they
   /// keep their ids after a revert.
   void mark_verified(std::uint64_t end_sequence) {
@@ -73,7 +80,7 @@ class MessageLedger {
   /// Returns when the latest message was accepted.
   Instant get_submit_time() const { return submit_time_; }
   /// Returns whether the outbox has that stream. Until then the connection must not attach.
-  bool is_stream_synced() const { return unsynced_restart_count_ == 0; }
+  bool is_stream_synced() const { return unsynced_streams_.empty(); }
   /// Returns one past the last message that a copy of the outbox may have.
   std::uint64_t get_written_sequence() const;
   /// Returns whether an attach cannot list the stream for new messages.
@@ -85,7 +92,7 @@ class MessageLedger {
   void finish_commit(Instant now);
   void set_outbox_usage(std::uint64_t usage) { budget_.set_outbox_usage(usage); }
   std::uint64_t get_outbox_share() const { return budget_.get_outbox_share(); }
-  /// Returns the read that would refill the window, if any.
+  /// Returns the read of the requested fingerprints, or one that would refill the window, if any.
   std::optional<OutboxRead> plan_read() const;
   void handle_read(Instant now, const OutboxReadResult& result);
   /// The application has got every `storage_damaged` event so far.
@@ -182,7 +189,11 @@ class MessageLedger {
   std::vector<StreamStart> streams_;
   /// The former ids of the messages that `restart_stream` has moved, oldest first.
   std::vector<StreamRange> moved_ranges_;
-  std::uint32_t unsynced_restart_count_ = 0;
+  /// The stream starts of the latest `restart_stream` that the outbox has yet to sync, in order.
+  std::deque<StreamStart> unsynced_streams_;
+  std::uint32_t last_fingerprint_ = 0;
+  /// By sequence; empty until it is read.
+  std::map<std::uint64_t, std::optional<std::uint32_t>> requested_fingerprints_;
   std::uint64_t verified_sequence_ = 0;
   Instant submit_time_;
   std::optional<UniqueId> store_id_;

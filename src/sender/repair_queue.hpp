@@ -7,8 +7,10 @@
 
 namespace pullwire {
 
-/// A repair frame is at most this much larger than a data frame with as many bytes.
-inline constexpr std::size_t kRepairHeaderExcess = 1 + kMaxVarintSize;
+/// A repair frame is at most this much larger than a data frame with as many bytes: by its row, the
+/// tag and the fingerprint extension.
+inline constexpr std::size_t kRepairHeaderExcess =
+    1 + kMaxVarintSize + 3 + sizeof(MessageFingerprint);
 
 struct RepairConditions {
   Duration round_trip_time{};

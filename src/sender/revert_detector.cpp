@@ -1,6 +1,6 @@
 #include "sender/revert_detector.hpp"
 
-#include "sender/message_ledger.hpp"
+#include "sender/attach_history.hpp"
 
 namespace pullwire {
 namespace {
@@ -11,8 +11,9 @@ constexpr std::uint64_t kFingerprintModulus = 16'777'213;
 
 }  // namespace
 
-RevertDetector::RevertDetector(MessageLedger& ledger)
+RevertDetector::RevertDetector(MessageLedger& ledger, AttachHistory& history)
     : ledger_(ledger),
+      history_(history),
       // An earlier stream is then listed without its end.
       copied_sequence_(ledger.has_excess_streams() ? kMaxCounter
                                                    : ledger.get_progress().next_sequence) {}
@@ -41,7 +42,7 @@ void RevertDetector::add_request(AttachRequest& request) {
   }
 }
 
-bool RevertDetector::check_reply(const AttachReply& reply) {
+void RevertDetector::check_reply(const AttachReply& reply) {
   if (!reply.previous_attach_number ||
       unanswered_numbers_.contains(*reply.previous_attach_number)) {
     copied_sequence_ = std::max(copied_sequence_, ledger_.get_written_sequence());
@@ -53,17 +54,73 @@ bool RevertDetector::check_reply(const AttachReply& reply) {
     copied_sequence_ = std::max(copied_sequence_, shared->next_sequence);
   }
   remove_latest_request();
-  return reply.received_sequence > get_known_end() ||
-         reply.completed_sequence >
-             std::max(copied_sequence_, ledger_.get_queue().get_first_sequence());
+  is_reverted_ |= reply.received_sequence > get_known_end() ||
+                  reply.completed_sequence >
+                      std::max(copied_sequence_, ledger_.get_queue().get_first_sequence());
+}
+
+RevertDetector::Comparison RevertDetector::compare_fingerprints(const AttachReply& reply) {
+  if (std::ranges::count_if(reply.fingerprints, [&](const SequenceFingerprint& fingerprint) {
+        return !ledger_.request_fingerprint(fingerprint.sequence);
+      }) != 0) {
+    return Comparison::pending;
+  }
+  const SenderCore::Progress progress = ledger_.get_progress();
+  std::uint64_t matched_end = progress.completed_sequence;
+  // The first message that the receiver may have from a discarded run.
+  std::uint64_t conflict_sequence = is_reverted_ ? progress.next_sequence : UINT64_MAX;
+  for (const auto& [sequence, value] : reply.fingerprints) {
+    const std::uint32_t own_value = ledger_.request_fingerprint(sequence).value_or(0);
+    if (value == 0 || (own_value == 0 && sequence < progress.next_sequence)) {
+      continue;
+    }
+    if (value != own_value) {
+      conflict_sequence = std::min(sequence, progress.next_sequence);
+      break;
+    }
+    matched_end = sequence + 1;
+  }
+  ledger_.clear_requested_fingerprints();
+  ledger_.mark_verified(matched_end);
+  const std::uint64_t verified_end = ledger_.get_verified_sequence();
+  for (const auto& [sequence, value] : reply.fingerprints) {
+    const auto& ends = history_.get_stream_ends();
+    const auto end =
+        std::ranges::find(ends, ledger_.get_stream(sequence).stream_id, &MessageId::stream_id);
+    if (value == 0 && sequence >= verified_end && end != ends.end() &&
+        end->sequence <= sequence + 1) {
+      conflict_sequence = std::min(conflict_sequence, sequence);
+    }
+  }
+  if (conflict_sequence == UINT64_MAX) {
+    return Comparison::consistent;
+  }
+  // A receiver with another store may have verified the conflicting message.
+  diverged_sequence_ = std::max(ledger_.get_stream(conflict_sequence).first_sequence,
+                                verified_end <= conflict_sequence ? verified_end : matched_end);
+  return Comparison::reverted;
 }
 
 bool RevertDetector::proves_revert(const OutcomeRun& run) const {
   return run.verdict != Verdict::forgotten && run.sequences.end > get_known_end();
 }
 
-void RevertDetector::restart_stream(std::uint64_t first_sequence) {
-  copied_sequence_ = std::min(copied_sequence_, first_sequence);
+void RevertDetector::record_revert(Instant now) {
+  is_reverted_ = true;
+  history_.store_stream_end(now, ledger_.get_stream(kMaxCounter).stream_id,
+                            ledger_.get_progress().stored_sequence);
+}
+
+StreamId RevertDetector::restart_stream(Instant now) {
+  const StreamStart former = ledger_.get_stream(diverged_sequence_);
+  if (former == ledger_.get_stream(kMaxCounter)) {
+    is_reverted_ = false;
+    copied_sequence_ = std::min(copied_sequence_, diverged_sequence_);
+  }
+  const StreamStart stream = ledger_.restart_stream(now, diverged_sequence_);
+  history_.store_stream_end(now, former.stream_id, std::nullopt);
+  history_.restart_attaches();
+  return stream.stream_id;
 }
 
 std::uint64_t RevertDetector::get_known_end() const {

@@ -9,13 +9,24 @@
 
 namespace pullwire {
 
+class AttachHistory;
 class MessageLedger;
 
-/// A receiver can only know a message that this process has exposed to it, or that a copy of the
-/// outbox had when it attached. Any other position proves a revert.
+/// No outcome of an attach counts before the receiver's fingerprints match the pending messages.
+///
+/// Earlier releases state none, and a cancellation has none. For those the evidence is positional:
+/// a receiver can only know a message that this process has exposed to it, or that a copy of the
+/// outbox had when it attached.
 class RevertDetector {
  public:
-  explicit RevertDetector(MessageLedger& ledger);
+  enum class Comparison : std::uint8_t {
+    /// It waits for a read of the outbox.
+    pending,
+    consistent,
+    reverted
+  };
+
+  RevertDetector(MessageLedger& ledger, AttachHistory& history);
 
   /// Appends a fingerprint of the accepted messages to the attach number. The store returns it to a
   /// reverted sender, which then knows the messages that it shares with its discarded run.
@@ -23,11 +34,14 @@ class RevertDetector {
   /// The latest request that was not a diagnostic has been answered, or was never sent.
   void remove_latest_request() { unanswered_numbers_.erase({latest_number_, latest_number_ + 1}); }
   /// Takes the reply to the latest request that was not a diagnostic, before any of its outcomes.
-  /// Returns whether it proves a revert.
-  bool check_reply(const AttachReply& reply);
+  void check_reply(const AttachReply& reply);
+  /// Call it after `check_reply`, until the result is not `pending`.
+  Comparison compare_fingerprints(const AttachReply& reply);
   bool proves_revert(const OutcomeRun& run) const;
-  /// The messages from `first_sequence` on have got new identities.
-  void restart_stream(std::uint64_t first_sequence);
+  /// A session has proved a revert. The next reply shows which messages may keep their ids.
+  void record_revert(Instant now);
+  /// Follows the result `reverted`. Gives new ids to the messages that may follow the snapshot.
+  StreamId restart_stream(Instant now);
 
  private:
   std::uint64_t get_known_end() const;
@@ -38,6 +52,11 @@ class RevertDetector {
   };
 
   MessageLedger& ledger_;
+  AttachHistory& history_;
+  /// Whether the stream for new messages is known to have been used by a discarded run.
+  bool is_reverted_ = false;
+  /// The first message that `restart_stream` moves.
+  std::uint64_t diverged_sequence_ = 0;
   /// Those of the latest requests.
   std::deque<Fingerprint> fingerprints_;
   /// The messages below this were recovered, or a copy of the outbox may have sent them.

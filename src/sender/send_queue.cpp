@@ -129,6 +129,7 @@ void SendQueue::push_message(OutgoingMessage message) {
   message.sequence = next_sequence_++;
   message.size = static_cast<std::uint32_t>(message.payload.bytes.size());
   message.position = end_position_;
+  message.fingerprint.previous_value = std::exchange(last_fingerprint_, message.fingerprint.value);
   end_position_ += kHeaderPositions + message.size;
   if (message.is_ordered) {
     message.unordered_run = std::exchange(unordered_run_, 0);
@@ -143,6 +144,7 @@ void SendQueue::skip_to(std::uint64_t sequence) {
     PW_CHECK(stored_sequence_ == next_sequence_);
     stored_sequence_ = next_sequence_ = sequence;
     unordered_run_ = 0;
+    last_fingerprint_ = 0;
   }
 }
 
@@ -250,8 +252,10 @@ Instant SendQueue::find_oldest_unsent_time(std::uint64_t end_position) const {
 
 DataFrame SendQueue::make_message_frame(const OutgoingMessage& message,
                                         std::uint32_t offset) const {
-  const std::uint64_t lifetime_us =
-      message.expiry_time - std::min(message.expiry_time, expiry_clock_);
+  std::optional<std::uint64_t> lifetime_us;
+  if (message.expiry_time != 0) {
+    lifetime_us = message.expiry_time - std::min(message.expiry_time, expiry_clock_);
+  }
   return {.sequence = message.sequence,
           .message_size = message.size,
           .offset = offset,
@@ -260,8 +264,8 @@ DataFrame SendQueue::make_message_frame(const OutgoingMessage& message,
           .is_ordered = message.is_ordered,
           .may_repeat = message.may_repeat,
           .has_headers = message.has_headers,
-          .extensions = message.expiry_time != 0 && offset == 0
-                            ? encode_lifetime(lifetime_us, extension_buffer_)
+          .extensions = offset == 0
+                            ? encode_extensions(lifetime_us, message.fingerprint, extension_buffer_)
                             : std::span<const std::byte>()};
 }
 

@@ -32,6 +32,8 @@ struct OutgoingMessage {
   /// These two are as in StoredMessage.
   bool has_headers = false;
   std::uint64_t expiry_time = 0;
+  /// The queue sets its `previous_value`.
+  MessageFingerprint fingerprint;
 
   /// Whether its last byte was transmitted in the current session.
   bool was_transmitted = false;
@@ -48,7 +50,7 @@ struct OutgoingMessage {
 /// Its memory follows the number of messages without an outcome, however old the first one is.
 class SendQueue {
  public:
-  static constexpr std::uint64_t kHeaderPositions = 16;
+  static constexpr std::uint64_t kHeaderPositions = 27;
 
   explicit SendQueue(std::uint64_t first_sequence)
       : stored_sequence_(first_sequence), next_sequence_(first_sequence) {}
@@ -169,6 +171,8 @@ class SendQueue {
   std::uint64_t announced_sequence_ = 0;
   std::uint64_t end_position_ = 0;
   std::uint32_t unordered_run_ = 0;
+  /// Of the message before `next_sequence_`.
+  std::uint32_t last_fingerprint_ = 0;
   /// The end of the last stored ordered message.
   std::uint64_t ordered_end_position_ = 0;
   /// The message of the last data frame.

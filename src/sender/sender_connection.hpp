@@ -51,6 +51,8 @@ class SenderConnection {
   std::optional<UniqueId> get_receipt_store_id() const {
     return is_connected() ? std::optional(attachment_->reply->store_id) : std::nullopt;
   }
+  /// Follows the close of the sender.
+  void close_stream(Instant now);
 
  private:
   enum class State : std::uint8_t {
@@ -78,6 +80,8 @@ class SenderConnection {
   void send_loss_acknowledgement();
   /// Lets the receiver's lease outlast two of its control intervals.
   void update_lease_extension(Instant now);
+  /// Returns whether the outcomes of the attachment count. Detaches if it shows a revert.
+  bool verify_attachment(Instant now);
   void handle_revert(Instant now, RevertedEnd end);
   void handle_failed_attach(Instant now, const Error& error, bool was_unanswered);
   void handle_detach(Instant now, const Error& error);
@@ -103,7 +107,7 @@ class SenderConnection {
   bool accepts_new_store_ = false;
   MessageLedger ledger_;
   AttachHistory history_;
-  RevertDetector revert_detector_{ledger_};
+  RevertDetector revert_detector_{ledger_, history_};
   /// After a revert, the connection attaches as a new start of the sender would.
   UniqueId instance_id_ = context_.instance_id;
 

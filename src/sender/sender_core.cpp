@@ -324,7 +324,7 @@ void SenderCore::close(Instant now, TransmitQueue& output) {
     endpoint->close(now, output);
   }
   for (const auto& connection : connections_) {
-    connection->get_ledger().close();
+    connection->close_stream(now);
   }
   outbox_->close();
 }

@@ -14,7 +14,8 @@ void SessionWriter::finish_packet(Instant now, SenderPath& path, PacketBuilder& 
   if (packet.is_unscheduled) {
     builder.mark_unscheduled();
   }
-  builder.commit_packet(protector_, path.get_route(), packet.is_mtu_probe);
+  ack_verifiers_[path.get_index()].add_packet(
+      builder.commit_packet(protector_, path.get_route(), packet.is_mtu_probe));
   packet.send_time = now;
   packet.wire_size =
       static_cast<std::uint32_t>(builder.get_size() + path.get_route().get_header_size());

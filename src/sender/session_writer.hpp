@@ -1,6 +1,7 @@
 // Seals a sender session's packets, and remembers what its last status said.
 #pragma once
 
+#include "path/ack_verifier.hpp"
 #include "path/packet_builder.hpp"
 #include "sender/session_state.hpp"
 
@@ -18,6 +19,11 @@ class SessionWriter {
   void finish_packet(Instant now, SenderPath& path, PacketBuilder& builder, SentPacket packet = {});
   /// `is_probe` is whether the packet may take a dead path, so that it replaces no due status.
   void write_status(Instant now, ByteWriter& writer, bool is_probe = false);
+
+  /// Returns false if `ack` covers a packet that this object has not sealed.
+  [[nodiscard]] bool verify_ack(const AckFrame& ack) {
+    return ack_verifiers_[ack.path_index].verify_ack(ack);
+  }
 
   /// Asks for a status at once.
   void request_status() { is_status_due_ = true; }
@@ -38,6 +44,7 @@ class SessionWriter {
   SessionId id_;
   PacketProtector& protector_;
   SessionState& state_;
+  std::array<AckVerifier, kMaxPathCount> ack_verifiers_;
   StatusFrame status_;
   bool is_status_due_ = true;
   bool is_repeat_due_ = false;

@@ -58,7 +58,8 @@ Status OutboxReader::visit_messages(const std::string& connection_name, Sequence
                 .tag = entry->second.tag,
                 .is_ordered = entry->second.is_ordered,
                 .size = size,
-                .expiry_time = entry->second.expiry_time},
+                .expiry_time = entry->second.expiry_time,
+                .fingerprint = entry->second.fingerprint},
                nullptr)) {
       break;
     }
@@ -91,7 +92,8 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
       result.messages.push_back({.sequence = header.sequence,
                                  .tag = header.tag,
                                  .is_ordered = header.is_ordered,
-                                 .cancellation = cancellation});
+                                 .cancellation = cancellation,
+                                 .fingerprint = header.fingerprint});
       return true;
     }
     Result<StoredMessage> message =
@@ -103,7 +105,18 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
     result.messages.push_back(std::move(*message));
     return true;
   };
-  const Status status = visit_messages(read.connection_name, read.sequences, add_message);
+  Status status = visit_messages(read.connection_name, read.sequences, add_message);
+  for (const std::uint64_t sequence : read.fingerprint_sequences) {
+    std::uint32_t& fingerprint = result.fingerprints[sequence];
+    const auto copy_fingerprint = [&](const MessageHeader& header,
+                                      const SegmentReader* /*segment*/) {
+      fingerprint = header.fingerprint;
+      return true;
+    };
+    status = status
+                 ? visit_messages(read.connection_name, {sequence, sequence + 1}, copy_fingerprint)
+                 : status;
+  }
   if (!status || !read_status) {
     // The next attempt opens the file again, and so notices if it was truncated or replaced.
     open_segments_.erase(read.connection_name);

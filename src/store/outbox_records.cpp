@@ -40,6 +40,7 @@ constexpr std::uint64_t kOrderedFlag = 1;
 constexpr std::uint64_t kDamagedFlag = 2;
 constexpr std::uint64_t kHeadersFlag = 4;
 constexpr std::uint64_t kExpiryFlag = 8;
+constexpr std::uint64_t kFingerprintFlag = 16;
 /// Sums of two values up to this cannot overflow.
 constexpr std::uint64_t kMaxStoredCount = UINT64_MAX / 4;
 
@@ -72,13 +73,14 @@ StoredMessage decode_legacy_message(ByteReader& body) {
 MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_offset) {
   MessageHeader header{.sequence = read_sequence(body), .tag = body.read_varint()};
   const std::uint64_t flags =
-      body.read_varint(kOrderedFlag | kDamagedFlag | kHeadersFlag | kExpiryFlag);
+      body.read_varint(kOrderedFlag | kDamagedFlag | kHeadersFlag | kExpiryFlag | kFingerprintFlag);
   header.is_ordered = (flags & kOrderedFlag) != 0;
   header.is_damaged = (flags & kDamagedFlag) != 0;
   header.size = static_cast<std::uint32_t>(body.read_varint(kMessageSizeLimit));
   header.checksum = body.read_fixed<std::uint32_t>();
   header.has_headers = (flags & kHeadersFlag) != 0;
   header.expiry_time = (flags & kExpiryFlag) != 0 ? body.read_varint() : 0;
+  header.fingerprint = (flags & kFingerprintFlag) != 0 ? body.read_fixed<std::uint32_t>() : 0;
   header.payload_offset = std::exchange(payload_offset, payload_offset + header.size);
   return header;
 }
@@ -170,10 +172,14 @@ void decode_outbox_records(
 StoredMessage verify_payload(const MessageHeader& header, SharedPayload payload) {
   const bool is_damaged = header.is_damaged || payload.bytes.size() != header.size ||
                           extend_crc32c(0, payload.bytes) != header.checksum;
-  return {header.sequence,   header.tag,
-          header.is_ordered, is_damaged ? SharedPayload() : std::move(payload),
-          is_damaged,        header.has_headers,
-          header.expiry_time};
+  return {.sequence = header.sequence,
+          .tag = header.tag,
+          .is_ordered = header.is_ordered,
+          .payload = is_damaged ? SharedPayload() : std::move(payload),
+          .is_damaged = is_damaged,
+          .has_headers = header.has_headers,
+          .expiry_time = header.expiry_time,
+          .fingerprint = header.fingerprint};
 }
 
 SharedPayload copy_payload(ByteSpan bytes) {
@@ -201,11 +207,15 @@ void RecordEncoder::add_record(const StoredMessage& message) {
   records_.write_varint(message.tag);
   records_.write_varint(
       (message.is_ordered ? kOrderedFlag : 0) | (message.is_damaged ? kDamagedFlag : 0) |
-      (message.has_headers ? kHeadersFlag : 0) | (message.expiry_time != 0 ? kExpiryFlag : 0));
+      (message.has_headers ? kHeadersFlag : 0) | (message.expiry_time != 0 ? kExpiryFlag : 0) |
+      (message.fingerprint != 0 ? kFingerprintFlag : 0));
   records_.write_varint(message.payload.bytes.size());
   records_.write_fixed(extend_crc32c(0, message.payload.bytes));
   if (message.expiry_time != 0) {
     records_.write_varint(message.expiry_time);
+  }
+  if (message.fingerprint != 0) {
+    records_.write_fixed(message.fingerprint);
   }
   payloads_.push_back(message.payload.bytes);
 }

@@ -19,6 +19,7 @@ struct MessageHeader {
   std::uint64_t payload_offset = 0;
   bool has_headers = false;
   std::uint64_t expiry_time = 0;
+  std::uint32_t fingerprint = 0;
 };
 
 /// Moves the messages below `sequences.end` from the journal to a segment file.

@@ -46,6 +46,8 @@ struct StoredMessage {
   Cancellation cancellation = Cancellation::none;
   /// Used only by a commit, which then does not lower `last_stored_tag` to `tag`.
   bool keeps_higher_tag = false;
+  /// See MessageFingerprint::value. 0 if an earlier release stored the message.
+  std::uint32_t fingerprint = 0;
 };
 
 /// Replaces the StoredMessage with the same sequence.
@@ -172,6 +174,8 @@ struct OutboxRead {
   bool may_first_exceed_bound = false;
   /// Messages whose `expiry_time` is not after this read as expired.
   std::uint64_t current_time = 0;
+  /// Also asks for the fingerprints of these messages.
+  std::vector<std::uint64_t> fingerprint_sequences;
 };
 
 struct OutboxReadResult {
@@ -180,6 +184,8 @@ struct OutboxReadResult {
   std::uint64_t end_sequence = 0;
   /// The charge of the message at `end_sequence` if it exceeded the bound, and otherwise 0.
   std::uint64_t next_charge = 0;
+  /// For each of `fingerprint_sequences`; 0 if the outbox has none.
+  std::map<std::uint64_t, std::uint32_t> fingerprints;
 };
 
 /// Messages of one connection that must not be sent, although an unfinished or failed commit may

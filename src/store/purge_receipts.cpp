@@ -24,6 +24,7 @@ bool replace_with_tombstone(RowCache& cache, const StreamId& stream_id) {
   }
   StreamReplies(cache, stream_id, cached).compact_replies(kMaxCounter);
   row.completed_sequence = 0;
+  row.fingerprints = {};
   return std::exchange(row.receipts, std::move(tombstone)).settled_end != 0;
 }
 

@@ -58,12 +58,15 @@ void visit_fields(auto& visit, Is<ReplyPageRow> auto& row) {
 void visit_fields(auto& visit, Is<PendingMark> auto& mark) {
   visit(mark.id, mark.sequences);
 }
+void visit_fields(auto& visit, Is<FingerprintChain::Entry> auto& entry) {
+  visit(entry.sequence, entry.fingerprint.value, entry.fingerprint.previous_value, entry.is_linked);
+}
 void visit_fields(auto& visit, Is<StreamRow> auto& row) {
   visit(row.sender_name, row.outbox_name, row.index, row.trusted_sequence,
         row.receipts.first_sequence, row.receipts.settled_end, row.receipts.max_tag,
         row.receipts.runs, row.receipts.tags, row.replies.recent, row.replies.pages,
         row.replies.dropped, row.receipts.withdrawn_sequence, row.completed_sequence);
-  visit.visit_trailing(row.pending_marks);
+  visit.visit_trailing(row.pending_marks, row.fingerprints.entries);
 }
 void visit_fields(auto& visit, Is<TagRange> auto& range) {
   visit(range.stream_id, range.min_tag, range.max_tag);
@@ -99,6 +102,7 @@ class RowEncoder {
     output_.push_back(static_cast<char>(value));
   }
   void write_field(std::uint32_t value) { write_field(std::uint64_t{value}); }
+  void write_field(bool value) { output_.push_back(value ? 1 : 0); }
   void write_field(Verdict verdict) { write_field(static_cast<std::uint64_t>(verdict)); }
   void write_field(const UniqueId& id) {
     output_.append(reinterpret_cast<const char*>(id.bytes.data()), id.bytes.size());
@@ -193,6 +197,7 @@ class RowDecoder {
   void read_field(std::uint32_t& value) {
     value = static_cast<std::uint32_t>(input_.read_varint(UINT32_MAX));
   }
+  void read_field(bool& value) { value = input_.read_varint(1) == 1; }
   void read_field(Verdict& verdict) {
     verdict = static_cast<Verdict>(input_.read_varint(static_cast<int>(Verdict::cancelled)));
   }

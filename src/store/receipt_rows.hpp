@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "store/pending_marks.hpp"
+#include "store/fingerprint_chain.hpp"
 #include "store/stream_receipts.hpp"
 #include "store/tag_ranges.hpp"
 #include "wire/attach.hpp"
@@ -87,6 +88,8 @@ struct StreamRow {
   std::uint64_t completed_sequence = 0;
   /// Oldest first.
   std::vector<PendingMark> pending_marks;
+  /// Of the messages that were consumed or rejected.
+  FingerprintChain fingerprints;
 };
 
 /// Trimmed verdicts of consecutive sequences. Written once.

@@ -54,8 +54,9 @@ struct AttachResult {
   /// See AttachReply::unlisted_tag and CheckResult::start_count.
   std::optional<std::uint64_t> unlisted_tag;
   std::uint64_t start_count = 0;
-  /// These two are as in AttachReply.
+  /// These three are as in AttachReply.
   std::optional<std::uint64_t> previous_attach_number;
+  std::vector<SequenceFingerprint> fingerprints;
   std::uint64_t completed_sequence = 0;
   /// See AttachReply::max_handed_tag.
   std::optional<std::uint64_t> max_handed_tag;
@@ -93,6 +94,8 @@ struct StreamWrite {
   IntervalSet lookups;
   /// Sequences above `completed_sequence` whose outcomes the sender will not lose either.
   IntervalSet synced_sequences;
+  /// By sequence, those of the messages of `entries` that were handed over.
+  std::vector<std::pair<std::uint64_t, MessageFingerprint>> fingerprints;
 };
 
 /// Fenced: it changes nothing unless `ownership` and every `min_watermark` hold.

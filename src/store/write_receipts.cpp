@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "store/memory_receipts.hpp"
+#include "store/receipt_token.hpp"
 #include "store/store_requests.hpp"
 #include "store/stream_replies.hpp"
 #include "store/verdict_pages.hpp"
@@ -57,6 +58,9 @@ void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey&
     if (last_tag && added.back().end == run.sequences.end) {
       receipts.add_tag(run.sequences.end - 1, *last_tag);
     }
+  }
+  for (const auto& [sequence, fingerprint] : write.fingerprints) {
+    row.fingerprints.add_fingerprint(sequence, fingerprint);
   }
   row.completed_sequence = std::max(row.completed_sequence, write.completed_sequence);
   if (!has_index_row && receipts.settled_end != 0) {
@@ -141,8 +145,15 @@ ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
                           .entries = {{{receipt.sequences, receipt.verdict, receipt.rejection_code,
                                         receipt.rejection_reason},
                                        receipt.tag}}};
+  Ownership ownership = receipt.ownership;
+  TokenDifference difference;
+  if (const auto* stored = cached_connection.find_content<ConnectionRow>()) {
+    difference = std::bit_cast<TokenDifference>(
+        xor_ids(ownership.owner_token, stored->ownership.owner_token));
+    ownership = embed_fingerprint(ownership, difference.truncated_sequence, difference.fingerprint);
+  }
   const ConnectionRow* connection =
-      find_owned_row(cached_connection, receipt.ownership, transaction.get_incarnation());
+      find_owned_row(cached_connection, ownership, transaction.get_incarnation());
   if (connection == nullptr || connection->drained_sequences ||
       !is_stream_writable(stream, key, write)) {
     return ClaimResult::fenced;
@@ -151,6 +162,13 @@ ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
     return ClaimResult::already_settled;
   }
   apply_stream_write(&cache, stream, key, write);
+  // The application may have extended the receipt to further messages.
+  const auto [begin, end] = receipt.sequences;
+  const std::uint64_t sequence = begin + ((difference.truncated_sequence - begin) & UINT8_MAX);
+  if (sequence < end && end - begin <= UINT8_MAX) {
+    stream.change_content<StreamRow>().fingerprints.add_fingerprint(sequence,
+                                                                    difference.fingerprint);
+  }
   return ClaimResult::granted;
 }
 

@@ -45,6 +45,7 @@ enum class ReplyType : std::uint64_t {
   previous_attach_number = 11,
   received_sequence = 12,
   completed_sequence = 13,
+  fingerprints = 24,
   max_handed_tag = 14,
   mark_ids = 15,
 };
@@ -384,6 +385,15 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
   writer.add_parameter(ReplyType::max_handed_tag, reply->max_handed_tag);
   writer.add_parameter(ReplyType::previous_attach_number, reply->previous_attach_number);
   writer.add_parameter(ReplyType::received_sequence, reply->received_sequence);
+  if (!reply->fingerprints.empty()) {
+    ValueWriter value;
+    std::uint64_t base = 0;
+    for (const auto& [sequence, fingerprint] : reply->fingerprints) {
+      value.write_varint(sequence - std::exchange(base, sequence));
+      value.write_varint(fingerprint);
+    }
+    writer.add_parameter(ReplyType::fingerprints, value.take_bytes());
+  }
   writer.add_parameter(ReplyType::completed_sequence, reply->completed_sequence);
   if (!reply->mark_ids.empty()) {
     writer.add_parameter(ReplyType::mark_ids, encode_mark_ids(reply->mark_ids));
@@ -454,6 +464,14 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
         break;
       case ReplyType::previous_attach_number:
         reply.previous_attach_number = value.read_varint(kMaxCounter);
+        break;
+      case ReplyType::fingerprints:
+        reply.fingerprints.clear();
+        for (std::uint64_t sequence = 0; value.get_remaining() != 0;) {
+          sequence += value.read_varint(kMaxCounter - 1 - sequence);
+          reply.fingerprints.push_back(
+              {sequence, static_cast<std::uint32_t>(value.read_varint(UINT32_MAX))});
+        }
         break;
       case ReplyType::received_sequence:
         reply.received_sequence = value.read_varint(kMaxCounter);

@@ -10,6 +10,7 @@
 #include "base/byte_io.hpp"
 #include "base/interval_set.hpp"
 #include "pullwire/types.hpp"
+#include "wire/message_fingerprint.hpp"
 
 namespace pullwire {
 
@@ -23,6 +24,7 @@ inline constexpr std::size_t kMaxLaterTags = 1024;
 /// Exceeds the marks that the rows of kMaxAttachStreams streams can have.
 inline constexpr std::size_t kMaxMarkIdCount = 9000;
 inline constexpr std::size_t kMaxOutboxNameSize = 255;
+inline constexpr std::size_t kMaxReplyFingerprintCount = 1024;
 /// The first character of the name of an outbox that the application has not named.
 inline constexpr char kUnnamedOutboxPrefix = '@';
 
@@ -137,6 +139,9 @@ struct AttachReply {
   std::uint64_t received_sequence = 0;
   /// The highest ConnectionStatusFrame::completed_sequence stored for the last listed stream.
   std::uint64_t completed_sequence = 0;
+  /// Those that the receiver has of the listed, unconfirmed messages, ascending. The value 0 states
+  /// that the stream continues after `sequence`, which is its last listed one.
+  std::vector<SequenceFingerprint> fingerprints;
 };
 
 /// Returns one range for each stream that covers all of its `ranges`. The streams beyond

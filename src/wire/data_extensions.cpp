@@ -4,31 +4,54 @@ namespace pullwire {
 namespace {
 
 constexpr std::uint64_t kLifetimeType = 1;
+constexpr std::uint64_t kFingerprintType = 2;
 /// About 35 years. A longer lifetime counts as none, so that the expiry cannot overflow.
 constexpr std::uint64_t kMaxLifetimeMilliseconds = std::uint64_t{1} << 40U;
 
+/// Returns the value of the first extension of `type`, or no bytes.
+std::span<const std::byte> find_extension(std::span<const std::byte> extensions,
+                                          std::uint64_t type) {
+  ByteReader reader(extensions);
+  while (reader.is_valid() && reader.get_remaining() != 0) {
+    const bool is_match = reader.read_varint() == type;
+    const std::span<const std::byte> value = reader.read_bytes(reader.read_varint());
+    if (is_match) {
+      return value;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-std::span<const std::byte> encode_lifetime(std::uint64_t lifetime_us, ExtensionBuffer& buffer) {
-  const std::uint64_t milliseconds = lifetime_us / 1000;
+std::span<const std::byte> encode_extensions(std::optional<std::uint64_t> lifetime_us,
+                                             MessageFingerprint fingerprint,
+                                             ExtensionBuffer& buffer) {
   ByteWriter writer(buffer);
-  writer.write_varint(kLifetimeType);
-  writer.write_varint(get_varint_size(milliseconds));
-  writer.write_varint(milliseconds);
+  if (lifetime_us) {
+    const std::uint64_t milliseconds = *lifetime_us / 1000;
+    writer.write_varint(kLifetimeType);
+    writer.write_varint(get_varint_size(milliseconds));
+    writer.write_varint(milliseconds);
+  }
+  if (fingerprint.value != 0) {
+    writer.write_varint(kFingerprintType);
+    writer.write_varint(sizeof(fingerprint));
+    writer.write_fixed(fingerprint.value);
+    writer.write_fixed(fingerprint.previous_value);
+  }
   return std::span(buffer).first(writer.get_size());
 }
 
+MessageFingerprint parse_fingerprint(std::span<const std::byte> extensions) {
+  ByteReader value(find_extension(extensions, kFingerprintType));
+  return {value.read_fixed<std::uint32_t>(), value.read_fixed<std::uint32_t>()};
+}
+
 std::optional<Duration> parse_lifetime(std::span<const std::byte> extensions) {
-  ByteReader reader(extensions);
-  while (reader.is_valid() && reader.get_remaining() != 0) {
-    const std::uint64_t type = reader.read_varint();
-    ByteReader value(reader.read_bytes(reader.read_varint()));
-    const std::uint64_t milliseconds = value.read_varint(kMaxLifetimeMilliseconds);
-    if (type == kLifetimeType && value.is_valid()) {
-      return std::chrono::milliseconds(milliseconds);
-    }
-  }
-  return std::nullopt;
+  ByteReader value(find_extension(extensions, kLifetimeType));
+  const std::chrono::milliseconds lifetime(value.read_varint(kMaxLifetimeMilliseconds));
+  return value.is_valid() ? std::optional<Duration>(lifetime) : std::nullopt;
 }
 
 }  // namespace pullwire

@@ -6,13 +6,19 @@
 
 #include "base/byte_io.hpp"
 #include "base/time.hpp"
+#include "wire/message_fingerprint.hpp"
 
 namespace pullwire {
 
-using ExtensionBuffer = std::array<std::byte, 2 + kMaxVarintSize>;
+using ExtensionBuffer = std::array<std::byte, 4 + kMaxVarintSize + sizeof(MessageFingerprint)>;
 
-/// Returns the extensions, in `buffer`, of a message that expires in `lifetime_us` microseconds.
-std::span<const std::byte> encode_lifetime(std::uint64_t lifetime_us, ExtensionBuffer& buffer);
+/// Returns the extensions, in `buffer`, of a message that expires in `lifetime_us` microseconds or
+/// never.
+std::span<const std::byte> encode_extensions(std::optional<std::uint64_t> lifetime_us,
+                                             MessageFingerprint fingerprint,
+                                             ExtensionBuffer& buffer);
+/// Returns zeros unless `extensions` has a valid fingerprint.
+MessageFingerprint parse_fingerprint(std::span<const std::byte> extensions);
 /// Returns nothing unless `extensions` has a valid lifetime.
 std::optional<Duration> parse_lifetime(std::span<const std::byte> extensions);
 

@@ -183,6 +183,7 @@ void read_ack(ByteReader& reader, AckFrame& frame) {
       reader.mark_invalid();
     }
   }
+  frame.digest = {read_field(reader, kMaxCounter), read_field<std::uint32_t>(reader)};
 }
 
 void read_run(ByteReader& reader, OutcomeRun& run) {

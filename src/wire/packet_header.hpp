@@ -105,6 +105,11 @@ inline PacketHeader read_packet_header(std::span<const std::byte> datagram) {
           reader.read_fixed<std::uint32_t>(), is_unscheduled};
 }
 
+/// Returns the first 8 bytes of the authentication tag, for which `packet` must be long enough.
+inline std::uint64_t read_tag_prefix(std::span<const std::byte> packet) {
+  return ByteReader(packet.last(kAuthenticationTagSize)).read_fixed<std::uint64_t>();
+}
+
 /// Returns the value closest to `expected` whose low 32 bits are `truncated`.
 constexpr std::uint64_t expand_truncated(std::uint32_t truncated, std::uint64_t expected) {
   const std::int64_t distance =

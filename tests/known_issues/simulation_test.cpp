@@ -31,13 +31,15 @@ TEST(KnownSeedIssue, MissingMessageIsNotReported) {
 
 using KnownRevertIssue = RevertTest;
 
-TEST_P(KnownRevertIssue, RevertedSenderGetsFalseOutcomes) {
+TEST_P(KnownRevertIssue, KilledRevertedSenderGetsFalseOutcomes) {
+  original_.send_messages(1000, 500);
+  expect_delivered(1000, 500);
   restart_receiver();
-  run_for(8s);
-  original_.send_messages(11, 3);
-  expect_delivered(11, 3);
   revert_sender();
-  sending_->send_messages(101, 3);
+  is_link_up_ = false;
+  send_one_by_one(101, 1);
+  restart_sender();
+  is_link_up_ = true;
   run_for(20s);
   ASSERT_EQ(sending_->outcomes.at(101), Outcome::delivered);
   check_known_issue(receiving_->flags.contains(101), "a message that never arrived is `delivered`");
@@ -45,39 +47,12 @@ TEST_P(KnownRevertIssue, RevertedSenderGetsFalseOutcomes) {
 
 TEST_P(KnownRevertIssue, RevertRepeatsPendingMessages) {
   run_before_snapshot([](Deployment& deployment) { deployment.send_messages(11, 1); });
-  send_one_by_one(12, 3);
+  original_.send_messages(1000, 500);
+  expect_delivered(1000, 500);
   revert_sender();
   run_for(20s);
   ASSERT_EQ(sending_->outcomes.at(11), Outcome::delivered);
   check_known_issue(receiving_->flags[11].size() == 1, "a consumed message came again");
-}
-
-TEST_P(KnownRevertIssue, RevertReusesNonces) {
-  const auto capture_packet = [](Deployment& deployment, std::uint64_t tag) {
-    std::vector<std::byte> packet;
-    Fabric& fabric = deployment.environment.get_fabric();
-    fabric.set_observer([&](const Flow& /*flow*/, lab::Direction /*direction*/,
-                            std::span<const std::byte> bytes, const lab::Transit& /*transit*/) {
-      if (bytes.size() > packet.size()) {
-        packet.assign(bytes.begin(), bytes.end());
-      }
-    });
-    deployment.send_messages(tag, 1);
-    deployment.run_for(100ms);
-    fabric.set_observer({});
-    return packet;
-  };
-  const std::vector first = capture_packet(original_, 11);
-  const std::vector second = capture_packet(snapshots_[0], 12);
-  ASSERT_GT(std::min(first.size(), second.size()), kPacketHeaderSize);
-  ASSERT_NE(first, second);
-  // The simulator does not encrypt. These fields determine the key and the nonce.
-  const auto read_nonce_fields = [](std::span<const std::byte> packet) {
-    const PacketHeader header = read_packet_header(packet);
-    return std::tuple(header.session_id, header.path_index, header.truncated_number);
-  };
-  check_known_issue(read_nonce_fields(first) != read_nonce_fields(second),
-                    "two different packets have one session, path and packet number");
 }
 
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, KnownRevertIssue, testing::Values(true));

@@ -116,6 +116,17 @@ class RevertTest : public testing::TestWithParam<bool> {
     ASSERT_TRUE(receiving_->receiver.start_process());
   }
 
+  /// A closed sender has synced all of its records.
+  void restart_sender(bool is_closed = false) {
+    if (is_closed) {
+      TransmitQueue output;
+      sending_->sender.access_core().close(sending_->sender.read_clock(), output);
+      run_for(100ms);
+    }
+    sending_->sender.kill_process();
+    ASSERT_TRUE(sending_->sender.start_process());
+  }
+
   void expect_delivered(std::uint64_t first_tag, std::uint64_t count) {
     run_for(3s);
     for (std::uint64_t tag = first_tag; tag < first_tag + count; ++tag) {
@@ -135,12 +146,17 @@ class RevertTest : public testing::TestWithParam<bool> {
   std::array<Deployment, 2> snapshots_{Deployment(scenario_), Deployment(scenario_)};
   Deployment* sending_ = &original_;
   Deployment* receiving_ = &original_;
+  /// Whether packets pass after a revert.
+  bool is_link_up_ = true;
 
  private:
-  static void forward_packets(Deployment& source, Deployment& target, Host& host) {
+  void forward_packets(Deployment& source, Deployment& target, Host& host) {
     source.environment.get_fabric().set_observer([&](const Flow& flow, lab::Direction /*direction*/,
                                                      std::span<const std::byte> bytes,
                                                      const lab::Transit& /*transit*/) {
+      if (!is_link_up_) {
+        return;
+      }
       Packet* packet = target.environment.get_fabric().get_pool().allocate_packet();
       *packet = {
           flow, target.environment.get_loop().get_time() + 10ms, {bytes.begin(), bytes.end()}};

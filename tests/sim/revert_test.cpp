@@ -65,6 +65,50 @@ TEST_P(RevertTest, SenderTransmitsMoreThanItsDiscardedRunBeforeItAttaches) {
   expect_outbox_behind();
 }
 
+TEST_P(RevertTest, SenderWithoutItsSessionSendsAsManyMessagesAsItsDiscardedRun) {
+  restart_receiver();
+  run_for(8s);
+  original_.send_messages(11, 3);
+  expect_delivered(11, 3);
+  revert_sender();
+  sending_->send_messages(101, 3);
+  expect_delivered(101, 3);
+  expect_outbox_behind();
+}
+
+TEST_P(RevertTest, SenderWithoutItsSessionReusesTheSequencesOfHeldMessages) {
+  restart_receiver();
+  run_for(8s);
+  original_.is_holding = true;
+  send_one_by_one(11, 3);
+  revert_sender();
+  sending_->send_messages(101, 3);
+  run_for(3s);
+  original_.is_holding = false;
+  expect_delivered(101, 3);
+}
+
+TEST_P(RevertTest, SenderLosesEveryPacketWhoseNumberItsDiscardedRunHasUsed) {
+  original_.is_holding = true;
+  send_one_by_one(11, 1);
+  revert_sender();
+  is_link_up_ = false;
+  sending_->send_messages(101, 1);
+  run_for(3s);
+  is_link_up_ = true;
+  original_.is_holding = false;
+  expect_delivered(101, 1);
+}
+
+TEST_P(RevertTest, MessageThatWasInFlightInTheSnapshotKeepsItsId) {
+  run_before_snapshot([](Deployment& deployment) { deployment.send_messages(11, 1); });
+  send_one_by_one(12, 3);
+  revert_sender();
+  sending_->send_messages(101, 2);
+  expect_delivered(101, 2);
+  expect_delivered(11, 1);
+}
+
 TEST_P(RevertTest, SenderIsRevertedToOneSnapshotTwice) {
   send_one_by_one(11, 10);
   for (const std::size_t index : {0, 1}) {
@@ -77,7 +121,9 @@ TEST_P(RevertTest, SenderIsRevertedToOneSnapshotTwice) {
 
 TEST_P(RevertTest, MessageThatWasPendingInTheSnapshotIsRepeatedOnlyWithItsFlag) {
   run_before_snapshot([](Deployment& deployment) { deployment.send_messages(0, 1); });
-  send_one_by_one(11, 10);
+  // The store keeps no fingerprint of a message that is this old.
+  original_.send_messages(1000, 500);
+  expect_delivered(1000, 500);
   revert_sender();
   sending_->send_messages(101, 5);
   expect_delivered(101, 5);
@@ -135,6 +181,53 @@ TEST_P(RevertTest, ReceiverGetsWhatItHadHandedOverAgainWithTheFlag) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Outboxes, RevertTest, testing::Bool());
+
+using RevertRestartTest = RevertTest;
+
+TEST_P(RevertRestartTest, DiscardedRunHasRestartedBeforeItSent) {
+  original_.receiver.kill_process();
+  send_one_by_one(11, 3);
+  restart_sender();
+  ASSERT_TRUE(original_.receiver.start_process());
+  expect_delivered(11, 3);
+  revert_sender();
+  sending_->send_messages(101, 3);
+  run_for(5s);
+  expect_delivered(101, 3);
+}
+
+TEST_P(RevertRestartTest, RevertedSenderIsKilledBeforeItAttaches) {
+  send_one_by_one(11, 3);
+  revert_sender();
+  is_link_up_ = false;
+  for (const std::uint64_t tag : {101, 104}) {
+    send_one_by_one(tag, 3);
+    restart_sender();
+  }
+  send_one_by_one(107, 3);
+  is_link_up_ = true;
+  run_for(5s);
+  expect_delivered(101, 9);
+  restart_sender();
+  send_one_by_one(110, 1);
+  expect_delivered(101, 10);
+  expect_outbox_behind();
+}
+
+TEST_P(RevertRestartTest, RevertedSenderClosesFarBehindItsDiscardedRun) {
+  original_.send_messages(1000, 500);
+  expect_delivered(1000, 500);
+  revert_sender();
+  is_link_up_ = false;
+  send_one_by_one(101, 1);
+  restart_sender(true);
+  is_link_up_ = true;
+  run_for(5s);
+  expect_delivered(101, 1);
+  expect_outbox_behind();
+}
+
+INSTANTIATE_TEST_SUITE_P(DurableOutbox, RevertRestartTest, testing::Values(true));
 
 using LatePacketTest = WorldTest;
 

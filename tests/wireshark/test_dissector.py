@@ -45,7 +45,8 @@ EXPECTED_FRAMES = [
     " unscheduled_limit=15",
     "connection_window connection=2 flags=69 open=1 throttled=0 loss_report=1"
     " admitted_sequence=7 window_epoch=8 revoked_sequence=9 kept_gap=2 kept_length=4",
-    "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20",
+    "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20"
+    " digest_packet_count=0 digest_tag_sum=0",
     "outcomes connection=4 first_index=10 index_count=3 run_count=3"
     " verdict=1 sequence=20 message_count=5"
     " verdict=1 sequence=25 message_count=1 reply_flags=64 reply_size=2 reply=ok"

@@ -55,6 +55,7 @@ local function read_ack(reader)
   for index = 0, reader:read_field("further_range_count") do
     reader:read_fields(index == 0 and "end length" or "gap length")
   end
+  reader:read_fields("digest_packet_count digest_tag_sum")
 end
 
 local function read_outcomes(reader)
@@ -91,7 +92,8 @@ local FRAMES = {
                      .. "standing_credit conditional_credit conditional_delay_us early_rate "
                      .. "latency_target_us output_delay_us control_interval_us max_rate "
                      .. "max_burst unscheduled_limit"},
-  [0x09] = {name = "ack", fields = "path delay_us further_range_count end gap length",
+  [0x09] = {name = "ack", fields = "path delay_us further_range_count end gap length "
+                                   .. "digest_packet_count digest_tag_sum",
             read = read_ack},
   [0x0a] = {name = "outcomes", value_names = {verdict = VERDICTS}, read = read_outcomes,
             fields = "connection first_index index_count run_count verdict sequence "
