@@ -16,6 +16,10 @@ Secret expand_secret(const Secret& secret, std::string label) {
   return compute_hmac(secret, std::as_bytes(std::span(label)));
 }
 
+using NonceSalt = std::uint32_t;
+// The salt replaces the rest of the cipher's tag. It is verified too, so no strength is lost.
+constexpr std::size_t kSaltOffset = kAuthenticationTagSize - sizeof(NonceSalt);
+
 // One generation of one direction's keys.
 template <typename Cipher>
 class PacketKey {
@@ -40,10 +44,40 @@ class PacketKey {
     return cipher_.decrypt_packet(make_nonce(path_index, number), packet);
   }
 
+  void seal_salted_packet(std::uint8_t path_index, std::uint64_t number,
+                          const PacketParts& packet) {
+    const NonceSalt salt = compute_salt(packet);
+    seal_packet(path_index, number ^ (std::uint64_t{salt} << 32U), packet);
+    std::memcpy(packet.tag + kSaltOffset, &salt, sizeof(salt));
+  }
+  bool open_salted_packet(std::uint8_t path_index, std::uint64_t number, PacketParts packet) {
+    NonceSalt salt = 0;
+    std::memcpy(&salt, packet.tag + kSaltOffset, sizeof(salt));
+    packet.tag_size = kSaltOffset;
+    return open_packet(path_index, number ^ (std::uint64_t{salt} << 32U), packet) &&
+           compute_salt(packet) == salt;
+  }
+
  private:
+  // Returns a pseudorandom function of the header and the plaintext. The first tag, which stays
+  // secret, is a universal hash of them; it is the nonce of the second, which covers no data.
+  NonceSalt compute_salt(PacketParts packet) {
+    std::array<std::uint8_t, kAuthenticationTagSize> tag{};
+    packet.tag = tag.data();
+    packet.header_size += std::exchange(packet.body_size, 0);
+    PacketNonce nonce{};
+    salt_cipher_.encrypt_packet(nonce, packet);
+    std::memcpy(nonce.data(), tag.data(), nonce.size());
+    packet.header_size = 0;
+    salt_cipher_.encrypt_packet(nonce, packet);
+    return ByteReader(std::as_bytes(std::span(tag))).read_fixed<NonceSalt>();
+  }
+
   void derive_key(const Secret& secret, std::uint8_t phase) {
     Secret key = expand_secret(secret, "pullwire key");
     cipher_.set_key(suite_, key);
+    key = expand_secret(secret, "pullwire salt");
+    salt_cipher_.set_key(suite_, key);
     OPENSSL_cleanse(key.data(), key.size());
     const Secret mask = expand_secret(secret, "pullwire iv");
     std::memcpy(&path_mask_, mask.data(), sizeof(path_mask_));
@@ -66,6 +100,7 @@ class PacketKey {
   CipherSuite suite_;
   Secret next_secret_{};
   Cipher cipher_;
+  Cipher salt_cipher_;
 };
 
 // Each direction updates its key alone. A peer cannot miss a whole generation, because a session
@@ -88,7 +123,8 @@ class AeadProtector final : public PacketProtector {
     }
     ++sealed_count_;
     packet[0] = (packet[0] & ~std::byte{kKeyPhaseBits}) | std::byte{seal_key_.get_phase()};
-    seal_key_.seal_packet(path_index, packet_number, PacketParts(packet));
+    const auto seal = is_salted_ ? &Key::seal_salted_packet : &Key::seal_packet;
+    (seal_key_.*seal)(path_index, packet_number, PacketParts(packet));
   }
 
   bool open_packet(std::uint8_t path_index, std::uint64_t packet_number,
@@ -97,7 +133,8 @@ class AeadProtector final : public PacketProtector {
       return false;
     }
     Key* key = select_open_key(static_cast<std::uint8_t>(packet[0]) & kKeyPhaseBits);
-    if (key == nullptr || !key->open_packet(path_index, packet_number, PacketParts(packet))) {
+    const auto open = is_salted_ ? &Key::open_salted_packet : &Key::open_packet;
+    if (key == nullptr || !(key->*open)(path_index, packet_number, PacketParts(packet))) {
       ++forgery_count_;
       return false;
     }
@@ -106,6 +143,8 @@ class AeadProtector final : public PacketProtector {
     }
     return true;
   }
+
+  void enable_salted_nonces() override { is_salted_ = true; }
 
   void prefetch_open_key() const override { prefetch_objects(open_key_.get()); }
 
@@ -129,6 +168,7 @@ class AeadProtector final : public PacketProtector {
   }
 
   ProtectorOptions options_;
+  bool is_salted_ = false;
   std::uint64_t sealed_count_ = 0;
   std::uint64_t forgery_count_ = 0;
   std::unique_ptr<Key> open_key_;

@@ -31,7 +31,8 @@ void OpenSslCipher::transform_body(const PacketNonce& nonce, const PacketParts& 
   int size = 0;
   PW_CHECK(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data(),
                              is_encrypting ? 1 : 0) == 1);
-  PW_CHECK(EVP_CipherUpdate(context_.get(), nullptr, &size, packet.header, kPacketHeaderSize) == 1);
+  PW_CHECK(EVP_CipherUpdate(context_.get(), nullptr, &size, packet.header,
+                            static_cast<int>(packet.header_size)) == 1);
   PW_CHECK(EVP_CipherUpdate(context_.get(), packet.body, &size, packet.body,
                             static_cast<int>(packet.body_size)) == 1);
 }
@@ -49,8 +50,8 @@ bool OpenSslCipher::decrypt_packet(const PacketNonce& nonce, const PacketParts& 
   const ExitGuard guard;
   transform_body(nonce, packet, false);
   int size = 0;
-  return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kAuthenticationTagSize,
-                             packet.tag) == 1 &&
+  return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG,
+                             static_cast<int>(packet.tag_size), packet.tag) == 1 &&
          EVP_CipherFinal_ex(context_.get(), packet.tag, &size) == 1;
 }
 
@@ -84,7 +85,7 @@ void IpsecMbAesGcm::set_key(CipherSuite /*suite*/, const Secret& key) {
 void IpsecMbAesGcm::encrypt_packet(const PacketNonce& nonce, const PacketParts& packet) {
   gcm_context_data context;
   get_gcm_functions().encrypt(&key_, &context, packet.body, packet.body, packet.body_size,
-                              nonce.data(), packet.header, kPacketHeaderSize, packet.tag,
+                              nonce.data(), packet.header, packet.header_size, packet.tag,
                               kAuthenticationTagSize);
 }
 
@@ -92,9 +93,9 @@ bool IpsecMbAesGcm::decrypt_packet(const PacketNonce& nonce, const PacketParts& 
   gcm_context_data context;
   std::array<std::uint8_t, kAuthenticationTagSize> expected_tag{};
   get_gcm_functions().decrypt(&key_, &context, packet.body, packet.body, packet.body_size,
-                              nonce.data(), packet.header, kPacketHeaderSize, expected_tag.data(),
+                              nonce.data(), packet.header, packet.header_size, expected_tag.data(),
                               expected_tag.size());
-  return CRYPTO_memcmp(expected_tag.data(), packet.tag, expected_tag.size()) == 0;
+  return CRYPTO_memcmp(expected_tag.data(), packet.tag, packet.tag_size) == 0;
 }
 #endif
 

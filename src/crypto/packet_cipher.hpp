@@ -30,6 +30,10 @@ struct PacketParts {
   std::uint8_t* body;
   std::size_t body_size;
   std::uint8_t* tag;
+  /// The size of the associated data at `header`.
+  std::size_t header_size = kPacketHeaderSize;
+  /// How many leading bytes of `tag` a decryption compares.
+  std::size_t tag_size = kAuthenticationTagSize;
 };
 
 /// Whether the processor computes AES-GCM in hardware.

@@ -60,6 +60,32 @@ TEST(Protector, DetectsEveryFlippedBitTruncationAndWrongNonce) {
       {std::make_unique<ChecksumProtector>(1, 2), std::make_unique<ChecksumProtector>(2, 1)});
 }
 
+ProtectorPair create_salted_pair(CipherSuite suite) {
+  ProtectorPair pair = create_pair({.suite = suite});
+  pair.sealer->enable_salted_nonces();
+  pair.opener->enable_salted_nonces();
+  return pair;
+}
+
+TEST(Protector, TwoRunsFromOneSnapshotUseDifferentKeystreamsForOnePacketNumber) {
+  for (const CipherSuite suite :
+       {CipherSuite::aes_128_gcm, CipherSuite::aes_256_gcm, CipherSuite::chacha20_poly1305}) {
+    expect_tampering_is_detected(create_salted_pair(suite));
+    std::vector<Bytes> keystreams;
+    for (const std::byte content : {std::byte{1}, std::byte{2}}) {
+      const ProtectorPair pair = create_salted_pair(suite);
+      Bytes plaintext(200);
+      plaintext[150] = content;
+      Bytes packet = seal_copy(pair, 0, 5, plaintext);
+      keystreams.emplace_back(packet.begin(), packet.begin() + 100);
+      ASSERT_TRUE(pair.opener->open_packet(0, 5, packet));
+      EXPECT_TRUE(
+          std::equal(packet.begin(), packet.end() - kAuthenticationTagSize, plaintext.begin()));
+    }
+    EXPECT_NE(keystreams[0], keystreams[1]);
+  }
+}
+
 TEST(Protector, BothLibrariesProduceTheSameBytesAtEverySizeAcrossKeyUpdates) {
   FakeRandom random(2);
   const ProtectorPair preferred = create_pair({.packets_per_key = 50});
