@@ -15,6 +15,15 @@ authentication key.
 
 **Cost:** A replayed packet can cause one control packet per 20 ms to the real sender.
 
-**What remains:** The first flight after a revert still reuses nonces, as does all that is sent while the peer does not answer.
-The clock and the random source are reverted too, so only fresh hardware randomness in each packet, or a cipher that tolerates
-reuse, would avoid it. Both change the packet format.
+## Second fix: salted nonces
+
+The first flight after a revert still reused nonces. The kernel's random source is reverted too unless the hypervisor signals the
+revert, so the nonce now includes a 32-bit MAC of the plaintext, as in a SIV mode. Two different packets with one number share a nonce
+with a probability of 2^-32. The salt replaces 4 bytes of the tag, and the peer verifies both.
+
+A first attempt appended the salt. It broke the bound of 50 bytes of overhead, and `PathTest.SlowLineCarriesFewBytesOtherThanPayload`.
+
+**Test:** `Protector.TwoRunsFromOneSnapshotUseDifferentKeystreamsForOnePacketNumber` and `test_real_endpoints_salt_every_nonce`. They
+replace `RevertReusesNonces`, which compared packet headers in the simulator, where nothing is encrypted.
+
+**Cost:** COST A session with 6d4566f has no salt.

@@ -25,7 +25,37 @@ the snapshot. Now a message keeps its id if an ack arrived after it was stored, 
 time at which the last message was accepted, appended to the attach number. Any other pending message cannot be told from a later one, so it
 may arrive again, flagged, under another id; the alternative is a false `delivered`.
 
-**What remains:** The evidence is positions, not contents. A revert goes unnoticed if its session is gone, the sender has
-transmitted at least as many new messages as the discarded run before it attaches, and the store has no completed sequence of that
-run beyond the snapshot. If either run restarted the process, it suffices to have stored that many. Closing this needs a
-fingerprint of each message in the receipts.
+## Second fix: fingerprints
+
+**Found by:** the developer of the first fix; the case of a live session by the developer of this one.
+
+**Symptom:** A false `delivered` if the session was gone and the sender had sent as many messages as its discarded run, if either run
+had restarted, or if the session lived and every packet with a used number was lost.
+
+**Cause:** All evidence was positions.
+
+**Fix:** Each message has a fingerprint, chained to its predecessor's. The store keeps both ends of each unbroken chain and a
+geometric sample, in the transaction of the verdict, and the receiver does the same for what it holds. No outcome of an attach counts
+before those match the pending messages; the last match is where the new stream begins, also in a recovered stream. Within a session,
+each ack has a sum over the authentication tags that arrived, which replaces the check of packet numbers. A closed sender stores
+where its stream ended, so any later message of it proves a revert. The positional checks stay for receivers of 6d4566f and for
+cancellations, which have no fingerprint.
+
+A `Receipt` cannot grow without a new soname, so its owner token carries the fingerprint.
+
+**Test:** `RevertTest.SenderWithoutItsSession*`, `SenderLosesEveryPacket*`, `MessageThatWasInFlight*`, `RevertRestartTest`,
+`FingerprintChain`.
+
+**Cost:** 11 bytes per message and about 8 per ack on the wire, 8 per message in the outbox, and up to about 160 in a stream's row
+(480 with many gaps). No further store write. One more outbox commit when a sender closes with unacknowledged messages, and one more
+attach after a revert. A claim is fenced by its epoch and 56 bits of the token instead of 128.
+
+**What remains:** Let the discarded run settle n messages after the snapshot. Execution 1: the sender is reverted, stores one new
+message with sequence k, and is killed before any receiver has answered. Execution 2: the outbox is restored from a backup whose last
+message is that run's k. The two outboxes differ only in that message, and k can be any of the n. Execution 2 must hear `delivered`
+however old the backup is, and execution 1 must not, so the store would need a fingerprint of every message for ever: 14 GB a day at
+40,000 messages/s. Without a sample among the pending messages, the restore is assumed. For the same reason a message that was
+unacknowledged in the snapshot, and has no sample at or after it, comes again, flagged, under a new id.
+
+Not tested: if the discarded run ends within a message, and the reverted one loses each packet whose number was used, fragments of
+two messages of one size can be joined before the first ack ends the session.

@@ -50,7 +50,8 @@ class PacketKey {
     seal_packet(path_index, number ^ (std::uint64_t{salt} << 32U), packet);
     std::memcpy(packet.tag + kSaltOffset, &salt, sizeof(salt));
   }
-  bool open_salted_packet(std::uint8_t path_index, std::uint64_t number, PacketParts packet) {
+  bool open_salted_packet(std::uint8_t path_index, std::uint64_t number, const PacketParts& parts) {
+    PacketParts packet = parts;
     NonceSalt salt = 0;
     std::memcpy(&salt, packet.tag + kSaltOffset, sizeof(salt));
     packet.tag_size = kSaltOffset;

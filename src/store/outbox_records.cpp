@@ -28,6 +28,8 @@ enum class RecordType : std::uint8_t {
   extended_outcome = 20,
   cancel_request = 21,
   damaged_ranges = 22,
+  /// As `segment`. A release that cannot read its fingerprints must refuse the journal.
+  extended_segment = 23,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -139,6 +141,7 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return damaged;
     }
     case RecordType::segment:
+    case RecordType::extended_segment:
       return StoredSegment{body.read_fixed<std::uint64_t>(), read_range(body),
                            body.read_varint(kMaxStoredCount), body.read_varint()};
     case RecordType::settlement:
@@ -293,7 +296,7 @@ void RecordEncoder::add_record(const StoredDamagedRanges& damaged) {
 }
 
 void RecordEncoder::add_record(const StoredSegment& segment) {
-  records_.write_fixed(RecordType::segment);
+  records_.write_fixed(RecordType::extended_segment);
   records_.write_fixed(segment.id);
   write_range(segment.sequences);
   records_.write_varint(segment.charge);

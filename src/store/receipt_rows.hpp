@@ -4,8 +4,8 @@
 
 #include <variant>
 
-#include "store/pending_marks.hpp"
 #include "store/fingerprint_chain.hpp"
+#include "store/pending_marks.hpp"
 #include "store/stream_receipts.hpp"
 #include "store/tag_ranges.hpp"
 #include "wire/attach.hpp"

@@ -2,6 +2,7 @@
 #include <fstream>
 #include <future>
 
+#include "store/receipt_token.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/store/store_backends.hpp"
 
@@ -50,6 +51,22 @@ TYPED_TEST(Transaction, EachClaimOfABatchHasItsOwnResult) {
   EXPECT_THAT(require_value(this->backend_.claim_receipts(
                   {make_claim(connection, 10), make_claim(connection, 11)})),
               ElementsAre(already_settled, granted));
+}
+
+TYPED_TEST(Transaction, AClaimStoresTheFingerprintOfItsMessageAlsoIfItCoversOthers) {
+  TestConnection connection;
+  connection.attach(*this->store_);
+  ReceiptClaim claim = make_claim(connection, 257);
+  claim.receipt.ownership = embed_fingerprint(connection.ownership, 257, {77, 66});
+  claim.receipt.sequences = {250, 260};
+  ReceiptClaim foreign = claim;
+  foreign.receipt.ownership.owner_token.bytes[1] ^= 1U;
+  ASSERT_TRUE(this->backend_.begin_transaction());
+  EXPECT_THAT(require_value(this->backend_.claim_receipts({foreign, claim})),
+              ElementsAre(fenced, granted));
+  ASSERT_TRUE(this->backend_.execute_sql("COMMIT"));
+  EXPECT_THAT(connection.attach(*this->store_).fingerprints,
+              ElementsAre(SequenceFingerprint{257, 77}));
 }
 
 TYPED_TEST(Transaction, TakeoverSeesTheTransactionThatCheckedTheOlderEpoch) {
