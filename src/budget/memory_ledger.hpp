@@ -73,6 +73,15 @@ class MemoryLedger {
     return has_room_to_move(TransferClass::small, request.transfer_class, request.bytes);
   }
   bool has_room_to_move(TransferClass source, TransferClass pool, std::uint64_t bytes) const {
+    // The empty fast pool takes a largest message, which must not use up the small messages'
+    // reserve.
+    if (source <= TransferClass::fast && pool > TransferClass::fast &&
+        pools_.get_bytes(pool) != 0 && 8 * max_charge_ <= budget_ &&
+        pools_.get_long_transfer_bytes() + bytes + max_charge_ +
+                get_small_transfer_reserve(budget_) >
+            budget_) {
+      return false;
+    }
     // Slow transfers leave room for a faster sender's largest message, unless that is over a
     // quarter of the budget: they would then hold each other up instead.
     return (pool != TransferClass::slow || 4 * max_charge_ > budget_ ||
