@@ -26,4 +26,5 @@ A first attempt appended the salt. It broke the bound of 50 bytes of overhead, a
 **Test:** `Protector.TwoRunsFromOneSnapshotUseDifferentKeystreamsForOnePacketNumber` and `test_real_endpoints_salt_every_nonce`. They
 replace `RevertReusesNonces`, which compared packet headers in the simulator, where nothing is encrypted.
 
-**Cost:** COST A session with 6d4566f has no salt.
+**Cost:** Sealing and opening 1,472 bytes takes about 0.95 µs instead of 0.45 with ipsec-mb, and 4.7 instead of 2.2 with OpenSSL (one run each, on a
+loaded machine). The keys take twice the memory. A session with 6d4566f has no salt.

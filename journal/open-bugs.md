@@ -7,9 +7,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
-| `RevertedSenderGetsFalseOutcomes` | Developer, outcomes | Receipts hold positions, not contents. [The fix](bug-reverted-sender.md) detects every other revert that was tried; this one needs a fingerprint of each message in the receipts. |
-| `RevertReusesNonces` | Tester, reports | Packet numbers are reverted with the keys. [The fix](bug-reverted-nonces.md) ends the session after one round trip; the rest needs another packet format. |
-| `RevertRepeatsPendingMessages` | Tester, outcome fixes | A message that no ack or attach covers cannot be told from one sent after the revert. [That fix](bug-reverted-sender.md) was narrowed and kept, since the bug before it was a false `delivered`. |
+| `KilledRevertedSenderGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers every restore by copying. The test imitates the snapshot. |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
 | `MissingMessageIsNotReported` | Developer, receiver queues | Not examined; it may be a fault of the oracle. |
