@@ -1,6 +1,7 @@
 #include "base/interval_set.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace pullwire {
 
@@ -62,9 +63,12 @@ IntervalSet IntervalSet::intersect(Interval interval) const {
 }
 
 IntervalSet IntervalSet::subtract(const IntervalSet& other) const {
-  IntervalSet result = *this;
-  for (const Interval& interval : other) {
-    result.erase(interval);
+  IntervalSet result;
+  for (Interval interval : intervals_) {
+    while (const std::optional<Interval> overlap = other.find_first(interval)) {
+      result.insert({std::exchange(interval.begin, overlap->end), overlap->begin});
+    }
+    result.insert(interval);
   }
   return result;
 }

@@ -42,5 +42,21 @@ TEST(IntervalSetTest, MatchesABitsetUnderRandomOperations) {
   }
 }
 
+// Quadratic work would take hours here, and exceed the test's timeout.
+TEST(IntervalSetTest, SubtractsMillionsOfRanges) {
+  constexpr std::uint64_t kRangeCount = 2'000'000;
+  IntervalSet set;
+  IntervalSet other;
+  IntervalSet expected;
+  for (std::uint64_t begin = 0; begin < 8 * kRangeCount; begin += 8) {
+    set.insert({begin, begin + 6});
+    other.insert({begin + 1, begin + 2});
+    other.insert({begin + 4, begin + 7});
+    expected.insert({begin, begin + 1});
+    expected.insert({begin + 2, begin + 4});
+  }
+  EXPECT_TRUE(std::ranges::equal(set.subtract(other), expected));
+}
+
 }  // namespace
 }  // namespace pullwire
