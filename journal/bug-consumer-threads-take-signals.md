@@ -6,12 +6,13 @@
 
 **Cause.** They inherited the caller's mask.
 
-**Fix.** They block all signals, like the library's other threads; a callback gets only those of its own faults. The child of a
-`fork` in a callback gets the mask of the thread that opened the consumer. For a while the callbacks themselves had that mask, so
-that SIGTERM could end their children, but an independent tester (a model) showed that a busy consumer was then killed as before.
+**Fix.** They block all signals, except in callbacks, which run with the mask of the thread that opened the consumer. An independent
+tester (a model) showed that a busy consumer was then killed as before. Blocking signals in callbacks too was tried and undone: a child
+of `system` or `vfork` inherits the mask, and another tester's `timeout 1 COMMAND` in `apply` never ended. Now each termination signal
+that has its default action gets a handler. In a callback it blocks the signal and sends it to the process again; on any other thread it
+takes the default action.
 
-**Tests.** `SqliteVerdict.ItsThreadsBlockSignalsAndTheChildOfAForkDoesNot`, `test_busy_consumer_takes_signals`.
+**Tests.** `SqliteVerdict.ItsThreadsBlockSignalsExceptInCallbacks`, `test_busy_consumer_takes_signals` and
+`test_an_unblocked_signal_keeps_its_default_action`.
 
-**Cost and limits.** A child of `posix_spawn` or `vfork` inherits the blocked signals unless its caller sets a mask. Those calls run
-no fork handler and copy the thread's mask, so no library can block a signal for the thread and not for the child. The promise about
-the library's threads won.
+**Cost and limits.** The application's own handlers can still run on a consumer's thread. A signal that is passed on loses its sender's id.

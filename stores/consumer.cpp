@@ -1,5 +1,4 @@
 // The threads of a Consumer. journal/transactional-consumer.md gives the reasons.
-#include <pthread.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -9,8 +8,8 @@
 #include <utility>
 
 #include "batch_queue.hpp"
+#include "callback_signals.hpp"
 #include "consumer_worker.hpp"
-#include "scoped_signal_mask.hpp"
 #include "sql_receipt_store.hpp"
 #include "sql_transaction.hpp"
 
@@ -26,28 +25,11 @@ constexpr std::chrono::milliseconds kReceiveTimeout{20};
 constexpr std::size_t kReceiveCount = 8192;
 constexpr std::chrono::milliseconds kMaintenanceInterval{200};
 
-/// The signal mask for the child of a `fork` on this thread, if it runs a callback.
-const sigset_t*& get_child_signal_mask() {
-  thread_local const sigset_t* mask = nullptr;
-  return mask;
-}
-
-[[gnu::constructor(101)]] void register_fork_handler() {
-  pthread_atfork(nullptr, nullptr,
-                 [] { pthread_sigmask(SIG_SETMASK, get_child_signal_mask(), nullptr); });
-}
-
-/// Lets `callback` get the signals of its own faults, and no other. Its forks get `child_mask`.
 template <typename Return, typename... Arguments>
-void bind_signal_mask(std::function<Return(Arguments...)>& callback, const sigset_t& child_mask) {
-  sigset_t mask = make_full_signal_set();
-  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) {
-    sigdelset(&mask, signal_number);
-  }
+void bind_signal_mask(std::function<Return(Arguments...)>& callback, const sigset_t& mask) {
   if (callback) {
-    callback = [mask, child_mask, inner = std::move(callback)](Arguments... arguments) {
-      const ScopedSignalMask scope(mask);
-      get_child_signal_mask() = &child_mask;
+    callback = [mask, inner = std::move(callback)](Arguments... arguments) {
+      const CallbackSignalScope scope(mask);
       return inner(arguments...);
     };
   }
@@ -69,6 +51,7 @@ class Consumer::Runtime {
   ~Runtime() { std::ignore = close(Duration::zero()); }
 
   void start_threads() {
+    install_signal_forwarding();
     const ScopedSignalMask scope(make_full_signal_set());
     bind_signal_mask(options_.apply, scope.get_previous_mask());
     bind_signal_mask(options_.handle_event, scope.get_previous_mask());

@@ -56,7 +56,7 @@ struct Slot {
 std::int64_t read_change_time(sqlite3* database) {
   struct stat attributes {};
   ::stat(sqlite3_db_filename(database, "main"), &attributes);
-  return attributes.st_ctim.tv_sec * 1'000'000'000 + attributes.st_ctim.tv_nsec;
+  return attributes.st_mtim.tv_sec * 1'000'000'000 + attributes.st_mtim.tv_nsec;
 }
 
 Result<FileState> read_file_state(sqlite3* database) {

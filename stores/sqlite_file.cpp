@@ -311,7 +311,9 @@ Status DatabaseFiles::check_paths(sqlite3* database) const {
 
 bool DatabaseFiles::lacks_wal() const {
   const DatabaseFiles current(path_);
-  return current.database_id_ == database_id_ && current.wal_id_ == 0;
+  std::error_code error;
+  return current.database_id_ == database_id_ && current.wal_id_ != wal_id_ &&
+         (current.wal_id_ == 0 || std::filesystem::is_empty(path_ + "-wal", error));
 }
 
 bool DatabaseFiles::has_wal_index() const {

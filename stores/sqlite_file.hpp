@@ -38,7 +38,7 @@ class DatabaseFiles {
 
   /// Fails if one of the files was deleted, moved or replaced.
   Status check_paths(sqlite3* database) const;
-  /// Returns whether the same database file now has no WAL.
+  /// Returns whether the same database file now has no WAL, or another one that is empty.
   bool lacks_wal() const;
   bool has_wal_index() const;
   /// Tries once, without waiting, to move the WAL into the database file.

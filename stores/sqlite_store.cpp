@@ -244,13 +244,21 @@ class SqliteConnection final : public sql::Connection {
   /// The checkpoint at a close must not reach a file that was restored, or that has a new WAL.
   void prepare_close() {
     const Status status = verify_commits();
+    // The commits in a deleted WAL would end with its last descriptor. A restore changes the file,
+    // and deletes the WAL index too.
+    const bool needs_checkpoint =
+        status && files_ && files_->lacks_wal() &&
+        (files_->has_wal_index() || is_file_unchanged(database_.get(), make_statement_runner()));
+    const char* wal_path = sqlite3_filename_wal(sqlite3_db_filename(database_.get(), "main"));
+    if (needs_checkpoint && files_->has_wal_index() && identify_file(wal_path) != 0) {
+      // The index may come to describe that other WAL. SQLite's own checkpoint at the last close
+      // excludes all other connections.
+      return;
+    }
     if (is_stale() || (!status && status.error().code == ErrorCode::corrupt_storage)) {
       sqlite3_db_config(database_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
     }
-    // The commits in a deleted WAL would end with its last descriptor. A restore changes the file,
-    // and deletes the WAL index too.
-    if (status && files_ && files_->lacks_wal() &&
-        (files_->has_wal_index() || is_file_unchanged(database_.get(), make_statement_runner()))) {
+    if (needs_checkpoint) {
       sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
       sqlite3_busy_timeout(database_.get(), kDefaultBusyTimeout / std::chrono::milliseconds(1));
       sqlite3_wal_checkpoint_v2(database_.get(), "main", SQLITE_CHECKPOINT_FULL, nullptr, nullptr);

@@ -1,5 +1,6 @@
 """The transactional consumer's delivery limit and signal mask."""
 
+import signal
 import sys
 
 import pullwire
@@ -54,8 +55,15 @@ class ConsumerTest(EndpointCase):
         self.assertEqual(len(errors), max_delivery_count)
         self.assertEqual(completions[0].outcome, pullwire.Outcome.REJECTED)
 
-    def test_busy_consumer_takes_signals(self) -> None:
-        arguments = ["-c", SIGNAL_SCRIPT, self.address, *self.list_pem_files("agg")]
+    def run_busy_consumer(self, script: str) -> int:
+        arguments = ["-c", script, self.address, *self.list_pem_files("agg")]
         consumer = self.start_program(sys.executable, *arguments)
         self.open_sender().connect("agg", [self.address]).send(b"x")
-        self.assertEqual(consumer.wait_for_exit(), 0)
+        return consumer.wait_for_exit()
+
+    def test_busy_consumer_takes_signals(self) -> None:
+        self.assertEqual(self.run_busy_consumer(SIGNAL_SCRIPT), 0)
+
+    def test_an_unblocked_signal_keeps_its_default_action(self) -> None:
+        script = SIGNAL_SCRIPT.replace("SIG_BLOCK", "SIG_UNBLOCK")
+        self.assertEqual(self.run_busy_consumer(script), -signal.SIGTERM)

@@ -4,7 +4,6 @@
 
 #include "base/storage_health.hpp"
 #include "tests/store/consumer_fixture.hpp"
-#include "tests/support/forked_child.hpp"
 
 namespace pullwire {
 namespace {
@@ -251,7 +250,7 @@ TEST_F(SqliteVerdict, OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit) {
        "RELEASE missing", "BEGIN"});
 }
 
-TEST_F(SqliteVerdict, ItsThreadsBlockSignalsAndTheChildOfAForkDoesNot) {
+TEST_F(SqliteVerdict, ItsThreadsBlockSignalsExceptInCallbacks) {
   const auto count_unblocked_threads = [] {
     return std::ranges::count_if(
         std::filesystem::directory_iterator("/proc/self/task"), [](const auto& task) {
@@ -264,14 +263,9 @@ TEST_F(SqliteVerdict, ItsThreadsBlockSignalsAndTheChildOfAForkDoesNot) {
   };
   const auto initial_count = count_unblocked_threads();
   open_consumer({.apply = [](sql::Transaction& /*transaction*/, Messages /*messages*/) {
-    const auto is_blocked = [](int signal_number) {
-      sigset_t signals{};
-      pthread_sigmask(SIG_BLOCK, nullptr, &signals);
-      return sigismember(&signals, signal_number) == 1;
-    };
-    EXPECT_TRUE(is_blocked(SIGTERM));
-    EXPECT_FALSE(is_blocked(SIGSEGV));
-    EXPECT_TRUE(ForkedChild([&] { return !is_blocked(SIGTERM); }).join_child());
+    sigset_t signals{};
+    pthread_sigmask(SIG_BLOCK, nullptr, &signals);
+    EXPECT_EQ(sigismember(&signals, SIGTERM), 0);
     return Status();
   }});
   send_message(connection_, 1);

@@ -193,6 +193,21 @@ TEST_F(SqliteFiles, NoWalIsCreatedWhileAnotherConnectionUsesADeletedOne) {
   EXPECT_THAT(write_receipt(), IsOk());
 }
 
+TEST_F(SqliteFiles, ADeletedWalLosesNoCommitAfterAChmodAndAReaderOfAnotherProcess) {
+  for (const std::uint64_t sequence : {0, 1}) {
+    run_write(*store_, connection_.make_write({{sequence, sequence + 1}}));
+    std::filesystem::permissions(path_, std::filesystem::perms::owner_all);
+    // Such a reader leaves an empty WAL.
+    std::filesystem::remove(wal_path_);
+    std::ofstream(wal_path_).close();
+    if (sequence == 1) {
+      replace_with_copy(path_ + "-shm");
+    }
+    std::ignore = write_receipt();
+    EXPECT_EQ(connection_.read_outcomes(*store_), fmt::format("0-{} consumed", sequence + 1));
+  }
+}
+
 TEST_F(SqliteFiles, AnIdleStoreClosesItsStaleConnections) {
   ASSERT_THAT(write_receipt(), IsOk());
   std::filesystem::remove(wal_path_);
@@ -242,8 +257,11 @@ class SqliteRestore : public SqliteFiles {
   /// file.
   void restore_in_place(const std::string& backup) const {
     std::ofstream(path_ + ".backup") << backup;
-    ChildProcess copy({"cp", path_ + ".backup", path_}, directory_.get_path() / "output");
-    ASSERT_EQ(copy.wait_for_exit(), 0);
+    const auto previous_time = std::filesystem::last_write_time(path_);
+    wait_until([&] {
+      ChildProcess copy({"cp", path_ + ".backup", path_}, directory_.get_path() / "output");
+      return copy.wait_for_exit() == 0 && std::filesystem::last_write_time(path_) != previous_time;
+    });
   }
 
   /// Returns a backup that lacks a commit which is not in the WAL either.
