@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kInitialTimeout = 100ms;
 constexpr Duration kMaxTimeout = 300ms;
+// Fragments that were lost repeatedly are sent once in up to this many kMaxTimeout.
+constexpr unsigned kMaxBackoffFactor = 6;
 // A full receiver spends its time on handshakes only if the waiting senders rarely ask again.
 constexpr Duration kFullServerTimeout = 800ms;
 // Covers the receiver's TLS work and its read of the receipt store.
@@ -83,6 +85,7 @@ Instant ClientAttempt::poll_transmit(Instant now, TransmitQueue& output) {
     if (std::exchange(route.is_packet_due, false)) {
       transmit_packets(now, route, output);
     }
+    route.omits_fragments = false;
   }
   return is_finished_ ? kNever : timeout_time_;
 }
@@ -205,6 +208,7 @@ void ClientAttempt::handle_timeout(Instant now) {
   if (result_ && timeout_count_ > kMaxAlertRetransmissions) {
     is_finished_ = true;
   } else if (response_time_ && now - *response_time_ > kSilenceTimeout + 4 * round_trip_time_) {
+    schedule_->record_silence(*response_time_);
     finish_with_error(ErrorCode::timeout, "stopped answering during the handshake");
   } else if (state_id_ != 0 && now - progress_time_ > kProgressTimeout) {
     finish_with_error(ErrorCode::timeout, "did not complete the handshake");
@@ -214,8 +218,37 @@ void ClientAttempt::handle_timeout(Instant now) {
       route.next_fragment_index = 0;
       route.is_packet_due = route.is_probe_due = !is_waiting_for_room || &route == current_route_;
     }
+    if (timeout_count_ > 1 && has_response() && !channel_.is_acknowledged() && !result_ &&
+        !is_waiting_for_room) {
+      limit_retransmissions(now);
+    } else {
+      retransmission_time_ = now;
+    }
     has_current_route_answered_ = false;
     restart_timer(now);
+  }
+}
+
+void ClientAttempt::limit_retransmissions(Instant now) {
+  std::vector<ClientRoute*> answered_routes;
+  for (ClientRoute& route : routes_) {
+    if (route.route.is_tcp) {
+      continue;
+    }
+    route.omits_fragments = true;
+    if (route.token != AddressToken{}) {
+      answered_routes.push_back(&route);
+      // Without state, a server answers a header with the same retry as a full server.
+      route.is_packet_due = state_id_ != 0 && &route == current_route_;
+    }
+  }
+  if (now >= retransmission_time_ && !answered_routes.empty()) {
+    ClientRoute& route = *answered_routes[retransmission_index_++ % answered_routes.size()];
+    route.is_packet_due = true;
+    route.omits_fragments = false;
+    const Duration interval = kMaxTimeout * std::min(timeout_count_, kMaxBackoffFactor);
+    retransmission_time_ =
+        now + from_seconds(to_seconds(interval) * (0.5 + random_->draw_fraction()));
   }
 }
 
@@ -260,8 +293,9 @@ void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQu
   std::size_t remaining_count = &route == current_route_ ? kFragmentWindowSize
                                 : state_id_ == 0         ? kMaxHelloFragmentCount
                                                          : 1;
-  auto fragment =
-      size == ProbeSize::header ? std::nullopt : channel_.find_fragment(route.next_fragment_index);
+  auto fragment = route.omits_fragments || size == ProbeSize::header
+                      ? std::nullopt
+                      : channel_.find_fragment(route.next_fragment_index);
   if (!fragment) {
     queue_handshake_packet(packet, route.route, output);
   }

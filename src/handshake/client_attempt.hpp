@@ -38,6 +38,7 @@ class ClientAttempt {
     std::uint16_t next_fragment_index = 0;
     bool is_packet_due = true;
     bool is_probe_due = false;
+    bool omits_fragments = false;
     bool is_contacted = false;
   };
 
@@ -49,6 +50,8 @@ class ClientAttempt {
   void select_route(ClientRoute& route, const HandshakePacket& packet, Instant arrival_time);
   void process_input();
   void handle_timeout(Instant now);
+  /// Reduces the packets of a timeout, since repeated loss may come from an overloaded link.
+  void limit_retransmissions(Instant now);
   void restart_timer(Instant now);
   /// Whether UDP has had its time, so that the TCP routes may be used.
   bool is_stalled(Instant now) const;
@@ -76,6 +79,9 @@ class ClientAttempt {
   std::optional<Instant> response_time_;
   Duration round_trip_time_{};
   unsigned timeout_count_ = 0;
+  /// When and where fragments that were lost repeatedly are next sent over UDP.
+  Instant retransmission_time_;
+  std::size_t retransmission_index_ = 0;
 
   std::optional<Result<CompletedHandshake>> result_;
   bool is_request_exposed_ = false;

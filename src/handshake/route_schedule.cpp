@@ -104,8 +104,12 @@ ProbeSize RouteSchedule::take_probe(Instant now, const Route& route) {
 }
 
 void RouteSchedule::record_response() {
+  record_silence(kNever);
+}
+
+void RouteSchedule::record_silence(Instant start_time) {
   for (const Entry& entry : entries_) {
-    entry.record->silence_start = kNever;
+    entry.record->silence_start = start_time;
   }
 }
 

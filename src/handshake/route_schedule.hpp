@@ -48,6 +48,8 @@ class RouteSchedule {
   bool is_preferred(const Route& route) const;
 
   void record_response();
+  /// Notes that no route has answered since `start_time`.
+  void record_silence(Instant start_time);
   void record_success(const Address& address);
   void record_failure(const Address& address);
 

@@ -140,6 +140,18 @@ TEST_F(TcpPathTest, TcpIsFoundAlthoughDeadUplinksTakeTheFreePaths) {
   expect_all_delivered_once(15s);
 }
 
+TEST_F(TcpPathTest, HandshakeFindsALossyRouteBesideFasterUndersizedOnes) {
+  config_.deployment.uses_tcp = false;
+  std::vector paths(3, make_path(5ms, 50));
+  paths[0].mtu = paths[1].mtu = 500;
+  paths[2].rtt = 50ms;
+  paths[2].loss = 0.1;
+  add_gateways(50, paths);
+  start_world();
+  run_steady_load(10ms, 100);
+  expect_all_delivered_once(20s);
+}
+
 TEST_F(TcpPathTest, BlackHoleWithoutTcpIsReported) {
   config_.deployment.uses_tcp = false;
   add_gateways(1, {make_path(30ms, 50)});
