@@ -35,6 +35,8 @@ struct SenderSample {
   std::uint64_t arrived_bytes = 0;
   /// The gaps in its spending, less the gaps that reordered packets have filled.
   std::int64_t lost_bytes = 0;
+  /// The same without a bound on each gap, plus the spending that was written off.
+  std::int64_t missing_bytes = 0;
 };
 
 }  // namespace pullwire

@@ -14,6 +14,13 @@ constexpr std::uint64_t kTypicalPacketSize = 1500;
 /// several fit at once. Its early rate is safe even without a rule, and can exceed the latter.
 constexpr double kFlightBufferShare = 0.125;
 constexpr double kFlightLinkShare = 0.0625;
+/// One grant puts a session at most this far ahead of its rate cap. Any further credit was reserved
+/// before the cap, or under a larger share of it, and must not delay the next session.
+constexpr Duration kMaxRateCapLead = 500ms;
+/// A session with less loss than this, among at least this many bytes, has no PacingLimits.
+constexpr double kMaxExemptLoss = 0.02;
+constexpr double kMinLossHistoryBytes = 16_KiB;
+constexpr double kMaxLossHistoryBytes = 1_MiB;
 
 }  // namespace
 
@@ -134,8 +141,17 @@ double SessionCredit::update_allowance(Instant now) {
   const auto arrived =
       static_cast<double>(counters.arrived + counters.late - previous.arrived - previous.late);
   recent_bytes_.add_value(now, arrived);
+  const auto missing_bytes =
+      static_cast<std::int64_t>(count_lost_bytes(counters) - count_lost_bytes(previous));
+  sample_.missing_bytes += missing_bytes;
+  const double decay = resolved_bytes_ > kMaxLossHistoryBytes ? 0.5 : 1;
+  missing_bytes_ = decay * missing_bytes_ + static_cast<double>(missing_bytes);
+  resolved_bytes_ = decay * resolved_bytes_ + static_cast<double>(missing_bytes) + arrived;
   if (const auto rate_cap = static_cast<double>(sender_.policy.rate_cap); rate_cap != 0) {
-    sender_.rate_cap_time = std::max(sender_.rate_cap_time, now) + from_seconds(granted / rate_cap);
+    const Instant start_time = std::max(sender_.rate_cap_time, now);
+    const Instant max_time =
+        std::max(start_time, now + kMaxRateCapLead * std::ssize(sender_.sessions));
+    sender_.rate_cap_time = std::min(max_time, start_time + from_seconds(granted / rate_cap));
   }
   context_.report.observation.expired_bytes += counters.expired - previous.expired;
   return get_max_unearned_credit() -
@@ -158,10 +174,11 @@ AccountUpdate SessionCredit::make_update(Instant now, std::size_t active_count,
       state.is_memory_open && !state.is_draining_burst
           ? 1
           : std::clamp(static_cast<double>(oldest_size) / kLargeMessageSize, 1.0, kMaxSizeWeight);
+  const std::optional<PacingLimits> limits = get_pacing_limits();
   return {.index = account_index_,
           .demand = {.spent = spent_,
                      .target = std::min(get_target(), max_target),
-                     .rate = rate_,
+                     .rate = limits ? std::min(rate_, limits->max_rate) : rate_,
                      .round_trip_time = get_round_trip_time(),
                      .unsent_time = unsent_time_,
                      .weight = policy.weight * name_share * size_weight,
@@ -186,6 +203,12 @@ bool SessionCredit::apply_grant(Instant now, const Grant& grant) {
   pacing_rate_ = grant.pacing_rate;
   pacing_end_time_ = grant.pacing_end_time;
   return is_awaited;
+}
+
+std::optional<PacingLimits> SessionCredit::get_pacing_limits() const {
+  const bool is_exempt =
+      resolved_bytes_ >= kMinLossHistoryBytes && missing_bytes_ < kMaxExemptLoss * resolved_bytes_;
+  return is_exempt ? std::nullopt : context_.budget_state.pacing_limits;
 }
 
 bool SessionCredit::may_offer() const {
@@ -237,6 +260,11 @@ void SessionCredit::fill_window(Instant now, WindowFrame& window) {
                now < pacing_end_time_ || backlog_ > kMaxDeferredGrant ? pacing_rate_ : 0));
   window.max_burst = context_.budget_state.max_burst_bytes;
   window.control_interval = context_.budget_state.control_interval;
+  if (const std::optional<PacingLimits> limits = get_pacing_limits()) {
+    window.max_rate = std::min(window.max_rate, static_cast<std::uint64_t>(limits->max_rate));
+    window.max_burst = limits->max_burst_bytes;
+    window.control_interval = std::max(window.control_interval, limits->min_control_interval);
+  }
   // About what a distant sender needs for a message that waits for conditional credit.
   window.latency_target = context_.budget_state.delay_profile.distant_round_trip_time * 8 / 5;
 }

@@ -52,6 +52,8 @@ class SessionCredit {
   /// Returns how much more credit the sender name may get, which can be negative.
   double update_allowance(Instant now);
   bool may_offer() const;
+  /// Returns nothing for a session that has shown little loss, so that others' loss cannot slow it.
+  std::optional<PacingLimits> get_pacing_limits() const;
   ConditionalOffer make_offer() const;
   /// Returns the wire bytes of unscheduled packets that may be in flight.
   std::uint64_t get_unscheduled_cap() const;
@@ -67,6 +69,9 @@ class SessionCredit {
   DecayingSum recent_bytes_{1s};
   std::vector<PathDelay> path_delays_;
   SenderSample sample_;
+  /// The bytes that were lost or have arrived, and the lost ones, over about the last megabyte.
+  double resolved_bytes_ = 0;
+  double missing_bytes_ = 0;
 
   /// From the newest status.
   bool has_status_ = false;

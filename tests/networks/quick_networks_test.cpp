@@ -32,6 +32,16 @@ TEST(QuickNetworksTest, NoneCollapsesAndFewExceedALimit) {
   EXPECT_LE(failure_count, network_count / 6) << failures;
 }
 
+/// Several receivers share one narrow link. The parameter is the seed.
+using SharedLinkTest = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(SharedLinkTest, DoesNotCollapse) {
+  const Judgement judgement = simulate_and_judge(*parse_network(draw_network(GetParam(), 60'000)));
+  EXPECT_FALSE(judgement[Criterion::collapse].has_failed()) << judgement.format_scores(false);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedLinkTest, testing::Values(201912, 202197, 202341, 7301174));
+
 TEST(QuickNetworksTest, BrownoutStaysWithinItsLimits) {
   const Judgement judgement =
       simulate_and_judge(*lab::load_scenario(PULLWIRE_SOURCE_DIR "/scenarios/brownout.toml"));

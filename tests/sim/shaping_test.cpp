@@ -95,6 +95,22 @@ TEST_F(ShapingTest, RateCapHoldsAcrossSessions) {
   }
 }
 
+TEST_F(ShapingTest, CreditFromBeforeARateCapDoesNotDelayTheNextSession) {
+  add_gateways(1, {make_path(2ms, 1000)});
+  // With a distant sender, the near one's grants are reserved long before their release.
+  add_gateways(1, {make_path(200ms, 1000)});
+  start_world();
+  send_messages(0, 15, 1_MiB);
+  world_->run_for(30ms);
+  set_policy(0, {.rate_cap = 8000});
+  world_->run_for(300ms);
+  world_->kill_sender(0);
+  world_->start_sender(0);
+  send_messages(0, 1, 100);
+  world_->run_for(3s);
+  EXPECT_EQ(get_messages().back().outcome, Outcome::delivered);
+}
+
 TEST_F(ShapingTest, WeightsDivideMemoryAmongLargeMessages) {
   constexpr std::uint64_t kMessageSize = 1_MiB;
   constexpr std::uint32_t kSenderCount = 6;
