@@ -1,4 +1,4 @@
-# Handshakes keep a narrow link overloaded (open)
+# Handshakes keep a narrow link overloaded
 
 **Found by** a developer (a model), in random simulated networks.
 
@@ -14,6 +14,13 @@
 | Only the fragments back off, and the timeouts in between send headers | A receiver answers a header with a retry. That first passed for a full receiver, and then for progress, so TCP never joined where UDP passes only small packets. |
 
 The second took the drops of `pullwire-lab networks` on the seeds 201912, 202197 and 202341 only from 25, 30 and 29% to 25, 27 and 18%.
-So the handshakes are not the main cause.
+The first two seeds had [another cause](bug-shared-buffer-overflows.md).
 
-**Tests.** `known_issues.network_collapse` shows the bug. `Carriage.WaitForTheReplyDoesNotDelayTheDetectionOfSilence` guards against the first attempt's fault.
+**Fix.** From the second timeout in a row, unacknowledged fragments go to one answered UDP route at a time, up to about 1.8 s apart.
+The timer keeps its pace, TCP routes are exempt, and an answered route gets no bare header until the receiver has state. A handshake that follows
+"stopped answering" starts with headers. Seed 202341 drops 13%.
+
+**Cost.** A fragment that is lost three times in a row delays its handshake by 0.3 to 2.7 s for each further try.
+
+**Tests.** `SharedLinkTest` on seed 202341. `TcpPathTest.HandshakeFindsALossyRouteBesideFasterUndersizedOnes` guards the turns, and
+`Carriage.WaitForTheReplyDoesNotDelayTheDetectionOfSilence` guards against the first attempt's fault.

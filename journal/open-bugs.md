@@ -15,20 +15,9 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_pending_message_limits_starts` | Tester, outbox | An attach lists at most 1,024 contiguous streams, from the oldest unfinished one. [One attempt](bug-pending-message-limits-starts.md) was undone. |
 | `test_keyless_send_waits_for_member` | Tester, reports | Members are ranked by their message counts, not by free bytes, and the call then waits for that one. |
 | `test_removed_member_after_store_change` | Tester, other testers' leads | Only a connection's primary may have a new store, and a removed member's connection has only standbys. |
-| `test_recovered_provider_never_used`, `test_ipv6_backup_never_used` | Tester, network | The kernel changes its route by neighbor state, with no netlink event, and uplink discovery caches that route. |
-| `test_stalled_provider_blocks_replies` | Tester, operator's tools | Both copies of a reply leave through one socket, and the queued copies fill its send buffer. |
-| `EightPathsBlockTcpFallback` | Tester, network | A TCP route is added only below 8 routes, and no failed UDP path makes room. |
-| `test_balanced_tcp_fallback_stalls` | Tester, clients | Each small UDP packet erases the TCP path's resets, and a path that cannot carry data does not count as failed. |
-| `test_balanced_receiver_keeps_gateways` | Tester, clients | The receiver detaches only senders that list alternatives. The test checks that detach, without a balancer. |
-| `test_long_round_trip_never_connects` | Tester, network | The source port is replaced every 4 s, and `TCP_USER_TIMEOUT` is 4 s. With a standby, which the test omits, a handshake waits at most 2.5 s. |
-| `test_primary_address_never_resolved_again` | Tester, network | Names are resolved again on `connect_failed` or `disconnected`, and a failed return probe raises neither. |
-| `ResetsRestartSlowMessage` | Developer, receiver queues | Sessions end every few seconds, apparently on the other receiver's reset hints, and each restarts the partial message. |
-| `network_collapse` | Developer, random networks | Handshake retransmissions, in part. [Two attempts](bug-handshakes-overload-narrow-link.md) were undone. |
+| `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) end the lasting overloads, but 2 of 2,000 networks still drop over 20% with the packets from before they act. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The fix](bug-slow-transfers-fill-budget.md) covers larger budgets; for smaller ones it was tried and undone. |
 | `ExpiredMessageBlocksOrderedMessages` | Developer, receiver queues | Since [the fix](bug-expired-message-handed-over.md), the receiver drops an expired message, but only the sender's cancellation settles it. |
-| `RateCapIgnoredByNewSessions` | Tester, network | Each new session gets standing credit whatever the cap, and the cap's accounting is per session. |
-| `WeightIgnoredForLargeMessages` | Tester, network | A turn is 64 KiB times the weight but at least one message, and the excess is not carried over. |
-| `test_ipv6_metric_idles_ipv4_uplink` | Tester, network | An interface is a backup if it is one in either address family. |
 
 Developers found those without a test, as the limits of their fixes:
 

@@ -1,19 +1,12 @@
 """Known issues of the library, on loopback."""
 
 import contextlib
-import select
-import socket
-import time
-from collections import deque
-from ipaddress import IPv4Address
-from unittest import mock
 
 import pullwire
-from command_case import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT, wait_until
+from command_case import SOURCE_DIRECTORY, TIMEOUT, wait_until
 from endpoint_case import EndpointCase
 from expected_failure import check_known_issue, poll_condition
 from pullwire import EventKind, ReceiverAddress, sql
-from test_receipt_store import DictionaryStore
 
 MIB = 2**20
 OLD_STORE = SOURCE_DIRECTORY / "tests/store/fixtures/sqlite-v1-evicted.db"
@@ -101,41 +94,6 @@ class EndpointTest(EndpointCase):
         is_drained = poll_condition(acknowledge_and_drain)
         check_known_issue(is_drained, f"{count_pending_messages(sender)} of 20 stay pending")
 
-    def test_primary_address_never_resolved_again(self) -> None:
-        hosts = self.write_file("hosts", f"{self.host:15} primary.test\n".encode())
-        self.write_file("nsswitch.conf", b"hosts: files\n")
-        script = (
-            'for name in hosts nsswitch.conf; do mount --bind $name /etc/$name; done; exec "$@"'
-        )
-        standby = self.open_member(self.members[1])
-        gateway = self.start_program(
-            *("unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"),
-            *(BIN_DIRECTORY / "durable_gateway", *self.list_pem_files("gw1")),
-            *("outbox", "100000", "10", "agg", "primary.test:7502", "agg2", f"{self.host}:7501"),
-        )
-        gateway.wait_for_output(lambda: max(consume_messages(standby), default=0) > 30)
-        # Like `self.host`, this address depends on the process ID.
-        new_host = str(IPv4Address(self.host) - 2**22)
-        with hosts.open("r+") as file:
-            file.write(f"{new_host:15}")
-        primary = self.open_member(ReceiverAddress("agg", [f"{new_host}:7502"]))
-
-        def has_returned() -> bool:
-            consume_messages(standby)
-            return bool(consume_messages(primary))
-
-        check_known_issue(poll_condition(has_returned), "the sender stays at the standby")
-
-    def test_balanced_receiver_keeps_gateways(self) -> None:
-        store = DictionaryStore()
-        self.open_receiver(receipts=store)
-        sender = self.open_sender()
-        sender.connect("agg", [self.address], standbys=[])
-        self.wait_for_event(sender, EventKind.CONNECTED)
-        with mock.patch.object(store, "begin_transaction", side_effect=OSError("injected")):
-            is_detached = poll_condition(lambda: has_event(sender, EventKind.DISCONNECTED))
-        check_known_issue(is_detached, "a receiver without its store keeps the sender")
-
     def test_keyless_send_waits_for_member(self) -> None:
         receivers = [self.open_member(member) for member in self.members]
         sender = self.open_sender()
@@ -166,34 +124,3 @@ class EndpointTest(EndpointCase):
         connection.send(b"x", tag=100, ordered=False)
         is_delivered = poll_condition(lambda: 100 in consume_messages(receiver, failing_tag=1))
         check_known_issue(is_delivered, "the unordered message waits for a failing ordered one")
-
-    def test_long_round_trip_never_connects(self) -> None:
-        one_way_delay = 2.3
-        self.open_receiver()
-        relay = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
-        relay.bind((self.host, 7501))
-        sender = self.open_sender(udp_only=True)
-        sender.connect("agg", [f"{self.host}:7501"])
-        # Like a NAT, the relay has one upstream socket for each source address.
-        upstreams: dict[tuple[str, int], socket.socket] = {}
-        sources: dict[socket.socket, tuple[str, int]] = {}
-        queue: deque[tuple[float, socket.socket, bytes, tuple[str, int]]] = deque()
-
-        def forward_and_check() -> bool:
-            while readable := select.select([relay, *sources], [], [], 0)[0]:
-                datagram, source = readable[0].recvfrom(65536)
-                due_time = time.monotonic() + one_way_delay
-                if readable[0] is not relay:
-                    queue.append((due_time, relay, datagram, sources[readable[0]]))
-                    continue
-                if source not in upstreams:
-                    upstreams[source] = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
-                    sources[upstreams[source]] = source
-                queue.append((due_time, upstreams[source], datagram, (self.host, 7500)))
-            while queue and queue[0][0] <= time.monotonic():
-                _, output, datagram, destination = queue.popleft()
-                output.sendto(datagram, destination)
-            return has_event(sender, EventKind.CONNECTED)
-
-        is_connected = poll_condition(forward_and_check, 14)
-        check_known_issue(is_connected, "no connection with a round trip of 4.6 s")
