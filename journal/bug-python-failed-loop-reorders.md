@@ -12,5 +12,11 @@ suggested that only the loop had them. An independent tester (a model) of that c
 in a retry list, and a message that a worker thread was committing. The library cannot tell a forgotten reference from one
 that the application will use.
 
+**Why no rule at the receive is right.** Take two programs that hold message 1 in a variable and receive again. One then rebinds that
+variable, and the other keeps it, and consumes both messages together. The library sees the same calls and reference counts. Releasing
+message 1 or withholding message 2 breaks the second program, and returning message 2 reorders the first. The release that follows comes
+after message 2 was handed over, so P4 holds as written. Reading the caller's bytecode was rejected, since it covers only some forms of
+loop, and so was exchanging the contents of handles that the program already has.
+
 **What changed.** The manual's loop releases its unsettled messages. A program with the former loop still has the fault,
 which `tests/known_issues` shows.

@@ -7,8 +7,9 @@ ten runs.
 
 **Cause.** It took the GIL every 50 ms to check for signals, and kept its turn for only 10 ms meanwhile.
 
-**Fix.** After its first interval, another thread repeats the call without the GIL, while the caller checks for signals.
+**Fix.** Between two intervals of one call, the turn is kept for 500 ms. Waiting on another thread was tried and undone: a loop that
+repeats `send` after its timeout then lost its turn.
 
 **Tests.** `test_a_waiting_send_keeps_its_turn_while_another_thread_holds_the_gil`.
 
-**Cost and limits.** One thread for each `send` that waits over 25 ms. Its position in the queue counts from then.
+**Cost and limits.** After Ctrl-C, other threads' sends on that connection can wait that long.

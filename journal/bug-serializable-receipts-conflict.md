@@ -14,5 +14,9 @@ lock, and an exclusive retry because a paused worker would then block all others
 
 **Tests.** `SerializableConsumer`.
 
-**Cost and limits.** Two more round trips for each batch, only at that level. Deleting a page of replies still takes a
-predicate lock, and so does `claim_receipts` in the application's own serializable transaction.
+An independent tester (a model) of that fix found that the store's own reads, which ran at the default level, still failed an `apply`
+whose input another client had updated, and that a second connection for each worker exhausted a pooler. Those reads now run at READ
+COMMITTED, and the workers share one connection for them.
+
+**Cost and limits.** Four more round trips for each batch, only at that level. Deleting a page of replies still takes a predicate
+lock, and so does `claim_receipts` in the application's own serializable transaction.

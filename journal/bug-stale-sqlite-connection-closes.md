@@ -10,7 +10,8 @@ SQLite deleted the current `-wal` by name.
 
 **Fix.** A stale connection never checkpoints at its close. It saves the commits of a deleted WAL only if the file has no other
 WAL or an empty one, and either its `-shm` remains or the file has not been written since the last commit. An independent tester (a
-model) of this fix showed that its first form lost those commits after a `chmod`, or after a reader had left an empty WAL.
+model) of this fix showed that its first form lost those commits after a `chmod`, after a reader had left an empty WAL, and after a
+partial checkpoint, which it now completes.
 
 The same tester then corrupted the whole file by deleting the `-wal` under two busy aggregators: one began a new WAL while the other
 still used the old one, through the same index. So the library now opens a file that lacks its `-wal` or `-shm` only when no

@@ -288,13 +288,7 @@ Status ConsumerWorker::open_connection() {
     if (!opened) {
       return opened.error();
     }
-    if (const char* query = database_.dialect.serializable.check_level) {
-      const auto rows = opened->connection->run_statement({query});
-      if (!rows) {
-        return rows.error();
-      }
-      is_serializable_ = !rows->empty();
-    }
+    is_serializable_ = opened->is_serializable;
     connection_ = std::move(opened->connection);
     process_id_ = opened->process_id;
   }

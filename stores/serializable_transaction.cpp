@@ -37,6 +37,7 @@ Result<std::vector<StoredRow>> SerializableTransaction::read_rows(
   if (reader_ == nullptr || keys.empty()) {
     return RowTransaction::read_rows(keys);
   }
+  const std::scoped_lock lock(reader_->get_activity().get_worker_read_mutex());
   const auto other = reader_->begin_transaction(TransactionKind::read);
   auto rows = other ? (*other)->read_rows(keys) : other.error();
   if (const Status status = rows ? check_incarnation((*other)->get_incarnation()) : rows.error();

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "sql_receipt_store.hpp"
 #include "sql_transaction.hpp"
 
 namespace pullwire::sql {
@@ -13,7 +14,7 @@ namespace pullwire::sql {
 class SerializableTransaction : public RowTransaction {
  public:
   /// `reader` is null at any other level.
-  SerializableTransaction(const Dialect& dialect, Connection& connection, ReceiptStore* reader)
+  SerializableTransaction(const Dialect& dialect, Connection& connection, ConsumerStore* reader)
       : RowTransaction(dialect, connection, {}),
         statements_(dialect.serializable),
         reader_(reader) {}
@@ -30,7 +31,7 @@ class SerializableTransaction : public RowTransaction {
   Status check_incarnation(std::uint64_t incarnation);
 
   const SerializableStatements& statements_;
-  ReceiptStore* reader_;
+  ConsumerStore* reader_;
   std::optional<std::uint64_t> reader_incarnation_;
   /// By key.
   std::map<std::string, StoredRow> written_rows_;

@@ -103,6 +103,8 @@ struct PooledConnection {
   /// As the server knows it. A connection pooler shows its clients another one.
   std::int64_t process_id = 0;
   bool has_legacy_tables = false;
+  /// Whether that is the session's default isolation level.
+  bool is_serializable = false;
   Clock::time_point use_time;
   Clock::time_point verification_time;
 };
@@ -154,7 +156,8 @@ class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource
     if (!opened) {
       return opened.error();
     }
-    return WorkerConnection{std::move(opened->connection), opened->process_id};
+    return WorkerConnection{std::move(opened->connection), opened->process_id,
+                            opened->is_serializable};
   }
 
   void terminate_abandoned_blockers(std::int64_t process_id, Duration wait_time) override {
@@ -179,6 +182,13 @@ class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource
     }
     pooled.process_id = std::get<std::int64_t>(rows->at(0).at(0));
     get_activity().mark_idle(pooled.process_id);
+    if (const char* check_level = database_.dialect.serializable.check_level) {
+      const auto matches = pooled.connection->run_statement({check_level});
+      if (!matches) {
+        return matches.error();
+      }
+      pooled.is_serializable = !matches->empty();
+    }
     return pooled;
   }
 
@@ -305,6 +315,9 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
         is_open_(kind != TransactionKind::read) {
     if (is_open_) {
       store.get_activity().mark_active(pooled_.process_id);
+    }
+    // The predicate locks of a serializable read could fail the application's transactions.
+    if (is_open_ || pooled_.is_serializable) {
       queue_statement({store.database_.dialect.begin_write});
     }
     // A restore fences every other kind, by the incarnation.
@@ -316,6 +329,10 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
   Transaction& operator=(const Transaction&) = delete;
 
   ~Transaction() override {
+    if (kind_ == TransactionKind::read && pooled_.is_serializable && has_started() &&
+        !has_failed()) {
+      std::ignore = roll_back();
+    }
     store_.get_activity().mark_idle(pooled_.process_id);
     if (kind_ != TransactionKind::read && (has_failed() || is_open_)) {
       store_.get_activity().mark_abandoned(pooled_.process_id);

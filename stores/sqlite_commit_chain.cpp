@@ -59,18 +59,28 @@ std::int64_t read_change_time(sqlite3* database) {
   return attributes.st_mtim.tv_sec * 1'000'000'000 + attributes.st_mtim.tv_nsec;
 }
 
-Result<FileState> read_file_state(sqlite3* database) {
-  // SQLite's "WAL-mode File Format" defines the header of the WAL index, as 32-bit words.
+// SQLite's "WAL-mode File Format" defines the header of the WAL index, as 32-bit words.
+constexpr std::size_t kFrameCountIndex = 4;
+constexpr std::size_t kSaltIndex = 8;
+constexpr std::size_t kCheckpointedCountIndex = 24;
+
+/// Returns null after an error.
+const volatile std::uint32_t* map_index_header(sqlite3* database) {
   constexpr int kRegionSize = 32768;
-  constexpr std::size_t kFrameCountIndex = 4;
-  constexpr std::size_t kSaltIndex = 8;
   sqlite3_file* file = nullptr;
   volatile void* region = nullptr;
   if (sqlite3_file_control(database, "main", SQLITE_FCNTL_FILE_POINTER, &file) != SQLITE_OK ||
-      file->pMethods->xShmMap(file, 0, kRegionSize, 0, &region) != SQLITE_OK || region == nullptr) {
+      file->pMethods->xShmMap(file, 0, kRegionSize, 0, &region) != SQLITE_OK) {
+    return nullptr;
+  }
+  return static_cast<const volatile std::uint32_t*>(region);
+}
+
+Result<FileState> read_file_state(sqlite3* database) {
+  const volatile std::uint32_t* header = map_index_header(database);
+  if (header == nullptr) {
     return make_sqlite_error(database, "cannot read its -shm");
   }
-  const auto* header = static_cast<const volatile std::uint32_t*>(region);
   return FileState{
       static_cast<std::int64_t>(std::uint64_t{header[kSaltIndex]} << 32U | header[kSaltIndex + 1]),
       header[kFrameCountIndex], read_change_time(database)};
@@ -126,6 +136,12 @@ Status verify_commit_chain(sqlite3* database, const StatementRunner& run_stateme
 bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement) {
   const auto slots = read_verified_slots(database, run_statement);
   return slots && !slots->empty() && slots->back().files.change_time == read_change_time(database);
+}
+
+bool is_partly_checkpointed(sqlite3* database) {
+  const volatile std::uint32_t* header = map_index_header(database);
+  return header != nullptr && header[kCheckpointedCountIndex] != 0 &&
+         header[kCheckpointedCountIndex] < header[kFrameCountIndex];
 }
 
 Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement) {

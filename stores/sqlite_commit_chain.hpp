@@ -18,6 +18,8 @@ using StatementRunner = std::function<Result<std::vector<sql::Row>>(const sql::S
 Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement);
 /// Returns whether nothing has changed the database file since the last commit in the chain.
 bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement);
+/// Returns whether the file has only some of the WAL's pages, and so is incomplete without it.
+bool is_partly_checkpointed(sqlite3* database);
 /// Verifies the chain, and adds the current transaction, which holds the write lock.
 Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement);
 

@@ -16,7 +16,8 @@ void StatementMonitor::install_hooks(sqlite3* database) {
     StatementMonitor& monitor = *static_cast<StatementMonitor*>(context);
     const bool is_write =
         action == SQLITE_INSERT || action == SQLITE_UPDATE || action == SQLITE_DELETE;
-    monitor.is_compiling_ = monitor.is_compiling_ || action == SQLITE_SELECT;
+    monitor.is_compiling_ =
+        monitor.is_compiling_ || action == SQLITE_SELECT || action == SQLITE_PRAGMA;
     monitor.has_data_access_ = monitor.has_data_access_ || is_write || action == SQLITE_SELECT;
     return is_write && is_attached_file(monitor.database_, schema_name) ? SQLITE_DENY : SQLITE_OK;
   };

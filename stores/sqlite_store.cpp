@@ -248,7 +248,8 @@ class SqliteConnection final : public sql::Connection {
     // and deletes the WAL index too.
     const bool needs_checkpoint =
         status && files_ && files_->lacks_wal() &&
-        (files_->has_wal_index() || is_file_unchanged(database_.get(), make_statement_runner()));
+        (files_->has_wal_index() || is_partly_checkpointed(database_.get()) ||
+         is_file_unchanged(database_.get(), make_statement_runner()));
     const char* wal_path = sqlite3_filename_wal(sqlite3_db_filename(database_.get(), "main"));
     if (needs_checkpoint && files_->has_wal_index() && identify_file(wal_path) != 0) {
       // The index may come to describe that other WAL. SQLite's own checkpoint at the last close

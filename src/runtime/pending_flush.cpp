@@ -21,4 +21,8 @@ Status PendingFlush::poll_status() const {
                                [&] { return runtime_->finish_flush(targets_, read_clock()); });
 }
 
+Status PendingFlush::withdraw_unstored_message(const MessageId& id) const {
+  return call_unless_inherited(*runtime_, [&] { return runtime_->withdraw_unstored_message(id); });
+}
+
 }  // namespace pullwire

@@ -24,6 +24,9 @@ class PendingFlush {
 
   /// Returns what `flush` with a zero timeout would, for those messages.
   Status poll_status() const;
+  /// Ends the wait for the sync of one of them, as the timeout of a durable `send` does. After the
+  /// error `timeout`, that message is never sent.
+  Status withdraw_unstored_message(const MessageId& id) const;
 
  private:
   PendingFlush(std::shared_ptr<SenderRuntime> runtime,

@@ -9,6 +9,12 @@
 
 namespace pullwire {
 
+/// The calling thread keeps its turn if it repeats `send` within this time after a timeout.
+inline Duration& get_turn_retention_time() {
+  thread_local Duration retention_time = 10ms;
+  return retention_time;
+}
+
 /// First come, first served, so that small messages cannot take each byte that a large one waits
 /// for. Every method concerns the calling thread. Not thread-safe.
 class SendTurns {

@@ -22,8 +22,6 @@ std::uint64_t count_message_bytes(const OutboxEntry& entry) {
 
 /// `send` waits this long for the sync of a disk that has not failed, even beyond its timeout.
 constexpr Duration kMinSyncTimeout = 250ms;
-/// A thread that repeats `send` after a timeout, as the Python module does, keeps its turn.
-constexpr Duration kTurnRetentionTime = 10ms;
 /// A waiting `flush` tells its connections so at this interval.
 constexpr Duration kFlushInterval = 25ms;
 
@@ -168,7 +166,7 @@ Status SenderRuntime::wait_for_capacity(Lock& lock, Destination& destination, st
       return status;
     }
     if (now >= *deadline) {
-      end_turn(connection_index, now + kTurnRetentionTime);
+      end_turn(connection_index, now + get_turn_retention_time());
       return Error{ErrorCode::timeout, "timed out: " + status.error().message};
     }
     connection.turns.enter_queue();
@@ -217,6 +215,18 @@ Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uin
     }
     progress_condition_.wait_until(lock, limit);
   }
+  return {};
+}
+
+Status SenderRuntime::withdraw_unstored_message(const MessageId& id) {
+  Lock lock(mutex_);
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (core_.get_outbox().get_ledger(index).has_accepted(id)) {
+      lock.unlock();
+      return wait_until_stored(index, id.sequence, read_clock());
+    }
+  }
+  // Only a message that was stored and has finished leaves its ledger.
   return {};
 }
 

@@ -53,6 +53,7 @@ class SenderRuntime : public ProcessBound {
   /// Never blocks without a `timeout`. If the copy of `payload` throws, the call had no effect.
   Result<MessageId> send_message(std::uint32_t connection_index, Payload payload,
                                  const SendOptions& options, std::optional<Duration> timeout);
+  Status withdraw_unstored_message(const MessageId& id);
   Status cancel_message(const MessageId& id, Duration timeout);
   void announce_message(std::uint32_t connection_index, std::uint64_t size, Duration delay);
   void acknowledge_outcomes(std::span<const Completion> completions) noexcept;

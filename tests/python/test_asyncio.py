@@ -81,6 +81,23 @@ class AsyncioTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
             self.assertEqual((await connection.send(b"x")).sequence, 1)
         await asyncio.sleep(0.01)
 
+    async def test_a_timeout_withdraws_a_send_that_waits_for_a_failed_outbox(self) -> None:
+        outbox = self.directory / "out"
+        sender = pullwire.AsyncSender(self.open_sender(outbox=outbox))
+        connection = sender.connect("agg", [self.address])
+        moved_outbox = outbox.rename(self.directory / "moved")
+
+        async def send_with_timeout() -> None:
+            async with asyncio.timeout(0):
+                await connection.send(b"x", tag=1)
+
+        task = asyncio.create_task(send_with_timeout())
+        await asyncio.wait([task], timeout=TIMEOUT)
+        self.assertIsInstance(task.exception(), TimeoutError)
+        moved_outbox.rename(outbox)
+        await connection.send(b"x", tag=2)
+        self.assertEqual((await anext(self.receiver)).tag, 2)
+
     async def test_a_cancelled_loop_of_sends_ends_and_knows_every_id(self) -> None:
         sender = pullwire.AsyncSender(self.open_sender(outbox=self.directory / "out"))
         connection = sender.connect("agg", [self.address])

@@ -116,7 +116,7 @@ class ConnectedTest(EndpointCase):
                 connection.send(bytes(4 * 2**20))
 
         def try_overtake(connection: pullwire.Connection) -> bool:
-            ctypes.PyDLL(None).usleep(100_000)
+            ctypes.PyDLL(None).usleep(70_000)
             with contextlib.suppress(pullwire.Timeout):
                 return bool(connection.send(b"x", timeout=0))
             return False
@@ -131,7 +131,7 @@ class ConnectedTest(EndpointCase):
             thread = threading.Thread(target=send_large_message, args=[connection])
             thread.start()
             thread.join(0.2)
-            was_overtaken = any(try_overtake(connection) for _ in range(5))
+            was_overtaken = any(try_overtake(connection) for _ in range(30))
             self.close_endpoint(sender)
             thread.join()
             return not was_overtaken

@@ -247,7 +247,7 @@ TEST_F(SqliteVerdict, OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit) {
        "SELECT abs(-9223372036854775808)", "SELECT ntile(0) OVER ()",
        "SELECT json(name) FROM pragma_table_info('cities')"},
       {"SELECT Jones FROM names", "SELECT * FROM city_index", "INSERT INTO incomplete VALUES ('a')",
-       "RELEASE missing", "BEGIN"});
+       "SELECT * FROM pragma_foreign_key_check('missing')", "RELEASE missing", "BEGIN"});
 }
 
 TEST_F(SqliteVerdict, ItsThreadsBlockSignalsExceptInCallbacks) {

@@ -5,10 +5,11 @@ namespace pullwire {
 namespace {
 
 struct SerializableBackend : PostgresBackend {
+  std::string get_connection_string() const {
+    return server.get_connection_string() + " options=--default_transaction_isolation=serializable";
+  }
   Result<Consumer> open_consumer(ConsumerOptions options) const {
-    return postgres::open_consumer(
-        {server.get_connection_string() + " options=--default_transaction_isolation=serializable"},
-        std::move(options));
+    return postgres::open_consumer({get_connection_string()}, std::move(options));
   }
 };
 
@@ -39,6 +40,29 @@ TEST_F(SerializableConsumer, TheReceiptsOfDifferentSendersDoNotConflict) {
   EXPECT_EQ(collect_completions(sender_, 1).front().reply(), "reference");
   EXPECT_EQ(failure_count_, 0);
   EXPECT_EQ(query_value("SELECT sum(tag) FROM ledger"), "3");
+}
+
+TEST_F(SerializableConsumer, TheStoresReadsDoNotFailAnApplyWhoseInputWasUpdated) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE TABLE rates AS SELECT 1 AS rate"));
+  open_consumer({.apply = [this](sql::Transaction& transaction, Messages messages) {
+    if (messages.front()->delivery_count() == 1) {
+      require_value(transaction.query("SELECT rate FROM rates"));
+      is_blocked_ = true;
+      wait_until([this] { return !is_blocked_; });
+    }
+    return Status();
+  }});
+  send_message(connection_, 1);
+  wait_until([this] { return is_blocked_.load(); });
+  ASSERT_TRUE(backend_.execute_sql(
+      "BEGIN ISOLATION LEVEL SERIALIZABLE; UPDATE rates SET rate = 2; COMMIT"));
+  const auto store =
+      require_value(postgres::open_receipt_store({backend_.get_connection_string()}));
+  require_value(require_value(store->begin_transaction(TransactionKind::read))
+                    ->list_rows(std::array{RowRange{"", "\xff", 100}}));
+  is_blocked_ = false;
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(failure_count_, 0);
 }
 
 TEST_F(SerializableConsumer, AClaimLocksTheOwnershipAndChecksTheVersionOfItsReceipt) {

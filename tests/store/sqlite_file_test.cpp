@@ -208,6 +208,19 @@ TEST_F(SqliteFiles, ADeletedWalLosesNoCommitAfterAChmodAndAReaderOfAnotherProces
   }
 }
 
+TEST_F(SqliteFiles, ADeletedWalLosesNoCommitAfterAPartialCheckpoint) {
+  DatabaseHandle reader = open_client(path_, "BEGIN; SELECT * FROM pullwire_rows");
+  ASSERT_THAT(write_receipt(), IsOk());
+  open_client(path_, "PRAGMA schema_version; PRAGMA wal_checkpoint");
+  std::filesystem::last_write_time(path_, std::filesystem::last_write_time(path_) + 1s);
+  reader.reset();
+  std::filesystem::remove(wal_path_);
+  std::filesystem::remove(path_ + "-shm");
+  store_.reset();
+  EXPECT_EQ(connection_.read_outcomes(*require_value(sqlite::open_receipt_store(path_))),
+            "0-1 consumed");
+}
+
 TEST_F(SqliteFiles, AnIdleStoreClosesItsStaleConnections) {
   ASSERT_THAT(write_receipt(), IsOk());
   std::filesystem::remove(wal_path_);

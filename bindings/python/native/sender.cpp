@@ -1,10 +1,7 @@
 // Sender, Connection and Completion.
-#include <atomic>
-#include <csignal>
-#include <future>
-
 #include "pollable_flag.hpp"
 #include "runtime/pending_flush.hpp"
+#include "runtime/send_turns.hpp"
 #include "support.hpp"
 
 namespace pullwire::python {
@@ -117,39 +114,6 @@ py::object record_acceptance(py::list& accepted, const MessageId& id) {
   return convert_id(id);
 }
 
-/// A signal may wait for one interval of the calling thread and one of the sending thread.
-constexpr Duration kSendInterval = kSignalInterval / 2;
-
-/// Repeats `try_interval` until it has a result or a signal handler raises. Another thread does so,
-/// because one that waits for the GIL between two calls loses its turn for the send buffer.
-py::object continue_send(py::list& accepted,
-                         const std::function<std::optional<Result<MessageId>>()>& try_interval) {
-  std::atomic<bool> is_interrupted = false;
-  auto future = std::async(std::launch::async, [&] {
-    sigset_t signals{};
-    sigfillset(&signals);
-    pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-    std::optional<Result<MessageId>> id;
-    while (!id && !is_interrupted) {
-      id = try_interval();
-    }
-    return id;
-  });
-  try {
-    while (call_without_gil([&] { return future.wait_for(kSendInterval); }) !=
-           std::future_status::ready) {
-      check_signals();
-    }
-  } catch (const py::error_already_set&) {
-    is_interrupted = true;
-    if (const auto id = call_without_gil([&] { return future.get(); }); id && *id) {
-      record_acceptance(accepted, **id);
-    }
-    throw;
-  }
-  return record_acceptance(accepted, get_value(future.get().value()));
-}
-
 /// `Target` is Connection or Group. Only the latter takes a `key`.
 template <typename Target, typename... Key>
 py::object send_payload(Target& target, py::list& accepted, const py::buffer& payload,
@@ -161,17 +125,22 @@ py::object send_payload(Target& target, py::list& accepted, const py::buffer& pa
   const auto start = std::chrono::steady_clock::now();
   const auto get_remaining = [&] { return limit - (std::chrono::steady_clock::now() - start); };
   // Only the wait for space is split into intervals: a timeout of the sync withdraws the message.
-  const auto try_interval = [&]() -> std::optional<Result<MessageId>> {
+  const auto send_within = [&](Duration interval) {
+    // Between two intervals, this thread waits for the GIL.
+    constexpr std::chrono::milliseconds kMaxGilWait{500};
+    Duration& retention_time = get_turn_retention_time();
+    const Duration previous_retention_time = retention_time;
     const Duration remaining = get_remaining();
+    retention_time = remaining > interval ? kMaxGilWait : retention_time;
     options.sync_timeout = remaining;
-    auto id =
-        target.send(view.get_bytes(), options, std::clamp(remaining, Duration(), kSendInterval));
-    const bool is_final =
-        id || id.error().code != ErrorCode::timeout || get_remaining() <= Duration();
-    return is_final ? std::optional(std::move(id)) : std::nullopt;
+    auto id = target.send(view.get_bytes(), options, interval);
+    retention_time = previous_retention_time;
+    return id;
   };
-  auto id = call_without_gil(try_interval);
-  return id ? record_acceptance(accepted, get_value(*id)) : continue_send(accepted, try_interval);
+  const auto is_final = [&](const Result<MessageId>& id) {
+    return id || id.error().code != ErrorCode::timeout || get_remaining() <= Duration();
+  };
+  return record_acceptance(accepted, get_value(wait_interruptibly(timeout, send_within, is_final)));
 }
 
 template <typename Target, typename... Key>
@@ -223,9 +192,12 @@ void close_sender(SharedSender sender, Timeout timeout, std::shared_ptr<Pollable
   });
 }
 
+MessageId read_message_id(const py::object& id) {
+  return {read_id(id.attr("stream_id")), id.attr("sequence").cast<std::uint64_t>()};
+}
+
 void cancel_message(Sender& sender, const py::object& id, Timeout timeout) {
-  const MessageId converted{read_id(id.attr("stream_id")),
-                            id.attr("sequence").cast<std::uint64_t>()};
+  const MessageId converted = read_message_id(id);
   check_status(wait_interruptibly(
       timeout, [&](Duration interval) { return sender.cancel(converted, interval); },
       [](const Status& status) { return status || status.error().code != ErrorCode::timeout; }));
@@ -300,6 +272,12 @@ void bind_pending_flush(py::module_& module) {
   py::class_<PendingFlush>(module, "PendingFlush")
       .def(py::init<const Sender&>())
       .def(py::init<const Connection&>())
+      .def("withdraw_unstored_message",
+           [](const PendingFlush& self, const py::object& id) {
+             const MessageId converted = read_message_id(id);
+             check_status(
+                 call_without_gil([&] { return self.withdraw_unstored_message(converted); }));
+           })
       .def("has_finished", [](const PendingFlush& self) {
         const Status status = call_without_gil([&] { return self.poll_status(); });
         if (!status && status.error().code != ErrorCode::timeout) {

@@ -152,6 +152,7 @@ class AsyncSender(_Adapter):
         self._completions: collections.deque[Completion] = collections.deque()
         self._outcome_futures: dict[MessageId, asyncio.Future[Completion]] = {}
         self._stored_ends: dict[bytes, int] = {}
+        self._has_storage_failed = False
         self._add_readers(self._handle_readable)
 
     def connect(
@@ -183,6 +184,8 @@ class AsyncSender(_Adapter):
         for event in self._poll_events():
             if event.kind is EventKind.STORED:
                 self._stored_ends.update((r.stream_id, r.sequences.stop) for r in event.ranges)
+            elif event.kind in (EventKind.STORAGE_FAILED, EventKind.STORAGE_RECOVERED):
+                self._has_storage_failed = event.kind is EventKind.STORAGE_FAILED
         for completion in self.sender.poll_completions(0):
             future = self._outcome_futures.pop(completion.id, None)
             if future is None or future.cancelled():
@@ -221,10 +224,31 @@ class AsyncSender(_Adapter):
                 finally:
                     timer.cancel()
 
-    async def _wait_until_stored(self, message_id: MessageId) -> None:
+    def _is_unstored(self, message_id: MessageId) -> bool:
         stream_id, sequence = message_id
-        while self.sender.is_durable and self._stored_ends.get(stream_id, 0) <= sequence:
+        return self.sender.is_durable and self._stored_ends.get(stream_id, 0) <= sequence
+
+    async def _wait_until_stored(self, message_id: MessageId) -> None:
+        while self._is_unstored(message_id):
             await self._wait_for_change()
+
+    async def _store_or_withdraw(self, message_id: MessageId) -> bool:
+        """Returns True once the message is stored. Withdraws it if the outbox fails first."""
+        while self._is_unstored(message_id) and not self._has_storage_failed:
+            await self._wait_for_change()
+        if not self._is_unstored(message_id):
+            return True
+        flush = PendingFlush(self.sender)
+        call = start_call(lambda: flush.withdraw_unstored_message(message_id))
+        # The call is short, and only its result tells whether the message will be sent.
+        while not call.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([call])
+        try:
+            call.result()
+        except Timeout:
+            return False
+        return True
 
     async def _wait_for_outcome(self, message_id: MessageId) -> Completion:
         future: asyncio.Future[Completion] = self._loop.create_future()
@@ -271,8 +295,12 @@ class _AsyncTarget:
     async def _send_message(self, try_send: Callable[[], MessageId | None]) -> MessageId:
         message_id = await self._accept_message(try_send)
         with _label_cancellation(message_id):
-            await wait_before_cancellation(lambda: self._sender._wait_until_stored(message_id))
-        return message_id
+            if await wait_before_cancellation(
+                lambda: self._sender._wait_until_stored(message_id),
+                lambda: self._sender._store_or_withdraw(message_id),
+            ):
+                return message_id
+        raise asyncio.CancelledError
 
     async def _deliver_message(self, try_send: Callable[[], MessageId | None]) -> Completion:
         message_id = await self._accept_message(try_send)
@@ -303,6 +331,7 @@ class AsyncConnection(_AsyncTarget):
 
         A cancelled call has sent nothing. Once the message is accepted, the call finishes first and
         returns its id; a second cancellation forces a CancelledError that has `message_id`.
+        While the outbox fails, a cancellation withdraws the message instead.
         """
         return await self._send_message(
             lambda: self.connection.try_send(

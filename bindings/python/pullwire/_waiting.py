@@ -32,11 +32,14 @@ def start_call(call: Callable[[], None]) -> "asyncio.Future[None]":
     return future
 
 
-async def wait_before_cancellation(wait: Callable[[], Awaitable[None]]) -> None:
-    """Completes `wait()` although the task is cancelled; only a second cancellation interrupts it.
+async def wait_before_cancellation(
+    wait: Callable[[], Awaitable[None]], finish: Callable[[], Awaitable[bool]]
+) -> bool:
+    """Awaits `wait()` or, once the task is cancelled, `finish()`; a second cancellation ends that.
 
-    The cancellation then applies where the task next waits, unless the task has ended by then or
-    has left the `asyncio.timeout` block that caused it.
+    If `finish` returns False, so does this, and the caller must raise CancelledError. Otherwise the
+    cancellation applies where the task next waits, unless the task has ended by then or has left
+    the `asyncio.timeout` block that caused it.
     """
     task = asyncio.current_task()
     assert task is not None
@@ -52,8 +55,10 @@ async def wait_before_cancellation(wait: Callable[[], Awaitable[None]]) -> None:
         await wait()
     except asyncio.CancelledError:
         try:
-            await wait()
+            if not await finish():
+                return False
         except Exception:
             task.get_loop().call_soon(repeat_cancellation, task)
             raise
         task.get_loop().call_soon(repeat_cancellation, task)
+    return True
