@@ -115,11 +115,20 @@ class ConnectedTest(EndpointCase):
             with contextlib.suppress(pullwire.Closed):
                 connection.send(bytes(4 * 2**20))
 
-        def try_overtake(connection: pullwire.Connection) -> bool:
-            ctypes.PyDLL(None).usleep(70_000)
+        def send_small_message(connection: pullwire.Connection, ids: list[object]) -> None:
             with contextlib.suppress(pullwire.Timeout):
-                return bool(connection.send(b"x", timeout=0))
-            return False
+                ids.append(connection.send(b"x", timeout=0.05))
+
+        # The large send's interval of 50 ms ends while the small one waits and the GIL is held.
+        def try_overtake(connection: pullwire.Connection) -> bool:
+            ids: list[object] = []
+            time.sleep(0.025)
+            thread = threading.Thread(target=send_small_message, args=[connection, ids])
+            thread.start()
+            time.sleep(0.005)
+            ctypes.PyDLL(None).usleep(70_000)
+            thread.join()
+            return bool(ids)
 
         # On a busy host, the scheduler can cost the sending thread its turn too.
         def is_turn_kept() -> bool:
@@ -131,7 +140,7 @@ class ConnectedTest(EndpointCase):
             thread = threading.Thread(target=send_large_message, args=[connection])
             thread.start()
             thread.join(0.2)
-            was_overtaken = any(try_overtake(connection) for _ in range(30))
+            was_overtaken = any(try_overtake(connection) for _ in range(5))
             self.close_endpoint(sender)
             thread.join()
             return not was_overtaken
