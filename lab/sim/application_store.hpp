@@ -26,6 +26,9 @@ class ApplicationStore final : public ObservedStore {
   /// Fails with `invalid_argument` if the claim is granted although the database has that effect.
   Result<ClaimResult> commit_transaction(const Receipt& receipt);
 
+  bool is_shared() const override { return is_shared_; }
+  /// Takes effect at a receiver's next start.
+  void set_shared(bool is_shared) { is_shared_ = is_shared; }
   void set_faults(const DatabaseFaults& faults) { faults_ = faults; }
   /// Begins a new incarnation with the same rows.
   void restart() { memory_->set_incarnation(++incarnation_); }
@@ -41,6 +44,7 @@ class ApplicationStore final : public ObservedStore {
   SeededSource random_;
   std::shared_ptr<MemoryReceiptStore> memory_;
   DatabaseFaults faults_;
+  bool is_shared_ = true;
   std::uint64_t incarnation_ = 0;
   /// Valid while `has_failed_commit()`.
   RowMap replica_;

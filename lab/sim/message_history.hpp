@@ -35,6 +35,10 @@ struct MessageHistory {
   Duration accept_time{};
   /// The ordered message that the accepting process had before this one.
   std::optional<Tag> predecessor;
+  /// How many rollbacks the accepting outbox had had.
+  std::uint32_t rollback_count = 0;
+  /// Whether a backup or a clone has recovered it as pending.
+  bool was_restored = false;
 
   std::vector<Header> headers;
   std::optional<Duration> expiry_time;

@@ -182,7 +182,7 @@ void ObservedSender::handle_event(const Event& event) {
     if (host_.get_config().connections[index].receivers[0].name != event.peer_name) {
       continue;
     }
-    oracle_.record_sender_event(get_index(), index, event);
+    oracle_.record_sender_event(get_index(), index, event, host_.is_recovering());
     if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
       host_.get_process().post(
           report_delay_, [this] { host_.access_core().acknowledge_reports(host_.read_clock()); });
@@ -214,7 +214,7 @@ ReceiverHostConfig ObservedReceiver::add_store_observer(ReceiverHostConfig confi
     oracle_.set_transactional();
   }
   config.store_observer =
-      std::bind_front(&StoreOracle::record_rows, &oracle_.get_store(aggregator_));
+      std::bind_front(&StoreOracle::record_rows, &oracle_.get_store(aggregator_), config.index);
   return config;
 }
 

@@ -52,21 +52,23 @@ Tag Oracle::find_tag(const MessageId& id, std::uint64_t batch_number) const {
              : get_next_tag();
 }
 
-bool Oracle::was_rolled_back(const MessageHistory& message) const {
-  return reports_.was_rolled_back(senders_[message.sender].description.name_index);
-}
-
 void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& pending_tags,
                                  const std::vector<Completion::Data>& recovered_outcomes) {
   Sender& state = senders_[sender];
   const std::map<Tag, Obligation> previous = std::exchange(state.obligations, {});
   state.is_closing = false;
   for (const Tag tag : pending_tags) {
-    const MessageHistory& message = log_.messages.at(tag);
+    MessageHistory& message = log_.messages.at(tag);
+    message.was_restored |= std::pair(message.sender, message.rollback_count) !=
+                            std::pair(sender, state.rollback_count);
     if (message.is_ordered) {
       state.connections[message.aggregator].last_ordered_tag = tag;
     }
-    if (message.outcome && !was_rolled_back(message)) {
+    const auto& entries = reports_.get_outbox(sender).messages;
+    if (const auto entry = entries.find(tag);
+        entry != entries.end()
+            ? entry->second.has_outcome || (message.outcome && !message.was_restored)
+            : message.outcome.has_value()) {
       report_violation("P2", tag, "a message with an outcome was recovered as pending");
     }
   }
@@ -90,6 +92,7 @@ void Oracle::record_acceptance(MessageHistory message) {
   Sender& sender = senders_[message.sender];
   Connection& connection = sender.connections[message.aggregator];
   message.accept_time = environment_.get_elapsed();
+  message.rollback_count = sender.rollback_count;
   if (message.is_ordered) {
     message.predecessor = std::exchange(connection.last_ordered_tag, tag);
   }
@@ -195,7 +198,7 @@ void Oracle::check_cancellation(const Completion::Data& completion) {
   if (is_certain && has_effect && !are_both_ends_rolled_back(message)) {
     report_violation("P2", tag, "not_delivered for a cancelled message that took effect");
   }
-  if (!is_certain && is_transactional_ && !was_rolled_back(message) && !message.was_receipt_lost) {
+  if (!is_certain && is_transactional_ && !message.was_receipt_lost) {
     report_violation("P2", tag, "a transactional receiver left a cancellation unknown");
   }
 }
@@ -204,7 +207,7 @@ void Oracle::check_reply(const Completion::Data& completion) {
   const MessageHistory& message = log_.messages[completion.tag];
   const std::string& reply = completion.reply;
   if (completion.reply_dropped) {
-    if (!was_rolled_back(message)) {
+    if (!message.was_restored) {
       report_violation("P5", completion.tag, "a reply was dropped before the outbox had it");
     }
   } else if (completion.outcome != Outcome::delivered
@@ -219,9 +222,9 @@ void Oracle::record_acknowledgement(std::uint32_t sender, Tag tag) {
   senders_[sender].obligations.erase(tag);
 }
 
-void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
-                                 const Event& event) {
-  reports_.record_sender_event(sender, aggregator, event);
+void Oracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event,
+                                 bool is_recovered) {
+  reports_.record_sender_event(sender, aggregator, event, is_recovered);
   if (event.kind != EventKind::stored) {
     return;
   }
@@ -280,12 +283,9 @@ bool Oracle::record_hand_over(const HandOver& hand_over) {
 void Oracle::check_repeat(const HandOver& hand_over) {
   const Tag tag = hand_over.tag;
   const MessageHistory& message = log_.messages[tag];
-  const bool is_undetectable =
-      message.first_hand_over_index < undetectable_index_ && was_rolled_back(message);
   if (!hand_over.is_flagged && message.flagged_count < message.handed_count) {
     report_violation("P3", tag, "a second hand-over is not flagged");
-  } else if (!hand_over.is_flagged && message.first_hand_over_index < hand_over.call_begin_index &&
-             !is_undetectable) {
+  } else if (!hand_over.is_flagged && message.first_hand_over_index < hand_over.call_begin_index) {
     report_violation("P3", tag, "not flagged, although its receive began after a hand-over");
   }
   const auto is_taken = message.is_taken.find(hand_over.owner_token);
@@ -337,9 +337,10 @@ void Oracle::check_order(const HandOver& hand_over) {
   if (predecessor && log_.messages[*predecessor].handed_count == 0) {
     report_violation("P4", tag, fmt::format("handed over before tag {}", *predecessor));
   }
-  // A restored outbox may bring back a message that is older than those of a later start.
+  // Messages of different copies of an outbox have only the order of their predecessors.
   const Tag last_tag = std::exchange(last_first_tags_[hand_over.owner_token], tag);
-  if (last_tag > tag && !was_rolled_back(message)) {
+  if (last_tag > tag && log_.messages[last_tag].sender == message.sender &&
+      log_.messages[last_tag].rollback_count == message.rollback_count) {
     report_violation("P4", tag, fmt::format("first handed over after tag {}", last_tag));
   }
 }
@@ -375,6 +376,7 @@ void Oracle::record_sender_stop(std::uint32_t sender) {
 
 void Oracle::record_outbox_rollback(std::uint32_t sender, const OutboxModel& outbox) {
   senders_[sender].obligations.clear();
+  ++senders_[sender].rollback_count;
   reports_.replace_outbox(sender, outbox);
 }
 

@@ -46,7 +46,8 @@ class Oracle {
   void record_completion(std::uint32_t sender, const Completion::Data& completion);
   void record_cancellation(Tag tag) { log_.messages[tag].was_cancelled = true; }
   void record_acknowledgement(std::uint32_t sender, Tag tag);
-  void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event);
+  void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event,
+                           bool is_recovered);
   void record_sender_close(std::uint32_t sender) { senders_[sender].is_closing = true; }
   /// The sender has closed: only a durable outbox may still hold messages.
   void check_closed_sender(std::uint32_t sender);
@@ -66,14 +67,6 @@ class Oracle {
   void record_sender_stop(std::uint32_t sender);
   /// The outbox was restored, wiped or replaced by a clone.
   void record_outbox_rollback(std::uint32_t sender, const OutboxModel& outbox);
-  /// The one limit of P3's flag: a copy of the outbox has had a message handed over, and a store
-  /// has lost every trace of that, with no sign of the loss. Call it when that may have happened.
-  void record_undetectable_rollback() { undetectable_index_ = hand_over_count_; }
-
-  bool has_lost_store() const {
-    return std::ranges::any_of(
-        stores_, [](const StoreOracle& store) { return store.get_rollback_time().has_value(); });
-  }
 
   /// Describes an outcome or a report that the live `sender` still waits for.
   std::optional<std::string> find_unfinished_work(std::uint32_t sender) const;
@@ -97,17 +90,18 @@ class Oracle {
     std::map<Tag, Obligation> obligations;
     std::vector<Connection> connections;
     bool is_closing = false;
+    /// Rises with each restore, wipe or clone.
+    std::uint32_t rollback_count = 0;
   };
 
   std::vector<const StoreOracle*> create_stores();
   void report_violation(std::string_view promise, Tag tag, std::string_view problem);
-  bool was_rolled_back(const MessageHistory& message) const;
   void check_outcome(std::uint32_t sender, const Completion::Data& completion);
   void check_reply(const Completion::Data& completion);
   void check_cancellation(const Completion::Data& completion);
   /// Whether a restored outbox may have met a store that had lost the message's verdict.
-  bool are_both_ends_rolled_back(const MessageHistory& message) const {
-    return was_rolled_back(message) && has_lost_store();
+  static bool are_both_ends_rolled_back(const MessageHistory& message) {
+    return message.was_restored && message.was_receipt_lost;
   }
   void check_repeat(const HandOver& hand_over);
   void check_resubmission(const HandOver& hand_over);
@@ -122,7 +116,6 @@ class Oracle {
   std::vector<Sender> senders_;
   std::uint64_t hand_over_count_ = 0;
   bool is_transactional_ = false;
-  std::uint64_t undetectable_index_ = 0;
   /// By owner token: the ordered messages that were released and have not come again, and the
   /// latest ordered message that had its first hand-over.
   std::map<UniqueId, std::set<Tag>> released_tags_;

@@ -49,7 +49,7 @@ bool ReportOracle::is_store_intact(std::uint32_t aggregator, Duration time) cons
 bool ReportOracle::is_older(const Sender& sender, Tag tag, Duration time) const {
   const MessageHistory& missing = log_.messages[tag];
   // Only an unnamed outbox cannot tell a copy that has diverged from another program.
-  if (sender.description.has_outbox_name && sender.outbox.start_count <= kListedStartCount) {
+  if (sender.description.has_outbox_name) {
     return true;
   }
   const Duration stream_time = stream_times_.at(missing.id.stream_id);
@@ -79,6 +79,7 @@ void ReportOracle::record_start(std::uint32_t sender, const std::vector<Tag>& re
   });
   ++state.outbox.start_count;
   state.start_time = now;
+  state.new_report_times.clear();
   // The latest settled message of each aggregator decides.
   std::set<std::uint32_t> aggregators;
   for (Tag tag = log_.messages.size(); tag-- > 0;) {
@@ -101,6 +102,7 @@ void ReportOracle::record_acceptance(Tag tag) {
 void ReportOracle::record_outcome(std::uint32_t sender, Tag tag) {
   OutboxModel& outbox = senders_[sender].outbox;
   OutboxModel::Message& message = outbox.messages.at(tag);
+  message.outcome_time = message.has_outcome ? message.outcome_time : environment_.get_elapsed();
   if (!std::exchange(message.has_outcome, true) &&
       environment_.get_elapsed() > senders_[sender].start_time) {
     message.start_index = outbox.start_count;
@@ -136,8 +138,18 @@ void ReportOracle::replace_outbox(std::uint32_t sender, OutboxModel outbox) {
   first_rollback_times_.try_emplace(state.description.name_index, now);
 }
 
-void ReportOracle::record_lost_ranges(const Event& event, std::set<Tag>& reported_tags) {
+void ReportOracle::record_lost_ranges(const Event& event, std::uint32_t name_index,
+                                      std::optional<std::uint32_t> aggregator,
+                                      std::set<Tag>& reported_tags) {
   for (const StreamRange& range : event.ranges) {
+    for (Tag tag = 0; range.stream_id == StreamId() && tag < log_.messages.size(); ++tag) {
+      const MessageHistory& message = log_.messages[tag];
+      if (senders_[message.sender].description.name_index == name_index &&
+          aggregator.value_or(message.aggregator) == message.aggregator &&
+          message.id.sequence < range.sequences.end) {
+        reported_tags.insert(tag);
+      }
+    }
     for (const Tag tag : log_.list_tags(range)) {
       reported_tags.insert(tag);
       if (!log_.messages[tag].was_receipt_lost) {
@@ -157,7 +169,20 @@ void ReportOracle::check_unlisted_range(const Sender& sender, const Event& event
   }
 }
 
-void ReportOracle::check_settled_tags(const Sender& sender, const SettledTags& settled) {
+std::size_t ReportOracle::count_settled_streams(const MessageHistory& message) const {
+  std::set<StreamId> stream_ids;
+  for (const MessageHistory& other : log_.messages) {
+    if (other.stored_verdict && other.aggregator == message.aggregator &&
+        senders_[other.sender].description.name_index ==
+            senders_[message.sender].description.name_index) {
+      stream_ids.insert(other.id.stream_id);
+    }
+  }
+  return stream_ids.size();
+}
+
+void ReportOracle::check_settled_tags(const Sender& sender, const SettledTags& settled,
+                                      bool is_recovered) {
   for (const Tag tag : log_.list_tags({settled.stream_id, {0, UINT64_MAX}})) {
     const MessageHistory& message = log_.messages[tag];
     const bool is_covered = message.batch_number <= settled.through_tag ||
@@ -167,11 +192,12 @@ void ReportOracle::check_settled_tags(const Sender& sender, const SettledTags& s
       environment_.report_violation(
           fmt::format("P5: outbox_behind covers a message that was not settled (tag {})", tag));
     }
-    // A backup may bring back a report that is older than the receipt.
+    // The report that a start recovers may be older than the receipt. An attach refreshes it
+    // only for the store's latest streams.
     if (!is_covered && is_settled(message) && message.stored_time < sender.rollback_time &&
-        sender.outbox.start_count == 1 &&
-        is_store_intact(message.aggregator, sender.rollback_time) &&
-        settled.later_tags.size() < kMaxLaterTags) {
+        !is_recovered && is_store_intact(message.aggregator, sender.rollback_time) &&
+        settled.later_tags.size() < kMaxLaterTags &&
+        (sender.outbox.start_count == 1 || count_settled_streams(message) <= kLatestStreamCount)) {
       environment_.report_violation(
           fmt::format("P5: outbox_behind omits a settled message (tag {})", tag));
     }
@@ -179,9 +205,9 @@ void ReportOracle::check_settled_tags(const Sender& sender, const SettledTags& s
 }
 
 void ReportOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggregator,
-                                       const Event& event) {
+                                       const Event& event, bool is_recovered) {
   if (event.kind == EventKind::receipts_lost) {
-    record_lost_ranges(event, lost_at_sender_);
+    record_lost_ranges(event, senders_[sender].description.name_index, aggregator, lost_at_sender_);
     check_unlisted_range(senders_[sender], event);
   }
   Sender& state = senders_[sender];
@@ -195,6 +221,9 @@ void ReportOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggre
     return;
   }
   state.behind_aggregators.insert(aggregator);
+  if (!is_recovered) {
+    state.new_report_times[aggregator] = environment_.get_elapsed();
+  }
   state.outbox.behind_times[aggregator] = environment_.get_elapsed();
   sender_behind_times_[{sender, aggregator}] = environment_.get_elapsed();
   bool lacks_message = false;
@@ -209,13 +238,13 @@ void ReportOracle::record_sender_event(std::uint32_t sender, std::uint32_t aggre
         fmt::format("P5: outbox_behind, but the outbox of S{} lacks no message", sender));
   }
   for (const SettledTags& settled : event.settled_tags) {
-    check_settled_tags(state, settled);
+    check_settled_tags(state, settled, is_recovered);
   }
 }
 
 void ReportOracle::record_receiver_event(const Event& event) {
   if (event.kind == EventKind::receipts_lost) {
-    record_lost_ranges(event, lost_at_receiver_);
+    record_lost_ranges(event, parse_sender_index(event.peer_name), {}, lost_at_receiver_);
   } else if (event.kind == EventKind::outbox_behind) {
     const std::uint32_t name_index = parse_sender_index(event.peer_name);
     receiver_behind_times_[name_index] = environment_.get_elapsed();
@@ -225,12 +254,19 @@ void ReportOracle::record_receiver_event(const Event& event) {
   }
 }
 
+bool ReportOracle::needs_loss_report(Tag tag, const OutboxModel::Message& entry) const {
+  const MessageHistory& message = log_.messages[tag];
+  const bool is_replaced = is_settled(message) && message.stored_time > entry.outcome_time &&
+                           is_store_intact(message.aggregator, message.stored_time);
+  return entry.has_outcome &&
+         (is_replaced || stores_[message.aggregator]->is_receipt_lost(message));
+}
+
 std::optional<std::string> ReportOracle::find_missing_report(std::uint32_t sender) const {
   const Sender& state = senders_[sender];
   const std::uint32_t name_index = state.description.name_index;
   for (const auto& [tag, entry] : state.outbox.messages) {
-    const MessageHistory& message = log_.messages[tag];
-    if (message.is_receipt_lost && entry.has_outcome && is_listed(state.outbox, entry) &&
+    if (needs_loss_report(tag, entry) &&
         !(lost_at_sender_.contains(tag) && lost_at_receiver_.contains(tag))) {
       return fmt::format("P5: the {} was not told of a lost receipt (tag {})",
                          lost_at_sender_.contains(tag) ? "receiver" : "sender", tag);
@@ -253,10 +289,13 @@ std::optional<std::string> ReportOracle::find_missing_report(std::uint32_t sende
       return fmt::format("P5: no outbox_behind for a missing message (tag {})", missing.first);
     }
   }
-  // A backup or a copy may hold a report from any time since the name's first rollback.
-  const Duration time =
+  // A recovered report may be from any time since the name's first rollback.
+  const Duration first_time =
       was_rolled_back(name_index) ? first_rollback_times_.at(name_index) : Duration();
   for (const std::uint32_t aggregator : state.behind_aggregators) {
+    const auto new_report = state.new_report_times.find(aggregator);
+    const Duration time =
+        new_report != state.new_report_times.end() ? new_report->second : first_time;
     if (state.description.is_durable && is_store_intact(aggregator, time) &&
         !has_time_since(receiver_behind_times_, name_index, time)) {
       return "P5: the receiver was not told that an outbox is behind";

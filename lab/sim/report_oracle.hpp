@@ -13,6 +13,7 @@ struct OutboxModel {
     /// The `start_count` of the process that accepted it, or that got its outcome.
     std::uint32_t start_index = 0;
     bool has_outcome = false;
+    Duration outcome_time{};
   };
 
   std::uint32_t start_count = 0;
@@ -31,7 +32,8 @@ class ReportOracle {
   void record_start(std::uint32_t sender, const std::vector<Tag>& recovered_tags);
   void record_acceptance(Tag tag);
   void record_outcome(std::uint32_t sender, Tag tag);
-  void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event);
+  void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event,
+                           bool is_recovered);
   void record_receiver_event(const Event& event);
 
   const OutboxModel& get_outbox(std::uint32_t sender) const { return senders_[sender].outbox; }
@@ -60,6 +62,8 @@ class ReportOracle {
     std::map<std::uint32_t, std::pair<Tag, Duration>> missing_messages;
     /// The aggregators for which the application has got `outbox_behind` since then.
     std::set<std::uint32_t> behind_aggregators;
+    /// By aggregator: when this process last raised one that it had not recovered.
+    std::map<std::uint32_t, Duration> new_report_times;
   };
 
   bool is_missing(const Sender& sender, Tag tag) const;
@@ -68,9 +72,15 @@ class ReportOracle {
   bool is_older(const Sender& sender, Tag tag, Duration time) const;
   /// Whether the store of `aggregator` has kept its contents since `time`.
   bool is_store_intact(std::uint32_t aggregator, Duration time) const;
-  void record_lost_ranges(const Event& event, std::set<Tag>& reported_tags);
+  /// Whether the receipt from which `entry` got its outcome was lost.
+  bool needs_loss_report(Tag tag, const OutboxModel::Message& entry) const;
+  /// A receiver's event does not name its `aggregator`.
+  void record_lost_ranges(const Event& event, std::uint32_t name_index,
+                          std::optional<std::uint32_t> aggregator, std::set<Tag>& reported_tags);
+  /// Counts the streams of the connection of `message` that have a receipt.
+  std::size_t count_settled_streams(const MessageHistory& message) const;
   void check_unlisted_range(const Sender& sender, const Event& event);
-  void check_settled_tags(const Sender& sender, const SettledTags& settled);
+  void check_settled_tags(const Sender& sender, const SettledTags& settled, bool is_recovered);
 
   Environment& environment_;
   const MessageLog& log_;

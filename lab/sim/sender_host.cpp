@@ -195,6 +195,7 @@ void SenderHost::notify_application() {
   for (const Completion::Data& completion : completions_) {
     application_.handle_completion(completion);
   }
+  instance_->has_notified_application = true;
   events_.clear();
   completions_.clear();
 }

@@ -60,6 +60,9 @@ class SenderHost final : public Host {
     return std::chrono::system_clock::time_point(24h + environment_.get_elapsed());
   }
 
+  /// Whether the application is getting the first events of a start, which precede every attach.
+  bool is_recovering() const { return !instance_->has_notified_application; }
+
   void accept_packet(Packet* packet) override;
 
  private:
@@ -71,6 +74,7 @@ class SenderHost final : public Host {
     SenderCore core;
     std::unique_ptr<OutboxStore> outbox;
     bool has_application_started = false;
+    bool has_notified_application = false;
     bool is_closing = false;
     bool is_closed = false;
   };

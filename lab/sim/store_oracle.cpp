@@ -13,10 +13,12 @@ constexpr std::ptrdiff_t kKeptRejectionCount = 128;
 
 }  // namespace
 
-void StoreOracle::record_rows(std::span<const StoredRow> rows, bool is_whole_store) {
+void StoreOracle::record_rows(std::uint32_t receiver, std::span<const StoredRow> rows,
+                              bool is_whole_store) {
   std::map<StreamId, VerdictSets> streams;
   if (is_whole_store) {
     owner_tokens_.clear();
+    decided_sequences_.erase(receiver);
     for (const StreamId& id : std::views::keys(streams_)) {
       streams[id] = {};
     }
@@ -39,6 +41,9 @@ void StoreOracle::record_rows(std::span<const StoredRow> rows, bool is_whole_sto
       sets = {};
       for (const OutcomeRun& run : stream->receipts.runs) {
         sets.at(static_cast<std::size_t>(run.verdict)).insert(run.sequences);
+        if (has_second_store_ && run.verdict != Verdict::forgotten) {
+          decided_sequences_[receiver][get_key_stream_id(row.key)].insert(run.sequences);
+        }
       }
     } else {
       environment_.report_violation("P5: a connection row or a stream row is damaged or deleted");
@@ -60,6 +65,17 @@ void StoreOracle::record_replies(const StreamId& stream_id, const ReplyPageRow& 
 
 void StoreOracle::record_rollback() {
   is_rollback_due_ = true;
+}
+
+bool StoreOracle::is_receipt_lost(const MessageHistory& message) const {
+  const auto has_verdict = [&](const auto& streams) {
+    const auto stream = streams.find(message.id.stream_id);
+    return stream != streams.end() && stream->second.contains(message.id.sequence);
+  };
+  return has_second_store_
+             ? message.outcome != Outcome::unknown && !message.stored_verdicts.empty() &&
+                   std::ranges::none_of(std::views::values(decided_sequences_), has_verdict)
+             : message.is_receipt_lost;
 }
 
 bool StoreOracle::is_current_token(const UniqueId& owner_token) const {
@@ -105,8 +121,7 @@ void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
                      verdict ? static_cast<int>(*verdict) : -1, tag);
   if (is_rollback_due_) {
     message.was_receipt_lost |= message.stored_verdict.has_value();
-    // With two stores, the sender may return to the one that has it.
-    message.is_receipt_lost = !verdict && !has_second_store_;
+    message.is_receipt_lost = !verdict;
   } else if (const char* problem = find_invalid_change(message, verdict)) {
     environment_.report_violation(fmt::format("{} (tag {})", problem, tag));
   }

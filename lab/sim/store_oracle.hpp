@@ -16,8 +16,8 @@ class StoreOracle {
   StoreOracle(Environment& environment, MessageLog& log, std::set<std::uint32_t> aggregators)
       : environment_(environment), log_(log), aggregators_(std::move(aggregators)) {}
 
-  /// A StoreObserver.
-  void record_rows(std::span<const StoredRow> rows, bool is_whole_store);
+  /// A StoreObserver. `receiver` matters only after `record_second_store`.
+  void record_rows(std::uint32_t receiver, std::span<const StoredRow> rows, bool is_whole_store);
   /// The store was restored or wiped, so the next whole store may have any earlier contents.
   void record_rollback();
   /// The rows come from two stores, so any change may be a rollback.
@@ -29,6 +29,9 @@ class StoreOracle {
   std::optional<Duration> get_rollback_time() const {
     return is_rollback_due_ ? Duration::max() : rollback_time_;
   }
+  /// Returns whether a rollback has taken the verdict of `message`, from both stores if there are
+  /// two.
+  bool is_receipt_lost(const MessageHistory& message) const;
   bool is_current_token(const UniqueId& owner_token) const;
   bool is_over_delivery_limit(const MessageHistory& message) const {
     return max_delivery_count_ && message.handed_count >= *max_delivery_count_;
@@ -53,6 +56,9 @@ class StoreOracle {
   /// By the key of the connection's row.
   std::map<std::string, UniqueId> owner_tokens_;
   bool has_second_store_ = false;
+  /// With two stores, by receiver: the sequences that have had a verdict other than `forgotten`
+  /// since its start.
+  std::map<std::uint32_t, std::map<StreamId, IntervalSet>> decided_sequences_;
   bool is_rollback_due_ = false;
   std::optional<Duration> rollback_time_;
 };

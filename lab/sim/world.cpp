@@ -73,7 +73,7 @@ void World::create_stores() {
     stores_.push_back(index < aggregator ? stores_[index] : nullptr);
     if (has_database(config_) && !stores_.back()) {
       stores_.back() = std::make_shared<ApplicationStore>(environment_.make_random());
-      stores_.back()->set_observer(std::bind_front(&StoreOracle::record_rows, &store_oracle));
+      stores_.back()->set_observer(std::bind_front(&StoreOracle::record_rows, &store_oracle, 0));
     }
   }
 }
@@ -192,10 +192,6 @@ void World::wait_for_sender_exit(std::uint32_t index) {
 
 void World::end_sender_suspend(std::uint32_t index) {
   senders_[index].get_host().get_process().end_suspend(false);
-  // Its messages now seem to be younger than a receiver that started, with no receipts, meanwhile.
-  if (config_.has_clone_host && oracle_.has_lost_store() && stores_.front() == nullptr) {
-    oracle_.record_undetectable_rollback();
-  }
 }
 
 void World::start_receiver(std::uint32_t index) {

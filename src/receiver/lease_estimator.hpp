@@ -22,12 +22,16 @@ class LeaseEstimator {
     const Duration drift = std::max(Duration(), arrival - last_arrival_) / kInverseMaxDrift;
     last_arrival_ = std::max(last_arrival_, arrival);
     min_offset_ = std::min(min_offset_ + drift, arrival - status.timestamp);
+    excess_delay_ = arrival - status.timestamp - min_offset_;
     // The first packets may all be late. The session clocks start half a round trip apart, unless
     // the handshake's reply was lost, which the second term allows for in time.
     const Duration offset = std::min(
         min_offset_, status.round_trip_time + std::max(status.timestamp / 8, proven_offset_));
     return status.timestamp + offset - status.round_trip_time / 2 + kReceiverLease;
   }
+
+  /// Returns how much longer than the fastest packet the latest status has taken.
+  Duration get_excess_delay() const { return excess_delay_; }
 
  private:
   static constexpr int kInverseMaxDrift = 1000;
@@ -37,6 +41,7 @@ class LeaseEstimator {
   /// The highest lower bound of the offset that an acknowledgement has given.
   Duration proven_offset_{};
   Duration last_arrival_{};
+  Duration excess_delay_{};
 };
 
 }  // namespace pullwire

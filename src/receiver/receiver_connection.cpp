@@ -185,7 +185,8 @@ std::optional<Instant> ReceiverConnection::take_acknowledged_time(
                                                      : std::nullopt;
 }
 
-void ReceiverConnection::extend_lease(Instant expiry, Duration extension) {
+void ReceiverConnection::extend_lease(Instant expiry, Instant earliest_arrival,
+                                      Duration extension) {
   record_->observe_sender(expiry - kReceiverLease);
   const auto raise_expiry = [](std::atomic<Instant>& lease_expiry, Instant time) {
     if (time > lease_expiry.load(std::memory_order_relaxed)) {
@@ -193,11 +194,11 @@ void ReceiverConnection::extend_lease(Instant expiry, Duration extension) {
     }
   };
   raise_expiry(record_->get_source().lease_expiry, expiry);
-  // After a step of either clock, `expiry` is in the past until an outcome is acknowledged.
+  // After a late handshake reply, `expiry` is in the past until an outcome is acknowledged.
   constexpr Duration kMaxLeaseLag = 400ms;
-  raise_expiry(record_->get_source().address_lease_expiry,
-               std::max(expiry, session_.get_receive_time() - kMaxLeaseLag) +
-                   kSingleAddressLeaseMargin + extension);
+  raise_expiry(
+      record_->get_source().address_lease_expiry,
+      std::max(expiry, earliest_arrival - kMaxLeaseLag) + kSingleAddressLeaseMargin + extension);
 }
 
 void ReceiverConnection::handle_detach(Instant now, const Error& error) {

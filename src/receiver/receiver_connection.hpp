@@ -40,7 +40,8 @@ class ReceiverConnection {
   /// If `status` acknowledges the timed outcome run, returns a time before that run was sent.
   std::optional<Instant> take_acknowledged_time(const ConnectionStatusFrame& status);
   /// Until `expiry`, the sender cannot have moved to a receiver with another store.
-  void extend_lease(Instant expiry, Duration extension);
+  /// `earliest_arrival` is when the status would have arrived with the session's shortest delay.
+  void extend_lease(Instant expiry, Instant earliest_arrival, Duration extension);
   /// Returns whether the sender has all outcomes of an attach that has deferred others.
   bool needs_further_attach() const { return status_.outcome_index >= reattach_outcome_index_; }
   /// The last call before the connection is destroyed, whichever end has detached it.

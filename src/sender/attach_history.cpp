@@ -93,12 +93,15 @@ bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply
   return reply.unlisted_tag || std::ranges::any_of(unlisted, is_missing);
 }
 
-AttachHistory::AttachHistory(SenderContext& context, MessageLedger& ledger,
+AttachHistory::AttachHistory(Instant now, SenderContext& context, MessageLedger& ledger,
                              std::string connection_name)
     : context_(context),
       ledger_(ledger),
       connection_name_(std::move(connection_name)),
-      state_(decode_state(ledger.get_attach_state())) {
+      state_(decode_state(ledger.get_attach_state())),
+      is_migrated_(ledger.get_store_id() && !state_.owner_token),
+      start_time_(now),
+      wall_start_time_(context.read_wall_clock()) {
   if (flags_resubmissions()) {
     ledger_.flag_tags_through(state_.tag_ceiling);
   }
@@ -279,7 +282,10 @@ void AttachHistory::flag_possible_repeats(Instant now, const AttachReply& reply)
   ledger_.get_queue().end_session(false);
   if (context_.is_durable) {
     // A copy of the outbox may have sent whatever is on the disk.
-    ledger_.flag_stored_messages(now - reply.exclusive_time);
+    // A message is older than its time says by as long as the monotonic clock has stood still.
+    const Duration stopped_time =
+        (context_.read_wall_clock() - wall_start_time_) - (now - start_time_);
+    ledger_.flag_stored_messages(now - reply.exclusive_time + std::max(stopped_time, Duration()));
   }
 }
 
@@ -328,11 +334,18 @@ bool AttachHistory::is_reported(const StreamPosition& position) const {
 void AttachHistory::compare_positions(Instant now, AttachReply reply) {
   // Until it has attached, an outbox may be the successor of any other.
   const bool is_new_outbox = !context_.had_attached && !request_.owner_token;
+  // Migrated streams have no connection name. A connection without streams takes them for
+  // another's, unless it is as old as they are and the whole outbox lacks the latest.
+  const auto latest = std::ranges::find_if(reply.positions.rbegin(), reply.positions.rend(),
+                                           &StreamPosition::is_migrated);
+  const bool lacks_migrated = is_migrated_ && latest != reply.positions.rend() &&
+                              !context_.recovered_stream_ids.contains(latest->tags.stream_id);
   std::erase_if(reply.positions, [&](const StreamPosition& position) {
     return position.settled_end == 0 ||
            (!request_.is_first_attach &&
             (!position.has_same_outbox_name || position.is_migrated)) ||
-           (position.is_migrated && !is_new_outbox && request_.streams.size() == 1);
+           (position.is_migrated && !is_new_outbox && request_.streams.size() == 1 &&
+            !lacks_migrated);
   });
   std::optional<std::uint64_t> ceiling = std::max(reply.unlisted_tag, reply.max_handed_tag);
   AttachReply news{.unlisted_tag = request_.is_first_attach ? reply.unlisted_tag : std::nullopt};
@@ -364,8 +377,8 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
   for (const StreamPosition& position : reply.positions) {
     const StreamId& id = position.tags.stream_id;
     // An application skips what the tags cover, so it gets none that may be another program's.
-    if (position.has_same_outbox_name) {
-      std::erase_if(report.settled_tags, [&](const auto& tags) { return tags.stream_id == id; });
+    const auto has_id = [&](const SettledTags& tags) { return tags.stream_id == id; };
+    if (std::erase_if(report.settled_tags, has_id) != 0 || position.has_same_outbox_name) {
       report.settled_tags.push_back(position.tags);
       state_.further_tags[id] = position.further_tags;
     }

@@ -19,7 +19,8 @@ bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply
 class AttachHistory {
  public:
   /// Reports a stored `outbox_behind` again unless it was acknowledged.
-  AttachHistory(SenderContext& context, MessageLedger& ledger, std::string connection_name);
+  AttachHistory(Instant now, SenderContext& context, MessageLedger& ledger,
+                std::string connection_name);
 
   /// The caller sets the fields that depend on the receiver.
   AttachRequest make_request(bool is_diagnostic);
@@ -118,6 +119,11 @@ class AttachHistory {
   MessageLedger& ledger_;
   std::string connection_name_;
   State state_;
+  /// Whether the connection's last attach was made by a release without owner tokens.
+  bool is_migrated_;
+  /// Both clocks at the construction.
+  Instant start_time_;
+  std::chrono::system_clock::time_point wall_start_time_;
   std::uint64_t attach_number_ = 0;
   bool has_reply_ = false;
   bool has_unsynced_report_ = false;

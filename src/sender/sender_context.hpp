@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <set>
 
 #include "base/storage_health.hpp"
 #include "sender/outbox_writer.hpp"
@@ -44,6 +45,8 @@ struct SenderContext {
   bool has_increasing_tags = true;
   /// Whether a connection of this outbox attached in an earlier start, and was never behind.
   bool had_attached = false;
+  /// The streams that the outbox had at its opening, of all connections.
+  std::set<StreamId> recovered_stream_ids;
 
   /// By `Route::socket_index`; null where there is none.
   std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;

@@ -25,6 +25,11 @@ SenderCore::SenderCore(SenderConfig config, RandomSource& random,
     return entry.second.receipt_store_id.has_value() &&
            !AttachHistory::was_behind(entry.second.attach_state);
   });
+  for (const auto& [name, connection] : outbox_->get_unconnected()) {
+    for (const StreamStart& stream : connection.streams) {
+      context_->recovered_stream_ids.insert(stream.stream_id);
+    }
+  }
   if (!context_->is_durable) {
     context_->outbox_identity.log_id = context_->instance_id;
     context_->outbox_identity.names.sender_name = context_->sender_name;

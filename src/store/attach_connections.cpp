@@ -399,14 +399,19 @@ Status apply_index_changes(RowCache& cache, const IndexChanges& changes) {
 }
 
 /// Creates the missing rows of the listed streams. A new stream precedes the next listed one that
-/// has a row, or else follows all others. So does the stream of an instance that `is_returning`
-/// after another had the connection.
+/// has a row, or else follows all others. The stream of an instance that `is_returning` after
+/// another had the connection follows those of its outbox name, but hides no later one of another.
 void register_streams(const AttachOperation& operation, const AttachRows& rows, bool is_returning,
                       IndexChanges& index_changes) {
   std::uint64_t max_index = 0;
+  std::uint64_t max_own_index = 0;
   for (const auto* streams : {&rows.listed_streams, &rows.other_streams}) {
     for (const CachedStream& stream : *streams) {
       max_index = std::max(max_index, stream.get_index());
+      if (stream.find_row() != nullptr &&
+          stream.find_row()->outbox_name == operation.key.outbox_name) {
+        max_own_index = std::max(max_own_index, stream.get_index());
+      }
     }
   }
   std::uint64_t index = max_index + rows.listed_streams.size() + 1;
@@ -424,8 +429,10 @@ void register_streams(const AttachOperation& operation, const AttachRows& rows, 
     index = stream.get_index();
   }
   if (const CachedStream& last = rows.listed_streams.back();
-      is_returning && last.get_index() <= max_index) {
-    move_stream(operation.key, last, max_index + 1, index_changes);
+      is_returning && last.get_index() <= max_own_index) {
+    auto& row = last.cached->change_content<StreamRow>();
+    row.former_position = {row.get_position_index(), row.receipts.settled_end};
+    move_stream(operation.key, last, max_own_index + 1, index_changes);
   }
   for (const CachedStream& stream : rows.other_streams) {
     if (!rows.former_connections.empty() && stream.find_row() != nullptr &&
@@ -566,7 +573,7 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
   for (const CachedStream& stream : streams) {
     if (const StreamRow* row = stream.find_row(); row != nullptr && !row->receipts.runs.empty()) {
       positions.push_back(
-          {.index = row->index,
+          {.index = row->get_position_index(),
            .has_same_outbox_name = row->outbox_name.empty() || row->outbox_name == key.outbox_name,
            .settled_end = row->receipts.settled_end,
            .max_tag = row->receipts.max_tag,

@@ -61,12 +61,15 @@ void visit_fields(auto& visit, Is<PendingMark> auto& mark) {
 void visit_fields(auto& visit, Is<FingerprintChain::Entry> auto& entry) {
   visit(entry.sequence, entry.fingerprint.value, entry.fingerprint.previous_value, entry.is_linked);
 }
+void visit_fields(auto& visit, Is<FormerPosition> auto& position) {
+  visit(position.index, position.settled_end);
+}
 void visit_fields(auto& visit, Is<StreamRow> auto& row) {
   visit(row.sender_name, row.outbox_name, row.index, row.trusted_sequence,
         row.receipts.first_sequence, row.receipts.settled_end, row.receipts.max_tag,
         row.receipts.runs, row.receipts.tags, row.replies.recent, row.replies.pages,
         row.replies.dropped, row.receipts.withdrawn_sequence, row.completed_sequence);
-  visit.visit_trailing(row.pending_marks, row.fingerprints.entries);
+  visit.visit_trailing(row.pending_marks, row.fingerprints.entries, row.former_position);
 }
 void visit_fields(auto& visit, Is<TagRange> auto& range) {
   visit(range.stream_id, range.min_tag, range.max_tag);

@@ -72,8 +72,22 @@ struct ReplyIndex {
   bool is_unused() const { return recent.replies.empty() && pages.empty() && dropped.empty(); }
 };
 
+/// What a stream had before its instance returned and so raised its index. The return alone adds no
+/// message that another outbox could lack.
+struct FormerPosition {
+  std::uint64_t index = 0;
+  std::uint64_t settled_end = 0;
+};
+
 /// Created by the first accepted attach that lists the stream.
 struct StreamRow {
+  /// Returns StreamPosition::index.
+  std::uint64_t get_position_index() const {
+    return former_position && former_position->settled_end == receipts.settled_end
+               ? former_position->index
+               : index;
+  }
+
   /// Empty if an earlier release stored the stream under several names.
   std::string sender_name;
   /// Empty for a migrated stream until an attach lists it.
@@ -88,6 +102,7 @@ struct StreamRow {
   std::uint64_t completed_sequence = 0;
   /// Oldest first.
   std::vector<PendingMark> pending_marks;
+  std::optional<FormerPosition> former_position;
   /// Of the messages that were consumed or rejected.
   FingerprintChain fingerprints;
 };

@@ -45,6 +45,8 @@ class Checker(RepeatRules, OrderRules):
                     other.has_competitor = process.has_competitor = True
                 if other.name == name and other.disk_name != disk_name:
                     self.copied_names.add(name)
+            if disk.creation_time is None:
+                disk.creation_time = record.time
             self.gateways.append(process)
             self.start_counts[name] += 1
             process.start_index = self.start_counts[name]
@@ -202,7 +204,8 @@ class Checker(RepeatRules, OrderRules):
             return True
         later_count = sum(other >= tag for other in message.submitter.rejected_tags)
         is_erased = tag in self.erased_tags
-        return bool(message.verdicts) and (is_erased or later_count > KEPT_REJECTION_COUNT)
+        is_trimmed = self.mode == "memory" and later_count > KEPT_REJECTION_COUNT
+        return bool(message.verdicts) and (is_erased or is_trimmed)
 
     def handle_closed(self, record: Record) -> None:
         gateway = self.processes[record.pid]
@@ -277,6 +280,7 @@ class Checker(RepeatRules, OrderRules):
             self.check_send_order(gateway.queue)
         self.check_restart_order()
         self.check_standby_repeats()
+        self.check_stored_flags()
 
     def check_ledger_rows(self, tag: int, message: Message) -> None:
         codes = self.ledger[tag]

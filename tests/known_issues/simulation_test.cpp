@@ -24,11 +24,6 @@ TEST(known_issues, network_collapse) {
 }
 
 // An unrelated change can alter the course of a seed, and so hide its bug.
-TEST(KnownSeedIssue, MissingMessageIsNotReported) {
-  const std::optional violation = simulate_faults(600116).violation;
-  check_known_issue(!violation, violation.value_or(""));
-}
-
 using KnownRevertIssue = RevertTest;
 
 TEST_P(KnownRevertIssue, KilledRevertedSenderGetsFalseOutcomes) {

@@ -12,6 +12,7 @@ add_model_test(TwoMessagesTransactional -DFAULT_COUNT=1 -DTRANSACTIONAL)
 add_model_test(TwoMessagesWithoutIncarnation -DFAULT_COUNT=1 -DWITHOUT_INCARNATION)
 add_model_test(TwoFaults -DFAULT_COUNT=2 -DMESSAGE_COUNT=1)
 add_model_test(TwoFaultsSynchronous -DFAULT_COUNT=2 -DMESSAGE_COUNT=1 -DSYNCHRONOUS -DTRANSACTIONAL)
+add_model_test(NamedOutbox -DFAULT_COUNT=2 -DNAMED_OUTBOX -DFAULTS=RESTORE|COPY|ROLLBACK)
 
 # Expects a failed assertion without the safeguard `name`.
 function(add_mutant_test name message_count fault_count faults)

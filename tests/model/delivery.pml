@@ -6,6 +6,7 @@
  * -DTRANSACTIONAL: the application writes receipts in its own transaction.
  * -DSYNCHRONOUS: a rollback loses only commits that were not acknowledged.
  * -DWITHOUT_INCARNATION: a rollback does not end ownerships, so only the watermark reveals it.
+ * -DNAMED_OUTBOX: every stream that the outbox lacks counts, not only the latest.
  * -DMUTANT=<name> of check_model.sh: removes one safeguard, and must make an assertion fail.
  */
 #ifndef MESSAGE_COUNT
@@ -65,6 +66,7 @@ typedef Outbox {
   byte stored;
   byte finished;
   byte token;  /* Of the last reply. */
+  byte reported;  /* The missing messages that a report has covered. */
   bool is_behind_for_application;
   bool is_behind_for_store
 };
@@ -126,6 +128,7 @@ bool is_requesting;
 bool is_attached;
 bool has_had_reply;
 bool has_unsynced_report;
+byte unsynced_reported;
 byte sent;  /* In this session. */
 byte transmitted;
 byte flagged;
@@ -150,6 +153,7 @@ byte loss_at_receiver;
 bool is_behind_at_sender;
 bool is_behind_at_receiver;
 bool was_report_rolled_back;
+bool was_stored_report_lost;
 bool must_report_loss;
 bool was_drain_unplanned;
 
@@ -183,6 +187,11 @@ inline inject_fault(kind) {
 #define HAS_INCARNATION false
 #else
 #define HAS_INCARNATION true
+#endif
+#ifdef NAMED_OUTBOX
+#define IS_NAMED true
+#else
+#define IS_NAMED false
 #endif
 #define IS_ROLLBACK_HIDDEN (!HAS_INCARNATION && WAS_INJECTED(ROLLBACK))
 
@@ -246,9 +255,9 @@ active proctype system() {
   /* Nothing more can happen. P8: every stored message has its outcome. */
   assert(outbox.finished == outbox.stored);
   /* P5: both applications know of each confirmed effect that the store has lost. */
-  assert(!must_report_loss || WAS_INJECTED(RESTORE) ||
-         (DECIDED(reported) & ~store.effects & ~(loss_at_sender & loss_at_receiver)) == 0);
+  assert(!must_report_loss || 
+         (DECIDED(reported) & outbox.finished & ~store.effects & ~(loss_at_sender & loss_at_receiver)) == 0);
   /* P5: both know if the outbox lacks a settled message. */
-  assert((store.effects & ~outbox.stored) == 0 || WAS_INJECTED(COPY | ROLLBACK) ||
-         was_report_rolled_back || (is_behind_at_sender && is_behind_at_receiver))
+  assert((store.effects & ~outbox.stored) == 0 || (was_report_rolled_back && !IS_NAMED) ||
+         (is_behind_at_sender && (is_behind_at_receiver || was_stored_report_lost)))
 }

@@ -150,7 +150,7 @@ inline hand_over(r, m, is_flagged) {
   /* A planned restart flags nothing. */
   assert(!is_flagged || WAS_INJECTED(~DRAIN) || was_drain_unplanned);
   /* P4. */
-  assert(m == 0 || HAS(ever_handed, 0) || WAS_INJECTED(RESTORE));
+  assert(m == 0 || HAS(ever_handed, 0) || !HAS(outbox.stored, 0));
   add_all(ever_handed, BIT(m));
   remove_all(receivers[r].queued, BIT(m));
   remove_all(receivers[r].flagged, BIT(m));

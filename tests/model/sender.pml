@@ -76,10 +76,11 @@ inline apply_attach_reply(r) {
                          (IS(ONLY_TRANSMITTED_ARE_FLAGGED) -> transmitted : ALL));
         add_all(flagged, (attaches[r].has_drain_record -> 0 : transmitted))
      fi;
+     add_all(unsynced_reported, (has_had_reply && attaches[r].token == outbox.token -> 0 :
+                                 attaches[r].evidence & ~outbox.stored & ~outbox.reported));
      outbox.token = attaches[r].token;
      outbox.is_behind_for_store = outbox.is_behind_for_store && !attaches[r].has_behind_report;
-     has_unsynced_report = has_unsynced_report ||
-                           (!has_had_reply && (attaches[r].evidence & ~outbox.stored) != 0);
+     has_unsynced_report = unsynced_reported != 0;
      /* P5: no false report. */
      assert(!has_unsynced_report || WAS_INJECTED(RESTORE));
      has_had_reply = true;
@@ -128,7 +129,7 @@ inline sync_outbox() {
   assert((unsynced.rejected & ~ever_decided.rejected) == 0);
   assert(unsynced.forgotten == 0 || WAS_INJECTED(ROLLBACK));
   merge_receipts(reported, unsynced, ALL);
-  assert((reported.consumed & reported.rejected) == 0 || WAS_INJECTED(ROLLBACK));
+  assert((reported.consumed & reported.rejected) == 0 || WAS_INJECTED(ROLLBACK) && WAS_INJECTED(RESTORE));
   add_all(outbox.finished, SETTLED(unsynced));
   remove_all(sent, outbox.finished);
   remove_all(transmitted, outbox.finished);
@@ -136,6 +137,8 @@ inline sync_outbox() {
   clear_receipts(unsynced);
   outbox.is_behind_for_application = outbox.is_behind_for_application || has_unsynced_report;
   outbox.is_behind_for_store = outbox.is_behind_for_store || has_unsynced_report;
+  add_all(outbox.reported, unsynced_reported);
+  unsynced_reported = 0;
   has_unsynced_report = false
 }
 
@@ -158,6 +161,7 @@ inline restart_sender() {
   attach_number = 0;
   has_had_reply = false;
   has_unsynced_report = false;
+  unsynced_reported = 0;
   transmitted = 0;
   reported_loss = 0;
   clear_receipts(unsynced);
@@ -175,6 +179,7 @@ inline copy_outbox(output, input) {
   output.stored = input.stored;
   output.finished = input.finished;
   output.token = input.token;
+  output.reported = input.reported;
   output.is_behind_for_application = input.is_behind_for_application;
   output.is_behind_for_store = input.is_behind_for_store
 }

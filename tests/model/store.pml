@@ -59,6 +59,7 @@ inline promote_replica() {
   (IS_SYNCHRONOUS -> CAN_INJECT(ROLLBACK) : has_replica);
   faults_left = faults_left + !IS_SYNCHRONOUS;
   inject_fault(ROLLBACK);
+  was_stored_report_lost = was_stored_report_lost || store.has_behind_report;
   if
   :: has_replica -> copy_store(store, replica)
   :: else
@@ -136,7 +137,7 @@ inline commit_attach(r) {
   attaches[r].token = store.token;
   attaches[r].incarnation = incarnation;
   attaches[r].lost = store.lost_for_sender;
-  attaches[r].evidence = store.latest;
+  attaches[r].evidence = (IS_NAMED -> store.effects : store.latest);
   store.latest = (IS(ATTACH_CREATES_STREAM_ROW) -> 0 : store.latest);
   clear_receipts(attaches[r].receipts);
   merge_receipts(attaches[r].receipts, store.receipts, (IS(NO_READ_AT_ATTACH) -> 0 : ALL))

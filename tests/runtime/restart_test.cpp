@@ -25,13 +25,23 @@ class RestartTest : public testing::Test {
     connection_ = connect_sender(*sender_, addresses_);
   }
 
+  void consume_with_flag(std::uint64_t first_tag, std::uint64_t end_tag, bool is_flagged) {
+    for (std::uint64_t tag = first_tag; tag < end_tag; ++tag) {
+      Message message = receive_message(*receiver_);
+      EXPECT_EQ(message.tag(), tag);
+      EXPECT_EQ(message.redelivered(), is_flagged) << "tag " << tag;
+      EXPECT_TRUE(has_expected_payload(message)) << "tag " << tag;
+      message.consume();
+    }
+  }
+
   /// Expects each of 30 messages once and in order, from three receivers in turn.
-  void consume_across_drains(bool may_be_flagged = false) {
+  void consume_across_drains(bool is_durable = false) {
     for (std::uint64_t tag = 0; tag < 30; ++tag) {
       send_message(*connection_, tag, 20_KiB);
     }
     for (std::uint64_t tag = 0; tag < 30; tag += 10) {
-      consume_messages(*receiver_, tag, tag + 10, may_be_flagged && tag != 0);
+      consume_with_flag(tag, tag + 10, is_durable && tag != 0);
       ASSERT_THAT(receiver_->close(kTestTimeout), IsOk());
       start_receiver();
     }
@@ -83,7 +93,7 @@ TEST_F(RestartTest, SenderRecoversMessagesAndUnacknowledgedOutcomes) {
   EXPECT_TRUE(has_expected_payload(recovered));
   recovered.consume();
   // A copy of the outbox may have sent what was stored before the attach, but nothing later.
-  consume_messages(*receiver_, 3, 4, true);
+  consume_with_flag(3, 4, true);
   send_message(*connection_, 4);
   consume_messages(*receiver_, 4, 5);
   expect_delivered(*sender_, 3);

@@ -1,4 +1,6 @@
 // Flags and reports for a gateway that has lost messages which it had sent.
+#include "crypto/system_random.hpp"
+#include "store/directory_outbox.hpp"
 #include "store/verdict_pages.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -266,6 +268,23 @@ TEST_F(ResubmissionTest, EveryRestoreOfOneBackupIsReported) {
       return !gateway.sender.poll_completions(0s).empty();
     });
   }
+}
+
+TEST_F(ResubmissionTest, BackupWithoutAStreamFromBeforeAnUpgradeIsReported) {
+  {
+    const auto store = unwrap_result(ReceiptStore::in_directory(get_path("migrated")));
+    const LegacyReceipt receipt{kSenderName, StreamId{{1}}, 1, {0, 20}, Verdict::consumed, 20};
+    ASSERT_THAT(import_legacy_receipts(*store, {&receipt, 1}), IsOk());
+    // This is all that an attach of wire version 3 left in an outbox.
+    const OutboxRecord record{kReceiverName, StoredReceiptStoreId{store->get_id()}};
+    SystemRandom random;
+    ASSERT_THAT(
+        unwrap_result(open_directory_outbox(get_posix_file_system(), random, get_path("outbox")))
+            .store->commit_records({&record, 1}),
+        IsOk());
+  }
+  restart_receiver("migrated");
+  EXPECT_EQ(Gateway(make_outbox("outbox"), *receiver_).get_settled_tags().size(), 1U);
 }
 
 TEST_F(ResubmissionTest, WipeJustAfterNamingIsReported) {

@@ -4,13 +4,12 @@
 namespace pullwire::sim {
 namespace {
 
-class DrainRecordTest : public CloneTest, public testing::WithParamInterface<ReceiptMode> {
+/// The parameters are the store, and whether the outbox is durable. A drain record of another
+/// process does not count for a durable outbox, which may have a copy.
+class DrainRecordTest : public CloneTest,
+                        public testing::WithParamInterface<std::tuple<ReceiptMode, bool>> {
  protected:
-  DrainRecordTest() {
-    config_.receipt_mode = GetParam();
-    // A drain record of another process does not count for an outbox that may have a copy.
-    config_.scenario.durable = false;
-  }
+  DrainRecordTest() { std::tie(config_.receipt_mode, config_.scenario.durable) = GetParam(); }
 
   /// The application has message 0, and message 1 is queued behind it.
   void hold_one_and_queue_one() {
@@ -26,11 +25,12 @@ class DrainRecordTest : public CloneTest, public testing::WithParamInterface<Rec
     world_->finish_work(5s);
     EXPECT_EQ(get_messages()[0].handed_count, 2U);
     EXPECT_EQ(get_messages()[0].flagged_count, 1U);
-    EXPECT_EQ(get_messages()[1].flagged_count, 0U);
+    EXPECT_EQ(get_messages()[1].flagged_count, config_.scenario.durable ? 1U : 0U);
   }
 };
 
-TEST_P(DrainRecordTest, PlannedRestartFlagsNoFirstHandOver) {
+TEST_P(DrainRecordTest, PlannedRestartFlagsOnlyWhatADurableOutboxHasPending) {
+  std::set<Tag> pending_tags;
   start_world();
   for (int restart = 0; restart < 3; ++restart) {
     send_messages(kOriginal, 50, 64_KiB);
@@ -39,10 +39,19 @@ TEST_P(DrainRecordTest, PlannedRestartFlagsNoFirstHandOver) {
     world_->run_for(200ms);
     send_messages(kOriginal, 20, 1_KiB);
     world_->run_for(2s);
+    for (Tag tag = 0; tag < get_messages().size(); ++tag) {
+      if (!get_messages()[tag].stored_verdict) {
+        pending_tags.insert(tag);
+      }
+    }
     world_->start_receiver(kPrimary);
     expect_all_delivered_once(10s);
   }
-  EXPECT_EQ(std::ranges::count(get_messages(), 1U, &MessageHistory::flagged_count), 0);
+  for (Tag tag = 0; tag < get_messages().size(); ++tag) {
+    EXPECT_EQ(get_messages()[tag].flagged_count != 0,
+              config_.scenario.durable && pending_tags.contains(tag))
+        << tag;
+  }
 }
 
 TEST_P(DrainRecordTest, ReleasedMessageIsFlagged) {
@@ -68,7 +77,7 @@ TEST_P(DrainRecordTest, RecordThatARollbackBringsBackIsVoid) {
   start_world();
   get_receiver().get_host().begin_drain(10s);
   world_->run_for(200ms);
-  const bool has_database = GetParam() == ReceiptMode::transaction;
+  const bool has_database = config_.receipt_mode == ReceiptMode::transaction;
   const RowMap rows = has_database ? get_database().take_backup() : RowMap();
   const DiskSnapshot snapshot = world_->take_snapshot(get_receiver().get_host().get_disk());
   world_->start_receiver(kPrimary);
@@ -84,11 +93,11 @@ TEST_P(DrainRecordTest, RecordThatARollbackBringsBackIsVoid) {
   get_receiver().access_behavior() = {};
   world_->start_receiver(kPrimary);
   world_->finish_work(5s);
-  EXPECT_EQ(get_messages()[0].flagged_count, 1U);
+  // A durable outbox has stored it before the first of the two attaches.
+  EXPECT_EQ(get_messages()[0].flagged_count, config_.scenario.durable ? 2U : 1U);
 }
 
 TEST_P(DrainRecordTest, DurableOutboxTrustsOnlyAStoreThatOneProcessHasHadOpen) {
-  config_.scenario.durable = true;
   start_world();
   isolate_pairs({{kOriginal, kPrimary}});
   send_and_wait();
@@ -103,12 +112,14 @@ TEST_P(DrainRecordTest, DurableOutboxTrustsOnlyAStoreThatOneProcessHasHadOpen) {
   world_->start_receiver(kPrimary);
   expect_all_delivered_once(10s);
   send_and_wait();
-  EXPECT_EQ(get_messages()[1].flagged_count, 1U);
+  EXPECT_EQ(get_messages()[1].flagged_count, config_.scenario.durable ? 1U : 0U);
   EXPECT_EQ(get_messages()[2].flagged_count, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Stores, DrainRecordTest,
-                         testing::Values(ReceiptMode::directory, ReceiptMode::transaction));
+                         testing::Combine(testing::Values(ReceiptMode::directory,
+                                                          ReceiptMode::transaction),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace pullwire::sim

@@ -67,6 +67,61 @@ TEST_F(LostRecordTest, EachOfTwoAlternatingCopiesHearsOfTheOther) {
   EXPECT_EQ(count_behind_reports(kOriginal), 2U);
 }
 
+TEST_F(LostRecordTest, RefreshedReportOfAnUnnamedOutboxHasThePresentTags) {
+  config_.deployment.outbox_name.clear();
+  start_world();
+  deliver_message(kOriginal);
+  get_sender(kClone).set_report_delay(1h);
+  world_->clone_outbox({});
+  world_->start_sender(kClone);
+  world_->run_for(1s);
+  deliver_message(kOriginal);
+  world_->clone_outbox(world_->take_snapshot(get_sender(kClone).get_host().get_disk()));
+  world_->start_sender(kClone);
+  world_->run_for(1s);
+  // The second report is the recovered one. The oracle checks the tags of the third.
+  EXPECT_EQ(count_behind_reports(kClone), 3U);
+}
+
+TEST_F(LostRecordTest, ReturnAfterACopyDoesNotHideTheMessagesOfAReplacement) {
+  config_.deployment.outbox_name.clear();
+  start_world();
+  deliver_message(kOriginal);
+  get_sender().get_host().get_process().pause();
+  start_clone();
+  world_->run_for(2s);
+  world_->clone_outbox({});
+  world_->start_sender(kClone);
+  deliver_message(kClone);
+  world_->kill_sender(kClone);
+  get_sender().get_host().get_process().resume();
+  deliver_message(kOriginal);
+  restart_original();
+  world_->run_for(2s);
+  EXPECT_EQ(count_behind_reports(kOriginal), 1U);
+}
+
+TEST_F(LostRecordTest, IdleReturnOfTheOriginalDoesNotMakeItsCopyBehind) {
+  start_world();
+  deliver_message(kOriginal);
+  get_sender().get_host().get_process().pause();
+  world_->clone_outbox(take_outbox_snapshot());
+  const auto run_clone = [&] {
+    world_->start_sender(kClone);
+    deliver_message(kClone);
+    world_->kill_sender(kClone);
+  };
+  for (std::size_t count = 0; count < kFinishedStreamCount + 2; ++count) {
+    run_clone();
+  }
+  get_sender().get_host().get_process().resume();
+  run_until([&] { return count_behind_reports(kOriginal) == 1; });
+  world_->run_for(1s);
+  world_->kill_sender(kOriginal);
+  run_clone();
+  EXPECT_EQ(count_behind_reports(kClone), 0U);
+}
+
 TEST_F(LostRecordTest, StandbyDropsALossThatThePrimaryHasAcknowledged) {
   start_world();
   send_and_wait();
@@ -315,6 +370,59 @@ TEST_F(LostRecordTest, DrainRecordFromASnapshotDoesNotHideWhatACopyDelivered) {
   EXPECT_EQ(get_messages()[0].flagged_count, 2U);
 }
 
+/// The original has not attached when a copy delivers its message. Then the store is wiped.
+class FirstOwnerTest : public LostRecordTest {
+ protected:
+  void start_isolated_original() {
+    config_.scenario.aggregators.standby = false;
+    start_world();
+    isolate_pairs({{kOriginal, kPrimary}});
+    restart_original();
+  }
+  void deliver_through_copy() {
+    world_->run_for(1s);
+    send_and_wait();
+    start_clone();
+    run_until([&] { return count_delivered() == 1; });
+    world_->close_sender(kClone);
+    world_->run_for(1s);
+  }
+  void expect_flagged_repeat() {
+    isolate_pairs({});
+    run_until([&] { return get_messages()[0].handed_count == 2; });
+    EXPECT_EQ(get_messages()[0].flagged_count, 2U);
+  }
+};
+
+TEST_F(FirstOwnerTest, UptimeDoesNotCountWithASharedStore) {
+  start_isolated_original();
+  deliver_through_copy();
+  world_->restore_database(0, {}, false);
+  expect_flagged_repeat();
+}
+
+TEST_F(FirstOwnerTest, UptimeCountsFromTheIncarnation) {
+  start_isolated_original();
+  world_->kill_receiver(kPrimary);
+  get_database().set_shared(false);
+  world_->start_receiver(kPrimary);
+  deliver_through_copy();
+  world_->restore_database(0, {});
+  expect_flagged_repeat();
+}
+
+TEST_F(FirstOwnerTest, AgeOfAMessageIncludesASuspensionOfItsSender) {
+  config_.receipt_mode = ReceiptMode::memory;
+  start_isolated_original();
+  deliver_through_copy();
+  get_sender().get_host().get_process().begin_suspend();
+  world_->kill_receiver(kPrimary);
+  world_->start_receiver(kPrimary);
+  world_->run_for(60s);
+  world_->end_sender_suspend(kOriginal);
+  expect_flagged_repeat();
+}
+
 TEST_F(LostRecordTest, QueueOfASilentSenderWithOneAddressIsFlagged) {
   config_.scenario.aggregators.standby = false;
   start_world();
@@ -342,6 +450,22 @@ TEST_F(LostRecordTest, AttachWhoseReplyIsLostDoesNotExtendTheLease) {
   });
   run_until([&] { return get_messages()[0].handed_count == 1; });
   EXPECT_EQ(get_messages()[0].flagged_count, 1U);
+  get_sender().get_host().get_process().resume();
+}
+
+TEST_F(LostRecordTest, DelayedPacketDoesNotReviveTheLeaseOfASenderWithOneAddress) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  access_primary().is_receiving = false;
+  send_and_wait();
+  world_->get_environment().get_fabric().set_filter([](const Flow&) { return Duration(3s); });
+  world_->run_for(500ms);
+  get_sender().get_host().get_process().pause();
+  world_->run_for(3s);
+  access_primary().is_receiving = true;
+  run_until([&] { return get_messages()[0].handed_count == 1; });
+  EXPECT_EQ(get_messages()[0].flagged_count, 1U);
+  isolate_pairs({});
   get_sender().get_host().get_process().resume();
 }
 

@@ -129,6 +129,33 @@ TEST_F(SharedSessionTest, ConnectionReturnsToItsRestartedMemberWithoutAFlag) {
   }
 }
 
+TEST_F(SharedSessionTest, ReturnOfADurableConnectionFlagsOnlyWhatWasPendingDuringIt) {
+  config_.scenario.durable = true;
+  start_world();
+  world_->kill_receiver(1);
+  run_load_on_all(1s);
+  const std::size_t first_tag = get_messages().size();
+  world_->start_receiver(1);
+  while (get_receiver(1).get_event_count(EventKind::connected) == 1) {
+    ASSERT_LT(get_elapsed(), 7s);
+    run_load_on_all(10ms);
+  }
+  const Duration return_time = get_elapsed();
+  run_load_on_all(5s);
+  expect_all_delivered_once(1s);
+  for (const MessageHistory& message : std::span(get_messages()).subspan(first_tag)) {
+    if (message.aggregator != 1 || message.first_handed_time < return_time ||
+        message.accept_time > return_time + kRoundTripTime) {
+      EXPECT_EQ(message.flagged_count, 0U);
+    } else if (message.accept_time < return_time) {
+      EXPECT_EQ(message.flagged_count, 1U);
+    }
+  }
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_EQ(get_receiver(index).get_host().collect_statistics(true).connections.size(), 1U);
+  }
+}
+
 class SlowMemberTest : public SharedSessionTest {
  protected:
   SlowMemberTest() {

@@ -20,10 +20,17 @@ TEST_F(StallTest, FramesThatTheEchoOfTheirRevocationOvertakesDoNotRevokeForEver)
   EXPECT_LT(get_statistics().revocations, 10U);
 }
 
-TEST_F(StallTest, ConnectionsThatShareTheCreditOfOneSessionAreNotRevoked) {
+/// The parameter is whether a connection waits for memory, without which nothing is revoked.
+class SharedCreditTest : public WorldTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SharedCreditTest, ConnectionsThatShareTheCreditOfOneSessionAreNotRevoked) {
   constexpr std::uint32_t kConnectionCount = 8;
   add_gateways(1, {make_path(20ms, 100)});
   config_.scenario.aggregators.count = kConnectionCount;
+  if (GetParam()) {
+    config_.deployment.max_message_size = 128_KiB;
+    config_.scenario.aggregators.memory_budget_bytes = 6'000'000;
+  }
   config_.receipt_mode = ReceiptMode::database;
   config_.has_one_database = config_.deployment.has_mutual_standbys = true;
   start_world();
@@ -36,8 +43,11 @@ TEST_F(StallTest, ConnectionsThatShareTheCreditOfOneSessionAreNotRevoked) {
     get_sender().send_message({.size = 100'000, .aggregator = index});
   }
   expect_all_delivered_once(30s);
-  EXPECT_EQ(get_statistics().revocations, 0U);
+  // The first packet of the message that must wait is trimmed.
+  EXPECT_EQ(get_statistics().revocations, GetParam() ? 1U : 0U);
 }
+
+INSTANTIATE_TEST_SUITE_P(Waiters, SharedCreditTest, testing::Bool());
 
 /// The parameter is the seed.
 class StaleDelayTest : public WorldTest, public testing::WithParamInterface<std::uint64_t> {};

@@ -293,6 +293,13 @@ TEST_F(StoreRequests, ARowUnderAnotherKeyIsDamaged) {
   connection.restart_sender(20);
   EXPECT_THAT(connection.try_attach(store_),
               fails_with(ErrorCode::corrupt_storage, to_string(other_id)));
+  // The same holds if it is the stream of a running instance.
+  connection = TestConnection("gw", other_id);
+  connection.request.is_first_attach = false;
+  EXPECT_THAT(connection.try_attach(store_),
+              fails_with(ErrorCode::corrupt_storage, to_string(other_id)));
+  // The stream of a new start can have no verdict, and must not get those of the other key.
+  EXPECT_EQ(TestConnection("gw", other_id).read_outcomes(store_), "");
 }
 
 }  // namespace

@@ -1,0 +1,30 @@
+# What the checkers excuse
+
+A review by a model listed the exemptions that had been added after failing runs. Each was removed or narrowed, or has its reason here.
+
+| Checker | It excused | Now |
+| --- | --- | --- |
+| Simulator | An unflagged repeat after a sender's suspension | [Fixed](bug-stopped-clock-hides-copy.md); no exemption |
+| | No `receipts_lost` with two stores, for unlisted streams, or after a copy's delivery | Required in all three |
+| | No `outbox_behind` for a named outbox after 8 starts | Required |
+| | Omitted `settled_tags` after an outbox's first start | Only in a report that a start recovers, or beyond the 8 streams that an attach refreshes. That found [a bug](bug-unnamed-outbox-reports.md). |
+| | One report to the receiver for all rollbacks of a name | The last new report must reach it |
+| | After any rollback of a name: a finished message pending again, a dropped reply, `unknown` for a transactional cancellation, any order of first hand-overs | The first two only for a message that a backup or clone has recovered; the third never; order only between different copies |
+| | `not_delivered` with an effect after any two rollbacks | Only if that message was restored and its verdict lost |
+| Audit | A repeat at the same epoch after a database crash | Only after a rollback |
+| | `unknown` after 128 rejections; an unlisted lost range for any copied name | Only with receipts in memory; only after an eviction by 0.1.0 |
+| Model | No `receipts_lost` and any order after a restore; no `outbox_behind` after a copy or a rollback; two outcomes after a rollback | Required; two outcomes also need a restore. The model now compares positions at each change of owner, as the code does. |
+| | No `outbox_behind` after a second restore | Required for a named outbox |
+
+These remain:
+
+- An unnamed outbox need not hear of a diverged one, which it cannot tell from another program.
+- A hand-over after `not_delivered` at a transactional receiver, and the lab's late record of a SQL consumer's hand-over, are
+  [a paused receiver](limits-of-the-promises.md). The claim fences both, and both checkers still require one effect at most.
+- A withdrawn message does not count against `send_buffer`, since its payload is freed.
+- The model allows repeats after a rollback that keeps the incarnation. It still trusts drain records of a shared store, which the code does not.
+- The audit does not measure an outbox's memory, and the simulator allows stalls of up to 60 s.
+
+Two rules of the audit contradicted earlier fixes, and failed 7 of its first 12 seeds of a new range. They now allow
+[flags on what a durable outbox had pending](bug-restored-store-hides-a-copy.md) at a planned restart, and
+[no tags of another outbox](bug-tags-of-another-outbox.md) for an unnamed one that is not new.
