@@ -8,3 +8,6 @@
 - **Test.** `test_long_round_trip_connects`, and `LongRoundTripTest` up to 8 s.
 - **Cost.** One more socket per silent address. A receiver still discards a handshake after 10 s without progress, and a TCP
   connection that is not authenticated in 10 s; those bound the round trip, and the sender reports `connect_failed`.
+- **Regression,** found by an independent tester (a model) of this fix. The late answers of a paused receiver raised the timeout
+  for good, and delayed a later failover by 10 s. The timeout now follows the echoed send time, and expires
+  (`LateAnswersAfterAPauseDoNotDelayALaterFailover`). A port that has had a reply is kept.

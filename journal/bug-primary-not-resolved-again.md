@@ -6,3 +6,5 @@
 - **Fix.** Any failed attach at the primary resolves the connection's names again.
 - **Test.** `test_primary_address_is_resolved_again`.
 - **Cost.** One lookup per name and failed probe.
+- **Regression,** found by an independent tester (a model) of this fix. Resolving the standbys' names too ended a working session
+  whenever their DNS answer changed. Only the primary's are resolved now.

@@ -8,3 +8,5 @@
   contention.
 - **Test.** `ShapingTest.WeightsDivideMemoryAmongLargeMessages`.
 - **Cost.** Among messages above 64 KiB the weights divide their number, not their bytes.
+- **Regression,** found by an independent tester (a model) of this fix. Weighted large messages starved a sender of small ones. No
+  request passes one for small messages now (`WeightedLargeMessagesDoNotStarveSmallOnes`).

@@ -8,11 +8,13 @@ namespace pullwire {
 
 void AdmissionQueue::push_request(AccountIndex index, const MemoryRequest& request) {
   positions_.resize(accounts_.size());
+  // The turns of small messages are already in proportion to the weights.
+  const double finish_time =
+      request.transfer_class == TransferClass::small ? 0 : virtual_time_ + request.turn_fraction;
   Position& position = positions_[index];
-  const Entry entry =
-      contains(index)
-          ? Entry{index, request, position.request_number, position.finish_time}
-          : Entry{index, request, ++last_number_, virtual_time_ + request.turn_fraction};
+  const Entry entry = contains(index)
+                          ? Entry{index, request, position.request_number, position.finish_time}
+                          : Entry{index, request, ++last_number_, finish_time};
   remove_request(index);
   Queue& queue = queues_[request.transfer_class];
   queue.insert(std::ranges::upper_bound(queue, entry.get_order(), {}, &Entry::get_order), entry);
@@ -43,7 +45,7 @@ const AdmissionQueue::Entry* AdmissionQueue::find_oldest_request(Blockage& block
     }
     if (const Entry& entry = queue.front(); !memory_.has_pool_room(entry.request)) {
       blockage.is_pool_full[entry.request.transfer_class] = true;
-    } else if (oldest == nullptr || entry.get_order() < oldest->get_order()) {
+    } else if (oldest == nullptr || entry.is_before(*oldest)) {
       oldest = &entry;
     }
   }

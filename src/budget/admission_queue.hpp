@@ -52,6 +52,12 @@ class AdmissionQueue {
     double finish_time;
 
     std::pair<double, std::uint64_t> get_order() const { return {finish_time, number}; }
+    /// No weight lets a later request pass one for small messages.
+    bool is_before(const Entry& other) const {
+      return std::min(request.transfer_class, other.request.transfer_class) == TransferClass::small
+                 ? number < other.number
+                 : get_order() < other.get_order();
+    }
   };
   using Queue = std::deque<Entry>;
   struct Position {

@@ -118,10 +118,11 @@ class NameResolver::State : public std::enable_shared_from_this<State> {
     return connection_index;
   }
 
-  void refresh_connection(std::uint32_t connection_index) {
+  void refresh_connection(std::uint32_t connection_index, bool includes_standbys = true) {
     const std::lock_guard lock(mutex_);
     for (Lookup& lookup : connections_[connection_index]) {
-      if (!lookup.is_constant && !lookup.has_thread && !is_stopped_) {
+      if (!lookup.is_constant && !lookup.has_thread && !is_stopped_ &&
+          (includes_standbys || lookup.receiver_index == 0)) {
         // Without a thread the connection fails, which calls this again.
         auto thread = try_start_thread(
             "pullwire-dns", [self = shared_from_this(), &lookup] { self->run_lookup(lookup); });
@@ -201,8 +202,8 @@ void NameResolver::add_connection(const ReceiverEndpoints& endpoints) {
   state_->refresh_connection(state_->add_connection(endpoints));
 }
 
-void NameResolver::refresh_connection(std::uint32_t connection_index) {
-  state_->refresh_connection(connection_index);
+void NameResolver::refresh_connection(std::uint32_t connection_index, bool includes_standbys) {
+  state_->refresh_connection(connection_index, includes_standbys);
 }
 
 void NameResolver::stop() {

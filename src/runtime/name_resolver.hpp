@@ -45,8 +45,8 @@ class NameResolver {
   /// address with a scope, such as "fe80::2%eth0", is resolved every second: the interface's index
   /// changes when it is created again.
   void add_connection(const ReceiverEndpoints& endpoints);
-  /// Resolves the connection's names again, at most once a second.
-  void refresh_connection(std::uint32_t connection_index);
+  /// Resolves the connection's names, or only its primary's, again, at most once a second.
+  void refresh_connection(std::uint32_t connection_index, bool includes_standbys = true);
   /// Waits for a running callback, but for no lookup. No callback follows.
   void stop();
 

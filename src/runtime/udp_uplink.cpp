@@ -32,8 +32,10 @@ bool UdpUplink::read_datagrams(const BatchHandler& handle_batch) {
       // A reset comes from a receiver that lacks the session, such as another behind a balancer.
       if (get_packet_kind(datagram.bytes) != PacketKind::reset_hint) {
         silences_.add_reply(datagram.route.remote);
-        if (const auto dedicated = dedicated_sockets_.find(datagram.route.remote);
-            dedicated != dedicated_sockets_.end() && &dedicated->second.socket != &socket) {
+        const auto dedicated = dedicated_sockets_.find(datagram.route.remote);
+        if (dedicated != dedicated_sockets_.end() && &dedicated->second.socket == &socket) {
+          dedicated->second.has_reply = true;
+        } else if (dedicated != dedicated_sockets_.end()) {
           silences_.add_late_reply(datagram.route.remote);
           if (get_packet_kind(datagram.bytes) == PacketKind::handshake) {
             late_handshake_sockets[datagram.route.remote] = &socket;
@@ -94,6 +96,7 @@ void UdpUplink::replace_source_port(Instant now, const Address& remote) {
     return;
   }
   DedicatedSocket& dedicated = entry->second;
+  dedicated.has_reply = false;
   std::optional previous = std::exchange(dedicated.socket, *std::move(socket));
   if (dedicated.replaced_socket) {
     close_socket(previous);
@@ -105,6 +108,9 @@ void UdpUplink::replace_source_port(Instant now, const Address& remote) {
 
 void UdpUplink::restore_source_port(const Address& remote, const UdpSocket* socket) {
   DedicatedSocket& dedicated = dedicated_sockets_.at(remote);
+  if (std::exchange(dedicated.has_reply, true)) {
+    return;
+  }
   poller_.remove_socket(dedicated.socket.get_descriptor());
   if (dedicated.replaced_socket && &*dedicated.replaced_socket == socket) {
     dedicated.socket = *std::move(dedicated.replaced_socket);

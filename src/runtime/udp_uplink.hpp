@@ -43,6 +43,8 @@ class UdpUplink final : public Datapath {
     /// An earlier socket, which stays open until `close_time` to detect late replies.
     std::optional<UdpSocket> replaced_socket;
     Instant close_time;
+    /// Whether `socket` has had a reply.
+    bool has_reply = false;
   };
 
   /// Returns a socket that the poller watches.

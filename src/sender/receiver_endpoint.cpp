@@ -279,7 +279,7 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
   expiry_time_ = now + result->peer.valid_for;
   reset_detector_ = {};
   black_hole_detector_ = {};
-  response_timeout_.set_round_trip_time(result->round_trip_time);
+  response_timeout_.set_round_trip_time(now, result->round_trip_time);
   if (has_tcp_uplinks()) {
     tcp_fallback_.emplace(result->peer.route);
   }
@@ -325,7 +325,7 @@ Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
   const bool has_response = session_ || (handshake_ && handshake_->client->has_response());
   Instant deadline = kNever;
   for (Attachment* attachment : attachments_) {
-    const Duration min_timeout = response_timeout_.get_minimum();
+    const Duration min_timeout = response_timeout_.get_minimum(attachment->start_time);
     const Duration timeout = has_response ? std::max(kAttachTimeout, 4 * min_timeout)
                              : has_route  ? std::max(attachment->response_timeout, min_timeout)
                                           : kResolutionTimeout;

@@ -12,12 +12,15 @@ namespace pullwire {
 /// one.
 class ResponseTimeout {
  public:
-  /// Returns the lower bound on `Attachment::response_timeout`.
-  Duration get_minimum() const { return minimum_; }
+  /// Returns the lower bound on the `response_timeout` of an attachment with `start_time`.
+  Duration get_minimum(Instant start_time) const {
+    return start_time < expiry_time_ ? minimum_ : Duration();
+  }
 
-  void set_round_trip_time(Duration round_trip_time) {
+  void set_round_trip_time(Instant now, Duration round_trip_time) {
     minimum_ = std::min(round_trip_time * 3 / 2, kMaxTimeout);
-    expired_handshakes_.clear();
+    // The receiver may only have been paused.
+    expiry_time_ = now + 2 * minimum_;
   }
   void add_expired_handshake(Instant start_time, std::optional<std::uint64_t> client_id) {
     minimum_ = {};
@@ -35,7 +38,8 @@ class ResponseTimeout {
     if (found == expired_handshakes_.end()) {
       return false;
     }
-    set_round_trip_time(now - found->start_time);
+    const Instant send_time = found->start_time + std::chrono::microseconds(packet->timestamp);
+    set_round_trip_time(now, now - std::min(now, send_time));
     return true;
   }
 
@@ -48,6 +52,7 @@ class ResponseTimeout {
   };
 
   Duration minimum_{};
+  Instant expiry_time_;
   std::vector<ExpiredHandshake> expired_handshakes_;
 };
 

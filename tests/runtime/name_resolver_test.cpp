@@ -52,6 +52,20 @@ TEST_F(NameResolverTest, AnUnansweredQueryDelaysNeitherAnotherNameNorStop) {
   answer.set_value();
 }
 
+TEST_F(NameResolverTest, ARefreshOfThePrimaryLeavesTheStandbysAlone) {
+  const auto counts = std::make_shared<std::array<std::atomic<int>, 2>>();
+  NameResolver resolver = create_resolver([address = ipv4, counts](const HostAndPort& endpoint) {
+    ++counts->at(endpoint.host == "primary" ? 0 : 1);
+    return Addresses{address};
+  });
+  resolver.add_connection({{{"primary", 1}}, {{"standby", 1}}});
+  wait_until([&] {
+    resolver.refresh_connection(0, false);
+    return counts->at(0) >= 3 && counts->at(1) != 0;
+  });
+  EXPECT_EQ(counts->at(1), 1);
+}
+
 TEST_F(NameResolverTest, ManyIpv6AddressesDoNotHideAnIpv4Address) {
   NameResolver resolver = create_resolver([address = ipv4](const HostAndPort& /*endpoint*/) {
     Addresses addresses;

@@ -58,6 +58,30 @@ TEST_F(LongDelayTest, SenderLeavesAPausedReceiver) {
   get_receiver().get_host().get_process().resume();
 }
 
+TEST_F(LongDelayTest, LateAnswersAfterAPauseDoNotDelayALaterFailover) {
+  config_.receipt_mode = ReceiptMode::database;
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.get_host().get_process().pause();
+  }
+  send_messages(0, 1, 100);
+  world_->run_for(12s);
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.get_host().get_process().resume();
+    world_->run_for(3s);
+  }
+  world_->run_for(40s);
+  world_->kill_receiver(0);
+  world_->kill_receiver(1);
+  const std::size_t failure_count = get_sender().get_event_count(EventKind::connect_failed);
+  send_messages(0, 1, 100);
+  world_->run_for(2s);
+  EXPECT_GE(get_sender().get_event_count(EventKind::connect_failed), failure_count + 2);
+  world_->start_receiver(0);
+  world_->start_receiver(1);
+}
+
 TEST_F(LongDelayTest, DeadSenderLosesItsMemoryOnceItIsSilent) {
   config_.deployment.max_message_size = config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
   connect_with_delay();

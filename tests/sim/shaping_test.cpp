@@ -129,6 +129,22 @@ TEST_F(ShapingTest, WeightsDivideMemoryAmongLargeMessages) {
   EXPECT_GT(count_delivered(0), 3 * count_delivered(1));
 }
 
+TEST_F(ShapingTest, WeightedLargeMessagesDoNotStarveSmallOnes) {
+  add_gateways(7, {make_path(2ms, 1000)});
+  config_.deployment.max_message_size = 1_MiB;
+  config_.scenario.aggregators.memory_budget_bytes = 4_MiB;
+  start_world();
+  get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 100ms};
+  for (std::uint32_t sender = 1; sender < 7; ++sender) {
+    set_policy(sender, {.weight = 10});
+    send_messages(sender, 15, 1_MiB);
+  }
+  world_->run_for(500ms);
+  send_messages(0, 3, 60_KiB);
+  world_->run_for(5s);
+  EXPECT_EQ(count_delivered(0), 3U);
+}
+
 TEST_F(ShapingTest, LiftedRateCapHoldsNothingBack) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.deployment.standing_credit = 0;
