@@ -10,3 +10,6 @@
 release or parking.
 
 **Tests.** `DeferredMessageTest`; its second case guards against a needless move.
+
+**Corrected** after an independent tester (a model) of this fix got a needless move from an older message that the application held. Only a
+message that arrives after the latest release or parking counts (`MovesNothingBesideAHeldMessageThatWasOvertaken`).

@@ -30,7 +30,10 @@ A third tester found that the drain can lead back to a member that still hangs. 
 of one move never ended. It cannot hold together with "every message gets through". In one execution a message takes a
 time T at every member; in another the first two members hang, and the first recovers. Until T the sender sees the same
 in both, for every T, and it must move in the second. So the limit now ends after 45 s, which doubles with each further
-move, and the next move tries the next member. A message that is slow everywhere still finishes.
+move. A message that is slow everywhere still finishes.
 Tests: `SlowMemberTest.MovedMessageLeavesAMemberThatHoldsItForGood`, `MessageLeavesAHungMemberAgainAfterADrainHasReturnedIt`
-and `HealthyMemberTest`; `MessageThatTakesMinutesEverywhereIsFinished` guards the doubling. Cost: a message that the
+and `MessageThatHangsEveryApplicationReachesOnlyTwoMembers`; `MessageThatTakesMinutesEverywhereIsFinished` guards the doubling. Cost: a message that the
 application holds for over 45 s can come again, flagged, once for each doubling.
+
+A first version tried the next member at each move. An independent tester (a model) of this fix showed that one message then hung
+every member in turn, and stopped all senders. Further moves now stay between the first two members, so the message waits while both hang.

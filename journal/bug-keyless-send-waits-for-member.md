@@ -13,3 +13,6 @@ and overtakes no waiting call at another.
 **Tests.** `FullGroupTest`.
 
 **Cost.** One refusal can cause one `writable` for each member.
+
+**Corrected** after an independent tester (a model) of this fix starved a large message: small ones took all room at the working member.
+A waiting call now has a turn at every member (`WaitingMessageWithoutAKeyHasATurnAtEveryMember`).

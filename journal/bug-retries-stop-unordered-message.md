@@ -12,3 +12,6 @@ messages. The pause lasts up to 20 s instead of 5 s while bytes arrive.
 **Test.** `SiblingTest.RetriesOfAnEvictedOrderedBacklogLeaveTimeForALargeUnorderedMessage`.
 
 **Cost.** Those retries are late by up to three times the backlog's transfer time. Each still pulls the whole backlog.
+
+**Corrected** after an independent tester (a model) of this fix saw `release(0.5 s)` take 15 s under a quota. The pause, and the eviction for
+an unordered message, now apply only to a message that blocks for 5 s (`ShortReleaseEvictsNoOrderedMessageForAnUnorderedOne`).

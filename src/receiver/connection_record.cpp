@@ -203,6 +203,7 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   context_.tag_writer.add_delivery(std::move(delivery));
   ++context_.unsettled_count;
   ++delivery_count_;
+  has_new_delivery_ = true;
 }
 
 void ConnectionRecord::add_verdict(OutcomeRun run) {
@@ -490,8 +491,9 @@ void ConnectionRecord::pull_due_messages(Instant now) {
   };
   // Admission starts at the lowest sequence, so new messages get memory only between two pulls.
   // A held message can stall a pull indefinitely, so kMaxPullPause counts from the last progress.
-  const bool is_paused = now < std::min(next_pull_time_, pull_progress_time_ + kMaxPullPause) &&
-                         (!is_head_due || has_waiting_unordered());
+  const bool is_paused =
+      now < std::min(next_pull_time_, pull_progress_time_ + kMaxPullPause) &&
+      (!is_head_due || (has_waiting_unordered() && is_long_blocker(now, *evicted_head_)));
   if (is_paused || !(is_head_due || has_due_unordered())) {
     return;
   }
@@ -655,7 +657,8 @@ void ConnectionRecord::run_timers(Instant now) {
   }
   pull_due_messages(now);
   const std::pair sample = sample_retries(source_);
-  if (std::exchange(retry_sample_, sample) != sample || sample.first >= delivery_count_) {
+  has_new_delivery_ &= std::exchange(retry_sample_, sample) == sample;
+  if (!has_new_delivery_ || sample.first >= delivery_count_) {
     retry_activity_time_ = now;
   }
   if (context_.queue.was_suspended(source_)) {

@@ -228,6 +228,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// last changed or covered every delivery.
   std::pair<std::uint64_t, Instant> retry_sample_;
   Instant retry_activity_time_;
+  /// Whether a message has arrived since that sample changed.
+  bool has_new_delivery_ = false;
 
   /// The sender has durable outcomes below this.
   std::uint64_t completed_sequence_ = 0;

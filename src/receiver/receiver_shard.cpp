@@ -21,13 +21,17 @@ constexpr std::uint32_t kResetHintsPerInterval = 1000;
 /// How long a sender name's counters outlast its last session.
 constexpr Duration kSenderRetention = 10min;
 
-bool holds_contended_quota(const Delivery& delivery) {
+bool holds_contended_quota(Instant now, const Delivery& delivery) {
   const ConnectionRecord& record = *delivery.stream->connection;
   const SenderRecord& sender = record.get_sender();
   // Ordered messages of its own connection would only be evicted in turn.
+  const bool yields_to_own_connection =
+      !delivery.is_ordered ||
+      (record.has_waiting_unordered() &&
+       (delivery.retry.delivery_count == 0 || is_long_blocker(now, delivery.retry)));
   return sender.policy.memory_quota != 0 &&
-         (delivery.is_ordered && !record.has_waiting_unordered() ? sender.has_other_waiter(record)
-                                                                 : !sender.limit_waiters.empty());
+         (yields_to_own_connection ? !sender.limit_waiters.empty()
+                                   : sender.has_other_waiter(record));
 }
 
 }  // namespace
@@ -228,7 +232,7 @@ void ReceiverShard::evict_delayed_messages(Instant now) {
   eviction_time_ = now + kEvictionInterval;
   const auto is_selected = [&](const Delivery& delivery) {
     return delivery.source->shard_index == context_->shard_index &&
-           (needs_eviction || holds_contended_quota(delivery));
+           (needs_eviction || holds_contended_quota(now, delivery));
   };
   DeliveryList evicted;
   context_->queue.evict_deliveries(now, is_selected, evicted);

@@ -35,6 +35,12 @@ inline bool needs_retry_turn(const Delivery& delivery) {
   return delivery.retry.delivery_count >= 2;
 }
 
+/// Returns whether a released message blocks its ordered successors for so long that it is worth
+/// transmitting them again, or delaying its retry, to let an unordered message pass.
+inline bool is_long_blocker(Instant now, const RetryState& retry) {
+  return std::max(now, retry.due_time) - 5s >= retry.first_release_time;
+}
+
 /// An ordered message *blocks* the ordered messages of its source with higher tickets from its
 /// release until it is taken out again. Those are *parked* here. Not thread-safe.
 class RetrySchedule {

@@ -71,7 +71,8 @@ Result<SenderRuntime::Destination> SenderRuntime::choose_connection(
   if (!options.key) {
     const auto member_index = group.find_shortest_queue([](std::size_t) { return true; });
     return Destination{static_cast<std::uint32_t>(first_index + member_index.value_or(0)), &group,
-                       first_index};
+                       first_index,
+                       static_cast<std::uint32_t>(first_index + group.count_members())};
   }
   const auto index = static_cast<std::uint32_t>(first_index + group.find_member(*options.key));
   while (state_ == State::open && options.ordered && !group.check_key_order(*options.key)) {
@@ -103,8 +104,8 @@ bool SenderRuntime::try_change_member(Destination& destination, std::uint64_t si
         static_cast<std::uint32_t>(destination.first_index + *member_index);
     return true;
   }
-  for (std::size_t offset = 0; offset < destination.group->count_members(); ++offset) {
-    connections_[destination.first_index + offset].expects_writable |= expects_writable;
+  for (std::uint32_t index = destination.first_index; index < destination.end_index; ++index) {
+    connections_[index].expects_writable |= expects_writable;
   }
   return false;
 }

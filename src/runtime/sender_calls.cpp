@@ -149,6 +149,7 @@ Status SenderRuntime::wait_for_capacity(Lock& lock, Destination& destination, st
     ConnectionState& connection = connections_[connection_index];
     Status status = core_.check_capacity(connection_index, size);
     if (!status && status.error().code != ErrorCode::would_block) {
+      end_other_turns(destination);
       end_turn(connection_index);
       return status;
     }
@@ -157,23 +158,35 @@ Status SenderRuntime::wait_for_capacity(Lock& lock, Destination& destination, st
     if (status && turn_time > now && (deadline || !connection.turns.may_overtake())) {
       status = Error{ErrorCode::would_block, "an earlier send is waiting for space"};
     }
-    if (!status && try_change_member(destination, size, !deadline)) {
-      end_turn(connection_index);
+    if (status || try_change_member(destination, size, !deadline)) {
+      end_other_turns(destination);
       return {};
     }
-    if (status || !deadline) {
-      connection.expects_writable |= !status;
+    if (!deadline) {
+      connection.expects_writable = true;
       return status;
     }
     if (now >= *deadline) {
+      end_other_turns(destination, now + get_turn_retention_time());
       end_turn(connection_index, now + get_turn_retention_time());
       return Error{ErrorCode::timeout, "timed out: " + status.error().message};
     }
     connection.turns.enter_queue();
+    for (std::uint32_t index = destination.first_index; index < destination.end_index; ++index) {
+      connections_[index].turns.enter_queue();
+    }
     progress_condition_.wait_until(lock,
                                    turn_time > now ? std::min(turn_time, *deadline) : *deadline);
   }
   return make_closed_error();
+}
+
+void SenderRuntime::end_other_turns(const Destination& destination, Instant expiry_time) {
+  for (std::uint32_t index = destination.first_index; index < destination.end_index; ++index) {
+    if (index != destination.connection_index) {
+      end_turn(index, expiry_time);
+    }
+  }
 }
 
 void SenderRuntime::end_turn(std::uint32_t connection_index, Instant expiry_time) {

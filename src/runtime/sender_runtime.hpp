@@ -97,8 +97,9 @@ class SenderRuntime : public ProcessBound {
     std::uint32_t connection_index = 0;
     /// Set for a message without a key, which may change to any member of this group.
     ConnectionGroup* group = nullptr;
-    /// The index of the group's first connection.
+    /// The connections of its members.
     std::uint32_t first_index = 0;
+    std::uint32_t end_index = 0;
   };
 
   using Lock = std::unique_lock<FairMutex>;
@@ -152,6 +153,8 @@ class SenderRuntime : public ProcessBound {
                            std::optional<Instant> deadline);
   /// A further call of this thread until `expiry_time` continues its turn.
   void end_turn(std::uint32_t connection_index, Instant expiry_time = Instant::min());
+  /// A waiting message without a key has a turn at every member.
+  void end_other_turns(const Destination& destination, Instant expiry_time = Instant::min());
   Result<MessageId> submit_message(Destination destination, Payload&& payload,
                                    const SendOptions& options,
                                    std::optional<Instant> deadline) noexcept;

@@ -142,13 +142,10 @@ Instant ConnectionGroup::check_waits(Instant now) {
   for (SenderConnection* connection : connections_) {
     const Duration wait =
         connection->find_active_endpoint() ? connection->get_wait_meter().get_wait(now) : 0s;
-    if (wait < kMinSlowWait || !connection->may_leave_slow_receiver(now)) {
-      continue;
-    }
-    for (std::size_t offset = 0; offset < connection->count_receivers(); ++offset) {
-      const std::size_t index =
-          (connection->get_first_target_index() + offset) % connection->count_receivers();
-      if (is_much_faster(now, connection->get_endpoint(index), connection->get_wait_meter())) {
+    for (std::size_t index = 0; wait >= kMinSlowWait && index < connection->count_receivers();
+         ++index) {
+      if (connection->may_leave_slow_receiver(now, index) &&
+          is_much_faster(now, connection->get_endpoint(index), connection->get_wait_meter())) {
         connection->move_from_slow_receiver(now, index);
         has_slow_connection = true;
         break;

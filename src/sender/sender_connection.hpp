@@ -34,9 +34,7 @@ class SenderConnection {
   /// Leaves a slow receiver for the one at `index`: by a drain if that is quick, else by a
   /// takeover. Requires `may_leave_slow_receiver`.
   void move_from_slow_receiver(Instant now, std::size_t index);
-  bool may_leave_slow_receiver(Instant now);
-  /// Returns where the search for a faster receiver starts, modulo `count_receivers`.
-  std::size_t get_first_target_index();
+  bool may_leave_slow_receiver(Instant now, std::size_t index);
   /// While it is set, a standby may have another store than the previous receiver.
   void set_accepts_new_store(bool accepts_new_store) { accepts_new_store_ = accepts_new_store; }
 
@@ -66,7 +64,8 @@ class SenderConnection {
   /// The latest move that a message's wait has caused.
   struct SlowMove {
     std::uint64_t sequence;
-    std::size_t target_index;
+    /// The source and the target of the first move that the message has caused.
+    std::array<std::size_t, 2> receiver_indexes;
     Instant time;
     /// How long after `time` the same message may cause the next move.
     Duration delay;

@@ -141,18 +141,20 @@ class FullGroupTest : public GroupTest {
     }
   }
 
-  void drain_last_member() {
+  void drain_last_member(std::size_t message_count = 3) {
     EXPECT_TRUE(receivers_.back().set_sender_policy(kSenderName, {}));
     std::size_t outcome_count = 0;
     wait_until([&] {
       for (Message& message : receivers_.back().receive_batch(1ms)) {
-        message.payload().size() == kBufferSize / 3 ? message.consume() : message.release();
+        message.payload().size() == kBufferSize / 3 && message.id().sequence < message_count
+            ? message.consume()
+            : message.release();
       }
       for (Completion& completion : sender_.poll_completions(0ms)) {
         completion.acknowledge();
         ++outcome_count;
       }
-      return outcome_count == 3;
+      return outcome_count == message_count;
     });
   }
 
@@ -179,6 +181,29 @@ TEST_F(FullGroupTest, WaitingMessageWithoutAKeyTakesTheFirstMemberWithRoom) {
     }
   });
   drain_last_member();
+}
+
+TEST_F(FullGroupTest, WaitingMessageWithoutAKeyHasATurnAtEveryMember) {
+  const std::jthread sending(
+      [&] { EXPECT_TRUE(group_.send(make_payload(0, kBufferSize), {}, kTestTimeout)); });
+  drain_last_member(2);
+  // Empty messages leave room for over 64 attempts.
+  Connection connection = group_.get_connections().back();
+  Result<MessageId> id = connection.send(make_payload(0, 0), {}, 0ms);
+  for (Duration delay = 1ms; id && delay < 4s; delay *= 2) {
+    std::this_thread::sleep_for(delay);
+    id = connection.send(make_payload(0, 0), {}, 0ms);
+  }
+  EXPECT_THAT(id, IsError(ErrorCode::timeout, "an earlier send"));
+  for (Receiver& receiver : receivers_) {
+    EXPECT_TRUE(receiver.set_sender_policy(kSenderName, {}));
+  }
+  wait_until([&] {
+    consume_tags(0);
+    std::vector<Completion> completions = sender_.poll_completions(0ms);
+    Completion::acknowledge_all(completions);
+    return std::ranges::count(completions, 0U, &Completion::connection_index) != 0;
+  });
 }
 
 TEST_F(GroupTest, RemovedMemberDrainsIntoTheNewStoreOfTheOthers) {

@@ -229,6 +229,19 @@ TEST_F(SiblingTest, RetriesOfAnEvictedOrderedBacklogLeaveTimeForALargeUnorderedM
   set_policy(kOriginal, {});
 }
 
+TEST_F(SiblingTest, ShortReleaseEvictsNoOrderedMessageForAnUnorderedOne) {
+  start_both_programs({.memory_quota = 200'000});
+  get_receiver().access_behavior().is_receiving = false;
+  send_messages(kOriginal, 100, 20'000);
+  world_->run_for(1s);
+  get_sender().send_message({.size = 20'000, .is_ordered = false});
+  world_->run_for(1s);
+  const std::uint64_t packet_count = get_statistics().packets_received;
+  release_delivery(receive_deliveries(1).at(0), 500ms);
+  EXPECT_EQ(receive_tags(1, 510ms), Tags{0});
+  EXPECT_LT(get_statistics().packets_received - packet_count, 50U);
+}
+
 TEST_F(SiblingTest, DueMessageIsPulledWithoutTheOtherEvictedOnes) {
   constexpr std::size_t kDeferredCount = 12;
   start_both_programs({.rate_cap = 50'000, .memory_quota = 400'000});

@@ -323,7 +323,6 @@ class DeferredMessageTest : public SlowMemberTest {
  protected:
   /// Has member 0 defer its first message for 20 s.
   void defer_message(bool is_ordered) {
-    start_world();
     get_receiver(0).access_behavior().is_receiving = false;
     get_sender().send_message({.size = 100, .is_ordered = is_ordered});
     DeliveryList deliveries;
@@ -336,6 +335,7 @@ class DeferredMessageTest : public SlowMemberTest {
 };
 
 TEST_F(DeferredMessageTest, DoesNotKeepItsConnectionAtAHungMember) {
+  start_world();
   defer_message(false);
   run_load_on_all(3s);
   EXPECT_EQ(count_moves(), 0U);
@@ -344,25 +344,37 @@ TEST_F(DeferredMessageTest, DoesNotKeepItsConnectionAtAHungMember) {
   EXPECT_EQ(count_moves(), 1U);
 }
 
+TEST_F(DeferredMessageTest, MovesNothingBesideAHeldMessageThatWasOvertaken) {
+  start_world();
+  get_receiver(0).access_behavior().hold_time = {30s, 30s};
+  get_sender().send_message({.size = 100, .is_ordered = false});
+  world_->run_for(200ms);
+  get_receiver(0).access_behavior() = {};
+  send_messages(0, 1, 100);
+  world_->run_for(200ms);
+  defer_message(true);
+  world_->run_for(15s);
+  EXPECT_EQ(count_moves(), 0U);
+}
+
 TEST_F(DeferredMessageTest, MessagesBehindItMoveNothing) {
+  start_world();
   defer_message(true);
   run_load_on_all(8s);
   EXPECT_EQ(count_moves(), 0U);
 }
 
-class HealthyMemberTest : public SlowMemberTest, public testing::WithParamInterface<int> {};
-
-TEST_P(HealthyMemberTest, IsReachedAlthoughAllOthersHang) {
+TEST_F(SlowMemberTest, MessageThatHangsEveryApplicationReachesOnlyTwoMembers) {
   start_world();
-  for (int index = 0; index < 3; ++index) {
-    get_receiver(index).access_behavior().is_settling = index == GetParam();
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.access_behavior().is_settling = false;
   }
   send_messages(0, 1, 100);
-  world_->run_for(60s);
-  EXPECT_EQ(count_delivered(), 1U);
+  world_->run_for(400s);
+  EXPECT_EQ(std::min(get_receiver(1).get_event_count(EventKind::connected),
+                     get_receiver(2).get_event_count(EventKind::connected)),
+            1U);
 }
-
-INSTANTIATE_TEST_SUITE_P(Standbys, HealthyMemberTest, testing::Values(1, 2));
 
 TEST_F(SlowMemberTest, MessageThatTakesMinutesEverywhereIsFinished) {
   start_world();
