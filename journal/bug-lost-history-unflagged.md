@@ -33,3 +33,12 @@ than the first start, and now create it afterwards.
 for 90 days after a gap. Each commit writes one more page and 16 bytes. A file system that is rolled back to a snapshot has
 exactly the state of a receiver that was stopped at that time, and a plain `send` keeps no state, so neither end can tell;
 only flagging every waiting file at every restart would cover it.
+
+**Corrected** after an independent tester (a model) of this fix found these cases:
+
+- The header made a raw file too large for a receiver with a lower limit. A regular file is now sent again without it, and
+  later files can overtake it. `test_raw_file_may_have_the_largest_size_of_the_receiver`
+- A receipt directory that was moved back, or restored from a backup of `6d4566f`, passed for complete. A directory whose change
+  time is not its modification time now starts a gap. Such a backup that is copied without its times still looks like an upgrade.
+- The count restarted after `rm files.db*`. It now starts from the clock.
+- `cp -p` under a running receiver kept the modification time, so the change time is compared too.

@@ -19,3 +19,6 @@ missing after a 1004, and was not.
 
 **Cost and limits:** One more message for each such file, and a free block for the directory. Both ends need this release;
 an earlier `send` prints the reply. A union mount that creates the directory on another branch defeats the probe.
+
+**Corrected** after an independent tester (a model) of this fix lost a copy that the receiver, not the sender, saw through
+such a mount. Either end's time may now be the coarser one: `test_own_copy_that_the_receiver_sees_through_a_mount_is_not_removed`.

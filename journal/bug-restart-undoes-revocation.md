@@ -32,3 +32,5 @@ Three leads of those testers were reproduced and fixed later:
   senders are admitted. A readable row with a damaged value was already replaced. `ReplacesADamagedRow`
 - A sender's restart undid the revocation of a receiver. A directory outbox now has `revocations.pem`. With an outbox in
   memory, a restart cannot be told from a first start. `test_revocation_of_a_receiver_outlasts_a_restart_of_the_sender`
+
+A tester of that file found that one failed read erased it. `Sender::open` now fails instead; the same test covers that.

@@ -35,21 +35,24 @@ RevocationFile::RevocationFile(const std::optional<std::filesystem::path>& direc
   }
 }
 
-void RevocationFile::load_lists(const Logger& logger) {
-  if (std::error_code error; exists(path_, error)) {
+Status RevocationFile::load_lists(const Logger& logger) {
+  if (std::error_code error; exists(path_, error) || error) {
     const std::lock_guard lock(mutex_);
     std::ifstream file(path_);
     std::getline(file, stored_value_, '\0');
+    if (!file.is_open() || file.bad()) {
+      return Error{ErrorCode::storage, "cannot read " + path_.native()};
+    }
     if (!file.eof() || !engine_.add_revocations(stored_value_)) {
-      logger.write_line(
-          LogLevel::error,
-          path_.native() + " is damaged or unreadable, so only revocation_list applies");
+      logger.write_line(LogLevel::error,
+                        path_.native() + " is damaged, so only revocation_list applies");
       stored_value_ = "damaged";
     }
   }
   if (const Status status = store_lists(); !status) {
     logger.write_line(LogLevel::warning, status.error().message);
   }
+  return {};
 }
 
 Status RevocationFile::store_lists() {

@@ -13,8 +13,9 @@ class RevocationFile {
  public:
   RevocationFile(const std::optional<std::filesystem::path>& directory, OpenSslEngine& engine);
 
-  /// Merges the file's lists with the engine's. Logs each failure.
-  void load_lists(const Logger& logger);
+  /// Merges the file's lists with the engine's. Fails if the file cannot be read, and logs other
+  /// failures.
+  Status load_lists(const Logger& logger);
   /// Durably replaces the file, unless it has the engine's lists.
   Status store_lists();
 

@@ -112,7 +112,9 @@ Result<std::shared_ptr<SenderRuntime>> SenderRuntime::open(SenderOptions options
     return resources.error();
   }
   auto runtime = std::make_shared<SenderRuntime>(options, std::move(*resources));
-  runtime->revocation_file_.load_lists(runtime->logger_);
+  if (const Status status = runtime->revocation_file_.load_lists(runtime->logger_); !status) {
+    return status.error();
+  }
   if (options.uplinks.empty()) {
     options.uplinks.emplace_back();
   }

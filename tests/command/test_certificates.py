@@ -133,6 +133,12 @@ class CertificateTest(CommandCase):
         self.start_receiver("--directory=inbox")
         arguments = ["send", *self.list_sender_options(), "-", "--outbox=out"]
         self.assertIn("revoked", self.run_command(*arguments, status=1).stderr)
+        stored_path = self.directory / "out/revocations.pem"
+        stored_path.unlink()
+        # A read of a directory fails.
+        stored_path.symlink_to(self.directory)
+        self.assertIn("cannot read", self.run_command(*arguments, status=1).stderr)
+        stored_path.unlink()
         self.write_file("out/revocations.pem", bytes(100))
         self.assertIn("damaged", self.run_command(*arguments).stderr)
         self.assertNotIn("damaged", self.run_command(*arguments).stderr)

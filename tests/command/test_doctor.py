@@ -43,3 +43,9 @@ class DoctorTest(CommandCase):
         output = self.run_command("doctor", "--config=both.toml").stdout
         self.assertRegex(output, r"warning +credentials +none given.*\n.*\[send\]")
         self.assertNotIn("answered", output)
+
+    def test_address_argument_does_not_use_the_credentials_of_the_receive_table(self) -> None:
+        self.start_receiver("--directory=inbox", "--allow=agg")
+        self.write_file("a.toml", b'credentials = "pki/gw1"\n[receive]\ncredentials = "pki/agg"\n')
+        options = ["--config=a.toml", f"--to={self.address}", "--receiver-name=agg"]
+        self.assertIn("the name is gw1", self.run_command("doctor", *options, status=1).stdout)

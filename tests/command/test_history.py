@@ -84,6 +84,24 @@ class HistoryTest(TransferCase):
             with closing(sqlite3.connect(database)) as history:
                 self.assertEqual(history.execute("PRAGMA integrity_check").fetchall(), [("ok",)])
 
+    def test_repeat_is_flagged_after_a_history_was_replaced_for_a_while(self) -> None:
+        self.deliver_files(DIRECTORY, "abc")
+        for name, removal, restore in (
+            ("d", "cp .receipts/files.db .; rm .receipts/files.db*", "cp files.db .receipts"),
+            ("e", "mv .receipts moved", "rm -r .receipts; mv moved .receipts"),
+        ):
+            self.run_program("sh", "-c", f"cd inbox; {removal}")
+            self.assertEqual(self.deliver_files(DIRECTORY, name), "0")
+            self.run_program("sh", "-c", f"cd inbox; {restore}")
+            self.assertEqual(self.deliver_files(DIRECTORY, name), "1", restore)
+
+    def test_restored_history_of_the_previous_release_flags_older_files(self) -> None:
+        self.write_file("a", b"x")
+        # File times advance in ticks of up to 10 ms.
+        time.sleep(0.05)
+        self.extract_fixture("history-6d4566f.tar.gz")
+        self.assertEqual(self.deliver_files(DIRECTORY, "a"), "1")
+
     def test_restart_and_kill_flag_no_waiting_file(self) -> None:
         receiver = self.start_script("true", *DIRECTORY)
         self.write_file("a", b"x")
@@ -95,6 +113,8 @@ class HistoryTest(TransferCase):
 
     def test_upgrade_flags_no_waiting_file(self) -> None:
         self.extract_fixture("history-6d4566f.tar.gz")
+        # The time that tar has set would mark a restore.
+        (self.directory / "inbox/.receipts").touch()
         self.write_file("a", b"x")
         self.assertEqual(self.deliver_files(DIRECTORY, "a"), "0")
 

@@ -183,6 +183,14 @@ class OutcomeTest(TransferCase):
         self.send_files("--raw", "source")
         self.assertCountEqual(read_tree(self.inbox).values(), contents)
 
+    def test_raw_file_may_have_the_largest_size_of_the_receiver(self) -> None:
+        self.start_receiver("--directory=inbox", "--max-message-size=1MiB")
+        self.write_file("a", bytes(MIB))
+        self.write_file("b", bytes(MIB + 1))
+        outcomes = list_outcomes(self.send_files("--raw", "a", "b", status=1))
+        self.assertEqual((len(outcomes), dict(outcomes)["a"]), (2, "delivered"))
+        self.assertIn(dict(outcomes)["b"], ("not_sent", "rejected"))
+
     def test_hangup_stops_a_run_whose_later_input_is_a_pipe(self) -> None:
         self.start_script(f"touch started; {WAIT_FOR_READY}; echo $PULLWIRE_FILE_NAME >> runs")
         self.write_file("source/a", b"a")

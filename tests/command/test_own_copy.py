@@ -91,3 +91,8 @@ class OwnCopyTest(TransferCase):
         next(self.inbox.glob(".pullwire-*")).rmdir()
         self.start_receiver("--directory=inbox")
         self.assertEqual((sender.wait_for_exit(), os.listdir(self.inbox)), (1, ["x"]))
+
+    def test_own_copy_that_the_receiver_sees_through_a_mount_is_not_removed(self) -> None:
+        self.start_receiver("--directory=inbox", prefix=inject_faults("statx:0:remap"))
+        self.send_files(self.copy, "--remove", status=1)
+        self.assertEqual(os.listdir(self.inbox), ["x"])

@@ -185,7 +185,13 @@ class ProgramRunTest(TransferCase):
         self.assertEqual(receiver.wait(TIMEOUT), 1)
 
     def test_file_whose_output_has_no_reader_is_not_confirmed(self) -> None:
-        receiver = self.start_with_stdout(subprocess.PIPE, f"{LOG_FLAG}; cat; exit $?")
+        self.check_output_without_reader("exec cat")
+
+    def test_file_whose_shell_reports_sigpipe_is_not_rejected(self) -> None:
+        self.check_output_without_reader("cat; exit $?")
+
+    def check_output_without_reader(self, script: str) -> None:
+        receiver = self.start_with_stdout(subprocess.PIPE, f"{LOG_FLAG}; {script}")
         receiver.stdout.close()
         sender = self.start_sender(self.write_file("x", b"x"))
         wait_until(lambda: self.read_lines("flags")[1:] or sender.find_records("file"))

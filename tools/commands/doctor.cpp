@@ -24,7 +24,7 @@ class DoctorCommand final : public Command {
 
   int run(const Output& output) override {
     output_ = &output;
-    if (configured_keys.contains("send")) {
+    if (has_sender()) {
       // `send` does not use the keys of [receive].
       endpoint_ = dynamic_cast<DoctorCommand&>(*parse_without_table("receive")).endpoint_;
     }
@@ -62,9 +62,13 @@ class DoctorCommand final : public Command {
   }
 
  private:
+  bool has_sender() const {
+    return configured_keys.contains("send") || !sender_.connection.addresses.empty();
+  }
+
   void check_credentials() {
     const bool is_receiver = !receiver_.listen.empty() || configured_keys.contains("receive");
-    if (!is_receiver || !configured_keys.contains("send")) {
+    if (!is_receiver || !has_sender()) {
       check_endpoint(endpoint_, is_receiver);
       return;
     }

@@ -43,13 +43,15 @@ void copy_content(const UniqueDescriptor& source, const UniqueDescriptor& target
 }
 
 /// Whether a mount can show a file with `version` as the source of `part`. Such a mount keeps the
-/// modification time, but may lower its resolution. A raw file gets a new name.
+/// modification time, but may lower its resolution at either end. A raw file gets a new name.
 bool may_be_mounted_source(const IncomingPart& part, const FileVersion& version) {
   static constexpr std::array<Duration, 7> kResolutions = {1ns, 100ns, 1us, 1ms, 10ms, 1s, 2s};
   const Duration time(version.modification_time);
   return version.is_regular && part.transfer_id != UniqueId() &&
          (!part.source || std::ranges::any_of(kResolutions, [&](Duration resolution) {
-           return time - time % resolution == Duration(part.source->modification_time);
+           const Duration source_time(part.source->modification_time);
+           return time - time % resolution == source_time ||
+                  source_time - source_time % resolution == time;
          }));
 }
 

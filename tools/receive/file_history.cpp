@@ -117,6 +117,18 @@ bool has_table(sqlite3* database, const char* name) {
 
 }  // namespace
 
+void invalidate_moved_history(const std::filesystem::path& directory) {
+  const auto version = FileVersion::read_version(AT_FDCWD, directory / ".");
+  if (!directory.empty() && version && version->change_time != version->modification_time &&
+      exists(directory / "files.db")) {
+    const UniqueDescriptor counter =
+        open_file(AT_FDCWD, (directory / "files.db").native() + kCounterSuffix, O_WRONLY | O_CREAT);
+    check_call(ftruncate(counter.get(), 1), "truncate the commit counter");
+    sync_file(counter);
+    utimensat(AT_FDCWD, directory.c_str(), nullptr, 0);
+  }
+}
+
 FileHistory::FileHistory(const std::filesystem::path& directory, std::uint64_t incarnation)
     : path_(directory.empty() ? "" : absolute(directory / "files.db")),
       incarnation_(static_cast<std::int64_t>(incarnation)),
@@ -250,7 +262,7 @@ void FileHistory::record_write_time() {
 
 bool FileHistory::is_overwritten() const {
   const auto version = FileVersion::read_version(AT_FDCWD, path_);
-  return version && written_version_ && !version->has_same_modification(*written_version_);
+  return version && written_version_ && version != written_version_;
 }
 
 void FileHistory::reset_if_damaged() {
@@ -297,6 +309,8 @@ void FileHistory::set_up_database() {
                    : has_table(database_.get(), "files") && read_status(counter_file_).st_size == 0;
   commit_count_ = std::max(counter, commit_count).value_or(0);
   if (!is_complete || !commit_count) {
+    // Counting from the time in microseconds exceeds every count of a deleted history.
+    commit_count_ = std::max(commit_count_, read_file_clock() / 1000);
     execute_statements("BEGIN");
     execute_statements(kCreateTables);
     Statement(database_.get(), "INSERT INTO gaps VALUES (?)")

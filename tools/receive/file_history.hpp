@@ -25,6 +25,10 @@ struct HistoryRecord {
   std::string reply;
 };
 
+/// Makes the history in `directory` record a gap if that was moved into place, or restored with its
+/// times. Call it before anything is written there. Throws std::runtime_error.
+void invalidate_moved_history(const std::filesystem::path& directory);
+
 /// Thread-safe. Every method throws std::runtime_error.
 class FileHistory {
  public:

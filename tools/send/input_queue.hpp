@@ -28,6 +28,8 @@ struct InputFile {
   bool may_be_taken = false;
   /// Whether the next attempt needs kRepeatHeader.
   bool needs_repeat_header = false;
+  /// Whether the receiver has refused this raw file as too large with its source header.
+  bool omits_source_header = false;
   /// Another input has the same name, so this one must not replace a file at the receiver.
   bool keeps_existing = false;
   /// Set if it was delivered, and only its removal is left.

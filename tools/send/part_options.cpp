@@ -70,7 +70,7 @@ std::vector<Header> make_part_headers(const SendSettings& settings, const InputF
   if (input.needs_repeat_header) {
     headers.push_back({kRepeatHeader, "", true});
   }
-  if (version) {
+  if (version && !input.omits_source_header) {
     headers.push_back(make_source_header(describe_source(*version)));
     // --header may use all of the library's limits, and a raw file all of its message.
     if (const auto block = append_headers({}, headers);

@@ -259,6 +259,11 @@ bool SendSession::submit_part() {
   if (!id && id.error().code == ErrorCode::would_block) {
     return false;
   }
+  if (!id && id.error().code == ErrorCode::message_too_large && settings_.is_raw &&
+      !std::exchange(current_->input.omits_source_header, true)) {
+    // `part_` stays, and is submitted again.
+    return true;
+  }
   ledger_.add_part(current_, get_value(id), part.data_size,
                    part.tag.is_last() || current_->probe != nullptr);
   if (part.tag.get_kind() == PartTag::Kind::first) {
