@@ -8,7 +8,9 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
 | `KilledRevertedSenderGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. |
-| `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers every restore by copying. The test imitates the snapshot. |
+| `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying, unless they look like an upgrade. The test imitates the snapshot. |
+| `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [That fix](bug-removal-of-long-name.md) was kept, since the bug before it lost a file. An entry that is reserved before the disk fills is untried. |
+| `test_doctor_ignores_stored_revocations` | Tester, command fixes | Its diagnostic sender has an outbox in memory, and loads only the credential files. |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
 | `test_unordered_waits_in_backlog` | Tester, reports | The backlog is loaded strictly by sequence, and blocked ordered messages fill the window. An attempt let unordered messages overtake, but needed a second `send_buffer`, which broke the bound on memory. |
 | `test_pending_message_limits_starts` | Tester, outbox | An attach lists at most 1,024 contiguous streams, from the oldest unfinished one. [One attempt](bug-pending-message-limits-starts.md) was undone. |
