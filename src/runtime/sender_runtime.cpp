@@ -224,7 +224,8 @@ void SenderRuntime::poll_core() {
   uplinks_.write_datagrams(now, output_);
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     if (core_.take_primary_failure_flag(index)) {
-      resolver_.refresh_connection(index);
+      // Another address for the standby would end its working session.
+      resolver_.refresh_connection(index, false);
     }
   }
   collect_output(now);
