@@ -12,3 +12,5 @@
 - **Cost.** Such an attach writes the rows of its pending streams, in the same transaction; a mark takes about 12 bytes. Earlier builds refuse the
   row. Both ends must be upgraded.
 - **Remaining.** A row keeps 8 marks of 16 ranges each.
+- **A regression,** found by an independent tester (a model) of this fix: an attach to an empty store left the outbox only 16 ids, so the intact store then reported a
+  false loss. After a `receipts_lost` it now keeps all of them while their streams are listed. `LostRecordTest.IntactStoreThatReturnsAfterAnEmptyOneReportsNoLoss`.

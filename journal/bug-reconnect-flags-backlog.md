@@ -5,7 +5,9 @@
 - **Cause.** The receiver drained the idle ownership, and [no drain record of a shared store counts](bug-restored-store-hides-a-copy.md) for such an outbox.
 - **Fix.** It keeps the ownership (`OwnershipRetention`). A copy at another receiver must leave a contest mark for 1.25 s. So while checks that find
   no mark follow each other within that time, no copy has had the connection, whatever was restored. A mark or a longer gap drains it.
-- **Test.** `NeedlessFlagTest.ReconnectAfterALongOutageFlagsNothing` and `LostRecordTest.PausedReceiverDoesNotKeepAnIdleOwnership`.
+- **Test.** `NeedlessFlagTest.ReconnectAfterALongOutageFlagsNothing` and `RetentionTest.PausedReceiverDoesNotKeepAnIdleOwnership`.
 - **Cost.** The ownership of a dead sender is checked for 24 hours.
 - **Remaining.** After a sender's `close` the receiver still drains, or the next start would wait 1.25 s at any other receiver. What that start
   stores before its first attach reply is flagged.
+- **A regression,** found by an independent tester (a model) of this fix: a gap between checks from before the session's timeout was forgotten, which left a repeat
+  unflagged. A gap now counts until the next attach.

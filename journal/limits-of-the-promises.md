@@ -8,6 +8,7 @@ same state, with the same input. These are arguments by a model, not machine-che
 | An unseen rollback | Both ends stop at state S, and start again. | Both continue from S, and are restored to S; or one does, and the other hears nothing meanwhile. | No report: one would follow every start. Recovered messages are flagged, and new ones get new ids. |
 | A copy at another store | An outbox stores m, and sends it to A. | Its disk is copied between the two, and the copy sends m to B first. | B flags m, as recovered, so only one hand-over is unflagged. A would have to flag every durable message. |
 | A pause of all of the receiver's clocks | `receive` checks the lease and returns. | The machine is frozen between the two, while another store gets m. | The other store flags m. A confirmation by the sender would only move the point of the pause. |
+| A restore in place behind a paused owner | A is paused for 3 s, and its sender keeps its session. | Meanwhile a copy delivers m at B, and the rows are restored within the incarnation. | B flags m. A would have to end every ownership after each pause, which repeats held messages. |
 | A resubmission after both ends lost its original | Tag t is new to both ends. | It took effect, and both were restored to before it. | Unflagged, or every new tag would be flagged. |
 | A write in doubt | The write is synced, `send` succeeds, and the machine stops. | It reaches the disk after `send` has timed out, and no later write does. | Sent, flagged: dropping it would lose a stored message in the first. |
 | A paused receiver acts late | `receive` returns, and the application acts. | It is paused between the two. | The library runs no code in between. The successor's hand-over is flagged, and the receipt is fenced. |

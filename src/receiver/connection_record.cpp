@@ -667,6 +667,8 @@ void ConnectionRecord::run_timers(Instant now) {
   }
   if (connection_ != nullptr && connection_->needs_further_attach()) {
     detach_sender(now, {ErrorCode::closed, "the next attach has further stored outcomes"});
+    // Unlike a sender that has closed, this one returns.
+    attach_state_.retention.handle_detach(now, ErrorCode::timeout);
   }
   if (connection_ == nullptr && !attach_state_.is_pending) {
     recent_outcomes_.clear();

@@ -25,9 +25,11 @@ class OwnershipRetention {
   void handle_detach(Instant now, ErrorCode code) {
     end_time_ = code == ErrorCode::closed ? now : now + kMaxRetention;
   }
-  /// Takes a check that began at `start_time` and has found the ownership.
+  /// Takes a check that began at `start_time` and has found the ownership. A gap or a contest
+  /// counts until the next attach, since the sender may have been cut off before its session timed
+  /// out.
   void handle_check(Instant now, Instant start_time, bool is_contested) {
-    check_expiry_ = is_contested || has_lapsed(now) ? now : start_time + kContestTimeout;
+    check_expiry_ = is_contested || now >= check_expiry_ ? now : start_time + kContestTimeout;
   }
 
   /// Returns whether the idle ownership is kept rather than drained.

@@ -22,6 +22,7 @@ enum class StateType : std::uint64_t {
   further_tags = 10,
   known_marks = 11,
   lease_extension = 12,
+  displaced_marks_end = 13,
 };
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
@@ -150,6 +151,11 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::known_marks:
         state.known_marks.emplace().decode_ids(value);
         break;
+      case StateType::displaced_marks_end:
+        if (state.known_marks) {
+          state.known_marks->set_displaced_end(value.read_varint());
+        }
+        break;
       case StateType::lease_extension:
         state.lease_extension = std::chrono::seconds(value.read_varint(kMaxLeaseExtension / 1s));
         break;
@@ -193,6 +199,7 @@ void AttachHistory::store_state(Instant now) {
   }
   if (state_.known_marks) {
     writer.add_parameter(StateType::known_marks, state_.known_marks->encode_ids());
+    writer.add_parameter(StateType::displaced_marks_end, state_.known_marks->get_displaced_end());
   }
   if (state_.lease_extension != Duration()) {
     writer.add_parameter(StateType::lease_extension,
@@ -296,7 +303,8 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   state_.owner_token = reply.owner_token;
   state_.is_report_stored = state_.outbox_behind.has_value();
   state_.listed_streams.record_request(request_);
-  (state_.known_marks ? *state_.known_marks : state_.known_marks.emplace()).add_reply(reply);
+  (state_.known_marks ? *state_.known_marks : state_.known_marks.emplace())
+      .add_reply(request_, reply);
   has_reply_ = true;
   compare_positions(now, reply);
   if (const auto& loss = reply.receipts_lost;

@@ -9,9 +9,17 @@ constexpr std::ptrdiff_t kMaxFormerIdCount = 16;
 
 }  // namespace
 
-void KnownMarks::add_reply(const AttachReply& reply) {
+void KnownMarks::add_reply(const AttachRequest& request, const AttachReply& reply) {
+  if (reply.receipts_lost) {
+    displaced_end_ = request.exposed_sequence;
+  } else if (displaced_end_ <= request.streams.front().sequences.begin) {
+    displaced_end_.reset();
+  }
+  const std::ptrdiff_t free_count = std::ptrdiff_t{kMaxMarkIdCount} - std::ssize(reply.mark_ids);
+  const std::ptrdiff_t max_count =
+      displaced_end_ ? free_count : std::min(free_count, kMaxFormerIdCount);
   std::erase_if(ids_, [&](std::uint32_t id) { return reply.mark_ids.contains(id); });
-  ids_.erase(ids_.begin(), ids_.end() - std::min(std::ssize(ids_), kMaxFormerIdCount));
+  ids_.erase(ids_.begin(), ids_.end() - std::min(std::ssize(ids_), max_count));
   ids_.insert(ids_.end(), reply.mark_ids.begin(), reply.mark_ids.end());
 }
 

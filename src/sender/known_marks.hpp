@@ -9,16 +9,21 @@ namespace pullwire {
 /// may lead back to a store that has them.
 class KnownMarks {
  public:
-  void add_reply(const AttachReply& reply);
+  void add_reply(const AttachRequest& request, const AttachReply& reply);
   std::set<std::uint32_t> list_ids() const { return {ids_.begin(), ids_.end()}; }
 
   std::vector<std::byte> encode_ids() const;
   /// Reads the rest of `reader`.
   void decode_ids(ByteReader& reader);
+  std::optional<std::uint64_t> get_displaced_end() const { return displaced_end_; }
+  void set_displaced_end(std::uint64_t sequence) { displaced_end_ = sequence; }
 
  private:
   /// Those of the latest reply are the last.
   std::vector<std::uint32_t> ids_;
+  /// The exposed sequence at the latest `receipts_lost`. The intact store may return, so all former
+  /// ids are kept while a stream below this is listed.
+  std::optional<std::uint64_t> displaced_end_;
 };
 
 }  // namespace pullwire

@@ -184,6 +184,26 @@ TEST_F(LostRecordTest, LossIsReportedAlthoughACopyHasDeliveredTheMessageAgain) {
   EXPECT_EQ(get_sender().get_lost_ranges()[0].sequences.end, 2U);
 }
 
+TEST_F(LostRecordTest, IntactStoreThatReturnsAfterAnEmptyOneReportsNoLoss) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  for (int start_count = 0; start_count < 30; ++start_count) {
+    access_primary().is_receiving = false;
+    restart_original();
+    send_and_wait();
+    world_->run_for(1s);
+  }
+  access_primary().is_receiving = true;
+  world_->finish_work(5s);
+  RowMap intact = get_database().take_backup();
+  world_->restore_database(0, {});
+  run_until_event(get_receiver(), EventKind::receipts_lost);
+  world_->run_for(1s);
+  world_->restore_database(0, std::move(intact));
+  deliver_message(kOriginal);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
+}
+
 TEST_F(LostRecordTest, LossIsReportedToAnOutboxInMemoryUntilItIsAcknowledged) {
   config_.scenario.aggregators.standby = false;
   config_.scenario.durable = false;
@@ -485,11 +505,16 @@ TEST_F(LostRecordTest, SuspensionEndsTheLeaseOfASenderWithOneAddress) {
   isolate_pairs({});
 }
 
-TEST_F(LostRecordTest, PausedReceiverDoesNotKeepAnIdleOwnership) {
+/// The parameter is the time from the start of the original's outage to the receiver's pause.
+class RetentionTest : public LostRecordTest, public testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(Delays, RetentionTest, testing::Values(1s, 35s));
+
+TEST_P(RetentionTest, PausedReceiverDoesNotKeepAnIdleOwnership) {
   start_world();
   isolate_pairs({{kOriginal, kPrimary}, {kOriginal, kStandby}, {kClone, kPrimary}});
   send_and_wait();
-  world_->run_for(35s);
+  world_->run_for(GetParam());
   get_receiver().get_host().get_process().pause();
   RowMap backup = get_database().take_backup();
   start_clone();
@@ -497,8 +522,9 @@ TEST_F(LostRecordTest, PausedReceiverDoesNotKeepAnIdleOwnership) {
   world_->kill_sender(kClone);
   world_->kill_receiver(kStandby);
   world_->restore_database(0, std::move(backup), false);
-  isolate_pairs({{kClone, kPrimary}});
   get_receiver().get_host().get_process().resume();
+  world_->run_for(35s - GetParam());
+  isolate_pairs({{kClone, kPrimary}});
   run_until([&] { return get_messages()[0].handed_count == 2; });
   EXPECT_EQ(get_messages()[0].flagged_count, 2U);
 }
