@@ -15,3 +15,6 @@ messages. The pause lasts up to 20 s instead of 5 s while bytes arrive.
 
 **Corrected** after an independent tester (a model) of this fix saw `release(0.5 s)` take 15 s under a quota. The pause, and the eviction for
 an unordered message, now apply only to a message that blocks for 5 s (`ShortReleaseEvictsNoOrderedMessageForAnUnorderedOne`).
+
+The tester's script still failed after the first fix: with a fast path and a narrow link, a pull is admitted long before it has arrived. A pull
+now ends with its last byte (`NarrowLinkTest.RetriesOfAFleetLeaveTheLinkToLargeUnorderedMessages`).

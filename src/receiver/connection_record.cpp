@@ -650,7 +650,9 @@ void ConnectionRecord::run_timers(Instant now) {
   if (std::exchange(pull_received_bytes_, received_bytes) != received_bytes) {
     pull_progress_time_ = now;
   }
-  if (connection_ != nullptr && connection_->get_admitted_sequence() < pulled_end_sequence_) {
+  if (connection_ != nullptr &&
+      std::min(connection_->get_admitted_sequence(),
+               connection_->find_oldest_partial().value_or(kMaxCounter)) < pulled_end_sequence_) {
     next_pull_time_ = now + std::min(2 * (now - pull_time_), kMaxBusyPullPause);
   } else {
     pulled_end_sequence_ = 0;

@@ -215,7 +215,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   std::multimap<Instant, std::uint64_t> evicted_unordered_;
   /// The partial message whose completion the due evicted ones wait for.
   std::optional<std::uint64_t> awaited_sequence_;
-  /// When the latest pull began, and what had been admitted then; 0 once that is admitted again.
+  /// When the latest pull began, and what had been admitted then; 0 once that is complete again.
   Instant pull_time_;
   std::uint64_t pulled_end_sequence_ = 0;
   /// The connection's received bytes, and when they last changed.

@@ -50,6 +50,30 @@ TEST_F(NarrowLinkTest, SlowTransfersShareASmallBudget) {
   EXPECT_EQ(count_delivered(1), 1U);
 }
 
+TEST_F(NarrowLinkTest, RetriesOfAFleetLeaveTheLinkToLargeUnorderedMessages) {
+  constexpr std::size_t kSenderCount = 16;
+  add_gateways(kSenderCount, {make_path(1ms, 1000)});
+  config_.scenario.durable = false;
+  config_.scenario.aggregators.memory_budget_bytes = 25_MiB;
+  config_.deployment.max_message_size = 400_KiB;
+  start_world();
+  ASSERT_TRUE(get_receiver().get_host().access_core().set_link_rate(8_mbit));
+  get_receiver().access_behavior().release_probability = 1;
+  for (std::size_t sender = 0; sender < kSenderCount; ++sender) {
+    send_messages(sender, 1, 200);
+    send_messages(sender, 12, 100'000);
+  }
+  world_->run_for(25s);
+  for (std::size_t sender = 0; sender < kSenderCount; ++sender) {
+    get_sender(sender).send_message({.size = 350'000, .is_ordered = false});
+  }
+  world_->run_for(75s);
+  EXPECT_EQ(std::ranges::count(std::span(get_messages()).last(kSenderCount), 0U,
+                               &MessageHistory::handed_count),
+            0);
+  get_receiver().access_behavior() = {};
+}
+
 /// Two programs with one certificate and different outboxes.
 class SiblingTest : public ManualReceiveTest {
  protected:
