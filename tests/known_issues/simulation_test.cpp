@@ -2,6 +2,7 @@
 #include "lab/networks/judge.hpp"
 #include "lab/networks/random_network.hpp"
 #include "lab/sim/fault_simulation.hpp"
+#include "tests/sim/manual_receive_fixture.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {
@@ -23,7 +24,6 @@ TEST(known_issues, network_collapse) {
                     judgement.format_scores(false));
 }
 
-// An unrelated change can alter the course of a seed, and so hide its bug.
 using KnownRevertIssue = RevertTest;
 
 TEST_P(KnownRevertIssue, KilledRevertedSenderGetsFalseOutcomes) {
@@ -81,6 +81,50 @@ TEST_F(KnownIssue, ExpiredMessageBlocksOrderedMessages) {
   const bool is_handed_over = get_messages().back().handed_count != 0;
   get_sender().get_host().get_process().resume();
   check_known_issue(is_handed_over, "the message behind an expired one waits for its sender");
+}
+
+TEST_F(KnownIssue, MessageWaitsForTwoHungMembers) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.scenario.aggregators.count = 3;
+  config_.scenario.aggregators.group = true;
+  config_.receipt_mode = ReceiptMode::transaction;
+  config_.has_one_database = true;
+  start_world();
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.access_behavior().is_settling = false;
+  }
+  send_messages(0, 1, 100);
+  world_->run_for(10s);
+  EXPECT_EQ(get_messages().back().handed_count, 2U);
+  const bool has_moved_to_1 = get_receiver(1).get_event_count(EventKind::connected) == 2;
+  get_receiver(has_moved_to_1 ? 2 : 1).access_behavior() = {};
+  world_->run_for(200s);
+  const bool is_delivered = count_delivered() == 1;
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.access_behavior() = {};
+  }
+  check_known_issue(is_delivered, "no outcome in 200 s, although a third member consumes");
+}
+
+using KnownRetryIssue = ManualReceiveTest;
+
+TEST_F(KnownRetryIssue, RetryPullsScatteredMessages) {
+  constexpr std::size_t kRunCount = 60;
+  config_.scenario.durable = false;
+  start_without_application();
+  set_policy(kOriginal, {.memory_quota = 100'000});
+  const Duration due_time = get_elapsed() + 20s;
+  for (std::size_t index = 0; index < kRunCount; ++index) {
+    get_sender().send_message({.size = 100, .is_ordered = false});
+    release_delivery(receive_deliveries(1).at(0), due_time - get_elapsed());
+    get_sender().send_message({.size = 40'000, .is_ordered = false});
+    release_delivery(receive_deliveries(1).at(0), 50s);
+  }
+  const std::uint64_t initial_count = get_statistics().packets_received;
+  world_->run_for(due_time + 5s - get_elapsed());
+  const std::uint64_t packet_count = get_statistics().packets_received - initial_count;
+  check_known_issue(packet_count < 500,
+                    fmt::format("{} packets for 6 KB of retries", packet_count));
 }
 
 }  // namespace
