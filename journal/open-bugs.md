@@ -11,6 +11,8 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying, unless they look like an upgrade. The test imitates the snapshot. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [That fix](bug-removal-of-long-name.md) was kept, since the bug before it lost a file. An entry that is reserved before the disk fills is untried. |
 | `test_doctor_ignores_stored_revocations` | Tester, command fixes | Its diagnostic sender has an outbox in memory, and loads only the credential files. |
+| `test_earlier_backup_keeps_wal` | Developer, SQL stores | Such a backup lacks the table of [the check](bug-sqlite-wal-of-replaced-file.md), and looks like a first use. |
+| `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
 | `test_unordered_waits_in_backlog` | Tester, reports | The backlog is loaded strictly by sequence, and blocked ordered messages fill the window. An attempt let unordered messages overtake, but needed a second `send_buffer`, which broke the bound on memory. |
 | `test_pending_message_limits_starts` | Tester, outbox | An attach lists at most 1,024 contiguous streams, from the oldest unfinished one. [One attempt](bug-pending-message-limits-starts.md) was undone. |
@@ -24,7 +26,7 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| A SQLite backup beside a later WAL | [bug-sqlite-wal-of-replaced-file](bug-sqlite-wal-of-replaced-file.md) |
+| A serializable consumer exhausts a pooler | A tester showed this cost of [the fix](bug-serializable-receipts-conflict.md), which was kept, since the bug before it starved an `apply`. |
 | Read errors and damage in an outbox | [bug-log-unreadable-block](bug-log-unreadable-block.md); an earlier journal has no second record of a lost stream start |
 | An outbox on a full disk | [bug-outbox-reserve-missing](bug-outbox-reserve-missing.md) |
 | An idle group connection keeps moving | Each member has its own TCP connection, so one can stall while another answers, which is the evidence for a failover. Counting only packets on usable paths gave 42 failovers in 53 s against 25, and was undone. |
