@@ -13,13 +13,12 @@ void add_pending_mark(std::vector<PendingMark>& marks, PendingMark mark) {
     mark.sequences.erase({mark.sequences.begin()[kMaxRangeCount].begin, UINT64_MAX});
   }
   if (marks.size() == kMaxMarkCount) {
-    // Repeated attaches with the same pending messages must not displace the first of them.
-    auto redundant = std::next(marks.begin());
-    while (redundant != marks.end() &&
-           !redundant->sequences.subtract(redundant[-1].sequences).empty()) {
-      ++redundant;
+    // Repeated attaches with the same pending messages displace no mark. A restore could bring that
+    // one back, for an outbox that has never had its id.
+    if (mark.sequences.subtract(marks.back().sequences).empty()) {
+      return;
     }
-    marks.erase(redundant != marks.end() ? redundant : marks.begin());
+    marks.erase(marks.begin());
   }
   marks.push_back(std::move(mark));
 }
