@@ -10,6 +10,10 @@ from expected_failure import check_known_issue, poll_condition
 MIB = 2**20
 
 
+def count_pending_messages(sender: pullwire.Sender) -> int:
+    return sum(entry.pending_messages for entry in sender.get_statistics().connections)
+
+
 def consume_messages(receiver: pullwire.Receiver, failing_tag: int | None = None) -> list[int]:
     """Consumes the available messages and returns their tags, but releases `failing_tag`."""
     tags = []
