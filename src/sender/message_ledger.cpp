@@ -476,9 +476,8 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
     const SequenceRange sequences{message->sequence, message->sequence + 1};
     const bool is_withdrawn = withdrawn_.contains(message->sequence);
     if (is_withdrawn) {
-      is_last_stored_tag_withdrawn_ = true;
       withdrawn_.erase(sequences);
-      context_.outbox.add_record(now, connection_index_, {name_, StoredCancellation{sequences}});
+      stored_withdrawals_.insert(sequences);
     } else if (!context_.has_increasing_tags || last_stored_tag_ < message->tag) {
       last_stored_tag_ = message->tag;
     }
@@ -516,8 +515,13 @@ void MessageLedger::finish_commit(Instant now) {
       context_.outbox.cancel_message(connection_index_, sequence);
     }
   }
-  if (std::exchange(is_last_stored_tag_withdrawn_, false)) {
+  // A failed batch is split. If only the cancellation were synced, `last_stored_tag` would name a
+  // message that is never sent.
+  if (!stored_withdrawals_.empty()) {
     context_.outbox.add_record(now, connection_index_, {name_, StoredLastTag{last_stored_tag_}});
+  }
+  for (const Interval& sequences : std::exchange(stored_withdrawals_, {})) {
+    context_.outbox.add_record(now, connection_index_, {name_, StoredCancellation{sequences}});
   }
   Event event{.kind = EventKind::stored, .peer_name = name_};
   for (; reported_stored_sequence_ < stored_sequence_; ++reported_stored_sequence_) {

@@ -182,7 +182,8 @@ class MessageLedger {
   IntervalSet withdrawn_;
   /// Withdrawn messages that a commit may have written, until their cancellations are synced.
   IntervalSet doubtful_withdrawals_;
-  bool is_last_stored_tag_withdrawn_ = false;
+  /// Withdrawn messages that the latest commit has stored, until `finish_commit`.
+  IntervalSet stored_withdrawals_;
   /// The charge of the backlog's first message, if a read has shown it.
   std::uint64_t next_read_charge_ = 0;
   /// Oldest first; the last takes new messages.

@@ -306,6 +306,21 @@ TEST_F(OutboxSchedulerTest, ReportsAWriteThatHangsAndCancelsAMessageWithdrawnDur
   EXPECT_EQ(get_ledger().get_progress().completed_sequence, 2U);
 }
 
+TEST_F(OutboxSchedulerTest, LastStoredTagNamesNoCancelledMessageAfterAnyPartOfABatch) {
+  for (const std::size_t record_count : {1, 2}) {
+    store_messages(1, 100);
+    const std::uint64_t sequence = require_value(submit_message(100)).sequence;
+    const OutboxRequest* request = core_->take_outbox_request(now_);
+    get_ledger().withdraw_message(sequence);
+    core_->handle_outbox_response(now_, execute_request(*store_, *request));
+    require_success(
+        store_->commit_records(core_->take_outbox_request(now_)->records.first(record_count)));
+    start_sender();
+    const RecoveredState state = core_->get_recovered_state(0);
+    EXPECT_THAT(state.pending_tags, testing::Contains(state.last_stored_tag));
+  }
+}
+
 TEST_F(OutboxSchedulerTest, MessageThatExpiresAndIsThenWithdrawnLeavesTheWindowOpen) {
   require_value(
       core_->submit_message(now_, 0, make_message(0, 10'000).payload, {.expires_at = kWallTime}));
