@@ -14,5 +14,10 @@ an intact message.
 
 **Cost:** None.
 
-**What remains:** A lasting error in a used block fails each opening until the file is replaced by a copy with zeros there. An
-unreadable block of a segment is retried, while its connection waits.
+**Second fix:** A lasting error in a used block still failed each opening, and one in a segment stalled its connection for ever. Up to
+32 blocks now count as damage once the error has lasted while the device took a write: in the journal at the second opening that
+meets the same blocks, and in a segment after 30 s of retries. The messages before an unreadable one no longer wait.
+`OutboxGapTest.OneLastinglyUnreadableBlockCostsNoRecord` restores the checks of the first version's test, and
+`OutboxSchedulerTest.UnreadableBlockOfASegmentCostsOnlyItsMessageAndOnlyIfItLasts` covers segments.
+
+No endpoint can know whether a block will become readable later. One that does has then cost its messages, which are reported.

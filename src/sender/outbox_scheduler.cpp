@@ -3,6 +3,12 @@
 #include <fmt/core.h>
 
 namespace pullwire {
+namespace {
+
+/// A block that stays unreadable through this much time of retries counts as damaged.
+constexpr Duration kReadErrorTimeout = 30s;
+
+}  // namespace
 
 OutboxScheduler::OutboxScheduler(SenderContext& context, RecoveredOutbox recovered)
     : context_(context),
@@ -56,6 +62,8 @@ bool OutboxScheduler::prepare_read(Instant now) {
       continue;
     }
     if (std::optional<OutboxRead> read = ledgers_[index]->plan_read()) {
+      read->skips_unreadable_blocks =
+          read_failure_counts_[index] * kStorageRetryInterval >= kReadErrorTimeout;
       request_ = {.read = std::move(read)};
       read_index_ = index;
       return true;
@@ -96,9 +104,13 @@ void OutboxScheduler::handle_response(Instant now, const OutboxResponse& respons
 void OutboxScheduler::handle_read(Instant now, const OutboxResponse& response) {
   if (!response.status) {
     read_retry_times_[read_index_] = now + kStorageRetryInterval;
+    // After a failure of the whole device, the timeout starts again.
+    read_failure_counts_[read_index_] =
+        request_.read->skips_unreadable_blocks ? 0 : read_failure_counts_[read_index_] + 1;
     return;
   }
   read_retry_times_.erase(read_index_);
+  read_failure_counts_[read_index_] = 0;
   if (!context_.is_closed) {
     ledgers_[read_index_]->handle_read(now, response.read_result);
   }

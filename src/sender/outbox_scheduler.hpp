@@ -68,6 +68,8 @@ class OutboxScheduler {
   std::size_t read_index_ = 0;
   /// By connection index, when a read that has failed is tried again.
   std::map<std::size_t, Instant> read_retry_times_;
+  /// By connection index, how many reads in a row have failed.
+  std::map<std::size_t, std::int64_t> read_failure_counts_;
   std::size_t unsynced_removal_count_ = 0;
   bool has_damage_report_ = false;
   bool is_repair_due_ = false;

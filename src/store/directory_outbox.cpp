@@ -117,6 +117,7 @@ class DirectoryOutbox final : public OutboxStore {
     if (!status) {
       return status.error();
     }
+    remove_read_error_files();
     std::ignore = reserve_space(reserve_size_);
     RecoveredOutbox outbox = export_outbox(state_);
     for (auto& [name, connection] : outbox.connections) {
@@ -164,6 +165,11 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   Result<OutboxReadResult> read_messages(const OutboxRead& read) override {
+    // A device that takes no write either may come back with all of its data.
+    if (Status status = read.skips_unreadable_blocks ? commit_to_journal({}, {}) : Status();
+        !status) {
+      return status.error();
+    }
     return reader_.read_messages(read);
   }
   Result<std::vector<OutboxEntry>> read_entries(const std::string& connection_name,
@@ -177,6 +183,15 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
  private:
+  void remove_read_error_files() {
+    const auto names = log_.get_directory().list_files();
+    for (const std::string& name : names ? *names : std::vector<std::string>()) {
+      if (name.starts_with(fmt::format("{}{}", kOutboxFormat.name, kReadErrorInfix))) {
+        std::ignore = log_.get_directory().remove_file(name);
+      }
+    }
+  }
+
   Status apply_withdrawals() {
     const auto records = read_withdrawal_file(log_.get_directory(), log_id_, state_);
     if (!records) {

@@ -8,12 +8,10 @@
 #include <utility>
 
 #include "store/crc32c.hpp"
+#include "store/unreadable_blocks.hpp"
 
 namespace pullwire {
 namespace {
-
-/// Bounds the time that a failed device takes to fail the recovery.
-constexpr std::size_t kMaxUnreadableBlockCount = 32;
 
 /// A generation and an offset in its file.
 using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
@@ -38,7 +36,8 @@ class LogReader {
 
   Result<RecoveredLog> recover() {
     const Status status = replay_log();
-    if (has_device_failed() || !status || !are_unreadable_blocks_unused()) {
+    const bool is_complete = are_unreadable_blocks_unused(0) && are_unreadable_blocks_unused(1);
+    if (has_device_failed() || !status || !(is_complete || (salvage_ && confirm_read_error()))) {
       return io_status_ ? status.error() : io_status_.error();
     }
     return std::move(result_);
@@ -285,39 +284,43 @@ class LogReader {
     output.clear();
     if (!has_device_failed() && offset < file_sizes_[index]) {
       output.resize(std::min(max_size, file_sizes_[index] - offset));
-      if (!log_.files[index]->read_bytes(offset, output)) {
-        read_blocks(index, offset, output);
-      }
+      const Status status =
+          read_available_blocks(*log_.files[index], offset, output, unreadable_blocks_[index]);
+      io_status_ = status ? io_status_ : status;
     }
     return !output.empty();
   }
 
-  void read_blocks(std::size_t index, std::uint64_t offset, std::span<std::byte> output) {
-    while (!output.empty() && !has_device_failed()) {
-      const std::span part =
-          output.first(std::min(output.size(), kLogBlockSize - offset % kLogBlockSize));
-      if (const Status status = log_.files[index]->read_bytes(offset, part); !status) {
-        std::ranges::fill(part, std::byte{});
-        unreadable_blocks_.emplace(index, offset / kLogBlockSize);
-        io_status_ = status;
-      }
-      offset += part.size();
-      output = output.subspan(part.size());
+  bool are_unreadable_blocks_unused(std::size_t index) const {
+    const std::optional<FrameHeader>& header = first_headers_[index];
+    return unreadable_blocks_[index].empty() ||
+           (result_.description.damage.empty() && !result_.description.has_torn_tail &&
+            (index == result_.active_index
+                 ? *unreadable_blocks_[index].begin() > next_offset_ / kLogBlockSize
+                 : header && header->kind == FrameKind::retirement));
+  }
+
+  /// A read error may pass. It counts as damage only if an earlier opening failed at the same
+  /// blocks while the device took writes, which an empty file named after those blocks proves.
+  bool confirm_read_error() {
+    const std::string blocks = fmt::format("{};{}", fmt::join(unreadable_blocks_[0], ","),
+                                           fmt::join(unreadable_blocks_[1], ","));
+    const std::string name = fmt::format("{}{}{:08x}", format_.name, kReadErrorInfix,
+                                         extend_crc32c(0, std::as_bytes(std::span(blocks))));
+    if (const auto marker = log_.directory->open_file(name); marker && *marker != nullptr) {
+      result_.description.damage.push_back(io_status_.error().message);
+      return true;
     }
+    if (log_.access == DirectoryAccess::exclusive && log_.directory->create_file(name) &&
+        !log_.directory->sync_entries()) {
+      std::ignore = log_.directory->remove_file(name);
+    }
+    return false;
   }
 
-  /// A read error may pass, so nothing is salvaged or overwritten on account of one.
-  bool are_unreadable_blocks_unused() const {
-    return std::ranges::all_of(unreadable_blocks_, [this](const auto& block) {
-      const auto [index, block_index] = block;
-      const std::optional<FrameHeader>& header = first_headers_[index];
-      return result_.description.damage.empty() && !result_.description.has_torn_tail &&
-             (index == result_.active_index ? block_index > next_offset_ / kLogBlockSize
-                                            : header && header->kind == FrameKind::retirement);
-    });
+  bool has_device_failed() const {
+    return unreadable_blocks_[0].size() + unreadable_blocks_[1].size() > kMaxUnreadableBlockCount;
   }
-
-  bool has_device_failed() const { return unreadable_blocks_.size() > kMaxUnreadableBlockCount; }
 
   Error describe_damage(std::size_t index, std::string_view predicate) const {
     const std::filesystem::path path = log_.path / format_.get_file_name(index);
@@ -352,7 +355,7 @@ Result<LogFiles> open_log_files(FileSystem& file_system, const std::filesystem::
   if (!directory) {
     return directory.error();
   }
-  LogFiles log{.path = path, .directory = std::move(*directory)};
+  LogFiles log{.path = path, .directory = std::move(*directory), .access = access};
   for (std::size_t index = 0; index < log.files.size(); ++index) {
     auto file = log.directory->open_file(format.get_file_name(index));
     if (!file) {

@@ -16,11 +16,15 @@ using ReplayCallback = std::function<void(FrameKind kind, ByteReader& body)>;
 /// damaged. `bytes` begins where a frame of `kind` was, and ends early if the file does.
 using SalvageCallback = std::function<void(FrameKind kind, const UniqueId& log_id, ByteSpan bytes)>;
 
+/// Follows the name of the format in the name of a file that records a read error of an opening.
+inline constexpr std::string_view kReadErrorInfix = ".unreadable.";
+
 struct LogFiles {
   std::filesystem::path path;
   std::unique_ptr<Directory> directory;
   /// Null where a file does not exist.
   std::array<std::unique_ptr<File>, 2> files;
+  DirectoryAccess access = DirectoryAccess::read_only;
 };
 
 struct RecoveredLog {

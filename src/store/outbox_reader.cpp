@@ -26,14 +26,15 @@ void describe_message(const StoredMessage& message, OutboxEntry& entry) {
 }  // namespace
 
 Status OutboxReader::visit_messages(const std::string& connection_name, SequenceRange sequences,
-                                    const Visitor& visit) {
+                                    const Visitor& visit, bool skips_unreadable_blocks) {
   const ConnectionState& connection = state_.get_connection(connection_name);
   const auto& segments = connection.get_segments();
   for (auto entry = segments.upper_bound(sequences.begin);
        entry != segments.end() && entry->second.sequences.begin < sequences.end; ++entry) {
     SegmentReader& segment = open_segments_[connection_name];
     if (segment.get_id() != entry->second.id) {
-      auto opened = SegmentReader::open(directory_, log_id_, entry->second.id);
+      auto opened =
+          SegmentReader::open(directory_, log_id_, entry->second.id, skips_unreadable_blocks);
       if (!opened) {
         return opened.error();
       }
@@ -105,7 +106,11 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
     result.messages.push_back(std::move(*message));
     return true;
   };
-  Status status = visit_messages(read.connection_name, read.sequences, add_message);
+  if (read.skips_unreadable_blocks) {
+    open_segments_.erase(read.connection_name);
+  }
+  Status status = visit_messages(read.connection_name, read.sequences, add_message,
+                                 read.skips_unreadable_blocks);
   for (const std::uint64_t sequence : read.fingerprint_sequences) {
     std::uint32_t& fingerprint = result.fingerprints[sequence];
     const auto copy_fingerprint = [&](const MessageHeader& header,
@@ -113,14 +118,21 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
       fingerprint = header.fingerprint;
       return true;
     };
-    status = status
-                 ? visit_messages(read.connection_name, {sequence, sequence + 1}, copy_fingerprint)
-                 : status;
+    status = status ? visit_messages(read.connection_name, {sequence, sequence + 1},
+                                     copy_fingerprint, read.skips_unreadable_blocks)
+                    : status;
   }
-  if (!status || !read_status) {
+  status = status ? read_status : status;
+  if (!status || read.skips_unreadable_blocks) {
     // The next attempt opens the file again, and so notices if it was truncated or replaced.
     open_segments_.erase(read.connection_name);
-    return status ? read_status.error() : status.error();
+  }
+  if (!status) {
+    if (result.messages.empty()) {
+      return status.error();
+    }
+    result = {.messages = std::move(result.messages)};
+    result.end_sequence = result.messages.back().sequence + 1;
   }
   return result;
 }

@@ -32,7 +32,7 @@ class OutboxReader {
   using Visitor = std::function<bool(const MessageHeader& header, const SegmentReader* segment)>;
 
   Status visit_messages(const std::string& connection_name, SequenceRange sequences,
-                        const Visitor& visit);
+                        const Visitor& visit, bool skips_unreadable_blocks = false);
 
   const OutboxState& state_;
   Directory& directory_;

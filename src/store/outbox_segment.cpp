@@ -60,13 +60,16 @@ Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id
 }
 
 Result<SegmentReader> SegmentReader::open(Directory& directory, const UniqueId& log_id,
-                                          std::uint64_t id) {
+                                          std::uint64_t id, bool skips_unreadable_blocks) {
   auto file = directory.open_file(get_segment_name(id));
   if (!file) {
     return file.error();
   }
   SegmentReader reader;
   reader.id_ = id;
+  if (skips_unreadable_blocks) {
+    reader.unreadable_blocks_.emplace();
+  }
   reader.file_ = std::move(*file);
   if (const Status status = reader.file_ ? reader.read_records(log_id) : Status(); !status) {
     return status.error();
@@ -76,10 +79,21 @@ Result<SegmentReader> SegmentReader::open(Directory& directory, const UniqueId& 
 
 Result<std::vector<std::byte>> SegmentReader::read_prefix(std::uint64_t max_size) const {
   std::vector<std::byte> bytes(std::min(max_size, file_size_));
-  if (const Status status = file_->read_bytes(0, bytes); !status) {
+  if (const Status status = read_bytes(0, bytes); !status) {
     return status.error();
   }
   return bytes;
+}
+
+Status SegmentReader::read_bytes(std::uint64_t offset, std::span<std::byte> output) const {
+  if (!unreadable_blocks_) {
+    return file_->read_bytes(offset, output);
+  }
+  const Status status = read_available_blocks(*file_, offset, output, *unreadable_blocks_);
+  const bool is_damage =
+      unreadable_blocks_->size() <=
+      std::min<std::uint64_t>(kMaxUnreadableBlockCount, (file_size_ / kFileBlockSize + 1) / 2);
+  return is_damage ? Status() : status;
 }
 
 Status SegmentReader::read_records(const UniqueId& log_id) {
@@ -137,7 +151,7 @@ Result<StoredMessage> SegmentReader::read_message(const MessageHeader& header) c
   }
   auto buffer = std::make_shared_for_overwrite<std::byte[]>(header.size);
   const std::span bytes(buffer.get(), header.size);
-  if (const Status status = file_->read_bytes(offset, bytes); !status) {
+  if (const Status status = read_bytes(offset, bytes); !status) {
     return status.error();
   }
   return verify_payload(header, {bytes, {buffer, bytes.data()}});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/outbox_block.hpp"
+#include "store/unreadable_blocks.hpp"
 
 namespace pullwire {
 
@@ -21,7 +22,9 @@ Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id
 class SegmentReader {
  public:
   /// If the file is missing, or both copies of its records are damaged, it has no messages.
-  static Result<SegmentReader> open(Directory& directory, const UniqueId& log_id, std::uint64_t id);
+  /// `skips_unreadable_blocks` is as in OutboxRead.
+  static Result<SegmentReader> open(Directory& directory, const UniqueId& log_id, std::uint64_t id,
+                                    bool skips_unreadable_blocks = false);
 
   std::uint64_t get_id() const { return id_; }
   const std::string& get_connection_name() const { return connection_name_; }
@@ -35,12 +38,15 @@ class SegmentReader {
   Result<StoredMessage> read_message(const MessageHeader& header) const;
 
  private:
+  Status read_bytes(std::uint64_t offset, std::span<std::byte> output) const;
   Status read_records(const UniqueId& log_id);
   Result<std::vector<std::byte>> read_prefix(std::uint64_t max_size) const;
 
   std::uint64_t id_ = 0;
   std::unique_ptr<File> file_;
   std::uint64_t file_size_ = 0;
+  /// Set if they are skipped.
+  mutable std::optional<std::set<std::uint64_t>> unreadable_blocks_;
   std::uint64_t payload_offset_ = 0;
   std::string connection_name_;
   std::vector<StreamStart> streams_;

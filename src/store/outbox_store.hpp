@@ -176,6 +176,8 @@ struct OutboxRead {
   std::uint64_t current_time = 0;
   /// Also asks for the fingerprints of these messages.
   std::vector<std::uint64_t> fingerprint_sequences;
+  /// Whether a few unreadable blocks of a segment count as damage instead of failing the read.
+  bool skips_unreadable_blocks = false;
 };
 
 struct OutboxReadResult {

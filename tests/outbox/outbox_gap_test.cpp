@@ -166,6 +166,26 @@ TEST_F(OutboxGapTest, AnUnreadableBlockFailsTheOpeningOnlyIfItMayBeInUseAndLoses
   }
 }
 
+TEST_F(OutboxGapTest, OneLastinglyUnreadableBlockCostsNoRecord) {
+  write_history();
+  for (const char* path : {kFirstFile, kSecondFile}) {
+    for (std::size_t offset = 0; offset < original_[path].size(); offset += kFileBlockSize) {
+      SCOPED_TRACE(fmt::format("{} at offset {}", path, offset));
+      disk_.restore_snapshot(original_);
+      disk_.set_faults(
+          {.unreadable_path = path, .unreadable_offset = offset, .unreadable_size = 1});
+      const bool is_unused = static_cast<bool>(open_outbox());
+      const RecoveredOutbox outbox = require_value(open_outbox()).recovered;
+      const RecoveredConnection& connection = outbox.connections.at(name_);
+      ASSERT_THAT(connection.pending_tags, testing::Optional(testing::SizeIs(6)));
+      ASSERT_EQ(connection.outcomes.size(), 1U);
+      ASSERT_TRUE(connection.cancellations.contains(3));
+      ASSERT_EQ(outbox.damage_report.text.empty(), is_unused);
+      ASSERT_EQ(disk_.take_snapshot().size(), original_.size());
+    }
+  }
+}
+
 TEST_F(OutboxGapTest, AnUnreadableFileFailsTheOpeningAndChangesNothing) {
   write_history();
   disk_.set_faults({.unreadable_path = kFirstFile, .unreadable_size = 1_MiB});

@@ -321,6 +321,39 @@ TEST_F(OutboxSchedulerTest, LastStoredTagNamesNoCancelledMessageAfterAnyPartOfAB
   }
 }
 
+TEST_F(OutboxSchedulerTest, UnreadableBlockOfASegmentCostsOnlyItsMessageAndOnlyIfItLasts) {
+  store_messages(4, 10'000);
+  const lab::DiskImage image = disk_.take_snapshot();
+  const auto segment = std::ranges::find(image, ".segment",
+                                         [](const auto& entry) { return entry.first.extension(); });
+  ASSERT_NE(segment, image.end());
+  const auto list_damaged_sequences = [&](std::uint64_t offset, std::uint64_t size,
+                                          Duration duration) {
+    disk_.restore_snapshot(image);
+    disk_.set_faults(
+        {.unreadable_path = segment->first, .unreadable_offset = offset, .unreadable_size = size});
+    start_sender();
+    for (; duration > 0s; duration -= 100ms) {
+      execute_requests(100ms);
+    }
+    const std::uint64_t loaded_count = get_ledger().get_queue().get_next_sequence();
+    disk_.set_faults({});
+    execute_requests(10s);
+    std::vector<std::uint64_t> sequences;
+    for (std::uint64_t sequence = 0; sequence < 4; ++sequence) {
+      if (get_ledger().get_queue().get_message(sequence).payload.bytes.empty()) {
+        sequences.push_back(sequence);
+      }
+    }
+    return std::pair(loaded_count, sequences);
+  };
+  EXPECT_THAT(list_damaged_sequences(13'000, 1, 20s), testing::Pair(1, IsEmpty()));
+  EXPECT_THAT(list_damaged_sequences(0, 1_MiB, 100s), testing::Pair(0, IsEmpty()));
+  EXPECT_THAT(list_damaged_sequences(0, 1, 40s), testing::Pair(4, ElementsAre(0)));
+  EXPECT_THAT(list_damaged_sequences(13'000, 1, 40s), testing::Pair(4, ElementsAre(1)));
+  EXPECT_THAT(take_storage_events(), testing::Contains(EventKind::storage_damaged));
+}
+
 TEST_F(OutboxSchedulerTest, MessageThatExpiresAndIsThenWithdrawnLeavesTheWindowOpen) {
   require_value(
       core_->submit_message(now_, 0, make_message(0, 10'000).payload, {.expires_at = kWallTime}));
