@@ -8,7 +8,12 @@
 
 **Attempt, undone:** At the limit, opening forgot those streams, and the attach left gaps. Another tester (a model) showed two worse
 bugs: `receipts_lost` omitted the messages of the forgotten streams, and a receiver of 6d4566f refused a request with gaps, so the
-pending message never drained. The bug is open; it is a clear refusal, and loses nothing.
+pending message never drained.
 
-**Test:** `test_pending_message_limits_starts` in `tests/known_issues`, an expected failure.
-`AttachTest.RequestRoundTripsAndItsStreamsMustBeContiguous` checks that a request with a gap is invalid.
+**Fix:** The outbox keeps the streams, and an attach omits only as many as it must, those that finished first. It does so only if the
+latest receiver has said that it accepts gaps. A loss in the next finished stream after a gap also reports the range with an id of zeros.
+
+**Test:** `ManyStartsTest.PendingMessageLimitsNoLaterStart` and `Transaction.ALossAfterOmittedStreamsCoversThem`.
+
+**Cost:** An outbox past the limit cannot go back to a receiver of 6d4566f until its pending message has an outcome. One that has
+never attached to a newer receiver keeps the old limit.

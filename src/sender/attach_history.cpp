@@ -17,6 +17,7 @@ enum class StateType : std::uint64_t {
   tag_ceiling = 6,
   group_record = 7,
   stream_end = 24,
+  accepts_stream_gaps = 25,
   reported_end = 8,
   listed_streams = 9,
   further_tags = 10,
@@ -103,6 +104,9 @@ AttachHistory::AttachHistory(Instant now, SenderContext& context, MessageLedger&
       is_migrated_(ledger.get_store_id() && !state_.owner_token),
       start_time_(now),
       wall_start_time_(context.read_wall_clock()) {
+  if (state_.accepts_stream_gaps) {
+    ledger_.allow_stream_gaps();
+  }
   if (flags_resubmissions()) {
     ledger_.flag_tags_through(state_.tag_ceiling);
   }
@@ -136,6 +140,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
         break;
       case StateType::group_record:
         state.group_record = read_remaining_bytes(value);
+        break;
+      case StateType::accepts_stream_gaps:
+        state.accepts_stream_gaps = true;
         break;
       case StateType::stream_end:
         state.stream_ends.push_back({value.read_fixed<StreamId>(), value.read_varint()});
@@ -190,6 +197,7 @@ void AttachHistory::store_state(Instant now) {
   };
   add_ends(StateType::reported_end, state_.reported_ends);
   add_ends(StateType::stream_end, state_.stream_ends);
+  writer.add_flag(StateType::accepts_stream_gaps, state_.accepts_stream_gaps);
   writer.add_parameter(StateType::listed_streams, state_.listed_streams.encode_streams());
   for (const auto& [stream_id, tags] : state_.further_tags) {
     ValueWriter value;
@@ -305,6 +313,7 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   state_.listed_streams.record_request(request_);
   (state_.known_marks ? *state_.known_marks : state_.known_marks.emplace())
       .add_reply(request_, reply);
+  state_.accepts_stream_gaps = reply.accepts_stream_gaps;
   has_reply_ = true;
   compare_positions(now, reply);
   if (const auto& loss = reply.receipts_lost;

@@ -10,7 +10,8 @@ namespace pullwire {
 class ListedStreams {
  public:
   /// Prepends to `request.streams`, which are the outbox's, the earlier ones that finished during
-  /// one of them. Sets `request.loss_horizon`.
+  /// one of them. Sets `request.loss_horizon`. Beyond kMaxAttachStreams, it removes those that
+  /// finished first.
   void extend_request(AttachRequest& request) const;
   /// Takes a request that was accepted.
   void record_request(const AttachRequest& request);
@@ -27,7 +28,9 @@ class ListedStreams {
     std::uint64_t settlement_sequence = 0;
   };
 
-  /// Those of the latest accepted request.
+  void omit_finished_streams(AttachRequest& request) const;
+
+  /// Those of the latest accepted request. An id of zeros stands for a gap.
   std::vector<Stream> streams_;
 };
 

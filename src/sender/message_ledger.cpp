@@ -576,13 +576,26 @@ void MessageLedger::confirm_sender_name(Instant now) {
 
 std::vector<StreamRange> MessageLedger::list_streams() const {
   // Past the limit the newest stream stays empty, and `check_capacity` keeps it so.
-  const std::size_t count = std::min(streams_.size(), kMaxAttachStreams);
+  const std::size_t count = std::min(streams_.size(), max_stream_count_);
   std::vector<StreamRange> streams;
   for (std::size_t index = 0; index < count; ++index) {
     const std::uint64_t end = index + 1 < count ? streams_[index + 1].first_sequence : kMaxCounter;
     streams.push_back({streams_[index].stream_id, {streams_[index].first_sequence, end}});
   }
   return streams;
+}
+
+void MessageLedger::allow_stream_gaps() {
+  const IntervalSet confirmed = get_confirmed_sequences();
+  std::size_t finished_count = 0;
+  for (std::size_t index = 1; index < streams_.size(); ++index) {
+    finished_count +=
+        confirmed.find_absent(streams_[index - 1].first_sequence) >= streams_[index].first_sequence
+            ? 1
+            : 0;
+  }
+  max_stream_count_ =
+      kMaxAttachStreams + finished_count - std::min(finished_count, kFinishedStreamCount);
 }
 
 IntervalSet MessageLedger::get_confirmed_sequences() const {

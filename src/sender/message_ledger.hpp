@@ -84,7 +84,9 @@ class MessageLedger {
   /// Returns one past the last message that a copy of the outbox may have.
   std::uint64_t get_written_sequence() const;
   /// Returns whether an attach cannot list the stream for new messages.
-  bool has_excess_streams() const { return streams_.size() > kMaxAttachStreams; }
+  bool has_excess_streams() const { return streams_.size() > max_stream_count_; }
+  /// Lets attaches omit the finished streams. Call it before the first attach or message.
+  void allow_stream_gaps();
 
   // For the OutboxScheduler.
   void handle_committed_record(Instant now, const OutboxRecord& record);
@@ -120,7 +122,8 @@ class MessageLedger {
   /// Stores the sender's name in an outbox that has none. Call it when an attach was accepted.
   void confirm_sender_name(Instant now);
 
-  /// Oldest first, at most kMaxAttachStreams. The range of the last one ends at kMaxCounter.
+  /// Oldest first, at most kMaxAttachStreams besides those that an attach may omit. The range of
+  /// the last one ends at kMaxCounter.
   std::vector<StreamRange> list_streams() const;
   /// Returns the sequences whose outcomes the sender has.
   IntervalSet get_confirmed_sequences() const;
@@ -188,6 +191,7 @@ class MessageLedger {
   std::uint64_t next_read_charge_ = 0;
   /// Oldest first; the last takes new messages.
   std::vector<StreamStart> streams_;
+  std::size_t max_stream_count_ = kMaxAttachStreams;
   /// The former ids of the messages that `restart_stream` has moved, oldest first.
   std::vector<StreamRange> moved_ranges_;
   /// The stream starts of the latest `restart_stream` that the outbox has yet to sync, in order.

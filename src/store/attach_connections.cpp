@@ -518,6 +518,7 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
                                          std::vector<OutcomeRun>& outcomes) {
   const AttachRequest& request = operation.request;
   const std::uint64_t unlisted_end = request.streams.front().sequences.begin;
+  std::uint64_t gap_end = 0;
   std::vector<StreamRange> lost_ranges;
   for (std::size_t index = 0; index < request.streams.size(); ++index) {
     const StreamRange& listed = request.streams[index];
@@ -530,6 +531,14 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
         listed.sequences.begin <= std::max(unlisted_end, request.loss_horizon)) {
       lost_ranges.push_back({StreamId(), {0, unlisted_end}});
     }
+    // The streams in a gap had finished before the next listed one that is finished.
+    if (index != 0 && request.streams[index - 1].sequences.end != listed.sequences.begin) {
+      gap_end = listed.sequences.begin;
+    }
+    if (gap_end != 0 && !lost.empty()) {
+      lost_ranges.push_back({StreamId(), {0, gap_end}});
+    }
+    gap_end = confirmed.find_absent(listed.sequences.begin) < listed.sequences.end ? gap_end : 0;
     for (const Interval& range : lost) {
       lost_ranges.push_back({listed.stream_id, range});
     }

@@ -46,6 +46,7 @@ enum class ReplyType : std::uint64_t {
   received_sequence = 12,
   completed_sequence = 13,
   fingerprints = 24,
+  accepts_stream_gaps = 25,
   max_handed_tag = 14,
   mark_ids = 15,
 };
@@ -215,13 +216,14 @@ void read_request_value(RequestType type, ByteReader& value, AttachRequest& requ
   }
 }
 
-bool are_streams_valid(const std::vector<StreamRange>& streams) {
+bool are_streams_valid(const std::vector<StreamRange>& streams, const IntervalSet& confirmed) {
   std::set<StreamId> ids;
   for (std::size_t index = 0; index < streams.size(); ++index) {
     const bool is_last = index + 1 == streams.size();
     const std::uint64_t expected_end = is_last ? kMaxCounter : streams[index + 1].sequences.begin;
-    if (streams[index].sequences.end != expected_end ||
-        streams[index].sequences.begin == expected_end ||
+    const auto [begin, end] = streams[index].sequences;
+    if (begin == end || end > expected_end ||
+        (is_last ? end : confirmed.find_absent(end)) < expected_end ||
         !ids.insert(streams[index].stream_id).second) {
       return false;
     }
@@ -231,7 +233,7 @@ bool are_streams_valid(const std::vector<StreamRange>& streams) {
 
 bool is_request_valid(const AttachRequest& request) {
   const auto& report = request.outbox_behind;
-  return are_streams_valid(request.streams) &&
+  return are_streams_valid(request.streams, request.confirmed) &&
          request.confirmed.find_absent(0) >= request.streams.front().sequences.begin &&
          request.confirmed.size() <= kMaxPendingMessages + 1 &&
          (!report ||
@@ -385,6 +387,7 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
   writer.add_parameter(ReplyType::max_handed_tag, reply->max_handed_tag);
   writer.add_parameter(ReplyType::previous_attach_number, reply->previous_attach_number);
   writer.add_parameter(ReplyType::received_sequence, reply->received_sequence);
+  writer.add_flag(ReplyType::accepts_stream_gaps, reply->accepts_stream_gaps);
   if (!reply->fingerprints.empty()) {
     ValueWriter value;
     std::uint64_t base = 0;
@@ -464,6 +467,9 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
         break;
       case ReplyType::previous_attach_number:
         reply.previous_attach_number = value.read_varint(kMaxCounter);
+        break;
+      case ReplyType::accepts_stream_gaps:
+        reply.accepts_stream_gaps = true;
         break;
       case ReplyType::fingerprints:
         reply.fingerprints.clear();

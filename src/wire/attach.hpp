@@ -88,8 +88,8 @@ struct AttachRequest {
   /// From the last reply that this instance, or an earlier one of its outbox, has applied.
   std::optional<UniqueId> owner_token;
   /// Oldest first, with ascending disjoint sequences. The last is the one that takes new
-  /// messages; its range ends at kMaxCounter. Each other range ends where the next one begins;
-  /// a request with a gap is invalid.
+  /// messages; its range ends at kMaxCounter. Each other range ends where the next one begins,
+  /// unless the sequences between them are confirmed. See AttachReply::accepts_stream_gaps.
   std::vector<StreamRange> streams;
   /// The sequences whose outcomes the sender has.
   IntervalSet confirmed;
@@ -142,6 +142,8 @@ struct AttachReply {
   /// Those that the receiver has of the listed, unconfirmed messages, ascending. The value 0 states
   /// that the stream continues after `sequence`, which is its last listed one.
   std::vector<SequenceFingerprint> fingerprints;
+  /// Whether a request may omit finished streams between two others. Earlier releases refuse that.
+  bool accepts_stream_gaps = false;
 };
 
 /// Returns one range for each stream that covers all of its `ranges`. The streams beyond

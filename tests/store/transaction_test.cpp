@@ -69,6 +69,18 @@ TYPED_TEST(Transaction, AClaimStoresTheFingerprintOfItsMessageAlsoIfItCoversOthe
               ElementsAre(SequenceFingerprint{257, 77}));
 }
 
+TYPED_TEST(Transaction, ALossAfterOmittedStreamsCoversThem) {
+  TestConnection connection;
+  connection.restart_sender(50);
+  connection.restart_sender(51);
+  connection.request.streams[0].sequences.end = 1;
+  connection.request.confirmed.insert({1, 51});
+  const auto loss = connection.attach(*this->store_).receipts_lost.value_or(RollbackReport());
+  ASSERT_EQ(loss.lost_ranges.size(), 2U);
+  EXPECT_EQ(loss.lost_ranges[0].stream_id, StreamId());
+  EXPECT_EQ(loss.lost_ranges[0].sequences, (SequenceRange{0, 50}));
+}
+
 TYPED_TEST(Transaction, TakeoverSeesTheTransactionThatCheckedTheOlderEpoch) {
   TestConnection connection;
   connection.attach(*this->store_);
