@@ -14,7 +14,10 @@ constexpr Duration kAnnouncementLifetime = 100ms;
 }  // namespace
 
 std::uint64_t AttachedConnection::get_sendable_end() const {
-  return window_.is_open ? UINT64_MAX : queue_.get_position(window_.admitted_sequence);
+  const std::uint64_t end =
+      window_.is_open ? UINT64_MAX : queue_.get_position(window_.admitted_sequence);
+  const IntervalSet& missing = queue_.get_missing_payloads();
+  return missing.empty() ? end : std::min(end, queue_.get_position(missing.front().begin));
 }
 
 std::uint64_t AttachedConnection::get_backlog() const {
@@ -45,6 +48,7 @@ Limiter AttachedConnection::get_limiter(Limiter session_limiter) const {
 }
 
 std::optional<std::uint64_t> AttachedConnection::apply_window(const ConnectionWindowFrame& window) {
+  queue_.set_throttled(window.is_throttled);
   if (std::exchange(window_, window).window_epoch >= window.window_epoch) {
     return std::nullopt;
   }

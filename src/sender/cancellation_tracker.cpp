@@ -4,7 +4,7 @@ namespace pullwire {
 
 void CancellationTracker::stop_message(std::uint64_t sequence, Cancellation cause) {
   if (const OutgoingMessage& message = queue_.get_message(sequence); !message.is_cancelled) {
-    budget_.remove_message(message.size);
+    budget_.remove_message(message.get_buffered_size());
     budget_.add_message(0);
   }
   queue_.cancel_message(sequence, cause);

@@ -66,6 +66,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       recovered_state_{.last_stored_tag = recovered.last_stored_tag},
       damaged_ranges_(std::move(recovered.damaged_ranges)),
       reported_stored_sequence_(recovered.next_sequence) {
+  queue_.set_unordered_end(recovered.unordered_end);
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
   streams_.push_back({draw_stream_id(context.random), recovered.next_sequence});
   statistics_.pending_messages = recovered.pending_messages.count_values();
@@ -179,6 +180,9 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   }
   const std::uint64_t sequence = next_sequence_++;
   submit_time_ = now;
+  if (!options.ordered) {
+    queue_.set_unordered_end(next_sequence_);
+  }
   last_fingerprint_ = compute_fingerprint(last_fingerprint_, now, options.tag, payload.bytes);
   budget_.set_unstored_count(next_sequence_ - stored_sequence_);
   const std::uint64_t expiry_time = options.expires_at ? to_expiry_time(*options.expires_at) : 0;
@@ -194,7 +198,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
                               expiry_time, Cancellation::none, context_.has_increasing_tags,
                               last_fingerprint_}});
   }
-  if (backlog_.empty() && budget_.has_window_room(payload.bytes.size())) {
+  if (backlog_.empty() && swapper_.has_window_room(payload.bytes.size())) {
     queue_message({.payload = std::move(payload),
                    .tag = options.tag,
                    .submit_time = now,
@@ -257,12 +261,17 @@ void MessageLedger::withdraw_message(std::uint64_t sequence) {
   signal_writable();
 }
 
-SendBudget::Scope MessageLedger::get_backlog_scope() const {
-  return queue_.get_next_sequence() < flush_sequence_ ? SendBudget::Scope::messages
-                                                      : SendBudget::Scope::messages_and_outcomes;
+std::uint64_t MessageLedger::get_read_sequence() const {
+  const IntervalSet& missing = queue_.get_missing_payloads();
+  return missing.empty() ? queue_.get_next_sequence() : missing.front().begin;
 }
 
-std::optional<OutboxRead> MessageLedger::plan_read() const {
+SendBudget::Scope MessageLedger::get_backlog_scope() const {
+  return get_read_sequence() < flush_sequence_ ? SendBudget::Scope::messages
+                                               : SendBudget::Scope::messages_and_outcomes;
+}
+
+std::optional<OutboxRead> MessageLedger::plan_read() {
   std::vector<std::uint64_t> sequences;
   for (const auto& [sequence, fingerprint] : requested_fingerprints_) {
     if (!fingerprint && sequence < stored_sequence_) {
@@ -272,9 +281,24 @@ std::optional<OutboxRead> MessageLedger::plan_read() const {
   if (!sequences.empty()) {
     return OutboxRead{.connection_name = name_, .fingerprint_sequences = std::move(sequences)};
   }
+  if (const IntervalSet& missing = queue_.get_missing_payloads(); !missing.empty()) {
+    swapper_.make_room_to_reload(get_backlog_scope());
+    if (!swapper_.has_room_to_reload(get_backlog_scope())) {
+      return std::nullopt;
+    }
+    return OutboxRead{
+        .connection_name = name_,
+        .sequences = missing.front(),
+        .max_charge = std::min(kMaxReadCharge, budget_.get_free_charge(get_backlog_scope())),
+        .may_first_exceed_bound = true};
+  }
   const std::uint64_t begin = queue_.get_next_sequence();
+  if (queue_.is_throttled() && queue_.has_later_unordered() &&
+      !swapper_.has_window_room(next_read_charge_, get_backlog_scope())) {
+    swapper_.unload_acked_payloads();
+  }
   if (begin >= stored_sequence_ ||
-      !budget_.has_window_room(next_read_charge_, get_backlog_scope())) {
+      !swapper_.has_window_room(next_read_charge_, get_backlog_scope())) {
     return std::nullopt;
   }
   return OutboxRead{
@@ -285,13 +309,33 @@ std::optional<OutboxRead> MessageLedger::plan_read() const {
       .current_time = context_.read_expiry_clock()};
 }
 
-void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
+void MessageLedger::reload_payloads(const OutboxRead& read, const OutboxReadResult& result,
+                                    std::vector<StreamRange>& damaged) {
+  for (std::uint64_t sequence = get_read_sequence();
+       sequence >= read.sequences.begin &&
+       sequence < std::min(result.end_sequence, queue_.get_next_sequence()) &&
+       swapper_.has_room_to_reload(get_backlog_scope());
+       sequence = get_read_sequence()) {
+    const auto stored =
+        std::ranges::lower_bound(result.messages, sequence, {}, &StoredMessage::sequence);
+    const bool is_intact =
+        stored != result.messages.end() && stored->sequence == sequence && !stored->is_damaged;
+    if (!is_intact) {
+      append_id(damaged, get_accepted_id(sequence));
+    }
+    swapper_.reload_first_payload(is_intact ? std::optional(stored->payload) : std::nullopt);
+  }
+}
+
+void MessageLedger::handle_read(Instant now, const OutboxRead& read,
+                                const OutboxReadResult& result) {
   for (const auto& [sequence, fingerprint] : result.fingerprints) {
     requested_fingerprints_[sequence] = fingerprint;
   }
   std::vector<StreamRange> damaged;
   auto next = result.messages.begin();
-  next_read_charge_ = result.next_charge;
+  next_read_charge_ = result.end_sequence >= queue_.get_next_sequence() ? result.next_charge : 0;
+  reload_payloads(read, result, damaged);
   while (!backlog_.empty() && backlog_.get_first_sequence() < result.end_sequence) {
     const std::uint64_t sequence = backlog_.get_first_sequence();
     next = std::find_if(next, result.messages.end(),
@@ -302,7 +346,7 @@ void MessageLedger::handle_read(Instant now, const OutboxReadResult& result) {
                                                                                      : nullptr;
     if (const std::uint64_t charge =
             get_message_charge(stored != nullptr ? stored->payload.bytes.size() : 0);
-        !budget_.has_window_room(charge, get_backlog_scope())) {
+        !swapper_.has_window_room(charge, get_backlog_scope())) {
       next_read_charge_ = charge;
       break;
     }
@@ -434,7 +478,7 @@ void MessageLedger::complete_message(const StoredOutcome& outcome) {
   const OutgoingMessage& message = queue_.get_message(outcome.sequence);
   const std::uint64_t size = message.is_cancelled ? 0 : message.size;
   if (outcome.sequence < queue_.get_next_sequence()) {
-    budget_.remove_message(size);
+    budget_.remove_message(message.get_buffered_size());
     queue_.mark_completed(outcome.sequence);
   } else {
     backlog_.erase_message(outcome.sequence);
@@ -503,7 +547,7 @@ void MessageLedger::handle_stored_sequence(Instant now, const StoredMessage* mes
   if (sequence < queue_.get_next_sequence()) {
     queue_.mark_next_stored();
   } else if (sequence == queue_.get_next_sequence() && message != nullptr && !context_.is_closed &&
-             budget_.has_window_room(message->payload.bytes.size())) {
+             swapper_.has_window_room(message->payload.bytes.size())) {
     load_message(now, message);
   }
 }

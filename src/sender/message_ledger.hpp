@@ -3,7 +3,7 @@
 
 #include "sender/cancellation_tracker.hpp"
 #include "sender/message_backlog.hpp"
-#include "sender/send_budget.hpp"
+#include "sender/payload_swapper.hpp"
 #include "wire/attach.hpp"
 
 namespace pullwire {
@@ -95,8 +95,8 @@ class MessageLedger {
   void set_outbox_usage(std::uint64_t usage) { budget_.set_outbox_usage(usage); }
   std::uint64_t get_outbox_share() const { return budget_.get_outbox_share(); }
   /// Returns the read of the requested fingerprints, or one that would refill the window, if any.
-  std::optional<OutboxRead> plan_read() const;
-  void handle_read(Instant now, const OutboxReadResult& result);
+  std::optional<OutboxRead> plan_read();
+  void handle_read(Instant now, const OutboxRead& read, const OutboxReadResult& result);
   /// The application has got every `storage_damaged` event so far.
   void acknowledge_damage(Instant now);
   /// Gives an outcome to a message that a closed sender will not store.
@@ -154,8 +154,14 @@ class MessageLedger {
   /// Moves the first message of the backlog to the window, as a cancellation unless `stored` has
   /// its payload.
   void load_message(Instant now, const StoredMessage* stored);
-  /// Returns what counts against the window for the first message of the backlog.
+  /// Returns what counts against the window for the next message to be read.
   SendBudget::Scope get_backlog_scope() const;
+  /// Returns the first missing payload's sequence, or else the backlog's first one.
+  std::uint64_t get_read_sequence() const;
+  /// Takes the missing payloads from `result`, and appends the ids of those that it lacks to
+  /// `damaged`.
+  void reload_payloads(const OutboxRead& read, const OutboxReadResult& result,
+                       std::vector<StreamRange>& damaged);
   void queue_message(OutgoingMessage message);
   void answer_message(Instant now, const OutgoingMessage& message, const OutcomeRun& run);
   void handle_stored_sequence(Instant now, const StoredMessage* message);
@@ -175,6 +181,7 @@ class MessageLedger {
   MessageBacklog backlog_;
   SendQueue queue_;
   CancellationTracker cancellations_{context_, connection_index_, name_, queue_, budget_};
+  PayloadSwapper swapper_{queue_, budget_};
   std::uint64_t next_sequence_;
   std::uint64_t stored_sequence_;
   /// The arguments of `extend_flush`.

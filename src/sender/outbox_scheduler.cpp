@@ -92,7 +92,7 @@ const OutboxRequest* OutboxScheduler::take_request(Instant now) {
 void OutboxScheduler::handle_response(Instant now, const OutboxResponse& response) {
   request_time_.reset();
   if (request_.read) {
-    handle_read(now, response);
+    handle_read(now, *request_.read, response);
   } else if (!request_.is_repair) {
     handle_commit(now, response);
   }
@@ -101,18 +101,19 @@ void OutboxScheduler::handle_response(Instant now, const OutboxResponse& respons
   }
 }
 
-void OutboxScheduler::handle_read(Instant now, const OutboxResponse& response) {
+void OutboxScheduler::handle_read(Instant now, const OutboxRead& read,
+                                  const OutboxResponse& response) {
   if (!response.status) {
     read_retry_times_[read_index_] = now + kStorageRetryInterval;
     // After a failure of the whole device, the timeout starts again.
     read_failure_counts_[read_index_] =
-        request_.read->skips_unreadable_blocks ? 0 : read_failure_counts_[read_index_] + 1;
+        read.skips_unreadable_blocks ? 0 : read_failure_counts_[read_index_] + 1;
     return;
   }
   read_retry_times_.erase(read_index_);
   read_failure_counts_[read_index_] = 0;
   if (!context_.is_closed) {
-    ledgers_[read_index_]->handle_read(now, response.read_result);
+    ledgers_[read_index_]->handle_read(now, read, response.read_result);
   }
 }
 

@@ -53,7 +53,7 @@ class OutboxScheduler {
  private:
   bool prepare_read(Instant now);
   void handle_commit(Instant now, const OutboxResponse& response);
-  void handle_read(Instant now, const OutboxResponse& response);
+  void handle_read(Instant now, const OutboxRead& read, const OutboxResponse& response);
   void set_usage(OutboxUsage usage);
 
   SenderContext& context_;

@@ -154,6 +154,7 @@ void SendQueue::cancel_message(std::uint64_t sequence, Cancellation cause) {
   // `size` stays, because waiting lists must agree with frames that are still in flight.
   message.payload = {};
   message.is_cancelled = true;
+  erase_unloaded(sequence);
   message.is_silent |= cause == Cancellation::none;
   message.cancellation = cause;
 }
@@ -207,6 +208,7 @@ void SendQueue::mark_next_stored() {
 void SendQueue::mark_answered(std::uint64_t sequence) {
   OutgoingMessage& message = access_message(sequence);
   message.state = OutgoingMessage::State::answered;
+  erase_unloaded(sequence);
   if (!message.is_ordered) {
     unordered_.erase({sequence, sequence + 1});
   }
@@ -235,6 +237,44 @@ void SendQueue::mark_completed(std::uint64_t sequence) {
     }
     completed_count_ = 0;
   }
+}
+
+void SendQueue::erase_unloaded(std::uint64_t sequence) {
+  if (has_unloaded_messages()) {
+    unloaded_.erase({sequence, sequence + 1});
+    missing_payloads_.erase({sequence, sequence + 1});
+  }
+}
+
+void SendQueue::unload_payload(std::uint64_t sequence) {
+  OutgoingMessage& message = access_message(sequence);
+  message.payload = {};
+  message.is_unloaded = true;
+  unloaded_.insert_value(sequence);
+  if (!is_acked(sequence)) {
+    missing_payloads_.insert_value(sequence);
+  }
+}
+
+void SendQueue::reload_payload(std::uint64_t sequence, std::optional<SharedPayload> payload) {
+  OutgoingMessage& message = access_message(sequence);
+  message.is_unloaded = false;
+  erase_unloaded(sequence);
+  if (payload) {
+    message.payload = std::move(*payload);
+  } else {
+    message.is_cancelled = true;
+    mark_acked(get_positions(message));
+    announce_cancellation(sequence);
+  }
+}
+
+const OutgoingMessage* SendQueue::find_loaded_message(std::uint64_t sequence) {
+  const OutgoingMessage* message = find_pending_message({sequence, stored_sequence_});
+  while (message != nullptr && message->is_unloaded) {
+    message = find_pending_message({unloaded_.find_absent(message->sequence), stored_sequence_});
+  }
+  return message;
 }
 
 std::uint64_t SendQueue::count_unsent(std::uint64_t end_position) const {
@@ -339,6 +379,9 @@ void SendQueue::rewind_to(std::uint64_t sequence, const IntervalSet& kept_sequen
       return;
     }
     const Interval positions = get_positions(message);
+    if (message.is_unloaded) {
+      missing_payloads_.insert_value(message.sequence);
+    }
     acked_.erase(positions);
     urgent_.erase(positions);
     unsent_.insert(positions);

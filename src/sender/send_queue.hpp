@@ -37,12 +37,17 @@ struct OutgoingMessage {
 
   /// Whether its last byte was transmitted in the current session.
   bool was_transmitted = false;
+  /// Whether its payload is only in the outbox.
+  bool is_unloaded = false;
   std::uint32_t size = 0;
   std::uint32_t unordered_run = 0;
   /// The most payload bytes that one of its frames has carried.
   std::uint32_t max_fragment_size = 0;
   std::uint64_t sequence = 0;
   std::uint64_t position = 0;
+
+  /// Returns the bytes of its payload that count against `send_buffer`.
+  std::uint64_t get_buffered_size() const { return is_cancelled || is_unloaded ? 0 : size; }
 };
 
 /// Messages are laid end to end in a space of positions: kHeaderPositions for the frame header,
@@ -70,9 +75,14 @@ class SendQueue {
   void reset_announced(std::uint64_t first_sequence) { announced_sequence_ = first_sequence; }
   /// Returns whether the latest pending unordered message has yet to be admitted or acked.
   bool has_waiting_unordered(std::uint64_t admitted_sequence) const {
-    return !unordered_.empty() &&
-           (unordered_.back().end > admitted_sequence || !is_acked(unordered_.back().end - 1));
+    return has_later_unordered() ||
+           (!unordered_.empty() &&
+            (unordered_.back().end > admitted_sequence || !is_acked(unordered_.back().end - 1)));
   }
+  /// Returns whether an unordered message has yet to enter the queue.
+  bool has_later_unordered() const { return unordered_end_ > next_sequence_; }
+  /// `end_sequence` is one past the connection's last unordered message.
+  void set_unordered_end(std::uint64_t end_sequence) { unordered_end_ = end_sequence; }
   /// Returns whether a stored message is not completed.
   bool has_stored_messages() const { return get_first_sequence() < stored_sequence_; }
   /// A sequence that the queue does not hold reads as a completed message of size 0.
@@ -113,6 +123,19 @@ class SendQueue {
   /// Stops sending the message and frees its payload.
   void mark_answered(std::uint64_t sequence);
   void mark_completed(std::uint64_t sequence);
+
+  /// Frees the payload of a stored, pending message.
+  void unload_payload(std::uint64_t sequence);
+  /// Without a `payload`, the message is cancelled as damaged.
+  void reload_payload(std::uint64_t sequence, std::optional<SharedPayload> payload);
+  /// Returns the first stored, pending message from `sequence` on that is not unloaded, or null.
+  const OutgoingMessage* find_loaded_message(std::uint64_t sequence);
+  bool has_unloaded_messages() const { return !unloaded_.empty(); }
+  /// Returns the unloaded messages that must be sent. Nothing may be sent from the first one on.
+  const IntervalSet& get_missing_payloads() const { return missing_payloads_; }
+  /// As in the latest ConnectionWindowFrame.
+  bool is_throttled() const { return is_throttled_; }
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
 
   /// Returns how many positions below `end_position` wait to be sent.
   std::uint64_t count_unsent(std::uint64_t end_position) const;
@@ -157,6 +180,7 @@ class SendQueue {
   std::size_t find_index(std::uint64_t sequence) const;
   std::size_t find_index_at_position(std::uint64_t position) const;
   OutgoingMessage& access_message(std::uint64_t sequence);
+  void erase_unloaded(std::uint64_t sequence);
   /// The frame's extensions are valid until the next call.
   DataFrame make_message_frame(const OutgoingMessage& message, std::uint32_t offset) const;
 
@@ -181,6 +205,10 @@ class SendQueue {
   PositionSet urgent_;
   PositionSet unsent_;
   IntervalSet acked_;
+  IntervalSet unloaded_;
+  IntervalSet missing_payloads_;
+  bool is_throttled_ = false;
+  std::uint64_t unordered_end_ = 0;
   /// The sequences of the stored unordered messages that are pending.
   IntervalSet unordered_;
   /// The sequences of the announced cancellations without an outcome.

@@ -28,7 +28,8 @@ enum class RecordType : std::uint8_t {
   extended_outcome = 20,
   cancel_request = 21,
   damaged_ranges = 22,
-  /// As `segment`. A release that cannot read its fingerprints must refuse the journal.
+  /// `segment` with its unordered end. A release that cannot read its fingerprints must refuse the
+  /// journal.
   extended_segment = 23,
 };
 
@@ -143,7 +144,8 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
     case RecordType::segment:
     case RecordType::extended_segment:
       return StoredSegment{body.read_fixed<std::uint64_t>(), read_range(body),
-                           body.read_varint(kMaxStoredCount), body.read_varint()};
+                           body.read_varint(kMaxStoredCount), body.read_varint(),
+                           type == RecordType::segment ? 0 : body.read_varint()};
     case RecordType::settlement:
       return StoredSettlement{read_range(body)};
     default:
@@ -301,6 +303,7 @@ void RecordEncoder::add_record(const StoredSegment& segment) {
   write_range(segment.sequences);
   records_.write_varint(segment.charge);
   records_.write_varint(segment.last_tag);
+  records_.write_varint(segment.unordered_end);
 }
 
 void RecordEncoder::add_record(const StoredSettlement& settlement) {

@@ -29,6 +29,8 @@ struct StoredSegment {
   /// The sum of its messages' charges.
   std::uint64_t charge = 0;
   std::uint64_t last_tag = 0;
+  /// One past its last unordered message; 0 if it has none, or an earlier release wrote it.
+  std::uint64_t unordered_end = 0;
 };
 
 /// The sequences that have outcomes.

@@ -9,11 +9,12 @@ namespace {
 
 constexpr std::string_view kNamePrefix = "outbox.";
 
-void add_message(StoredSegment& segment, std::uint64_t sequence, std::uint64_t tag,
-                 std::uint64_t size) {
+void add_message(StoredSegment& segment, const auto& message, std::uint64_t size) {
+  const std::uint64_t sequence = message.sequence;
   segment.sequences = {segment.charge == 0 ? sequence : segment.sequences.begin, sequence + 1};
   segment.charge += get_message_charge(size);
-  segment.last_tag = tag;
+  segment.last_tag = message.tag;
+  segment.unordered_end = message.is_ordered ? segment.unordered_end : sequence + 1;
 }
 
 }  // namespace
@@ -45,7 +46,7 @@ Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id
   StoredSegment segment{.id = id};
   for (const StoredMessage* message : messages) {
     encoder.add_record(*message);
-    add_message(segment, message->sequence, message->tag, message->payload.bytes.size());
+    add_message(segment, *message, message->payload.bytes.size());
   }
   FrameBody block;
   write_block(BlockKind::segment, log_id, id, encoder, block);
@@ -139,7 +140,7 @@ Status SegmentReader::read_records(const UniqueId& log_id) {
 StoredSegment SegmentReader::describe_segment() const {
   StoredSegment segment{.id = id_};
   for (const MessageHeader& header : headers_) {
-    add_message(segment, header.sequence, header.tag, header.size);
+    add_message(segment, header, header.size);
   }
   return segment;
 }

@@ -9,7 +9,7 @@ namespace {
 
 /// Upper bounds on the encoded size of one record without its strings, and of the records that a
 /// connection or an outbox has once.
-constexpr std::uint64_t kRecordSize = 50;
+constexpr std::uint64_t kRecordSize = 55;
 constexpr std::uint64_t kFixedRecordsSize = 600;
 constexpr std::size_t kMaxSummaryCount = 32;
 
@@ -308,6 +308,12 @@ RecoveredConnection ConnectionState::export_connection() const {
   std::erase_if(recovered.streams,
                 [&](const StreamStart& start) { return start.first_sequence >= next_sequence_; });
   std::ranges::copy(std::views::values(outcomes_), std::back_inserter(recovered.outcomes));
+  for (const StoredSegment& segment : std::views::values(segments_)) {
+    recovered.unordered_end = std::max(recovered.unordered_end, segment.unordered_end);
+  }
+  for (const auto& [sequence, message] : residents_) {
+    recovered.unordered_end = message.is_ordered ? recovered.unordered_end : sequence + 1;
+  }
   return recovered;
 }
 

@@ -152,6 +152,8 @@ struct RecoveredConnection {
   /// In sequence order.
   std::vector<StoredOutcome> outcomes;
   std::vector<StreamRange> damaged_ranges;
+  /// No pending message at or above this is known to be unordered.
+  std::uint64_t unordered_end = 0;
 };
 
 /// By connection name, what counts against `Outbox::max_size`: the charges of the pending messages

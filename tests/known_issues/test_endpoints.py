@@ -41,13 +41,3 @@ class EndpointTest(EndpointCase):
                         raise OSError("injected")
                     message.consume()
         check_known_issue(attempts[1:] == [1, 2, 3], f"the commits are {attempts[1:]}")
-
-    def test_unordered_waits_in_backlog(self) -> None:
-        receiver = self.open_receiver(receipts=self.directory / "receipts")
-        sender = self.open_sender(outbox=self.directory / "outbox")
-        connection = sender.connect("agg", [self.address])
-        for tag in range(1, 21):
-            connection.send(bytes(MIB), tag=tag)
-        connection.send(b"x", tag=100, ordered=False)
-        is_delivered = poll_condition(lambda: 100 in consume_messages(receiver, failing_tag=1))
-        check_known_issue(is_delivered, "the unordered message waits for a failing ordered one")

@@ -87,6 +87,36 @@ class BacklogTest : public testing::Test {
   std::map<std::uint64_t, Outcome> outcomes_;
 };
 
+TEST_F(BacklogTest, UnorderedMessagePassesMoreBlockedOnesThanTheSendBufferHolds) {
+  constexpr std::uint64_t kUnorderedTag = 100;
+  for (const bool is_recovered : {false, true}) {
+    const std::uint64_t first_tag = is_recovered ? 1000 : 1;
+    send_messages(first_tag, first_tag + 40);
+    unwrap_result(connection_->send(make_payload(0, kSize),
+                                    {.tag = first_tag + kUnorderedTag, .ordered = false},
+                                    kTestTimeout));
+    if (is_recovered) {
+      start_sender();
+    }
+    {
+      Receiver receiver = open_receiver({.listen = addresses_});
+      wait_until([&] {
+        if (std::optional<Message> message = receiver.receive(1ms);
+            message && message->tag() != first_tag) {
+          EXPECT_EQ(message->tag(), first_tag + kUnorderedTag);
+          message->consume();
+        }
+        EXPECT_LE(sender_->get_statistics().connections.at(0).buffered_bytes, 100_KiB);
+        std::vector<Completion> completions = sender_->poll_completions(0s);
+        std::ranges::for_each(completions, &Completion::acknowledge);
+        return !completions.empty();
+      });
+    }
+    // The next receiver needs the payloads that the sender has freed.
+    EXPECT_EQ(drain_outbox(), list_tags(first_tag, first_tag + 40));
+  }
+}
+
 TEST_F(BacklogTest, HoldsMoreThanItsSendBufferUpToItsMaxSize) {
   send_messages(0, 204);
   EXPECT_THAT(connection_->try_send(make_payload(0, kSize)),
