@@ -40,6 +40,7 @@ before those match the pending messages; the last match is where the new stream 
 each ack has a sum over the authentication tags that arrived, which replaces the check of packet numbers. A closed sender stores
 where its stream ended, so any later message of it proves a revert. The positional checks stay for receivers of 6d4566f and for
 cancellations, which have no fingerprint.
+The check of the stored completed sequence is gone: a copy of the outbox could raise it, and was then taken for a revert (seed 2100468).
 
 A `Receipt` cannot grow without a new soname, so its owner token carries the fingerprint.
 

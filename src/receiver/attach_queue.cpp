@@ -365,7 +365,6 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
                     .max_handed_tag = result.max_handed_tag,
                     .mark_ids = std::move(result.mark_ids)};
   reply.previous_attach_number = result.previous_attach_number;
-  reply.completed_sequence = result.completed_sequence;
   reply.accepts_stream_gaps = request.has_durable_outbox;
   reply.fingerprints = record->get_stream_table().list_fingerprints(request.confirmed,
                                                                     std::move(result.fingerprints));

@@ -54,9 +54,7 @@ void RevertDetector::check_reply(const AttachReply& reply) {
     copied_sequence_ = std::max(copied_sequence_, shared->next_sequence);
   }
   remove_latest_request();
-  is_reverted_ |= reply.received_sequence > get_known_end() ||
-                  reply.completed_sequence >
-                      std::max(copied_sequence_, ledger_.get_queue().get_first_sequence());
+  is_reverted_ |= reply.received_sequence > get_known_end();
 }
 
 RevertDetector::Comparison RevertDetector::compare_fingerprints(const AttachReply& reply) {

@@ -670,7 +670,6 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   if (result.has_damaged_stream && request.is_first_attach && !is_latest_owner) {
     result.unlisted_tag = std::max(result.unlisted_tag, result.max_handed_tag).value_or(0);
   }
-  result.completed_sequence = rows.listed_streams.back().find_row()->completed_sequence;
   for (std::size_t index = 0; index < request.streams.size(); ++index) {
     rows.listed_streams[index].find_row()->fingerprints.append_unconfirmed(
         request.streams[index].sequences, request.confirmed, result.fingerprints);

@@ -54,10 +54,9 @@ struct AttachResult {
   /// See AttachReply::unlisted_tag and CheckResult::start_count.
   std::optional<std::uint64_t> unlisted_tag;
   std::uint64_t start_count = 0;
-  /// These three are as in AttachReply.
+  /// These two are as in AttachReply.
   std::optional<std::uint64_t> previous_attach_number;
   std::vector<SequenceFingerprint> fingerprints;
-  std::uint64_t completed_sequence = 0;
   /// See AttachReply::max_handed_tag.
   std::optional<std::uint64_t> max_handed_tag;
   /// The connection's keys from before its outbox was named. This attach has ended their

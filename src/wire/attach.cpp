@@ -44,7 +44,7 @@ enum class ReplyType : std::uint64_t {
   receipts_lost = 10,
   previous_attach_number = 11,
   received_sequence = 12,
-  completed_sequence = 13,
+  // 13 is reserved.
   fingerprints = 24,
   accepts_stream_gaps = 25,
   max_handed_tag = 14,
@@ -397,7 +397,6 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
     }
     writer.add_parameter(ReplyType::fingerprints, value.take_bytes());
   }
-  writer.add_parameter(ReplyType::completed_sequence, reply->completed_sequence);
   if (!reply->mark_ids.empty()) {
     writer.add_parameter(ReplyType::mark_ids, encode_mark_ids(reply->mark_ids));
   }
@@ -481,9 +480,6 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
         break;
       case ReplyType::received_sequence:
         reply.received_sequence = value.read_varint(kMaxCounter);
-        break;
-      case ReplyType::completed_sequence:
-        reply.completed_sequence = value.read_varint(kMaxCounter);
         break;
     }
   });

@@ -137,8 +137,6 @@ struct AttachReply {
   std::optional<std::uint64_t> previous_attach_number;
   /// One past the highest unconfirmed sequence that the receiver holds or has a verdict for.
   std::uint64_t received_sequence = 0;
-  /// The highest ConnectionStatusFrame::completed_sequence stored for the last listed stream.
-  std::uint64_t completed_sequence = 0;
   /// Those that the receiver has of the listed, unconfirmed messages, ascending. The value 0 states
   /// that the stream continues after `sequence`, which is its last listed one.
   std::vector<SequenceFingerprint> fingerprints;
