@@ -341,8 +341,8 @@ class LogReader {
   /// What the retirement proves, and the latest generation that has a seal.
   LogPosition retired_position_;
   std::uint64_t sealed_generation_ = 0;
-  /// File indexes and block indexes, and the error of the last one.
-  std::set<std::pair<std::size_t, std::uint64_t>> unreadable_blocks_;
+  /// The block indexes of each file, and the error of the last one.
+  std::array<std::set<std::uint64_t>, 2> unreadable_blocks_;
   Status io_status_;
   RecoveredLog result_;
 };

@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "lab/sim/fault_simulation.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {
@@ -228,6 +229,10 @@ TEST_P(RevertRestartTest, RevertedSenderClosesFarBehindItsDiscardedRun) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, RevertRestartTest, testing::Values(true));
+
+TEST(RevertSeedTest, CopyOfTheOutboxIsNoEvidenceOfARevert) {
+  EXPECT_EQ(simulate_faults(2100468).violation, std::nullopt);
+}
 
 using LatePacketTest = WorldTest;
 
