@@ -23,7 +23,9 @@ class ProgramTest(CommandCase):
         record = self.send_files("-", "--header=+trace-id=$(exit)", stdin="\x1b")[0]
         self.assertEqual(record["reply"], "$(exit)\x1b")
         self.assertEqual(receiver.wait_for_record("file")["headers"], {"trace-id": "$(exit)"})
-        self.assertEqual(self.send_files("-", stdin="x" * 1025)[0]["reply"], "")
+        record = self.send_files("-", stdin="x" * 1025)[0]
+        self.assertEqual(record["reply"], "")
+        self.assertIn("the reply was dropped", record["reason"])
         receiver.wait_for_error("delivered without a reply")
         self.assertIn("'schema'", self.send_files("-", "--header=+schema=2", status=1)[0]["reason"])
 

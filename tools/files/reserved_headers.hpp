@@ -17,6 +17,9 @@ inline constexpr const char* kRepeatHeader = "pullwire-repeat";
 inline constexpr const char* kProbeHeader = "pullwire-probe";
 /// The reply to a last part if the receiver has kept an existing file that may be the source.
 inline constexpr const char* kExistingCopyReply = "pullwire: an identical file has this name";
+/// The reply in the place of a program's output that is too long or has a NUL.
+inline constexpr const char* kDroppedOutputReply =
+    "pullwire: the reply was dropped; expected at most 1024 bytes and no NUL";
 
 /// What the first and last parts of a file state about its source. Times are Unix nanoseconds.
 struct SourceAttributes {

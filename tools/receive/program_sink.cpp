@@ -12,6 +12,7 @@
 
 #include "common/errors.hpp"
 #include "common/signals.hpp"
+#include "files/reserved_headers.hpp"
 #include "receive/program_lock.hpp"
 #include "receive/sinks.hpp"
 
@@ -149,7 +150,7 @@ class ProgramSink final : public Sink {
         fmt::format(
             "{} is delivered without a reply: expected at most {} bytes of output, and no NUL",
             file.part.name, kMaxReplySize));
-    return {};
+    return kDroppedOutputReply;
   }
 
   pid_t spawn_program(std::vector<std::string> environment, const UniqueDescriptor& input,

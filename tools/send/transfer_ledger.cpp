@@ -67,7 +67,11 @@ void TransferLedger::handle_completion(Completion completion) {
   if (is_delivered) {
     delivered_bytes_ += part.data_size;
     const bool has_existing_copy = completion.reply() == kExistingCopyReply;
-    transfer.reply += has_existing_copy ? "" : completion.reply();
+    if (completion.reply() == kDroppedOutputReply) {
+      transfer.reason = completion.reply();
+    } else if (!has_existing_copy) {
+      transfer.reply += completion.reply();
+    }
     if (transfer.state && part.is_last) {
       transfer.state->needs_probe = has_existing_copy || completion.reply_dropped();
       transfer.state->has_dropped_reply = completion.reply_dropped();
