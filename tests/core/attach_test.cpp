@@ -25,7 +25,7 @@ AttachRequest make_request() {
   return request;
 }
 
-TEST(AttachTest, RequestRoundTripsAndItsStreamsMustBeContiguous) {
+TEST(AttachTest, RequestRoundTripsAndOmitsOnlyConfirmedSequences) {
   AttachRequest request = make_request();
   request.outbox_behind = {.id = {{7}}, .settled_tags = {{kOtherStream, 5, {8, 9}}}};
   const Result<AttachRequest> decoded = decode_attach_request(encode_attach_request(request));
@@ -40,6 +40,8 @@ TEST(AttachTest, RequestRoundTripsAndItsStreamsMustBeContiguous) {
   request.streams[1].sequences.begin = 9;
   EXPECT_FALSE(decode_attach_request(encode_attach_request(request)));
   request.streams[1].sequences.begin = 11;
+  EXPECT_TRUE(decode_attach_request(encode_attach_request(request)));
+  request.confirmed.erase({10, 11});
   EXPECT_FALSE(decode_attach_request(encode_attach_request(request)));
 }
 

@@ -349,7 +349,7 @@ TEST_F(OutboxSchedulerTest, UnreadableBlockOfASegmentCostsOnlyItsMessageAndOnlyI
   };
   EXPECT_THAT(list_damaged_sequences(13'000, 1, 20s), testing::Pair(1, IsEmpty()));
   EXPECT_THAT(list_damaged_sequences(0, 1_MiB, 100s), testing::Pair(0, IsEmpty()));
-  EXPECT_THAT(list_damaged_sequences(0, 1, 40s), testing::Pair(4, ElementsAre(0)));
+  EXPECT_THAT(list_damaged_sequences(0, 4096, 40s), testing::Pair(4, ElementsAre(0)));
   EXPECT_THAT(list_damaged_sequences(13'000, 1, 40s), testing::Pair(4, ElementsAre(1)));
   EXPECT_THAT(take_storage_events(), testing::Contains(EventKind::storage_damaged));
 }
