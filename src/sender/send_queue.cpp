@@ -272,7 +272,8 @@ void SendQueue::reload_payload(std::uint64_t sequence, std::optional<SharedPaylo
 const OutgoingMessage* SendQueue::find_loaded_message(std::uint64_t sequence) {
   const OutgoingMessage* message = find_pending_message({sequence, stored_sequence_});
   while (message != nullptr && message->is_unloaded) {
-    message = find_pending_message({unloaded_.find_absent(message->sequence), stored_sequence_});
+    message =
+        find_pending_message({unloaded_.find_absent(message->sequence + 1), stored_sequence_});
   }
   return message;
 }
