@@ -13,7 +13,7 @@ bool AckVerifier::verify_ack(const AckFrame& ack) {
   if (end > first_number_ + tags_.size()) {
     return false;
   }
-  if (ack.digest.packet_count == 0 || ack.digest.packet_count < digest_.packet_count) {
+  if (ack.digest.packet_count < digest_.packet_count) {
     return true;
   }
   PacketDigest expected = std::exchange(digest_, ack.digest);
@@ -26,7 +26,9 @@ bool AckVerifier::verify_ack(const AckFrame& ack) {
     counted_numbers_.insert(range);
   }
   // The digest can include packets that no ack has listed. A later ack must not add them again.
-  const bool is_comparable = expected.packet_count == digest_.packet_count;
+  // Earlier releases state no digest.
+  const bool is_comparable =
+      digest_.packet_count != 0 && expected.packet_count == digest_.packet_count;
   counted_numbers_.insert({0, is_comparable ? end - std::min(end, kMaxReorderDistance) : end});
   for (const std::uint64_t first = counted_numbers_.find_absent(0); first_number_ < first;
        ++first_number_) {

@@ -177,6 +177,13 @@ void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) 
         end_reverted_session(now, RevertedEnd::sender);
         return;
       }
+      // Until an ack has followed a message, its outcome may be that of a discarded run's message.
+      // The receiver repeats the frame.
+      if (packet.acks.empty() && std::ranges::any_of(frame.runs, [&](const OutcomeRun& run) {
+            return run.sequences.end > (*found)->ledger->get_verified_sequence();
+          })) {
+        continue;
+      }
       bool is_retained = true;
       for (const OutcomeRun& run : frame.runs) {
         is_retained &= (*found)->ledger->apply_outcomes(now, run);

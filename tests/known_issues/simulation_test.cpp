@@ -3,6 +3,7 @@
 #include "lab/networks/random_network.hpp"
 #include "lab/sim/fault_simulation.hpp"
 #include "tests/sim/manual_receive_fixture.hpp"
+#include "sender/outbox_scheduler.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {
@@ -38,6 +39,20 @@ TEST_P(KnownRevertIssue, KilledRevertedSenderGetsFalseOutcomes) {
   run_for(20s);
   ASSERT_EQ(sending_->outcomes.at(101), Outcome::delivered);
   check_known_issue(receiving_->flags.contains(101), "a message that never arrived is `delivered`");
+}
+
+TEST_P(KnownRevertIssue, RevertInheritsCancellations) {
+  restart_receiver();
+  run_for(8s);
+  original_.send_messages(11, 1);
+  original_.sender.access_core().get_outbox().get_ledger(0).cancel_message(
+      original_.sender.read_clock(), original_.ids[11].sequence);
+  run_for(1s);
+  revert_sender();
+  sending_->send_messages(101, 1);
+  run_for(20s);
+  check_known_issue(sending_->outcomes.at(101) == Outcome::delivered,
+                    "a new message has the verdict of a cancelled one");
 }
 
 TEST_P(KnownRevertIssue, RevertRepeatsPendingMessages) {

@@ -101,6 +101,25 @@ TEST_P(RevertTest, SenderLosesEveryPacketWhoseNumberItsDiscardedRunHasUsed) {
   expect_delivered(101, 1);
 }
 
+TEST_P(RevertTest, OutcomeOfTheDiscardedRunArrivesBeforeAnyAck) {
+  original_.is_holding = true;
+  send_one_by_one(11, 8);
+  revert_sender();
+  is_link_up_ = is_uplink_up_ = false;
+  sending_->send_messages(101, 8);
+  run_for(50ms);
+  // Only the first control packets repeat the last ack.
+  for (auto& delivery : std::exchange(original_.held, {})) {
+    is_link_up_ = delivery->tag > 15;
+    delivery->settle(Settlement::needs_receipt, Verdict::consumed);
+    original_.receiver.settle_message(std::move(delivery));
+    run_for(50ms);
+  }
+  original_.is_holding = false;
+  is_uplink_up_ = true;
+  expect_delivered(101, 8);
+}
+
 TEST_P(RevertTest, MessageThatWasInFlightInTheSnapshotKeepsItsId) {
   run_before_snapshot([](Deployment& deployment) { deployment.send_messages(11, 1); });
   send_one_by_one(12, 3);
