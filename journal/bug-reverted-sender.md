@@ -58,5 +58,13 @@ however old the backup is, and execution 1 must not, so the store would need a f
 40,000 messages/s. Without a sample among the pending messages, the restore is assumed. For the same reason a message that was
 unacknowledged in the snapshot, and has no sample at or after it, comes again, flagged, under a new id.
 
-Not tested: if the discarded run ends within a message, and the reverted one loses each packet whose number was used, fragments of
-two messages of one size can be joined before the first ack ends the session.
+An independent tester (a model) of this fix found four more, three of them with QEMU:
+
+| Bug | State |
+| --- | --- |
+| An outcome in a packet without an ack had no digest, and gave a false `delivered`. | Fixed: it counts only for messages that an ack has followed. `OutcomeOfTheDiscardedRunArrivesBeforeAnyAck` |
+| With a receiver of 6d4566f, the sender kept 4 bytes per packet. | Fixed. `AckVerifier.KeepsNoTagsOfPacketsAcknowledgedWithoutADigest` |
+| Only a first fragment has a fingerprint, so fragments of both runs can be joined before the first ack ends the session. | Open for lack of time. It needs a checksum of the payload, or a fingerprint in each frame. |
+| A cancellation has no fingerprint, so a new message can get its verdict. | Open for lack of time. Cancel frames and their verdicts need one. |
+
+Not tested: with several paths, an ack of one path counts for messages that took another.

@@ -55,6 +55,29 @@ TEST_P(KnownRevertIssue, RevertInheritsCancellations) {
                     "a new message has the verdict of a cancelled one");
 }
 
+TEST_P(KnownRevertIssue, RevertJoinsTwoPayloads) {
+  // The discarded run loses its second packet, and the reverted one its first.
+  Fabric& fabric = original_.environment.get_fabric();
+  int packet_count = 0;
+  fabric.set_filter([&](const Flow& /*flow*/) {
+    return ++packet_count == 1 ? std::optional(Duration()) : std::nullopt;
+  });
+  original_.is_holding = true;
+  original_.send_messages(11, 1);
+  run_for(20ms);
+  fabric.set_filter({});
+  revert_sender();
+  lost_uplink_packet_count_ = 1;
+  static const std::vector payload(2000, std::byte{1});
+  sending_->ids[101] = *sending_->sender.access_core().submit_message(sending_->sender.read_clock(),
+                                                                      0, {payload}, {101});
+  run_for(3s);
+  for (const auto& delivery : original_.held) {
+    const auto [lowest, highest] = std::ranges::minmax(delivery->get_payload());
+    check_known_issue(lowest == highest, "one message has the bytes of two");
+  }
+}
+
 TEST_P(KnownRevertIssue, RevertRepeatsPendingMessages) {
   run_before_snapshot([](Deployment& deployment) { deployment.send_messages(11, 1); });
   original_.send_messages(1000, 500);

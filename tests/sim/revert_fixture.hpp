@@ -149,13 +149,15 @@ class RevertTest : public testing::TestWithParam<bool> {
   /// Whether packets pass after a revert.
   bool is_link_up_ = true;
   bool is_uplink_up_ = true;
+  int lost_uplink_packet_count_ = 0;
 
  private:
   void forward_packets(Deployment& source, Deployment& target, Host& host) {
     source.environment.get_fabric().set_observer([&](const Flow& flow, lab::Direction /*direction*/,
                                                      std::span<const std::byte> bytes,
                                                      const lab::Transit& /*transit*/) {
-      if (!is_link_up_ || (&source == sending_ && !is_uplink_up_)) {
+      if (!is_link_up_ ||
+          (&source == sending_ && (!is_uplink_up_ || lost_uplink_packet_count_-- > 0))) {
         return;
       }
       Packet* packet = target.environment.get_fabric().get_pool().allocate_packet();

@@ -25,6 +25,9 @@ void set_outcome(Transfer& transfer, const Completion& completion) {
   transfer.reason = completion.cancellation() == Cancellation::expired
                         ? "it has expired"
                         : completion.rejection_reason();
+  if (completion.reply() == kDroppedOutputReply) {
+    transfer.reason = completion.reply();
+  }
 }
 
 }  // namespace
@@ -67,9 +70,7 @@ void TransferLedger::handle_completion(Completion completion) {
   if (is_delivered) {
     delivered_bytes_ += part.data_size;
     const bool has_existing_copy = completion.reply() == kExistingCopyReply;
-    if (completion.reply() == kDroppedOutputReply) {
-      transfer.reason = completion.reply();
-    } else if (!has_existing_copy) {
+    if (!has_existing_copy && completion.reply() != kDroppedOutputReply) {
       transfer.reply += completion.reply();
     }
     if (transfer.state && part.is_last) {
