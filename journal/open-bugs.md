@@ -14,8 +14,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_earlier_backup_keeps_wal` | Developer, SQL stores | Such a backup lacks the table of [the check](bug-sqlite-wal-of-replaced-file.md), and looks like a first use. |
 | `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
-| `test_unordered_waits_in_backlog` | Tester, reports | The backlog is loaded strictly by sequence, and blocked ordered messages fill the window. An attempt let unordered messages overtake, but needed a second `send_buffer`, which broke the bound on memory. |
-| `test_pending_message_limits_starts` | Tester, outbox | An attach lists at most 1,024 contiguous streams, from the oldest unfinished one. [One attempt](bug-pending-message-limits-starts.md) was undone. |
+| `RevertJoinsTwoPayloads`, `RevertInheritsCancellations` | Tester, revert fixes | Later fragments and cancellations have no [fingerprint](bug-reverted-sender.md). |
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) end the lasting overloads, but 2 of 2,000 networks still drop over 20% with the packets from before they act. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. |
 | `RetryPullsScatteredMessages` | Tester, retry fixes | [The window](bug-retry-pulls-deferred-messages.md) lists at most 16 ranges that the receiver does not need again. |
@@ -31,7 +30,9 @@ Developers found those without a test, as the limits of their fixes:
 | Bug | Cause, and any attempt |
 | --- | --- |
 | A serializable consumer exhausts a pooler | A tester showed this cost of [the fix](bug-serializable-receipts-conflict.md), which was kept, since the bug before it starved an `apply`. |
-| Read errors and damage in an outbox | [bug-log-unreadable-block](bug-log-unreadable-block.md); an earlier journal has no second record of a lost stream start |
+| A receipt of 256 messages or more | Its token has 8 bits of the sequence, so its [fingerprint](bug-reverted-sender.md) is not stored. A tester of the revert fixes found it. |
+| Very many blocked ordered messages | [bug-unordered-waits-in-backlog](bug-unordered-waits-in-backlog.md) |
+| Damage to an earlier outbox | Its journal has no second record of a lost stream start. |
 | An outbox on a full disk | [bug-outbox-reserve-missing](bug-outbox-reserve-missing.md) |
 | An idle group connection keeps moving | Each member has its own TCP connection, so one can stall while another answers, which is the evidence for a failover. Counting only packets on usable paths gave 42 failovers in 53 s against 25, and was undone. |
 | A store without RTTI crashes | The library applies `dynamic_cast` to stores and their transactions. A tester of the ABI fix found it. |
