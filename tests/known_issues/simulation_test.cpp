@@ -2,8 +2,8 @@
 #include "lab/networks/judge.hpp"
 #include "lab/networks/random_network.hpp"
 #include "lab/sim/fault_simulation.hpp"
-#include "tests/sim/manual_receive_fixture.hpp"
 #include "sender/outbox_scheduler.hpp"
+#include "tests/sim/manual_receive_fixture.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {

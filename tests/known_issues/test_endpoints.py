@@ -5,25 +5,7 @@ import contextlib
 import pullwire
 from command_case import wait_until
 from endpoint_case import EndpointCase
-from expected_failure import check_known_issue, poll_condition
-
-MIB = 2**20
-
-
-def count_pending_messages(sender: pullwire.Sender) -> int:
-    return sum(entry.pending_messages for entry in sender.get_statistics().connections)
-
-
-def consume_messages(receiver: pullwire.Receiver, failing_tag: int | None = None) -> list[int]:
-    """Consumes the available messages and returns their tags, but releases `failing_tag`."""
-    tags = []
-    while message := receiver.receive(0.01):
-        if message.tag == failing_tag:
-            message.release(1)
-        else:
-            tags.append(message.tag)
-            message.consume()
-    return tags
+from expected_failure import check_known_issue
 
 
 class EndpointTest(EndpointCase):
