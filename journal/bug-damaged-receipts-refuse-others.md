@@ -10,5 +10,6 @@
   second copy is rewritten with a later commit. If both copies are damaged only in values, which the page's CRC proves, only those rows are lost. Taking every
   row with a valid checksum would have accepted a block of an earlier page.
 - **Test.** `KeptReceipts.Damage*` and `KeptReceipts.PurgeEndsTheRefusalForAStreamWithoutAReceipt`; `ReceiptDirectory.DamageTo*` and
-  `Migration.PagesWithOneCopyGetASecond`.
+  `Migration.PagesWithOneCopyGetASecond`. They replace the finder's script `damaged_page_refuses_other_senders`, which cannot run because
+  it expects the row only once in the file. Adapted to two copies, that script holds with a flipped bit in one copy and in both.
 - **Cost.** `receipts.pages` and its writes double. Damage to keys in both copies still costs the whole page.

@@ -13,6 +13,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_doctor_ignores_stored_revocations` | Tester, command fixes | Its diagnostic sender has an outbox in memory, and loads only the credential files. |
 | `test_earlier_backup_keeps_wal` | Developer, SQL stores | Such a backup lacks the table of [the check](bug-sqlite-wal-of-replaced-file.md), and looks like a first use. |
 | `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |
+| `test_unread_output_blocks_program` | Tester, command | The output may be the only copy of a confirmed file, so [it cannot be dropped](bug-unread-output-stops-program.md). |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
 | `RevertJoinsTwoPayloads`, `RevertInheritsCancellations` | Tester, revert fixes | Later fragments and cancellations have no [fingerprint](bug-reverted-sender.md). |
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) end the lasting overloads, but 2 of 2,000 networks still drop over 20% with the packets from before they act. |
