@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/application_cast.hpp"
 #include "store/application_wait.hpp"
 
 namespace pullwire {
@@ -38,7 +39,7 @@ StoreExecutor::StoreExecutor(std::shared_ptr<ReceiptStore> store, DeliveryQueue&
     : store_(std::move(store)),
       queue_(queue),
       may_block_(store_->is_durable() || store_->is_shared()) {
-  if (const auto* source = dynamic_cast<const ApplicationWaitSource*>(store_.get())) {
+  if (const auto* source = cast_application_object<const ApplicationWaitSource>(*store_)) {
     queue.set_application_wait_time(source->application_wait_time);
   }
   OpenReceivers& receivers = get_open_receivers();

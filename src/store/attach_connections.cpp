@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/application_cast.hpp"
 #include "store/legacy_receipts.hpp"
 #include "store/lineage_source.hpp"
 #include "store/rollback_reports.hpp"
@@ -681,7 +682,7 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
 }
 
 Result<std::uint64_t> read_lineage(ReceiptTransaction& transaction) {
-  auto* source = dynamic_cast<LineageSource*>(&transaction);
+  auto* source = cast_application_object<LineageSource>(transaction);
   return source != nullptr ? source->read_lineage() : Result<std::uint64_t>(0);
 }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/application_cast.hpp"
 #include "store/memory_receipts.hpp"
 #include "store/receipt_token.hpp"
 #include "store/store_requests.hpp"
@@ -257,7 +258,7 @@ std::optional<WriteResult> write_in_place(MemoryReceiptStore& store,
 
 Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
                                                 std::span<const WriteOperation> operations) {
-  auto* memory_store = dynamic_cast<MemoryReceiptStore*>(&store);
+  auto* memory_store = cast_application_object<MemoryReceiptStore>(store);
   if (memory_store == nullptr) {
     return write_in_transaction(store, operations);
   }
