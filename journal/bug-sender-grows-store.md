@@ -9,3 +9,7 @@
   Merging equal rejections would not stop a sender that varies them.
 - **Test.** `LostRecordTest.StartsThatEachLeaveRejectionsAreThrottled` and `OneLargeRowDoesNotRefuseTheNextStart`.
 - **Cost.** A name whose starts each leave over 1 MB is limited to about one start in 50 s, not to 20 KB a second.
+
+A developer (a model) found that a page of replies counted as 2 KB, although one write could put all its replies into one. A page now
+ends with the reply that fills it, as it did for claims (`KeptReceipts.RowGrowthCoversTheRepliesOfOneLargeWrite`). That costs a row for
+every two replies of 1 KiB. What a claim stores is not counted.

@@ -102,16 +102,19 @@ void StreamReplies::compact_replies(const IntervalSet& completed) {
   std::erase_if(index_.recent.replies, [&](const StoredReply& reply) {
     return try_drop({reply.sequence, reply.sequence + 1});
   });
+  // Pages of about equal size let `WriteResult::row_growth` count them without reading them.
   std::size_t size = 0;
   SequenceRange range;
-  for (const StoredReply& reply : index_.recent.replies) {
+  for (StoredReply& reply : std::exchange(index_.recent.replies, {})) {
     size += kReplyOverhead + reply.bytes.size();
     extend_range(range, {reply.sequence, reply.sequence + 1});
-  }
-  if (size > kMaxRecentSize) {
-    // A sequence gets one reply, so no other page begins with it.
-    cache_.create_row(make_reply_key(stream_id_, range.begin), std::exchange(index_.recent, {}));
-    index_.pages.push_back(range);
+    index_.recent.replies.push_back(std::move(reply));
+    if (size > kMaxRecentSize) {
+      // A sequence gets one reply, so no other page begins with it.
+      cache_.create_row(make_reply_key(stream_id_, range.begin), std::exchange(index_.recent, {}));
+      index_.pages.push_back(std::exchange(range, {}));
+      size = 0;
+    }
   }
 }
 

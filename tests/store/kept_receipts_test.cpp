@@ -44,6 +44,21 @@ class KeptReceipts : public ::testing::Test {
   TestConnection connection_;
 };
 
+TEST_F(KeptReceipts, RowGrowthCoversTheRepliesOfOneLargeWrite) {
+  connection_.attach(store_);
+  WriteOperation write = connection_.make_write({{0, 1}});
+  for (std::uint64_t sequence = 1; sequence < kMessageCount; ++sequence) {
+    write.streams[0].entries.push_back(
+        {{.sequences = {sequence, sequence + 1}, .reply = std::string(kMaxReplySize, 'x')}});
+  }
+  const WriteResult result = require_value(write_receipts(store_, {&write, 1})).at(0);
+  EXPECT_NEAR(result.row_growth, kMessageCount * kMaxReplySize, 100'000);
+  const WriteResult repeated = require_value(write_receipts(store_, {&write, 1})).at(0);
+  EXPECT_EQ(std::ranges::count(repeated.outcomes.at(0), std::string(kMaxReplySize, 'x'),
+                               &OutcomeRun::reply),
+            kMessageCount - 1);
+}
+
 TEST_F(KeptReceipts, OnlySyncedOutcomesAreTrimmed) {
   MemoryReceiptStore store(make_id(2));
   const std::string outcomes = settle_messages(store, connection_);
