@@ -8,7 +8,7 @@ every retry while another worker committed.
 **Cause.** Since [workers use that level](bug-consumer-lowers-isolation.md), each lookup of a receipt took a predicate
 lock on an index page that other workers then wrote to.
 
-**Fix.** At that level a worker reads the receipts through another connection. It locks and updates them by version with
+**Fix.** At that level a worker reads the receipts outside that transaction. It locks and updates them by version with
 `ON CONFLICT`, which takes no predicate lock. Lookups by tuple id were rejected, since three tuple locks become a page
 lock, and an exclusive retry because a paused worker would then block all others.
 
@@ -16,7 +16,8 @@ lock, and an exclusive retry because a paused worker would then block all others
 
 An independent tester (a model) of that fix found that the store's own reads, which ran at the default level, still failed an `apply`
 whose input another client had updated, and that a second connection for each worker exhausted a pooler. Those reads now run at READ
-COMMITTED, and the workers share one connection for them.
+COMMITTED. Even one connection that the workers shared could find the pooler full, so a worker now reads on its own connection,
+in a short transaction before the serializable one (`AWorkerNeedsOnlyItsOwnConnection`).
 
-**Cost and limits.** Four more round trips for each batch, only at that level. Deleting a page of replies still takes a predicate
+**Cost and limits.** One more round trip for each batch, only at that level. Deleting a page of replies still takes a predicate
 lock, and so does `claim_receipts` in the application's own serializable transaction.

@@ -45,15 +45,10 @@ class WorkerTransaction final : public SerializableTransaction {
  public:
   WorkerTransaction(ConsumerStore& store, const ConsumerWorker& worker, Connection& connection,
                     std::int64_t process_id, bool is_serializable)
-      : SerializableTransaction(store.get_database().dialect, connection,
-                                is_serializable ? &store : nullptr),
+      : SerializableTransaction(store.get_database().dialect, connection, is_serializable),
         store_(store),
         worker_(worker),
-        process_id_(process_id) {
-    for (const char* text : store.get_database().dialect.begin_apply) {
-      queue_statement({text});
-    }
-  }
+        process_id_(process_id) {}
   WorkerTransaction(const WorkerTransaction&) = delete;
   WorkerTransaction& operator=(const WorkerTransaction&) = delete;
   ~WorkerTransaction() override { store_.get_activity().set_worker_keys(&worker_, {}); }

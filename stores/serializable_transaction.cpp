@@ -11,54 +11,47 @@ Row encode_columns(const StoredRow& row) {
 
 }  // namespace
 
+SerializableTransaction::SerializableTransaction(const Dialect& dialect, Connection& connection,
+                                                 bool is_serializable)
+    : RowTransaction(dialect, connection, {}),
+      dialect_(dialect),
+      is_serializable_(is_serializable) {
+  if (is_serializable) {
+    queue_statement({dialect.begin_write});
+  } else {
+    queue_begin();
+  }
+}
+
 Status SerializableTransaction::lock_rows(std::span<const std::string> keys) {
-  if (reader_ == nullptr) {
-    return RowTransaction::lock_rows(keys);
+  if (is_serializable_) {
+    locked_keys_.assign(keys.begin(), keys.end());
   }
-  auto stored = SerializableTransaction::read_rows(keys);
-  if (!stored) {
-    return stored.error();
-  }
-  std::ranges::sort(*stored, {}, &StoredRow::key);
-  Statement lock{statements_.lock_rows};
-  std::ranges::transform(*stored, std::back_inserter(lock.batch), encode_columns);
-  if (!lock.batch.empty()) {
-    queue_statement(std::move(lock));
-  }
-  queue_statement({statements_.read_incarnation});
-  const auto rows = run_statements();
-  return rows ? check_incarnation(
-                    static_cast<std::uint64_t>(std::get<std::int64_t>(rows->at(0).at(0))))
-              : Error{ErrorCode::storage, rows.error().message};
+  return RowTransaction::lock_rows(keys);
 }
 
 Result<std::vector<StoredRow>> SerializableTransaction::read_rows(
     std::span<const std::string> keys) {
-  if (reader_ == nullptr || keys.empty()) {
-    return RowTransaction::read_rows(keys);
-  }
-  const std::scoped_lock lock(reader_->get_activity().get_worker_read_mutex());
-  const auto other = reader_->begin_transaction(TransactionKind::read);
-  auto rows = other ? (*other)->read_rows(keys) : other.error();
-  if (const Status status = rows ? check_incarnation((*other)->get_incarnation()) : rows.error();
-      !status) {
-    return status.error();
-  }
-  std::erase_if(*rows, [&](const StoredRow& row) { return written_rows_.contains(row.key); });
-  for (const std::string& key : keys) {
-    const auto written = written_rows_.find(key);
-    if (written != written_rows_.end() && !written->second.value.empty()) {
-      rows->push_back(written->second);
+  const auto is_known = [&](const std::string& key) { return known_rows_.contains(key); };
+  if (is_serializable_ && has_begun_ && std::ranges::all_of(keys, is_known)) {
+    std::vector<StoredRow> rows;
+    for (const std::string& key : keys) {
+      if (const StoredRow& row = known_rows_.at(key); !row.value.empty()) {
+        rows.push_back(row);
+      }
     }
+    return rows;
   }
-  return rows;
+  auto rows = RowTransaction::read_rows(keys);
+  const Status status = rows && !has_begun_ ? begin_with_locks(*rows) : Status();
+  return status ? rows : status.error();
 }
 
 Status SerializableTransaction::write_rows(std::vector<StoredRow> rows) {
-  if (reader_ != nullptr) {
-    Statement update{statements_.update_rows};
+  if (is_serializable_) {
+    Statement update{dialect_.serializable.update_rows};
     std::erase_if(rows, [&](const StoredRow& row) {
-      written_rows_[row.key] = row;
+      known_rows_[row.key] = row;
       const bool is_update = row.version != 1 && !row.value.empty();
       if (is_update) {
         update.batch.push_back(encode_columns(row));
@@ -72,12 +65,36 @@ Status SerializableTransaction::write_rows(std::vector<StoredRow> rows) {
   return RowTransaction::write_rows(std::move(rows));
 }
 
-Status SerializableTransaction::check_incarnation(std::uint64_t incarnation) {
-  if (reader_incarnation_.value_or(incarnation) != incarnation) {
-    return Error{ErrorCode::storage, "two connections of the store reach different servers"};
+void SerializableTransaction::queue_begin() {
+  for (const char* text : dialect_.begin_apply) {
+    queue_statement({text});
   }
-  reader_incarnation_ = incarnation;
-  return {};
+  has_begun_ = true;
+}
+
+Status SerializableTransaction::begin_with_locks(std::span<const StoredRow> rows) {
+  for (const StoredRow& row : rows) {
+    known_rows_[row.key] = row;
+  }
+  Statement lock{dialect_.serializable.lock_rows};
+  for (const std::string& key : locked_keys_) {
+    if (const auto found = known_rows_.find(key); found != known_rows_.end()) {
+      lock.batch.push_back(encode_columns(found->second));
+    }
+  }
+  queue_statement({"ROLLBACK"});
+  queue_begin();
+  if (!lock.batch.empty()) {
+    queue_statement(std::move(lock));
+  }
+  queue_statement({dialect_.serializable.read_incarnation});
+  const auto incarnations = run_statements();
+  if (!incarnations) {
+    return Error{ErrorCode::storage, incarnations.error().message};
+  }
+  return incarnations->at(0).at(0) == make_value(get_incarnation())
+             ? Status()
+             : Error{ErrorCode::storage, "pullwire_rows was replaced during a claim"};
 }
 
 }  // namespace pullwire::sql

@@ -33,8 +33,6 @@ class StoreActivity {
   void set_worker_status(const void* worker, const Status& status);
   /// Fails while any worker cannot.
   Status get_worker_status() const;
-  /// Workers hold it while they use a connection of the pool, so that together they need only one.
-  std::mutex& get_worker_read_mutex() { return worker_read_mutex_; }
 
  private:
   struct WorkerState {
@@ -43,7 +41,6 @@ class StoreActivity {
     Status status;
   };
 
-  std::mutex worker_read_mutex_;
   mutable std::mutex mutex_;
   std::set<std::int64_t> active_ids_;
   /// The latest ones.

@@ -65,6 +65,31 @@ TEST_F(SerializableConsumer, TheStoresReadsDoNotFailAnApplyWhoseInputWasUpdated)
   EXPECT_EQ(failure_count_, 0);
 }
 
+// A pooler may have no other connection left for it.
+TEST_F(SerializableConsumer, AWorkerNeedsOnlyItsOwnConnection) {
+  std::atomic<std::int64_t> process_id = 0;
+  open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
+    process_id =
+        std::get<std::int64_t>(require_value(transaction.query("SELECT pg_backend_pid()"))[0][0]);
+    is_blocked_ = true;
+    wait_until([this] { return !is_blocked_; });
+    transaction.set_reply(*messages.front(), "reference");
+    return insert_messages(transaction, messages);
+  }});
+  send_message(connection_, 1);
+  wait_until([this] { return is_blocked_.load(); });
+  ASSERT_TRUE(backend_.execute_sql("ALTER ROLE test NOLOGIN"));
+  query_value(fmt::format("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE "
+                          "usename = 'test' AND pid NOT IN (pg_backend_pid(), {})",
+                          process_id.load())
+                  .c_str());
+  is_blocked_ = false;
+  wait_until(
+      [&] { return failure_count_ > 0 || query_value("SELECT count(*) FROM ledger") == "1"; });
+  EXPECT_EQ(failure_count_, 0);
+  consumer_.reset();
+}
+
 TEST_F(SerializableConsumer, AClaimLocksTheOwnershipAndChecksTheVersionOfItsReceipt) {
   queue_batch({.apply = insert_messages}, {});
   EXPECT_EQ(query_value(R"(SELECT count(*) - (SELECT count(*) FROM (
