@@ -15,3 +15,6 @@ the commit, for deferred triggers.
 
 **A regression,** found by an independent tester (a model) of the clients: the defaults lack a `search_path` that a pooler sets for the
 session. The values at the start of the transaction now apply. Test: `AReplyCommitsWithASearchPathThatWasSetForTheSession`.
+
+**A second one,** suspected by a developer (a model): `RESET ALL` in `apply` emptied the saved values, so that the reply failed, and with
+`max_delivery_count` its message was rejected. The session's defaults then apply. Test: `AReplyCommitsAfterApplyHasResetAllSettings`.

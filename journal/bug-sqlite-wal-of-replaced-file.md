@@ -29,5 +29,23 @@ before, it also checkpointed a deleted WAL into a file that had been restored in
 
 **Tests.** `SqliteRestore` in `tests/store`, `test_sqlite_restored_in_place_keeps_wal`.
 
-**Cost and limits.** One more page in the WAL for each commit, and no further sync. The numbers show nothing for a backup from
-before that table existed, or for one that lacks only commits of other programs; there only the extended attribute applies.
+**Cost and limits.** One more page in the WAL for each commit, and no further sync.
+
+## A backup of an earlier release
+
+**Found by** the developer (a model) of that fix.
+
+**Cause.** Such a backup lacks `pullwire_commits`, so the combined file looked like a first use.
+
+**Fix.** Every release has `pullwire_store`, on a page that does not move. A commit that may start a WAL gives its row a negative
+rowid, so the combined file has that mark without the table, and is refused. The first commit of the chain is checkpointed at once,
+since a WAL that creates the table would supply all of it.
+
+**Tests.** `SqliteRestore.AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal`, `test_earlier_backup_keeps_wal`.
+
+**Cost and limits.** Two more pages in up to two commits of each WAL. A `VACUUM` after such a backup can move that page, and a read of
+over 250 ms can prevent that checkpoint.
+
+**Still open:** a backup that lacks only the application's commits without a claim (`test_backup_lacks_only_own_commit`). It differs
+from the right file only in pages that the library never reads. The file's modification time shows the restore, but a kill during a
+checkpoint changes it too, and refusing that file would lose the commits in its WAL.

@@ -11,7 +11,8 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying, unless they look like an upgrade. The test imitates the snapshot. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [That fix](bug-removal-of-long-name.md) was kept, since the bug before it lost a file. An entry that is reserved before the disk fills is untried. |
 | `test_doctor_ignores_stored_revocations` | Tester, command fixes | Its diagnostic sender has an outbox in memory, and loads only the credential files. |
-| `test_earlier_backup_keeps_wal` | Developer, SQL stores | Such a backup lacks the table of [the check](bug-sqlite-wal-of-replaced-file.md), and looks like a first use. |
+| `test_backup_lacks_only_own_commit` | Developer, SQL stores | [The check](bug-sqlite-wal-of-replaced-file.md) sees only the commits of the library. |
+| `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [Dropping the fence](bug-upgrade-stalls-old-aggregator.md) was undone. The test runs that release's statement. |
 | `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |
 | `test_unread_output_blocks_program` | Tester, command | The output may be the only copy of a confirmed file, so [it cannot be dropped](bug-unread-output-stops-program.md). |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
@@ -30,10 +31,8 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| A serializable consumer exhausts a pooler | A tester showed this cost of [the fix](bug-serializable-receipts-conflict.md), which was kept, since the bug before it starved an `apply`. |
 | A receipt of 256 messages or more | Its token has 8 bits of the sequence, so its [fingerprint](bug-reverted-sender.md) is not stored. A tester of the revert fixes found it. |
 | Very many blocked ordered messages | [bug-unordered-waits-in-backlog](bug-unordered-waits-in-backlog.md) |
 | Damage to an earlier outbox | Its journal has no second record of a lost stream start. |
 | An outbox on a full disk | [bug-outbox-reserve-missing](bug-outbox-reserve-missing.md) |
 | An idle group connection keeps moving | Each member has its own TCP connection, so one can stall while another answers, which is the evidence for a failover. Counting only packets on usable paths gave 42 failovers in 53 s against 25, and was undone. |
-| A store without RTTI crashes | The library applies `dynamic_cast` to stores and their transactions. A tester of the ABI fix found it. |

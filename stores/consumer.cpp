@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/storage_health.hpp"
 #include "batch_queue.hpp"
 #include "callback_signals.hpp"
 #include "consumer_worker.hpp"
@@ -101,6 +102,7 @@ class Consumer::Runtime {
     for (bool is_closing = false; !is_closing;) {
       const Clock::time_point start = Clock::now();
       std::vector<Message> messages = receiver_.receive_batch(kReceiveTimeout, kReceiveCount);
+      report_stalled_statement();
       const std::vector<Event> events = receiver_.poll_events();
       if (messages.empty() && events.empty()) {
         // A closed receiver does not wait.
@@ -115,6 +117,20 @@ class Consumer::Runtime {
         }
       }
     }
+  }
+
+  /// The receiver watches only its own requests to the store, and not those of a worker.
+  void report_stalled_statement() {
+    const auto& progress_time = store_->get_database().apply_progress_time;
+    const Clock::time_point threshold = Clock::now() - kStorageStallTime;
+    const bool is_stalled = progress_time && progress_time->load() < threshold;
+    if (std::exchange(has_stalled_statement_, is_stalled) == is_stalled) {
+      return;
+    }
+    const Error error{ErrorCode::storage, "a statement of the consumer has made no progress for " +
+                                              std::to_string(kStorageStallTime.count()) + " s"};
+    receiver_.publish_event(is_stalled ? Event{.kind = EventKind::storage_failed, .error = error}
+                                       : Event{.kind = EventKind::storage_recovered});
   }
 
   /// Returns false if the consumer is closing.
@@ -195,6 +211,8 @@ class Consumer::Runtime {
   std::shared_ptr<sql::ConsumerStore> store_;
   ConsumerOptions options_;
   Receiver receiver_;
+  /// Only the dispatcher uses it.
+  bool has_stalled_statement_ = false;
   /// Guards the four members below.
   std::mutex mutex_;
   std::vector<WorkerQueue> queues_;

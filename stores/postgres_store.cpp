@@ -70,12 +70,22 @@ constexpr std::array kCreateTables{
 
 #undef PULLWIRE_FUNCTION_SETTINGS
 
-constexpr const char* kDropReceiptGuard = R"(
+/// The row lock makes a migration wait for the writes that have passed the check.
+constexpr const char* kCreateReceiptGuard = R"(
   DO $$ BEGIN
-    IF EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_migration'
-               AND tgrelid = 'pullwire_receipts'::regclass) THEN
-      SET LOCAL lock_timeout = '1s';
-      DROP TRIGGER pullwire_migration ON pullwire_receipts;
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_migration'
+                   AND tgrelid = 'pullwire_receipts'::regclass) THEN
+      PERFORM set_config('search_path', relnamespace::regnamespace::text, true) FROM pg_class
+      WHERE oid = 'pullwire_store'::regclass;
+      CREATE OR REPLACE FUNCTION pullwire_refuse_migrated_sender() RETURNS trigger AS $body$ BEGIN
+        IF (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name FOR SHARE)
+            = 'pullwire-schema2' THEN
+          RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
+        END IF;
+        RETURN NEW;
+      END $body$ LANGUAGE plpgsql;
+      CREATE TRIGGER pullwire_migration BEFORE INSERT ON pullwire_receipts
+        FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender();
     END IF;
   END $$)";
 
@@ -91,10 +101,7 @@ constexpr std::array kGuardLegacyTables{
          END IF;
        END $$)",
     "CREATE INDEX IF NOT EXISTS pullwire_receipts_by_stream ON pullwire_receipts (stream_id)",
-    kDropReceiptGuard,
-    R"(CREATE OR REPLACE FUNCTION pullwire_refuse_migrated_sender() RETURNS trigger AS $$ BEGIN
-         RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
-       END $$ LANGUAGE plpgsql)",
+    kCreateReceiptGuard,
     R"(DO $$ BEGIN
          CREATE TRIGGER pullwire_migration BEFORE UPDATE ON pullwire_senders
            FOR EACH ROW WHEN (OLD.owner_id = 'pullwire-schema2')
@@ -171,9 +178,10 @@ constexpr sql::Dialect kDialect{
     .end_apply = "CLOSE pullwire_open_transaction",
     .reset_session = "RESET default_transaction_read_only",
     .prepare_commit = kRequireDurableCommit,
+    // RESET ALL empties the saved values, and NULL then selects the session's defaults.
     .suspend_apply_settings = R"(
       SELECT set_config('pullwire.' || name, current_setting(name), true),
-             set_config(name, current_setting('pullwire.initial_' || name), true)
+             set_config(name, nullif(current_setting('pullwire.initial_' || name), ''), true)
       FROM unnest('{role, search_path}'::text[]) AS name)",
     .resume_apply_settings = R"(
       SELECT set_config(name, current_setting('pullwire.' || name), true)
@@ -187,7 +195,7 @@ constexpr sql::Dialect kDialect{
       WHERE oid = to_regclass('pullwire_store'))",
     .create_tables = kCreateTables,
     .guard_legacy_tables = kGuardLegacyTables,
-    .drop_receipt_guard = kDropReceiptGuard,
+    .create_receipt_guard = kCreateReceiptGuard,
     .verify_schema = kVerifySchema,
     .lock_rows = "SELECT pullwire_lock_rows($1)",
     .abort_transaction = "DO 'BEGIN RAISE serialization_failure; END'",

@@ -1,7 +1,10 @@
 // What the SQL receipt store and the consumer need from a database.
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <functional>
+#include <memory>
 #include <span>
 
 #include "pullwire/consumer.hpp"
@@ -80,8 +83,8 @@ struct Dialect {
   /// These two can be repeated. The second is for a database with the tables of schema version 1.
   std::span<const char* const> create_tables;
   std::span<const char* const> guard_legacy_tables;
-  /// Removes the trigger with which earlier builds refused the late receipts of a migrated sender.
-  const char* drop_receipt_guard;
+  /// The part of that list that refuses an older receiver's receipts for a migrated sender.
+  const char* create_receipt_guard;
   /// Fails unless all that the two lists create is complete, which it is not during a restore.
   const char* verify_schema;
 
@@ -131,11 +134,16 @@ enum class ConnectionPurpose : std::uint8_t {
 /// Called from several threads.
 using ConnectionFactory = std::function<Result<std::unique_ptr<Connection>>(ConnectionPurpose)>;
 
+/// When a running statement last made progress, or the maximum while none runs.
+using ProgressTime = std::atomic<std::chrono::steady_clock::time_point>;
+
 struct Database {
   const Dialect& dialect;
   ConnectionFactory open_connection;
   Duration takeover_timeout{};
   Duration statement_timeout{};
+  /// That of the only connection for `apply`. Null if `statement_timeout` ends a hung statement.
+  std::shared_ptr<const ProgressTime> apply_progress_time;
 };
 
 }  // namespace pullwire::sql

@@ -477,9 +477,10 @@ Result<std::shared_ptr<ConsumerStore>> open_consumer_store(Database database) {
     return row.error();
   }
   if (row->has_legacy_tables) {
-    // Only older receivers need this, so it may fail, as it does for a role that is not the owner.
+    // Some earlier builds dropped this trigger. A role that does not own the tables cannot create
+    // it, and must still open them.
     if (const auto other = database.open_connection(ConnectionPurpose::setup)) {
-      std::ignore = (*other)->run_statement({database.dialect.drop_receipt_guard});
+      std::ignore = (*other)->run_statement({database.dialect.create_receipt_guard});
     }
   }
   auto store = std::make_shared<SqlReceiptStore>(std::move(database), row->id);

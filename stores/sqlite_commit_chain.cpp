@@ -29,6 +29,12 @@ constexpr const char* kUpdateSlot = R"(
   SET padding = zeroblob($1 / 2), commit_number = $3, first_number = $4,
       wal_salt = $5, wal_frame_count = $6, file_change_time = $7
   WHERE slot = $2)";
+constexpr const char* kFindStoreTable =
+    "SELECT 1 FROM main.sqlite_master WHERE name = 'pullwire_store'";
+/// Unlike a further column, the implicit rowid is visible with the schema of every release.
+constexpr const char* kMarkStoreRow = "UPDATE main.pullwire_store SET rowid = -$1";
+constexpr const char* kFindStoreMark =
+    "SELECT 1 FROM main.pullwire_store NOT INDEXED WHERE rowid < 0";
 
 /// The files as a transaction finds them. Its commit may start a new WAL, which has another salt.
 struct FileState {
@@ -86,6 +92,36 @@ Result<FileState> read_file_state(sqlite3* database) {
       header[kFrameCountIndex], read_change_time(database)};
 }
 
+/// Returns whether the commit of the current transaction may be the first of a new WAL.
+bool may_restart_wal(sqlite3* database) {
+  const volatile std::uint32_t* header = map_index_header(database);
+  return header == nullptr || header[kCheckpointedCountIndex] == header[kFrameCountIndex];
+}
+
+Error make_missing_commit_error(sqlite3* database) {
+  return make_sqlite_error(database,
+                           "pullwire_commits shows that the file was combined with the -wal of "
+                           "another version of it, so commits are missing. Stop its programs, "
+                           "restore the backup again, and delete the -wal and the -shm",
+                           ErrorCode::corrupt_storage);
+}
+
+/// Runs `statement` if pullwire_store exists. Otherwise it returns no rows.
+Result<std::vector<sql::Row>> run_on_store_table(const StatementRunner& run_statement,
+                                                 const sql::Statement& statement) {
+  const auto tables = run_statement({kFindStoreTable});
+  return tables && !tables->empty() ? run_statement(statement) : tables;
+}
+
+/// For a database without slots. Fails if one of its commits had them.
+Status verify_first_use(sqlite3* database, const StatementRunner& run_statement) {
+  const auto marks = run_on_store_table(run_statement, {kFindStoreMark});
+  if (!marks) {
+    return marks.error();
+  }
+  return marks->empty() ? Status() : make_missing_commit_error(database);
+}
+
 /// Returns the slots by ascending `commit_number`, or none for a new table.
 Result<std::vector<Slot>> read_verified_slots(sqlite3* database,
                                               const StatementRunner& run_statement) {
@@ -109,15 +145,15 @@ Result<std::vector<Slot>> read_verified_slots(sqlite3* database,
   };
   const bool has_duplicate =
       std::ranges::adjacent_find(slots, {}, &Slot::commit_number) != slots.end();
-  if (slots.empty() || (slots.size() == kSlotCount && !has_duplicate &&
-                        std::ranges::all_of(slots.back().list_required_numbers(), is_present))) {
+  if (slots.empty()) {
+    const Status status = verify_first_use(database, run_statement);
+    return status ? Result(std::move(slots)) : status.error();
+  }
+  if (slots.size() == kSlotCount && !has_duplicate &&
+      std::ranges::all_of(slots.back().list_required_numbers(), is_present)) {
     return slots;
   }
-  return make_sqlite_error(database,
-                           "pullwire_commits shows that the file was combined with the -wal of "
-                           "another version of it, so commits are missing. Stop its programs, "
-                           "restore the backup again, and delete the -wal and the -shm",
-                           ErrorCode::corrupt_storage);
+  return make_missing_commit_error(database);
 }
 
 }  // namespace
@@ -125,9 +161,11 @@ Result<std::vector<Slot>> read_verified_slots(sqlite3* database,
 Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
   // Cached pages would hide that the file was overwritten.
   sqlite3_db_release_memory(database);
+  // In this order, a first commit between the two reads causes no error.
+  const Status first_use_status = verify_first_use(database, run_statement);
   const auto tables = run_statement({kFindTable});
   if (!tables || tables->empty()) {
-    return tables ? Status() : tables.error();
+    return tables ? first_use_status : tables.error();
   }
   const auto slots = read_verified_slots(database, run_statement);
   return slots ? Status() : slots.error();
@@ -144,7 +182,7 @@ bool is_partly_checkpointed(sqlite3* database) {
          header[kCheckpointedCountIndex] < header[kFrameCountIndex];
 }
 
-Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
+Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
   const Result<FileState> files = read_file_state(database);
   auto rows = files ? run_statement({kCreateTable}) : files.error();
   rows = rows ? run_statement({"PRAGMA main.page_size"}) : rows;
@@ -153,7 +191,8 @@ Status extend_commit_chain(sqlite3* database, const StatementRunner& run_stateme
     return slots.error();
   }
   const sql::Value page_size = rows->at(0).at(0);
-  if (slots->empty()) {
+  const bool is_first_commit = slots->empty();
+  if (is_first_commit) {
     rows = run_statement({kInsertSlots, {page_size}});
     slots = rows ? read_verified_slots(database, run_statement) : rows.error();
   } else if (slots->back().files.change_time != files->change_time) {
@@ -162,7 +201,7 @@ Status extend_commit_chain(sqlite3* database, const StatementRunner& run_stateme
   }
   // A transaction with several claims takes one number.
   if (!slots || slots->back().files == *files) {
-    return slots ? Status() : slots.error();
+    return slots ? Result(is_first_commit) : slots.error();
   }
   Slot next = slots->back();
   ++next.commit_number;
@@ -175,7 +214,10 @@ Status extend_commit_chain(sqlite3* database, const StatementRunner& run_stateme
   rows = run_statement({kUpdateSlot,
                         {page_size, unused.index, next.commit_number, next.first_number,
                          files->wal_salt, files->wal_frame_count, files->change_time}});
-  return rows ? Status() : rows.error();
+  if (rows && (next.first_number == next.commit_number || may_restart_wal(database))) {
+    rows = run_on_store_table(run_statement, {kMarkStoreRow, {next.commit_number}});
+  }
+  return rows ? Result(is_first_commit) : rows.error();
 }
 
 }  // namespace pullwire::sqlite

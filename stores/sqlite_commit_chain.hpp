@@ -3,7 +3,8 @@
 // SQLite applies a WAL to whichever content the file has, and the result lacks the commits between
 // the two. So each commit of the library writes its number to one of four rows, each on a page of
 // its own, and spares the row of the last commit before the current WAL. Only the database file has
-// that page, so an older file lacks that number, even after a checkpoint.
+// that page, so an older file lacks that number, even after a checkpoint. A file from before those
+// rows existed has pullwire_store, so each WAL also gets that table's page, with a negative rowid.
 #pragma once
 
 #include <sqlite3.h>
@@ -20,7 +21,8 @@ Status verify_commit_chain(sqlite3* database, const StatementRunner& run_stateme
 bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement);
 /// Returns whether the file has only some of the WAL's pages, and so is incomplete without it.
 bool is_partly_checkpointed(sqlite3* database);
-/// Verifies the chain, and adds the current transaction, which holds the write lock.
-Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement);
+/// Verifies the chain, and adds the current transaction, which holds the write lock. Returns
+/// whether that began the chain, which shows nothing until this commit has left the WAL.
+Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_statement);
 
 }  // namespace pullwire::sqlite

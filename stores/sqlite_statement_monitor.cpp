@@ -31,9 +31,32 @@ void StatementMonitor::install_hooks(sqlite3* database) {
   sqlite3_trace_v2(database, SQLITE_TRACE_STMT, handle_start, this);
 }
 
+void StatementMonitor::track_progress(std::shared_ptr<sql::ProgressTime> progress_time) {
+  constexpr int kInstructionsPerCall = 1000;
+  progress_time_ = std::move(progress_time);
+  const auto handle_progress = [](void* context) {
+    static_cast<StatementMonitor*>(context)->record_progress();
+    return 0;
+  };
+  sqlite3_progress_handler(database_, kInstructionsPerCall, handle_progress, this);
+}
+
 int StatementMonitor::step_statement(sqlite3_stmt* statement) {
   is_compiling_ = false;
-  return sqlite3_step(statement);
+  is_stepping_ = true;
+  record_progress();
+  const int code = sqlite3_step(statement);
+  is_stepping_ = false;
+  record_progress();
+  return code;
+}
+
+void StatementMonitor::record_progress() {
+  using Clock = std::chrono::steady_clock;
+  if (progress_time_) {
+    progress_time_->store(is_stepping_ ? Clock::now() : Clock::time_point::max(),
+                          std::memory_order_relaxed);
+  }
 }
 
 bool StatementMonitor::is_value_error(const char* text) {

@@ -24,7 +24,16 @@ constexpr std::array kCreateTables{R"(
   CREATE TABLE IF NOT EXISTS pullwire_rows (
     key BLOB PRIMARY KEY, version INTEGER NOT NULL, value BLOB NOT NULL) WITHOUT ROWID)"};
 
+constexpr const char* kCreateReceiptGuard = R"(
+  CREATE TRIGGER IF NOT EXISTS pullwire_receipt_migration BEFORE INSERT ON pullwire_receipts
+  WHEN (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name)
+       = CAST('pullwire-schema2' AS BLOB) BEGIN
+    SELECT RAISE(ABORT,
+      'a newer release of pullwire has migrated this sender; upgrade this receiver');
+  END)";
+
 constexpr std::array kGuardLegacyTables{
+    kCreateReceiptGuard,
     "CREATE INDEX IF NOT EXISTS pullwire_receipts_by_stream ON pullwire_receipts (stream_id)",
     R"(CREATE TRIGGER IF NOT EXISTS pullwire_sender_migration BEFORE UPDATE ON pullwire_senders
        WHEN OLD.owner_id = CAST('pullwire-schema2' AS BLOB) BEGIN
@@ -43,7 +52,7 @@ constexpr sql::Dialect kDialect{
     .select_store_schema = "SELECT 1",
     .create_tables = kCreateTables,
     .guard_legacy_tables = kGuardLegacyTables,
-    .drop_receipt_guard = "DROP TRIGGER IF EXISTS pullwire_receipt_migration",
+    .create_receipt_guard = kCreateReceiptGuard,
     .verify_schema = "SELECT 1 FROM pullwire_rows WHERE 1 = 0",
     .read_rows = "SELECT key, version, value FROM pullwire_rows WHERE key = $1",
     .list_rows = R"(
@@ -137,9 +146,11 @@ class SqliteConnection final : public sql::Connection {
   }
 
   /// For a connection of the library's own. Defines the function of `Dialect::begin_apply`.
-  void install_guard() {
+  /// `progress_time` may be null.
+  void install_guard(std::shared_ptr<sql::ProgressTime> progress_time) {
     is_borrowed_ = false;
     monitor_.install_hooks(database_.get());
+    monitor_.track_progress(std::move(progress_time));
     const auto guard_transaction = [](sqlite3_context* context, int /*count*/,
                                       sqlite3_value** arguments) {
       Guard& guard = *static_cast<Guard*>(sqlite3_user_data(context));
@@ -174,9 +185,10 @@ class SqliteConnection final : public sql::Connection {
 
   /// Call it before the commit of a transaction that has changed a row.
   Status record_commit() {
-    Status status = extend_commit_chain(database_.get(), make_statement_runner());
-    has_disk_failed_ = has_disk_failed_ || !status;
-    return status;
+    const Result<bool> is_first = extend_commit_chain(database_.get(), make_statement_runner());
+    has_disk_failed_ = has_disk_failed_ || !is_first;
+    has_begun_chain_ = is_first && *is_first;
+    return is_first ? Status() : is_first.error();
   }
 
   Result<std::vector<sql::Row>> run_statements(std::span<const sql::Statement> statements,
@@ -194,6 +206,9 @@ class SqliteConnection final : public sql::Connection {
             !status) {
           return status.error();
         }
+      }
+      if (statement.text == "COMMIT" && std::exchange(has_begun_chain_, false) && !is_stale()) {
+        checkpoint_first_commit();
       }
     }
     const Status status = files_ ? files_->check_paths(database_.get()) : Status();
@@ -264,6 +279,14 @@ class SqliteConnection final : public sql::Connection {
       sqlite3_busy_timeout(database_.get(), kDefaultBusyTimeout / std::chrono::milliseconds(1));
       sqlite3_wal_checkpoint_v2(database_.get(), "main", SQLITE_CHECKPOINT_FULL, nullptr, nullptr);
     }
+  }
+
+  /// The commit is durable even if this fails, as it does beside a long read.
+  void checkpoint_first_commit() {
+    constexpr int kBusyTimeoutMs = 250;
+    sqlite3_busy_timeout(database_.get(), kBusyTimeoutMs);
+    sqlite3_wal_checkpoint_v2(database_.get(), "main", SQLITE_CHECKPOINT_RESTART, nullptr, nullptr);
+    sqlite3_busy_timeout(database_.get(), 0);
   }
 
   Status prepare_commit() {
@@ -391,6 +414,8 @@ class SqliteConnection final : public sql::Connection {
   /// `sqlite3_total_changes` at the start of the current transaction.
   int initial_change_count_ = 0;
   bool has_disk_failed_ = false;
+  /// The result of the latest `extend_commit_chain`.
+  bool has_begun_chain_ = false;
   bool is_applying_ = false;
   Duration busy_timeout_;
   std::uint64_t incarnation_ = identify_file(sqlite3_db_filename(database_.get(), "main"));
@@ -400,8 +425,9 @@ class SqliteConnection final : public sql::Connection {
 
 /// Without `may_create`, it writes nothing to a file that lacks the store, which may be a backup
 /// that is still being copied.
-Result<std::unique_ptr<sql::Connection>> open_connection(const std::filesystem::path& path,
-                                                         Duration busy_timeout, bool may_create) {
+Result<std::unique_ptr<sql::Connection>> open_connection(
+    const std::filesystem::path& path, Duration busy_timeout, bool may_create,
+    std::shared_ptr<sql::ProgressTime> progress_time) {
   if (const Status status = DatabaseFiles::check_before_open(path); !status) {
     return status.error();
   }
@@ -422,7 +448,7 @@ Result<std::unique_ptr<sql::Connection>> open_connection(const std::filesystem::
     return status.error();
   }
   auto connection = std::make_unique<SqliteConnection>(std::move(database), busy_timeout);
-  connection->install_guard();
+  connection->install_guard(std::move(progress_time));
   auto rows = connection->run_statements(
       std::vector<sql::Statement>{{"PRAGMA synchronous = FULL"},
                                   {may_create ? "SELECT 1" : "SELECT 1 FROM pullwire_store"},
@@ -449,9 +475,14 @@ sql::Database make_database(std::filesystem::path path, Duration busy_timeout) {
     std::error_code error;
     path = std::filesystem::current_path(error) / path;
   }
-  return {kDialect, [=](sql::ConnectionPurpose purpose) {
-            return open_connection(path, busy_timeout, purpose == sql::ConnectionPurpose::setup);
-          }};
+  const auto progress_time = std::make_shared<sql::ProgressTime>(Clock::time_point::max());
+  const auto open_for_purpose = [=](sql::ConnectionPurpose purpose) {
+    return open_connection(path, busy_timeout, purpose == sql::ConnectionPurpose::setup,
+                           purpose == sql::ConnectionPurpose::apply ? progress_time : nullptr);
+  };
+  return {.dialect = kDialect,
+          .open_connection = open_for_purpose,
+          .apply_progress_time = progress_time};
 }
 
 }  // namespace

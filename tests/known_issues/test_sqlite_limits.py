@@ -1,5 +1,11 @@
 """Known issues of the SQLite store."""
 
+import contextlib
+import pathlib
+import shutil
+import sqlite3
+import subprocess
+
 import pullwire
 import test_sqlite_faults
 from endpoint_case import EndpointCase
@@ -11,37 +17,50 @@ class SqliteLimitTest(EndpointCase):
     start_consumer = test_sqlite_faults.SqliteFaultTest.start_consumer
     run_query = test_sqlite_faults.SqliteFaultTest.run_query
 
-    def test_earlier_backup_keeps_wal(self) -> None:
-        path = self.directory / "ledger.db"
-        for tag in (1, 2):
-            self.run_query(f"CREATE TABLE account{tag} (credit)")
-        statement = 'transaction.execute(f"INSERT INTO account{message.tag} VALUES (5)")'
-        self.assertEqual(self.start_consumer(statement).wait_for_exit(), 0)
-        # A file of an earlier release lacks this table.
-        self.run_query("DROP TABLE pullwire_commits")
-        self.run_query("VACUUM")
+    def test_backup_lacks_only_own_commit(self) -> None:
+        path, restored_path = self.directory / "ledger.db", self.directory / "restored.db"
+        self.run_query("CREATE TABLE account (credit)")
+        receiver = self.open_receiver(receipts=sql.open_receipt_store(sql.Sqlite(path)))
+        sender = self.open_sender()
+        sender.connect("agg", [self.address]).send(b"x")
+        message = self.receive_message(receiver)
         self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
-        backup = path.read_bytes()
-        consumer, sender = self.start_consumer(statement), self.open_sender()
-        connection = sender.connect("agg", [self.address])
-        for tag in (1, 2):
-            self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
-            connection.send(b"x", tag=tag)
-            self.take_completions(sender)
-        consumer.kill()
-        path.write_bytes(backup)
+        # Closing a descriptor in this process would drop SQLite's locks on the file.
+        subprocess.run(["cp", path, restored_path], check=True)
+        self.run_query("INSERT INTO account VALUES (5)")
+        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+        message.consume()
+        self.take_completions(sender)
+        subprocess.run(["cp", f"{path}-wal", f"{restored_path}-wal"], check=True)
+        receiver.close(0)
         try:
-            receiver = self.open_receiver(receipts=sql.open_receipt_store(sql.Sqlite(path)))
+            store = sql.open_receipt_store(sql.Sqlite(restored_path))
         except pullwire.Error:
             return  # Refusing the file is correct too.
+        receiver = self.open_receiver(receipts=store)
 
         def has_report() -> bool:
-            kinds = (EventKind.RECEIPTS_LOST, EventKind.STORAGE_FAILED)
-            return any(event.kind in kinds for event in receiver.poll_events())
+            return any(event.kind is EventKind.RECEIPTS_LOST for event in receiver.poll_events())
 
         check_known_issue(
-            poll_condition(has_report) or self.run_query("SELECT * FROM account1"),
-            "a confirmed row is lost without receipts_lost",
+            poll_condition(has_report), "a confirmed row is lost without receipts_lost"
+        )
+
+    def test_late_verdict_stops_old_aggregator(self) -> None:
+        path = self.directory / "ledger.db"
+        shutil.copy(pathlib.Path(__file__).parent.parent / "store/fixtures/sqlite-v1.db", path)
+        receiver = self.open_receiver(receipts=sql.open_receipt_store(sql.Sqlite(path)))
+        self.open_sender().connect("agg", [self.address]).send(b"x")
+        migrated_name = self.receive_message(receiver).sender_name
+        # Release 0.1.0 writes the receipts of all senders together, and retries without end.
+        with contextlib.suppress(sqlite3.IntegrityError):
+            self.run_query(
+                "INSERT INTO pullwire_receipts SELECT column1, zeroblob(16), 0, 1, 1, 0, 0, 0, '' "
+                f"FROM (VALUES ('{migrated_name}'), ('other'))"
+            )
+        check_known_issue(
+            self.run_query("SELECT * FROM pullwire_receipts WHERE sender_name = 'other'"),
+            "the receipt of a sender that is not migrated is refused too",
         )
 
     def test_paused_primary_blocks_standby(self) -> None:

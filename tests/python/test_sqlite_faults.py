@@ -37,12 +37,22 @@ class SqliteFaultTest(EndpointCase):
             return database.execute(query).fetchall()
 
     def test_sqlite_restored_in_place_keeps_wal(self) -> None:
+        self.check_restore_in_place()
+
+    def test_earlier_backup_keeps_wal(self) -> None:
+        # These leave the file as an earlier release writes it.
+        self.check_restore_in_place(
+            "DROP TABLE pullwire_commits", "UPDATE pullwire_store SET rowid = 1", "VACUUM"
+        )
+
+    def check_restore_in_place(self, *queries_before_backup: str) -> None:
         path = self.directory / "ledger.db"
         for tag in (1, 2):
             self.run_query(f"CREATE TABLE account{tag} (credit)")
         statement = 'transaction.execute(f"INSERT INTO account{message.tag} VALUES (5)")'
         self.assertEqual(self.start_consumer(statement).wait_for_exit(), 0)
-        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+        for query in (*queries_before_backup, "PRAGMA wal_checkpoint(TRUNCATE)"):
+            self.run_query(query)
         backup = path.read_bytes()
         consumer, sender = self.start_consumer(statement), self.open_sender()
         connection = sender.connect("agg", [self.address])

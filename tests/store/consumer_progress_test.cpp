@@ -69,6 +69,17 @@ TEST_F(ConsumerProgress, AReplyCommitsAfterApplyHasChangedItsRoleAndSearchPath) 
   EXPECT_EQ(collect_completions(sender_, 1).front().reply(), "reference");
 }
 
+TEST_F(ConsumerProgress, AReplyCommitsAfterApplyHasResetAllSettings) {
+  open_consumer({.receiver = {.max_delivery_count = 2},
+                 .apply = [](sql::Transaction& transaction, Messages messages) {
+                   transaction.execute("RESET ALL");
+                   transaction.set_reply(*messages.front(), "reference");
+                   return Status();
+                 }});
+  send_message(connection_, 1);
+  EXPECT_EQ(collect_completions(sender_, 1).front().reply(), "reference");
+}
+
 TEST_F(ConsumerProgress, AReplyCommitsWithASearchPathThatWasSetForTheSession) {
   ASSERT_TRUE(backend_.execute_sql("CREATE SCHEMA books"));
   open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {

@@ -131,7 +131,7 @@ void expect_evicted_streams(ReceiptStore& store, const EvictedFixture& fixture) 
   EXPECT_EQ(run_write(store, backup.make_write({{1, 5}})), "1-5 consumed");
 }
 
-/// Runs the statements with which the earlier release attaches and claims.
+/// Runs the statements with which the earlier release attaches, claims and writes.
 template <typename Backend>
 void expect_older_receiver_refused(const Backend& backend) {
   EXPECT_EQ(backend.query_value("SELECT schema_version FROM pullwire_store"), "1");
@@ -146,41 +146,45 @@ void expect_older_receiver_refused(const Backend& backend) {
         "INSERT INTO pullwire_receipts SELECT sender_name, 'x', 0, 1, 1, 0, 0, 0, '' "
         "FROM pullwire_senders WHERE sender_name = '{}' AND epoch = 1 RETURNING 1",
         name);
+    const std::string write = fmt::format(
+        "INSERT INTO pullwire_receipts VALUES ('{}', 'x', 0, 1, 1, 0, 0, 0, '') ON CONFLICT DO "
+        "NOTHING",
+        name);
     EXPECT_EQ(backend.query_value(claim.c_str()), name == "idle" ? "1" : "");
     EXPECT_EQ(backend.execute_sql(attach.c_str()), name == "idle");
+    EXPECT_EQ(backend.execute_sql(write.c_str()), name == "idle");
   }
 }
 
-/// The earlier release stores the verdicts of all its senders in one transaction, which it retries
-/// until it succeeds. `create_trigger` creates the trigger with which earlier builds failed it.
+/// `drop_trigger` is the statement with which some earlier builds admitted late receipts.
 template <typename Backend>
-void expect_late_receipt_migrated(const std::string& name, const char* create_trigger) {
+void expect_late_receipt_migrated(const std::string& name, const char* drop_trigger) {
+  constexpr const char* kInsertLateReceipt =
+      "INSERT INTO pullwire_receipts SELECT 'gw', stream_id, 5, 7, 1, 0, 0, 0, stream_id "
+      "FROM streams WHERE true ON CONFLICT DO NOTHING";
   const Backend backend;
   load_fixture(backend, name);
   ASSERT_TRUE(backend.execute_sql(
       "CREATE TABLE streams AS SELECT DISTINCT stream_id FROM pullwire_receipts"));
   TestConnection connection("gw", make_id(1));
   connection.attach(*require_value(backend.open_store()));
-  ASSERT_TRUE(backend.execute_sql(create_trigger));
+  ASSERT_TRUE(backend.execute_sql(drop_trigger));
+  ASSERT_TRUE(backend.execute_sql(kInsertLateReceipt));
   const auto store = require_value(backend.open_store());
   run_write(*store, connection.make_write({{5, 6}, Verdict::rejected, 8, "first"}));
-  ASSERT_TRUE(
-      backend.execute_sql("INSERT INTO pullwire_receipts SELECT 'gw', stream_id, 5, 7, 1, 0, 0, 0, "
-                          "stream_id FROM streams"));
   EXPECT_EQ(connection.read_outcomes(*store),
             "0-4 consumed, 4-5 rejected 7 bad, 5-6 rejected 8 first, 6-7 consumed");
+  EXPECT_FALSE(backend.execute_sql(kInsertLateReceipt));
 }
 
-TEST(Migration, SqliteKeepsALateReceiptOfAnOlderReceiver) {
-  expect_late_receipt_migrated<SqliteBackend>("sqlite-v1", R"(
-    CREATE TRIGGER IF NOT EXISTS pullwire_receipt_migration BEFORE INSERT ON pullwire_receipts
-    BEGIN SELECT RAISE(ABORT, 'migrated'); END)");
+TEST(Migration, SqliteKeepsALateReceiptAndRestoresTheFence) {
+  expect_late_receipt_migrated<SqliteBackend>("sqlite-v1",
+                                              "DROP TRIGGER pullwire_receipt_migration");
 }
 
-TEST(Migration, PostgresKeepsALateReceiptOfAnOlderReceiver) {
-  expect_late_receipt_migrated<PostgresBackend>("postgres-v1", R"(
-    CREATE OR REPLACE TRIGGER pullwire_migration BEFORE INSERT ON pullwire_receipts
-    FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender())");
+TEST(Migration, PostgresKeepsALateReceiptAndRestoresTheFence) {
+  expect_late_receipt_migrated<PostgresBackend>(
+      "postgres-v1", "DROP TRIGGER pullwire_migration ON pullwire_receipts");
 }
 
 TEST(Migration, ReceiptLogWithEvictedStreams) {

@@ -325,6 +325,33 @@ TEST_F(SqliteRestore, ABackupOpensWithAWalUnlessACommitIsInNeither) {
   }
 }
 
+TEST_F(SqliteRestore, AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal) {
+  // Their definitions overflow the first page, so that no WAL has the whole schema.
+  for (int index = 0; index < 8; ++index) {
+    open_client(path_, fmt::format("CREATE TABLE account{} ({:a>1000})", index, ""));
+  }
+  store_.reset();
+  open_client(path_, "DROP TABLE pullwire_commits; UPDATE pullwire_store SET rowid = 1; VACUUM");
+  const std::string backup = take_backup();
+  open_client(path_, "INSERT INTO account0 VALUES (5)");
+  store_ = require_value(sqlite::open_receipt_store(path_));
+  connection_.attach(*store_);
+  // The first round has the WAL that follows the upgrade.
+  for (const std::string checkpoint :
+       {"PRAGMA wal_checkpoint", "PRAGMA wal_checkpoint(TRUNCATE)", "PRAGMA wal_checkpoint",
+        "PRAGMA wal_checkpoint; UPDATE account0 SET rowid = 2", ""}) {
+    for (int count = 0; count < 3; ++count) {
+      sequence_ % 3 == 2 ? commit_claims() : commit_receipt();
+      SCOPED_TRACE(fmt::format("commit {} before '{}'", count, checkpoint));
+      EXPECT_FALSE(can_open_with_wal(backup, false));
+      EXPECT_FALSE(can_open_with_wal(backup, true));
+    }
+    open_client(path_, "PRAGMA schema_version; " + checkpoint);
+  }
+  std::ofstream(path_ + ".restored") << backup;
+  require_value(sqlite::open_receipt_store(path_ + ".restored"));
+}
+
 TEST_F(SqliteRestore, AnOpenFileThatIsOverwrittenTakesNoCommitAndStaysIntact) {
   const std::string backup = take_outdated_backup();
   restore_in_place(backup);
@@ -441,6 +468,68 @@ TEST_F(SqliteConsumer, TheBusyTimeoutDoesNotApplyToTheConsumersOwnTransaction) {
   EXPECT_EQ(attach.wait_for(1s), std::future_status::timeout);
   is_blocked_ = false;
   expect_delivered(sender_, 1);
+}
+
+/// Blocks SQLite's writes on the threads that have set `is_affected`, while `is_hung` is set.
+struct HungDisk {
+  HungDisk() { set_write_function(reinterpret_cast<sqlite3_syscall_ptr>(write_file)); }
+  HungDisk(const HungDisk&) = delete;
+  HungDisk& operator=(const HungDisk&) = delete;
+  ~HungDisk() { set_write_function(nullptr); }
+
+  static void set_write_function(sqlite3_syscall_ptr function) {
+    sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+    EXPECT_EQ(vfs->xSetSystemCall(vfs, "pwrite64", function), SQLITE_OK);
+  }
+  static ssize_t write_file(int descriptor, const void* data, size_t size, off_t offset) {
+    if (is_affected) {
+      is_hung.wait(true);
+    }
+    return ::pwrite(descriptor, data, size, offset);
+  }
+
+  static inline thread_local bool is_affected = false;
+  static inline std::atomic<bool> is_hung = false;
+};
+
+/// With a larger parameter than SQLite's cache, the statement writes before the commit does.
+class SqliteConsumerWithHungDisk : protected HungDisk,
+                                   public SqliteConsumer,
+                                   public ::testing::WithParamInterface<std::int64_t> {};
+
+TEST_P(SqliteConsumerWithHungDisk, RaisesStorageFailedAndRecovers) {
+  is_hung = true;
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages /*messages*/) {
+    is_affected = true;
+    transaction.execute("INSERT INTO ledger (sender_name) VALUES (randomblob($1))", GetParam());
+    return Status();
+  }});
+  send_message(connection_, 1);
+  EXPECT_NO_THROW(wait_until([&] { return log_.contains("storage_failed"); }));
+  is_hung = false;
+  is_hung.notify_all();
+  expect_delivered(sender_, 1);
+  wait_until([&] { return !consumer_->get_receiver().get_statistics().health.storage_failing; });
+}
+
+INSTANTIATE_TEST_SUITE_P(RowSizes, SqliteConsumerWithHungDisk, ::testing::Values(1, 8'000'000));
+
+TEST_F(SqliteConsumer, ALongComputationRaisesNoStorageFailed) {
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages /*messages*/) {
+    const auto get_time = [](sqlite3_context* context, int /*count*/, sqlite3_value** /*values*/) {
+      sqlite3_result_int64(context, read_clock().time_since_epoch() / 1ms);
+    };
+    sqlite3_create_function(static_cast<sqlite3*>(require_value(transaction.get_native_handle())),
+                            "get_time_ms", 0, SQLITE_UTF8, nullptr, get_time, nullptr, nullptr);
+    transaction.execute(R"(
+      WITH RECURSIVE ticks(end_time) AS (
+        SELECT get_time_ms() + 6000 UNION ALL SELECT * FROM ticks WHERE get_time_ms() < end_time)
+      SELECT count(*) FROM ticks)");
+    return Status();
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  EXPECT_FALSE(log_.contains("no progress"));
 }
 
 TEST_F(SqliteConsumer, ContinuesInAFileThatIsRestoredWhileItRuns) {
