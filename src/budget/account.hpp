@@ -35,6 +35,8 @@ struct Demand {
   ConditionalOffer offer;
   /// StatusFrame::unscheduled_target.
   std::uint64_t unscheduled_target = 0;
+  /// The highest `spent` that any window has allowed, conditional credit included.
+  std::uint64_t max_spent = 0;
 };
 
 struct Account {

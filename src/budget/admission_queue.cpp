@@ -8,13 +8,14 @@ namespace pullwire {
 
 void AdmissionQueue::push_request(AccountIndex index, const MemoryRequest& request) {
   positions_.resize(accounts_.size());
-  // The turns of small messages are already in proportion to the weights.
-  const double finish_time =
-      request.transfer_class == TransferClass::small ? 0 : virtual_time_ + request.turn_fraction;
   Position& position = positions_[index];
-  const Entry entry = contains(index)
-                          ? Entry{index, request, position.request_number, position.finish_time}
-                          : Entry{index, request, ++last_number_, finish_time};
+  Entry entry = contains(index)
+                    ? Entry{index, request, position.request_number, position.finish_time}
+                    : Entry{index, request, ++last_number_, virtual_time_ + request.turn_fraction};
+  // The turns of small messages are already in proportion to the weights.
+  if (request.transfer_class == TransferClass::small) {
+    entry.finish_time = 0;
+  }
   remove_request(index);
   Queue& queue = queues_[request.transfer_class];
   queue.insert(std::ranges::upper_bound(queue, entry.get_order(), {}, &Entry::get_order), entry);
@@ -101,6 +102,11 @@ AdmissionQueue::Choice AdmissionQueue::choose_request(const Entry& oldest, doubl
 
 AdmissionQueue::Blockage AdmissionQueue::admit_requests(double link_rate,
                                                         std::vector<Admission>& admissions) {
+  // Not before the revoked transfers have finished, so that none is revoked twice.
+  if (queues_[TransferClass::slow].empty() &&
+      memory_.get_pools().get_bytes(TransferClass::slow) == 0) {
+    memory_.set_slow_pool_contended(false);
+  }
   Blockage blockage;
   while (const Entry* oldest = find_oldest_request(blockage)) {
     // The budget may have been lowered since the request.
@@ -116,6 +122,9 @@ AdmissionQueue::Blockage AdmissionQueue::admit_requests(double link_rate,
     if (!memory_.try_reserve_scheduled(admission.request.bytes)) {
       blockage.is_memory_full = true;
       blockage.is_memory_exhausted = memory_.is_exhausted_for(admission.request.bytes);
+      if (memory_.is_excluded_by_slow_pool(admission.request)) {
+        memory_.set_slow_pool_contended(true);
+      }
       return blockage;
     }
     memory_.get_pools().add_bytes(admission.request.transfer_class, admission.request.bytes);

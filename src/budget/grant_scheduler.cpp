@@ -16,6 +16,8 @@ constexpr double kMinGrantBytes = 2 * kBaseDatagramSize;
 /// On a congested link, a grant has this size, unless that is over kMaxBatchTime of its share.
 constexpr double kBatchBytes = 32 * 1024;
 constexpr Duration kMaxBatchTime = 150ms;
+/// An overdraft delays an account for at most this long, at its share of the link or its rate cap.
+constexpr Duration kMaxRepaymentTime = 1s;
 
 /// Returns the time between an account's grants while the link is not congested.
 Duration get_grant_interval(const Demand& demand) {
@@ -64,6 +66,8 @@ void GrantScheduler::update_demand(Instant now, AccountIndex index, const Demand
     account.schedule_time = kNever;
   }
   account.demand = demand;
+  // A rate cap must not be charged for an offer from before it.
+  account.unreserved_credit = demand.rate_cap != 0 ? 0 : account.unreserved_credit;
   // Nor must grants that have expired, or are spent faster than they were reserved.
   const auto unspent_bytes =
       static_cast<double>(account.reserved_limit - std::min(account.reserved_limit, demand.spent));
@@ -142,7 +146,22 @@ void GrantScheduler::reserve_conditional_credit(Instant now, AccountIndex index)
   add_grant(now, index, bytes, now);
 }
 
+void GrantScheduler::grant_excess_overdraft(Instant now, AccountIndex index) {
+  Account& account = accounts_[index];
+  const Demand& demand = account.demand;
+  const double rate = std::min(get_equal_share(), get_max_rate(demand));
+  // The current offer stays owed, so that this grant lets the sender transmit nothing.
+  const std::uint64_t max_overdraft =
+      demand.offer.credit + static_cast<std::uint64_t>(rate * to_seconds(kMaxRepaymentTime));
+  const std::uint64_t spent = std::min(demand.spent, demand.max_spent);
+  if (spent > account.reserved_limit + max_overdraft) {
+    account.reserved_limit = spent - max_overdraft;
+    add_grant(now, index, 0, now);
+  }
+}
+
 void GrantScheduler::queue_account(Instant now, AccountIndex index) {
+  grant_excess_overdraft(now, index);
   const Account& account = accounts_[index];
   const Demand& demand = account.demand;
   const Duration lead = demand.round_trip_time + get_grant_interval(demand);

@@ -78,6 +78,9 @@ class GrantScheduler {
   double choose_pacing_rate(Instant now, const Account& account, Instant start);
   std::uint64_t choose_grant_size(const Account& account, double arrival_rate) const;
   void set_schedule_time(AccountIndex index, Instant time);
+  /// Conditional credit is offered at the rates of its time. After those have fallen, this grants
+  /// the spent part that would take too long to repay, without charging the account for it.
+  void grant_excess_overdraft(Instant now, AccountIndex index);
   /// Queues the account if it can use a grant now, or else sets its `schedule_time`.
   void queue_account(Instant now, AccountIndex index);
   /// Reserves link time for conditional credit, which is spent whether or not it is granted.

@@ -82,12 +82,19 @@ class MemoryLedger {
             budget_) {
       return false;
     }
-    // Slow transfers leave room for a faster sender's largest message, unless that is over a
-    // quarter of the budget: they would then hold each other up instead.
-    return (pool != TransferClass::slow || 4 * max_charge_ > budget_ ||
-            pools_.get_bytes(pool) + bytes + max_charge_ <= budget_ ||
-            pools_.get_bytes(pool) == 0) &&
+    return (pool != TransferClass::slow || fits_slow_pool(pools_.get_bytes(pool), bytes)) &&
            pools_.has_room(pool, bytes, budget_, source);
+  }
+  /// Returns whether the slow transfers alone leave no room for the faster `request`.
+  bool is_excluded_by_slow_pool(const MemoryRequest& request) const {
+    return request.transfer_class != TransferClass::slow &&
+           pools_.get_bytes(TransferClass::slow) + request.bytes > budget_;
+  }
+  void set_slow_pool_contended(bool is_contended) { is_slow_pool_contended_ = is_contended; }
+  /// Returns whether a slow transfer of `bytes` must return its reservation to a faster request.
+  bool is_excess_slow_transfer(std::uint64_t bytes) const {
+    return is_slow_pool_contended_ &&
+           !fits_slow_pool(pools_.get_bytes(TransferClass::slow) - bytes, bytes);
   }
   /// Returns what is left of a grant: `unused_bytes` of its reservation, and its pool's share.
   void release_grant(const MemoryRequest& grant, std::uint64_t unused_bytes) {
@@ -119,6 +126,12 @@ class MemoryLedger {
   /// Returns what the application has needed ahead of it in each of the latest periods.
   std::uint64_t measure_steady_need(Instant now, std::uint64_t fetched_bytes);
   bool try_reserve(std::uint64_t bytes, std::uint64_t headroom);
+  /// Slow transfers leave room for a faster sender's largest message. If that is over a quarter of
+  /// the budget, they would hold each other up, so they do it only once the room has been needed.
+  bool fits_slow_pool(std::uint64_t pool_bytes, std::uint64_t bytes) const {
+    return pool_bytes == 0 || pool_bytes + bytes + max_charge_ <= budget_ ||
+           (4 * max_charge_ > budget_ && !is_slow_pool_contended_);
+  }
 
   std::atomic<std::uint64_t> budget_;
   std::atomic<std::uint64_t> resident_limit_ = UINT64_MAX;
@@ -128,6 +141,8 @@ class MemoryLedger {
   std::atomic<std::uint64_t> reserved_ = 0;
   std::atomic<std::uint64_t> peak_ = 0;
   TransferPools pools_;
+  /// Whether the slow pool has excluded a faster request since it was last idle.
+  std::atomic<bool> is_slow_pool_contended_ = false;
   /// Nothing is admitted while `reserved_` is at or above this.
   std::atomic<std::uint64_t> admission_limit_ = UINT64_MAX;
   /// Whether the delivery queue has stayed long.

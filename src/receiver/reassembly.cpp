@@ -98,7 +98,13 @@ std::optional<std::uint64_t> Reassembly::reclassify_messages(double rate,
   TransferPools& pools = context_.memory.get_pools();
   const BudgetState& state = context_.budget_state;
   std::uint64_t earlier_bytes = 0;
+  std::optional<std::uint64_t> excess_sequence;
   for (auto& [sequence, slot] : slots_) {
+    const std::uint64_t charge = get_memory_charge(slot.delivery->payload.get_bytes().size());
+    if (slot.transfer_class == TransferClass::slow && state.is_memory_exhausted &&
+        context_.memory.is_excess_slow_transfer(charge)) {
+      excess_sequence = sequence;
+    }
     const std::uint64_t missing_bytes = slot.contents.get_missing_bytes();
     const TransferClass new_class = classify_transfer(
         missing_bytes + earlier_bytes - std::min(earlier_bytes, lead_bytes), rate);
@@ -106,7 +112,6 @@ std::optional<std::uint64_t> Reassembly::reclassify_messages(double rate,
     if (new_class <= std::max(slot.transfer_class, TransferClass::fast)) {
       continue;
     }
-    const std::uint64_t charge = get_memory_charge(slot.delivery->payload.get_bytes().size());
     if (context_.memory.has_room_to_move(slot.transfer_class, new_class, charge)) {
       pools.add_bytes(new_class, charge);
       pools.remove_bytes(std::exchange(slot.transfer_class, new_class), charge);
@@ -114,7 +119,7 @@ std::optional<std::uint64_t> Reassembly::reclassify_messages(double rate,
       return sequence;
     }
   }
-  return std::nullopt;
+  return excess_sequence;
 }
 
 void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size, std::uint64_t tag) {

@@ -46,7 +46,8 @@ class Reassembly {
   void admit_message(std::uint64_t sequence, std::uint32_t size, TransferClass transfer_class);
   /// Moves each message that will take longer than its class allows, at `rate` bytes per second,
   /// to its new class. `lead_bytes` of earlier messages do not count as a delay. Returns the first
-  /// message whose new pool has no room while a request waits for the memory that it holds.
+  /// message whose new pool has no room while a request waits for the memory that it holds, or else
+  /// the last one that is in excess of the slow pool.
   std::optional<std::uint64_t> reclassify_messages(double rate, std::uint64_t lead_bytes);
   /// Rejects a message above the size limit. Requires `needs_admission(sequence)`.
   void reject_oversized(std::uint64_t sequence, std::uint32_t size, std::uint64_t tag = 0);

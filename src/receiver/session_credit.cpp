@@ -186,7 +186,8 @@ AccountUpdate SessionCredit::make_update(Instant now, std::size_t active_count,
                      .rate_cap = static_cast<double>(policy.rate_cap) /
                                  static_cast<double>(sender_.sessions.size()),
                      .offer = offer_,
-                     .unscheduled_target = unscheduled_target_},
+                     .unscheduled_target = unscheduled_target_,
+                     .max_spent = max_spent_},
           .sample = std::exchange(sample_, {.sender = &sender_}),
           .unscheduled = unscheduled};
 }
@@ -248,6 +249,7 @@ ConditionalOffer SessionCredit::make_offer() const {
 void SessionCredit::fill_window(Instant now, WindowFrame& window) {
   offer_ = make_offer();
   ledger_.allow_overdraft(offer_.credit);
+  max_spent_ = std::max(max_spent_, ledger_.get_limit() + offer_.credit);
   window.credit_limit = ledger_.get_limit();
   window.standing_credit = standing_credit_;
   window.is_congested = is_congested_;

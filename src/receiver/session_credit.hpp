@@ -91,6 +91,8 @@ class SessionCredit {
   double pacing_rate_ = 0;
   Instant pacing_end_time_;
   ConditionalOffer offer_;
+  /// See Demand::max_spent.
+  std::uint64_t max_spent_ = 0;
 };
 
 }  // namespace pullwire

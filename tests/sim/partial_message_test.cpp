@@ -50,6 +50,28 @@ TEST_F(NarrowLinkTest, SlowTransfersShareASmallBudget) {
   EXPECT_EQ(count_delivered(1), 1U);
 }
 
+TEST_F(NarrowLinkTest, SlowTransfersYieldASmallBudgetToAFastSender) {
+  constexpr std::uint32_t kSlowCount = 3;
+  add_gateways(kSlowCount, {make_path(20ms, 0.4)});
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.scenario.aggregators.memory_budget_bytes = 2_MiB;
+  config_.deployment.max_message_size = 1_MiB;
+  start_world();
+  for (std::uint32_t sender = 0; sender < kSlowCount; ++sender) {
+    send_messages(sender, 4, 700_KiB);
+  }
+  for (int count = 0; count < 30; ++count) {
+    world_->run_for(3s);
+    send_messages(kSlowCount, 1, 1_MiB);
+  }
+  world_->run_for(3s);
+  EXPECT_LT(get_max_latency(kSlowCount), 2s);
+  for (std::uint32_t sender = 0; sender < kSlowCount; ++sender) {
+    EXPECT_NE(count_delivered(sender), 0U) << sender;
+  }
+  world_->finish_work(200s);
+}
+
 TEST_F(NarrowLinkTest, RetriesOfAFleetLeaveTheLinkToLargeUnorderedMessages) {
   constexpr std::size_t kSenderCount = 16;
   add_gateways(kSenderCount, {make_path(1ms, 1000)});

@@ -111,6 +111,43 @@ TEST_F(ShapingTest, CreditFromBeforeARateCapDoesNotDelayTheNextSession) {
   EXPECT_EQ(get_messages().back().outcome, Outcome::delivered);
 }
 
+/// Sender 0 spends hundreds of kilobytes of conditional credit before it hears of a withdrawal.
+class OverdraftTest : public WorldTest {
+ protected:
+  OverdraftTest() {
+    add_gateways(2, {make_path(200ms, 400)});
+    start_world();
+    world_->run_for(2s);
+    send_messages(0, 4, 100'000);
+    world_->run_for(2s);
+  }
+
+  void expect_delivery_after_burst() {
+    world_->run_for(3s);
+    const std::size_t delivered_count = count_delivered(0);
+    send_messages(0, 1, 2'000);
+    world_->run_for(7s);
+    EXPECT_GT(count_delivered(0), delivered_count);
+  }
+};
+
+TEST_F(OverdraftTest, NewRateCapDoesNotStallTheSender) {
+  send_messages(0, 9, 100'000);
+  world_->run_for(50ms);
+  set_policy(0, {.rate_cap = 8000});
+  expect_delivery_after_burst();
+}
+
+TEST_F(OverdraftTest, LowerLinkRateDoesNotStallTheSender) {
+  ReceiverCore& core = get_receiver().get_host().access_core();
+  send_messages(0, 600, 50'000);
+  world_->run_for(400ms);
+  ASSERT_TRUE(core.set_link_rate(24'000));
+  send_messages(1, 600, 50'000);
+  expect_delivery_after_burst();
+  ASSERT_TRUE(core.set_link_rate(100_mbit));
+}
+
 TEST_F(ShapingTest, WeightsDivideMemoryAmongLargeMessages) {
   constexpr std::uint64_t kMessageSize = 1_MiB;
   constexpr std::uint32_t kSenderCount = 6;
