@@ -45,8 +45,6 @@ class Checker(RepeatRules, OrderRules):
                     other.has_competitor = process.has_competitor = True
                 if other.name == name and other.disk_name != disk_name:
                     self.copied_names.add(name)
-            if disk.creation_time is None:
-                disk.creation_time = record.time
             self.gateways.append(process)
             self.start_counts[name] += 1
             process.start_index = self.start_counts[name]
@@ -280,7 +278,6 @@ class Checker(RepeatRules, OrderRules):
             self.check_send_order(gateway.queue)
         self.check_restart_order()
         self.check_standby_repeats()
-        self.check_stored_flags()
 
     def check_ledger_rows(self, tag: int, message: Message) -> None:
         codes = self.ledger[tag]

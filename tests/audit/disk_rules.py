@@ -151,16 +151,10 @@ class DiskRules(History):
             # A report covers one connection, which a start of a group may not have used.
             if gateway in submitters or (gateway.name == process.name and "group" in gateway.flags):
                 break
-            if gateway.name == process.name and not self.is_other_outbox(process, gateway):
+            if gateway.name == process.name:
                 tags = (tag for tag in gateway.queue if self.messages[tag].submitter is gateway)
                 is_missing = any(self.is_confirmed_before(process, tag) for tag in tags)
                 self.require(not is_missing, "P5 missing_settled_tag", record)
-
-    def is_other_outbox(self, process: Process, gateway: Process) -> bool:
-        """Only a new unnamed outbox gets the tags of another, which may be another program's."""
-        creation_time = process.disk.creation_time
-        is_unnamed = process.role == "gateway" and "outbox_name" not in process.flags
-        return is_unnamed and creation_time not in (process.start_time, gateway.disk.creation_time)
 
     def is_confirmed_before(self, process: Process, tag: int) -> bool:
         """Whether the store had the receipt of `tag` at the attach that the report comes from. A

@@ -60,8 +60,6 @@ class Disk:
     confirmed_tags: set[int] = field(default_factory=set)
     # Receipt store: the tags that it may have a receipt for. A snapshot has `confirmed_tags` too.
     settled_tags: set[int] = field(default_factory=set)
-    # Outbox: the start time of the gateway that created it, which its copies share.
-    creation_time: int | None = None
 
 
 @dataclass(eq=False)
@@ -76,8 +74,6 @@ class Process:
     flags: dict[str, str] = field(default_factory=dict)
     is_closing: bool = False
     has_ended: bool = False
-    # Gateway: the times of its `connected` events.
-    connect_times: list[int] = field(default_factory=list)
     # Gateway: whether another one with its name has run at the same time.
     has_competitor: bool = False
     # Gateway: its tags in send order, those without an outcome, and those with one.

@@ -8,8 +8,6 @@ from journal import Record
 
 # Nanoseconds. An older ownership check flags a hand-over.
 MAX_CHECK_AGE = 250_000_000
-# A gateway may journal an outcome this long before the `connected` event that preceded it.
-MAX_EVENT_DELAY = 1_000_000_000
 
 
 class HandOver(NamedTuple):
@@ -29,8 +27,6 @@ class RepeatRules(DiskRules):
         self.database_crash_time = 0
         # No message that was submitted after this time may be flagged at its first hand-over.
         self.unflagged_start_time: int | None = None
-        # The exceptions that `check_stored_flags` judges.
-        self.stored_flags: list[Record] = []
         # Hand-overs after a drain by an aggregator that was running during it.
         self.standby_repeats: list[Record] = []
 
@@ -39,18 +35,6 @@ class RepeatRules(DiskRules):
 
     def handle_expect_no_flags(self, record: Record) -> None:
         self.unflagged_start_time = record.time if record.fields[0] == "1" else None
-
-    def handle_connected(self, record: Record) -> None:
-        self.processes[record.pid].connect_times.append(record.time)
-
-    def check_stored_flags(self) -> None:
-        """A planned restart flags only what a durable outbox has pending at the next attach."""
-        for record in self.stored_flags:
-            message = self.messages[int(record.fields[0])]
-            end_time = (message.confirmation_time or record.time) + MAX_EVENT_DELAY
-            times = message.submitter.connect_times
-            was_pending = any(message.submit_time < time < end_time for time in times)
-            self.require(was_pending, "P3 false_flag", record)
 
     def handle_drained(self, record: Record) -> None:
         aggregator = self.processes[record.pid]
@@ -82,9 +66,7 @@ class RepeatRules(DiskRules):
         elif message.first_handover_time is None and self.unflagged_start_time:
             is_late = self.has_shared_store() and last_call_time - call_time > MAX_CHECK_AGE
             is_earlier = message.submit_time < self.unflagged_start_time
-            if not is_earlier and not is_late:
-                self.require(message.submitter.disk_name != "memory", "P3 false_flag", record)
-                self.stored_flags.append(record)
+            self.require(is_earlier or is_late, "P3 false_flag", record)
         if aggregator.actions.get(tag, "release") != "release":
             is_fenced = self.may_be_fenced(message, aggregator.epochs[tag], epoch)
             self.require(is_fenced, "P3 duplicate", record)
