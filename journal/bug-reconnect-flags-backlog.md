@@ -7,7 +7,7 @@
   no mark follow each other within that time, no copy has had the connection, whatever was restored. A mark or a longer gap drains it.
 - **Test.** `NeedlessFlagTest.ReconnectAfterALongOutageFlagsNothing` and `RetentionTest.PausedReceiverDoesNotKeepAnIdleOwnership`.
 - **Cost.** The ownership of a dead sender is checked for 24 hours.
-- **Remaining.** After a sender's `close` the receiver still drains, or the next start would wait 1.25 s at any other receiver. What that start
-  stores before its first attach reply is flagged.
+- **After a sender's `close`** the receiver still drained, so what the next start stored before its attach was flagged; an independent tester (a model) of this fix
+  showed that. It now keeps that ownership too. A start at another receiver therefore waits 1.25 s. `NeedlessFlagTest.GatewayRestartFlagsNothing`.
 - **A regression,** found by an independent tester (a model) of this fix: a gap between checks from before the session's timeout was forgotten, which left a repeat
   unflagged. A gap now counts until the next attach.

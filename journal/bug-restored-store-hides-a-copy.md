@@ -14,3 +14,5 @@
   memory.
 - **Cost.** With a directory outbox, a receiver's planned restart, a return from a standby and the first attach to a SQL store
   flag the messages that are stored by then. Withdrawing one ends as `unknown` unless the receiver is transactional.
+- **Needless flags,** found with the audit's rule `false_flag`: a receiver with a directory also flagged what was stored between its start and the attach. If another
+  process was the connection's previous owner, no copy has attached since that start. `NeedlessFlagTest.ReceiverWithADirectoryFlagsOnlyWhatWasStoredBeforeItsStart`.

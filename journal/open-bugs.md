@@ -22,7 +22,6 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `RetryPullsScatteredMessages` | Tester, retry fixes | [The window](bug-retry-pulls-deferred-messages.md) lists at most 16 ranges that the receiver does not need again. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The fix](bug-slow-transfers-fill-budget.md) covers larger budgets; for smaller ones it was tried and undone. |
 | `ExpiredMessageBlocksOrderedMessages` | Developer, receiver queues | Since [the fix](bug-expired-message-handed-over.md), the receiver drops an expired message, but only the sender's cancellation settles it. |
-| `GatewayRestartFlagsBacklog` | Tester, attach fixes | A sender's `close` drains the ownership. [The fix](bug-reconnect-flags-backlog.md) covers only outages. |
 | `CreditLimitStaysBelowSpending` | Developer, attaches | Seed 5000966: the credit limit stays at half of what the sender has spent. Not traced further. |
 | None: a copy misses `receipts_lost` | Tester, attach fixes | By the tester's reading, a continued ownership makes no [mark](bug-copy-hides-lost-receipts.md). Marking at every attach did not cure it, and was undone. |
 | None: naming repeats `outbox_behind` | Tester, operator's tools | By reading, naming exposes discarded streams that were beyond the latest 8 at the restore. |

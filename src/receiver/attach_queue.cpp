@@ -53,6 +53,26 @@ ConnectionRecord* find_former_record(const ShardContext& context, const Connecti
   return nullptr;
 }
 
+/// Moves the fields that the reply takes out of `result`.
+AttachReply make_reply(Instant now, const AttachRequest& request, ConnectionRecord& record,
+                       AttachResult& result) {
+  AttachReply reply{.owner_token = result.ownership.owner_token,
+                    .positions = std::move(result.positions),
+                    .unlisted_tag = result.unlisted_tag,
+                    .receipts_lost = std::move(result.receipts_lost),
+                    .max_handed_tag = result.max_handed_tag,
+                    .mark_ids = std::move(result.mark_ids)};
+  reply.previous_attach_number = result.previous_attach_number;
+  reply.accepts_stream_gaps = request.has_durable_outbox;
+  reply.fingerprints = record.get_stream_table().list_fingerprints(request.confirmed,
+                                                                   std::move(result.fingerprints));
+  if (const auto& succession = record.get_attach_state().succession) {
+    reply.drained_sequences = succession->drained_sequences;
+    reply.exclusive_time = now - succession->exclusive_since.value_or(now);
+  }
+  return reply;
+}
+
 }  // namespace
 
 Status AttachQueue::add_attach(Instant now, SenderRecord& sender, AttachRequest request,
@@ -213,14 +233,20 @@ AttachState::Succession AttachQueue::make_succession(const AttachRequest& reques
   // every trace of that. Only a store that this process alone has had open rules it out.
   const bool has_no_copy = !request.has_durable_outbox;
   const bool is_exclusive = !context_.queue.is_store_shared();
-  const bool is_own_token =
-      request.owner_token && first_token_ &&
-      std::ranges::equal(get_token_suffix(*request.owner_token), get_token_suffix(*first_token_));
+  const auto is_own_token = [&](const std::optional<UniqueId>& token) {
+    return token && first_token_ &&
+           std::ranges::equal(get_token_suffix(*token), get_token_suffix(*first_token_));
+  };
   AttachState::Succession succession{request.owner_token};
-  if (has_no_copy || (is_exclusive && is_own_token)) {
+  if (has_no_copy || (is_exclusive && is_own_token(request.owner_token))) {
     succession.drained_sequences = std::move(result.drained_sequences);
   }
-  if (result.is_first_owner && is_exclusive) {
+  // If another process was the previous owner, no copy has attached since this one opened the
+  // store.
+  const bool follows_other_process = result.previous_ownership.epoch != 0 &&
+                                     !is_own_token(result.previous_ownership.owner_token) &&
+                                     result.former_keys.empty();
+  if (is_exclusive && (result.is_first_owner || follows_other_process)) {
     succession.exclusive_since = incarnation_time_;
   }
   return succession;
@@ -307,13 +333,19 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
       former->handle_end(now);
     }
   }
+  const bool may_have_copy = request.has_durable_outbox && context_.queue.is_store_shared();
   ConnectionRecord* record = context_.find_record(operation.key);
+  // No check runs during a suspension of the host, which `now` does not count.
+  if (record != nullptr && may_have_copy && context_.queue.was_suspended(record->get_source())) {
+    record->record_check_gap(now);
+  }
   if (result.ownership != operation.own_ownership) {
     if (record != nullptr) {
       record->handle_end(now);
     }
     record = &context_.replace_record(*attach.sender, operation.key, result.ownership);
     record->get_source().start_count = result.start_count;
+    record->get_source().check_expiry = may_have_copy ? now + kContestTimeout : kNever;
     record->get_attach_state().succession = make_succession(request, result);
     // An incarnation with this bit in its lineage began with a recovery, so it continues no other.
     constexpr std::uint64_t kRecoveryBit = std::uint64_t{1} << 63U;
@@ -327,7 +359,8 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   } else if (record == nullptr || !record->is_active()) {
     // A token that continues promises that its owner remembers every hand-over.
     return lost_error;
-  } else if (record->get_attach_state().retention.has_lapsed(now)) {
+  } else if (record->get_attach_state().retention.has_lapsed(now,
+                                                             record->get_source().check_expiry)) {
     record->begin_drain();
     return lost_error;
   } else if (request.owner_token == result.ownership.owner_token) {
@@ -339,8 +372,9 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   state.instance_id = request.instance_id;
   state.attach_number = request.attach_number;
   state.has_alternatives = request.has_alternatives;
-  state.retention.handle_attach(now,
-                                request.has_durable_outbox && context_.queue.is_store_shared());
+  state.retention.handle_attach(
+      now, may_have_copy && record->get_source().check_expiry.load() != kNever);
+  state.check_gaps.handle_attach();
   state.tags.is_increasing = request.has_increasing_tags;
   state.tags.may_begin_with_zero =
       request.has_durable_outbox || !request.outbox_name.starts_with(kUnnamedOutboxPrefix);
@@ -358,20 +392,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
     result.receipts_lost.reset();
   }
 
-  AttachReply reply{.owner_token = result.ownership.owner_token,
-                    .positions = std::move(result.positions),
-                    .unlisted_tag = result.unlisted_tag,
-                    .receipts_lost = std::move(result.receipts_lost),
-                    .max_handed_tag = result.max_handed_tag,
-                    .mark_ids = std::move(result.mark_ids)};
-  reply.previous_attach_number = result.previous_attach_number;
-  reply.accepts_stream_gaps = request.has_durable_outbox;
-  reply.fingerprints = record->get_stream_table().list_fingerprints(request.confirmed,
-                                                                    std::move(result.fingerprints));
-  if (state.succession) {
-    reply.drained_sequences = state.succession->drained_sequences;
-    reply.exclusive_time = now - state.succession->exclusive_since.value_or(now);
-  }
+  AttachReply reply = make_reply(now, request, *record, result);
   return AcceptedAttach{record, std::move(reply), std::move(*done), std::move(result.outcomes),
                         std::move(result.deferred_sequences)};
 }

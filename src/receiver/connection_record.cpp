@@ -669,15 +669,13 @@ void ConnectionRecord::run_timers(Instant now) {
   }
   if (connection_ != nullptr && connection_->needs_further_attach()) {
     detach_sender(now, {ErrorCode::closed, "the next attach has further stored outcomes"});
-    // Unlike a sender that has closed, this one returns.
-    attach_state_.retention.handle_detach(now, ErrorCode::timeout);
   }
   if (connection_ == nullptr && !attach_state_.is_pending) {
     recent_outcomes_.clear();
     if (!streams_.has_outstanding_messages()) {
       drop_queue(now);
       if (sender_.use_count > kMaxRetainedCount || count_streams() > kMaxRetainedStreamCount ||
-          !attach_state_.retention.retain_ownership(now)) {
+          !attach_state_.retention.retain_ownership(now, source_.check_expiry)) {
         begin_drain();
       }
     }
@@ -720,6 +718,26 @@ void ConnectionRecord::handle_end(Instant now) {
     detach_sender(now, {ErrorCode::closed, "the connection is drained"});
   }
   check_replaced_sender(now);
+}
+
+void ConnectionRecord::handle_check(Instant now, Instant start_time, bool is_contested) {
+  if (is_contested) {
+    attach_state_.retention.record_interruption();
+  } else if (const Instant expiry = source_.check_expiry; expiry != kNever) {
+    if (now >= expiry) {
+      record_check_gap(now);
+    }
+    source_.check_expiry = std::max(expiry, start_time + kContestTimeout);
+  }
+}
+
+void ConnectionRecord::record_check_gap(Instant now) {
+  attach_state_.retention.record_interruption();
+  attach_state_.check_gaps.record_gap(now);
+  source_.flagged_end = kMaxCounter;
+  if (connection_ != nullptr) {
+    connection_->get_session().request_status(now);
+  }
 }
 
 void ConnectionRecord::refute_contest(const UniqueId& mark) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "pullwire/audit.hpp"
+#include "receiver/check_gap_tracker.hpp"
 #include "receiver/delivery.hpp"
 #include "receiver/ownership_retention.hpp"
 #include "receiver/stream_table.hpp"
@@ -52,6 +53,7 @@ struct AttachState {
   /// The ownership before this one, if only a clean restart of the store has ended it.
   std::optional<Ownership> restarted_ownership;
   OwnershipRetention retention;
+  CheckGapTracker check_gaps;
 };
 
 /// Deliveries share its ownership, so it may be destroyed on any thread, and after its shard.
@@ -147,6 +149,10 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// Follows the loss or the end of the ownership.
   void handle_end(Instant now);
 
+  /// Takes an ownership check that began at `start_time` and has found this ownership.
+  void handle_check(Instant now, Instant start_time, bool is_contested);
+  /// Flags the messages that the sender has accepted by `now`. See CheckGapTracker.
+  void record_check_gap(Instant now);
   void refute_contest(const UniqueId& mark);
   /// Whether a write is due or out.
   bool is_writing() const { return is_write_due_ || is_write_out_; }

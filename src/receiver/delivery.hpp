@@ -28,6 +28,11 @@ struct DeliverySource {
   std::atomic<Instant> lease_expiry = kNever;
   /// The same for a sender without alternatives, whose `lease_expiry` is kNever.
   std::atomic<Instant> address_lease_expiry = kNever;
+  /// For a durable outbox and a shared store, until when the ownership checks rule out that a copy
+  /// of the outbox has had the connection. `flagged_end` rises first if a check ends after it.
+  std::atomic<Instant> check_expiry = kNever;
+  /// The messages below this sequence are flagged. See CheckGapTracker.
+  std::atomic<std::uint64_t> flagged_end = 0;
   /// The host's suspended time at the latest attach. Any later suspension ends the lease.
   std::atomic<Duration> suspended_time{};
   /// A message of an earlier generation is discarded when it is released.

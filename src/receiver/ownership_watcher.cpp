@@ -11,13 +11,17 @@ constexpr std::uint32_t kMaxFailedIntervalCount = 5;
 /// address. It is detached only after errors, and later, as a detach can flag its messages.
 constexpr std::uint32_t kMaxErrorIntervalCount = 25;
 
-void apply_check(Instant now, ConnectionRecord& record, const CheckResult& result) {
+void apply_check(Instant now, Instant start_time, ConnectionRecord& record,
+                 const CheckResult& result) {
   if (!record.is_active()) {
     return;
   }
   if (result.is_fenced) {
     record.handle_end(now);
-  } else if (result.contest_mark && record.get_connection() != nullptr) {
+    return;
+  }
+  record.handle_check(now, start_time, result.contest_mark.has_value());
+  if (result.contest_mark && record.get_connection() != nullptr) {
     ReceiverSession& session = record.get_connection()->get_session();
     // A packet from before the mark may be the last one of a sender that was killed.
     auto& contest = record.get_attach_state().contest;
@@ -75,14 +79,14 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
         storage_health_.report_result(results ? Status() : results.error(), context_.events);
         if (results) {
           context_.queue.clear_failed_check(context_.events);
+          // After a late result, the next check begins at once, so that no further gap follows.
+          watch_time_ = std::min(watch_time_, now + kWatchInterval);
         }
         if (results && !context_.receipt_writer.has_failed()) {
           failed_interval_count_ = 0;
         }
         for (std::size_t index = 0; results && index < records.size(); ++index) {
-          records[index]->get_attach_state().retention.handle_check(
-              time, now, (*results)[index].contest_mark.has_value());
-          apply_check(time, *records[index], (*results)[index]);
+          apply_check(time, now, *records[index], (*results)[index]);
         }
       });
 }

@@ -99,6 +99,10 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
   status_ = status;
   status_number_ = session_status.number;
   status_time_ = now;
+  if (const auto sequence = record_->get_attach_state().check_gaps.handle_status(
+          status_send_time_, session_status, status)) {
+    record_->get_source().flagged_end = *sequence;
+  }
   completed_sequence_ =
       std::clamp(status.completed_sequence, completed_sequence_, reported_.find_absent(0));
   // `completed_sequence_` starts at what the attach confirmed, which may not be synced.
@@ -187,7 +191,8 @@ std::optional<Instant> ReceiverConnection::take_acknowledged_time(
 
 void ReceiverConnection::extend_lease(Instant expiry, Instant earliest_arrival,
                                       Duration extension) {
-  record_->observe_sender(expiry - kReceiverLease);
+  status_send_time_ = expiry - kReceiverLease;
+  record_->observe_sender(status_send_time_);
   const auto raise_expiry = [](std::atomic<Instant>& lease_expiry, Instant time) {
     if (time > lease_expiry.load(std::memory_order_relaxed)) {
       lease_expiry.store(time, std::memory_order_relaxed);
@@ -203,7 +208,7 @@ void ReceiverConnection::extend_lease(Instant expiry, Instant earliest_arrival,
 
 void ReceiverConnection::handle_detach(Instant now, const Error& error) {
   sender_.active_time = now;
-  record_->get_attach_state().retention.handle_detach(now, error.code);
+  record_->get_attach_state().retention.handle_detach(now);
   record_->trim_streams();
   context_.events.push_back({EventKind::disconnected, sender_.name, error});
 }

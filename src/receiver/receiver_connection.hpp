@@ -97,6 +97,8 @@ class ReceiverConnection {
   ConnectionStatusFrame status_;
   std::uint64_t status_number_ = 0;
   Instant status_time_;
+  /// The earliest time at which the status of the latest packet may have been sent.
+  Instant status_send_time_;
   std::uint64_t completed_sequence_;
   /// The later sequences whose outcomes the sender has synced, and how many replies and rejections
   /// among them the store has not been told of.

@@ -33,6 +33,40 @@ TEST_F(NeedlessFlagTest, ReconnectAfterALongOutageFlagsNothing) {
   EXPECT_EQ(count_flagged_messages(), 0);
 }
 
+TEST_F(NeedlessFlagTest, GatewayRestartFlagsNothing) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.scenario.durable = true;
+  config_.receipt_mode = ReceiptMode::transaction;
+  start_world();
+  for (int start_count = 0; start_count < 40; ++start_count) {
+    world_->close_sender(0);
+    world_->run_for(1s);
+    world_->start_sender(0);
+    send_messages(0, 1, 100);
+    expect_all_delivered_once(30s);
+    world_->run_for(100ms);
+  }
+  EXPECT_EQ(count_flagged_messages(), 0);
+}
+
+TEST_F(NeedlessFlagTest, ReceiverWithADirectoryFlagsOnlyWhatWasStoredBeforeItsStart) {
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.scenario.durable = true;
+  config_.receipt_mode = ReceiptMode::directory;
+  add_event(lab::EventKind::set_path, 2s, 3s, 0).path_changes = {{.loss = 1}};
+  start_world();
+  get_receiver().get_host().begin_drain(10s);
+  world_->run_for(1100ms);
+  send_messages(0, 1, 100);
+  world_->run_for(100ms);
+  world_->start_receiver(0);
+  world_->run_for(2s);
+  send_messages(0, 1, 100);
+  expect_all_delivered_once(30s);
+  EXPECT_EQ(get_messages()[0].flagged_count, 1U);
+  EXPECT_EQ(get_messages()[1].flagged_count, 0U);
+}
+
 TEST_F(NeedlessFlagTest, NarrowLinkFlagsNothing) {
   config_.scenario.durable = false;
   config_.receipt_mode = ReceiptMode::directory;
