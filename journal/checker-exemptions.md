@@ -25,6 +25,7 @@ These remain:
 - The model allows repeats after a rollback that keeps the incarnation. It still trusts drain records of a shared store, which the code does not.
 - The audit does not measure an outbox's memory, and the simulator allows stalls of up to 60 s.
 
-Two rules of the audit contradicted earlier fixes, and failed 7 of its first 12 seeds of a new range. They now allow
-[flags on what a durable outbox had pending](bug-restored-store-hides-a-copy.md) at a planned restart, and
-[no tags of another outbox](bug-tags-of-another-outbox.md) for an unnamed one that is not new.
+Two rules of the audit, `false_flag` and `missing_settled_tag`, failed 7 of 12 new seeds, and were loosened without a proof. They were restored, and then failed 8 of 12.
+Each now excuses what [its proof](limits-of-the-promises.md#where-a-promise-yields-to-another) covers. Compared with the loosened rules, that no longer includes
+a message whose outcome precedes the attach, what a directory outbox stores once a receiver with a directory runs ([fixed](bug-restored-store-hides-a-copy.md)), or
+missing tags after a start that stayed offline.

@@ -8,7 +8,6 @@ same state, with the same input. These are arguments by a model, not machine-che
 | An unseen rollback | Both ends stop at state S, and start again. | Both continue from S, and are restored to S; or one does, and the other hears nothing meanwhile. | No report: one would follow every start. Recovered messages are flagged, and new ones get new ids. |
 | A copy at another store | An outbox stores m, and sends it to A. | Its disk is copied between the two, and the copy sends m to B first. | B flags m, as recovered, so only one hand-over is unflagged. A would have to flag every durable message. |
 | A pause of all of the receiver's clocks | `receive` checks the lease and returns. | The machine is frozen between the two, while another store gets m. | The other store flags m. A confirmation by the sender would only move the point of the pause. |
-| A restore in place behind a paused owner | A is paused for 3 s, and its sender keeps its session. | Meanwhile a copy delivers m at B, and the rows are restored within the incarnation. | B flags m. A would have to end every ownership after each pause, which repeats held messages. |
 | A resubmission after both ends lost its original | Tag t is new to both ends. | It took effect, and both were restored to before it. | Unflagged, or every new tag would be flagged. |
 | A write in doubt | The write is synced, `send` succeeds, and the machine stops. | It reaches the disk after `send` has timed out, and no later write does. | Sent, flagged: dropping it would lose a stored message in the first. |
 | A paused receiver acts late | `receive` returns, and the application acts. | It is paused between the two. | The library runs no code in between. The successor's hand-over is flagged, and the receipt is fenced. |
@@ -18,6 +17,21 @@ same state, with the same input. These are arguments by a model, not machine-che
 | A lowered `memory_budget` | The application will not read a held payload again. | It will. | The memory stays until the message is settled. |
 
 The SQLite writer that is paused has [its own entry](bug-paused-sqlite-primary.md).
+
+## Where a promise yields to another
+
+| Promise | The harmless execution | The other one | Behaviour in both |
+| --- | --- | --- | --- |
+| A planned restart flags nothing | A drains. A durable outbox stores m, and attaches at A's successor. | After the drain the store is backed up. A copy of the outbox delivers m while the original is cut off, and the backup is restored. | Flagged, or the second would be a silent repeat. |
+| A pause flags nothing | A does not read its shared store for 3 s, and its sender keeps its session. | Meanwhile a copy delivers m at B, and the rows are restored in place. | [Flagged](bug-paused-owner-misses-copy.md). |
+| `outbox_behind` has the settled tags | Unnamed outbox P is backed up and wiped. Its replacement Q delivers, and P is restored. | P stops, a second program with the same certificate delivers from its outbox Q, and P starts again. | P gets the event without Q's tags, or it would [skip its own batches](bug-tags-of-another-outbox.md) in the second. In the first, its resubmissions are flagged. |
+
+The first proof needs a copy that has m, and a time in which the store could change unseen. So it covers no outbox in memory, and no message that is stored after the
+attach reply. A directory is locked by its receiver, so there it covers only what was stored before that receiver opened it. A shared store can change until the attach.
+If every copy waited for some time T before its first attach, a restart shorter than T could go unflagged. No outbox can tell that it is a copy, so every recovery would
+wait that long, and the proof still holds for a longer restart.
+
+The third proof needs a past of P's own. It covers no named outbox, and no first attach.
 
 ## Attempts
 

@@ -45,9 +45,16 @@ class Checker(RepeatRules, OrderRules):
                     other.has_competitor = process.has_competitor = True
                 if other.name == name and other.disk_name != disk_name:
                     self.copied_names.add(name)
+            if disk.creation_time is None:
+                disk.creation_time = record.time
+            process.has_used_outbox = disk.online_start_count > 0
+            disk.online_start_count += 1
             self.gateways.append(process)
             self.start_counts[name] += 1
             process.start_index = self.start_counts[name]
+
+    def handle_stayed_offline(self, record: Record) -> None:
+        self.processes[record.pid].disk.online_start_count -= 1
 
     def handle_restarted(self, record: Record) -> None:
         gateway = self.processes[record.pid]
@@ -278,6 +285,7 @@ class Checker(RepeatRules, OrderRules):
             self.check_send_order(gateway.queue)
         self.check_restart_order()
         self.check_standby_repeats()
+        self.check_restart_flags()
 
     def check_ledger_rows(self, tag: int, message: Message) -> None:
         codes = self.ledger[tag]

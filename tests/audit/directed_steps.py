@@ -210,6 +210,7 @@ class DirectedSchedule(FaultSchedule):
         self.age_outbox()
         self.replace_disk(self.gateway.disk, None)
         self.start_without_network()
+        self.cluster.journal.write_record(self.gateway.get_pid(), "stayed_offline")
         self.start_without_network()
 
     def run_beside_restarting_sender(self) -> None:

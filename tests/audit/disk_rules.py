@@ -151,10 +151,17 @@ class DiskRules(History):
             # A report covers one connection, which a start of a group may not have used.
             if gateway in submitters or (gateway.name == process.name and "group" in gateway.flags):
                 break
-            if gateway.name == process.name:
+            if gateway.name == process.name and not self.may_be_other_program(process, gateway):
                 tags = (tag for tag in gateway.queue if self.messages[tag].submitter is gateway)
                 is_missing = any(self.is_confirmed_before(process, tag) for tag in tags)
                 self.require(not is_missing, "P5 missing_settled_tag", record)
+
+    def may_be_other_program(self, process: Process, gateway: Process) -> bool:
+        """An unnamed outbox that has attached before cannot tell another outbox's starts from those
+        of a second program, whose tags would make it skip its own batches.
+        journal/limits-of-the-promises.md has the proof."""
+        is_other_outbox = process.disk.creation_time != gateway.disk.creation_time
+        return is_other_outbox and process.has_used_outbox and "outbox_name" not in process.flags
 
     def is_confirmed_before(self, process: Process, tag: int) -> bool:
         """Whether the store had the receipt of `tag` at the attach that the report comes from. A

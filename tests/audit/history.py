@@ -60,6 +60,10 @@ class Disk:
     confirmed_tags: set[int] = field(default_factory=set)
     # Receipt store: the tags that it may have a receipt for. A snapshot has `confirmed_tags` too.
     settled_tags: set[int] = field(default_factory=set)
+    # Outbox: the start time of the gateway that created it, which its copies share.
+    creation_time: int | None = None
+    # Outbox: the starts that may have attached it. A kill can hide a `connected` record.
+    online_start_count: int = 0
 
 
 @dataclass(eq=False)
@@ -74,6 +78,12 @@ class Process:
     flags: dict[str, str] = field(default_factory=dict)
     is_closing: bool = False
     has_ended: bool = False
+    # Gateway: whether an earlier start may have attached its outbox.
+    has_used_outbox: bool = False
+    # The times of its `connected` events, by peer name.
+    connect_times: defaultdict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
+    # Aggregator: a time after it had opened its store.
+    open_time: int = 0
     # Gateway: whether another one with its name has run at the same time.
     has_competitor: bool = False
     # Gateway: its tags in send order, those without an outcome, and those with one.

@@ -1,13 +1,16 @@
 """The rules of P3 for hand-overs, and for which verdict stands."""
 
+import math
 from typing import NamedTuple
 
 from disk_rules import DiskRules
-from history import Message
+from history import Message, Process
 from journal import Record
 
 # Nanoseconds. An older ownership check flags a hand-over.
 MAX_CHECK_AGE = 250_000_000
+# An aggregator journals `connected` at most this long after it has made the attach reply.
+MAX_EVENT_DELAY = 1_000_000_000
 
 
 class HandOver(NamedTuple):
@@ -27,6 +30,8 @@ class RepeatRules(DiskRules):
         self.database_crash_time = 0
         # No message that was submitted after this time may be flagged at its first hand-over.
         self.unflagged_start_time: int | None = None
+        # The flagged first hand-overs since then, which `check_restart_flags` judges.
+        self.restart_flags: list[Record] = []
         # Hand-overs after a drain by an aggregator that was running during it.
         self.standby_repeats: list[Record] = []
 
@@ -35,6 +40,36 @@ class RepeatRules(DiskRules):
 
     def handle_expect_no_flags(self, record: Record) -> None:
         self.unflagged_start_time = record.time if record.fields[0] == "1" else None
+
+    def handle_opened(self, record: Record) -> None:
+        self.processes[record.pid].open_time = record.time
+
+    def handle_connected(self, record: Record) -> None:
+        self.processes[record.pid].connect_times[record.fields[0]].append(record.time)
+
+    def may_have_copy(self, message: Message, aggregator: Process) -> bool:
+        """Whether a copy of the outbox can have delivered `message` before a restore of the store,
+        for all that either end knows. journal/limits-of-the-promises.md has the proof."""
+        gateway = message.submitter
+        reply_times = [
+            time
+            for times in gateway.connect_times.values()
+            for time in times
+            if message.submit_time < time < (message.confirmation_time or math.inf)
+        ]
+        if gateway.disk_name == "memory" or not reply_times:
+            return False
+        if self.has_shared_store():
+            return True
+        # The sender learns how long ago the store was opened only with the delay of the reply.
+        attach_time = min(aggregator.connect_times[gateway.name], default=aggregator.open_time)
+        reply_delay = max(reply_times) - attach_time + MAX_EVENT_DELAY
+        return message.submit_time < aggregator.open_time + reply_delay
+
+    def check_restart_flags(self) -> None:
+        for record in self.restart_flags:
+            message, aggregator = self.messages[int(record.fields[0])], self.processes[record.pid]
+            self.require(self.may_have_copy(message, aggregator), "P3 false_flag", record)
 
     def handle_drained(self, record: Record) -> None:
         aggregator = self.processes[record.pid]
@@ -66,7 +101,8 @@ class RepeatRules(DiskRules):
         elif message.first_handover_time is None and self.unflagged_start_time:
             is_late = self.has_shared_store() and last_call_time - call_time > MAX_CHECK_AGE
             is_earlier = message.submit_time < self.unflagged_start_time
-            self.require(is_earlier or is_late, "P3 false_flag", record)
+            if not is_earlier and not is_late:
+                self.restart_flags.append(record)
         if aggregator.actions.get(tag, "release") != "release":
             is_fenced = self.may_be_fenced(message, aggregator.epochs[tag], epoch)
             self.require(is_fenced, "P3 duplicate", record)

@@ -123,6 +123,26 @@ PLANNED_RESTART = """\
 3 handed 10 v:0 other 1 1 NOW
 3 handed 11 v:1 other 0 1 NOW
 """
+# A durable outbox has a message pending when it attaches after a planned restart.
+PENDING_AT_RESTART = """\
+8 started gateway other outbox1
+0 expect_no_flags 1
+8 submit 10 10 1
+8 connected agg
+8 submit 11 10 1
+3 handed 10 v:0 other 1 1 NOW
+3 handed 11 v:1 other 0 1 NOW
+"""
+# An unnamed outbox is wiped, and the new one gets no tags at its second start.
+OTHER_OUTBOX = """\
+0 copied empty outbox
+6 started gateway gw outbox
+6 ended
+7 started gateway gw outbox
+3 outbox_behind gw
+7 outbox_behind agg
+7 settled_tags_end agg
+"""
 # Key 2 overtakes key 1, in an outbox that holds more than a send buffer.
 GROUP = """\
 8 started gateway other outbox1
@@ -251,6 +271,17 @@ EDITS_BY_EXTENSION = {
     ),
     DATABASE_CRASH: (("P3 duplicate", "0 database_crash\n", ""),),
     PLANNED_RESTART: (("P3 false_flag", "v:1 other 0", "v:1 other 1"),),
+    PENDING_AT_RESTART: (
+        ("P3 false_flag", "v:1 other 0", "v:1 other 1"),
+        ("P3 false_flag", "8 connected agg\n", ""),
+        ("P3 false_flag", "outbox1", "memory"),
+    ),
+    OTHER_OUTBOX: (
+        ("P5 missing_settled_tag", "6 ended", "6 stayed_offline"),
+        ("P5 missing_settled_tag", "6 started gateway gw outbox\n6 ended\n", ""),
+        ("P5 missing_settled_tag", "3 outbox_behind", "7 flag outbox_name main\n3 outbox_behind"),
+        ("P5 missing_settled_tag", "0 copied empty outbox\n", ""),
+    ),
     GROUP: (
         ("P5 unflagged_tag", "8 submit 10", "8 flag resubmits 1\n8 submit 10"),
         ("P4 send_order", "1800 1 2", "1800 1 1"),
@@ -370,6 +401,22 @@ class CheckerTest(unittest.TestCase):
                 with self.subTest(rule=rule, old_text=old_text, new_text=new_text):
                     edited = extension.replace(old_text, new_text, 1)
                     self.assertIn(rule, list_broken_rules(extend_journal(edited)))
+
+    def test_directory_flags_only_what_was_submitted_before_it_was_opened(self) -> None:
+        for submit_time, expected_rules in ((10**8, set()), (3 * 10**9, {"P3 false_flag"})):
+            journal = f"""\
+                1 0 settings directory 3000 2000
+                2 2 started gateway gw outbox
+                3 0 expect_no_flags 1
+                4 1 started aggregator agg receipts
+                {10**8} 1 opened address
+                {submit_time} 2 submit 1 10 1
+                {4 * 10**9} 1 connected gw
+                {4 * 10**9} 2 connected agg
+                {5 * 10**9} 1 handed 1 s:0 gw 1 1 {5 * 10**9}
+                {6 * 10**9} 0 finished"""
+            violations = check_journal(map(parse_record, journal.splitlines()))
+            self.assertEqual({rule for rule, _ in violations}, expected_rules)
 
     def test_every_rule_has_an_edit(self) -> None:
         modules = ("checker.py", "disk_rules.py", "order_rules.py", "repeat_rules.py")
