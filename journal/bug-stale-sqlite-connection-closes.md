@@ -23,3 +23,22 @@ and `AnIdleStoreClosesItsStaleConnections`.
 
 **Cost and limits.** One thread for each SQLite store. After such a deletion the store fails until every other client has closed the
 file. What other clients do to it is beyond the library's control.
+
+## The checkpoint of a deleted WAL
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** After a partial checkpoint, a restore in place left a malformed file that still confirmed messages. And if another client
+was reading, or had created an empty WAL, up to 112 of 320 confirmed rows were lost.
+
+**Cause.** The checkpoint skipped the frames that the index listed as copied, which the backup lacked. And the connection closed, with
+the WAL's last descriptor, whether or not its checkpoint had finished.
+
+**Fix.** One function now saves a deleted WAL. It holds the index's write lock, so that no client can start another WAL meanwhile, and
+first compares the skipped pages with the file. A connection whose save is incomplete stays open, and the store retries every 250 ms.
+
+**Tests.** `SqliteRestore.APartlyCheckpointedWalIsNotContinuedInABackup`, `SqliteFiles.ADeletedWalIsKeptUntilAReadHasEnded` and
+`ADeletedWalIsSavedBesideAClientThatHasCreatedAnother`.
+
+**Cost and limits.** The commits exist only in that descriptor until the save. If the process ends first, or another client writes to a
+new WAL, they are lost, and reported as `receipts_lost`. Closing the store retries for 5 s.

@@ -144,6 +144,8 @@ struct Database {
   Duration statement_timeout{};
   /// That of the only connection for `apply`. Null if `statement_timeout` ends a hung statement.
   std::shared_ptr<const ProgressTime> apply_progress_time;
+  /// Must be called several times a second, if the database is a file.
+  std::function<void()> maintain_files;
 };
 
 }  // namespace pullwire::sql

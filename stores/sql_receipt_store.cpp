@@ -123,7 +123,8 @@ struct ConnectionPool {
 };
 
 /// While any process has a stale connection, even an idle one, none can open the database again.
-void close_stale_connections(const std::stop_token& stop_token, ConnectionPool* pool) {
+void close_stale_connections(const std::stop_token& stop_token, ConnectionPool* pool,
+                             const Database* database) {
   constexpr std::chrono::milliseconds kCheckInterval{250};
   std::condition_variable_any condition;
   std::unique_lock lock(pool->mutex);
@@ -132,6 +133,9 @@ void close_stale_connections(const std::stop_token& stop_token, ConnectionPool* 
     std::erase_if(pool->idle_connections, [](const PooledConnection& idle) {
       return idle.connection->is_stale() && Clock::now() > idle.use_time + kVerificationInterval;
     });
+    lock.unlock();
+    database->maintain_files();
+    lock.lock();
   }
 }
 
@@ -195,7 +199,8 @@ class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource
   Status start_stale_connection_closer() {
     const ScopedSignalMask scope(make_full_signal_set());
     try {
-      get_pool().stale_connection_closer = std::jthread(close_stale_connections, &get_pool());
+      get_pool().stale_connection_closer =
+          std::jthread(close_stale_connections, &get_pool(), &database_);
     } catch (const std::system_error& error) {
       return Error{ErrorCode::limit_exceeded,
                    std::string("cannot start a thread: ") + error.what()};

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "sqlite_file.hpp"
+#include "sqlite_wal_index.hpp"
 
 namespace pullwire::sqlite {
 namespace {
@@ -63,23 +64,6 @@ std::int64_t read_change_time(sqlite3* database) {
   struct stat attributes {};
   ::stat(sqlite3_db_filename(database, "main"), &attributes);
   return attributes.st_mtim.tv_sec * 1'000'000'000 + attributes.st_mtim.tv_nsec;
-}
-
-// SQLite's "WAL-mode File Format" defines the header of the WAL index, as 32-bit words.
-constexpr std::size_t kFrameCountIndex = 4;
-constexpr std::size_t kSaltIndex = 8;
-constexpr std::size_t kCheckpointedCountIndex = 24;
-
-/// Returns null after an error.
-const volatile std::uint32_t* map_index_header(sqlite3* database) {
-  constexpr int kRegionSize = 32768;
-  sqlite3_file* file = nullptr;
-  volatile void* region = nullptr;
-  if (sqlite3_file_control(database, "main", SQLITE_FCNTL_FILE_POINTER, &file) != SQLITE_OK ||
-      file->pMethods->xShmMap(file, 0, kRegionSize, 0, &region) != SQLITE_OK) {
-    return nullptr;
-  }
-  return static_cast<const volatile std::uint32_t*>(region);
 }
 
 Result<FileState> read_file_state(sqlite3* database) {
@@ -174,12 +158,6 @@ Status verify_commit_chain(sqlite3* database, const StatementRunner& run_stateme
 bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement) {
   const auto slots = read_verified_slots(database, run_statement);
   return slots && !slots->empty() && slots->back().files.change_time == read_change_time(database);
-}
-
-bool is_partly_checkpointed(sqlite3* database) {
-  const volatile std::uint32_t* header = map_index_header(database);
-  return header != nullptr && header[kCheckpointedCountIndex] != 0 &&
-         header[kCheckpointedCountIndex] < header[kFrameCountIndex];
 }
 
 Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_statement) {

@@ -19,8 +19,6 @@ using StatementRunner = std::function<Result<std::vector<sql::Row>>(const sql::S
 Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement);
 /// Returns whether nothing has changed the database file since the last commit in the chain.
 bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement);
-/// Returns whether the file has only some of the WAL's pages, and so is incomplete without it.
-bool is_partly_checkpointed(sqlite3* database);
 /// Verifies the chain, and adds the current transaction, which holds the write lock. Returns
 /// whether that began the chain, which shows nothing until this commit has left the WAL.
 Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_statement);

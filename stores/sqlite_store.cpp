@@ -10,6 +10,7 @@
 #include "sql_receipt_store.hpp"
 #include "sql_transaction.hpp"
 #include "sqlite_commit_chain.hpp"
+#include "sqlite_deleted_wal.hpp"
 #include "sqlite_file.hpp"
 #include "sqlite_statement_monitor.hpp"
 
@@ -139,10 +140,10 @@ class SqliteConnection final : public sql::Connection {
 
   ~SqliteConnection() override {
     busy_timeout_ = Duration::zero();
-    if (!is_borrowed_) {
-      prepare_close();
-    }
     set_applying(false);
+    if (!is_borrowed_ && !prepare_close() && unsaved_wals_) {
+      keep_handle_open();
+    }
   }
 
   /// For a connection of the library's own. Defines the function of `Dialect::begin_apply`.
@@ -173,13 +174,14 @@ class SqliteConnection final : public sql::Connection {
   }
 
   /// For a connection of the library's own, once it has opened its WAL.
-  Status register_files() {
+  Status register_files(std::shared_ptr<UnsavedWalList> unsaved_wals) {
     const Status status = verify_commits();
     auto files = status ? DatabaseFiles::register_connection(database_.get()) : status.error();
     if (!files) {
       return files.error();
     }
     files_ = std::move(*files);
+    unsaved_wals_ = std::move(unsaved_wals);
     return files_->checkpoint_wal(database_.get());
   }
 
@@ -257,28 +259,33 @@ class SqliteConnection final : public sql::Connection {
   Status verify_commits() { return verify_commit_chain(database_.get(), make_statement_runner()); }
 
   /// The checkpoint at a close must not reach a file that was restored, or that has a new WAL.
-  void prepare_close() {
+  /// Returns false if a close would lose commits that a later call may save.
+  bool prepare_close() {
+    sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
     const Status status = verify_commits();
-    // The commits in a deleted WAL would end with its last descriptor. A restore changes the file,
-    // and deletes the WAL index too.
-    const bool needs_checkpoint =
-        status && files_ && files_->lacks_wal() &&
-        (files_->has_wal_index() || is_partly_checkpointed(database_.get()) ||
-         is_file_unchanged(database_.get(), make_statement_runner()));
-    const char* wal_path = sqlite3_filename_wal(sqlite3_db_filename(database_.get(), "main"));
-    if (needs_checkpoint && files_->has_wal_index() && identify_file(wal_path) != 0) {
-      // The index may come to describe that other WAL. SQLite's own checkpoint at the last close
-      // excludes all other connections.
-      return;
-    }
-    if (is_stale() || (!status && status.error().code == ErrorCode::corrupt_storage)) {
+    const bool is_corrupt = !status && status.error().code == ErrorCode::corrupt_storage;
+    if (is_corrupt || is_stale()) {
       sqlite3_db_config(database_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
     }
-    if (needs_checkpoint) {
-      sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
-      sqlite3_busy_timeout(database_.get(), kDefaultBusyTimeout / std::chrono::milliseconds(1));
-      sqlite3_wal_checkpoint_v2(database_.get(), "main", SQLITE_CHECKPOINT_FULL, nullptr, nullptr);
+    if (is_corrupt || !files_ || !files_->lacks_wal()) {
+      return true;
     }
+    if (!status) {
+      return false;
+    }
+    // A restore changes the file, and deletes the WAL index too.
+    const bool is_restored = !files_->has_wal_index() && !is_partly_checkpointed(database_.get()) &&
+                             !is_file_unchanged(database_.get(), make_statement_runner());
+    return is_restored || checkpoint_deleted_wal(database_.get(), *files_);
+  }
+
+  /// Passes `database_` to `unsaved_wals_`. Until that closes it, `files_` refuses new connections.
+  void keep_handle_open() {
+    const auto successor = std::make_shared<SqliteConnection>(std::move(database_), Duration());
+    prepared_.clear();
+    successor->install_guard(nullptr);
+    successor->files_ = std::move(files_);
+    unsaved_wals_->add_connection([successor] { return successor->prepare_close(); });
   }
 
   /// The commit is durable even if this fails, as it does beside a long read.
@@ -407,6 +414,8 @@ class SqliteConnection final : public sql::Connection {
   /// Closing `database_` calls a hook that writes to it.
   Guard guard_;
   StatementMonitor monitor_;
+  /// Null until `register_files`. Its last retries must follow the close of `database_`.
+  std::shared_ptr<UnsavedWalList> unsaved_wals_;
   DatabaseHandle database_;
   /// Null for the application's connection. It is destroyed before `database_`.
   std::shared_ptr<DatabaseFiles> files_;
@@ -427,7 +436,9 @@ class SqliteConnection final : public sql::Connection {
 /// that is still being copied.
 Result<std::unique_ptr<sql::Connection>> open_connection(
     const std::filesystem::path& path, Duration busy_timeout, bool may_create,
-    std::shared_ptr<sql::ProgressTime> progress_time) {
+    std::shared_ptr<sql::ProgressTime> progress_time,
+    std::shared_ptr<UnsavedWalList> unsaved_wals) {
+  unsaved_wals->retry_saves();
   if (const Status status = DatabaseFiles::check_before_open(path); !status) {
     return status.error();
   }
@@ -463,7 +474,9 @@ Result<std::unique_ptr<sql::Connection>> open_connection(
   }
   // After a change of the journal mode, the next read opens the WAL.
   rows = connection->run_statement({"PRAGMA schema_version"});
-  if (const Status status = rows ? connection->register_files() : rows.error(); !status) {
+  if (const Status status =
+          rows ? connection->register_files(std::move(unsaved_wals)) : rows.error();
+      !status) {
     return status.error();
   }
   return std::unique_ptr<sql::Connection>(std::move(connection));
@@ -476,13 +489,16 @@ sql::Database make_database(std::filesystem::path path, Duration busy_timeout) {
     path = std::filesystem::current_path(error) / path;
   }
   const auto progress_time = std::make_shared<sql::ProgressTime>(Clock::time_point::max());
+  const auto unsaved_wals = std::make_shared<UnsavedWalList>();
   const auto open_for_purpose = [=](sql::ConnectionPurpose purpose) {
     return open_connection(path, busy_timeout, purpose == sql::ConnectionPurpose::setup,
-                           purpose == sql::ConnectionPurpose::apply ? progress_time : nullptr);
+                           purpose == sql::ConnectionPurpose::apply ? progress_time : nullptr,
+                           unsaved_wals);
   };
   return {.dialect = kDialect,
           .open_connection = open_for_purpose,
-          .apply_progress_time = progress_time};
+          .apply_progress_time = progress_time,
+          .maintain_files = [unsaved_wals] { unsaved_wals->retry_saves(); }};
 }
 
 }  // namespace

@@ -221,6 +221,43 @@ TEST_F(SqliteFiles, ADeletedWalLosesNoCommitAfterAPartialCheckpoint) {
             "0-1 consumed");
 }
 
+TEST_F(SqliteFiles, ADeletedWalIsKeptUntilAReadHasEnded) {
+  for (const std::uint64_t sequence : {0, 1}) {
+    sqlite3* handle = nullptr;
+    sqlite3_open_v2(path_.c_str(), &handle, SQLITE_OPEN_READONLY, nullptr);
+    DatabaseHandle reader(handle, sqlite3_close);
+    ASSERT_EQ(sqlite3_exec(handle, "BEGIN; SELECT * FROM pullwire_rows", nullptr, nullptr, nullptr),
+              SQLITE_OK);
+    run_write(*store_, connection_.make_write({{sequence, sequence + 1}}));
+    std::filesystem::remove(wal_path_);
+    if (sequence == 1) {
+      std::filesystem::remove(path_ + "-shm");
+    }
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
+    }
+    reader.reset();
+    // The store saves it without being used.
+    wait_until([&] { return static_cast<bool>(sqlite::open_receipt_store(path_)); });
+    EXPECT_EQ(connection_.read_outcomes(*store_), fmt::format("0-{} consumed", sequence + 1));
+  }
+}
+
+TEST_F(SqliteFiles, ADeletedWalIsSavedBesideAClientThatHasCreatedAnother) {
+  ASSERT_THAT(write_receipt(), IsOk());
+  auto transaction = require_value(store_->begin_transaction(TransactionKind::read));
+  std::filesystem::remove(wal_path_);
+  sqlite3* handle = nullptr;
+  sqlite3_open(path_.c_str(), &handle);
+  const DatabaseHandle client(handle, sqlite3_close);
+  // This creates the WAL, and fails on the frames that the shared index has.
+  sqlite3_exec(handle, "SELECT * FROM pullwire_rows", nullptr, nullptr, nullptr);
+  ASSERT_TRUE(std::filesystem::exists(wal_path_));
+  EXPECT_FALSE(transaction->read_rows(std::vector<std::string>{"key"}));
+  transaction.reset();
+  EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+}
+
 TEST_F(SqliteFiles, AnIdleStoreClosesItsStaleConnections) {
   ASSERT_THAT(write_receipt(), IsOk());
   std::filesystem::remove(wal_path_);
@@ -378,6 +415,31 @@ TEST_F(SqliteRestore, ADeletedWalIsNotCheckpointedIntoABackupThatItWouldContinue
   std::filesystem::remove(path_ + "-shm");
   store_.reset();
   EXPECT_TRUE(directory_.read_file("ledger.db") == backup);
+}
+
+TEST_F(SqliteRestore, APartlyCheckpointedWalIsNotContinuedInABackup) {
+  for (const bool is_index_deleted : {true, false}) {
+    open_client(path_, "CREATE TABLE IF NOT EXISTS account (credit)");
+    connection_.attach(*store_);
+    const std::string backup = take_backup();
+    open_client(path_, "INSERT INTO account VALUES (5)");
+    DatabaseHandle reader = open_client(path_, "BEGIN; SELECT * FROM account");
+    commit_receipt();
+    open_client(path_, "PRAGMA schema_version; PRAGMA wal_checkpoint");
+    reader.reset();
+    // The chain in the WAL is then complete.
+    for (int count = 0; count < 4; ++count) {
+      commit_receipt();
+    }
+    restore_in_place(backup);
+    std::filesystem::remove(wal_path_);
+    if (is_index_deleted) {
+      std::filesystem::remove(path_ + "-shm");
+    }
+    store_.reset();
+    EXPECT_TRUE(directory_.read_file("ledger.db") == backup);
+    store_ = require_value(sqlite::open_receipt_store(path_, 0s));
+  }
 }
 
 TEST_F(SqliteRestore, AConnectionWithADeletedWalLeavesTheFilesOfItsSuccessorUnchanged) {
