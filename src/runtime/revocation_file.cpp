@@ -31,7 +31,7 @@ RevocationFile::RevocationFile(const std::optional<std::filesystem::path>& direc
                                OpenSslEngine& engine)
     : engine_(engine) {
   if (std::error_code error; directory) {
-    path_ = absolute(*directory / "revocations.pem", error);
+    path_ = absolute(*directory / kRevocationFileName, error);
   }
 }
 

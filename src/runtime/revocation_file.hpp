@@ -8,6 +8,8 @@
 
 namespace pullwire {
 
+inline constexpr const char* kRevocationFileName = "revocations.pem";
+
 /// Thread-safe. Does nothing without a directory.
 class RevocationFile {
  public:

@@ -1,6 +1,6 @@
 """Configurations that `doctor` must fail because `send` or `receive` would."""
 
-from command_case import CommandCase
+from command_case import CommandCase, read_tree
 
 
 class DoctorTest(CommandCase):
@@ -49,3 +49,18 @@ class DoctorTest(CommandCase):
         self.write_file("a.toml", b'credentials = "pki/gw1"\n[receive]\ncredentials = "pki/agg"\n')
         options = ["--config=a.toml", f"--to={self.address}", "--receiver-name=agg"]
         self.assertIn("the name is gw1", self.run_command("doctor", *options, status=1).stdout)
+
+    def test_revocation_lists_that_the_outbox_stores_apply(self) -> None:
+        self.start_receiver("--directory=inbox")
+        self.write_file("a.toml", b'[send]\noutbox = "out"\n')
+        options = ["--config=a.toml", *self.list_sender_options()]
+        self.run_command("doctor", *options)
+        self.assertFalse((self.directory / "out").exists())
+        for name, status, expected_text in (("gw2", 0, "answered"), ("agg", 1, "revoked")):
+            self.run_command("cert", "revoke", name)
+            list_option = "--revocation-list=pki/revocation_list.pem"
+            self.run_command("send", *options, list_option, "-", status=status)
+            outbox_files = read_tree(self.directory / "out")
+            output = self.run_command("doctor", *options, status=status).stdout
+            self.assertRegex(output, rf"(?s)out/revocations.pem.*handshake.*{expected_text}")
+            self.assertTrue(read_tree(self.directory / "out") == outbox_files)

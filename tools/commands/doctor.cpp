@@ -5,6 +5,8 @@
 #include "common/errors.hpp"
 #include "common/values.hpp"
 #include "doctor/checks.hpp"
+#include "files/file_io.hpp"
+#include "runtime/revocation_file.hpp"
 #include "runtime/socket_address.hpp"
 
 namespace pullwire::tool {
@@ -14,6 +16,7 @@ class DoctorCommand final : public Command {
  public:
   DoctorCommand() {
     sender_.add_options(options);
+    options.add_path("outbox", sender_.outbox, "The outbox of `send`, for its revocation lists");
     options.add_list("listen", "ADDRESS:PORT", receiver_.listen, parse_address,
                      "An address that a receiver will use; repeatable");
     options.add_value("link_buffer", "SIZE", link_buffer_, parse_size,
@@ -42,6 +45,9 @@ class DoctorCommand final : public Command {
       run_check("listen", [&] { return check_listen_address(address); });
     }
     check_credentials();
+    if (is_sender && !sender_.outbox.empty()) {
+      read_stored_revocations();
+    }
     std::set<UniqueId> primary_store_ids;
     for (const ReceiverAddress& receiver : receivers) {
       std::set<UniqueId> store_ids;
@@ -103,6 +109,21 @@ class DoctorCommand final : public Command {
     }
   }
 
+  void read_stored_revocations() {
+    const std::filesystem::path path = sender_.outbox / kRevocationFileName;
+    try {
+      stored_revocations_ = read_text_file(path);
+      print_finding({Severity::ok, "revocations",
+                     fmt::format("the handshakes also apply the lists in {}", path.native())});
+    } catch (const std::system_error& error) {
+      if (error.code().value() != ENOENT) {
+        // `send` may run as another user; after any other error it does not start.
+        print_finding({error.code().value() == EACCES ? Severity::warning : Severity::failure,
+                       "revocations", error.what(), "the user of `send` must be able to read it"});
+      }
+    }
+  }
+
   /// A name with several addresses needs a route to only one of them.
   void check_address(const std::string& name, const std::string& address,
                      std::set<UniqueId>& store_ids) {
@@ -128,8 +149,8 @@ class DoctorCommand final : public Command {
       });
       if (is_routed && endpoint_.has_credentials()) {
         run_check("handshake", [&] {
-          return check_connection(endpoint_.load_credentials(), uplink, {name, {address}}, timeout_,
-                                  endpoint_.is_udp_only, store_ids);
+          return check_connection(endpoint_.load_credentials(), stored_revocations_, uplink,
+                                  {name, {address}}, timeout_, endpoint_.is_udp_only, store_ids);
         });
       }
     }
@@ -166,6 +187,7 @@ class DoctorCommand final : public Command {
   ReceiverOptions receiver_;
   std::uint64_t link_buffer_ = 4_MiB;
   EndpointSettings endpoint_;
+  std::string stored_revocations_;
   Duration timeout_ = 3s;
   const Output* output_ = nullptr;
   bool has_failure_ = false;

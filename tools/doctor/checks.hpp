@@ -33,9 +33,10 @@ Findings check_certificates(const CredentialFiles& files);
 /// A certificate that lacks the role gives a finding with `severity`.
 Findings check_receiver_role(const Credentials& credentials);
 /// Over `uplink` alone, makes a diagnostic attach and sends full-size packets on each path.
-/// Adds the id of the receiver's receipt store to `store_ids`.
-Findings check_connection(const Credentials& credentials, const Uplink& uplink,
-                          const ReceiverAddress& receiver, Duration timeout, bool is_udp_only,
-                          std::set<UniqueId>& store_ids);
+/// Adds the id of the receiver's receipt store to `store_ids`. `stored_revocations` is the content
+/// of an outbox's revocation file, or empty.
+Findings check_connection(const Credentials& credentials, std::string_view stored_revocations,
+                          const Uplink& uplink, const ReceiverAddress& receiver, Duration timeout,
+                          bool is_udp_only, std::set<UniqueId>& store_ids);
 
 }  // namespace pullwire::tool

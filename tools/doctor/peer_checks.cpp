@@ -11,6 +11,7 @@
 #include "crypto/tls_context.hpp"
 #include "doctor/checks.hpp"
 #include "files/file_io.hpp"
+#include "runtime/revocation_file.hpp"
 #include "runtime/socket_address.hpp"
 
 namespace pullwire::tool {
@@ -174,15 +175,22 @@ Findings check_receiver_role(const Credentials& credentials) {
            "a receiver needs a certificate from pullwire cert issue --role receiver"}};
 }
 
-Findings check_connection(const Credentials& credentials, const Uplink& uplink,
-                          const ReceiverAddress& receiver, Duration timeout, bool is_udp_only,
-                          std::set<UniqueId>& store_ids) {
+Findings check_connection(const Credentials& credentials, std::string_view stored_revocations,
+                          const Uplink& uplink, const ReceiverAddress& receiver, Duration timeout,
+                          bool is_udp_only, std::set<UniqueId>& store_ids) {
   const std::string label =
       fmt::format("{} to {}", format_uplink(uplink), fmt::join(receiver.addresses, ", "));
-  Sender sender = get_value(Sender::open({.credentials = credentials,
-                                          .uplinks = {{uplink.interface, uplink.local_address}},
-                                          .outbox = Outbox::in_memory(),
-                                          .udp_only = is_udp_only}));
+  // Only an outbox can supply lists whose signer is no longer among the credentials.
+  std::optional<TemporaryDirectory> outbox;
+  if (!stored_revocations.empty()) {
+    outbox.emplace(std::filesystem::temp_directory_path(), "pullwire-doctor-");
+    write_new_file(outbox->get_path() / kRevocationFileName, stored_revocations, 0600);
+  }
+  Sender sender = get_value(Sender::open(
+      {.credentials = credentials,
+       .uplinks = {{uplink.interface, uplink.local_address}},
+       .outbox = outbox ? Outbox::in_directory(outbox->get_path()) : Outbox::in_memory(),
+       .udp_only = is_udp_only}));
   const Connection connection = get_value(
       sender.connect({.name = receiver.name, .addresses = receiver.addresses, .diagnostic = true}));
   Findings findings = {wait_for_connection(sender, label, receiver.name, timeout)};
