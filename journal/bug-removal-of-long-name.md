@@ -22,4 +22,4 @@ The file now stays, and is tried again after another removal has succeeded, or w
 `test_file_is_removed_from_a_full_disk_once_another_has_made_room`. They replace
 `test_file_is_removed_from_a_disk_without_room_for_another_name`, which demanded the unsafe unlink.
 
-**Cost and limits:** If the disk refuses every rename, delivered files stay until something else frees a block.
+**Cost and limits:** If the disk refuses every rename, `send` has to [free a block first](bug-full-spool-never-drains.md).

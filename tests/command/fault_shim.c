@@ -4,6 +4,7 @@
 // every call. ACTION is an errno value, "kill", "stop" or "block" (before the call), "kill_after",
 // or "print", which writes FUNCTION and the path of its first argument, a descriptor, to standard
 // output. The rule "statx:0:remap" shows other inode numbers and whole seconds, as sshfs does.
+// The ACTION "disk_full" is ENOSPC until the process has truncated a file to size 0.
 // The rule "clock:SECONDS:ahead" adds SECONDS to the real-time clock and to the times of `statx`.
 // The FUNCTION "end_of_file" is a read at the end of a file whose mode has the sticky bit,
 // and "staging_directory" is the creation of such a directory by `send --remove`.
@@ -22,6 +23,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -35,6 +37,7 @@ struct Rule {
 };
 
 static struct Rule rules[max_rule_count];
+static atomic_bool has_freed_blocks;
 
 __attribute__((constructor)) static void parse_rules(void) {
   const char* text = getenv("FAULT_RULES");
@@ -76,6 +79,9 @@ static bool apply_rules(const char* function, int file, bool* kills_after) {
       raise(SIGSTOP);
     } else if (strcmp(rule->action, "block") == 0) {
       pause();
+    } else if (strcmp(rule->action, "disk_full") == 0) {
+      errno = ENOSPC;
+      return !has_freed_blocks;
     } else {
       errno = (int)strtol(rule->action, NULL, 10);
       return true;
@@ -105,6 +111,22 @@ int futimens(int file, const struct timespec times[2]) {
 
 int fdatasync(int file) {
   FORWARD_CALL(fdatasync, "fdatasync", file, file);
+}
+
+int ftruncate(int file, off_t size) {
+  struct stat status;
+  if (size == 0 && fstat(file, &status) == 0 && status.st_size > 0) {
+    has_freed_blocks = true;
+  }
+  FORWARD_CALL(ftruncate, "ftruncate", file, file, size);
+}
+
+int fallocate(int file, int mode, off_t offset, off_t size) {
+  FORWARD_CALL(fallocate, "fallocate", file, file, mode, offset, size);
+}
+
+int fsetxattr(int file, const char* name, const void* value, size_t size, int flags) {
+  FORWARD_CALL(fsetxattr, "fsetxattr", file, file, name, value, size, flags);
 }
 
 ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {

@@ -191,6 +191,18 @@ class OutcomeTest(TransferCase):
         self.assertEqual((len(outcomes), dict(outcomes)["a"]), (2, "delivered"))
         self.assertIn(dict(outcomes)["b"], ("not_sent", "rejected"))
 
+    def test_raw_file_of_the_largest_size_is_not_overtaken(self) -> None:
+        for name, size in (("a", 65536), ("b", 1), ("c", 2)):
+            self.write_file(f"source/{name}", bytes(size))
+        # Both runs read their first file before the receiver has stated its limit.
+        sender = self.start_sender("--raw", "source", prefix=inject_faults("fsync:0:print"))
+        sender.wait_for_record("fsync")
+        self.fill_outbox(3, "--raw", "source")
+        self.start_script("wc -c >> sizes", "--max-message-size=64KiB")
+        self.assertEqual(sender.wait_for_exit(), 0)
+        self.send_files("--raw", "--outbox=out")
+        self.assertEqual(self.read_lines("sizes"), ["65536", "1", "2"] * 2)
+
     def test_hangup_stops_a_run_whose_later_input_is_a_pipe(self) -> None:
         self.start_script(f"touch started; {WAIT_FOR_READY}; echo $PULLWIRE_FILE_NAME >> runs")
         self.write_file("source/a", b"a")

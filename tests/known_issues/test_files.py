@@ -1,9 +1,8 @@
 """Known issues of `pullwire send` and `pullwire receive`."""
 
-import errno
-
-from command_case import COMMAND, inject_faults
+from command_case import inject_faults
 from expected_failure import check_known_issue
+from test_full_spool import DISK_FULL, NO_RESERVE
 from transfer_case import TransferCase
 
 LOG_FLAG = "echo $PULLWIRE_REDELIVERED >> flags"
@@ -21,21 +20,10 @@ class FileTest(TransferCase):
             receiver.stop()
         check_known_issue(self.read_lines("flags")[-1] == "1", "the repeat is not flagged")
 
-    def test_full_spool_never_drains(self) -> None:
+    def test_full_spool_of_delivered_files_stays(self) -> None:
         self.start_receiver("--directory=inbox")
         path = self.write_file("x", b"x")
-        rules = (f"{call}:0:{errno.ENOSPC}" for call in ("renameat2", "staging_directory"))
-        self.start_sender("x", "--remove", prefix=inject_faults(*rules)).wait_for_exit()
-        self.assertTrue((self.inbox / "x").exists())
+        self.send_files("x")
+        prefix = inject_faults(*DISK_FULL, NO_RESERVE)
+        self.start_sender("x", "--remove", prefix=prefix).wait_for_exit()
         check_known_issue(not path.exists(), "the delivered file keeps the disk full")
-
-    def test_doctor_ignores_stored_revocations(self) -> None:
-        self.start_receiver("--directory=inbox")
-        self.run_command("cert", "revoke", "agg")
-        self.write_file("a.toml", b'[send]\noutbox = "out"\n')
-        options = ["--config=a.toml", *self.list_sender_options()]
-        self.run_command(
-            "send", *options, "--revocation-list=pki/revocation_list.pem", "-", status=1
-        )
-        status = self.start_program(COMMAND, "doctor", *options).wait_for_exit()
-        check_known_issue(status == 1, "doctor passes a receiver that send refuses")

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kScanInterval = 1s;
 /// Bounds the wait for abort parts at the end of a run, as does a fifth of --drain-timeout.
 constexpr Duration kMaxAbortTimeout = 1s;
+/// Bounds the wait of raw files for the first attach, if an outbox can store them meanwhile.
+constexpr Duration kMaxFirstAttachDelay = 1s;
 
 bool is_stream(const InputFile& input) {
   std::error_code error;
@@ -58,6 +60,10 @@ int SendSession::transfer_files(const ReloadFunction& reload_settings) {
       if (!has_unfinished_files()) {
         break;
       }
+    }
+    if (!has_unfinished_files()) {
+      // An idle watcher must not keep a file system from being unmounted.
+      results_.get_space_reserve().close_files();
     }
     if (read_clock() >= deadline) {
       stop_reason_ = "--timeout expired";
@@ -189,6 +195,10 @@ void SendSession::open_next_file() {
     results_.remove_file(input);
     return;
   }
+  const bool is_removable = settings_.removes_files && input.path != "-";
+  if (is_removable) {
+    results_.get_space_reserve().reserve_blocks(input);
+  }
   input.keeps_existing = inputs_.must_keep_existing(input);
   current_ = std::make_shared<Transfer>(input);
   current_->headers = settings_.headers;
@@ -202,6 +212,16 @@ void SendSession::open_next_file() {
     if (settings_.is_watching) {
       current_.reset();
       results_.wait_for_writer(input);
+    } else {
+      abandon_file(error.what());
+    }
+  } catch (const TruncatedSource& error) {
+    if (is_removable) {
+      current_.reset();
+      output_.print_diagnostic(LogLevel::warning,
+                               fmt::format("removing {}: {}", input.path.native(), error.what()));
+      input.delivered_state.emplace();
+      results_.remove_file(input);
     } else {
       abandon_file(error.what());
     }
@@ -240,6 +260,15 @@ bool SendSession::send_next_part() {
 
 bool SendSession::submit_part() {
   const OutgoingPart& part = part_.value();
+  // `try_send` checks the receiver's size limit only after the first attach. A file that is
+  // rejected for its source header could be sent again only behind later files.
+  if (reader_ && settings_.is_raw && !has_connected_) {
+    if (settings_.sender.outbox.empty() ||
+        read_clock() - start_ < std::min(kMaxFirstAttachDelay, settings_.timeout / 4)) {
+      return false;
+    }
+    current_->input.omits_source_header = true;
+  }
   // The part that aborts a file must arrive whatever has ended the others.
   SendOptions options = reader_ ? send_options_ : SendOptions();
   if (reader_) {
@@ -323,6 +352,7 @@ void SendSession::handle_results() {
   for (const Event& event : sender_.poll_events()) {
     if (event.kind == EventKind::connected || event.kind == EventKind::disconnected) {
       is_connected_ = event.kind == EventKind::connected;
+      has_connected_ = has_connected_ || is_connected_;
     }
     if (is_refusal(event) && !settings_.is_watching) {
       stop_reason_ = event.error.value().message;

@@ -84,13 +84,6 @@ void TransferResults::erase_expected_files(const Transfer& transfer) {
 
 void TransferResults::handle_failure(Transfer& transfer) {
   InputFile input = transfer.input;
-  if (may_retry_ && settings_.is_raw && transfer.rejection_code == kRejectedTooLarge &&
-      is_regular_input(input) && !std::exchange(input.omits_source_header, true)) {
-    std::deque<InputFile>& files = inputs_.get_waiting_files();
-    files.insert(std::ranges::find(files, false, &InputFile::omits_source_header),
-                 std::move(input));
-    return;
-  }
   const bool may_succeed_later = is_transient(transfer);
   // Messages of an earlier run can have expired or been damaged. New messages have no flag, so
   // they must not repeat a file that an aggregator without a file history may have taken.
@@ -165,6 +158,10 @@ void TransferResults::report_unremoved_file(const InputFile& input, std::string_
 }
 
 void TransferResults::handle_removal_error(InputFile input, const std::runtime_error& error) {
+  if (is_disk_full(error) && (space_reserve_.release_blocks() || truncate_source(input))) {
+    remove_file(std::move(input));
+    return;
+  }
   if (!settings_.is_watching && is_disk_full(error)) {
     blocked_removals_.emplace_back(std::move(input), error.what());
     return;

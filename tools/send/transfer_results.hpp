@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "send/removal_space.hpp"
 #include "send/send_settings.hpp"
 #include "send/transfer_ledger.hpp"
 
@@ -23,6 +24,7 @@ class TransferResults {
   void wait_for_writer(InputFile input);
   /// Deletes a file that has `input.delivered_state`, queues its probe, or reports why it stays.
   void remove_file(InputFile input);
+  SpaceReserve& get_space_reserve() { return space_reserve_; }
   bool has_waiting_probes() const { return !waiting_probes_.empty(); }
   /// Probes share one entry, so those of another directory wait until that is unused.
   bool can_start_probe() const;
@@ -65,6 +67,7 @@ class TransferResults {
   std::filesystem::path probe_directory_;
   /// Without --watch, the removals that lacked disk space, with their errors.
   std::vector<std::pair<InputFile, std::string>> blocked_removals_;
+  SpaceReserve space_reserve_;
   bool has_freed_space_ = false;
   /// One removed file of each directory that has not been synced.
   std::map<std::filesystem::path, InputFile> unsynced_removals_;
