@@ -36,9 +36,23 @@ only flagging every waiting file at every restart would cover it.
 
 **Corrected** after an independent tester (a model) of this fix found these cases:
 
-- The header made a raw file too large for a receiver with a lower limit. A regular file is now sent again without it, and
-  later files can overtake it. `test_raw_file_may_have_the_largest_size_of_the_receiver`
+- The header made a raw file too large for a receiver with a lower limit. It is left out then.
+  `test_raw_file_may_have_the_largest_size_of_the_receiver`
 - A receipt directory that was moved back, or restored from a backup of `6d4566f`, passed for complete. A directory whose change
-  time is not its modification time now starts a gap. Such a backup that is copied without its times still looks like an upgrade.
+  time is not its modification time now starts a gap.
 - The count restarted after `rm files.db*`. It now starts from the clock.
 - `cp -p` under a running receiver kept the modification time, so the change time is compared too.
+
+**Corrected again,** the last three after an independent tester (a model) of the operator's tools found them:
+
+- A backup of `6d4566f` that was copied without its times looked like an upgrade. Such a history now counts as complete only since
+  its file's birth, or since its last change if the receipt store was ever restored. So the files of an earlier `send` are flagged
+  until it is 90 days old. `test_history_of_the_previous_release_that_is_copied_back_flags_older_files`
+- A parent directory that was moved back went unnoticed. Every ancestor on the file system is now compared with the history's last
+  write. `test_repeat_is_flagged_after_a_history_was_replaced_for_a_while`
+- `chown -R` under a running receiver counted as a restore. The log's size and modification time now show `cp -p`, instead of the
+  database's change time. The next start still flags the waiting files once. `test_change_of_mode_under_a_running_receiver_is_no_restore`,
+  `test_log_that_is_restored_with_its_times_under_a_running_receiver_is_noticed`
+- A raw file that was rejected for its header went again behind later files, with status 0. Raw files now wait for the first attach,
+  which states the receiver's limit. With an outbox they wait at most 1 s, and are then stored without the header, and so count as
+  old. `test_raw_file_of_the_largest_size_is_not_overtaken`

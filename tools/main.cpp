@@ -28,7 +28,7 @@ std::vector<CommandEntry> list_commands() {
        "Check this host, its certificates and its paths",
        create_doctor_command,
        {"doctor", "send", "receive"}},
-      {"inspect", "Show or export an outbox, a receipt store or an audit log",
+      {"inspect", "Show or export an outbox, a receipt directory or an audit log",
        create_inspect_command},
       {"ingress install", "Install the rule on an interface", create_ingress_install_command},
       {"ingress show", "Show the rule and its counters", create_ingress_show_command},

@@ -1,12 +1,13 @@
 """A file is flagged unless the history is known to be complete since the file was made."""
 
 import shutil
+import signal
 import sqlite3
 import time
 from contextlib import closing
 
 from command_case import inject_faults, wait_until
-from transfer_case import MIB, TransferCase
+from transfer_case import MIB, TransferCase, wait_until_stopped
 
 LOG_FLAG = "printf $PULLWIRE_REDELIVERED >> flags"
 DIRECTORY = ["--directory=inbox"]
@@ -45,6 +46,7 @@ class HistoryTest(TransferCase):
             ("de", "cp -p backup/files.db* inbox/.receipts"),
             ("jk", "cp backup/files.db* inbox/.receipts"),
             ("fg", "cp backup/* inbox/.receipts"),
+            ("lm", "rm inbox/.receipts/receipts.stamp"),
             ("hi", "rm -r inbox/.receipts; cp -a backup inbox/.receipts"),
         ):
             self.run_program("sh", "-c", "rm -rf backup; cp -a inbox/.receipts backup")
@@ -89,6 +91,7 @@ class HistoryTest(TransferCase):
         for name, removal, restore in (
             ("d", "cp .receipts/files.db .; rm .receipts/files.db*", "cp files.db .receipts"),
             ("e", "mv .receipts moved", "rm -r .receipts; mv moved .receipts"),
+            ("f", "mv ../inbox ../moved", "cd ..; rm -r inbox; mv moved inbox"),
         ):
             self.run_program("sh", "-c", f"cd inbox; {removal}")
             self.assertEqual(self.deliver_files(DIRECTORY, name), "0")
@@ -102,6 +105,60 @@ class HistoryTest(TransferCase):
         self.extract_fixture("history-6d4566f.tar.gz")
         self.assertEqual(self.deliver_files(DIRECTORY, "a"), "1")
 
+    def test_history_of_the_previous_release_that_is_copied_back_flags_older_files(self) -> None:
+        self.extract_fixture("history-6d4566f.tar.gz")
+        (self.directory / "inbox/.receipts").rename(self.directory / "backup")
+        for name, script in (
+            ("a", "rm -r .receipts; cp -r ../backup .receipts"),
+            ("b", "rm .receipts/files.db-*; cp ../backup/* .receipts"),
+            ("c", "rm .receipts/*; cp ../backup/files.db* .receipts"),
+        ):
+            self.assertEqual(self.deliver_files(DIRECTORY, name), "0")
+            self.run_program("sh", "-c", f"cd inbox; {script}")
+            self.assertEqual(self.deliver_files(DIRECTORY, name), "1", script)
+
+    def test_log_that_is_restored_with_its_times_under_a_running_receiver_is_noticed(self) -> None:
+        receiver = self.start_receiver(*DIRECTORY)
+        self.send_files(self.write_file("a", b"x"))
+        self.run_program("sh", "-c", "mkdir backup; cp -p inbox/.receipts/files.db* backup")
+        self.send_files(self.write_file("b", b"x"))
+        # No checkpoint has run, so the database keeps its size and its modification time.
+        receiver.child.send_signal(signal.SIGSTOP)
+        wait_until_stopped(receiver)
+        self.run_program("sh", "-c", "cp -p backup/* inbox/.receipts")
+        receiver.child.send_signal(signal.SIGCONT)
+        wait_until(lambda: receiver.find_records("listening")[1:])
+        self.send_files("b")
+        receiver.stop()
+        self.assertTrue(receiver.find_records("file")[2]["redelivered"])
+
+    def test_restore_with_the_receiver_stopped_ends_a_loss_that_a_live_restore_left(self) -> None:
+        for name, backup in (("a", "older"), ("b", "newer")):
+            self.deliver_files(DIRECTORY, name, "--outbox=out")
+            self.run_program("cp", "-a", "inbox/.receipts", backup)
+        self.run_program("sh", "-c", "rm -r inbox/.receipts; cp -a older inbox/.receipts")
+        receiver = self.start_receiver(*DIRECTORY)
+        sender = self.start_sender("--outbox=out", self.write_file("c", b"x"))
+        receiver.wait_for_error("Stop this receiver and restore it")
+        receiver.child.send_signal(signal.SIGSTOP)
+        wait_until_stopped(receiver)
+        self.run_program("sh", "-c", "cp newer/* inbox/.receipts")
+        receiver.child.send_signal(signal.SIGCONT)
+        receiver.wait_for_error("stop this receiver first")
+        receiver.stop()
+        self.run_program("sh", "-c", "rm -r inbox/.receipts; cp -a newer inbox/.receipts")
+        self.start_receiver(*DIRECTORY)
+        self.assertEqual((sender.wait_for_exit(), (self.inbox / "c").exists()), (0, True))
+
+    def test_change_of_mode_under_a_running_receiver_is_no_restore(self) -> None:
+        receiver = self.start_script(LOG_FLAG, *DIRECTORY)
+        self.send_files(self.write_file("a", b"x"))
+        path = self.write_file("b", b"x")
+        self.run_program("chmod", "-R", "g+r", "inbox")
+        self.send_files(path)
+        self.assertEqual(self.read_lines("flags"), ["00"])
+        self.assertEqual(len(receiver.find_records("listening")), 1)
+
     def test_restart_and_kill_flag_no_waiting_file(self) -> None:
         receiver = self.start_script("true", *DIRECTORY)
         self.write_file("a", b"x")
@@ -114,7 +171,7 @@ class HistoryTest(TransferCase):
     def test_upgrade_flags_no_waiting_file(self) -> None:
         self.extract_fixture("history-6d4566f.tar.gz")
         # The time that tar has set would mark a restore.
-        (self.directory / "inbox/.receipts").touch()
+        self.run_program("touch", "inbox", "inbox/.receipts")
         self.write_file("a", b"x")
         self.assertEqual(self.deliver_files(DIRECTORY, "a"), "0")
 

@@ -1,6 +1,7 @@
 """`top`, `doctor`, `bench`, the metrics endpoint and the example alerts."""
 
 import contextlib
+import errno
 import http.client
 import re
 import socket
@@ -14,6 +15,7 @@ from command_case import (
     CommandCase,
     Process,
     Record,
+    inject_faults,
     parse_records,
     wait_until,
 )
@@ -59,6 +61,22 @@ class RestartTest(CommandCase):
     def test_restart_logs_no_error(self) -> None:
         errors = self.restart_gateway("--outbox=outbox").read_errors()
         self.assertNotRegex(errors, "superseded|warning")
+
+
+class StorageMetricsTest(CommandCase):
+    def test_full_inbox_counts_as_failing_storage(self) -> None:
+        prefix = inject_faults(f"renameat2:0:{errno.ENOSPC}")
+        receiver = self.start_receiver(METRICS, "--directory=inbox", prefix=prefix)
+        self.assertEqual(read_metric(receiver, "receiver_storage_failing"), 0)
+        self.start_sender(self.write_file("x", b"x"))
+        wait_until(lambda: read_metric(receiver, "receiver_storage_failing") == 1)
+        self.assertGreater(read_metric(receiver, "receiver_storage_faults_total"), 0)
+
+    def test_failing_program_does_not_count_as_failing_storage(self) -> None:
+        receiver = self.start_receiver(METRICS, "--", "sh", "-c", "exit 75")
+        self.start_sender(self.write_file("x", b"x"))
+        receiver.wait_for_error("retrying")
+        self.assertEqual(read_metric(receiver, "receiver_storage_faults_total"), 0)
 
 
 class MetricsTest(CommandCase):
@@ -201,6 +219,10 @@ class BenchTest(CommandCase):
         self.assertGreater(report["sent_messages"], 0)
         self.assertEqual(report["delivered_messages"], report["sent_messages"])
         self.assertLessEqual(report["p50_seconds"], report["max_seconds"])
+
+    def test_burst_ends_with_the_duration(self) -> None:
+        [report] = parse_records(self.run_command("bench", "--json", "--duration=0.00001ms").stdout)
+        self.assertEqual(report["sent_messages"], 1)
 
     def test_client_measures_a_server(self) -> None:
         server = self.start_program(

@@ -138,7 +138,7 @@ class BenchCommand final : public Command {
     std::uint64_t sent_count = 0;
     for (Duration elapsed{}; elapsed < duration_ && !is_stop_requested();) {
       Duration wait{};
-      for (int burst = 0; burst < 64 && wait == 0s; ++burst) {
+      for (int burst = 0; burst < 64 && wait == 0s && elapsed < duration_; ++burst) {
         // At a fixed rate, latency counts from the scheduled time, so back-pressure is included.
         const Duration due =
             rate_ == 0 ? elapsed : from_seconds(static_cast<double>(sent_count) / rate_);

@@ -209,7 +209,7 @@ std::uint64_t parse_tag(const std::string& text) {
 class InspectCommand final : public Command {
  public:
   InspectCommand() {
-    options.add_path("directory", directory_, "An outbox, a receipt store or an audit log")
+    options.add_path("directory", directory_, "An outbox, a receipt directory or an audit log")
         .is_positional = true;
     options.add_flag("export", exports_rows_, "Print every record: CSV, or JSON lines with --json");
     options.add_value("sender", "NAME", query_.sender_name, parse_name,

@@ -97,9 +97,11 @@ class ReceiveCommand final : public Command {
     const auto sink = program_.empty() ? create_directory_sink(overwrites_)
                                        : create_program_sink(program_, sends_replies_, output);
     while (!run_receiver(spool ? spool->get_path() : directory_, *sink, output)) {
-      output.print_diagnostic(LogLevel::warning,
-                              fmt::format("{} has been moved or deleted; opening it again",
-                                          get_receipts_directory().native()));
+      output.print_diagnostic(
+          LogLevel::warning,
+          fmt::format("{} has been moved or deleted; opening it again. To restore "
+                      "it, stop this receiver first: it undoes a copy into its open files",
+                      get_receipts_directory().native()));
       std::this_thread::sleep_for(kReopenDelay);
     }
     return 0;
@@ -155,15 +157,20 @@ class ReceiveCommand final : public Command {
     Receiver receiver =
         settings_.open_receiver(endpoint_, credentials_, std::move(receipts), output);
     settings_.receiver.listen = receiver.get_addresses();
+    waiting_senders_.clear();
     set_policies({}, policies_, receiver);
-    const MetricsServer metrics(
-        std::move(metrics_port),
-        make_receiver_collector([&] { return receiver.get_statistics(true); }, metrics_.limits),
-        output);
+    StorageMonitor storage;
+    const auto get_statistics = [&] {
+      auto statistics = receiver.get_statistics(true);
+      storage.update_health(statistics.health);
+      return statistics;
+    };
+    const MetricsServer metrics(std::move(metrics_port),
+                                make_receiver_collector(get_statistics, metrics_.limits), output);
     print_addresses(receiver, credentials_, output);
     SenderClocks clocks(receiver);
     const BatchContext context{
-        root, history, writers, clocks, sink, compute_batch_size(job_count_), output};
+        root, history, writers, clocks, storage, sink, compute_batch_size(job_count_), output};
     serve_senders(receiver, context);
     if (is_stop_requested()) {
       check_status(receiver.close(drain_timeout_));
@@ -218,9 +225,10 @@ class ReceiveCommand final : public Command {
           waiting_senders_.insert(event.peer_name).second && !accepts_lost_receipts_) {
         output.print_diagnostic(
             LogLevel::error,
-            fmt::format("{} waits: the receipt store lacks messages that it had confirmed. Restore "
-                        "it, or check the files and set --accept-lost-receipts",
-                        event.peer_name));
+            fmt::format(
+                "{} waits: the receipt store lacks messages that it had confirmed. Stop "
+                "this receiver and restore it, or check the files and set --accept-lost-receipts",
+                event.peer_name));
       }
     }
     if (accepts_lost_receipts_) {

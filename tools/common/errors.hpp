@@ -18,6 +18,11 @@ struct UsageError : std::runtime_error {
   using runtime_error::runtime_error;
 };
 
+/// A failure of a disk that has no errno value.
+struct StorageError : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 [[noreturn]] inline void throw_error(const Error& error) {
   if (error.code == ErrorCode::invalid_argument) {
     throw UsageError(error.message);

@@ -137,6 +137,7 @@ bool Dispatcher::run_batch(const std::string& sender_name, std::deque<Message>& 
     take_batch(context_, messages);
     return true;
   } catch (const std::runtime_error& error) {
+    context_.storage.record_error(error);
     context_.output.print_diagnostic(
         LogLevel::error,
         fmt::format("cannot take a message of {}: {}; retrying", sender_name, error.what()));

@@ -7,6 +7,7 @@
 #include "receive/partial_file_writers.hpp"
 #include "receive/sender_clocks.hpp"
 #include "receive/sinks.hpp"
+#include "receive/storage_monitor.hpp"
 
 namespace pullwire::tool {
 
@@ -16,6 +17,7 @@ struct BatchContext {
   FileHistory& history;
   PartialFileWriters& writers;
   SenderClocks& clocks;
+  StorageMonitor& storage;
   Sink& sink;
   /// Bounds the descriptors that one batch holds.
   std::size_t max_message_count;

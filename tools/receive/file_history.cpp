@@ -34,7 +34,7 @@ void check_result(sqlite3* database, int result) {
   }
   const char* path = sqlite3_db_filename(database, "main");
   const bool is_damaged = result == SQLITE_CORRUPT || result == SQLITE_NOTADB;
-  throw std::runtime_error(fmt::format(
+  throw StorageError(fmt::format(
       "the file history {}: {}{}", path == nullptr ? "" : path, sqlite3_errmsg(database),
       is_damaged ? "; delete it to go on, with a flag on every older file" : ""));
 }
@@ -111,6 +111,39 @@ bool is_newer_than_log(const std::string& path) {
          database->change_time > std::max(log->modification_time, counter->modification_time);
 }
 
+/// Returns a time after which the database at `path` has not been created or restored, if nothing
+/// but that file and the store's `incarnation` can tell. Call it before the database is opened.
+std::int64_t find_origin_time(const std::string& path, std::uint64_t incarnation) {
+  const auto version = FileVersion::read_version(AT_FDCWD, path);
+  if (!version) {
+    return read_file_clock();
+  }
+  // A restore in place keeps the birth time. It gives the receipt store a later incarnation.
+  return incarnation == 1 && version->birth_time != 0 ? version->birth_time : version->change_time;
+}
+
+/// Whether `directory` or an ancestor on its file system was renamed, or given other times, after
+/// the history's last write. That sets only its change time, as does a change of mode or owner.
+bool is_moved_since_last_write(const std::filesystem::path& directory) {
+  const std::string database_path = directory / "files.db";
+  auto written = FileVersion::read_version(AT_FDCWD, database_path + kCounterSuffix);
+  written = written ? written : FileVersion::read_version(AT_FDCWD, database_path);
+  const auto read_device = [](const std::filesystem::path& path) {
+    struct stat status {};
+    return stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
+  };
+  for (auto path = canonical(directory);
+       path.has_relative_path() && read_device(path) == read_device(path.parent_path());
+       path = path.parent_path()) {
+    const auto version = FileVersion::read_version(AT_FDCWD, path);
+    if (written && version && version->change_time != version->modification_time &&
+        version->change_time >= written->change_time) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool has_table(sqlite3* database, const char* name) {
   return Statement(database, "SELECT 1 FROM sqlite_schema WHERE name = ?").run_with(name);
 }
@@ -118,14 +151,12 @@ bool has_table(sqlite3* database, const char* name) {
 }  // namespace
 
 void invalidate_moved_history(const std::filesystem::path& directory) {
-  const auto version = FileVersion::read_version(AT_FDCWD, directory / ".");
-  if (!directory.empty() && version && version->change_time != version->modification_time &&
-      exists(directory / "files.db")) {
+  if (!directory.empty() && exists(directory / "files.db") &&
+      is_moved_since_last_write(directory)) {
     const UniqueDescriptor counter =
         open_file(AT_FDCWD, (directory / "files.db").native() + kCounterSuffix, O_WRONLY | O_CREAT);
     check_call(ftruncate(counter.get(), 1), "truncate the commit counter");
     sync_file(counter);
-    utimensat(AT_FDCWD, directory.c_str(), nullptr, 0);
   }
 }
 
@@ -133,6 +164,7 @@ FileHistory::FileHistory(const std::filesystem::path& directory, std::uint64_t i
     : path_(directory.empty() ? "" : absolute(directory / "files.db")),
       incarnation_(static_cast<std::int64_t>(incarnation)),
       has_stale_log_(is_newer_than_log(path_)),
+      origin_time_(find_origin_time(path_, incarnation)),
       database_(nullptr, sqlite3_close),
       gap_end_time_(read_file_clock()) {
   sqlite3* database = nullptr;
@@ -223,11 +255,17 @@ void FileHistory::defer_records(const std::vector<HistoryRecord>& records) {
 
 bool FileHistory::remove_old_records(Duration age) {
   const auto lock = lock_database();
-  // A row that is written gets the highest rowid.
-  Statement(database_.get(),
-            "DELETE FROM files WHERE rowid IN (SELECT rowid FROM files ORDER BY rowid LIMIT 1000) "
-            "AND time < ?")
-      .run_with(read_unix_time() - age / 1s);
+  try {
+    // A row that is written gets the highest rowid.
+    Statement(
+        database_.get(),
+        "DELETE FROM files WHERE rowid IN (SELECT rowid FROM files ORDER BY rowid LIMIT 1000) "
+        "AND time < ?")
+        .run_with(read_unix_time() - age / 1s);
+  } catch (const std::runtime_error&) {
+    record_write_time();
+    throw;
+  }
   record_write_time();
   return sqlite3_changes(database_.get()) > 0;
 }
@@ -258,11 +296,18 @@ std::unique_lock<std::mutex> FileHistory::lock_database() {
 
 void FileHistory::record_write_time() {
   written_version_ = FileVersion::read_version(AT_FDCWD, path_);
+  written_log_version_ = FileVersion::read_version(AT_FDCWD, path_.native() + "-wal");
 }
 
 bool FileHistory::is_overwritten() const {
-  const auto version = FileVersion::read_version(AT_FDCWD, path_);
-  return version && written_version_ && version != written_version_;
+  // A change of mode or owner is no restore. `cp -p` may change nothing but the log.
+  const auto has_other_content = [](const std::string& path,
+                                    const std::optional<FileVersion>& written) {
+    const auto version = FileVersion::read_version(AT_FDCWD, path);
+    return version && written && !version->has_same_modification(*written);
+  };
+  return !path_.empty() && (has_other_content(path_, written_version_) ||
+                            has_other_content(path_.native() + "-wal", written_log_version_));
 }
 
 void FileHistory::reset_if_damaged() {
@@ -302,7 +347,8 @@ void FileHistory::set_up_database() {
     return std::optional(select.read_integer(0));
   };
   const std::optional<std::int64_t> commit_count = read_column("state", "commit_count");
-  // A new history may replace a lost one. One of an earlier release has no state and no counter.
+  // A new history may replace a lost one. One of an earlier release has no state and no counter,
+  // and does not say whether it replaced another: it is complete only since its origin.
   const bool is_complete =
       commit_count ? !has_stale_log_ && counter && *counter <= *commit_count &&
                          read_column("state", "incarnation") == incarnation_
@@ -314,7 +360,7 @@ void FileHistory::set_up_database() {
     execute_statements("BEGIN");
     execute_statements(kCreateTables);
     Statement(database_.get(), "INSERT INTO gaps VALUES (?)")
-        .run_with(is_complete ? 0 : gap_end_time_);
+        .run_with(is_complete ? origin_time_ : gap_end_time_);
     Statement(database_.get(), "INSERT INTO state VALUES (?, ?)")
         .run_with(incarnation_, ++commit_count_);
     execute_statements("COMMIT");

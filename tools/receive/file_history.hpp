@@ -25,8 +25,8 @@ struct HistoryRecord {
   std::string reply;
 };
 
-/// Makes the history in `directory` record a gap if that was moved into place, or restored with its
-/// times. Call it before anything is written there. Throws std::runtime_error.
+/// Makes the history in `directory` record a gap if that or an ancestor was moved into place, or
+/// restored with its times. Call it before anything is written there. Throws std::runtime_error.
 void invalidate_moved_history(const std::filesystem::path& directory);
 
 /// Thread-safe. Every method throws std::runtime_error.
@@ -70,6 +70,8 @@ class FileHistory {
   std::int64_t incarnation_;
   /// Whether the database file was written after its log, as by a restore after a kill.
   bool has_stale_log_;
+  /// When the database file was created or restored, in Unix nanoseconds.
+  std::int64_t origin_time_;
   /// The database has the same count, or a higher one, unless it was restored from a backup.
   UniqueDescriptor counter_file_;
   std::int64_t commit_count_ = 0;
@@ -81,6 +83,7 @@ class FileHistory {
   std::map<UniqueId, HistoryRecord> deferred_records_;
   struct stat status_ {};
   std::optional<FileVersion> written_version_;
+  std::optional<FileVersion> written_log_version_;
 };
 
 }  // namespace pullwire::tool
