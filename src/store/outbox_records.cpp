@@ -28,9 +28,10 @@ enum class RecordType : std::uint8_t {
   extended_outcome = 20,
   cancel_request = 21,
   damaged_ranges = 22,
-  /// `segment` with its unordered end. A release that cannot read its fingerprints must refuse the
-  /// journal.
-  extended_segment = 23,
+  /// As `segment`. A release that cannot read its fingerprints must refuse the journal.
+  fingerprinted_segment = 23,
+  /// `fingerprinted_segment` with its unordered end.
+  extended_segment = 24,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -142,10 +143,11 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return damaged;
     }
     case RecordType::segment:
+    case RecordType::fingerprinted_segment:
     case RecordType::extended_segment:
       return StoredSegment{body.read_fixed<std::uint64_t>(), read_range(body),
                            body.read_varint(kMaxStoredCount), body.read_varint(),
-                           type == RecordType::segment ? 0 : body.read_varint()};
+                           type == RecordType::extended_segment ? body.read_varint() : 0};
     case RecordType::settlement:
       return StoredSettlement{read_range(body)};
     default:

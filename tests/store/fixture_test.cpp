@@ -86,5 +86,20 @@ TEST(Fixture, OutboxVersion3) {
             "outcome 1: tag 101, rejected, code 7, 'bad'\n");
 }
 
+TEST(Fixture, OutboxWithSegmentRecord23) {
+  const TemporaryDirectory directory;
+  std::filesystem::copy(get_fixture_path("outbox-v3-fingerprints"), directory.get_path());
+  SystemRandom random;
+  const OpenedOutbox outbox =
+      require_value(open_directory_outbox(get_posix_file_system(), random, directory.get_path()));
+  EXPECT_EQ(outbox.recovered.damage_report.text, "");
+  const std::vector<StoredMessage> messages = read_contents(outbox).at("agg1.example").messages;
+  ASSERT_EQ(messages.size(), 4U);
+  for (const StoredMessage& message : messages) {
+    EXPECT_EQ(message.tag, message.sequence + 1);
+    EXPECT_EQ(std::ranges::count(message.payload.bytes, static_cast<std::byte>(message.tag)), 3000);
+  }
+}
+
 }  // namespace
 }  // namespace pullwire
