@@ -21,3 +21,11 @@ meets the same blocks, and in a segment after 30 s of retries. The messages befo
 `OutboxSchedulerTest.UnreadableBlockOfASegmentCostsOnlyItsMessageAndOnlyIfItLasts` covers segments.
 
 No endpoint can know whether a block will become readable later. One that does has then cost its messages, which are reported.
+
+**Third fix:** An independent tester (a model) of the operator's tools used a loop device with a bad sector.
+
+| Symptom | Cause | Fix and test |
+| --- | --- | --- |
+| One sector cost dozens of messages, or refused the journal. | The page cache fails every read of a large folio. | A failed read is repeated block by block with `O_DIRECT`. `PosixFile.BadSectorFailsOnlyTheReadsOfItsBlock` |
+| `send`, `inspect --export` and `get_recovered_state` failed for ever. | Only the sender's drain passed over a block. | The records are read from their other copy, and an inspection lists the payload as damaged. `AnUnreadableBlockOfASegmentHidesNoTagAndNoOtherEntry` |
+| An outage of most of a segment destroyed 32 blocks every 30 s. | The limit counted only the blocks read so far. | The first error scans the whole file. `ReadOutageOfMostOfASegmentCostsNoMessage` |

@@ -18,4 +18,8 @@ while the sender runs shares them until the next opening.
 
 **Cost:** Two more syncs per opening.
 
+**A regression of this fix,** found by an independent tester (a model) of the operator's tools: on a full XFS disk an outbox drained only
+5 messages a second, because `fallocate` there needs free space even for an allocated range. A file without holes and shared extents is
+no longer allocated again. `PosixFile.AllocatedRangeNeedsNoFreeSpace` imitates that.
+
 **What remains:** An old journal still waits for space if its spare file is used up before its state fits into the rest.

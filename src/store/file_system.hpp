@@ -33,6 +33,8 @@ class File {
   /// Returns a number that changes when the file is created again, also from a backup. It may
   /// change at any write.
   virtual Result<std::uint64_t> get_change_stamp() = 0;
+  /// Returns whether its modification time was set after its last write, as by `rsync --times`.
+  virtual Result<bool> has_restored_time() = 0;
   /// Fills `output`. Reading past the end of the file is an error.
   virtual Status read_bytes(std::uint64_t offset, std::span<std::byte> output) = 0;
   /// Writes the concatenation of `pieces`. A failure may leave any prefix written.

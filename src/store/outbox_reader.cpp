@@ -147,7 +147,17 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
       std::min({connection.find_live_sequence(first_sequence), connection.get_next_sequence(),
                 first_outcome == outcomes.end() ? UINT64_MAX : first_outcome->first});
   const std::uint64_t end = std::min(connection.get_next_sequence(), begin + kPageSequenceCount);
-  auto page = read_messages({connection_name, {begin, end}, kPageCharge, true, current_time});
+  OutboxRead read{connection_name, {begin, end}, kPageCharge, true, current_time};
+  auto page = read_messages(read);
+  // A tag is never listed as lost, since the error may pass.
+  if (const std::uint64_t first = connection.find_live_sequence(begin);
+      !page && is_inspection_ &&
+      visit_messages(connection_name, {first, first + 1},
+                     [](const auto& /*header*/, const auto* /*segment*/) { return true; })) {
+    read.sequences.end = first + 1;
+    read.skips_unreadable_blocks = true;
+    page = read_messages(read);
+  }
   if (!page) {
     return page.error();
   }

@@ -9,8 +9,11 @@ namespace pullwire {
 /// The methods are those of OutboxStore. `state` and `directory` must outlive it.
 class OutboxReader {
  public:
-  OutboxReader(const OutboxState& state, Directory& directory, const UniqueId& log_id)
-      : state_(state), directory_(directory), log_id_(log_id) {}
+  /// With `is_inspection`, a payload in one of a few unreadable blocks is listed as damaged at
+  /// once.
+  OutboxReader(const OutboxState& state, Directory& directory, const UniqueId& log_id,
+               bool is_inspection = false)
+      : state_(state), directory_(directory), log_id_(log_id), is_inspection_(is_inspection) {}
 
   Result<OutboxReadResult> read_messages(const OutboxRead& read);
   Result<std::vector<OutboxEntry>> read_entries(const std::string& connection_name,
@@ -37,6 +40,7 @@ class OutboxReader {
   const OutboxState& state_;
   Directory& directory_;
   UniqueId log_id_;
+  bool is_inspection_;
   /// By connection name, the segment that was read last.
   std::map<std::string, SegmentReader> open_segments_;
 };

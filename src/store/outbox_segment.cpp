@@ -8,6 +8,7 @@ namespace pullwire {
 namespace {
 
 constexpr std::string_view kNamePrefix = "outbox.";
+constexpr std::size_t kScanChunkSize = 256_KiB;
 
 void add_message(StoredSegment& segment, const auto& message, std::uint64_t size) {
   const std::uint64_t sequence = message.sequence;
@@ -72,7 +73,14 @@ Result<SegmentReader> SegmentReader::open(Directory& directory, const UniqueId& 
     reader.unreadable_blocks_.emplace();
   }
   reader.file_ = std::move(*file);
-  if (const Status status = reader.file_ ? reader.read_records(log_id) : Status(); !status) {
+  const Status status = reader.file_ ? reader.read_records(log_id) : Status();
+  if (!status && !skips_unreadable_blocks) {
+    // The records have two copies, so one that is unreadable is no damage.
+    reader.unreadable_blocks_.emplace();
+    std::ignore = reader.read_records(log_id);
+    reader.unreadable_blocks_.reset();
+  }
+  if (!status && reader.headers_.empty()) {
     return status.error();
   }
   return reader;
@@ -90,7 +98,15 @@ Status SegmentReader::read_bytes(std::uint64_t offset, std::span<std::byte> outp
   if (!unreadable_blocks_) {
     return file_->read_bytes(offset, output);
   }
+  const bool was_readable = unreadable_blocks_->empty();
   const Status status = read_available_blocks(*file_, offset, output, *unreadable_blocks_);
+  // Only the whole file shows whether its device has failed.
+  std::vector<std::byte> chunk(!status && was_readable ? kScanChunkSize : 0);
+  for (std::uint64_t begin = 0; !chunk.empty() && begin < file_size_; begin += chunk.size()) {
+    std::ignore = read_available_blocks(
+        *file_, begin, std::span(chunk).first(std::min(chunk.size(), file_size_ - begin)),
+        *unreadable_blocks_);
+  }
   const bool is_damage =
       unreadable_blocks_->size() <=
       std::min<std::uint64_t>(kMaxUnreadableBlockCount, (file_size_ / kFileBlockSize + 1) / 2);

@@ -1,7 +1,10 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -62,6 +65,24 @@ bool supports_direct_io([[maybe_unused]] int descriptor) {
 #endif
 }
 
+/// Whether the file's first `size` bytes have no hole and no extent that another file shares.
+bool has_own_extents(int descriptor, std::uint64_t size) {
+  alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> buffer{};
+  for (std::uint64_t offset = 0; offset < size;) {
+    auto* map = reinterpret_cast<fiemap*>(buffer.data());
+    map->fm_start = offset;
+    map->fm_length = size - offset;
+    map->fm_extent_count = 1;
+    const auto* extent = reinterpret_cast<const fiemap_extent*>(buffer.data() + sizeof(fiemap));
+    if (::ioctl(descriptor, FS_IOC_FIEMAP, map) < 0 || map->fm_mapped_extents == 0 ||
+        extent->fe_logical > offset || (extent->fe_flags & FIEMAP_EXTENT_SHARED) != 0) {
+      return false;
+    }
+    offset = extent->fe_logical + extent->fe_length;
+  }
+  return true;
+}
+
 class PosixFile final : public File, Handle {
  public:
   /// `durable_descriptor` is the same file opened with O_DSYNC, or none if it is only read.
@@ -87,10 +108,22 @@ class PosixFile final : public File, Handle {
     return change_time ^ (attributes.st_ino << 32U);
   }
 
+  Result<bool> has_restored_time() override {
+    struct stat attributes {};
+    if (::fstat(get_descriptor(), &attributes) < 0) {
+      return describe_errno("stat", get_path());
+    }
+    return attributes.st_mtim.tv_sec != attributes.st_ctim.tv_sec ||
+           attributes.st_mtim.tv_nsec != attributes.st_ctim.tv_nsec;
+  }
+
   Status read_bytes(std::uint64_t offset, std::span<std::byte> output) override {
     while (!output.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(
+      ssize_t count = TEMP_FAILURE_RETRY(
           ::pread(get_descriptor(), output.data(), output.size(), static_cast<off_t>(offset)));
+      if (count < 0 && errno == EIO) {
+        count = read_uncached_block(offset, output);
+      }
       if (count <= 0) {
         errno = count == 0 ? ENODATA : errno;
         return describe_errno("read", get_path());
@@ -129,6 +162,11 @@ class PosixFile final : public File, Handle {
   }
 
   Status allocate_to(std::uint64_t size) override {
+    // XFS needs free space for the whole range, even if that is allocated.
+    if (const auto current_size = get_size();
+        current_size && *current_size >= size && has_own_extents(get_descriptor(), size)) {
+      return sync_data();
+    }
     // On XFS, `cp` shares the extents with its copy. Other file systems refuse this mode.
     if (::fallocate(get_descriptor(), FALLOC_FL_UNSHARE_RANGE | FALLOC_FL_KEEP_SIZE, 0,
                     static_cast<off_t>(size)) < 0 &&
@@ -155,6 +193,27 @@ class PosixFile final : public File, Handle {
   Status sync_data() override { return check_call(::fdatasync(get_descriptor()), "sync"); }
 
  private:
+  /// Like `pread`, up to the end of the block at `offset`. One bad sector fails every read of its
+  /// folio in the page cache, which can have hundreds of blocks.
+  ssize_t read_uncached_block(std::uint64_t offset, std::span<std::byte> output) const {
+    alignas(kFileBlockSize) std::array<std::byte, kFileBlockSize> block{};
+    const std::size_t skipped_size = offset % kFileBlockSize;
+    ssize_t count = -1;
+    if (::fcntl(get_descriptor(), F_SETFL, O_DIRECT) == 0) {
+      count = TEMP_FAILURE_RETRY(::pread(get_descriptor(), block.data(), block.size(),
+                                         static_cast<off_t>(offset - skipped_size)));
+      ::fcntl(get_descriptor(), F_SETFL, 0);
+    }
+    if (count <= static_cast<ssize_t>(skipped_size)) {
+      errno = EIO;
+      return -1;
+    }
+    const std::size_t size =
+        std::min(output.size(), static_cast<std::size_t>(count) - skipped_size);
+    std::ranges::copy(std::span(block).subspan(skipped_size, size), output.begin());
+    return static_cast<ssize_t>(size);
+  }
+
   Status write_pieces(int descriptor, std::uint64_t offset,
                       std::span<const ByteSpan> pieces) const {
     std::vector<iovec> vectors;

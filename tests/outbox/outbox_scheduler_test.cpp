@@ -354,6 +354,25 @@ TEST_F(OutboxSchedulerTest, UnreadableBlockOfASegmentCostsOnlyItsMessageAndOnlyI
   EXPECT_THAT(take_storage_events(), testing::Contains(EventKind::storage_damaged));
 }
 
+TEST_F(OutboxSchedulerTest, ReadOutageOfMostOfASegmentCostsNoMessage) {
+  store_messages(4, 10'000);
+  const lab::DiskImage image = disk_.take_snapshot();
+  const auto segment = std::ranges::find(image, ".segment",
+                                         [](const auto& entry) { return entry.first.extension(); });
+  ASSERT_NE(segment, image.end());
+  disk_.set_faults(
+      {.unreadable_path = segment->first, .unreadable_offset = 4096, .unreadable_size = 1_MiB});
+  start_sender();
+  for (int step = 0; step < 1000; ++step) {
+    execute_requests(100ms);
+  }
+  disk_.set_faults({});
+  execute_requests(10s);
+  for (std::uint64_t sequence = 0; sequence < 4; ++sequence) {
+    EXPECT_EQ(get_ledger().get_queue().get_message(sequence).payload.bytes.size(), 10'000U);
+  }
+}
+
 TEST_F(OutboxSchedulerTest, MessageThatExpiresAndIsThenWithdrawnLeavesTheWindowOpen) {
   require_value(
       core_->submit_message(now_, 0, make_message(0, 10'000).payload, {.expires_at = kWallTime}));
