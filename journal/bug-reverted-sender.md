@@ -55,16 +55,39 @@ attach after a revert. A claim is fenced by its epoch and 56 bits of the token i
 message with sequence k, and is killed before any receiver has answered. Execution 2: the outbox is restored from a backup whose last
 message is that run's k. The two outboxes differ only in that message, and k can be any of the n. Execution 2 must hear `delivered`
 however old the backup is, and execution 1 must not, so the store would need a fingerprint of every message for ever: 14 GB a day at
-40,000 messages/s. Without a sample among the pending messages, the restore is assumed. For the same reason a message that was
+40,000 messages/s. The third fix decides what happens without a sample among the pending messages. For the same reason a message that was
 unacknowledged in the snapshot, and has no sample at or after it, comes again, flagged, under a new id.
 
-An independent tester (a model) of this fix found four more, three of them with QEMU:
+An independent tester (a model) of this fix found five more, four of them with QEMU:
 
 | Bug | State |
 | --- | --- |
 | An outcome in a packet without an ack had no digest, and gave a false `delivered`. | Fixed: it counts only for messages that an ack has followed. `OutcomeOfTheDiscardedRunArrivesBeforeAnyAck` |
 | With a receiver of 6d4566f, the sender kept 4 bytes per packet. | Fixed. `AckVerifier.KeepsNoTagsOfPacketsAcknowledgedWithoutADigest` |
-| Only a first fragment has a fingerprint, so fragments of both runs can be joined before the first ack ends the session. | Open for lack of time. It needs a checksum of the payload, or a fingerprint in each frame. |
-| A cancellation has no fingerprint, so a new message can get its verdict. | Open for lack of time. Cancel frames and their verdicts need one. |
+| Only a first fragment has a fingerprint, so fragments of both runs can be joined before the first ack ends the session. | Fixed: the first fragment has a checksum of the whole payload. `FragmentsOfTwoRunsAreNotJoined` |
+| A cancellation has no fingerprint, so a new message can get its verdict. | Fixed: a cancel frame has that of its last message, and the receiver's own rejections store theirs. `NewMessagesDoNotInheritCancellations` |
+| A receipt's token had 8 bits of the sequence, so one for 256 messages stored no fingerprint. | Fixed with 18 bits. `AClaimOfTheMostPendingMessagesStoresItsFingerprint` |
+
+These cost 4 bytes and a CRC-32C at both ends for each message that spans packets, and 10 bytes per cancel frame. A fingerprint in each
+frame would have exceeded the 50 bytes of overhead. A claim is fenced by its epoch and 46 bits of the token.
+
+## Third fix: a killed sender
+
+**Cause:** The two executions above need different answers, and the sender assumed the restore. A volume snapshot of execution 2 has the
+same inodes and times as execution 1, so "no false `delivered`" and "any backup hears its original outcomes" cannot both hold for it.
+
+**Fix:** The first of them wins. If a recovered stream continues at the receiver, its messages after the last matching fingerprint end as
+`unknown`, which is true in both executions. Sending them again under new ids would double the effect in execution 2. That applies only
+to messages that were stored in these very files: `outbox.stamp` changes when the outbox is copied or damaged, and the outbox of an
+earlier release has none. `rsync` skips that file, but gives the journal a modification time that differs from its change time.
+Without a rollback no stream continues beyond its outbox, so a kill or a power loss changes no outcome.
+
+**Test:** `RevertedSenderIsKilledFarBehindItsDiscardedRun`, `CopiedBackupFarBehindItsStreamGetsItsOutcomeAfterTwoStarts`, `OutboxStampTest`.
+
+**Cost:** After a volume snapshot the operator deletes `outbox.stamp`, or gets `unknown` for some pending messages. One more file, and two
+syncs when it is created.
+
+**What remains:** If the outbox is also copied, or its owner or mode changed, between the kill and the next attach, the restore is assumed.
+A rejection for the size in a waiting list has no fingerprint.
 
 Not tested: with several paths, an ack of one path counts for messages that took another.

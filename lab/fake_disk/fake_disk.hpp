@@ -39,7 +39,7 @@ class FakeDisk final : public FileSystem {
   /// The unit that a power loss keeps or drops.
   static constexpr std::size_t kSectorSize = 512;
 
-  explicit FakeDisk(std::uint64_t seed) : generator_(seed) {}
+  explicit FakeDisk(std::uint64_t seed) : generator_(seed), inode_count_(seed << 24U) {}
   FakeDisk(const FakeDisk&) = delete;
   FakeDisk& operator=(const FakeDisk&) = delete;
 
@@ -93,7 +93,8 @@ class FakeDisk final : public FileSystem {
   bool has_crashed_ = false;
   std::uint64_t process_index_ = 0;
   std::uint64_t sync_count_ = 0;
-  std::uint64_t inode_count_ = 0;
+  /// Starts from the seed, so that a copy on another disk has other change stamps.
+  std::uint64_t inode_count_;
   std::set<std::filesystem::path> locked_directories_;
   /// The durable entries, then the entries after each unsynced change.
   std::vector<Entries> entry_history_{1};

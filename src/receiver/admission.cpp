@@ -1,5 +1,7 @@
 #include "receiver/admission.hpp"
 
+#include "wire/data_extensions.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -199,6 +201,10 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
   }
   if (frame.message_size > context_.budget.get_max_message_size()) {
     reassembly_.reject_oversized(frame.sequence, frame.message_size, frame.tag);
+    reassembly_.get_record()
+        .get_stream_table()
+        .find_stream(frame.sequence)
+        .add_fingerprint(frame.sequence, parse_fingerprint(frame.extensions));
     return true;
   }
   const std::uint64_t charge = get_memory_charge(frame.message_size);

@@ -1,8 +1,11 @@
 #include "receiver/partial_message.hpp"
 
 #include <cstring>
+#include <utility>
 
 #include "base/prefetch.hpp"
+#include "store/crc32c.hpp"
+#include "wire/data_extensions.hpp"
 
 namespace pullwire {
 namespace {
@@ -22,12 +25,17 @@ bool PartialMessage::add_frame(const DataFrame& frame) {
     return false;
   }
   has_frame_ = true;
+  if (!expected_checksum_ && !frame.extensions.empty()) {
+    expected_checksum_ = parse_checksum(frame.extensions);
+  }
   if (frame.repair_row) {
     store_repair_row(frame);
   } else if (const std::uint64_t new_bytes =
                  received_.insert({frame.offset, frame.offset + frame.bytes.size()});
              new_bytes != 0) {
-    std::memcpy(&payload_[frame.offset], frame.bytes.data(), frame.bytes.size());
+    const std::uint64_t offset = std::max<std::uint64_t>(frame.offset, checksummed_size_);
+    const std::span<const std::byte> bytes = frame.bytes.subspan(offset - frame.offset);
+    std::memcpy(&payload_[offset], bytes.data(), bytes.size());
     received_bytes_ += new_bytes;
     // The next frame usually follows, and its stores would otherwise wait for memory.
     prefetch_successor(payload_, frame.offset, frame.bytes.size());
@@ -35,7 +43,12 @@ bool PartialMessage::add_frame(const DataFrame& frame) {
   if (!repair_blocks_.empty()) {
     std::erase_if(repair_blocks_, [&](RepairBlock& block) { return try_recover(block); });
   }
-  return true;
+  if (expected_checksum_) {
+    const std::uint64_t end = received_.find_absent(0);
+    checksum_ = extend_crc32c(checksum_,
+                              payload_.first(end).subspan(std::exchange(checksummed_size_, end)));
+  }
+  return get_missing_bytes() != 0 || is_complete();
 }
 
 void PartialMessage::store_repair_row(const DataFrame& frame) {

@@ -17,11 +17,15 @@ class PartialMessage {
   PartialMessage(std::span<std::byte> payload, MemoryLedger& memory)
       : payload_(payload), repair_memory_(memory) {}
 
-  /// Returns false if `frame` contradicts earlier ones or the message has too many gaps.
+  /// Returns false if `frame` contradicts earlier ones, the message has too many gaps, or the
+  /// whole payload does not match the checksum of its first frame.
   [[nodiscard]] bool add_frame(const DataFrame& frame);
   std::uint64_t get_received_bytes() const { return received_bytes_; }
   std::uint64_t get_missing_bytes() const { return payload_.size() - received_bytes_; }
-  bool is_complete() const { return has_frame_ && received_bytes_ == payload_.size(); }
+  bool is_complete() const {
+    return has_frame_ && received_bytes_ == payload_.size() &&
+           checksum_ == expected_checksum_.value_or(checksum_);
+  }
 
  private:
   struct RepairBlock {
@@ -37,6 +41,10 @@ class PartialMessage {
   IntervalSet received_;
   std::uint64_t received_bytes_ = 0;
   bool has_frame_ = false;
+  std::optional<std::uint32_t> expected_checksum_;
+  /// The CRC-32C of the first `checksummed_size_` bytes, which no later frame overwrites.
+  std::uint32_t checksum_ = 0;
+  std::uint64_t checksummed_size_ = 0;
   std::vector<RepairBlock> repair_blocks_;
   ScopedReservation repair_memory_;
 };

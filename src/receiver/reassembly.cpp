@@ -228,6 +228,8 @@ void Reassembly::deliver_message(SlotMap::iterator slot) {
                                                 .size = complete.payload.get_bytes().size(),
                                                 .outcome = Outcome::rejected,
                                                 .rejection_code = rejection->rejection_code});
+      record_.get_stream_table().find_stream(sequence).add_fingerprint(sequence,
+                                                                       complete.fingerprint);
       discard_slot(slot);
       record_.add_verdict(std::move(*rejection));
       return;

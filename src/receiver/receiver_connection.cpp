@@ -156,11 +156,20 @@ void ReceiverConnection::handle_waiting_list(Instant now, const WaitingFrame& fr
 
 void ReceiverConnection::handle_cancellation(Instant now, CancelFrame frame) {
   count_sender_entries(now, 1);
+  const std::uint64_t last_sequence = frame.sequences.end - 1;
   // The sender repeats what is ignored.
   frame.sequences.end = std::min(frame.sequences.end, get_admission_end());
   if (record_->is_active() && !record_->is_held() && !context_.is_draining &&
       frame.sequences.begin < frame.sequences.end) {
+    StreamRecord& stream = record_->get_stream_table().find_stream(frame.sequences.begin);
+    const bool is_repeat =
+        stream.cancelled.intersect(frame.sequences).subtract(stream.decided).count_values() +
+            stream.decided.intersect(frame.sequences).count_values() ==
+        frame.sequences.end - frame.sequences.begin;
     record_->cancel_messages(now, frame);
+    if (!is_repeat && last_sequence < stream.sequences.end) {
+      stream.add_fingerprint(last_sequence, frame.fingerprint);
+    }
     reassembly_.skip_messages(frame.sequences);
   }
 }

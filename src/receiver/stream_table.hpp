@@ -28,7 +28,7 @@ struct StreamRecord {
   std::uint64_t max_tag = 0;
   /// Whether a reply or a rejection was stored since `trim_streams`.
   bool needs_trim = false;
-  /// Of the messages that were queued.
+  /// Of the messages that were queued or have a verdict.
   FingerprintChain fingerprints;
   /// The next write. The store has every verdict below its `min_watermark`.
   StreamWrite write;
@@ -42,6 +42,11 @@ struct StreamRecord {
       cancelled.erase(range);
       cancelled_with_flag.erase(range);
     }
+  }
+  /// The next write stores it. Call it for each verdict, or for the last of a cancelled range.
+  void add_fingerprint(std::uint64_t sequence, MessageFingerprint fingerprint) {
+    fingerprints.add_fingerprint(sequence, fingerprint);
+    write.fingerprints.emplace_back(sequence, fingerprint);
   }
   bool has_changes() const {
     return !write.entries.empty() || !write.lookups.empty() || !write.synced_sequences.empty();

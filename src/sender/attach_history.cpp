@@ -18,6 +18,7 @@ enum class StateType : std::uint64_t {
   group_record = 7,
   stream_end = 24,
   accepts_stream_gaps = 25,
+  outbox_stamp = 26,
   reported_end = 8,
   listed_streams = 9,
   further_tags = 10,
@@ -104,6 +105,12 @@ AttachHistory::AttachHistory(Instant now, SenderContext& context, MessageLedger&
       is_migrated_(ledger.get_store_id() && !state_.owner_token),
       start_time_(now),
       wall_start_time_(context.read_wall_clock()) {
+  if (const std::uint64_t stamp = context.outbox_identity.stamp;
+      context.is_durable && (stamp == 0 || stamp != state_.outbox_stamp)) {
+    state_.outbox_stamp = stamp;
+    state_.restored_sequence = ledger.get_progress().next_sequence;
+    ledger_.defer_attach_state(encode_state());
+  }
   if (state_.accepts_stream_gaps) {
     ledger_.allow_stream_gaps();
   }
@@ -144,6 +151,10 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::accepts_stream_gaps:
         state.accepts_stream_gaps = true;
         break;
+      case StateType::outbox_stamp:
+        state.outbox_stamp = value.read_varint();
+        state.restored_sequence = value.read_varint();
+        break;
       case StateType::stream_end:
         state.stream_ends.push_back({value.read_fixed<StreamId>(), value.read_varint()});
         break;
@@ -174,7 +185,7 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
   return state;
 }
 
-void AttachHistory::store_state(Instant now) {
+std::vector<std::byte> AttachHistory::encode_state() const {
   ParameterWriter<StateType> writer;
   writer.add_parameter(StateType::owner_token, state_.owner_token);
   writer.add_parameter(StateType::acknowledged_loss_id, state_.acknowledged_loss_id);
@@ -213,7 +224,13 @@ void AttachHistory::store_state(Instant now) {
     writer.add_parameter(StateType::lease_extension,
                          static_cast<std::uint64_t>(state_.lease_extension / 1s));
   }
-  ledger_.store_attach_state(now, writer.take_bytes());
+  if (state_.outbox_stamp != 0) {
+    ValueWriter value;
+    value.write_varint(state_.outbox_stamp);
+    value.write_varint(state_.restored_sequence);
+    writer.add_parameter(StateType::outbox_stamp, value.take_bytes());
+  }
+  return writer.take_bytes();
 }
 
 void AttachHistory::store_lease_extension(Instant now, Duration extension) {

@@ -53,6 +53,9 @@ class AttachHistory {
   void store_stream_end(Instant now, const StreamId& stream_id,
                         std::optional<std::uint64_t> sequence);
 
+  /// The messages below this were stored before the outbox was last copied or damaged.
+  std::uint64_t get_restored_sequence() const { return state_.restored_sequence; }
+
   /// Returns whether tags tell the messages that may be resubmissions.
   bool flags_resubmissions() const;
   const std::optional<std::uint64_t>& get_tag_ceiling() const { return state_.tag_ceiling; }
@@ -96,6 +99,9 @@ class AttachHistory {
     std::optional<std::uint64_t> tag_ceiling;
     std::vector<std::byte> group_record;
     std::vector<MessageId> stream_ends;
+    /// The OutboxIdentity::stamp under which the messages from `restored_sequence` on were stored.
+    std::uint64_t outbox_stamp = 0;
+    std::uint64_t restored_sequence = 0;
     /// As in the latest AttachReply.
     bool accepts_stream_gaps = false;
     /// The settled ends that an `outbox_behind` has reported and the outbox lacks, the latest last.
@@ -109,7 +115,8 @@ class AttachHistory {
   };
 
   static State decode_state(std::span<const std::byte> bytes);
-  void store_state(Instant now);
+  std::vector<std::byte> encode_state() const;
+  void store_state(Instant now) { ledger_.store_attach_state(now, encode_state()); }
   void flag_possible_repeats(Instant now, const AttachReply& reply);
   bool is_reported(const StreamPosition& position) const;
   /// Raises `outbox_behind` if `reply` shows that the outbox lacks more than was reported.

@@ -69,6 +69,9 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
   queue_.set_unordered_end(recovered.unordered_end);
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
   streams_.push_back({draw_stream_id(context.random), recovered.next_sequence});
+  for (const StreamStart& stream : streams_) {
+    queue_.mark_stream_start(stream.first_sequence);
+  }
   statistics_.pending_messages = recovered.pending_messages.count_values();
   if (const IntervalSet confirmed = get_confirmed_sequences(); !confirmed.empty()) {
     mark_verified(confirmed.back().end);
@@ -121,6 +124,7 @@ StreamStart MessageLedger::restart_stream(Instant now, std::uint64_t first_seque
     next = streams_.erase(std::prev(next));
   }
   next = streams_.insert(next, stream);
+  queue_.mark_stream_start(first_sequence);
   if (is_last) {
     queue_.reset_announced(first_sequence);
   }
@@ -189,6 +193,9 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   const bool has_headers = !options.headers.empty();
   ++statistics_.pending_messages;
   if (context_.is_durable) {
+    if (deferred_attach_state_) {
+      store_attach_state(now, std::move(*deferred_attach_state_));
+    }
     if (sequence == streams_.back().first_sequence) {
       context_.outbox.add_record(now, connection_index_, {name_, streams_.back()});
     }
@@ -442,6 +449,11 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
     outcome.cancellation = run.verdict == Verdict::cancelled && !message.is_cancelled
                                ? Cancellation::requested
                                : message.cancellation;
+  } else if (ambiguous_sequences_.contains(message.sequence)) {
+    outcome = {.sequence = message.sequence,
+               .tag = message.tag,
+               .outcome = Outcome::unknown,
+               .is_silent = message.is_silent};
   }
   if (message.expiry_time != 0) {
     cancellations_.remove_expiry(message);
@@ -600,6 +612,7 @@ void MessageLedger::abandon_message(const StoredMessage& message) {
 }
 
 void MessageLedger::store_attach_state(Instant now, std::vector<std::byte> state) {
+  deferred_attach_state_.reset();
   if (state == attach_state_) {
     return;
   }

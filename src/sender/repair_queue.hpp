@@ -10,7 +10,7 @@ namespace pullwire {
 /// A repair frame is at most this much larger than a data frame with as many bytes: by its row, the
 /// tag and the fingerprint extension.
 inline constexpr std::size_t kRepairHeaderExcess =
-    1 + kMaxVarintSize + 3 + sizeof(MessageFingerprint);
+    1 + kMaxVarintSize + 3 + kMaxFingerprintValueSize;
 
 struct RepairConditions {
   Duration round_trip_time{};

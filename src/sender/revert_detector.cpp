@@ -14,6 +14,7 @@ constexpr std::uint64_t kFingerprintModulus = 16'777'213;
 RevertDetector::RevertDetector(MessageLedger& ledger, AttachHistory& history)
     : ledger_(ledger),
       history_(history),
+      recovered_sequence_(ledger.get_progress().next_sequence),
       // An earlier stream is then listed without its end.
       copied_sequence_(ledger.has_excess_streams() ? kMaxCounter
                                                    : ledger.get_progress().next_sequence) {}
@@ -91,12 +92,29 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(const AttachRepl
     }
   }
   if (conflict_sequence == UINT64_MAX) {
+    mark_ambiguous_messages(reply.fingerprints);
     return Comparison::consistent;
   }
   // A receiver with another store may have verified the conflicting message.
   diverged_sequence_ = std::max(ledger_.get_stream(conflict_sequence).first_sequence,
                                 verified_end <= conflict_sequence ? verified_end : matched_end);
   return Comparison::reverted;
+}
+
+void RevertDetector::mark_ambiguous_messages(std::span<const SequenceFingerprint> fingerprints) {
+  for (const auto& [last_sequence, last_value] : fingerprints) {
+    if (last_value != 0 || last_sequence >= recovered_sequence_) {
+      continue;
+    }
+    std::uint64_t begin = std::max(history_.get_restored_sequence(),
+                                   ledger_.get_stream(last_sequence).first_sequence);
+    for (const auto& [sequence, value] : fingerprints) {
+      begin = value != 0 && sequence <= last_sequence ? std::max(begin, sequence + 1) : begin;
+    }
+    if (begin <= last_sequence) {
+      ledger_.mark_ambiguous({begin, last_sequence + 1});
+    }
+  }
 }
 
 bool RevertDetector::proves_revert(const OutcomeRun& run) const {

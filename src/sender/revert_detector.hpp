@@ -14,7 +14,7 @@ class MessageLedger;
 
 /// No outcome of an attach counts before the receiver's fingerprints match the pending messages.
 ///
-/// Earlier releases state none, and a cancellation has none. For those the evidence is positional:
+/// Earlier releases state none. For those the evidence is positional:
 /// a receiver can only know a message that this process has exposed to it, or that a copy of the
 /// outbox had when it attached.
 class RevertDetector {
@@ -45,6 +45,10 @@ class RevertDetector {
 
  private:
   std::uint64_t get_known_end() const;
+  /// If a recovered stream continues at the receiver, the outbox is either a backup or was written
+  /// by a reverted run that was killed. Unless it is known to be a copy, marks the messages after
+  /// the stream's last fingerprint as ambiguous. Requires that all `fingerprints` match.
+  void mark_ambiguous_messages(std::span<const SequenceFingerprint> fingerprints);
 
   struct Fingerprint {
     std::uint64_t value = 0;
@@ -53,6 +57,8 @@ class RevertDetector {
 
   MessageLedger& ledger_;
   AttachHistory& history_;
+  /// One past the last recovered message.
+  std::uint64_t recovered_sequence_;
   /// Whether the stream for new messages is known to have been used by a discarded run.
   bool is_reverted_ = false;
   /// The first message that `restart_stream` moves.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/prefetch.hpp"
+#include "store/crc32c.hpp"
 
 namespace pullwire {
 namespace {
@@ -170,12 +171,16 @@ void SendQueue::write_cancel_frames(ByteWriter& writer, ConnectionId connection_
   while (has_unsent_cancellations() && writer.get_remaining() >= kMaxCancelFrameSize) {
     const auto [begin, max_end] = unsent_cancellations_.front();
     const bool may_repeat = get_message(begin).may_repeat;
+    const bool has_fingerprint = get_message(begin).fingerprint.value != 0;
     std::uint64_t end = begin + 1;
     while (end < std::min(max_end, begin + kMaxCancelledMessages) &&
-           get_message(end).may_repeat == may_repeat) {
+           get_message(end).may_repeat == may_repeat && !stream_starts_.contains(end) &&
+           (get_message(end).fingerprint.value != 0) == has_fingerprint) {
       ++end;
     }
-    write_frame(writer, CancelFrame{connection_id, {begin, end}, may_repeat});
+    write_frame(
+        writer,
+        CancelFrame{connection_id, {begin, end}, may_repeat, get_message(end - 1).fingerprint});
     unsent_cancellations_.erase({begin, end});
     mark_announced(end);
   }
@@ -291,8 +296,11 @@ Instant SendQueue::find_oldest_unsent_time(std::uint64_t end_position) const {
   return position < end_position ? messages_[find_index_at_position(position)].submit_time : kNever;
 }
 
-DataFrame SendQueue::make_message_frame(const OutgoingMessage& message,
-                                        std::uint32_t offset) const {
+DataFrame SendQueue::make_message_frame(const OutgoingMessage& message, std::uint32_t offset,
+                                        bool is_whole_message) const {
+  if (offset == 0 && !is_whole_message && !message.checksum) {
+    message.checksum = extend_crc32c(0, message.payload.bytes);
+  }
   std::optional<std::uint64_t> lifetime_us;
   if (message.expiry_time != 0) {
     lifetime_us = message.expiry_time - std::min(message.expiry_time, expiry_clock_);
@@ -306,12 +314,14 @@ DataFrame SendQueue::make_message_frame(const OutgoingMessage& message,
           .may_repeat = message.may_repeat,
           .has_headers = message.has_headers,
           .extensions = offset == 0
-                            ? encode_extensions(lifetime_us, message.fingerprint, extension_buffer_)
+                            ? encode_extensions(lifetime_us, message.fingerprint,
+                                                is_whole_message ? std::nullopt : message.checksum,
+                                                extension_buffer_)
                             : std::span<const std::byte>()};
 }
 
 DataFrame SendQueue::make_frame(std::uint64_t sequence, std::uint32_t offset) const {
-  return make_message_frame(get_message(sequence), offset);
+  return make_message_frame(get_message(sequence), offset, false);
 }
 
 Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_position,
@@ -328,8 +338,12 @@ Interval SendQueue::write_data_frames(ByteWriter& writer, std::uint64_t end_posi
     const Interval positions = get_positions(message);
     const std::uint64_t payload_position = positions.begin + kHeaderPositions;
     const std::uint64_t begin = std::max(position, payload_position);
-    DataFrame frame =
-        make_message_frame(message, static_cast<std::uint32_t>(begin - payload_position));
+    const auto offset = static_cast<std::uint32_t>(begin - payload_position);
+    DataFrame frame = make_message_frame(message, offset, true);
+    if (offset == 0 && (available->end < positions.end ||
+                        get_header_size(frame) + message.size > writer.get_remaining())) {
+      frame = make_message_frame(message, offset, false);
+    }
     const std::size_t header_size = get_header_size(frame);
     if (writer.get_remaining() <= header_size) {
       break;
@@ -380,6 +394,7 @@ void SendQueue::rewind_to(std::uint64_t sequence, const IntervalSet& kept_sequen
       return;
     }
     const Interval positions = get_positions(message);
+    message.checksum.reset();
     if (message.is_unloaded) {
       missing_payloads_.insert_value(message.sequence);
     }

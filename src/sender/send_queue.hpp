@@ -34,6 +34,8 @@ struct OutgoingMessage {
   std::uint64_t expiry_time = 0;
   /// The queue sets its `previous_value`.
   MessageFingerprint fingerprint;
+  /// Caches the CRC-32C of `payload` for one transmission.
+  mutable std::optional<std::uint32_t> checksum;
 
   /// Whether its last byte was transmitted in the current session.
   bool was_transmitted = false;
@@ -118,6 +120,8 @@ class SendQueue {
   /// Writes as many of those as fit.
   void write_cancel_frames(ByteWriter& writer, ConnectionId connection_id);
   void repeat_cancellations() { unsent_cancellations_ = cancellations_; }
+  /// No cancel frame will name both `sequence` and its predecessor.
+  void mark_stream_start(std::uint64_t sequence) { stream_starts_.insert_value(sequence); }
   /// Makes the oldest message that is not yet stored sendable.
   void mark_next_stored();
   /// Stops sending the message and frees its payload.
@@ -181,8 +185,10 @@ class SendQueue {
   std::size_t find_index_at_position(std::uint64_t position) const;
   OutgoingMessage& access_message(std::uint64_t sequence);
   void erase_unloaded(std::uint64_t sequence);
-  /// The frame's extensions are valid until the next call.
-  DataFrame make_message_frame(const OutgoingMessage& message, std::uint32_t offset) const;
+  /// The frame's extensions are valid until the next call. Unless it `is_whole_message`, they have
+  /// the checksum by which the receiver rejects fragments of two runs of a reverted sender.
+  DataFrame make_message_frame(const OutgoingMessage& message, std::uint32_t offset,
+                               bool is_whole_message) const;
 
   std::uint64_t expiry_clock_ = 0;
   mutable ExtensionBuffer extension_buffer_{};
@@ -214,6 +220,7 @@ class SendQueue {
   /// The sequences of the announced cancellations without an outcome.
   IntervalSet cancellations_;
   IntervalSet unsent_cancellations_;
+  IntervalSet stream_starts_;
 };
 
 }  // namespace pullwire

@@ -16,6 +16,8 @@ namespace {
 
 constexpr LogFormat kOutboxFormat{.name = "outbox", .magic = {'P', 'W', 'O', 'B'}, .version = 3};
 
+constexpr const char* kStampFileName = "outbox.stamp";
+
 /// Opening reads the tags of a connection whose usage is at most this.
 constexpr std::uint64_t kMaxEagerUsage = 64_MiB;
 /// This many outcomes are committed without a reserve if no other one waits for its
@@ -371,13 +373,38 @@ Status check_journal_presence(FileSystem& file_system, const std::filesystem::pa
   return {};
 }
 
+/// `rsync` restores the journal, and skips the unchanged stamp file. Call it before `Log::open`.
+bool has_restored_journal(FileSystem& file_system, const std::filesystem::path& directory) {
+  const auto log =
+      open_log_files(file_system, directory, kOutboxFormat, DirectoryAccess::read_only);
+  return log && std::ranges::any_of(log->files, [](const std::unique_ptr<File>& file) {
+           const Result<bool> is_restored = file != nullptr ? file->has_restored_time() : false;
+           return is_restored && *is_restored;
+         });
+}
+
+/// Returns OutboxIdentity::stamp, and creates its file if that is missing or `needs_new_stamp`. A
+/// failure does not fail the opening, since an outbox must drain on a full disk.
+std::uint64_t load_stamp(Directory& directory, bool needs_new_stamp) {
+  if (needs_new_stamp) {
+    std::ignore = directory.remove_file(kStampFileName);
+  }
+  auto file = directory.open_file(kStampFileName);
+  if (file && *file == nullptr) {
+    file = directory.create_file(kStampFileName);
+    std::ignore = file && (*file)->sync_data() && directory.sync_entries();
+  }
+  const Result<std::uint64_t> stamp = file ? (*file)->get_change_stamp() : file.error();
+  return stamp ? *stamp : 0;
+}
+
 /// What an OutboxInspection's reader refers to.
 struct InspectedOutbox {
   InspectedOutbox(OutboxState recovered_state, std::unique_ptr<Directory> opened_directory,
                   const UniqueId& log_id)
       : state(std::move(recovered_state)),
         directory(std::move(opened_directory)),
-        reader(state, *directory, log_id) {}
+        reader(state, *directory, log_id, true) {}
 
   OutboxState state;
   std::unique_ptr<Directory> directory;
@@ -393,6 +420,7 @@ Result<OpenedOutbox> open_directory_outbox(FileSystem& file_system, RandomSource
   if (Status status = check_journal_presence(file_system, directory); !status) {
     return status.error();
   }
+  const bool is_restored = has_restored_journal(file_system, directory);
   OutboxRecovery recovery;
   Result<Log> log = Log::open(file_system, random, directory, kOutboxFormat, options,
                               recovery.get_replay_callback(), recovery.get_salvage_callback());
@@ -403,7 +431,9 @@ Result<OpenedOutbox> open_directory_outbox(FileSystem& file_system, RandomSource
   if (!unused_segment_ids) {
     return unused_segment_ids.error();
   }
-  OutboxIdentity identity{log->get_id(), recovery.get_state().names};
+  OutboxIdentity identity{
+      log->get_id(), recovery.get_state().names,
+      load_stamp(log->get_directory(), is_restored || !log->get_description().damage.empty())};
   // Random ids keep a journal from naming a segment of a copy of the outbox. No id is 0.
   auto store =
       std::make_unique<DirectoryOutbox>(std::move(*log), std::move(recovery.get_state()), options,

@@ -6,12 +6,17 @@
 
 #include "pullwire/receipts.hpp"
 #include "wire/message_fingerprint.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 
+/// Exceeds the number of messages that a receiver can have without an outcome, and so the length of
+/// a receipt that is granted.
+inline constexpr std::uint64_t kTokenSequenceMask = 4 * kMaxPendingMessages - 1;
+
 /// The XOR of a receipt's token and its ownership's.
 struct TokenDifference {
-  /// The low 8 bits of the message's sequence. Any higher bit means another ownership.
+  /// The message's sequence, under kTokenSequenceMask. Any higher bit means another ownership.
   std::uint64_t truncated_sequence = 0;
   MessageFingerprint fingerprint;
 };
@@ -26,7 +31,7 @@ inline UniqueId xor_ids(UniqueId left, const UniqueId& right) {
 /// A second call with the same arguments undoes the first.
 inline Ownership embed_fingerprint(Ownership ownership, std::uint64_t sequence,
                                    MessageFingerprint fingerprint) {
-  const TokenDifference difference{sequence & UINT8_MAX, fingerprint};
+  const TokenDifference difference{sequence & kTokenSequenceMask, fingerprint};
   ownership.owner_token = xor_ids(ownership.owner_token, std::bit_cast<UniqueId>(difference));
   return ownership;
 }

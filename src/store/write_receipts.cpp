@@ -165,8 +165,9 @@ ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
   apply_stream_write(&cache, stream, key, write);
   // The application may have extended the receipt to further messages.
   const auto [begin, end] = receipt.sequences;
-  const std::uint64_t sequence = begin + ((difference.truncated_sequence - begin) & UINT8_MAX);
-  if (sequence < end && end - begin <= UINT8_MAX) {
+  const std::uint64_t sequence =
+      begin + ((difference.truncated_sequence - begin) & kTokenSequenceMask);
+  if (sequence < end && end - begin <= kTokenSequenceMask) {
     stream.change_content<StreamRow>().fingerprints.add_fingerprint(sequence,
                                                                     difference.fingerprint);
   }

@@ -26,6 +26,7 @@ std::span<const std::byte> find_extension(std::span<const std::byte> extensions,
 
 std::span<const std::byte> encode_extensions(std::optional<std::uint64_t> lifetime_us,
                                              MessageFingerprint fingerprint,
+                                             std::optional<std::uint32_t> checksum,
                                              ExtensionBuffer& buffer) {
   ByteWriter writer(buffer);
   if (lifetime_us) {
@@ -36,9 +37,12 @@ std::span<const std::byte> encode_extensions(std::optional<std::uint64_t> lifeti
   }
   if (fingerprint.value != 0) {
     writer.write_varint(kFingerprintType);
-    writer.write_varint(sizeof(fingerprint));
+    writer.write_varint(checksum ? kMaxFingerprintValueSize : sizeof(fingerprint));
     writer.write_fixed(fingerprint.value);
     writer.write_fixed(fingerprint.previous_value);
+    if (checksum) {
+      writer.write_fixed(*checksum);
+    }
   }
   return std::span(buffer).first(writer.get_size());
 }
@@ -46,6 +50,13 @@ std::span<const std::byte> encode_extensions(std::optional<std::uint64_t> lifeti
 MessageFingerprint parse_fingerprint(std::span<const std::byte> extensions) {
   ByteReader value(find_extension(extensions, kFingerprintType));
   return {value.read_fixed<std::uint32_t>(), value.read_fixed<std::uint32_t>()};
+}
+
+std::optional<std::uint32_t> parse_checksum(std::span<const std::byte> extensions) {
+  ByteReader value(find_extension(extensions, kFingerprintType));
+  value.read_bytes(sizeof(MessageFingerprint));
+  const auto checksum = value.read_fixed<std::uint32_t>();
+  return value.is_valid() ? std::optional(checksum) : std::nullopt;
 }
 
 std::optional<Duration> parse_lifetime(std::span<const std::byte> extensions) {

@@ -10,15 +10,22 @@
 
 namespace pullwire {
 
-using ExtensionBuffer = std::array<std::byte, 4 + kMaxVarintSize + sizeof(MessageFingerprint)>;
+/// A fingerprint and a payload checksum.
+inline constexpr std::size_t kMaxFingerprintValueSize =
+    sizeof(MessageFingerprint) + sizeof(std::uint32_t);
+
+using ExtensionBuffer = std::array<std::byte, 4 + kMaxVarintSize + kMaxFingerprintValueSize>;
 
 /// Returns the extensions, in `buffer`, of a message that expires in `lifetime_us` microseconds or
-/// never.
+/// never. `checksum`, the CRC-32C of the payload, is omitted unless there is a `fingerprint`.
 std::span<const std::byte> encode_extensions(std::optional<std::uint64_t> lifetime_us,
                                              MessageFingerprint fingerprint,
+                                             std::optional<std::uint32_t> checksum,
                                              ExtensionBuffer& buffer);
 /// Returns zeros unless `extensions` has a valid fingerprint.
 MessageFingerprint parse_fingerprint(std::span<const std::byte> extensions);
+/// Returns nothing unless `extensions` has a payload checksum.
+std::optional<std::uint32_t> parse_checksum(std::span<const std::byte> extensions);
 /// Returns nothing unless `extensions` has a valid lifetime.
 std::optional<Duration> parse_lifetime(std::span<const std::byte> extensions);
 

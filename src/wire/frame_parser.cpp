@@ -117,6 +117,7 @@ void read_cancel(ByteReader& reader, CancelFrame& frame) {
   frame.sequences.begin = read_field(reader, kMaxCounter);
   frame.sequences.end = frame.sequences.begin + read_field(reader, kMaxCancelledMessages);
   frame.may_repeat = (read_field(reader) & kMayRepeatFlag) != 0;
+  frame.fingerprint = {read_field<std::uint32_t>(reader), read_field<std::uint32_t>(reader)};
 }
 
 void read_attach(ByteReader& reader, AttachFrame& frame) {

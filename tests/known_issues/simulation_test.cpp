@@ -2,7 +2,6 @@
 #include "lab/networks/judge.hpp"
 #include "lab/networks/random_network.hpp"
 #include "lab/sim/fault_simulation.hpp"
-#include "sender/outbox_scheduler.hpp"
 #include "tests/sim/manual_receive_fixture.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
@@ -26,57 +25,6 @@ TEST(known_issues, network_collapse) {
 }
 
 using KnownRevertIssue = RevertTest;
-
-TEST_P(KnownRevertIssue, KilledRevertedSenderGetsFalseOutcomes) {
-  original_.send_messages(1000, 500);
-  expect_delivered(1000, 500);
-  restart_receiver();
-  revert_sender();
-  is_link_up_ = false;
-  send_one_by_one(101, 1);
-  restart_sender();
-  is_link_up_ = true;
-  run_for(20s);
-  ASSERT_EQ(sending_->outcomes.at(101), Outcome::delivered);
-  check_known_issue(receiving_->flags.contains(101), "a message that never arrived is `delivered`");
-}
-
-TEST_P(KnownRevertIssue, RevertInheritsCancellations) {
-  restart_receiver();
-  run_for(8s);
-  original_.send_messages(11, 1);
-  original_.sender.access_core().get_outbox().get_ledger(0).cancel_message(
-      original_.sender.read_clock(), original_.ids[11].sequence);
-  run_for(1s);
-  revert_sender();
-  sending_->send_messages(101, 1);
-  run_for(20s);
-  check_known_issue(sending_->outcomes.at(101) == Outcome::delivered,
-                    "a new message has the verdict of a cancelled one");
-}
-
-TEST_P(KnownRevertIssue, RevertJoinsTwoPayloads) {
-  // The discarded run loses its second packet, and the reverted one its first.
-  Fabric& fabric = original_.environment.get_fabric();
-  int packet_count = 0;
-  fabric.set_filter([&](const Flow& /*flow*/) {
-    return ++packet_count == 1 ? std::optional(Duration()) : std::nullopt;
-  });
-  original_.is_holding = true;
-  original_.send_messages(11, 1);
-  run_for(20ms);
-  fabric.set_filter({});
-  revert_sender();
-  lost_uplink_packet_count_ = 1;
-  static const std::vector payload(2000, std::byte{1});
-  sending_->ids[101] = *sending_->sender.access_core().submit_message(sending_->sender.read_clock(),
-                                                                      0, {payload}, {101});
-  run_for(3s);
-  for (const auto& delivery : original_.held) {
-    const auto [lowest, highest] = std::ranges::minmax(delivery->get_payload());
-    check_known_issue(lowest == highest, "one message has the bytes of two");
-  }
-}
 
 TEST_P(KnownRevertIssue, RevertRepeatsPendingMessages) {
   run_before_snapshot([](Deployment& deployment) { deployment.send_messages(11, 1); });

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "lab/fake_disk/fake_disk.hpp"
+#include "store/outbox_reader.hpp"
 #include "tests/store/outbox_helpers.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -183,6 +184,31 @@ TEST_F(OutboxGapTest, OneLastinglyUnreadableBlockCostsNoRecord) {
       ASSERT_EQ(outbox.damage_report.text.empty(), is_unused);
       ASSERT_EQ(disk_.take_snapshot().size(), original_.size());
     }
+  }
+}
+
+TEST_F(OutboxGapTest, AnUnreadableBlockOfASegmentHidesNoTagAndNoOtherEntry) {
+  require_success(require_value(open_outbox())
+                      .store->commit_records(Records{{name_, StreamStart{make_id(1), 0}},
+                                                     {name_, make_message(0, 20'000)}}));
+  require_success(require_value(open_outbox())
+                      .store->commit_records(Records{{name_, make_message(1, 20'000)}}));
+  const lab::DiskImage image = disk_.take_snapshot();
+  const auto segment = std::ranges::find(image, ".segment",
+                                         [](const auto& entry) { return entry.first.extension(); });
+  ASSERT_NE(segment, image.end());
+  for (const std::uint64_t offset : {0, 10'000}) {
+    disk_.set_faults(
+        {.unreadable_path = segment->first, .unreadable_offset = offset, .unreadable_size = 1});
+    EXPECT_THAT(require_value(open_outbox()).recovered.connections.at(name_).pending_tags,
+                testing::Optional(testing::ElementsAre(100, 101)));
+    std::size_t intact_count = 0;
+    require_success(require_value(inspect_outbox(disk_, "/outbox"))
+                        .reader->visit_entries(name_, [&](const OutboxEntry& entry) {
+                          EXPECT_TRUE(entry.tag);
+                          intact_count += entry.payload ? 1 : 0;
+                        }));
+    EXPECT_EQ(intact_count, offset == 0 ? 2U : 1U);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "lab/sim/fault_simulation.hpp"
+#include "sender/outbox_scheduler.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {
@@ -118,6 +119,46 @@ TEST_P(RevertTest, OutcomeOfTheDiscardedRunArrivesBeforeAnyAck) {
   original_.is_holding = false;
   is_uplink_up_ = true;
   expect_delivered(101, 8);
+}
+
+TEST_P(RevertTest, FragmentsOfTwoRunsAreNotJoined) {
+  // The discarded run loses its second packet, and the reverted one its first.
+  Fabric& fabric = original_.environment.get_fabric();
+  int packet_count = 0;
+  fabric.set_filter([&](const Flow& /*flow*/) {
+    return ++packet_count == 1 ? std::optional(Duration()) : std::nullopt;
+  });
+  original_.is_holding = true;
+  original_.send_messages(11, 1);
+  run_for(20ms);
+  fabric.set_filter({});
+  revert_sender();
+  lost_uplink_packet_count_ = 1;
+  static const std::vector payload(2000, std::byte{1});
+  sending_->ids[101] = *sending_->sender.access_core().submit_message(sending_->sender.read_clock(),
+                                                                      0, {payload}, {101});
+  run_for(3s);
+  ASSERT_EQ(original_.held.size(), 1U);
+  EXPECT_THAT(original_.held[0]->get_payload(), testing::ElementsAreArray(payload));
+  original_.is_holding = false;
+  expect_delivered(101, 1);
+}
+
+TEST_P(RevertTest, NewMessagesDoNotInheritCancellations) {
+  restart_receiver();
+  run_for(8s);
+  original_.send_messages(11, 3);
+  for (const std::uint64_t tag : {11, 12, 13}) {
+    original_.sender.access_core().get_outbox().get_ledger(0).cancel_message(
+        original_.sender.read_clock(), original_.ids[tag].sequence);
+  }
+  run_for(1s);
+  ASSERT_EQ(original_.outcomes.at(13), Outcome::not_delivered);
+  restart_receiver();
+  revert_sender();
+  sending_->send_messages(101, 3);
+  run_for(5s);
+  expect_delivered(101, 3);
 }
 
 TEST_P(RevertTest, MessageThatWasInFlightInTheSnapshotKeepsItsId) {
@@ -245,6 +286,45 @@ TEST_P(RevertRestartTest, RevertedSenderClosesFarBehindItsDiscardedRun) {
   run_for(5s);
   expect_delivered(101, 1);
   expect_outbox_behind();
+}
+
+TEST_P(RevertRestartTest, RevertedSenderIsKilledFarBehindItsDiscardedRun) {
+  original_.send_messages(1000, 500);
+  expect_delivered(1000, 500);
+  restart_receiver();
+  revert_sender();
+  is_link_up_ = false;
+  send_one_by_one(101, 1);
+  restart_sender();
+  send_one_by_one(102, 1);
+  restart_sender();
+  is_link_up_ = true;
+  run_for(5s);
+  expect_delivered(102, 1);
+  EXPECT_EQ(sending_->outcomes.at(101),
+            receiving_->flags.contains(101) ? Outcome::delivered : Outcome::unknown);
+  expect_outbox_behind();
+}
+
+TEST_P(RevertRestartTest, CopiedBackupFarBehindItsStreamGetsItsOutcomeAfterTwoStarts) {
+  run_before_snapshot([](Deployment& deployment) {
+    deployment.send_messages(11, 1);
+    deployment.run_for(15ms);
+  });
+  original_.send_messages(1000, 500);
+  expect_delivered(1000, 500);
+  revert_sender();
+  is_link_up_ = false;
+  ASSERT_FALSE(sending_->outcomes.contains(11));
+  sending_->sender.kill_process();
+  sending_->sender.get_disk().restore_snapshot(sending_->sender.get_disk().take_snapshot());
+  ASSERT_TRUE(sending_->sender.start_process());
+  send_one_by_one(101, 1);
+  restart_sender();
+  is_link_up_ = true;
+  run_for(5s);
+  expect_delivered(11, 1);
+  expect_delivered(101, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, RevertRestartTest, testing::Values(true));

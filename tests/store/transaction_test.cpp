@@ -60,13 +60,27 @@ TYPED_TEST(Transaction, AClaimStoresTheFingerprintOfItsMessageAlsoIfItCoversOthe
   claim.receipt.ownership = embed_fingerprint(connection.ownership, 257, {77, 66});
   claim.receipt.sequences = {250, 260};
   ReceiptClaim foreign = claim;
-  foreign.receipt.ownership.owner_token.bytes[1] ^= 1U;
+  foreign.receipt.ownership.owner_token.bytes[2] ^= 4U;
   ASSERT_TRUE(this->backend_.begin_transaction());
   EXPECT_THAT(require_value(this->backend_.claim_receipts({foreign, claim})),
               ElementsAre(fenced, granted));
   ASSERT_TRUE(this->backend_.execute_sql("COMMIT"));
   EXPECT_THAT(connection.attach(*this->store_).fingerprints,
               ElementsAre(SequenceFingerprint{257, 77}));
+}
+
+TYPED_TEST(Transaction, AClaimOfTheMostPendingMessagesStoresItsFingerprint) {
+  constexpr std::uint64_t kSequence = 2 * kMaxPendingMessages - 1;
+  TestConnection connection;
+  connection.attach(*this->store_);
+  ReceiptClaim claim = make_claim(connection, kSequence);
+  claim.receipt.ownership = embed_fingerprint(connection.ownership, kSequence, {77, 66});
+  claim.receipt.sequences.begin = 0;
+  ASSERT_TRUE(this->backend_.begin_transaction());
+  EXPECT_THAT(require_value(this->backend_.claim_receipts({claim})), ElementsAre(granted));
+  ASSERT_TRUE(this->backend_.execute_sql("COMMIT"));
+  EXPECT_THAT(connection.attach(*this->store_).fingerprints,
+              ElementsAre(SequenceFingerprint{kSequence, 77}));
 }
 
 TYPED_TEST(Transaction, ALossAfterOmittedStreamsCoversThem) {

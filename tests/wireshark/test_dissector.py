@@ -25,7 +25,8 @@ EXPECTED_FRAMES = [
     "data unordered=0 may_repeat=0 sequence=6 message_size=9 offset=1 repair_row=2 size=3"
     " repair_bytes=61:62:63",
     "data unordered=0 may_repeat=0 has_headers=1 sequence=7 message_size=0 offset=0 tag=0 size=0",
-    "cancel connection=2 sequence=8 message_count=3 message_flags=66",
+    "cancel connection=2 sequence=8 message_count=3 message_flags=66 fingerprint=77"
+    " previous_fingerprint=65",
     "status number=1 timestamp_us=2 spent=400 forfeited=3 backlog=5 rate=6 round_trip_us=8"
     " reply_path=7 unsent_age_us=13 unscheduled_target=14 exposed_count=16 displaced_count=15",
     "connection_status connection=3 outcome_index=9 completed_sequence=10 window_epoch=11"

@@ -58,7 +58,7 @@ void print_sender_frames(PacketPrinter& printer) {
   printer.print_frame(
       DataFrame{.sequence = 6, .message_size = 9, .offset = 1, .repair_row = 2, .bytes = bytes});
   printer.print_frame(DataFrame{.sequence = 7, .has_headers = true});
-  printer.print_frame(CancelFrame{2, {8, 11}, true});
+  printer.print_frame(CancelFrame{2, {8, 11}, true, {77, 65}});
   printer.print_frame(StatusFrame{.number = 1,
                                   .timestamp = microseconds(2),
                                   .spent = 400,

@@ -114,7 +114,9 @@ local FRAMES = {
             fields = "connection received_size payload_size offset size bytes:bytes"},
   [0x11] = {name = "detach", value_names = {error = ERRORS},
             fields = "connection error message_size message:text final_outcome_index"},
-  [0x18] = {name = "cancel", fields = "connection sequence message_count message_flags"},
+  [0x18] = {name = "cancel",
+            fields = "connection sequence message_count message_flags fingerprint "
+                     .. "previous_fingerprint"},
   [DATA_TYPE] = {name = "data", read = read_data, has_no_length = true,
                  fields = "unordered:flag may_repeat:flag has_run:flag is_repair:flag "
                           .. "has_extensions:flag has_headers:flag sequence message_size offset "
