@@ -32,6 +32,8 @@ EXPECTED_FRAMES = [
     "connection_status connection=3 outcome_index=9 completed_sequence=10 window_epoch=11"
     " oldest_age_ms=12 limiter=3 flags=70 requests_drain=0 acknowledges_loss=1 waiting_unordered=1"
     " later_outcomes_gap=0 later_outcomes_count=0 synced_outcome_index=0 lease_extension_s=6",
+    "connection_status connection=3 outcome_index=9 completed_sequence=10 window_epoch=11"
+    " oldest_age_ms=12 limiter=3 flags=64 requests_drain=0 acknowledges_loss=0 waiting_unordered=0",
     "spend path_spend=4000000000",
     "write_off path=1 path_spend=2000 unscheduled_spend=3000",
     "waiting connection=5 first_sequence=1 count=2 size=300 size=4",
@@ -49,6 +51,8 @@ EXPECTED_FRAMES = [
     " admitted_sequence=7 window_epoch=8 revoked_sequence=9 kept_gap=2 kept_length=4",
     "ack path=2 delay_us=3 further_range_count=1 end=500 length=10 gap=70 length=20"
     " digest_packet_count=0 digest_tag_sum=0",
+    "ack path=0 delay_us=0 further_range_count=0 end=8 length=1"
+    " digest_packet_count=300 digest_tag_sum=4000000001",
     "outcomes connection=4 first_index=10 index_count=3 run_count=3"
     " verdict=1 sequence=20 message_count=5"
     " verdict=1 sequence=25 message_count=1 reply_flags=64 reply_size=2 reply=ok"

@@ -79,6 +79,12 @@ void print_sender_frames(PacketPrinter& printer) {
                                             .acknowledges_loss = true,
                                             .lease_extension = std::chrono::seconds(6),
                                             .has_waiting_unordered = true});
+  printer.print_frame(ConnectionStatusFrame{.connection_id = 3,
+                                            .outcome_index = 9,
+                                            .completed_sequence = 10,
+                                            .window_epoch = 11,
+                                            .oldest_age = std::chrono::milliseconds(12),
+                                            .limiter = Limiter::memory});
   printer.print_frame(std::uint32_t{4'000'000'000});
   printer.print_frame(
       WriteOffFrame{.path_index = 1, .path_spend = 2000, .unscheduled_spend = 3000});
@@ -119,6 +125,8 @@ void print_receiver_frames(PacketPrinter& printer) {
                                .delay = microseconds(3),
                                .ranges = {{{490, 500}, {400, 420}}},
                                .range_count = 2});
+  printer.print_frame(
+      AckFrame{.ranges = {{{7, 8}}}, .range_count = 1, .digest = {300, 4'000'000'001}});
   printer.print_frame(OutcomesFrame{.first_index = 10,
                                     .end_index = 13,
                                     .runs = {{{20, 25}, Verdict::consumed},
