@@ -87,6 +87,12 @@ class CertificateTest(CommandCase):
         self.run_command("cert", "revoke", "gw2")
         self.expect_revoked("gw2~1", "deployed", "gw2")
 
+    def test_revoking_the_path_of_a_name_revokes_each_of_its_certificates(self) -> None:
+        self.run_command("cert", "issue", "gw3")
+        self.run_command("cert", "issue", "--renew", "gw2", "gw3")
+        self.run_command("cert", "revoke", self.directory / "pki/gw2", "pki/gw3/")
+        self.expect_revoked("gw2~1", "gw2", "gw3~1", "gw3")
+
     def test_revoking_a_previous_certificate_keeps_the_current_one(self) -> None:
         self.run_command("cert", "issue", "--renew", "gw1")
         self.run_command("cert", "revoke", "gw1~1")

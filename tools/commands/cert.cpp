@@ -362,7 +362,11 @@ class RevokeCommand final : public CertCommand {
   std::vector<std::string> find_certificates(const std::string& target,
                                              const CertificateAuthority& authority) {
     // Completion in a shell appends a slash to a directory's name.
-    const std::string name = target.substr(0, target.find_last_not_of('/') + 1);
+    std::string name = target.substr(0, target.find_last_not_of('/') + 1);
+    if (std::error_code error; equivalent(fs::path(name).parent_path(), directory_, error) &&
+                               fs::is_directory(name, error)) {
+      name = fs::path(name).filename();
+    }
     std::string pem = validate_peer_name(name) ? read_record(name) : "";
     if (pem.starts_with(kUnrecordedMark)) {
       incomplete_names_.push_back(name);
@@ -384,7 +388,7 @@ class RevokeCommand final : public CertCommand {
             write_pem([&](BIO* stream) { return PEM_write_bio_X509(stream, certificate.get()); }));
       }
     }
-    const fs::path issued = directory_ / target / kCredentialNames.certificate;
+    const fs::path issued = directory_ / name / kCredentialNames.certificate;
     if (exists(issued) || (certificates.empty() && fs::is_regular_file(target))) {
       certificates.push_back(read_text_file(exists(issued) ? issued : fs::path(target)));
     }
