@@ -18,5 +18,8 @@ of 3,564 damaged copies of 40 random outboxes through real processes found no ab
 
 **Cost:** About 200 bytes per connection and commit.
 
-**What remains:** In a file without summaries, an unacknowledged outcome whose stream is lost is still confirmed in the previous
-stream. Lost messages whose stream is unknown are named with the stream id 0.
+**Second fix:** In a file without summaries, an unacknowledged outcome whose stream was lost was still confirmed in the previous
+stream, which raised a false `receipts_lost`. It is now named in `storage_damaged`, and gets no completion.
+`AnOutcomeWhoseStreamIsLostIsNotConfirmedInThePreviousStream` uses files that 6d4566f wrote.
+
+**What remains:** Lost messages whose stream is unknown are named with the stream id 0.

@@ -66,7 +66,7 @@ An independent tester (a model) of this fix found five more, four of them with Q
 | With a receiver of 6d4566f, the sender kept 4 bytes per packet. | Fixed. `AckVerifier.KeepsNoTagsOfPacketsAcknowledgedWithoutADigest` |
 | Only a first fragment has a fingerprint, so fragments of both runs can be joined before the first ack ends the session. | Fixed: the first fragment has a checksum of the whole payload. `FragmentsOfTwoRunsAreNotJoined` |
 | A cancellation has no fingerprint, so a new message can get its verdict. | Fixed: a cancel frame has that of its last message, and the receiver's own rejections store theirs. `NewMessagesDoNotInheritCancellations` |
-| A receipt's token had 8 bits of the sequence, so one for 256 messages stored no fingerprint. | Fixed with 18 bits. `AClaimOfTheMostPendingMessagesStoresItsFingerprint` |
+| A receipt's token had 8 bits of the sequence, so one for 256 messages stored no fingerprint. | Fixed with 18 bits, and the verdicts too now show that a stream continues. `AClaimOfTheMostPendingMessagesStoresItsFingerprint`, `AnAttachShowsThatAClaimContinuesBeyondTheListedSequences` |
 
 These cost 4 bytes and a CRC-32C at both ends for each message that spans packets, and 10 bytes per cancel frame. A fingerprint in each
 frame would have exceeded the 50 bytes of overhead. A claim is fenced by its epoch and 46 bits of the token.
@@ -88,6 +88,6 @@ Without a rollback no stream continues beyond its outbox, so a kill or a power l
 syncs when it is created.
 
 **What remains:** If the outbox is also copied, or its owner or mode changed, between the kill and the next attach, the restore is assumed.
-A rejection for the size in a waiting list has no fingerprint.
+A rejection for the size in a waiting list has no fingerprint, nor have the messages after the one whose receipt an application has extended.
 
 Not tested: with several paths, an ack of one path counts for messages that took another.

@@ -14,5 +14,9 @@ the payloads that the receiver has acknowledged. It reads them again if the rece
 
 **Cost:** All ordered messages before the unordered one are transmitted first, and again if the receiver evicts them.
 
+**Second fix:** An independent tester (a model) of the operator's tools found that the message still waited if `send_buffer` was below two of the
+blocked ones, because the window kept room to reload one beside the next. A single loaded payload now needs no such room, since it can be
+unloaded. `UnorderedMessagePassesBlockedOnesThatEachFillMostOfTheSendBuffer`
+
 **What remains:** Each blocked message still counts 256 bytes and one of the connection's 65,536 messages. Segments of earlier
 releases do not state whether they have an unordered message.

@@ -7,7 +7,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
-| `KilledRevertedSenderGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. |
+| `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
 | `test_full_spool_of_delivered_files_stays` | Developer, command | A safe removal, and the probe that rules out the receiver's own copy, need a free name. [The fix](bug-full-spool-never-drains.md) has no block to free if it may truncate no file. |
 | `test_backup_lacks_only_own_commit` | Developer, SQL stores | [The check](bug-sqlite-wal-of-replaced-file.md) sees only the commits of the library. |
@@ -15,7 +15,9 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |
 | `test_unread_output_blocks_program` | Tester, command | The output may be the only copy of a confirmed file, so [it cannot be dropped](bug-unread-output-stops-program.md). |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
-| `RevertJoinsTwoPayloads`, `RevertInheritsCancellations` | Tester, revert fixes | Later fragments and cancellations have no [fingerprint](bug-reverted-sender.md). |
+| `ExtendedReceiptHidesRevert` | Tester, revert fixes | A receipt has room for [one fingerprint](bug-reverted-sender.md). Answering `unknown` for the later messages would also do so after ordinary crashes. |
+| `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bug-unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
+| `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) end the lasting overloads, but 2 of 2,000 networks still drop over 20% with the packets from before they act. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. |
 | `RetryPullsScatteredMessages` | Tester, retry fixes | [The window](bug-retry-pulls-deferred-messages.md) lists at most 16 ranges that the receiver does not need again. |
@@ -29,8 +31,6 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| A receipt of 256 messages or more | Its token has 8 bits of the sequence, so its [fingerprint](bug-reverted-sender.md) is not stored. A tester of the revert fixes found it. |
-| Very many blocked ordered messages | [bug-unordered-waits-in-backlog](bug-unordered-waits-in-backlog.md) |
-| Damage to an earlier outbox | Its journal has no second record of a lost stream start. |
-| An outbox on a full disk | [bug-outbox-reserve-missing](bug-outbox-reserve-missing.md) |
+| A rejection for the size, after a revert | A waiting list has no [fingerprints](bug-reverted-sender.md). |
+| An outbox on a full disk | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space. A test needs a mounted XFS. |
 | An idle group connection keeps moving | Each member has its own TCP connection, so one can stall while another answers, which is the evidence for a failover. Counting only packets on usable paths gave 42 failovers in 53 s against 25, and was undone. |

@@ -40,7 +40,8 @@ struct Ownership {
   bool operator==(const Ownership&) const = default;
 };
 
-/// One verdict for consecutive messages of one stream, and the conditions for storing it.
+/// One verdict for consecutive messages of one stream, and the conditions for storing it. To cover
+/// several messages, extend the receipt of the last one: it carries that message's fingerprint.
 struct Receipt {
   std::string sender_name;
   std::string outbox_name;

@@ -41,7 +41,9 @@ Status RevocationFile::load_lists(const Logger& logger) {
     std::ifstream file(path_);
     std::getline(file, stored_value_, '\0');
     if (!file.is_open() || file.bad()) {
-      return Error{ErrorCode::storage, "cannot read " + path_.native()};
+      return Error{ErrorCode::storage,
+                   "cannot read " + path_.native() +
+                       "; if that lasts, delete it and pass the current revocation_list"};
     }
     if (!file.eof() || !engine_.add_revocations(stored_value_)) {
       logger.write_line(LogLevel::error,

@@ -3,7 +3,11 @@
 namespace pullwire {
 
 bool PayloadSwapper::has_window_room(std::uint64_t size, SendBudget::Scope scope) const {
-  const std::uint64_t reserved_size = queue_.has_unloaded_messages() ? max_unloaded_size_ : 0;
+  std::uint64_t reserved_size = queue_.has_unloaded_messages() ? max_unloaded_size_ : 0;
+  // The only payload in the window can be unloaded to make that room.
+  if (reserved_size != 0 && queue_.find_loaded_message(0) == nullptr) {
+    reserved_size -= std::min(reserved_size, get_message_charge(size) - kMinMessageCharge);
+  }
   return queue_.get_missing_payloads().empty() &&
          budget_.has_window_room(get_message_charge(size) + reserved_size, scope);
 }

@@ -672,8 +672,14 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
     result.unlisted_tag = std::max(result.unlisted_tag, result.max_handed_tag).value_or(0);
   }
   for (std::size_t index = 0; index < request.streams.size(); ++index) {
-    rows.listed_streams[index].find_row()->fingerprints.append_unconfirmed(
-        request.streams[index].sequences, request.confirmed, result.fingerprints);
+    const StreamRow& stream = *rows.listed_streams[index].find_row();
+    const SequenceRange sequences = request.streams[index].sequences;
+    stream.fingerprints.append_unconfirmed(sequences, request.confirmed, result.fingerprints);
+    // A receipt for several messages has the fingerprint of only one.
+    if (stream.receipts.settled_end > sequences.end &&
+        request.confirmed.find_absent(sequences.begin) < sequences.end) {
+      result.fingerprints.push_back({sequences.end - 1, 0});
+    }
   }
   for (const FormerConnection& former : rows.former_connections) {
     result.former_keys.push_back(former.key);

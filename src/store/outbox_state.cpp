@@ -120,11 +120,16 @@ void ConnectionState::adopt_segment(const StoredSegment& segment,
 }
 
 void ConnectionState::reopen_sequences(SequenceRange sequences) {
-  IntervalSet finished = settled_.intersect(sequences);
-  for (const std::uint64_t sequence : std::views::keys(outcomes_)) {
-    finished.erase({sequence, sequence + 1});
+  IntervalSet lost_outcomes;
+  for (auto next = outcomes_.lower_bound(sequences.begin);
+       next != outcomes_.end() && next->first < sequences.end;) {
+    lost_outcomes.insert_value(next->first);
+    erase_outcome((next++)->first);
   }
-  for (const Interval& range : finished) {
+  for (const Interval& range : lost_outcomes) {
+    damaged_ranges_.push_back({StreamId(), range});
+  }
+  for (const Interval& range : settled_.intersect(sequences)) {
     settled_.erase(range);
     cancelled_.insert(range);
   }

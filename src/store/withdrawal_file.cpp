@@ -1,6 +1,7 @@
 #include "store/withdrawal_file.hpp"
 
 #include "store/outbox_reader.hpp"
+#include "store/unreadable_blocks.hpp"
 
 namespace pullwire {
 namespace {
@@ -13,10 +14,18 @@ Result<std::vector<Withdrawal>> read_withdrawals(Directory& directory, const Uni
   }
   const Result<std::uint64_t> size = file ? (*file)->get_size() : file.error();
   std::vector<std::byte> bytes(size ? *size : 0);
-  if (const Status status = size ? (*file)->read_bytes(0, bytes) : size.error(); !status) {
-    return status.error();
+  std::set<std::uint64_t> block_indexes;
+  const Status status =
+      size ? read_available_blocks(**file, 0, bytes, block_indexes) : size.error();
+  std::optional<Block> block = parse_block(bytes, 0);
+  if (!status && !block) {
+    // The records have a second copy.
+    const std::vector<Block> blocks = find_blocks(bytes, log_id);
+    if (blocks.empty()) {
+      return status.error();
+    }
+    block = blocks.front();
   }
-  const std::optional<Block> block = parse_block(bytes, 0);
   ByteReader records(block && block->header.log_id == log_id ? block->records : ByteSpan());
   Withdrawal next;
   decode_outbox_records(records, [&](const std::string& name, const DecodedRecord& record) {

@@ -117,6 +117,32 @@ TEST_F(BacklogTest, UnorderedMessagePassesMoreBlockedOnesThanTheSendBufferHolds)
   }
 }
 
+TEST_F(BacklogTest, UnorderedMessagePassesBlockedOnesThatEachFillMostOfTheSendBuffer) {
+  for (const std::uint64_t tag : {1, 2, 3}) {
+    send_message(*connection_, tag, 70_KiB);
+  }
+  unwrap_result(
+      connection_->send(make_payload(0, 100), {.tag = 4, .ordered = false}, kTestTimeout));
+  const auto consume_messages = [&](std::uint64_t released_tag, std::size_t count) {
+    Receiver receiver = open_receiver({.listen = addresses_});
+    wait_until([&] {
+      if (std::optional<Message> message = receiver.receive(1ms);
+          message && message->tag() != released_tag) {
+        message->consume();
+      }
+      EXPECT_LE(sender_->get_statistics().connections.at(0).buffered_bytes, 100_KiB);
+      for (Completion& completion : sender_->poll_completions(0s)) {
+        outcomes_[completion.tag()] = completion.outcome();
+        completion.acknowledge();
+      }
+      return outcomes_.size() == count;
+    });
+  };
+  consume_messages(1, 1);
+  EXPECT_TRUE(outcomes_.contains(4));
+  consume_messages(0, 4);
+}
+
 TEST_F(BacklogTest, HoldsMoreThanItsSendBufferUpToItsMaxSize) {
   send_messages(0, 204);
   EXPECT_THAT(connection_->try_send(make_payload(0, kSize)),

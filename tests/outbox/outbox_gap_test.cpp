@@ -133,6 +133,14 @@ TEST_F(OutboxGapTest, LostCommitsWithoutSummariesConfirmNothingInAWrongStream) {
   check_each_gap(kFirstFile);
 }
 
+TEST_F(OutboxGapTest, AnOutcomeWhoseStreamIsLostIsNotConfirmedInThePreviousStream) {
+  // Two starts of 6d4566f, with one message each. The second outcome is not acknowledged.
+  load_fixture("outbox-v3-unacknowledged");
+  require_value(open_outbox());
+  original_ = disk_.take_snapshot();
+  check_each_gap(kFirstFile);
+}
+
 TEST_F(OutboxGapTest, OneZeroedBlockCostsNoRecord) {
   write_history();
   for (std::size_t offset = 0; offset < original_[kFirstFile].size(); offset += kFileBlockSize) {
@@ -209,6 +217,21 @@ TEST_F(OutboxGapTest, AnUnreadableBlockOfASegmentHidesNoTagAndNoOtherEntry) {
                           intact_count += entry.payload ? 1 : 0;
                         }));
     EXPECT_EQ(intact_count, offset == 0 ? 2U : 1U);
+  }
+}
+
+TEST_F(OutboxGapTest, AnUnreadableBlockOfTheWithdrawalFileCostsNothing) {
+  write_history();
+  Withdrawal withdrawal{name_, {make_id(5), 9}};
+  withdrawal.sequences.insert_value(9);
+  require_success(require_value(open_outbox()).store->note_withdrawals({&withdrawal, 1}));
+  const lab::DiskImage image = disk_.take_snapshot();
+  const char* path = "/outbox/outbox.withdrawn";
+  for (const std::uint64_t offset : {0UL, image.at(path).size() - 1}) {
+    disk_.restore_snapshot(image);
+    disk_.set_faults({.unreadable_path = path, .unreadable_offset = offset, .unreadable_size = 1});
+    EXPECT_TRUE(
+        require_value(open_outbox()).recovered.connections.at(name_).cancellations.contains(9));
   }
 }
 

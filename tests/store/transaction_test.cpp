@@ -83,6 +83,20 @@ TYPED_TEST(Transaction, AClaimOfTheMostPendingMessagesStoresItsFingerprint) {
               ElementsAre(SequenceFingerprint{kSequence, 77}));
 }
 
+TYPED_TEST(Transaction, AnAttachShowsThatAClaimContinuesBeyondTheListedSequences) {
+  TestConnection connection;
+  connection.attach(*this->store_);
+  ReceiptClaim claim = make_claim(connection, 0);
+  claim.receipt.ownership = embed_fingerprint(connection.ownership, 0, {77, 66});
+  claim.receipt.sequences.end = 10;
+  ASSERT_TRUE(this->backend_.begin_transaction());
+  EXPECT_THAT(require_value(this->backend_.claim_receipts({claim})), ElementsAre(granted));
+  ASSERT_TRUE(this->backend_.execute_sql("COMMIT"));
+  connection.restart_sender(3);
+  EXPECT_THAT(connection.attach(*this->store_).fingerprints,
+              ElementsAre(SequenceFingerprint{0, 77}, SequenceFingerprint{2, 0}));
+}
+
 TYPED_TEST(Transaction, ALossAfterOmittedStreamsCoversThem) {
   TestConnection connection;
   connection.restart_sender(50);

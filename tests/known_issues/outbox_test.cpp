@@ -1,0 +1,48 @@
+// The known issues of an outbox's files.
+#include <fstream>
+
+#include "lab/fake_disk/fake_disk.hpp"
+#include "tests/store/outbox_helpers.hpp"
+
+namespace pullwire {
+namespace {
+
+TEST(KnownOutboxIssue, EarlierFormatStallsOnFullDisk) {
+  constexpr std::uint64_t kMessageCount = 400;
+  const std::string name = "receiver.test";
+  lab::DiskImage image;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(get_fixture_path("outbox-release-0.1.0"))) {
+    std::vector<std::byte>& bytes = image["/outbox" / entry.path().filename()];
+    bytes.resize(entry.file_size());
+    std::ifstream(entry.path()).read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));
+  }
+  lab::FakeDisk disk(1);
+  SystemRandom random;
+  disk.restore_snapshot(image);
+  OpenedOutbox outbox = require_value(open_directory_outbox(disk, random, "/outbox"));
+  const std::uint64_t first_sequence = outbox.recovered.connections[name].next_sequence;
+  Records messages;
+  for (std::uint64_t index = 0; index < kMessageCount; ++index) {
+    messages.push_back({name, make_message(first_sequence + index, 10_KiB)});
+  }
+  require_success(outbox.store->commit_records(messages));
+  // These are the sizes without a reserve.
+  image = disk.take_snapshot();
+  std::vector<std::byte>& bytes = image["/outbox/outbox.0.log"];
+  while (std::ranges::count(std::span(bytes).last(kFileBlockSize), std::byte{}) == kFileBlockSize) {
+    bytes.resize(bytes.size() - kFileBlockSize);
+  }
+  image["/outbox/outbox.1.log"].resize(1_MiB);
+  disk.restore_snapshot(image);
+  disk.set_faults({.capacity = disk.get_used_bytes()});
+  outbox = require_value(open_directory_outbox(disk, random, "/outbox"));
+  for (std::uint64_t index = 0; index < kMessageCount; ++index) {
+    if (!outbox.store->commit_records(Records{{name, StoredOutcome{first_sequence + index}}})) {
+      GTEST_SKIP() << "expected failure: no space for outcome " << index;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace pullwire
