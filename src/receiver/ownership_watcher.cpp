@@ -10,6 +10,20 @@ constexpr std::uint32_t kMaxFailedIntervalCount = 5;
 /// A sender without alternatives may still reach another receiver, through a load balancer or a new
 /// address. It is detached only after errors, and later, as a detach can flag its messages.
 constexpr std::uint32_t kMaxErrorIntervalCount = 25;
+/// Each write compares the verdicts too, so only an idle connection needs this.
+constexpr std::uint32_t kIntervalsPerVerdictCheck = 5;
+
+/// A restore into the open database can keep the ownership, and lose the latest verdicts.
+std::vector<StreamRange> list_stored_ranges(const ConnectionRecord& record) {
+  std::vector<StreamRange> ranges;
+  for (const auto& [id, stream] : record.get_stream_table().get_streams()) {
+    if (stream.last_stored.end != 0) {
+      ranges.push_back({id, {stream.write.first_sequence, stream.write.min_watermark}});
+      ranges.push_back({id, stream.last_stored});
+    }
+  }
+  return ranges;
+}
 
 void apply_check(Instant now, Instant start_time, ConnectionRecord& record,
                  const CheckResult& result) {
@@ -58,6 +72,9 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
     if (record->is_active() && !is_request_out_) {
       records.push_back(record);
       operations.push_back({key, record->get_source().ownership});
+      if (request_count_ % kIntervalsPerVerdictCheck == 0) {
+        operations.back().stored_ranges = list_stored_ranges(*record);
+      }
     }
   }
   if (operations.empty()) {
@@ -69,6 +86,7 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
     operations.emplace_back();
   }
   is_request_out_ = true;
+  ++request_count_;
   storage_health_.begin_request(now);
   return make_store_request(
       check_ownerships, std::move(operations),

@@ -29,6 +29,7 @@ class OwnershipWatcher {
   /// The consecutive intervals in which the latest check or write had ended with an error.
   std::uint32_t error_interval_count_ = 0;
   bool has_failed_request_ = false;
+  std::uint64_t request_count_ = 0;
   StorageHealth storage_health_;
 };
 

@@ -126,6 +126,8 @@ struct TagOperation {
 struct CheckOperation {
   ConnectionKey key;
   Ownership ownership;
+  /// Sequences that had verdicts in the store. If one lacks it now, the result is fenced.
+  std::vector<StreamRange> stored_ranges;
 };
 
 struct CheckResult {

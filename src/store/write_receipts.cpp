@@ -30,6 +30,17 @@ bool is_stream_writable(CachedRow& cached, const ConnectionKey& key, const Strea
          write.min_watermark <= row->receipts.find_unsettled(write.first_sequence);
 }
 
+/// The rows of `operation.stored_ranges` must be loaded. A damaged one is left to the next write.
+bool has_lost_verdict(RowCache& cache, const CheckOperation& operation) {
+  return std::ranges::any_of(operation.stored_ranges, [&](const StreamRange& range) {
+    CachedRow& cached = cache.request_row(make_stream_key(range.stream_id));
+    const auto* row = cached.find_content<StreamRow>();
+    const auto [begin, end] = range.sequences;
+    return !cached.is_damaged &&
+           (row != nullptr ? row->receipts.find_unsettled(begin) : begin) < end;
+  });
+}
+
 /// `cache` may be null if the stream has its index row.
 void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey& key,
                         const StreamWrite& write) {
@@ -358,6 +369,9 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
           tag_rows.push_back(is_unnamed ? &cache.request_row(make_tag_key(operation.key))
                                         : nullptr);
           start_counts.push_back(&cache.request_row(make_start_count_key(operation.key)));
+          for (const StreamRange& range : operation.stored_ranges) {
+            cache.request_row(make_stream_key(range.stream_id));
+          }
           rows.push_back(&cache.request_row(make_row_key(RowKind::connection, operation.key)));
         }
         if (Status loaded = cache.load_rows(); !loaded) {
@@ -366,7 +380,8 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
         for (std::size_t index = 0; index < operations.size(); ++index) {
           const ConnectionRow* row = find_owned_row(*rows[index], operations[index].ownership,
                                                     transaction.get_incarnation());
-          results.push_back(row == nullptr || row->drained_sequences
+          results.push_back(row == nullptr || row->drained_sequences ||
+                                    has_lost_verdict(cache, operations[index])
                                 ? CheckResult{.is_fenced = true}
                                 : CheckResult{.contest_mark = row->contest_mark});
           results.back().incarnation = transaction.get_incarnation();
