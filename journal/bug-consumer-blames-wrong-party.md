@@ -34,3 +34,6 @@ reason. In PostgreSQL the list now has the classes that do not count, so an appl
 parsers of `tsquery` and similar types.
 
 **Tests.** `OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit` for both databases, `test_sqlite_match_value_never_rejected`.
+
+An independent tester (a model) of the clients then found NaN for an integer column (0A000) and a value that pgcrypto cannot decrypt
+(39000). Both now count, and are in that test.

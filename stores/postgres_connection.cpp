@@ -158,6 +158,10 @@ bool is_data_error(const PGresult* result) {
   constexpr auto kValueParserFiles = std::to_array<std::string_view>(
       {"tsquery.c", "tsvector_parser.c", "jsonpath_scan.l", "jsonpath_gram.y", "hstore_io.c",
        "ltree_io.c", "ltxtquery_io.c"});
+  // Such as NaN for an integer, and a value that pgcrypto cannot decrypt.
+  const bool is_refused_value = (get_error_field(result, PG_DIAG_SQLSTATE) == "0A000" &&
+                                 get_error_field(result, PG_DIAG_SOURCE_FILE) == "numeric.c") ||
+                                get_error_field(result, PG_DIAG_SQLSTATE) == "39000";
   constexpr std::string_view kCheckViolation = "23514";
   constexpr std::string_view kSequenceExhausted = "2200H";
   const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
@@ -165,7 +169,7 @@ bool is_data_error(const PGresult* result) {
   const bool is_partition_missing = state == kCheckViolation && !table_name.empty() &&
                                     get_error_field(result, PG_DIAG_CONSTRAINT_NAME).empty();
   const bool is_about_data =
-      std::ranges::count(kDatabaseErrorClasses, state.substr(0, 2)) == 0 ||
+      is_refused_value || std::ranges::count(kDatabaseErrorClasses, state.substr(0, 2)) == 0 ||
       std::ranges::count(kValueParserFiles, get_error_field(result, PG_DIAG_SOURCE_FILE)) != 0;
   return is_about_data && !is_partition_missing && state != kSequenceExhausted &&
          table_name != "pullwire_rows" && table_name != "pullwire_keys";

@@ -374,9 +374,10 @@ TEST_F(PostgresVerdict, AMissingPartitionOrAnExhaustedSequenceRejectsNothing) {
 TEST_F(PostgresVerdict, OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit) {
   expect_rejections(
       {"DO $$ BEGIN RAISE SQLSTATE '45000'; END $$", "DO $$ BEGIN RAISE SQLSTATE 'U0001'; END $$",
-       "SELECT to_tsquery('Smith Jones')", "SELECT '$ $'::text::jsonpath"},
+       "SELECT to_tsquery('Smith Jones')", "SELECT '$ $'::text::jsonpath",
+       "SELECT 'NaN'::numeric::bigint", "DO $$ BEGIN RAISE SQLSTATE '39000'; END $$"},
       {"SELECT Smith Jones Brown", "SELECT 1; SELECT 2", "SELECT FROM missing",
-       "DO 'BEGIN RAISE deadlock_detected; END'"});
+       "SELECT count(*) FROM ledger FOR UPDATE", "DO 'BEGIN RAISE deadlock_detected; END'"});
 }
 
 TEST_F(PostgresVerdict, TheUnusedResultOfAStatementMayHaveAnyType) {
