@@ -21,3 +21,21 @@ in a short transaction before the serializable one (`AWorkerNeedsOnlyItsOwnConne
 
 **Cost and limits.** One more round trip for each batch, only at that level. Deleting a page of replies still takes a predicate
 lock, and so does `claim_receipts` in the application's own serializable transaction.
+
+## The receiver's own writes
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** At REPEATABLE READ or SERIALIZABLE, a gateway with steadily expiring messages had none of its others applied. And a default
+level that a reload had raised brought the first fault back.
+
+**Cause.** A worker takes its snapshot before it waits for the connection's lock, and the write that it waited for had changed the
+receipts. Each connection read the level only once.
+
+**Fix.** At those levels, a worker's claim and its receiver's writes take turns in the process, so that the snapshot follows the write.
+A worker reads the level again with each rollback, and the pool with each verification.
+
+**Tests.** `SnapshotConsumer`, `ReloadedConsumer`.
+
+**Cost and limits.** One more round trip a second for each pooled connection. At those levels a worker can wait for a write that waits
+for another worker. The application's own transactions at those levels still conflict with such writes.

@@ -19,3 +19,17 @@ gone, closing checkpoints it.
 **Cost and limits.** Three `statx` calls for each check. The library does not see the `COMMIT` of an application's own
 transaction, so a replacement between its claim and that commit is a restore of an older backup, and is reported as
 `receipts_lost`.
+
+## A symbolic link
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** After a link in the database's path was replaced or redirected, 40 of 60 confirmed rows went to the former file.
+
+**Cause.** The check watched only the path that SQLite had resolved.
+
+**Fix.** It also watches the path that the application gave, unless that is a URI.
+
+**Test.** `SqliteFiles.ARedirectedSymbolicLinkEndsTheOwnership`.
+
+**Cost.** One more `statx` for each check, if the two paths differ.

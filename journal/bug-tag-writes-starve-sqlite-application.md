@@ -13,3 +13,10 @@ failed with "database is locked".
 
 **Cost and limits.** In the tester's case the median latency fell from 2 s to 0.12 s. It was 0.02 s before tags were
 stored.
+
+## Writes of verdicts
+
+An independent tester (a model) of the clients showed the same with one sender's expiries: another gateway's median latency was 1 to
+2.7 s instead of 0.05 s. A write of verdicts that closely follows another now shares the pacing of the tag writes
+(`SqliteFiles.ConsecutiveWritesOfVerdictsLeaveTheLockFree`). Under a steady load, that delays the outcome of a `consume()` by about one
+more sync. Claims and the consumer are not paced.

@@ -44,16 +44,21 @@ std::int64_t get_lock_timeout_ms(const Message& message) {
 class WorkerTransaction final : public SerializableTransaction {
  public:
   WorkerTransaction(ConsumerStore& store, const ConsumerWorker& worker, Connection& connection,
-                    std::int64_t process_id, bool is_serializable)
-      : SerializableTransaction(store.get_database().dialect, connection, is_serializable),
+                    std::int64_t process_id, IsolationLevel isolation_level)
+      : SerializableTransaction(store.get_database().dialect, connection,
+                                isolation_level == IsolationLevel::serializable),
         store_(store),
         worker_(worker),
-        process_id_(process_id) {}
+        process_id_(process_id),
+        isolation_level_(isolation_level) {}
   WorkerTransaction(const WorkerTransaction&) = delete;
   WorkerTransaction& operator=(const WorkerTransaction&) = delete;
   ~WorkerTransaction() override { store_.get_activity().set_worker_keys(&worker_, {}); }
 
   Status lock_rows(std::span<const std::string> keys) override {
+    if (isolation_level_ != IsolationLevel::read_committed) {
+      key_lock_.emplace(store_.get_activity().get_key_lock_queue(), keys, true);
+    }
     store_.get_activity().set_worker_keys(&worker_, keys);
     return SerializableTransaction::lock_rows(keys);
   }
@@ -61,6 +66,7 @@ class WorkerTransaction final : public SerializableTransaction {
   Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) override {
     auto rows = SerializableTransaction::read_rows(keys);
     has_locks_ = true;
+    key_lock_.reset();
     return rows;
   }
 
@@ -77,7 +83,9 @@ class WorkerTransaction final : public SerializableTransaction {
   ConsumerStore& store_;
   const ConsumerWorker& worker_;
   std::int64_t process_id_;
+  IsolationLevel isolation_level_;
   bool has_locks_ = false;
+  std::optional<KeyLockQueue::Lock> key_lock_;
 };
 
 class BatchTransaction final : public Transaction {
@@ -283,7 +291,7 @@ Status ConsumerWorker::open_connection() {
     if (!opened) {
       return opened.error();
     }
-    is_serializable_ = opened->is_serializable;
+    isolation_level_ = opened->isolation_level;
     connection_ = std::move(opened->connection);
     process_id_ = opened->process_id;
   }
@@ -404,7 +412,7 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
   for (const PendingMessage* pending : batch) {
     receipts.push_back(pending->receipt);
   }
-  WorkerTransaction rows(store_, *this, *connection_, process_id_, is_serializable_);
+  WorkerTransaction rows(store_, *this, *connection_, process_id_, isolation_level_);
   const auto claims = pullwire::claim_receipts(rows, receipts);
   if (!claims) {
     return claims.error();
@@ -454,7 +462,11 @@ void ConsumerWorker::roll_back_transaction() {
   if (database_.dialect.reset_session != nullptr) {
     statements.push_back({database_.dialect.reset_session});
   }
-  if (!connection_->run_statements(statements, {})) {
+  // The transaction may have failed because a reload of the configuration has raised the level.
+  if (const auto level =
+          read_isolation_level(database_.dialect, *connection_, std::move(statements))) {
+    isolation_level_ = *level;
+  } else {
     abandon_connection();
   }
 }

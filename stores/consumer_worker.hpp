@@ -87,7 +87,7 @@ class ConsumerWorker {
   std::unique_ptr<Connection> connection_;
   std::int64_t process_id_ = 0;
   /// As of the opening of `connection_`.
-  bool is_serializable_ = false;
+  IsolationLevel isolation_level_ = IsolationLevel::read_committed;
   ReturnedMessages returned_;
   std::map<std::string, std::size_t> isolated_counts_;
   /// Each of these messages gets a transaction of its own when it comes again. The value is

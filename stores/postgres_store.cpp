@@ -157,7 +157,9 @@ constexpr std::array kBeginApply{"BEGIN", "SET default_transaction_read_only = o
 /// ON CONFLICT finds a row through the unique check, which takes no predicate lock. If it inserts a
 /// row, the expected version is gone, and the call of pullwire_replace_rows raises that error.
 constexpr sql::SerializableStatements kSerializableStatements{
-    .check_level = "SELECT 1 WHERE current_setting('transaction_isolation') = 'serializable'",
+    .check_level = R"(
+      SELECT CASE current_setting('transaction_isolation')
+             WHEN 'serializable' THEN 2 WHEN 'repeatable read' THEN 1 ELSE 0 END)",
     .read_incarnation = "SELECT row_version FROM pullwire_read_rows('{}')",
     .lock_rows = R"(
       WITH inserted AS (

@@ -15,7 +15,30 @@ std::string format_array(const auto& values) {
   return '{' + text + '}';
 }
 
+bool has_common_key(std::span<const std::string> keys, std::span<const std::string> sorted_keys) {
+  return std::ranges::any_of(
+      keys, [&](const std::string& key) { return std::ranges::binary_search(sorted_keys, key); });
+}
+
 }  // namespace
+
+KeyLockQueue::Lock::Lock(KeyLockQueue& queue, std::span<const std::string> keys, bool is_worker)
+    : queue_(queue) {
+  Entry entry{{keys.begin(), keys.end()}, is_worker};
+  std::unique_lock lock(queue.mutex_);
+  entry_ = queue.entries_.insert(queue.entries_.end(), std::move(entry));
+  queue.condition_.wait(lock, [&] {
+    return std::none_of(queue.entries_.begin(), entry_, [&](const Entry& earlier) {
+      return earlier.is_worker != is_worker && has_common_key(keys, earlier.keys);
+    });
+  });
+}
+
+KeyLockQueue::Lock::~Lock() {
+  const std::scoped_lock lock(queue_.mutex_);
+  queue_.entries_.erase(entry_);
+  queue_.condition_.notify_all();
+}
 
 void StoreActivity::mark_active(std::int64_t process_id) {
   const std::scoped_lock lock(mutex_);
@@ -54,11 +77,8 @@ void StoreActivity::set_worker_keys(const void* worker, std::span<const std::str
 
 bool StoreActivity::is_locked_by_worker(std::span<const std::string> keys) const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::any_of(workers_, [&](const auto& worker) {
-    return std::ranges::any_of(keys, [&](const std::string& key) {
-      return std::ranges::binary_search(worker.second.keys, key);
-    });
-  });
+  return std::ranges::any_of(
+      workers_, [&](const auto& worker) { return has_common_key(keys, worker.second.keys); });
 }
 
 void StoreActivity::set_worker_status(const void* worker, const Status& status) {

@@ -1,7 +1,9 @@
 // What the connections of one store and of its consumer know about each other.
 #pragma once
 
+#include <condition_variable>
 #include <deque>
+#include <list>
 #include <map>
 #include <mutex>
 #include <set>
@@ -13,9 +15,42 @@
 
 namespace pullwire::sql {
 
+/// Serializes the transactions of this process that lock the same keys, in the order of arrival.
+/// Above READ COMMITTED, a worker takes its snapshot before its locks, and so fails if it has had
+/// to wait for a write of its receiver. Thread-safe.
+class KeyLockQueue {
+ private:
+  struct Entry {
+    std::vector<std::string> keys;
+    bool is_worker = false;
+  };
+
+ public:
+  /// A worker holds it until it has its row locks, and a write until it has ended.
+  class Lock {
+   public:
+    /// Waits for the earlier locks of the other kind that share one of the sorted `keys`.
+    Lock(KeyLockQueue& queue, std::span<const std::string> keys, bool is_worker);
+    Lock(const Lock&) = delete;
+    Lock& operator=(const Lock&) = delete;
+    ~Lock();
+
+   private:
+    KeyLockQueue& queue_;
+    std::list<Entry>::iterator entry_;
+  };
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::list<Entry> entries_;
+};
+
 /// Thread-safe.
 class StoreActivity {
  public:
+  KeyLockQueue& get_key_lock_queue() { return key_lock_queue_; }
+
   /// A server process is active while it runs a transaction of the store's pool.
   void mark_active(std::int64_t process_id);
   void mark_idle(std::int64_t process_id);
@@ -41,6 +76,7 @@ class StoreActivity {
     Status status;
   };
 
+  KeyLockQueue key_lock_queue_;
   mutable std::mutex mutex_;
   std::set<std::int64_t> active_ids_;
   /// The latest ones.

@@ -46,9 +46,12 @@ class Connection {
   }
 };
 
+/// The values are those of `SerializableStatements::check_level`.
+enum class IsolationLevel : std::uint8_t { read_committed, repeatable_read, serializable };
+
 /// For SerializableTransaction. All are null if the database has no predicate locks.
 struct SerializableStatements {
-  /// Returns a row if the session's transactions are SERIALIZABLE.
+  /// Returns the IsolationLevel of the session's transactions.
   const char* check_level;
   const char* read_incarnation;
   /// These two take a batch of key, version and value, and fail if a row has an unexpected version.

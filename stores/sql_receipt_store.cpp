@@ -103,8 +103,8 @@ struct PooledConnection {
   /// As the server knows it. A connection pooler shows its clients another one.
   std::int64_t process_id = 0;
   bool has_legacy_tables = false;
-  /// Whether that is the session's default isolation level.
-  bool is_serializable = false;
+  /// The session's default.
+  IsolationLevel isolation_level = IsolationLevel::read_committed;
   Clock::time_point use_time;
   Clock::time_point verification_time;
 };
@@ -115,9 +115,11 @@ struct ConnectionPool {
   std::mutex mutex;
   std::vector<PooledConnection> idle_connections;
   StoreActivity activity;
-  /// Held by a write of only tags, if the database has one write lock. Guards the time below.
+  /// Held by a write of tags or verdicts, if the database has one write lock. Guards the two times.
   std::mutex tag_write_mutex;
   Clock::time_point next_tag_write_time;
+  /// A write of verdicts that arrives before this follows another one closely.
+  Clock::time_point verdict_burst_end_time;
   /// Runs `close_stale_connections`, if the database is a file.
   std::jthread stale_connection_closer;
 };
@@ -161,7 +163,7 @@ class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource
       return opened.error();
     }
     return WorkerConnection{std::move(opened->connection), opened->process_id,
-                            opened->is_serializable};
+                            opened->isolation_level};
   }
 
   void terminate_abandoned_blockers(std::int64_t process_id, Duration wait_time) override {
@@ -186,13 +188,6 @@ class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource
     }
     pooled.process_id = std::get<std::int64_t>(rows->at(0).at(0));
     get_activity().mark_idle(pooled.process_id);
-    if (const char* check_level = database_.dialect.serializable.check_level) {
-      const auto matches = pooled.connection->run_statement({check_level});
-      if (!matches) {
-        return matches.error();
-      }
-      pooled.is_serializable = !matches->empty();
-    }
     return pooled;
   }
 
@@ -242,6 +237,13 @@ class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource
       return Error{ErrorCode::store_mismatch, "the database now holds receipt store " +
                                                   to_string(store->id) + ", not " + to_string(id_)};
     }
+    // A reload of the server's configuration may change it.
+    const Result<IsolationLevel> level =
+        read_isolation_level(database_.dialect, *pooled.connection);
+    if (!level) {
+      return level.error();
+    }
+    pooled.isolation_level = *level;
     pooled.has_legacy_tables = store->has_legacy_tables;
     pooled.verification_time = Clock::now();
     return {};
@@ -322,7 +324,7 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
       store.get_activity().mark_active(pooled_.process_id);
     }
     // The predicate locks of a serializable read could fail the application's transactions.
-    if (is_open_ || pooled_.is_serializable) {
+    if (is_open_ || pooled_.isolation_level == IsolationLevel::serializable) {
       queue_statement({store.database_.dialect.begin_write});
     }
     // A restore fences every other kind, by the incarnation.
@@ -334,8 +336,8 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
   Transaction& operator=(const Transaction&) = delete;
 
   ~Transaction() override {
-    if (kind_ == TransactionKind::read && pooled_.is_serializable && has_started() &&
-        !has_failed()) {
+    if (kind_ == TransactionKind::read && pooled_.isolation_level == IsolationLevel::serializable &&
+        has_started() && !has_failed()) {
       std::ignore = roll_back();
     }
     store_.get_activity().mark_idle(pooled_.process_id);
@@ -361,10 +363,16 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
         pace_tag_write();
       }
       locked_keys_.insert(locked_keys_.end(), keys.begin(), keys.end());
-    } else if (kind_ == TransactionKind::write && store_.has_workers_ && !has_started() &&
-               store_.database_.dialect.lock_rows != nullptr) {
+    } else if (kind_ == TransactionKind::write && !has_started() &&
+               store_.database_.dialect.lock_rows == nullptr) {
+      // A consumer's connection yields to those that wait, and so needs no gaps.
+      if (!store_.has_workers_ && !tag_write_lock_) {
+        pace_verdict_write();
+      }
+    } else if (kind_ == TransactionKind::write && !has_started()) {
+      key_lock_.emplace(store_.get_activity().get_key_lock_queue(), keys, false);
       awaited_keys_ = keys;
-      Status status = wait_for_workers(keys);
+      Status status = store_.has_workers_ ? wait_for_workers(keys) : Status();
       awaited_keys_ = {};
       if (!status) {
         return status;
@@ -378,8 +386,14 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
     Status status = RowTransaction::commit();
     if (tag_write_lock_) {
       const Clock::time_point now = Clock::now();
-      store_.get_pool().next_tag_write_time =
-          now + std::min<Duration>(now - start, kMaxTagWritePause);
+      const Clock::time_point pause_end = now + std::min<Duration>(now - start, kMaxTagWritePause);
+      ConnectionPool& pool = store_.get_pool();
+      if (is_paced_) {
+        pool.next_tag_write_time = pause_end;
+      }
+      if (kind_ == TransactionKind::write) {
+        pool.verdict_burst_end_time = pause_end;
+      }
       tag_write_lock_.unlock();
     }
     is_open_ = false;
@@ -400,6 +414,19 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
     if (store_.database_.dialect.lock_rows == nullptr) {
       ConnectionPool& pool = store_.get_pool();
       tag_write_lock_ = std::unique_lock(pool.tag_write_mutex);
+      std::this_thread::sleep_until(pool.next_tag_write_time);
+      is_paced_ = true;
+    }
+  }
+
+  /// Writes of verdicts that follow each other, as for a sender's expiries, share that half. A
+  /// single one does not wait.
+  void pace_verdict_write() {
+    const Clock::time_point arrival_time = Clock::now();
+    ConnectionPool& pool = store_.get_pool();
+    tag_write_lock_ = std::unique_lock(pool.tag_write_mutex);
+    is_paced_ = arrival_time < pool.verdict_burst_end_time;
+    if (is_paced_) {
       std::this_thread::sleep_until(pool.next_tag_write_time);
     }
   }
@@ -450,6 +477,8 @@ class SqlReceiptStore::Transaction final : public RowTransaction {
   /// Those of a running `wait_for_workers`.
   std::span<const std::string> awaited_keys_;
   std::unique_lock<std::mutex> tag_write_lock_;
+  bool is_paced_ = false;
+  std::optional<KeyLockQueue::Lock> key_lock_;
 };
 
 Result<std::unique_ptr<ReceiptTransaction>> SqlReceiptStore::begin_transaction(

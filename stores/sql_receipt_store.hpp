@@ -11,7 +11,7 @@ namespace pullwire::sql {
 struct WorkerConnection {
   std::unique_ptr<Connection> connection;
   std::int64_t process_id = 0;
-  bool is_serializable = false;
+  IsolationLevel isolation_level = IsolationLevel::read_committed;
 };
 
 /// The store as the workers of its consumer use it.

@@ -165,6 +165,14 @@ void append_commit(const Dialect& dialect, std::vector<Statement>& statements) {
   statements.push_back({"COMMIT"});
 }
 
+Result<IsolationLevel> read_isolation_level(const Dialect& dialect, Connection& connection,
+                                            std::vector<Statement> statements) {
+  const char* check_level = dialect.serializable.check_level;
+  statements.push_back({check_level != nullptr ? check_level : "SELECT 0"});
+  auto rows = connection.run_statements(statements, {});
+  return rows ? Result(static_cast<IsolationLevel>(take_integer(rows->at(0), 0))) : rows.error();
+}
+
 void RowTransaction::queue_commit() {
   append_commit(dialect_, statements_);
 }

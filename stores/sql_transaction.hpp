@@ -55,6 +55,9 @@ class RowTransaction : public ReceiptTransaction, public LineageSource {
 
 /// Appends the statements of a durable commit.
 void append_commit(const Dialect& dialect, std::vector<Statement>& statements);
+/// Returns the session's default, after running `statements`, which must leave no transaction open.
+Result<IsolationLevel> read_isolation_level(const Dialect& dialect, Connection& connection,
+                                            std::vector<Statement> statements = {});
 /// Returns a batch with one column.
 std::vector<Row> make_key_batch(std::span<const std::string> keys);
 Value encode_id(const UniqueId& id);

@@ -301,9 +301,20 @@ Status DatabaseFiles::prepare_borrowed_commit(sqlite3* database) {
   return status ? files->make_wal_durable(database) : status;
 }
 
+void DatabaseFiles::add_alias(const std::string& path) {
+  if (path != path_) {
+    const std::scoped_lock lock(alias_mutex_);
+    aliases_.insert(path);
+  }
+}
+
 Status DatabaseFiles::check_paths(sqlite3* database) const {
   const DatabaseFiles current(path_);
-  return current.database_id_ == database_id_ && current.wal_id_ == wal_id_ &&
+  const std::scoped_lock lock(alias_mutex_);
+  const bool has_all_aliases = std::ranges::all_of(aliases_, [&](const std::string& alias) {
+    return identify_file(alias.c_str()) == database_id_;
+  });
+  return has_all_aliases && current.database_id_ == database_id_ && current.wal_id_ == wal_id_ &&
                  current.wal_index_id_ == wal_index_id_
              ? Status()
              : make_replacement_error(database);

@@ -7,6 +7,8 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <string>
 
 #include "pullwire/types.hpp"
@@ -36,6 +38,8 @@ class DatabaseFiles {
 
   explicit DatabaseFiles(std::string path);
 
+  /// Has `check_paths` also watch `path`, which may lead to the database through symbolic links.
+  void add_alias(const std::string& path);
   /// Fails if one of the files was deleted, moved or replaced.
   Status check_paths(sqlite3* database) const;
   /// Returns whether the same database file now has no WAL, or another one that is empty.
@@ -58,6 +62,8 @@ class DatabaseFiles {
   const std::uint64_t wal_id_;
   const std::uint64_t wal_index_id_;
   const pid_t process_id_ = getpid();
+  mutable std::mutex alias_mutex_;
+  std::set<std::string> aliases_;
   std::atomic<int> applying_count_ = 0;
   std::atomic<int> waiter_count_ = 0;
   /// The first connection to a database recovers the WAL from the page cache. That includes a

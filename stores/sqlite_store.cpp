@@ -174,13 +174,18 @@ class SqliteConnection final : public sql::Connection {
   }
 
   /// For a connection of the library's own, once it has opened its WAL.
-  Status register_files(std::shared_ptr<UnsavedWalList> unsaved_wals) {
+  Status register_files(const std::filesystem::path& path,
+                        std::shared_ptr<UnsavedWalList> unsaved_wals) {
     const Status status = verify_commits();
     auto files = status ? DatabaseFiles::register_connection(database_.get()) : status.error();
     if (!files) {
       return files.error();
     }
     files_ = std::move(*files);
+    // A URI is not absolute.
+    if (path.is_absolute()) {
+      files_->add_alias(path);
+    }
     unsaved_wals_ = std::move(unsaved_wals);
     return files_->checkpoint_wal(database_.get());
   }
@@ -475,7 +480,7 @@ Result<std::unique_ptr<sql::Connection>> open_connection(
   // After a change of the journal mode, the next read opens the WAL.
   rows = connection->run_statement({"PRAGMA schema_version"});
   if (const Status status =
-          rows ? connection->register_files(std::move(unsaved_wals)) : rows.error();
+          rows ? connection->register_files(path, std::move(unsaved_wals)) : rows.error();
       !status) {
     return status.error();
   }

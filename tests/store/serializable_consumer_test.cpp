@@ -104,5 +104,63 @@ TEST_F(SerializableConsumer, AClaimLocksTheOwnershipAndChecksTheVersionOfItsRece
   EXPECT_EQ(query_value("SELECT count(*) - count(DISTINCT key) FROM pullwire_rows"), "0");
 }
 
+using ReloadedConsumer = ConsumerTest<PostgresBackend>;
+
+TEST_F(ReloadedConsumer, AWorkerNoticesThatTheDefaultLevelHasBecomeSerializable) {
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    const auto rows = require_value(transaction.query(R"(
+      SELECT current_setting('transaction_isolation'), count(*) FROM pg_locks
+      WHERE mode = 'SIReadLock' AND pid = pg_backend_pid()
+        AND relation = 'pullwire_rows_pkey'::regclass)"));
+    // The failure stands for the conflict that such a predicate lock causes.
+    const bool is_expected = rows[0] == sql::Row{std::string("serializable"), std::int64_t{0}};
+    return is_expected || messages.front()->tag() == 0 ? Status()
+                                                       : Error{ErrorCode::storage, "injected"};
+  }});
+  send_message(connection_, 0);
+  expect_delivered(sender_, 1);
+  ASSERT_TRUE(
+      backend_.execute_sql("ALTER SYSTEM SET default_transaction_isolation = 'serializable'"));
+  query_value("SELECT pg_reload_conf()");
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+}
+
+/// The parameter is the default isolation level.
+class SnapshotConsumer : public ConsumerTest<PostgresBackend>,
+                         public ::testing::WithParamInterface<std::string> {};
+
+TEST_P(SnapshotConsumer, TheReceiversOwnWritesFailNoTransaction) {
+  constexpr std::uint64_t kMessageCount = 200;
+  require_value(backend_.open_store());
+  // This slows the receiver's writes, which run at READ COMMITTED, so that they leave no gap.
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE FUNCTION delay_write() RETURNS trigger AS $$ BEGIN
+      PERFORM pg_sleep(0.01); RETURN NULL; END $$ LANGUAGE plpgsql;
+    CREATE TRIGGER delay AFTER UPDATE ON pullwire_rows
+      WHEN (current_setting('transaction_isolation') = 'read committed')
+      EXECUTE FUNCTION delay_write())"));
+  ASSERT_TRUE(backend_.execute_sql(
+      ("ALTER ROLE test SET default_transaction_isolation = '" + GetParam() + "'").c_str()));
+  open_consumer();
+  send_message(connection_, 0);
+  expect_delivered(sender_, 1);
+  for (std::uint64_t tag = 1; tag <= kMessageCount; ++tag) {
+    const MessageId id = send_message(connection_, tag);
+    if (tag % 2 == 0) {
+      std::ignore = sender_.cancel(id);
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+  EXPECT_GE(collect_tags(kMessageCount, Outcome::delivered).size(), kMessageCount / 2);
+  EXPECT_FALSE(log_.contains("could not serialize") || log_.contains("has another version"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Levels, SnapshotConsumer,
+                         ::testing::Values("repeatable read", "serializable"),
+                         [](const auto& test) {
+                           return test.param.substr(0, test.param.find(' '));
+                         });
+
 }  // namespace
 }  // namespace pullwire

@@ -146,6 +146,24 @@ TEST_F(SqliteFiles, ADeletedDatabaseFailsWritesAndIsNotCreatedAgain) {
   EXPECT_FALSE(std::filesystem::exists(path_));
 }
 
+TEST_F(SqliteFiles, ARedirectedSymbolicLinkEndsTheOwnership) {
+  const std::filesystem::path link = directory_.get_path() / "current";
+  const std::filesystem::path restored = directory_.get_path() / "restored";
+  std::filesystem::create_directory(restored);
+  std::filesystem::create_directory_symlink(directory_.get_path(), link);
+  open_client(path_, fmt::format("VACUUM INTO '{}/ledger.db'", restored.string()));
+  store_ = require_value(sqlite::open_receipt_store(link / "ledger.db", 0s));
+  // While the store has a connection to the former file, a claim checks the link too.
+  const auto transaction = require_value(store_->begin_transaction(TransactionKind::read));
+  ASSERT_FALSE(connection_.is_fenced(*store_));
+  std::filesystem::remove(link);
+  std::filesystem::create_directory_symlink(restored, link);
+  const auto is_refused = fails_with(ErrorCode::storage, "deleted, moved or replaced");
+  EXPECT_THAT(write_receipt(), is_refused);
+  EXPECT_THAT(claim_receipt(open_client(path_, "BEGIN IMMEDIATE")), is_refused);
+  EXPECT_EQ(run_write(*store_, connection_.make_write({{0, 1}})), "fenced");
+}
+
 TEST_F(SqliteFiles, ARelativePathOutlastsAChangeOfTheWorkingDirectory) {
   const std::filesystem::path working_directory = std::filesystem::current_path();
   std::filesystem::current_path(directory_.get_path());
@@ -496,6 +514,29 @@ TEST_F(SqliteFiles, ATagWriteLeavesTheLockFreeForAsLongAsThePreviousOneHeldIt) {
   EXPECT_GE(std::chrono::steady_clock::now() - start, 2 * 4 * kWriteTime);
 }
 
+TEST_F(SqliteFiles, ConsecutiveWritesOfVerdictsLeaveTheLockFree) {
+  static constexpr std::chrono::milliseconds kWriteTime{10};
+  static std::chrono::steady_clock::time_point write_end_time;
+  static Duration max_gap;
+  const auto write_slowly = [](int descriptor, const void* data, size_t size, off_t offset) {
+    const auto now = std::chrono::steady_clock::now();
+    max_gap = std::max<Duration>(max_gap, now - std::min(write_end_time, now));
+    std::this_thread::sleep_for(kWriteTime);
+    write_end_time = std::chrono::steady_clock::now();
+    return ::pwrite(descriptor, data, size, offset);
+  };
+  write_end_time = std::chrono::steady_clock::time_point::max();
+  max_gap = {};
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  vfs->xSetSystemCall(vfs, "pwrite64", reinterpret_cast<sqlite3_syscall_ptr>(+write_slowly));
+  for (std::uint64_t sequence = 0; sequence < 4; ++sequence) {
+    run_write(*store_, connection_.make_write({{sequence, sequence + 1}}));
+  }
+  vfs->xSetSystemCall(vfs, nullptr, nullptr);
+  // Each commit writes two pages, each with a header.
+  EXPECT_GE(max_gap, 4 * kWriteTime);
+}
+
 TEST_F(SqliteFiles, AClaimRefusesAWritableAttachedFile) {
   const auto claim_with_attachment = [&](const std::string& name) {
     return claim_receipt(open_client(path_, "ATTACH '" + name + "' AS books; BEGIN IMMEDIATE"));
@@ -607,6 +648,26 @@ TEST_F(SqliteConsumer, ContinuesInAFileThatIsRestoredWhileItRuns) {
   send_message(connection_, 2);
   expect_delivered(sender_, 1);
   EXPECT_EQ(sqlite3_changes(open_client(path, "UPDATE ledger SET tag = tag").get()), 2);
+}
+
+TEST_F(SqliteConsumer, AnOnlineRestoreIsReportedToAnIdleSender) {
+  const auto copy_database = [](const DatabaseHandle& source, const DatabaseHandle& target) {
+    sqlite3_backup* backup = sqlite3_backup_init(target.get(), "main", source.get(), "main");
+    EXPECT_EQ(sqlite3_backup_step(backup, -1), SQLITE_DONE);
+    sqlite3_backup_finish(backup);
+  };
+  open_consumer();
+  const std::string path = backend_.get_path();
+  const DatabaseHandle ledger = open_client(path, "");
+  const DatabaseHandle backup = open_client(path + ".backup", "");
+  for (const std::uint64_t tag : {1, 2}) {
+    copy_database(ledger, backup);
+    send_message(connection_, tag);
+    expect_delivered(sender_, 1);
+  }
+  copy_database(backup, ledger);
+  wait_for_event(sender_, EventKind::receipts_lost);
+  wait_until([&] { return log_.contains("receipts_lost"); });
 }
 
 TEST_F(SqliteConsumer, ReadsAnAttachedFileButDoesNotWriteToIt) {
