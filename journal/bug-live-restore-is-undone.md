@@ -12,4 +12,4 @@ the files while `cp` is halfway through them.
 **Fix:** The procedure, in the manual and in the error, is to stop, replace the directory and start. The warning after a copy under a
 running receiver says the same, and the procedure works after such an attempt. A reopened store also reports a waiting sender again.
 
-**Test:** `test_restore_with_the_receiver_stopped_ends_a_loss_that_a_live_restore_left` in `tests/command/test_history.py`.
+**Test:** `test_restore_with_the_receiver_stopped_ends_a_loss_that_a_live_restore_left` in `tests/command/test_restores.py`.
