@@ -19,3 +19,4 @@
 
 **Cost and limits:** 64 KiB of the spool's disk. A run that starts on a full disk frees nothing if no file can be truncated: each is
 empty, read-only, open, linked twice, or already at the receiver and so in need of a probe, or the file system has no room for the attribute.
+A file that shares its blocks with a reflink copy frees none; a tester saw 17 of 60 files stay on XFS.

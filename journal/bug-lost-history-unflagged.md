@@ -56,3 +56,6 @@ only flagging every waiting file at every restart would cover it.
 - A raw file that was rejected for its header went again behind later files, with status 0. Raw files now wait for the first attach,
   which states the receiver's limit. With an outbox they wait at most 1 s, and are then stored without the header, and so count as
   old. `test_raw_file_of_the_largest_size_is_not_overtaken`
+
+A file that is created in a directory after it was moved back sets both of its times. The disk then equals that of a directory which
+never moved and got the same file, so this is left with the snapshot as a known issue.
