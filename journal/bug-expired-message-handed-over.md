@@ -13,5 +13,10 @@ application would always find a just expired message at the head of its queue, a
 
 **Tests.** `QueuedExpiryTest`.
 
-**Cost.** Four to ten bytes per message with an expiry. Earlier releases ignore the extension. The ordered messages
-behind an expired one wait for its sender.
+**Cost.** Four to ten bytes per message with an expiry. Earlier releases ignore the extension.
+
+**Corrected.** The ordered messages behind an expired one waited for its sender without limit. If an unexpired one waits, and the
+sender stays silent for 15 s, the receiver now stores the verdict of a flagged cancellation, and then lets them pass
+(`OrderedMessagesPassExpiredOnesOfASilentSender`). Without a stored verdict, a sender that restarts with a late clock would
+transmit the message again, after its successors. Without transactions that verdict gives `unknown`, since another
+receiver may have had the message; the wait lets a short outage still end in `not_delivered`.

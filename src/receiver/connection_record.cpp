@@ -20,6 +20,12 @@ constexpr Duration kSuccessorTimeout = 1s;
 constexpr Duration kMaxPullPause = 5s;
 /// Replaces that while bytes keep arriving.
 constexpr Duration kMaxBusyPullPause = 20s;
+/// The successors of a message that was pulled alone follow once it has been held for this long.
+constexpr Duration kMaxHeadHoldTime = 2s;
+/// A window lists the ranges between those of a pull, and of the incomplete messages.
+constexpr std::size_t kMaxPulledRanges = kMaxKeptRanges / 2;
+/// How long an expired message blocks its ordered successors while its sender is silent.
+constexpr Duration kCancellationTimeout = 15s;
 /// A retry takes about this long, after which the message has an outcome or a new due time.
 constexpr Duration kRetryMargin = 1s;
 /// A message that is ordered behind a released one is parked within this time of its arrival,
@@ -231,9 +237,13 @@ void ConnectionRecord::audit_unqueued_message(std::uint64_t sequence, AuditRecor
 
 void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
   if (evicted_.find_first(frame.sequences)) {
-    drop_queue(now);
-    // The messages that are not cancelled raise it again when they arrive.
-    source_.retry_time = now;
+    evicted_.erase(frame.sequences);
+    if (evicted_.empty()) {
+      evicted_unordered_.clear();
+    }
+    if (evicted_.empty() && source_.delayed_count == 0) {
+      source_.retry_time = now;
+    }
   }
   for (Interval range = frame.sequences; range.begin < range.end;) {
     StreamRecord& stream = streams_.find_stream(range.begin);
@@ -363,6 +373,12 @@ void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, Outcome
   StreamTable::mark_stored(stream, run.sequences);
   stream.needs_trim |= run.verdict == Verdict::rejected || !run.reply.empty();
   const StreamId& id = stream.write.stream_id;
+  if (evicted_head_id_ && evicted_head_id_->stream_id == id &&
+      evicted_head_id_->sequence >= run.sequences.begin &&
+      evicted_head_id_->sequence < run.sequences.end) {
+    evicted_head_id_.reset();
+    evicted_head_->due_time = now;
+  }
   dropped_.erase(dropped_.lower_bound({id, run.sequences.begin}),
                  dropped_.lower_bound({id, run.sequences.end}));
   discarded_audit_fields_.erase(discarded_audit_fields_.lower_bound({id, run.sequences.begin}),
@@ -401,10 +417,23 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
     cancel_delivery(std::move(delivery));
     return;
   }
-  // Only its sender may cancel an expired message, because it may have given it to another
-  // receiver.
-  if (is_active() && delivery->generation == source_.generation && now < delivery->drop_time &&
-      !follows_dropped_message(*delivery)) {
+  bool is_resumed = is_active() && delivery->generation == source_.generation &&
+                    !follows_dropped_message(*delivery);
+  // The sender should cancel an expired message: only it knows whether another receiver has had it.
+  if (is_resumed && now >= delivery->drop_time) {
+    const std::optional<std::uint64_t> end_ticket = find_blocked_successor(now, *delivery);
+    is_resumed = end_ticket.has_value();
+    if (end_ticket) {
+      RetryState& retry = delivery->retry;
+      retry.first_release_time = std::min(retry.first_release_time, now);
+      retry.due_time = delivery->drop_time + kCancellationTimeout;
+      if (now >= retry.due_time) {
+        cancel_expired_deliveries(now, std::move(delivery), *end_ticket);
+        return;
+      }
+    }
+  }
+  if (is_resumed) {
     // A message that has arrived again blocks the later ones only once it is in the queue.
     context_.push_deliveries();
     source_.may_have_dropped_messages = !dropped_.empty();
@@ -418,6 +447,35 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
     evict_delivery(std::move(delivery));
   }
   begin_requested_drain();
+}
+
+std::optional<std::uint64_t> ConnectionRecord::find_blocked_successor(Instant now,
+                                                                      const Delivery& delivery) {
+  if (!delivery.is_ordered ||
+      (connection_ != nullptr &&
+       connection_->get_session().get_receive_time() >= delivery.drop_time)) {
+    return std::nullopt;
+  }
+  context_.push_deliveries();
+  return context_.queue.find_unexpired_successor(now, delivery);
+}
+
+void ConnectionRecord::cancel_expired_deliveries(Instant now, std::unique_ptr<Delivery> delivery,
+                                                 std::uint64_t end_ticket) {
+  // The successors wait for the verdicts, since a sender whose clock is late would transmit again.
+  blocker_tickets_.push_back(delivery->retry.ticket);
+  const auto is_overdue = [&](const Delivery& other) {
+    return other.is_ordered && other.retry.ticket > delivery->retry.ticket &&
+           other.retry.ticket < end_ticket && now - kCancellationTimeout >= other.drop_time;
+  };
+  DeliveryList removed;
+  context_.queue.remove_selected(source_, is_overdue, removed);
+  removed.push_back(std::move(delivery));
+  for (auto& expired : removed) {
+    // The lease has ended, so another receiver may have handed it over.
+    expired->is_redelivered = true;
+    cancel_delivery(std::move(expired));
+  }
 }
 
 void ConnectionRecord::drop_with_successors(Instant now, std::unique_ptr<Delivery> delivery) {
@@ -465,8 +523,9 @@ void ConnectionRecord::evict_delivery(std::unique_ptr<Delivery> delivery) {
   const RetryState& retry = delivery->retry;
   if (!delivery->is_ordered) {
     evicted_unordered_.emplace(retry.due_time, delivery->id.sequence);
-  } else if (!evicted_head_ || retry.ticket < evicted_head_->ticket) {
+  } else if (!evicted_head_ || retry.ticket <= evicted_head_->ticket) {
     evicted_head_ = retry;
+    evicted_head_id_ = delivery->id;
   }
   evicted_.insert_value(delivery->id.sequence);
   discard_delivery(std::move(delivery));
@@ -485,6 +544,10 @@ void ConnectionRecord::drop_queue(Instant now) {
 }
 
 void ConnectionRecord::pull_due_messages(Instant now) {
+  if (is_head_pulled() && (dropped_.contains(*evicted_head_id_) ||
+                           context_.queue.is_blocker(source_, evicted_head_->ticket))) {
+    evicted_head_->due_time = now + kMaxHeadHoldTime;
+  }
   const bool is_head_due = evicted_head_ && now >= evicted_head_->due_time;
   const auto has_due_unordered = [&] {
     return !evicted_unordered_.empty() && now >= evicted_unordered_.begin()->first;
@@ -503,20 +566,30 @@ void ConnectionRecord::pull_due_messages(Instant now) {
     return;
   }
   IntervalSet sequences;
-  if (is_head_due) {
+  // Only a message that has been handed over keeps its ticket, and so passes the eviction's
+  // blocker.
+  if (is_head_due && evicted_head_id_ && !is_head_pulled() && evicted_head_->delivery_count != 0 &&
+      is_long_blocker(now, *evicted_head_) && evicted_.count_values() > 1) {
+    sequences.insert_value(evicted_head_id_->sequence);
+    evicted_head_->due_time = now + kMaxHeadHoldTime;
+  } else if (is_head_due) {
     DeliveryList removed;
     remove_evicted_successors(removed);
     for (auto& delivery : removed) {
       evict_delivery(std::move(delivery));
     }
     evicted_head_.reset();
+    evicted_head_id_.reset();
     sequences = evicted_;
     for (const auto& [due_time, sequence] : evicted_unordered_) {
       sequences.erase({sequence, sequence + 1});
     }
   }
-  while (has_due_unordered()) {
-    sequences.insert_value(evicted_unordered_.extract(evicted_unordered_.begin()).mapped());
+  while (has_due_unordered() && sequences.size() < kMaxPulledRanges) {
+    const std::uint64_t sequence = evicted_unordered_.extract(evicted_unordered_.begin()).mapped();
+    if (evicted_.contains(sequence)) {
+      sequences.insert_value(sequence);
+    }
   }
   pull_messages(now, sequences);
 }
@@ -535,6 +608,7 @@ void ConnectionRecord::pull_evicted_messages(Instant now, DeliveryList removed) 
     evict_delivery(std::move(delivery));
   }
   evicted_head_.reset();
+  evicted_head_id_.reset();
   evicted_unordered_.clear();
   pull_messages(now, evicted_);
 }

@@ -130,7 +130,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   bool is_drain_requested() const { return is_drain_requested_; }
   bool has_loss_report() const { return is_held_; }
   void set_held(bool is_held);
-  bool has_evicted_messages() const { return !evicted_.empty(); }
+  bool has_evicted_messages() const { return !evicted_.empty() || evicted_head_; }
   bool has_waiting_unordered() const;
   /// Returns whether the waits of its messages may all be due to released ones.
   bool waits_for_retry(Instant now) const;
@@ -181,7 +181,12 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void report_outcome(Instant now, StreamRecord& stream, OutcomeRun run);
   /// Returns whether a message that was handed over before `delivery` has yet to arrive again.
   bool follows_dropped_message(const Delivery& delivery) const;
-  /// Pulls the evicted messages that are due again, and what is ordered behind them.
+  /// Returns whether the first evicted ordered message was pulled alone, and has no verdict yet.
+  bool is_head_pulled() const {
+    return evicted_head_id_ && !evicted_.contains(evicted_head_id_->sequence);
+  }
+  /// Pulls the evicted messages that are due again. What is ordered behind a message that has
+  /// been released for long follows only once that is settled or held.
   void pull_due_messages(Instant now);
   void pull_messages(Instant now, const IntervalSet& sequences);
   /// Frees `removed`, and pulls those and the evicted messages again.
@@ -190,6 +195,12 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void remove_evicted_successors(DeliveryList& removed);
   /// For a released delivery that has no verdict in the store.
   void finish_release(Instant now, std::unique_ptr<Delivery> delivery);
+  /// For a released delivery that has expired. Returns `DeliveryQueue::find_unexpired_successor`
+  /// if it is ordered and its sender has been silent since.
+  std::optional<std::uint64_t> find_blocked_successor(Instant now, const Delivery& delivery);
+  /// Cancels that delivery, and those before `end_ticket` whose cancellations are overdue too.
+  void cancel_expired_deliveries(Instant now, std::unique_ptr<Delivery> delivery,
+                                 std::uint64_t end_ticket);
   /// Drops a released ordered message, and the queued ones that are ordered behind it.
   void drop_with_successors(Instant now, std::unique_ptr<Delivery> delivery);
   /// Returns the message to its sender's care.
@@ -217,8 +228,12 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// The sequences that the sender takes for received, but that are not in memory.
   IntervalSet evicted_;
   /// When the first evicted ordered message is due, and each unordered one's sequence by due time.
+  /// An entry whose sequence has left `evicted_` was cancelled.
   std::optional<RetryState> evicted_head_;
   std::multimap<Instant, std::uint64_t> evicted_unordered_;
+  /// The message of `evicted_head_`, until it has a verdict. Once it has been pulled alone, the due
+  /// time is that of its successors.
+  std::optional<MessageId> evicted_head_id_;
   /// The partial message whose completion the due evicted ones wait for.
   std::optional<std::uint64_t> awaited_sequence_;
   /// When the latest pull began, and what had been admitted then; 0 once that is complete again.

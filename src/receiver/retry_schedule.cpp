@@ -48,23 +48,31 @@ void RetrySchedule::remove_blocker(const DeliverySource& source, std::uint64_t t
   if (found == blocked_sources_.end()) {
     return;
   }
-  auto& [tickets, parked, eviction_ticket] = found->second;
+  BlockedSource& blocked = found->second;
+  auto& [tickets, parked, eviction_ticket] = blocked;
   tickets.erase(ticket);
-  while (!parked.empty() && (tickets.empty() || parked.begin()->first < *tickets.begin())) {
-    ready.push_back(std::move(parked.extract(parked.begin()).mapped()));
-    count_removed(*ready.back());
+  while (!parked.empty() && !blocked.blocks_ticket(parked.begin()->first)) {
+    auto next = parked.extract(parked.begin());
+    if (tickets.contains(next.key())) {
+      due_retries_.push_back(std::move(next.mapped()));
+    } else {
+      count_removed(*ready.emplace_back(std::move(next.mapped())));
+    }
   }
-  if (tickets.empty()) {
+  if (tickets.empty() && !eviction_ticket) {
     blocked_sources_.erase(found);
-  } else if (auto next = parked.extract(*tickets.begin())) {
-    due_retries_.push_back(std::move(next.mapped()));
   }
 }
 
 bool RetrySchedule::has_blocker(const Delivery& delivery) const {
   const auto found = blocked_sources_.find(delivery.source.get());
   return delivery.is_ordered && found != blocked_sources_.end() &&
-         *found->second.blocker_tickets.begin() < delivery.retry.ticket;
+         found->second.blocks_ticket(delivery.retry.ticket);
+}
+
+bool RetrySchedule::is_blocker(const DeliverySource& source, std::uint64_t ticket) const {
+  const auto found = blocked_sources_.find(&source);
+  return found != blocked_sources_.end() && found->second.blocker_tickets.contains(ticket);
 }
 
 void RetrySchedule::delay_delivery(std::unique_ptr<Delivery> delivery) {
@@ -177,6 +185,20 @@ Instant RetrySchedule::find_latest_due_time(const DeliverySource& source) const 
   return found == delayed_.rend() ? Instant::min() : found->first;
 }
 
+void RetrySchedule::visit_deliveries(const DeliverySource& source,
+                                     const std::function<void(const Delivery&)>& visit) const {
+  const auto visit_own = [&](const std::unique_ptr<Delivery>& delivery) {
+    if (delivery->source.get() == &source) {
+      visit(*delivery);
+    }
+  };
+  if (const auto found = blocked_sources_.find(&source); found != blocked_sources_.end()) {
+    std::ranges::for_each(std::views::values(found->second.parked), visit_own);
+  }
+  std::ranges::for_each(due_retries_, visit_own);
+  std::ranges::for_each(std::views::values(delayed_), visit_own);
+}
+
 void RetrySchedule::take_delayed(DeliveryList taken, const DeliveryFilter& is_selected,
                                  DeliveryList& ready) {
   const auto take_delivery = [&](std::unique_ptr<Delivery>& delivery) {
@@ -205,7 +227,7 @@ void RetrySchedule::evict_deliveries(Instant now, const DeliveryFilter& is_selec
   std::unordered_map<const DeliverySource*, std::uint64_t> first_tickets;
   for (const auto& [source, blocked] : blocked_sources_) {
     if (blocked.eviction_ticket) {
-      first_tickets[source] = *blocked.eviction_ticket;
+      first_tickets[source] = *blocked.eviction_ticket + 1;
     }
   }
   for (const auto& [due_time, delivery] : delayed_) {
@@ -228,16 +250,16 @@ void RetrySchedule::evict_deliveries(Instant now, const DeliveryFilter& is_selec
   }
   take_delayed(std::move(taken), is_evicted, removed);
   for (const auto& [source, ticket] : first_tickets) {
-    BlockedSource& blocked = blocked_sources_[source];
-    blocked.blocker_tickets.erase(std::exchange(blocked.eviction_ticket, ticket).value_or(ticket));
-    blocked.blocker_tickets.insert(ticket);
+    std::optional<std::uint64_t>& eviction_ticket = blocked_sources_[source].eviction_ticket;
+    eviction_ticket = std::min(ticket, eviction_ticket.value_or(ticket));
   }
 }
 
 void RetrySchedule::unblock_evicted(const DeliverySource& source, DeliveryList& ready) {
   if (const auto found = blocked_sources_.find(&source); found != blocked_sources_.end()) {
-    if (const auto ticket = std::exchange(found->second.eviction_ticket, {})) {
-      remove_blocker(source, *ticket, ready);
+    if (std::exchange(found->second.eviction_ticket, {})) {
+      // No blocker has this ticket.
+      remove_blocker(source, UINT64_MAX, ready);
     }
   }
 }

@@ -58,6 +58,7 @@ class RetrySchedule {
   bool is_blocked(const Delivery& delivery) const {
     return !blocked_sources_.empty() && has_blocker(delivery);
   }
+  bool is_blocker(const DeliverySource& source, std::uint64_t ticket) const;
   /// Requires `is_blocked`.
   void park_delivery(std::unique_ptr<Delivery> delivery);
 
@@ -74,6 +75,9 @@ class RetrySchedule {
   Instant get_deadline() const;
   /// Returns `Instant::min()` if `source` has no delayed message.
   Instant find_latest_due_time(const DeliverySource& source) const;
+  /// Calls `visit` for each delayed or parked message of `source`.
+  void visit_deliveries(const DeliverySource& source,
+                        const std::function<void(const Delivery&)>& visit) const;
 
   /// Returns the memory charges of all delayed and parked messages.
   std::uint64_t get_bytes() const { return bytes_; }
@@ -89,8 +93,13 @@ class RetrySchedule {
   struct BlockedSource {
     std::set<std::uint64_t> blocker_tickets;
     std::map<std::uint64_t, std::unique_ptr<Delivery>> parked;
-    /// The entry of `blocker_tickets` that stands for the evicted ordered messages.
+    /// That of the first evicted ordered message. It blocks even after that message has returned.
     std::optional<std::uint64_t> eviction_ticket;
+
+    bool blocks_ticket(std::uint64_t ticket) const {
+      return eviction_ticket.value_or(UINT64_MAX) < ticket ||
+             (!blocker_tickets.empty() && *blocker_tickets.begin() < ticket);
+    }
   };
 
   void count_added(const Delivery& delivery);

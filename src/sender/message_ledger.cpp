@@ -449,6 +449,11 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
     outcome.cancellation = run.verdict == Verdict::cancelled && !message.is_cancelled
                                ? Cancellation::requested
                                : message.cancellation;
+    // A receiver cancels an expired message whose sender is silent.
+    if (!message.is_cancelled && message.expiry_time != 0 &&
+        message.expiry_time <= context_.read_expiry_clock()) {
+      outcome.cancellation = Cancellation::expired;
+    }
   } else if (ambiguous_sequences_.contains(message.sequence)) {
     outcome = {.sequence = message.sequence,
                .tag = message.tag,

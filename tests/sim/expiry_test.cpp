@@ -28,6 +28,31 @@ TEST_F(QueuedExpiryTest, MessageOfAPausedSenderIsNotHandedOverAfterItsExpiry) {
   EXPECT_EQ(count_delivered(), 2U);
 }
 
+TEST_F(QueuedExpiryTest, OrderedMessagesPassExpiredOnesOfASilentSender) {
+  constexpr std::size_t kExpiredCount = 500;
+  start_world();
+  get_receiver().access_behavior().is_receiving = false;
+  for (std::size_t count = 0; count < kExpiredCount; ++count) {
+    get_sender().send_message({.size = 100, .lifetime = 2s});
+  }
+  get_sender().send_message({.size = 100});
+  get_sender().send_message({.size = 100, .lifetime = 2s});
+  world_->run_for(500ms);
+  get_sender().get_host().get_process().pause();
+  world_->run_for(5s);
+  get_receiver().access_behavior().is_receiving = true;
+  world_->run_for(15s);
+  EXPECT_EQ(get_messages().at(kExpiredCount).handed_count, 1U);
+  get_sender().get_host().get_process().resume();
+  world_->finish_work(5s);
+  EXPECT_EQ(std::ranges::count(get_messages(), 0U, &MessageHistory::handed_count),
+            kExpiredCount + 1);
+  EXPECT_EQ(get_messages().front().outcome, Outcome::unknown);
+  EXPECT_EQ(get_messages().front().cancellation, Cancellation::expired);
+  // It blocked nothing, so the receiver has waited for its cancellation.
+  EXPECT_EQ(get_messages().back().outcome, Outcome::not_delivered);
+}
+
 TEST_F(QueuedExpiryTest, ExpiredMessageDelaysOnlyWhatIsOrderedBehindIt) {
   start_world();
   get_receiver().access_behavior() = {
