@@ -11,6 +11,7 @@ namespace pullwire {
 namespace {
 
 constexpr const char* kThreadName = "pullwire-apply";
+constexpr std::array kTerminationSignals{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 
 /// A thread-local variable of a loaded module is not safe in a signal handler. The child of a
 /// `fork` inherits the name.
@@ -36,10 +37,22 @@ void forward_signal(int signal_number, siginfo_t* /*information*/, void* context
   kill(getpid(), signal_number);
 }
 
+/// Unblocking a pending signal would take it from the thread that the kernel is waking for it.
+sigset_t add_pending_signals(sigset_t mask) {
+  sigset_t pending;
+  sigpending(&pending);
+  for (const int signal_number : kTerminationSignals) {
+    if (sigismember(&pending, signal_number) == 1) {
+      sigaddset(&mask, signal_number);
+    }
+  }
+  return mask;
+}
+
 }  // namespace
 
 void install_signal_forwarding() {
-  for (const int signal_number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2}) {
+  for (const int signal_number : kTerminationSignals) {
     struct sigaction action {};
     if (sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler == SIG_DFL) {
       action.sa_sigaction = forward_signal;
@@ -49,7 +62,7 @@ void install_signal_forwarding() {
   }
 }
 
-CallbackSignalScope::CallbackSignalScope(const sigset_t& mask) : mask_(mask) {
+CallbackSignalScope::CallbackSignalScope(const sigset_t& mask) : mask_(add_pending_signals(mask)) {
   prctl(PR_SET_NAME, kThreadName);
 }
 

@@ -273,6 +273,24 @@ TEST_F(SqliteVerdict, ItsThreadsBlockSignalsExceptInCallbacks) {
   wait_until([&] { return count_unblocked_threads() <= initial_count; });
 }
 
+// Blocking the signal stands for the time until the kernel has woken the application's thread.
+TEST_F(SqliteVerdict, ACallbackLeavesAPendingSignalToTheApplicationsThread) {
+  static std::atomic<pid_t> handler_thread_id;
+  handler_thread_id = 0;
+  const auto previous_handler = std::signal(SIGUSR1, [](int) { handler_thread_id = gettid(); });
+  open_consumer();
+  sigset_t signals{};
+  sigaddset(&signals, SIGUSR1);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  kill(getpid(), SIGUSR1);
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  wait_until([] { return handler_thread_id != 0; });
+  EXPECT_EQ(handler_thread_id, gettid());
+  std::signal(SIGUSR1, previous_handler);
+}
+
 class PostgresVerdict : public StatementErrorTest<PostgresBackend> {
  protected:
   /// Returns when new sessions have the setting, and so all others have been signalled.
