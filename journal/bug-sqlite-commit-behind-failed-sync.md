@@ -18,3 +18,16 @@ lock. Refusing writes until a checkpoint succeeds was rejected: a long report wo
 
 **Cost and limits.** One checkpoint or one rewrite of the WAL after each error. A claim in a process that has no open
 store for that file rewrites the WAL each time.
+
+## The checkpoint at opening
+
+**Found by** an independent tester (a model) of the operator's tools: a corrupt ledger in 4 of about 900 rounds of failed writes, a
+restart and a power cut. Plain SQLite did the same once in 350, so this cause is not proven to be the only one.
+
+**Cause.** Opening checkpointed frames that only the page cache had. A power loss during that leaves some of their pages in the file.
+
+**Fix.** The WAL is written again before that checkpoint, and before the one at a close; if that fails, there is none.
+
+**Test.** `SqliteFiles.AWalIsNotCheckpointedBeforeItsFailedSyncIsRepaired`.
+
+**Cost.** One more write and sync of a remaining WAL at opening.

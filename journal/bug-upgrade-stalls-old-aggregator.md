@@ -1,4 +1,4 @@
-# A late receipt stops an aggregator of 0.1.0 (open)
+# A late receipt stops an aggregator of 0.1.0 (partly open)
 
 **Found by** an independent tester (a model) of operations.
 
@@ -12,13 +12,21 @@ and retries it without end.
 the SQL stores noted that it had given up the fence of `consume()` and `reject()`, and weakened its test: a former owner's verdict
 could then win over the owner's, or reach a copy of the outbox that another copy heard differently.
 
-**Why no trigger gives both.** The old receiver reports all verdicts of a transaction once it commits, and otherwise none of them.
+**Why no trigger always gives both.** The old receiver reports all verdicts of a transaction once it commits, and otherwise none of them.
 In execution 1 the gateway has left it. In execution 2 a copy of that gateway's outbox is still connected, and the new owner has
 stored another verdict. The database gets the same statements in both. A commit, with or without the row, gives one message two
 outcomes in execution 2, and a refusal stops the other senders in execution 1. The promise against a false outcome wins.
 
-**Now.** The trigger is back, and an open by the tables' owner creates it where a build had dropped it. The old aggregator reports
-`storage_failed` with the trigger's text. Restarting it ends the stall, and its unconfirmed messages come again, flagged.
+**Fix.** A receipt with the owner's own verdict contradicts nothing. So the row of a stream of 0.1.0 now ends with its latest 8 runs of
+verdicts, in a fixed layout. The trigger refuses a late receipt until one of them covers it with the same verdict and code, and then
+skips it, so that the old receiver's next retry commits. An open by the tables' owner replaces the trigger of an earlier build. A table
+of its own would have needed new grants, and a statement in each claim.
 
-**Tests.** `expect_older_receiver_refused` and `Migration.*KeepsALateReceiptAndRestoresTheFence` for the fence;
-`test_late_verdict_stops_old_aggregator` for the stall.
+**Tests.** `expect_older_receiver_refused`, `Migration.*KeepsALateReceiptAndRestoresTheFence` and
+`*SkipsALateReceiptOnceItHasTheSameVerdict`. The tester's script passes with the real 0.1.0.
+
+**Cost.** 264 bytes in the row of such a stream. The old aggregator reports `storage_failed` until the new one has settled the message.
+
+**Still open** (`test_late_verdict_stops_old_aggregator`): the stall lasts until a restart if the new owner's verdict differs, or never
+comes, as for an outbox in memory. By reading, it also does if 8 later runs follow between two retries, or if the late receipt is
+the one in 128 that starts a compaction, whose check misses the migrated rows.

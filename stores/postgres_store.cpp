@@ -70,24 +70,40 @@ constexpr std::array kCreateTables{
 
 #undef PULLWIRE_FUNCTION_SETTINGS
 
-/// The row lock makes a migration wait for the writes that have passed the check.
-constexpr const char* kCreateReceiptGuard = R"(
+/// The row lock makes a migration wait for the writes that have passed the check. The function
+/// reads the verdict summary that docs/contributors/storage-formats.md describes.
+constexpr std::array kCreateReceiptGuard{R"(
   DO $$ BEGIN
-    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_migration'
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_fence'
                    AND tgrelid = 'pullwire_receipts'::regclass) THEN
       PERFORM set_config('search_path', relnamespace::regnamespace::text, true) FROM pg_class
       WHERE oid = 'pullwire_store'::regclass;
-      CREATE OR REPLACE FUNCTION pullwire_refuse_migrated_sender() RETURNS trigger AS $body$ BEGIN
+      CREATE OR REPLACE FUNCTION pullwire_fence_receipt() RETURNS trigger AS $body$ BEGIN
         IF (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name FOR SHARE)
-            = 'pullwire-schema2' THEN
-          RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
+            IS DISTINCT FROM 'pullwire-schema2' THEN
+          RETURN NEW;
         END IF;
-        RETURN NEW;
+        IF NEW.begin_sequence < NEW.end_sequence AND EXISTS (
+            SELECT FROM pullwire_rows, generate_series(0, 7) AS run_index,
+              substr(value, length(value) - 267 + 32 * run_index, 32) AS run
+            WHERE key = 's'::bytea || NEW.stream_id
+              AND substr(value, length(value) - 11, 8) = 'verdicts'
+              AND substr(run, 1, 8) <= int8send(NEW.begin_sequence)
+              AND substr(run, 9, 8) >= int8send(NEW.end_sequence)
+              AND substr(run, 17) = int8send(NEW.verdict) || int8send(NEW.rejection_code)) THEN
+          RETURN NULL;
+        END IF;
+        RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
       END $body$ LANGUAGE plpgsql;
-      CREATE TRIGGER pullwire_migration BEFORE INSERT ON pullwire_receipts
-        FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender();
+      IF EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_migration'
+                 AND tgrelid = 'pullwire_receipts'::regclass) THEN
+        SET LOCAL lock_timeout = '1s';
+        DROP TRIGGER pullwire_migration ON pullwire_receipts;
+      END IF;
+      CREATE TRIGGER pullwire_fence BEFORE INSERT ON pullwire_receipts
+        FOR EACH ROW EXECUTE FUNCTION pullwire_fence_receipt();
     END IF;
-  END $$)";
+  END $$)"};
 
 constexpr std::array kGuardLegacyTables{
     // A restore of a dump of version 1 keeps the newer tables, whose receipts then lack their
@@ -101,7 +117,9 @@ constexpr std::array kGuardLegacyTables{
          END IF;
        END $$)",
     "CREATE INDEX IF NOT EXISTS pullwire_receipts_by_stream ON pullwire_receipts (stream_id)",
-    kCreateReceiptGuard,
+    R"(CREATE OR REPLACE FUNCTION pullwire_refuse_migrated_sender() RETURNS trigger AS $$ BEGIN
+         RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
+       END $$ LANGUAGE plpgsql)",
     R"(DO $$ BEGIN
          CREATE TRIGGER pullwire_migration BEFORE UPDATE ON pullwire_senders
            FOR EACH ROW WHEN (OLD.owner_id = 'pullwire-schema2')

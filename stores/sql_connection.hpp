@@ -86,8 +86,9 @@ struct Dialect {
   /// These two can be repeated. The second is for a database with the tables of schema version 1.
   std::span<const char* const> create_tables;
   std::span<const char* const> guard_legacy_tables;
-  /// The part of that list that refuses an older receiver's receipts for a migrated sender.
-  const char* create_receipt_guard;
+  /// Follows that list, and can be repeated. Its triggers refuse an older receiver's receipt for a
+  /// migrated sender, or skip it once the stream's row has the same verdict.
+  std::span<const char* const> create_receipt_guard;
   /// Fails unless all that the two lists create is complete, which it is not during a restore.
   const char* verify_schema;
 

@@ -70,6 +70,12 @@ Result<StoreRow> read_store_row(Connection& connection, std::vector<Statement> s
   return StoreRow{*id, *version == kLegacySchemaVersion};
 }
 
+void append_statements(std::span<const char* const> texts, std::vector<Statement>& statements) {
+  for (const char* text : texts) {
+    statements.push_back({text});
+  }
+}
+
 /// Creates whatever is missing.
 Result<StoreRow> create_tables(const Dialect& dialect, Connection& connection) {
   UniqueId new_id;
@@ -85,13 +91,10 @@ Result<StoreRow> create_tables(const Dialect& dialect, Connection& connection) {
     return store;
   }
   std::vector<Statement> statements;
-  for (const char* text : dialect.create_tables) {
-    statements.push_back({text});
-  }
-  for (const char* text : dialect.guard_legacy_tables) {
-    if (store->has_legacy_tables) {
-      statements.push_back({text});
-    }
+  append_statements(dialect.create_tables, statements);
+  if (store->has_legacy_tables) {
+    append_statements(dialect.guard_legacy_tables, statements);
+    append_statements(dialect.create_receipt_guard, statements);
   }
   statements.push_back({dialect.verify_schema});
   append_commit(dialect, statements);
@@ -511,10 +514,12 @@ Result<std::shared_ptr<ConsumerStore>> open_consumer_store(Database database) {
     return row.error();
   }
   if (row->has_legacy_tables) {
-    // Some earlier builds dropped this trigger. A role that does not own the tables cannot create
-    // it, and must still open them.
+    // Earlier builds had other triggers. A role that does not own the tables cannot replace them,
+    // and must still open the store.
     if (const auto other = database.open_connection(ConnectionPurpose::setup)) {
-      std::ignore = (*other)->run_statement({database.dialect.create_receipt_guard});
+      std::vector<Statement> statements;
+      append_statements(database.dialect.create_receipt_guard, statements);
+      std::ignore = (*other)->run_statements(statements, {});
     }
   }
   auto store = std::make_shared<SqlReceiptStore>(std::move(database), row->id);

@@ -18,41 +18,6 @@ constexpr sqlite3_int64 kWalHeaderSize = 32;
 constexpr sqlite3_int64 kPageSizeOffset = 8;
 constexpr sqlite3_int64 kFrameHeaderSize = 24;
 
-/// An exclusive lock on `count` of the WAL index's locks. It does not wait.
-class IndexLock {
- public:
-  IndexLock(sqlite3_file* file, int first_index, int count)
-      : file_(file),
-        first_index_(first_index),
-        count_(count),
-        is_held_(set_lock(SQLITE_SHM_LOCK)) {}
-  IndexLock(const IndexLock&) = delete;
-  IndexLock& operator=(const IndexLock&) = delete;
-  ~IndexLock() {
-    if (is_held_) {
-      set_lock(SQLITE_SHM_UNLOCK);
-    }
-  }
-  bool is_held() const { return is_held_; }
-
- private:
-  bool set_lock(int action) const {
-    return file_->pMethods->xShmLock(file_, first_index_, count_, action | SQLITE_SHM_EXCLUSIVE) ==
-           SQLITE_OK;
-  }
-
-  sqlite3_file* file_;
-  int first_index_;
-  int count_;
-  bool is_held_;
-};
-
-sqlite3_file* get_open_file(sqlite3* database, int operation) {
-  sqlite3_file* file = nullptr;
-  sqlite3_file_control(database, "main", operation, &file);
-  return file;
-}
-
 /// Returns whether `file` has each page that a checkpoint would skip as copied, or nothing after a
 /// read error. A backup that was copied over the file may lack them.
 std::optional<bool> has_checkpointed_pages(sqlite3_file* file, sqlite3_file* wal,

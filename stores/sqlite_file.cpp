@@ -17,6 +17,8 @@
 #include <utility>
 #include <vector>
 
+#include "sqlite_wal_index.hpp"
+
 namespace pullwire::sqlite {
 namespace {
 
@@ -331,14 +333,23 @@ bool DatabaseFiles::has_wal_index() const {
   return DatabaseFiles(path_).wal_index_id_ == wal_index_id_;
 }
 
+bool DatabaseFiles::prepare_checkpoint(sqlite3* database) {
+  if (is_wal_durable_) {
+    return true;
+  }
+  if (map_index_header(database) == nullptr) {
+    return false;
+  }
+  const IndexLock write_lock(get_open_file(database, SQLITE_FCNTL_FILE_POINTER), kWriteLockIndex,
+                             1);
+  return write_lock.is_held() && make_wal_durable(database);
+}
+
 Status DatabaseFiles::checkpoint_wal(sqlite3* database) {
-  const int code = is_wal_durable_
+  const int code = is_wal_durable_ || !prepare_checkpoint(database)
                        ? SQLITE_OK
                        : sqlite3_wal_checkpoint_v2(database, "main", SQLITE_CHECKPOINT_TRUNCATE,
                                                    nullptr, nullptr);
-  if (code == SQLITE_OK) {
-    is_wal_durable_ = true;
-  }
   return code == SQLITE_OK || code == SQLITE_BUSY
              ? Status()
              : make_sqlite_error(database, sqlite3_errmsg(database));

@@ -45,6 +45,9 @@ class DatabaseFiles {
   /// Returns whether the same database file now has no WAL, or another one that is empty.
   bool lacks_wal() const;
   bool has_wal_index() const;
+  /// Returns whether the disk has the WAL, which alone can repair a checkpoint that a power loss
+  /// interrupts. `database` must have no transaction. It does not wait for the write lock.
+  bool prepare_checkpoint(sqlite3* database);
   /// Tries once, without waiting, to move the WAL into the database file.
   Status checkpoint_wal(sqlite3* database);
   /// Call it before each commit, with the write lock.
@@ -68,7 +71,7 @@ class DatabaseFiles {
   std::atomic<int> waiter_count_ = 0;
   /// The first connection to a database recovers the WAL from the page cache. That includes a
   /// commit whose sync has failed, which will never reach the disk, and every commit appended to it
-  /// would be lost with it. So the WAL must be checkpointed or written again.
+  /// would be lost with it. So the WAL must be written again.
   std::atomic<bool> is_wal_durable_ = false;
 };
 

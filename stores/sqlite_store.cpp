@@ -25,16 +25,26 @@ constexpr std::array kCreateTables{R"(
   CREATE TABLE IF NOT EXISTS pullwire_rows (
     key BLOB PRIMARY KEY, version INTEGER NOT NULL, value BLOB NOT NULL) WITHOUT ROWID)"};
 
-constexpr const char* kCreateReceiptGuard = R"(
-  CREATE TRIGGER IF NOT EXISTS pullwire_receipt_migration BEFORE INSERT ON pullwire_receipts
-  WHEN (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name)
-       = CAST('pullwire-schema2' AS BLOB) BEGIN
-    SELECT RAISE(ABORT,
-      'a newer release of pullwire has migrated this sender; upgrade this receiver');
-  END)";
+/// It reads the verdict summary that docs/contributors/storage-formats.md describes.
+constexpr std::array kCreateReceiptGuard{
+    R"(CREATE TRIGGER IF NOT EXISTS pullwire_receipt_fence BEFORE INSERT ON pullwire_receipts
+       WHEN (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name)
+            = CAST('pullwire-schema2' AS BLOB) BEGIN
+         SELECT RAISE(IGNORE)
+         FROM (SELECT hex(substr(value, -268 + 32 * column1, 32)) AS run
+               FROM pullwire_rows, (VALUES (0), (1), (2), (3), (4), (5), (6), (7))
+               WHERE key = CAST('s' || NEW.stream_id AS BLOB)
+                 AND substr(value, -12, 8) = CAST('verdicts' AS BLOB))
+         WHERE NEW.begin_sequence < NEW.end_sequence
+           AND substr(run, 1, 16) <= printf('%016X', NEW.begin_sequence)
+           AND substr(run, 17, 16) >= printf('%016X', NEW.end_sequence)
+           AND substr(run, 33) = printf('%016X%016X', NEW.verdict, NEW.rejection_code);
+         SELECT RAISE(ABORT,
+           'a newer release of pullwire has migrated this sender; upgrade this receiver');
+       END)",
+    "DROP TRIGGER IF EXISTS pullwire_receipt_migration"};
 
 constexpr std::array kGuardLegacyTables{
-    kCreateReceiptGuard,
     "CREATE INDEX IF NOT EXISTS pullwire_receipts_by_stream ON pullwire_receipts (stream_id)",
     R"(CREATE TRIGGER IF NOT EXISTS pullwire_sender_migration BEFORE UPDATE ON pullwire_senders
        WHEN OLD.owner_id = CAST('pullwire-schema2' AS BLOB) BEGIN
@@ -269,7 +279,7 @@ class SqliteConnection final : public sql::Connection {
     sqlite3_exec(database_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
     const Status status = verify_commits();
     const bool is_corrupt = !status && status.error().code == ErrorCode::corrupt_storage;
-    if (is_corrupt || is_stale()) {
+    if (is_corrupt || is_stale() || (files_ && !files_->prepare_checkpoint(database_.get()))) {
       sqlite3_db_config(database_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
     }
     if (is_corrupt || !files_ || !files_->lacks_wal()) {

@@ -20,13 +20,47 @@ inline constexpr int kWriteLockIndex = 0;
 inline constexpr int kFirstWalReadLockIndex = 4;
 inline constexpr int kWalReadLockCount = 4;
 
+/// An exclusive lock on `count` of the WAL index's locks. It does not wait.
+class IndexLock {
+ public:
+  IndexLock(sqlite3_file* file, int first_index, int count)
+      : file_(file),
+        first_index_(first_index),
+        count_(count),
+        is_held_(set_lock(SQLITE_SHM_LOCK)) {}
+  IndexLock(const IndexLock&) = delete;
+  IndexLock& operator=(const IndexLock&) = delete;
+  ~IndexLock() {
+    if (is_held_) {
+      set_lock(SQLITE_SHM_UNLOCK);
+    }
+  }
+  bool is_held() const { return is_held_; }
+
+ private:
+  bool set_lock(int action) const {
+    return file_->pMethods->xShmLock(file_, first_index_, count_, action | SQLITE_SHM_EXCLUSIVE) ==
+           SQLITE_OK;
+  }
+
+  sqlite3_file* file_;
+  int first_index_;
+  int count_;
+  bool is_held_;
+};
+
+inline sqlite3_file* get_open_file(sqlite3* database, int operation) {
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(database, "main", operation, &file);
+  return file;
+}
+
 /// Returns null after an error.
 inline const volatile std::uint32_t* map_index_header(sqlite3* database) {
   constexpr int kRegionSize = 32768;
-  sqlite3_file* file = nullptr;
+  sqlite3_file* file = get_open_file(database, SQLITE_FCNTL_FILE_POINTER);
   volatile void* region = nullptr;
-  if (sqlite3_file_control(database, "main", SQLITE_FCNTL_FILE_POINTER, &file) != SQLITE_OK ||
-      file->pMethods->xShmMap(file, 0, kRegionSize, 0, &region) != SQLITE_OK) {
+  if (file == nullptr || file->pMethods->xShmMap(file, 0, kRegionSize, 0, &region) != SQLITE_OK) {
     return nullptr;
   }
   return static_cast<const volatile std::uint32_t*>(region);

@@ -68,6 +68,7 @@ std::uint64_t find_trusted_sequence(const StreamId& stream_id,
 std::uint64_t fold_receipts(std::span<const LegacyReceipt* const> receipts,
                             StreamReceipts& folded) {
   std::uint64_t index = 0;
+  const auto withdrawn_sequence = folded.withdrawn_sequence;
   // Where receipts overlap, the verdict that comes first here holds.
   for (const Verdict verdict : {Verdict::rejected, Verdict::forgotten, Verdict::consumed}) {
     for (const LegacyReceipt* receipt : receipts) {
@@ -80,8 +81,8 @@ std::uint64_t fold_receipts(std::span<const LegacyReceipt* const> receipts,
       }
     }
   }
-  // Those releases could not withdraw a message.
-  folded.withdrawn_sequence.reset();
+  // Those releases could not withdraw a message, but this one may have since an earlier import.
+  folded.withdrawn_sequence = withdrawn_sequence;
   std::map<std::uint64_t, std::uint64_t> tags;
   for (const LegacyReceipt* receipt : receipts) {
     if (receipt->tag && receipt->sequences.begin < receipt->sequences.end) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <concepts>
+#include <ranges>
 
 #include "base/byte_io.hpp"
 #include "store/crc32c.hpp"
@@ -277,6 +278,28 @@ void append_big_endian(std::string& key, std::uint64_t value) {
   }
 }
 
+// The triggers of the SQL stores read this layout, at the end of a legacy stream's row.
+constexpr std::size_t kSummaryRunCount = 8;
+constexpr std::size_t kSummaryRunSize = 4 * sizeof(std::uint64_t);
+constexpr std::string_view kSummaryMarker = "verdicts";
+constexpr std::size_t kSummarySize = kSummaryRunCount * kSummaryRunSize + kSummaryMarker.size();
+
+/// Appends the application's latest verdicts in a form that SQL can compare with a late receipt of
+/// an earlier release. Unused runs are zero.
+void append_verdict_summary(const StreamReceipts& receipts, std::string& value) {
+  const std::size_t end = value.size() + kSummaryRunCount * kSummaryRunSize;
+  for (const OutcomeRun& run : std::views::reverse(receipts.runs)) {
+    if (value.size() < end && run.verdict <= Verdict::rejected) {
+      append_big_endian(value, run.sequences.begin);
+      append_big_endian(value, run.sequences.end);
+      append_big_endian(value, static_cast<std::uint64_t>(run.verdict));
+      append_big_endian(value, run.verdict == Verdict::rejected ? run.rejection_code : 0);
+    }
+  }
+  value.resize(end);
+  value.append(kSummaryMarker);
+}
+
 RowContent make_content(std::string_view key) {
   switch (static_cast<RowKind>(key.empty() ? '\0' : key.front())) {
     case RowKind::connection:
@@ -385,6 +408,10 @@ StoredRow encode_row(std::string key, std::uint64_t version, const RowContent& c
         std::holds_alternative<StreamRow>(content) ? kStreamRowFormatVersion : kRowFormatVersion));
     RowEncoder encoder(row.value);
     std::visit(encoder, content);
+    if (const auto* stream = std::get_if<StreamRow>(&content);
+        stream != nullptr && is_legacy_stream_id(get_key_stream_id(row.key))) {
+      append_verdict_summary(stream->receipts, row.value);
+    }
     const std::uint32_t checksum = compute_checksum(row.key, version, row.value);
     row.value.append(reinterpret_cast<const char*>(&checksum), sizeof(checksum));
   }
@@ -402,6 +429,9 @@ std::optional<RowContent> decode_row(std::string_view key, const StoredRow& row)
   auto* stream = std::get_if<StreamRow>(&content);
   if (format_version == (stream != nullptr ? kStreamRowFormatVersion : kRowFormatVersion)) {
     std::visit(RowDecoder(input), content);
+    if (stream != nullptr && input.get_remaining() == kSummarySize + sizeof(std::uint32_t)) {
+      input.read_bytes(kSummarySize);
+    }
   } else if (stream != nullptr && format_version == kRowFormatVersion) {
     RowDecoder(input).read_former_stream(*stream, is_legacy_stream_id(get_key_stream_id(key)));
   } else {

@@ -52,7 +52,8 @@ class SqliteLimitTest(EndpointCase):
         receiver = self.open_receiver(receipts=sql.open_receipt_store(sql.Sqlite(path)))
         self.open_sender().connect("agg", [self.address]).send(b"x")
         migrated_name = self.receive_message(receiver).sender_name
-        # Release 0.1.0 writes the receipts of all senders together, and retries without end.
+        # Release 0.1.0 writes the receipts of all senders together, and retries without end. The
+        # new owner never settles this stream, as if its outbox had been in memory.
         with contextlib.suppress(sqlite3.IntegrityError):
             self.run_query(
                 "INSERT INTO pullwire_receipts SELECT column1, zeroblob(16), 0, 1, 1, 0, 0, 0, '' "

@@ -178,13 +178,69 @@ void expect_late_receipt_migrated(const std::string& name, const char* drop_trig
 }
 
 TEST(Migration, SqliteKeepsALateReceiptAndRestoresTheFence) {
-  expect_late_receipt_migrated<SqliteBackend>("sqlite-v1",
-                                              "DROP TRIGGER pullwire_receipt_migration");
+  expect_late_receipt_migrated<SqliteBackend>("sqlite-v1", "DROP TRIGGER pullwire_receipt_fence");
 }
 
 TEST(Migration, PostgresKeepsALateReceiptAndRestoresTheFence) {
-  expect_late_receipt_migrated<PostgresBackend>(
-      "postgres-v1", "DROP TRIGGER pullwire_migration ON pullwire_receipts");
+  expect_late_receipt_migrated<PostgresBackend>("postgres-v1",
+                                                "DROP TRIGGER pullwire_fence ON pullwire_receipts");
+}
+
+/// The earlier release stores the verdicts of all its senders in one transaction, which it retries
+/// until it succeeds.
+template <typename Backend>
+void expect_equal_receipt_skipped(const std::string& name) {
+  const Backend backend;
+  load_fixture(backend, name);
+  ASSERT_TRUE(backend.execute_sql(
+      "CREATE TABLE streams AS SELECT DISTINCT stream_id FROM pullwire_receipts"));
+  const auto insert_receipt = [&](int begin, int end, int verdict, int rejection_code) {
+    return backend.execute_sql(
+        fmt::format("INSERT INTO pullwire_receipts SELECT 'gw', stream_id, {}, {}, 1, {}, 0, {}, "
+                    "stream_id FROM streams WHERE true ON CONFLICT DO NOTHING",
+                    begin, end, verdict, rejection_code)
+            .c_str());
+  };
+  const auto store = require_value(backend.open_store());
+  TestConnection connection("gw", make_id(1));
+  connection.attach(*store);
+  EXPECT_FALSE(insert_receipt(5, 7, 0, 0));
+  run_write(*store, connection.make_write({{5, 300}}));
+  for (std::uint64_t sequence = 300; sequence < 307; ++sequence) {
+    run_write(*store, connection.make_write({{sequence, sequence + 1}, Verdict::rejected, 8}));
+  }
+  EXPECT_TRUE(insert_receipt(5, 7, 0, 0));
+  EXPECT_TRUE(insert_receipt(299, 300, 0, 0));
+  EXPECT_TRUE(insert_receipt(306, 307, 1, 8));
+  EXPECT_FALSE(insert_receipt(4, 6, 0, 0));
+  EXPECT_FALSE(insert_receipt(299, 301, 0, 0));
+  EXPECT_FALSE(insert_receipt(5, 6, 1, 0));
+  EXPECT_FALSE(insert_receipt(306, 307, 1, 9));
+  EXPECT_FALSE(insert_receipt(307, 308, 0, 0));
+  EXPECT_EQ(backend.query_value("SELECT count(*) FROM pullwire_receipts"), "0");
+}
+
+TEST(Migration, SqliteSkipsALateReceiptOnceItHasTheSameVerdict) {
+  expect_equal_receipt_skipped<SqliteBackend>("sqlite-v1");
+}
+
+TEST(Migration, PostgresSkipsALateReceiptOnceItHasTheSameVerdict) {
+  expect_equal_receipt_skipped<PostgresBackend>("postgres-v1");
+}
+
+TEST(Migration, ARepeatedImportKeepsALaterWithdrawal) {
+  const auto store = ReceiptStore::in_memory();
+  const std::vector<LegacyReceipt> receipts{{"gw", make_id(1), 1, {0, 3}, Verdict::consumed, 102}};
+  require_success(import_legacy_receipts(*store, receipts));
+  TestConnection connection("gw", make_id(1));
+  connection.attach(*store);
+  WriteOperation write = connection.make_write({{4, 5}});
+  write.streams[0].entries.insert(write.streams[0].entries.begin(), {{{3, 4}, Verdict::cancelled}});
+  require_value(write_receipts(*store, {&write, 1}));
+  require_success(import_legacy_receipts(*store, receipts));
+  const AttachResult result = connection.attach(*store);
+  ASSERT_FALSE(result.positions.empty());
+  EXPECT_EQ(result.positions.back().tags.through_tag, 102U);
 }
 
 TEST(Migration, ReceiptLogWithEvictedStreams) {

@@ -39,6 +39,9 @@ class UnsyncedByte {
   UnsyncedByte& operator=(const UnsyncedByte&) = delete;
   ~UnsyncedByte() { set_system_call(nullptr, nullptr); }
 
+  /// Whether the database file was written while the byte was not on the disk.
+  static bool has_early_checkpoint() { return get_state().has_early_checkpoint; }
+
   /// Copies the file as a power loss would leave it.
   static void copy_from_disk(const std::string& target_path) {
     std::filesystem::copy(get_state().path, target_path);
@@ -53,6 +56,7 @@ class UnsyncedByte {
   struct State {
     std::filesystem::path path;
     off_t offset = -1;
+    bool has_early_checkpoint = false;
   };
 
   static State& get_state() {
@@ -65,8 +69,10 @@ class UnsyncedByte {
   }
   static void mark_replaced(int descriptor, off_t begin, off_t end) {
     State& state = get_state();
-    if (begin <= state.offset && state.offset < end &&
-        std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)) == state.path) {
+    const std::string path =
+        std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
+    state.has_early_checkpoint |= state.offset >= 0 && path + "-wal" == state.path;
+    if (begin <= state.offset && state.offset < end && path == state.path) {
       state.offset = -1;
     }
   }
@@ -121,6 +127,14 @@ TEST_F(SqliteFiles, ACommitAfterAFailedSyncIsDurable) {
   const UnsyncedByte unsynced = fail_last_sync();
   ASSERT_THAT(write_receipt(), IsOk());
   EXPECT_EQ(read_outcomes_after_power_loss(), "0-1 consumed");
+}
+
+// After a power loss during that checkpoint, the file would have pages of a commit that is lost.
+TEST_F(SqliteFiles, AWalIsNotCheckpointedBeforeItsFailedSyncIsRepaired) {
+  const UnsyncedByte unsynced = fail_last_sync();
+  store_ = require_value(sqlite::open_receipt_store(path_));
+  EXPECT_EQ(std::filesystem::file_size(wal_path_), 0U);
+  EXPECT_FALSE(UnsyncedByte::has_early_checkpoint());
 }
 
 TEST_F(SqliteFiles, ACommitAfterAFailedSyncIsDurableBesideAReader) {
