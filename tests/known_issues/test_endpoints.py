@@ -2,7 +2,6 @@
 
 import contextlib
 
-import pullwire
 from command_case import wait_until
 from endpoint_case import EndpointCase
 from expected_failure import check_known_issue
