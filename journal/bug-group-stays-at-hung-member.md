@@ -37,3 +37,10 @@ application holds for over 45 s can come again, flagged, once for each doubling.
 
 A first version tried the next member at each move. An independent tester (a model) of this fix showed that one message then hung
 every member in turn, and stopped all senders. Further moves now stay between the first two members, so the message waits while both hang.
+
+**No design avoids that wait** once both members have taken the message. In one execution two members hang for reasons of their own,
+each just after it has taken the message, and the third is healthy. In another the message itself hangs every handler. Until the message
+is handed over at the third member, every endpoint sees the same in both. Progress of the message requires that hand-over in the first. In the
+second it stops the last member, and with it all other senders, which the promise on a message that cannot be processed forbids. The
+wait delays one connection and loses nothing, so it is the lesser fault. The proof does not cover a member that hung before it took the
+message, which a successful drain would show; that case waits too.

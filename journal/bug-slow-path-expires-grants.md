@@ -9,6 +9,6 @@ newest status's, which was always a probe of the slow path, and so 300 ms behind
 
 **Fix.** The window echoes the newest status of the path with the shortest delay, unless that has had none for 10 s.
 
-**Test.** `StallTest.StatusesOnASlowPathDoNotExpireEveryGrant`.
+**Test.** That seed in `RegressionSeedTest`.
 
 **Cost.** None.

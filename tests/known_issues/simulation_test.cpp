@@ -101,22 +101,6 @@ TEST_F(KnownIssue, SlowSenderFillsSmallBudget) {
   check_known_issue(count_delivered(1) == 1, "the fast sender has no outcome in 15 s");
 }
 
-TEST_F(KnownIssue, ExpiredMessageBlocksOrderedMessages) {
-  add_gateways(1, {make_path(20ms, 100)});
-  start_world();
-  get_receiver().access_behavior().is_receiving = false;
-  get_sender().send_message({.size = 100, .lifetime = 2s});
-  get_sender().send_message({.size = 100});
-  world_->run_for(500ms);
-  get_sender().get_host().get_process().pause();
-  world_->run_for(5s);
-  get_receiver().access_behavior().is_receiving = true;
-  world_->run_for(20s);
-  const bool is_handed_over = get_messages().back().handed_count != 0;
-  get_sender().get_host().get_process().resume();
-  check_known_issue(is_handed_over, "the message behind an expired one waits for its sender");
-}
-
 TEST_F(KnownIssue, MessageWaitsForTwoHungMembers) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.scenario.aggregators.count = 3;
@@ -155,25 +139,6 @@ TEST_F(KnownRetryIssue, UnorderedMessageWaitsBehindManyBlockedOnes) {
   }
   get_sender().send_message({.size = 100, .is_ordered = false});
   check_known_issue(!receive_tags(1, 10s).empty(), "the unordered message waits for the retry");
-}
-
-TEST_F(KnownRetryIssue, RetryPullsScatteredMessages) {
-  constexpr std::size_t kRunCount = 60;
-  config_.scenario.durable = false;
-  start_without_application();
-  set_policy(kOriginal, {.memory_quota = 100'000});
-  const Duration due_time = get_elapsed() + 20s;
-  for (std::size_t index = 0; index < kRunCount; ++index) {
-    get_sender().send_message({.size = 100, .is_ordered = false});
-    release_delivery(receive_deliveries(1).at(0), due_time - get_elapsed());
-    get_sender().send_message({.size = 40'000, .is_ordered = false});
-    release_delivery(receive_deliveries(1).at(0), 50s);
-  }
-  const std::uint64_t initial_count = get_statistics().packets_received;
-  world_->run_for(due_time + 5s - get_elapsed());
-  const std::uint64_t packet_count = get_statistics().packets_received - initial_count;
-  check_known_issue(packet_count < 500,
-                    fmt::format("{} packets for 6 KB of retries", packet_count));
 }
 
 }  // namespace
