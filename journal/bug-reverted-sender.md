@@ -68,7 +68,10 @@ An independent tester (a model) of this fix found five more, four of them with Q
 | A cancellation has no fingerprint, so a new message can get its verdict. | Fixed: a cancel frame has that of its last message, and the receiver's own rejections store theirs. `NewMessagesDoNotInheritCancellations` |
 | A receipt's token had 8 bits of the sequence, so one for 256 messages stored no fingerprint. | Fixed with 18 bits, and the verdicts too now show that a stream continues. `AClaimOfTheMostPendingMessagesStoresItsFingerprint`, `AnAttachShowsThatAClaimContinuesBeyondTheListedSequences` |
 
-These cost 4 bytes and a CRC-32C at both ends for each message that spans packets, and 10 bytes per cancel frame. A fingerprint in each
+The developer of those fixes found that verdicts which outlast a clean restart of PostgreSQL lost their fingerprints too.
+`VerdictsKeepTheirFingerprintsAcrossACleanRestart`
+
+The fixes cost 4 bytes and a CRC-32C at both ends for each message that spans packets, and 10 bytes per cancel frame. A fingerprint in each
 frame would have exceeded the 50 bytes of overhead. A claim is fenced by its epoch and 46 bits of the token.
 
 ## Third fix: a killed sender
@@ -84,7 +87,7 @@ Without a rollback no stream continues beyond its outbox, so a kill or a power l
 
 **Test:** `RevertedSenderIsKilledFarBehindItsDiscardedRun`, `CopiedBackupFarBehindItsStreamGetsItsOutcomeAfterTwoStarts`, `OutboxStampTest`.
 
-**Cost:** After a volume snapshot the operator deletes `outbox.stamp`, or gets `unknown` for some pending messages. One more file, and two
+**Cost:** Overwriting only the journal files, without their times, looks like a volume snapshot. After either, the operator deletes `outbox.stamp`, or gets `unknown` for some pending messages. One more file, and two
 syncs when it is created.
 
 **What remains:** If the outbox is also copied, or its owner or mode changed, between the kill and the next attach, the restore is assumed.

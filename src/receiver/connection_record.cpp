@@ -149,7 +149,7 @@ void ConnectionRecord::adopt_fenced_verdicts(Instant now) {
   // The messages may have arrived again. One that the application holds again gets its new verdict.
   drop_queue(now);
   IntervalSet adopted;
-  for (auto& [stream_id, run, tag] : entries) {
+  for (auto& [stream_id, run, tag, fingerprint] : entries) {
     const std::uint64_t sequence = run.sequences.begin;
     StreamRecord& stream = streams_.find_stream(sequence);
     if (stream.write.stream_id == stream_id && !stream.decided.contains(sequence) &&
@@ -157,6 +157,7 @@ void ConnectionRecord::adopt_fenced_verdicts(Instant now) {
       adopted.insert_value(sequence);
       stream.outstanding.insert_value(sequence);
       add_entry(stream, std::move(run), tag);
+      stream.add_fingerprint(sequence, fingerprint);
     }
   }
   // The highest first, or skipping one would queue the next.
@@ -340,8 +341,9 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
     if (delivery->settlement == Settlement::needs_receipt) {
       const OutcomeRun run{get_sequences(*delivery), delivery->verdict, delivery->rejection_code,
                            delivery->rejection_reason, delivery->reply};
-      keep_fenced_write(now,
-                        {.stream_id = delivery->id.stream_id, .entries = {{run, delivery->tag}}});
+      keep_fenced_write(now, {.stream_id = delivery->id.stream_id,
+                              .entries = {{run, delivery->tag}},
+                              .fingerprints = {{delivery->id.sequence, delivery->fingerprint}}});
     }
     if (delivery->is_at_delivery_limit) {
       context_.queue.remove_blocker(source_, delivery->retry.ticket);

@@ -13,6 +13,8 @@ void FencedVerdicts::add_write(Instant now, const ConnectionKey& key, const Owne
   if (connection.ownership.epoch < ownership.epoch) {
     connection = {ownership, now + kRetentionTime};
   }
+  std::map<std::uint64_t, MessageFingerprint> fingerprints(write.fingerprints.begin(),
+                                                           write.fingerprints.end());
   for (const StreamWrite::Entry& entry : write.entries) {
     // The sender repeats a cancellation.
     if (connection.ownership != ownership || entry.run.verdict >= Verdict::forgotten) {
@@ -21,9 +23,11 @@ void FencedVerdicts::add_write(Instant now, const ConnectionKey& key, const Owne
     OutcomeRun run = entry.run;
     for (const std::uint64_t tag : entry.earlier_tags) {
       const std::uint64_t sequence = run.sequences.begin++;
-      connection.entries.push_back({write.stream_id, {{sequence, sequence + 1}}, tag});
+      connection.entries.push_back(
+          {write.stream_id, {{sequence, sequence + 1}}, tag, fingerprints[sequence]});
     }
-    connection.entries.push_back({write.stream_id, std::move(run), entry.last_tag});
+    const MessageFingerprint fingerprint = fingerprints[run.sequences.begin];
+    connection.entries.push_back({write.stream_id, std::move(run), entry.last_tag, fingerprint});
   }
 }
 

@@ -18,6 +18,7 @@ class FencedVerdicts {
     StreamId stream_id;
     OutcomeRun run;
     std::optional<std::uint64_t> tag;
+    MessageFingerprint fingerprint;
   };
 
   /// Discards what an earlier ownership of `key` has left.

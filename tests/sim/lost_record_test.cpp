@@ -1,4 +1,5 @@
 // Flags and reports after one end has lost a record that the other still has.
+#include "store/receipt_rows.hpp"
 #include "tests/sim/clone_fixture.hpp"
 
 namespace pullwire::sim {
@@ -247,6 +248,18 @@ class DatabaseRestartTest : public StandbyTest, public testing::WithParamInterfa
 
 TEST_P(DatabaseRestartTest, VerdictsOutlastACleanRestart) {
   EXPECT_EQ(settle_across([&] { get_database().restart(); }), 3U);
+}
+
+TEST_P(DatabaseRestartTest, VerdictsKeepTheirFingerprintsAcrossACleanRestart) {
+  settle_across([&] { get_database().restart(); });
+  std::size_t fingerprint_count = 0;
+  for (const auto& [key, row] : get_database().take_backup()) {
+    const std::optional<RowContent> content = decode_row(key, {key, row.version, row.value});
+    if (const auto* stream = content ? std::get_if<StreamRow>(&*content) : nullptr) {
+      fingerprint_count += stream->fingerprints.entries.size();
+    }
+  }
+  EXPECT_EQ(fingerprint_count, 3U);
 }
 
 TEST_P(DatabaseRestartTest, VerdictsDoNotOutlastARestore) {
