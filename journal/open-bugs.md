@@ -9,7 +9,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | --- | --- | --- |
 | `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
-| `test_full_spool_of_delivered_files_stays` | Developer, command | A safe removal, and the probe that rules out the receiver's own copy, need a free name. [The fix](bug-full-spool-never-drains.md) has no block to free if it may truncate no file. |
+| `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_backup_lacks_only_own_commit` | Developer, SQL stores | [The check](bug-sqlite-wal-of-replaced-file.md) sees only the commits of the library. |
 | `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bug-upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |
 | `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |

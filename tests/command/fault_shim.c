@@ -23,7 +23,6 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/xattr.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -123,10 +122,6 @@ int ftruncate(int file, off_t size) {
 
 int fallocate(int file, int mode, off_t offset, off_t size) {
   FORWARD_CALL(fallocate, "fallocate", file, file, mode, offset, size);
-}
-
-int fsetxattr(int file, const char* name, const void* value, size_t size, int flags) {
-  FORWARD_CALL(fsetxattr, "fsetxattr", file, file, name, value, size, flags);
 }
 
 ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {

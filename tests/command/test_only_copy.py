@@ -194,7 +194,7 @@ class SourceTest(TransferCase):
         receiver = self.start_receiver("--directory=inbox")
         for name in "ab":
             self.write_file(f"source/{name}", b"x")
-        rules = (f"{call}:{errno.ENOSPC}" for call in ("renameat2:1", "fallocate:0", "fsetxattr:0"))
+        rules = (f"{call}:{errno.ENOSPC}" for call in ("renameat2:1", "fallocate:0"))
         prefix = inject_faults(*rules)
         self.assertEqual(self.start_sender("source", "--remove", prefix=prefix).wait_for_exit(), 0)
         self.assertEqual(os.listdir(self.directory / "source"), [])

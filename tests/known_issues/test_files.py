@@ -20,10 +20,9 @@ class FileTest(TransferCase):
             receiver.stop()
         check_known_issue(self.read_lines("flags")[-1] == "1", "the repeat is not flagged")
 
-    def test_full_spool_of_delivered_files_stays(self) -> None:
+    def test_full_spool_never_drains(self) -> None:
         self.start_receiver("--directory=inbox")
         path = self.write_file("x", b"x")
-        self.send_files("x")
         prefix = inject_faults(*DISK_FULL, NO_RESERVE)
         self.start_sender("x", "--remove", prefix=prefix).wait_for_exit()
         check_known_issue(not path.exists(), "the delivered file keeps the disk full")

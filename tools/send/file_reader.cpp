@@ -80,9 +80,6 @@ FileReader::FileReader(const InputFile& input, const ReadOptions& options)
     check_closed(file_);
     state_ = read_source_state(file_);
   }
-  if (is_truncated_source(file_)) {
-    throw TruncatedSource();
-  }
   part_.transfer_id = make_transfer_id(input.name, state_.version);
   // The size of a file in /proc is 0 whatever it holds.
   if (state_.version.size > 0) {

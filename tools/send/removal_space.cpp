@@ -1,10 +1,9 @@
 #include "send/removal_space.hpp"
 
 #include <fcntl.h>
-#include <sys/xattr.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
-#include "common/errors.hpp"
 #include "files/file_io.hpp"
 
 namespace pullwire::tool {
@@ -35,35 +34,6 @@ bool SpaceReserve::release_blocks() {
     }
   }
   return has_released_blocks;
-}
-
-bool truncate_source(const InputFile& input) {
-  const SourceState& state = input.delivered_state.value();
-  if (state.needs_probe || state.version.size == 0) {
-    return false;
-  }
-  try {
-    // Unlike an unlink, a call on this descriptor cannot hit a newer file of the same name.
-    const UniqueDescriptor file =
-        open_file(open_parent_directory(input.root, input.path).get(), input.path.filename(),
-                  O_RDWR | O_NOFOLLOW | O_NONBLOCK);
-    check_call(fcntl(file.get(), F_SETLEASE, F_WRLCK), "F_SETLEASE");
-    const auto is_exclusive = [&] {
-      return read_status(file).st_nlink == 1 && fcntl(file.get(), F_GETLEASE) == F_WRLCK;
-    };
-    if (!is_exclusive() || !is_unchanged(file, state)) {
-      return false;
-    }
-    check_call(fsetxattr(file.get(), kTruncationMarker, "", 0, 0), "fsetxattr");
-    if (fsync(file.get()) != 0 || !is_exclusive() || ftruncate(file.get(), 0) != 0) {
-      fremovexattr(file.get(), kTruncationMarker);
-      return false;
-    }
-    fsync(file.get());
-    return true;
-  } catch (const std::runtime_error&) {
-    return false;
-  }
 }
 
 }  // namespace pullwire::tool

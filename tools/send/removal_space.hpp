@@ -1,4 +1,4 @@
-// A safe removal starts with a rename, which may need a block. These free one on a full disk.
+// A safe removal starts with a rename, which may need a block. This keeps some for a full disk.
 #pragma once
 
 #include <map>
@@ -21,10 +21,5 @@ class SpaceReserve {
   /// By device. A descriptor is invalid if its reservation has failed.
   std::map<dev_t, UniqueDescriptor> files_;
 };
-
-/// Truncates the delivered file `input` to size 0, after giving it the marker that
-/// `is_truncated_source` reads. Returns false, with its content intact, unless it is writable,
-/// unchanged, open in no process and without another link, and needs no probe.
-bool truncate_source(const InputFile& input);
 
 }  // namespace pullwire::tool

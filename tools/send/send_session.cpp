@@ -195,8 +195,7 @@ void SendSession::open_next_file() {
     results_.remove_file(input);
     return;
   }
-  const bool is_removable = settings_.removes_files && input.path != "-";
-  if (is_removable) {
+  if (settings_.removes_files && input.path != "-") {
     results_.get_space_reserve().reserve_blocks(input);
   }
   input.keeps_existing = inputs_.must_keep_existing(input);
@@ -212,16 +211,6 @@ void SendSession::open_next_file() {
     if (settings_.is_watching) {
       current_.reset();
       results_.wait_for_writer(input);
-    } else {
-      abandon_file(error.what());
-    }
-  } catch (const TruncatedSource& error) {
-    if (is_removable) {
-      current_.reset();
-      output_.print_diagnostic(LogLevel::warning,
-                               fmt::format("removing {}: {}", input.path.native(), error.what()));
-      input.delivered_state.emplace();
-      results_.remove_file(input);
     } else {
       abandon_file(error.what());
     }

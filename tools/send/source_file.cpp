@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -78,6 +77,16 @@ std::filesystem::path hide_source(const UniqueDescriptor& directory, const std::
   return staging_name / name;
 }
 
+/// A write through a memory mapping may change no time, so only the content can tell.
+bool is_unchanged(const UniqueDescriptor& file, const SourceState& state) {
+  if (!FileVersion::read_version(file).has_same_modification(state.version)) {
+    return false;
+  }
+  DigestBuilder content;
+  content.add_file(file, state.start_offset);
+  return content.finish_digest() == state.digest;
+}
+
 /// As `remove_source`, but throws std::system_error with ENOENT if the file is gone.
 bool remove_existing_source(const std::filesystem::path& root, const std::filesystem::path& path,
                             const SourceState& state, bool assumes_closed) {
@@ -92,10 +101,7 @@ bool remove_existing_source(const std::filesystem::path& root, const std::filesy
   if (!assumes_closed) {
     acquire_lease(file);
   }
-  // Read first, so that the last check notices any write after `is_truncated_source`.
-  const FileVersion current_version = FileVersion::read_version(file);
-  const bool is_truncated = is_truncated_source(file);
-  if (!is_truncated && !is_unchanged(file, state)) {
+  if (!is_unchanged(file, state)) {
     return false;
   }
   // An unlink of `path` could hit a file that has just been renamed to it, or just been opened.
@@ -106,7 +112,7 @@ bool remove_existing_source(const std::filesystem::path& root, const std::filesy
     const UniqueDescriptor target_directory = open_parent_directory(root, target);
     const auto version = FileVersion::read_version(target_directory.get(), target.filename());
     check_call(version ? 0 : -1, "statx");
-    if (!version->has_same_modification(is_truncated ? current_version : state.version)) {
+    if (!version->has_same_modification(state.version)) {
       restore_source(root, target);
       return false;
     }
@@ -128,21 +134,6 @@ SourceState read_source_state(const UniqueDescriptor& file) {
   return {.version = FileVersion::read_version(file),
           .start_offset =
               static_cast<std::uint64_t>(std::max<off_t>(lseek(file.get(), 0, SEEK_CUR), 0))};
-}
-
-/// A write through a memory mapping may change no time, so only the content can tell.
-bool is_unchanged(const UniqueDescriptor& file, const SourceState& state) {
-  if (!FileVersion::read_version(file).has_same_modification(state.version)) {
-    return false;
-  }
-  DigestBuilder content;
-  content.add_file(file, state.start_offset);
-  return content.finish_digest() == state.digest;
-}
-
-bool is_truncated_source(const UniqueDescriptor& file) {
-  return read_status(file).st_size == 0 &&
-         fgetxattr(file.get(), kTruncationMarker, nullptr, 0) >= 0;
 }
 
 void check_closed(const UniqueDescriptor& file) {

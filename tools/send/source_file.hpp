@@ -22,19 +22,8 @@ struct OpenForWriting : std::runtime_error {
   OpenForWriting() : runtime_error("a process has it open for writing") {}
 };
 
-/// The extended attribute of a delivered file that `truncate_source` has emptied.
-inline constexpr const char* kTruncationMarker = "user.pullwire.delivered";
-
-/// The input is such a file, so only its removal is left.
-struct TruncatedSource : std::runtime_error {
-  TruncatedSource() : runtime_error("it was delivered, and --remove emptied it on a full disk") {}
-};
-
 /// Reads everything but the digest.
 SourceState read_source_state(const UniqueDescriptor& file);
-bool is_unchanged(const UniqueDescriptor& file, const SourceState& state);
-/// Whether `file` is empty and has kTruncationMarker.
-bool is_truncated_source(const UniqueDescriptor& file);
 /// Throws OpenForWriting, or std::runtime_error if the kernel cannot tell.
 void check_closed(const UniqueDescriptor& file);
 

@@ -158,7 +158,7 @@ void TransferResults::report_unremoved_file(const InputFile& input, std::string_
 }
 
 void TransferResults::handle_removal_error(InputFile input, const std::runtime_error& error) {
-  if (is_disk_full(error) && (space_reserve_.release_blocks() || truncate_source(input))) {
+  if (is_disk_full(error) && space_reserve_.release_blocks()) {
     remove_file(std::move(input));
     return;
   }
