@@ -7,3 +7,7 @@
   consecutive tags take a few bytes.
 - **Test.** `KeptReceipts.TagsAfterASecondGapAreReportedOnceTheFirstIsSettled`.
 - **Cost.** With many gaps and irregular tags, rows are larger.
+
+**Three omissions at the limits,** found with the audit's rule `missing_settled_tag` and by reading. A receiver's event ended at 1,024 tags without an error. An unnamed
+outbox's stream behind 8 of other outboxes lost its `later_tags` without one. Both now have `limit_exceeded`. A truncated list could skip tags before its last one, and now
+ends at the first that is unknown. Tests: `SettledTagsTest.BothEndsGetAnErrorAboveTheirTagCounts`, `AttachReports.PositionWithoutItsLaterTagsIsTruncated` and `StreamTags`.

@@ -29,3 +29,9 @@ Two rules of the audit, `false_flag` and `missing_settled_tag`, failed 7 of 12 n
 Each now excuses what [its proof](limits-of-the-promises.md#where-a-promise-yields-to-another) covers. Compared with the loosened rules, that no longer includes
 a message whose outcome precedes the attach, what a directory outbox stores once a receiver with a directory runs ([fixed](bug-restored-store-hides-a-copy.md)), or
 missing tags after a start that stayed offline.
+
+The simulator's oracle had two errors in worlds with two stores:
+
+- Seed 11003537: it required `receipts_lost` by a message's first outcome, although a restored outbox had heard `unknown`. It now goes by that outbox's own outcome.
+- Seeds 11000040 and 11008481: both stores had decided a message, and the outbox had the outcome from one but not the other's mark. The second store reported a loss. Its rows
+  and the request equal those after a wipe and a copy's delivery, where the report is due. The oracle now allows it for a message that both stores have decided.

@@ -21,8 +21,6 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) end the lasting overloads, but 2 of 2,000 networks still drop over 20% with the packets from before they act. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The proof](bug-slow-transfers-fill-budget.md) shows that in such a budget one of the two must wait. |
-| None: a copy misses `receipts_lost` | Tester, attach fixes | By the tester's reading, a continued ownership makes no [mark](bug-copy-hides-lost-receipts.md). Marking at every attach did not cure it, and was undone. |
-| None: naming repeats `outbox_behind` | Tester, operator's tools | By reading, naming exposes discarded streams that were beyond the latest 8 at the restore. |
 
 Developers found those without a test, as the limits of their fixes:
 

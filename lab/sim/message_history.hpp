@@ -62,6 +62,9 @@ struct MessageHistory {
   Duration stored_time{};
   std::set<Verdict> stored_verdicts;
   bool was_receipt_lost = false;
+  /// Whether each of two stores has had a verdict for it. Neither store can tell an outcome that
+  /// came from the other from one that came from a receipt that it has lost.
+  bool has_two_receipts = false;
   /// Whether later rejections have made its verdict `forgotten`.
   bool was_verdict_trimmed = false;
   /// Whether the latest rollback that concerns it took its verdict, and it has not had one again.

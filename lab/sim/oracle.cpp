@@ -132,7 +132,7 @@ void Oracle::record_completion(std::uint32_t sender, const Completion::Data& com
   MessageHistory& message = log_.messages[completion.tag];
   state.connections[message.aggregator].pending_bytes -= message.size;
   if (obligation->second.is_stored || !state.is_closing) {
-    reports_.record_outcome(sender, completion.tag);
+    reports_.record_outcome(sender, completion.tag, completion.outcome);
   }
   if (!message.outcome) {
     message.outcome = completion.outcome;

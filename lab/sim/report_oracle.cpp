@@ -99,9 +99,10 @@ void ReportOracle::record_acceptance(Tag tag) {
   stream_times_.try_emplace(log_.messages[tag].id.stream_id, sender.start_time);
 }
 
-void ReportOracle::record_outcome(std::uint32_t sender, Tag tag) {
+void ReportOracle::record_outcome(std::uint32_t sender, Tag tag, Outcome outcome) {
   OutboxModel& outbox = senders_[sender].outbox;
   OutboxModel::Message& message = outbox.messages.at(tag);
+  message.outcome = message.has_outcome ? message.outcome : outcome;
   message.outcome_time = message.has_outcome ? message.outcome_time : environment_.get_elapsed();
   if (!std::exchange(message.has_outcome, true) &&
       environment_.get_elapsed() > senders_[sender].start_time) {
@@ -152,7 +153,7 @@ void ReportOracle::record_lost_ranges(const Event& event, std::uint32_t name_ind
     }
     for (const Tag tag : log_.list_tags(range)) {
       reported_tags.insert(tag);
-      if (!log_.messages[tag].was_receipt_lost) {
+      if (!log_.messages[tag].was_receipt_lost && !log_.messages[tag].has_two_receipts) {
         environment_.report_violation(
             fmt::format("P5: receipts_lost for a receipt that was not lost (tag {})", tag));
       }
@@ -259,7 +260,7 @@ bool ReportOracle::needs_loss_report(Tag tag, const OutboxModel::Message& entry)
   const bool is_replaced = is_settled(message) && message.stored_time > entry.outcome_time &&
                            is_store_intact(message.aggregator, message.stored_time);
   return entry.has_outcome &&
-         (is_replaced || stores_[message.aggregator]->is_receipt_lost(message));
+         (is_replaced || stores_[message.aggregator]->is_receipt_lost(message, entry.outcome));
 }
 
 std::optional<std::string> ReportOracle::find_missing_report(std::uint32_t sender) const {

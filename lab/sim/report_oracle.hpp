@@ -13,6 +13,8 @@ struct OutboxModel {
     /// The `start_count` of the process that accepted it, or that got its outcome.
     std::uint32_t start_index = 0;
     bool has_outcome = false;
+    /// The first that this outbox has had, which a copy's may differ from.
+    Outcome outcome = Outcome::unknown;
     Duration outcome_time{};
   };
 
@@ -31,7 +33,7 @@ class ReportOracle {
 
   void record_start(std::uint32_t sender, const std::vector<Tag>& recovered_tags);
   void record_acceptance(Tag tag);
-  void record_outcome(std::uint32_t sender, Tag tag);
+  void record_outcome(std::uint32_t sender, Tag tag, Outcome outcome);
   void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event,
                            bool is_recovered);
   void record_receiver_event(const Event& event);

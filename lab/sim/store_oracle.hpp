@@ -31,7 +31,7 @@ class StoreOracle {
   }
   /// Returns whether a rollback has taken the verdict of `message`, from both stores if there are
   /// two.
-  bool is_receipt_lost(const MessageHistory& message) const;
+  bool is_receipt_lost(const MessageHistory& message, Outcome outcome) const;
   bool is_current_token(const UniqueId& owner_token) const;
   bool is_over_delivery_limit(const MessageHistory& message) const {
     return max_delivery_count_ && message.handed_count >= *max_delivery_count_;
@@ -43,6 +43,7 @@ class StoreOracle {
 
   void update_stream(const StreamId& stream_id, VerdictSets sets);
   void change_verdict(Tag tag, std::optional<Verdict> verdict);
+  void record_decision(std::uint32_t receiver, const StreamRange& range);
   void record_replies(const StreamId& stream_id, const ReplyPageRow& page);
   /// Returns what is wrong with a change to `verdict` that no rollback has caused.
   const char* find_invalid_change(const MessageHistory& message,

@@ -61,7 +61,8 @@ AttachReply make_reply(Instant now, const AttachRequest& request, ConnectionReco
                     .unlisted_tag = result.unlisted_tag,
                     .receipts_lost = std::move(result.receipts_lost),
                     .max_handed_tag = result.max_handed_tag,
-                    .mark_ids = std::move(result.mark_ids)};
+                    .mark_ids = std::move(result.mark_ids),
+                    .latest_mark = std::move(result.latest_mark)};
   reply.previous_attach_number = result.previous_attach_number;
   reply.accepts_stream_gaps = request.has_durable_outbox;
   reply.fingerprints = record.get_stream_table().list_fingerprints(request.confirmed,

@@ -1,5 +1,7 @@
 #include "receiver/report_tracker.hpp"
 
+#include <fmt/core.h>
+
 #include "base/storage_health.hpp"
 
 namespace pullwire {
@@ -42,6 +44,15 @@ void ReportTracker::add_report(Instant now, const ConnectionKey& key, EventKind 
                        .peer_name = key.sender_name,
                        .ranges = report->lost_ranges,
                        .settled_tags = report->settled_tags});
+    // A report to the receiver has no FurtherTags.
+    for (const SettledTags& tags : report->settled_tags) {
+      if (tags.later_tags.size() == kMaxLaterTags) {
+        events_.back().error = {
+            ErrorCode::limit_exceeded,
+            fmt::format("stream {} may have more settled messages than its {} later_tags",
+                        to_string(tags.stream_id), kMaxLaterTags)};
+      }
+    }
   }
 }
 

@@ -25,6 +25,8 @@ enum class StateType : std::uint64_t {
   known_marks = 11,
   lease_extension = 12,
   displaced_marks_end = 13,
+  latest_mark = 14,
+  unnamed_report = 15,
 };
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
@@ -91,7 +93,13 @@ bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply
     // This outbox has forgotten its own earlier streams, whose sequences are lower.
     const bool is_forgotten = position->index < oldest_listed_index &&
                               position->settled_end <= streams.front().sequences.begin;
-    return !is_forgotten && (is_recent || !position->is_migrated);
+    // It also omits finished streams between two listed ones.
+    const auto next =
+        std::ranges::lower_bound(streams, position->settled_end, {},
+                                 [](const StreamRange& range) { return range.sequences.end; });
+    const bool is_omitted = next != streams.begin() && next != streams.end() &&
+                            position->settled_end <= next->sequences.begin;
+    return !is_forgotten && !is_omitted && (is_recent || !position->is_migrated);
   };
   return reply.unlisted_tag || std::ranges::any_of(unlisted, is_missing);
 }
@@ -174,6 +182,14 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
           state.known_marks->set_displaced_end(value.read_varint());
         }
         break;
+      case StateType::latest_mark:
+        if (state.known_marks) {
+          state.known_marks->set_latest_mark(read_pending_mark(value));
+        }
+        break;
+      case StateType::unnamed_report:
+        state.has_unnamed_report = true;
+        break;
       case StateType::lease_extension:
         state.lease_extension = std::chrono::seconds(value.read_varint(kMaxLeaseExtension / 1s));
         break;
@@ -219,7 +235,11 @@ std::vector<std::byte> AttachHistory::encode_state() const {
   if (state_.known_marks) {
     writer.add_parameter(StateType::known_marks, state_.known_marks->encode_ids());
     writer.add_parameter(StateType::displaced_marks_end, state_.known_marks->get_displaced_end());
+    if (const auto& mark = state_.known_marks->get_latest_mark()) {
+      writer.add_parameter(StateType::latest_mark, encode_pending_mark(*mark));
+    }
   }
+  writer.add_flag(StateType::unnamed_report, state_.has_unnamed_report);
   if (state_.lease_extension != Duration()) {
     writer.add_parameter(StateType::lease_extension,
                          static_cast<std::uint64_t>(state_.lease_extension / 1s));
@@ -287,6 +307,7 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
   state_.listed_streams.extend_request(request);
   if (state_.known_marks) {
     request.mark_ids = state_.known_marks->list_ids();
+    request.latest_mark = state_.known_marks->get_latest_mark();
   }
   if (has_unstored_report()) {
     request.outbox_behind = state_.outbox_behind;
@@ -332,6 +353,10 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
       .add_reply(request_, reply);
   state_.accepts_stream_gaps = reply.accepts_stream_gaps;
   has_reply_ = true;
+  if (!request_.outbox_name.starts_with(kUnnamedOutboxPrefix) &&
+      std::exchange(state_.has_unnamed_report, false)) {
+    record_earlier_streams(reply);
+  }
   compare_positions(now, reply);
   if (const auto& loss = reply.receipts_lost;
       loss && loss->id != state_.acknowledged_loss_id && loss->id != reported_loss_id_) {
@@ -363,6 +388,22 @@ bool AttachHistory::is_reported(const StreamPosition& position) const {
   const bool has_filled_gap = listed_end == 0 && reported != reported_tags.end() &&
                               tags.through_tag > reported->through_tag;
   return position.settled_end <= end->sequence && !has_filled_gap;
+}
+
+void AttachHistory::record_earlier_streams(const AttachReply& reply) {
+  const auto has_reported_end = [&](const StreamPosition& position) {
+    return std::ranges::count(state_.reported_ends, position.tags.stream_id,
+                              &MessageId::stream_id) != 0;
+  };
+  const auto oldest = std::ranges::find_if(reply.positions, has_reported_end);
+  if (oldest == reply.positions.end() || state_.reported_ends.size() < kLatestStreamCount) {
+    return;
+  }
+  for (const StreamPosition& position : std::span(reply.positions.begin(), oldest)) {
+    if (position.settled_end > request_.get_listed_end(position.tags.stream_id)) {
+      state_.reported_ends.push_back({position.tags.stream_id, position.settled_end});
+    }
+  }
 }
 
 void AttachHistory::compare_positions(Instant now, AttachReply reply) {
@@ -432,6 +473,7 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
   // An outbox in memory is behind after every restart, which does not concern the receiver.
   state_.is_report_stored = !context_.is_durable;
   state_.is_report_acknowledged = false;
+  state_.has_unnamed_report = request_.outbox_name.starts_with(kUnnamedOutboxPrefix);
   has_unsynced_report_ = true;
   report_outbox_behind();
 }

@@ -95,6 +95,8 @@ class AttachHistory {
     std::optional<RollbackReport> outbox_behind;
     bool is_report_stored = false;
     bool is_report_acknowledged = false;
+    /// Whether it was raised without an outbox name, and no attach has had a name since.
+    bool has_unnamed_report = false;
     /// The highest tag that may have taken effect without the outbox knowing.
     std::optional<std::uint64_t> tag_ceiling;
     std::vector<std::byte> group_record;
@@ -119,6 +121,9 @@ class AttachHistory {
   void store_state(Instant now) { ledger_.store_attach_state(now, encode_state()); }
   void flag_possible_repeats(Instant now, const AttachReply& reply);
   bool is_reported(const StreamPosition& position) const;
+  /// A name separates the outbox's streams from other outboxes', so `reply` may show some that
+  /// preceded those of a full report. They belong to the same restore, and count as reported.
+  void record_earlier_streams(const AttachReply& reply);
   /// Raises `outbox_behind` if `reply` shows that the outbox lacks more than was reported.
   void compare_positions(Instant now, AttachReply reply);
   void record_outbox_behind(const AttachReply& reply);

@@ -5,7 +5,7 @@
 namespace pullwire {
 namespace {
 
-constexpr std::ptrdiff_t kMaxFormerIdCount = 16;
+constexpr std::ptrdiff_t kMaxFormerIdCount = 64;
 
 }  // namespace
 
@@ -21,6 +21,7 @@ void KnownMarks::add_reply(const AttachRequest& request, const AttachReply& repl
   std::erase_if(ids_, [&](std::uint32_t id) { return reply.mark_ids.contains(id); });
   ids_.erase(ids_.begin(), ids_.end() - std::min(std::ssize(ids_), max_count));
   ids_.insert(ids_.end(), reply.mark_ids.begin(), reply.mark_ids.end());
+  latest_mark_ = reply.latest_mark;
 }
 
 std::vector<std::byte> KnownMarks::encode_ids() const {

@@ -12,6 +12,9 @@ class KnownMarks {
   void add_reply(const AttachRequest& request, const AttachReply& reply);
   std::set<std::uint32_t> list_ids() const { return {ids_.begin(), ids_.end()}; }
 
+  const std::optional<PendingMark>& get_latest_mark() const { return latest_mark_; }
+  void set_latest_mark(PendingMark mark) { latest_mark_ = std::move(mark); }
+
   std::vector<std::byte> encode_ids() const;
   /// Reads the rest of `reader`.
   void decode_ids(ByteReader& reader);
@@ -21,6 +24,7 @@ class KnownMarks {
  private:
   /// Those of the latest reply are the last.
   std::vector<std::uint32_t> ids_;
+  std::optional<PendingMark> latest_mark_;
   /// The exposed sequence at the latest `receipts_lost`. The intact store may return, so all former
   /// ids are kept while a stream below this is listed.
   std::optional<std::uint64_t> displaced_end_;

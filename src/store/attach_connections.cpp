@@ -196,6 +196,24 @@ Status load_former_streams(ReceiptTransaction& transaction, AttachRows& rows) {
   return status;
 }
 
+/// Returns how many of the latest index rows an attach reads.
+std::size_t count_index_rows(const AttachRequest& request, const AttachRows& rows) {
+  if (lacks_tag_row(rows)) {
+    return kTagSeedStreamCount;
+  }
+  // Listed streams that only a copy of the outbox has settled must not hide an earlier one that
+  // the outbox lacks. A full list omits own streams, which would then seem to be missing.
+  std::size_t count = 1;
+  for (std::size_t index = 0; index < request.streams.size(); ++index) {
+    const StreamRow* row = rows.listed_streams[index].find_row();
+    if (row != nullptr && row->receipts.settled_end != 0 &&
+        !request.confirmed.find_first(request.streams[index].sequences)) {
+      ++count;
+    }
+  }
+  return std::max(kLatestStreamCount, request.streams.size() < kMaxAttachStreams ? count : 0);
+}
+
 /// Reads the latest streams for the positions, a new tag row, or the index of a new stream.
 Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
                            std::span<const AttachOperation> operations,
@@ -215,9 +233,8 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
     if (needs_positions(operation.request, rows[index]) || lacks_tag_row(rows[index]) ||
         !std::ranges::all_of(listed, &CachedStream::find_row)) {
       for (const ConnectionKey& key : {operation.key, ConnectionKey{operation.key.sender_name}}) {
-        ranges.push_back(make_prefix_range(make_index_prefix(key), lacks_tag_row(rows[index])
-                                                                       ? kTagSeedStreamCount
-                                                                       : kLatestStreamCount));
+        ranges.push_back(make_prefix_range(make_index_prefix(key),
+                                           count_index_rows(operation.request, rows[index])));
         readers.push_back(&rows[index]);
       }
     }
@@ -486,30 +503,48 @@ IntervalSet forget_sequences(const CachedStream& stream, const IntervalSet& sequ
 IntervalSet find_lost_sequences(const AttachRequest& request, const CachedStream& stream,
                                 const IntervalSet& confirmed) {
   IntervalSet lost = forget_sequences(stream, confirmed);
-  if (request.mark_ids) {
-    auto& marks = std::get<StreamRow>(stream.cached->content).pending_marks;
-    for (const Interval& range : take_replaced_sequences(marks, confirmed, *request.mark_ids)) {
-      stream.cached->is_changed = true;
-      lost.insert(range);
-    }
+  auto& marks = std::get<StreamRow>(stream.cached->content).pending_marks;
+  for (const Interval& range : take_replaced_sequences(marks, confirmed, request)) {
+    stream.cached->is_changed = true;
+    lost.insert(range);
   }
   return lost;
 }
 
-/// Gives each listed stream a PendingMark of the messages that a copy of the outbox may have too.
+/// Gives each listed stream a PendingMark. It has no upper bound, since the outbox may have stored,
+/// and a copy delivered, further messages since the request was made.
 void mark_pending_messages(const AttachOperation& operation, const AttachRows& rows) {
   const AttachRequest& request = operation.request;
   const auto id =
       ByteReader(std::as_bytes(std::span(operation.random_id.bytes))).read_fixed<std::uint32_t>();
-  IntervalSet exposed;
-  exposed.insert({0, request.exposed_sequence});
   for (std::size_t index = 0; index < request.streams.size(); ++index) {
     const CachedStream& stream = rows.listed_streams[index];
-    IntervalSet pending = exposed.intersect(request.streams[index].sequences)
-                              .subtract(stream.find_row()->receipts.list_settled());
+    IntervalSet pending;
+    pending.insert(request.streams[index].sequences);
+    pending = pending.subtract(stream.find_row()->receipts.list_settled());
     if (!pending.empty()) {
       add_pending_mark(stream.cached->change_content<StreamRow>().pending_marks,
                        {id, std::move(pending)});
+    }
+  }
+}
+
+/// Sets `mark_ids` and `latest_mark`.
+void list_marks(const AttachRequest& request, const AttachRows& rows, AttachResult& result) {
+  const std::vector<PendingMark>& last_marks = rows.listed_streams.back().find_row()->pending_marks;
+  // An earlier release's marks have an upper bound, and overlap.
+  if (!last_marks.empty() && last_marks.back().sequences.contains(kMaxCounter - 1)) {
+    result.latest_mark = {last_marks.back().id};
+  }
+  for (std::size_t index = 0; index < request.streams.size(); ++index) {
+    for (const PendingMark& mark : rows.listed_streams[index].find_row()->pending_marks) {
+      result.mark_ids.insert(mark.id);
+      if (result.latest_mark && result.latest_mark->id == mark.id) {
+        for (const Interval& range : mark.sequences.intersect(request.streams[index].sequences)) {
+          result.latest_mark->sequences.insert(range);
+        }
+        truncate_mark(*result.latest_mark);
+      }
     }
   }
 }
@@ -596,8 +631,9 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
   std::size_t settled_count = 0;
   for (StreamPosition& position : std::views::reverse(positions)) {
     if (position.settled_end != 0 && ++settled_count > kLatestStreamCount) {
+      position.further_tags = {.is_truncated = position.further_tags.is_truncated ||
+                                               !position.tags.later_tags.empty()};
       position.tags.later_tags.clear();
-      position.further_tags = {};
     }
   }
   return positions;
@@ -653,11 +689,7 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
       (has_positions || result.ownership != result.previous_ownership)) {
     mark_pending_messages(operation, rows);
   }
-  for (const CachedStream& stream : rows.listed_streams) {
-    for (const PendingMark& mark : stream.find_row()->pending_marks) {
-      result.mark_ids.insert(mark.id);
-    }
-  }
+  list_marks(request, rows, result);
   for (const PagedVerdicts& verdicts : rows.trimmed_verdicts) {
     for (const Interval& range : verdicts.deferred_sequences) {
       result.deferred_sequences.insert(range);

@@ -69,8 +69,9 @@ struct AttachResult {
   std::uint64_t lineage = 0;
   /// Those that `outcomes` has as `forgotten` although a later attach may find their verdicts.
   IntervalSet deferred_sequences;
-  /// See AttachReply::mark_ids.
+  /// These two are as in AttachReply.
   std::set<std::uint32_t> mark_ids;
+  std::optional<PendingMark> latest_mark;
 };
 
 /// The part of a write that concerns one stream. The fields are as in Receipt.

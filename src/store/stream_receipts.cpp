@@ -47,6 +47,18 @@ bool merge_tags(const StreamReceipts::Tag& earlier, StreamReceipts::Tag& later) 
   return true;
 }
 
+/// Returns whether a message in `sequences` was consumed or rejected.
+bool has_settled_message(const std::vector<OutcomeRun>& runs, Interval sequences) {
+  for (auto run = find_run(runs, sequences.begin);
+       run != runs.end() && std::max(run->sequences.begin, sequences.begin) < sequences.end;
+       ++run) {
+    if (run->verdict < Verdict::forgotten) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Returns the first sequence that `SettledTags::through_tag` does not cover.
 std::uint64_t find_tag_watermark(const StreamReceipts& receipts) {
   return std::min(receipts.find_unsettled(receipts.first_sequence),
@@ -226,6 +238,10 @@ FurtherTags StreamReceipts::get_further_tags() const {
   for (auto tag = std::ranges::lower_bound(tags, watermark, {}, &Tag::sequence);
        tag != tags.end() && series_count++ < kMaxLaterTags; ++tag) {
     const std::uint64_t begin = std::max(watermark, tag->get_first_sequence());
+    // A truncated list ends at the first settled message whose tag was trimmed.
+    if (!listed.empty() && has_settled_message(runs, {listed.back().end, begin})) {
+      break;
+    }
     const std::uint64_t count = listed.insert({begin, tag->sequence + 1});
     if (count > skip_count) {
       result.series.push_back({tag->get_value(begin + skip_count), tag->step, count - skip_count});

@@ -30,6 +30,7 @@ enum class RequestType : std::uint64_t {
   increasing_tags = 16,
   loss_horizon = 17,
   mark_ids = 18,
+  latest_mark = 19,
 };
 enum class ReplyType : std::uint64_t {
   refusal = 1,
@@ -49,6 +50,7 @@ enum class ReplyType : std::uint64_t {
   accepts_stream_gaps = 25,
   max_handed_tag = 14,
   mark_ids = 15,
+  latest_mark = 16,
 };
 enum class ReportType : std::uint64_t { id = 1, lost_ranges = 2, settled_tags = 3 };
 enum class PositionType : std::uint64_t {
@@ -60,6 +62,7 @@ enum class PositionType : std::uint64_t {
   migrated = 6,
   further_tags = 7,
 };
+enum class MarkType : std::uint64_t { id = 1, sequences = 2 };
 enum class TagsType : std::uint64_t { stream_id = 1, through_tag = 2, later_tags = 3 };
 
 std::vector<std::byte> encode_tags(const SettledTags& tags) {
@@ -210,6 +213,9 @@ void read_request_value(RequestType type, ByteReader& value, AttachRequest& requ
     case RequestType::mark_ids:
       request.mark_ids = read_mark_ids(value);
       break;
+    case RequestType::latest_mark:
+      request.latest_mark = read_pending_mark(value);
+      break;
     case RequestType::loss_horizon:
       request.loss_horizon = value.read_varint(kMaxCounter);
       break;
@@ -262,6 +268,28 @@ std::vector<std::byte> encode_rollback_report(const RollbackReport& report) {
     writer.add_parameter(ReportType::settled_tags, encode_tags(tags));
   }
   return writer.take_bytes();
+}
+
+std::vector<std::byte> encode_pending_mark(const PendingMark& mark) {
+  ParameterWriter<MarkType> writer;
+  writer.add_parameter(MarkType::id, std::uint64_t{mark.id});
+  writer.add_parameter(MarkType::sequences, mark.sequences);
+  return writer.take_bytes();
+}
+
+PendingMark read_pending_mark(ByteReader& reader) {
+  PendingMark mark;
+  read_parameters<MarkType>(reader, [&](MarkType type, ByteReader& value) {
+    if (type == MarkType::id) {
+      mark.id = static_cast<std::uint32_t>(value.read_varint(UINT32_MAX));
+    } else if (type == MarkType::sequences) {
+      mark.sequences = read_interval_set(value);
+    }
+  });
+  if (mark.sequences.size() > kMaxMarkRangeCount) {
+    reader.mark_invalid();
+  }
+  return mark;
 }
 
 std::vector<StreamRange> widen_ranges(const std::vector<StreamRange>& ranges,
@@ -346,6 +374,9 @@ std::vector<std::byte> encode_attach_request(const AttachRequest& request) {
   if (request.mark_ids) {
     writer.add_parameter(RequestType::mark_ids, encode_mark_ids(*request.mark_ids));
   }
+  if (request.latest_mark) {
+    writer.add_parameter(RequestType::latest_mark, encode_pending_mark(*request.latest_mark));
+  }
   if (request.outbox_behind) {
     writer.add_parameter(RequestType::outbox_behind,
                          encode_rollback_report(*request.outbox_behind));
@@ -399,6 +430,9 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
   }
   if (!reply->mark_ids.empty()) {
     writer.add_parameter(ReplyType::mark_ids, encode_mark_ids(reply->mark_ids));
+  }
+  if (reply->latest_mark) {
+    writer.add_parameter(ReplyType::latest_mark, encode_pending_mark(*reply->latest_mark));
   }
   if (reply->receipts_lost) {
     writer.add_parameter(ReplyType::receipts_lost, encode_rollback_report(*reply->receipts_lost));
@@ -457,6 +491,9 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
         break;
       case ReplyType::mark_ids:
         reply.mark_ids = read_mark_ids(value);
+        break;
+      case ReplyType::latest_mark:
+        reply.latest_mark = read_pending_mark(value);
         break;
       case ReplyType::max_handed_tag:
         reply.max_handed_tag = value.read_varint();

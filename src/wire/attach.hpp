@@ -23,6 +23,7 @@ inline constexpr std::size_t kLatestStreamCount = 8;
 inline constexpr std::size_t kMaxLaterTags = 1024;
 /// Exceeds the marks that the rows of kMaxAttachStreams streams can have.
 inline constexpr std::size_t kMaxMarkIdCount = 9000;
+inline constexpr std::size_t kMaxMarkRangeCount = 16;
 inline constexpr std::size_t kMaxOutboxNameSize = 255;
 inline constexpr std::size_t kMaxReplyFingerprintCount = 1024;
 /// The first character of the name of an outbox that the application has not named.
@@ -34,6 +35,14 @@ struct RollbackReport {
   UniqueId id;
   std::vector<StreamRange> lost_ranges;
   std::vector<SettledTags> settled_tags;
+};
+
+/// The sequences that had no verdict at an attach. Every later reply has `id`. So an outbox that
+/// has one of their outcomes, but not `id`, got it from a receipt that the store has lost. So did
+/// one that has an outcome and `id`, if the store lacks the mark.
+struct PendingMark {
+  std::uint32_t id = 0;
+  IntervalSet sequences;
 };
 
 /// The tags that continue a stream's kMaxLaterTags `later_tags`.
@@ -107,6 +116,8 @@ struct AttachRequest {
   std::uint64_t loss_horizon = 0;
   /// The `mark_ids` of earlier replies. Not set if an earlier build has applied the latest reply.
   std::optional<std::set<std::uint32_t>> mark_ids;
+  /// From the latest reply.
+  std::optional<PendingMark> latest_mark;
 };
 
 struct AttachReply {
@@ -119,7 +130,7 @@ struct AttachReply {
   /// Set if the owner of the request's token was the previous one and has drained: the only
   /// sequences without a verdict that its application may have seen.
   std::optional<IntervalSet> drained_sequences;
-  /// Not 0 only for a connection's first owner in the store: how long that receiver has run.
+  /// How long the receiver has had the store to itself. 0 if it has owned the connection before.
   Duration exclusive_time{};
   /// For a first attach, or if the owner has changed: the listed streams that the store has, and
   /// the latest others.
@@ -132,6 +143,8 @@ struct AttachReply {
   std::optional<std::uint64_t> max_handed_tag;
   /// The ids of every PendingMark of the listed streams.
   std::set<std::uint32_t> mark_ids;
+  /// The newest of them, with its sequences in all listed streams.
+  std::optional<PendingMark> latest_mark;
   /// The remaining fields let a sender notice that its memory was reverted to a snapshot.
   /// The number of the connection's previous attach in the store, if this instance made it.
   std::optional<std::uint64_t> previous_attach_number;
@@ -156,6 +169,10 @@ RollbackReport read_rollback_report(ByteReader& reader);
 void write_further_tags(ValueWriter& writer, const FurtherTags& tags);
 /// Reads the rest of `reader`.
 FurtherTags read_further_tags(ByteReader& reader);
+
+std::vector<std::byte> encode_pending_mark(const PendingMark& mark);
+/// Reads the rest of `reader`.
+PendingMark read_pending_mark(ByteReader& reader);
 
 std::vector<std::byte> encode_attach_request(const AttachRequest& request);
 Result<AttachRequest> decode_attach_request(std::span<const std::byte> bytes);

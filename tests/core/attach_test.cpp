@@ -124,5 +124,13 @@ TEST(OutboxBehindTest, FollowsFromThePositions) {
   EXPECT_TRUE(is_outbox_behind(streams, {.unlisted_tag = 0}));
 }
 
+TEST(OutboxBehindTest, OmittedStreamIsNotMissing) {
+  const std::vector<StreamRange> streams = {{kOldStream, {0, 10}}, {kNewStream, {30, kMaxCounter}}};
+  for (const std::uint64_t end : {10, 11, 30, 31}) {
+    EXPECT_EQ(is_outbox_behind(streams, {.positions = {{3, true, end, {}, {kOtherStream}}}}),
+              end <= 10 || end > 30);
+  }
+}
+
 }  // namespace
 }  // namespace pullwire

@@ -1,6 +1,9 @@
 // Flags and reports for a gateway that has lost messages which it had sent.
+#include <numeric>
+
 #include "crypto/system_random.hpp"
 #include "store/directory_outbox.hpp"
+#include "store/store_requests.hpp"
 #include "store/verdict_pages.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -214,6 +217,33 @@ TEST_F(SettledTagsTest, ListThatExceedsItsLimitComesWithAnError) {
   EXPECT_EQ(event.error.value_or(Error{ErrorCode::closed}).code, ErrorCode::limit_exceeded);
 }
 
+TEST_F(SettledTagsTest, BothEndsGetAnErrorAboveTheirTagCounts) {
+  constexpr std::uint64_t kTagCount = (1U << 20U) + 1;
+  {
+    const auto store = unwrap_result(ReceiptStore::in_directory(get_path("filled")));
+    const ConnectionKey key{kSenderName, "main", kReceiverName};
+    const StreamId stream_id{{1}};
+    const AttachOperation attach{key, {.streams = {{stream_id, {0, kMaxCounter}}}}};
+    // Sequence 0 was cancelled, and each other one is its own tag.
+    StreamWrite::Entry entry{{{1, kTagCount + 1}}, kTagCount, kTagCount, Tags(kTagCount - 1)};
+    std::iota(entry.earlier_tags.begin(), entry.earlier_tags.end(), 1);
+    const WriteOperation write{
+        key,
+        unwrap_result(attach_connections(*store, {&attach, 1}))[0]->ownership,
+        {{.stream_id = stream_id, .entries = {{{{0, 1}, Verdict::cancelled}}, std::move(entry)}}}};
+    ASSERT_THAT(write_receipts(*store, {&write, 1}), IsOk());
+  }
+  restart_receiver("filled");
+  const Gateway gateway(make_outbox("empty", "main"), *receiver_);
+  const std::array events{gateway.events.at(0),
+                          wait_for_event(*receiver_, EventKind::outbox_behind)};
+  EXPECT_EQ(events[0].settled_tags.at(0).later_tags.size(), kTagCount - 1);
+  EXPECT_EQ(events[1].settled_tags.at(0).later_tags.size(), kMaxLaterTags);
+  for (const Event& event : events) {
+    EXPECT_EQ(event.error.value_or(Error{ErrorCode::closed}).code, ErrorCode::limit_exceeded);
+  }
+}
+
 TEST_F(ResubmissionTest, RestoredBacklogGetsItsOutcomesOverSeveralAttaches) {
   constexpr std::size_t kMessageCount = 2 * kMaxPagedRunCount;
   {
@@ -292,6 +322,26 @@ TEST_F(ResubmissionTest, WipeJustAfterNamingIsReported) {
   deliver_batches(make_outbox("outbox", "main"), {});
   EXPECT_EQ(Gateway(make_outbox("empty", "main"), *receiver_).get_settled_tags().size(), 1U);
   EXPECT_THAT(deliver_batches(make_outbox("empty", "main"), {1, 2}), ElementsAre(1));
+}
+
+TEST_F(ResubmissionTest, NamingDoesNotRepeatAnAcknowledgedReport) {
+  deliver_batches(make_outbox("outbox"), {1});
+  std::filesystem::copy(get_path("outbox"), get_path("backup"));
+  for (std::uint64_t tag = 2; tag < 15; ++tag) {
+    deliver_batches(make_outbox(tag < 13 ? "outbox" : "empty"), {tag});
+  }
+  {
+    Gateway restored(make_outbox("backup"), *receiver_);
+    ASSERT_TRUE(restored.has_event(EventKind::outbox_behind));
+    restored.sender.acknowledge_reports();
+    ASSERT_THAT(restored.sender.close(kTestTimeout), IsOk());
+  }
+  const Outbox named = make_outbox("backup", "main");
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_FALSE(Gateway(named, *receiver_).has_event(EventKind::outbox_behind));
+  }
+  deliver_batches(make_outbox("outbox", "main"), {15});
+  EXPECT_TRUE(Gateway(named, *receiver_).has_event(EventKind::outbox_behind));
 }
 
 TEST_F(ResubmissionTest, OutboxWithPendingMessagesCanBeNamed) {

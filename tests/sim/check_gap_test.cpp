@@ -20,6 +20,8 @@ class CheckGapTest : public StandbyTest {
     RowMap backup = get_database().take_backup();
     start_clone();
     run_until([&] { return count_delivered() == 1; });
+    // The copy syncs the outcome.
+    world_->run_for(100ms);
     world_->kill_sender(kClone);
     world_->kill_receiver(kStandby);
     world_->restore_database(0, std::move(backup), false);
@@ -75,6 +77,24 @@ TEST_F(CheckGapTest, RetainedOwnershipEndsAtASuspension) {
   deliver_through_copy_and_restore();
   get_primary_process().end_suspend(true);
   expect_flag_for_only_the_repeat();
+}
+
+TEST_F(CheckGapTest, CopyHearsOfItsLostReceipt) {
+  start_with_isolated_original();
+  get_primary_process().pause();
+  deliver_through_copy_and_restore();
+  get_primary_process().resume();
+  expect_flag_for_only_the_repeat();
+  world_->kill_sender(kOriginal);
+  isolate_pairs({});
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    world_->kill_sender(kClone);
+    world_->start_sender(kClone);
+    world_->run_for(5s);
+  }
+  EXPECT_EQ(get_receiver().get_event_count(EventKind::receipts_lost), 1U);
+  ASSERT_EQ(get_sender(kClone).get_lost_ranges().size(), 1U);
+  EXPECT_EQ(get_sender(kClone).get_lost_ranges()[0].sequences, (SequenceRange{0, 1}));
 }
 
 TEST_F(CheckGapTest, FlagsEndUnderSteadyLoad) {
