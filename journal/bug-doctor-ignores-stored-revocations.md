@@ -10,3 +10,5 @@
 file. The real outbox is neither locked nor changed.
 
 **Test:** `test_revocation_lists_that_the_outbox_stores_apply` in `tests/command/test_doctor.py`.
+
+**Cost:** With stored lists, the `handshake` check fails, and names the cause, if the temporary directory is full.

@@ -59,3 +59,6 @@ only flagging every waiting file at every restart would cover it.
 
 A file that is created in a directory after it was moved back sets both of its times. The disk then equals that of a directory which
 never moved and got the same file, so this is left with the snapshot as a known issue.
+
+If the receiver lowers its limit after that attach, a raw file within 80 bytes of the new limit is rejected, with status 1, and the next
+run delivers it. A tester showed that cost; it was kept, since a retry reorders files with status 0.
