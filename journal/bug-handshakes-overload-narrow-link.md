@@ -22,5 +22,5 @@ The timer keeps its pace, TCP routes are exempt, and an answered route gets no b
 
 **Cost.** A fragment that is lost three times in a row delays its handshake by 0.3 to 2.7 s for each further try.
 
-**Tests.** `SharedLinkTest` on seed 202341. `TcpPathTest.HandshakeFindsALossyRouteBesideFasterUndersizedOnes` guards the turns, and
+**Tests.** `SharedLinkTest` on seed 202341. `TcpPathTest.UndersizedRoutesDoNotTakeEveryRetransmissionOfAHandshake` guards the turns, and
 `Carriage.WaitForTheReplyDoesNotDelayTheDetectionOfSilence` guards against the first attempt's fault.

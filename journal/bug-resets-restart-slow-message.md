@@ -6,5 +6,6 @@
   the working path then ended the session.
 - **Fix.** Only a reset on a path that has worked in this session speaks for it. Others only shorten the silence that ends the
   session, to the 0.5 s of a standby.
-- **Test.** `ResetRecoveryTest.ResetsFromAnotherHostDoNotRestartASlowMessage` and `ResetSeedTest`.
+- **Test.** `ResetRecoveryTest.ResetsFromAnotherHostDoNotRestartASlowMessage` and `ResetSeedTest`;
+  `ResetsFromAnotherHostShortenTheWaitForASilentReceiver` for the 0.5 s.
 - **Cost.** A move to another host of one `addresses` list takes 0.5 s instead of three timeouts.

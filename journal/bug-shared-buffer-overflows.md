@@ -13,6 +13,15 @@
 - **Cost.** Their p99 rose from 1.8 and 1.5 s to 3.3 and 2.4 s. Of the 2,000 seeds from 7,300,000, which were used for tuning, p99
   rose by over a quarter in 16 and fell by over a fifth in 11, together with [the handshakes'
   backoff](bug-handshakes-overload-narrow-link.md).
-- **Open.** Of the 2,000 fresh seeds from 7,400,000, 7400072 and 7400982 still drop 20.3 and 21.1%, against 49 and 42% before, and
-  the tuning seed 7301040 drops 20.7%. In the first, the backoff takes a second to start. The others overload the link for two
-  seconds, with 2,400 handshakes or one burst of all senders, and drop almost nothing afterwards.
+- **Corrected.** Three senders with seven receivers each dropped 28% for as long as their load lasted (seed 7510909; now 9%). A receiver with two or
+  three sessions now backs off if all of them lose that much. Of 302 other networks of two or three senders, p99 changed by over a quarter in at most two.
+- **Open.** About one network in 2,000 still drops over 20%, for two to eight seconds. Those read were of two kinds: one burst of all senders, or 2,400
+  handshakes on 10 Mbit/s, which alone need the link for about five seconds. Among the 44 lossiest of 14,000 seeds, 9 collapsed. These attempts were not kept:
+
+  | Attempt | Collapses | Cost |
+  | --- | --- | --- |
+  | An idle session has no burst of probes | 8 | None seen |
+  | Handshake fragments back off twice as far | 9 | p99 up 14% |
+  | A loss of 30% backs off in its first interval | 8 | Within the noise |
+  | Two lossy senders suffice among any number | 6 | p99 up by a quarter in 7 |
+  | The first, third and fourth together | 6 | One new collapse, at 32% |

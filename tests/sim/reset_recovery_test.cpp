@@ -31,6 +31,20 @@ TEST_F(ResetRecoveryTest, ResetsFromAnotherHostDoNotRestartASlowMessage) {
   expect_no_reconnect();
 }
 
+TEST_F(ResetRecoveryTest, ResetsFromAnotherHostShortenTheWaitForASilentReceiver) {
+  add_gateways(1, {make_path(8ms, 100)});
+  config_.scenario.aggregators.standby = true;
+  config_.deployment.hides_standbys = true;
+  config_.receipt_mode = ReceiptMode::transaction;
+  start_world();
+  const std::size_t index = get_receiver(0).get_event_count(EventKind::connected) != 0 ? 0 : 1;
+  get_receiver(index).get_host().get_process().pause();
+  send_messages(0, 1, 100);
+  world_->run_for(5s);
+  EXPECT_EQ(count_delivered(), 1U);
+  get_receiver(index).get_host().get_process().resume();
+}
+
 TEST_F(ResetRecoveryTest, RestartedReceiverWithANewStoreCostsOnlyTheLease) {
   constexpr Duration kRoundTripTime = 20ms;
   constexpr Duration kQuietTime = kFailoverQuietTime + kSingleAddressLeaseMargin;

@@ -152,6 +152,22 @@ TEST_F(TcpPathTest, HandshakeFindsALossyRouteBesideFasterUndersizedOnes) {
   expect_all_delivered_once(20s);
 }
 
+TEST_F(TcpPathTest, UndersizedRoutesDoNotTakeEveryRetransmissionOfAHandshake) {
+  constexpr std::size_t kSenderCount = 400;
+  config_.deployment.uses_tcp = false;
+  std::vector paths(3, make_path(5ms, 50));
+  paths[0].mtu = paths[1].mtu = 500;
+  paths[2].rtt = 50ms;
+  paths[2].loss = 0.25;
+  add_gateways(kSenderCount, paths);
+  start_world();
+  run_steady_load(10ms, 100);
+  world_->run_for(10s);
+  // About 1 remains, and 13 if the routes take no turns.
+  EXPECT_LE(kSenderCount - count_delivered(), 5U);
+  world_->finish_work(200s);
+}
+
 TEST_F(TcpPathTest, BlackHoleWithoutTcpIsReported) {
   config_.deployment.uses_tcp = false;
   add_gateways(1, {make_path(30ms, 50)});
