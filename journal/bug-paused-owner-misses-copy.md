@@ -11,3 +11,5 @@
 - **Test.** `CheckGapTest`.
 - **Cost.** With a SQL store and a directory outbox, a pause of the receiver or its store of over a second flags the backlog. A message that then stays pending keeps
   the later ones of its connection flagged. A store that takes over 0.6 s for every check flags all of them.
+- **Incomplete at first,** as an independent tester (a model) of this fix showed: a withdrawal of such a message ended as `not_delivered`. It now ends as `unknown`,
+  unless the receiver is transactional. `CheckGapExpiryTest`.

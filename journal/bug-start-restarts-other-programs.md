@@ -17,3 +17,7 @@ back.
 
 **Cost.** A start delays the other programs' ordered messages by one or two round trips. With three programs at several
 receivers, one batch that has already waited can follow a successor's messages.
+
+**A stall after it,** suspected by an independent tester (a model) of the recorded histories: a sender whose clock had stopped could not show that it had run since a
+sibling's start, so its ordered messages waited for as long as the clock had stopped. A sender that is heard from but gives no such proof within a second is now detached,
+and its new attach is the proof. `SiblingStartTest.StartDoesNotBlockAProgramWhoseClockHasStopped`.

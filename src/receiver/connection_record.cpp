@@ -255,7 +255,8 @@ void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
     }
     if (!stream.outstanding.contains(sequence)) {
       const bool was_dequeued = dropped_.contains({stream.write.stream_id, sequence});
-      const bool may_be_handed_over = frame.may_repeat || was_dequeued;
+      const bool may_be_handed_over =
+          frame.may_repeat || was_dequeued || follows_check_gap(now, sequence);
       audit_unqueued_message(
           sequence, {.outcome = may_be_handed_over ? Outcome::unknown : Outcome::not_delivered});
       add_verdict({{sequence, sequence + 1},
@@ -279,21 +280,28 @@ void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
   }
 }
 
-void ConnectionRecord::cancel_queued_deliveries() {
+bool ConnectionRecord::follows_check_gap(Instant now, std::uint64_t sequence) const {
+  // No check runs during a suspension of the host, which `now` does not count.
+  return source_.follows_check_gap(now, sequence) ||
+         (source_.check_expiry.load() != kNever && context_.queue.was_suspended(source_));
+}
+
+void ConnectionRecord::cancel_queued_deliveries(Instant now) {
   context_.push_deliveries();
   DeliveryList removed;
   context_.queue.remove_selected(source_, is_cancelled, removed);
   context_.tag_writer.remove_selected(*this, is_cancelled, removed);
   context_.has_queue_changed = true;
   for (auto& delivery : removed) {
-    cancel_delivery(std::move(delivery));
+    cancel_delivery(now, std::move(delivery));
   }
 }
 
-void ConnectionRecord::cancel_delivery(std::unique_ptr<Delivery> delivery) {
+void ConnectionRecord::cancel_delivery(Instant now, std::unique_ptr<Delivery> delivery) {
   StreamRecord& stream = *delivery->stream;
   const bool may_be_handed_over = delivery->retry.delivery_count != 0 || delivery->is_redelivered ||
-                                  stream.cancelled_with_flag.contains(delivery->id.sequence);
+                                  stream.cancelled_with_flag.contains(delivery->id.sequence) ||
+                                  follows_check_gap(now, delivery->id.sequence);
   const Verdict verdict = context_.queue.get_traits().judge_cancellation(may_be_handed_over);
   // The store may hold an earlier verdict of a message that was handed over.
   audit_delivery(context_.audit, *delivery,
@@ -416,7 +424,7 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
   if (is_active() && is_cancelled(*delivery)) {
     context_.queue.remove_blocker(source_, delivery->retry.ticket);
     context_.has_queue_changed = true;
-    cancel_delivery(std::move(delivery));
+    cancel_delivery(now, std::move(delivery));
     return;
   }
   bool is_resumed = is_active() && delivery->generation == source_.generation &&
@@ -476,7 +484,7 @@ void ConnectionRecord::cancel_expired_deliveries(Instant now, std::unique_ptr<De
   for (auto& expired : removed) {
     // The lease has ended, so another receiver may have handed it over.
     expired->is_redelivered = true;
-    cancel_delivery(std::move(expired));
+    cancel_delivery(now, std::move(expired));
   }
 }
 
@@ -665,8 +673,14 @@ void ConnectionRecord::check_replaced_sender(Instant now) {
   ReceiverSession& session = connection_->get_session();
   if (now < successor_time + kSuccessorTimeout + 4 * session.get_round_trip_time()) {
     session.request_status(now);
-  } else {
-    revoke_messages(now);
+    return;
+  }
+  revoke_messages(now);
+  // After a stop of its clock, a running sender's packets look old. A new attach shows that it
+  // runs.
+  if (now < session.get_receive_time() + kSuccessorTimeout / 2) {
+    detach_sender(now, {ErrorCode::closed, "another sender with this name has started"});
+    context_.queue.unblock_source(source_);
   }
 }
 
@@ -821,9 +835,9 @@ void ConnectionRecord::refute_contest(const UniqueId& mark) {
   schedule_write();
 }
 
-WriteOperation ConnectionRecord::take_write() {
+WriteOperation ConnectionRecord::take_write(Instant now) {
   if (std::exchange(has_new_cancellations_, false) && is_active()) {
-    cancel_queued_deliveries();
+    cancel_queued_deliveries(now);
   }
   WriteOperation operation{.key = source_.key,
                            .ownership = source_.ownership,

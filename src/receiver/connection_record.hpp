@@ -156,7 +156,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void refute_contest(const UniqueId& mark);
   /// Whether a write is due or out.
   bool is_writing() const { return is_write_due_ || is_write_out_; }
-  WriteOperation take_write();
+  WriteOperation take_write(Instant now);
   void finish_write(Instant now, const WriteOperation& operation, WriteResult& result);
   /// Frees the deliveries that wait for a lookup. Each keeps this object alive.
   void discard_lookups();
@@ -173,8 +173,9 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
   void schedule_write();
   void keep_fenced_write(Instant now, const StreamWrite& write);
-  void cancel_queued_deliveries();
-  void cancel_delivery(std::unique_ptr<Delivery> delivery);
+  bool follows_check_gap(Instant now, std::uint64_t sequence) const;
+  void cancel_queued_deliveries(Instant now);
+  void cancel_delivery(Instant now, std::unique_ptr<Delivery> delivery);
   void begin_requested_drain();
   /// Acts on `DeliverySource::successor_time`.
   void check_replaced_sender(Instant now);

@@ -21,6 +21,11 @@ struct StreamRecord;
 
 /// What application threads may read about one ownership of a connection.
 struct DeliverySource {
+  /// Returns whether a copy of the outbox may have delivered `sequence` without a trace.
+  bool follows_check_gap(Instant now, std::uint64_t sequence) const {
+    return now >= check_expiry.load() || sequence < flagged_end.load();
+  }
+
   const ConnectionKey key;
   const Ownership ownership;
   const std::uint32_t shard_index = 0;

@@ -129,8 +129,7 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
     delivery.is_redelivered |=
         delivery.retry.delivery_count++ != 0 || now > delivery.source->lease_expiry.load() ||
         now > delivery.source->address_lease_expiry.load() || was_suspended(*delivery.source);
-    delivery.is_redelivered |= now >= delivery.source->check_expiry.load() ||
-                               delivery.id.sequence < delivery.source->flagged_end.load();
+    delivery.is_redelivered |= delivery.source->follows_check_gap(now, delivery.id.sequence);
     delivery.is_redelivered |=
         delivery.has_increasing_tag && delivery.source->foreign_tags.contains(delivery.tag);
     delivery.check_round = 0;

@@ -23,7 +23,7 @@ std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::vect
   if (written_records_.empty()) {
     operations.reserve(due_records_.size());
     for (auto& record : std::exchange(due_records_, {})) {
-      WriteOperation operation = record->take_write();
+      WriteOperation operation = record->take_write(now);
       if (record->has_ended()) {
         // A successor of the same key may be in this transaction.
         WriteResult result{.is_fenced = true};

@@ -79,6 +79,29 @@ TEST_F(CheckGapTest, RetainedOwnershipEndsAtASuspension) {
   expect_flag_for_only_the_repeat();
 }
 
+/// The parameter is whether the message is in the primary's queue when it expires.
+class CheckGapExpiryTest : public CheckGapTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Queued, CheckGapExpiryTest, testing::Bool());
+
+TEST_P(CheckGapExpiryTest, WithdrawalOfWhatACopyDeliveredEndsAsUnknown) {
+  start_world();
+  access_primary().is_receiving = false;
+  isolate_pairs(
+      {{kOriginal, GetParam() ? kStandby : kPrimary}, {kOriginal, kStandby}, {kClone, kPrimary}});
+  get_sender().send_message({.size = 100, .lifetime = 8s});
+  world_->run_for(200ms);
+  get_primary_process().pause();
+  deliver_through_copy_and_restore();
+  get_primary_process().resume();
+  world_->run_for(8s);
+  isolate_pairs({{kClone, kPrimary}});
+  world_->finish_work(10s);
+  // The oracle refuses `not_delivered` for a message that was handed over.
+  EXPECT_EQ(get_messages()[0].handed_count, 1U);
+  EXPECT_TRUE(get_messages()[0].stored_verdicts.contains(Verdict::forgotten));
+}
+
 TEST_F(CheckGapTest, CopyHearsOfItsLostReceipt) {
   start_with_isolated_original();
   get_primary_process().pause();

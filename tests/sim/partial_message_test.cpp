@@ -367,6 +367,17 @@ TEST_P(SiblingStartTest, StartsWithinEachRoundTripDoNotStarveAnotherProgram) {
   EXPECT_EQ(count_delivered(), 5U);
 }
 
+TEST_P(SiblingStartTest, StartDoesNotBlockAProgramWhoseClockHasStopped) {
+  start_both_programs();
+  get_sender().get_host().get_process().begin_suspend();
+  world_->run_for(12s);
+  world_->end_sender_suspend(kOriginal);
+  restart_clone_repeatedly(1s, 1s);
+  send_messages(kOriginal, 1, 100);
+  world_->run_for(3s);
+  EXPECT_EQ(count_delivered(kOriginal), 1U);
+}
+
 TEST_P(SiblingStartTest, DelayedPacketOfADeadProgramIsNotHandedOverAfterItsSuccessor) {
   start_world();
   world_->get_environment().get_fabric().set_filter([](const Flow& /*flow*/) { return 500ms; });
