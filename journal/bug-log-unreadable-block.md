@@ -29,6 +29,6 @@ No endpoint can know whether a block will become readable later. One that does h
 | One sector cost dozens of messages, or refused the journal. | The page cache fails every read of a large folio. | A failed read is repeated block by block with `O_DIRECT`. `PosixFile.BadSectorFailsOnlyTheReadsOfItsBlock` |
 | `send`, `inspect --export` and `get_recovered_state` failed for ever. | Only the sender's drain passed over a block. | The records are read from their other copy, and an inspection lists the payload as damaged. `AnUnreadableBlockOfASegmentHidesNoTagAndNoOtherEntry` |
 | An outage of most of a segment destroyed 32 blocks every 30 s. | The limit counted only the blocks read so far. | The first error scans the whole file. `ReadOutageOfMostOfASegmentCostsNoMessage` |
-| A bad sector in `outbox.withdrawn` refused the outbox. | Only the first copy of its records was read. | The second is used. `AnUnreadableBlockOfTheWithdrawalFileCostsNothing` |
+| A bad sector in `outbox.withdrawn` refused the outbox. | Only the first copy of its records was read. | The second is used, also if the first is damaged. `AnUnreadableBlockOfTheWithdrawalFileCostsNothing` |
 
 An unreadable `revocations.pem` still refuses the start, since going on could send to a revoked receiver. The error now names the remedy.

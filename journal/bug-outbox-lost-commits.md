@@ -20,6 +20,7 @@ of 3,564 damaged copies of 40 random outboxes through real processes found no ab
 
 **Second fix:** In a file without summaries, an unacknowledged outcome whose stream was lost was still confirmed in the previous
 stream, which raised a false `receipts_lost`. It is now named in `storage_damaged`, and gets no completion.
-`AnOutcomeWhoseStreamIsLostIsNotConfirmedInThePreviousStream` uses files that 6d4566f wrote.
+`AnOutcomeWhoseStreamIsLostIsNotConfirmedInThePreviousStream` uses files that 6d4566f wrote. Applied to formats 1 and 2, that rule erased the outcomes of
+all later, intact messages, as an independent tester (a model) showed, so it was undone for them: `ALostMessageOfFormat2CostsNoOutcomeOfAnother`.
 
 **What remains:** Lost messages whose stream is unknown are named with the stream id 0.

@@ -83,6 +83,7 @@ same inodes and times as execution 1, so "no false `delivered`" and "any backup 
 `unknown`, which is true in both executions. Sending them again under new ids would double the effect in execution 2. That applies only
 to messages that were stored in these very files: `outbox.stamp` changes when the outbox is copied or damaged, and the outbox of an
 earlier release has none. `rsync` skips that file, but gives the journal a modification time that differs from its change time.
+A first version used the stamp file's change time; an independent tester (a model) of this fix showed that any earlier `chmod` or hard link then hid a revert.
 Without a rollback no stream continues beyond its outbox, so a kill or a power loss changes no outcome.
 
 **Test:** `RevertedSenderIsKilledFarBehindItsDiscardedRun`, `CopiedBackupFarBehindItsStreamGetsItsOutcomeAfterTwoStarts`, `OutboxStampTest`.

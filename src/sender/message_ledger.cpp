@@ -444,7 +444,8 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
   StoredOutcome outcome{message.sequence,   message.tag,          to_outcome(run.verdict),
                         run.rejection_code, run.rejection_reason, message.is_silent,
                         run.reply,          run.is_reply_dropped};
-  if (run.verdict >= Verdict::forgotten) {
+  const bool is_ambiguous = ambiguous_sequences_.contains(message.sequence);
+  if (run.verdict >= Verdict::forgotten && (message.is_cancelled || !is_ambiguous)) {
     // A copy of the outbox may have cancelled it.
     outcome.cancellation = run.verdict == Verdict::cancelled && !message.is_cancelled
                                ? Cancellation::requested
@@ -454,7 +455,7 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
         message.expiry_time <= context_.read_expiry_clock()) {
       outcome.cancellation = Cancellation::expired;
     }
-  } else if (ambiguous_sequences_.contains(message.sequence)) {
+  } else if (is_ambiguous) {
     outcome = {.sequence = message.sequence,
                .tag = message.tag,
                .outcome = Outcome::unknown,

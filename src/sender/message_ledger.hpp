@@ -77,8 +77,8 @@ class MessageLedger {
   void mark_verified(std::uint64_t end_sequence) {
     verified_sequence_ = std::max(verified_sequence_, std::min(end_sequence, stored_sequence_));
   }
-  /// The verdicts of `sequences` may be those of a discarded run's messages, so `delivered` and
-  /// `rejected` become `unknown`.
+  /// The verdicts of `sequences` may be those of a discarded run's messages, so they become
+  /// `unknown`, except for the verdict of the message's own cancellation.
   void mark_ambiguous(Interval sequences) { ambiguous_sequences_.insert(sequences); }
   /// Returns when the latest message was accepted.
   Instant get_submit_time() const { return submit_time_; }

@@ -394,7 +394,7 @@ std::uint64_t load_stamp(Directory& directory, bool needs_new_stamp) {
     file = directory.create_file(kStampFileName);
     std::ignore = file && (*file)->sync_data() && directory.sync_entries();
   }
-  const Result<std::uint64_t> stamp = file ? (*file)->get_change_stamp() : file.error();
+  const Result<std::uint64_t> stamp = file ? (*file)->get_modification_stamp() : file.error();
   return stamp ? *stamp : 0;
 }
 

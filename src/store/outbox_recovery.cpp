@@ -203,6 +203,10 @@ bool OutboxRecovery::resolve_gaps(const StreamId& random_id) {
   for (auto& [name, connection] : state_.connections) {
     end_uncertain_range(name, connection.get_next_sequence());
     for (const Interval& sequences : uncertain_sequences_[name]) {
+      // From format 3 on each commit of a message states its stream, so these messages are lost.
+      if (!has_legacy_frames_) {
+        connection.discard_outcomes(sequences);
+      }
       connection.reopen_sequences(sequences);
       const auto& residents = connection.get_residents();
       has_uncertain_ids |= has_legacy_frames_ && residents.lower_bound(sequences.begin) !=

@@ -119,7 +119,7 @@ void ConnectionState::adopt_segment(const StoredSegment& segment,
   }
 }
 
-void ConnectionState::reopen_sequences(SequenceRange sequences) {
+void ConnectionState::discard_outcomes(SequenceRange sequences) {
   IntervalSet lost_outcomes;
   for (auto next = outcomes_.lower_bound(sequences.begin);
        next != outcomes_.end() && next->first < sequences.end;) {
@@ -129,7 +129,14 @@ void ConnectionState::reopen_sequences(SequenceRange sequences) {
   for (const Interval& range : lost_outcomes) {
     damaged_ranges_.push_back({StreamId(), range});
   }
-  for (const Interval& range : settled_.intersect(sequences)) {
+}
+
+void ConnectionState::reopen_sequences(SequenceRange sequences) {
+  IntervalSet finished = settled_.intersect(sequences);
+  for (const std::uint64_t sequence : std::views::keys(outcomes_)) {
+    finished.erase({sequence, sequence + 1});
+  }
+  for (const Interval& range : finished) {
     settled_.erase(range);
     cancelled_.insert(range);
   }

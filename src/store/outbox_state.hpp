@@ -28,8 +28,9 @@ class ConnectionState {
   void adopt_segment(const StoredSegment& segment, std::span<const StreamStart> streams);
   /// Turns the finished messages among `sequences`, whose StreamStart may be lost, into
   /// cancellations. An attach would otherwise confirm them in a stream that never had them.
-  /// Those with an unacknowledged outcome count as damaged.
   void reopen_sequences(SequenceRange sequences);
+  /// Deletes the unacknowledged outcomes among `sequences`, and names their messages as damaged.
+  void discard_outcomes(SequenceRange sequences);
   /// Gives `stream_id` to the intact messages that have lost their stream. Returns whether any had.
   bool replace_lost_stream(const StreamId& stream_id);
   /// Reports the oldest sequences as damaged if their streams are lost, or if nothing but the lost

@@ -98,15 +98,8 @@ class PosixFile final : public File, Handle {
     return static_cast<std::uint64_t>(attributes.st_size);
   }
 
-  Result<std::uint64_t> get_change_stamp() override {
-    struct stat attributes {};
-    if (::fstat(get_descriptor(), &attributes) < 0) {
-      return describe_errno("stat", get_path());
-    }
-    const auto change_time = static_cast<std::uint64_t>(attributes.st_ctim.tv_sec * 1'000'000'000 +
-                                                        attributes.st_ctim.tv_nsec);
-    return change_time ^ (attributes.st_ino << 32U);
-  }
+  Result<std::uint64_t> get_change_stamp() override { return read_stamp(&stat::st_ctim); }
+  Result<std::uint64_t> get_modification_stamp() override { return read_stamp(&stat::st_mtim); }
 
   Result<bool> has_restored_time() override {
     struct stat attributes {};
@@ -193,6 +186,17 @@ class PosixFile final : public File, Handle {
   Status sync_data() override { return check_call(::fdatasync(get_descriptor()), "sync"); }
 
  private:
+  /// Combines the inode number with the time in `field`.
+  Result<std::uint64_t> read_stamp(timespec stat::*field) const {
+    struct stat attributes {};
+    if (::fstat(get_descriptor(), &attributes) < 0) {
+      return describe_errno("stat", get_path());
+    }
+    const timespec& time = attributes.*field;
+    return static_cast<std::uint64_t>(time.tv_sec * 1'000'000'000 + time.tv_nsec) ^
+           (attributes.st_ino << 32U);
+  }
+
   /// Like `pread`, up to the end of the block at `offset`. One bad sector fails every read of its
   /// folio in the page cache, which can have hundreds of blocks.
   ssize_t read_uncached_block(std::uint64_t offset, std::span<std::byte> output) const {

@@ -18,13 +18,12 @@ Result<std::vector<Withdrawal>> read_withdrawals(Directory& directory, const Uni
   const Status status =
       size ? read_available_blocks(**file, 0, bytes, block_indexes) : size.error();
   std::optional<Block> block = parse_block(bytes, 0);
-  if (!status && !block) {
-    // The records have a second copy.
-    const std::vector<Block> blocks = find_blocks(bytes, log_id);
-    if (blocks.empty()) {
-      return status.error();
-    }
+  // The records have a second copy.
+  if (const std::vector<Block> blocks = find_blocks(bytes, log_id); !block && !blocks.empty()) {
     block = blocks.front();
+  }
+  if (!status && !block) {
+    return status.error();
   }
   ByteReader records(block && block->header.log_id == log_id ? block->records : ByteSpan());
   Withdrawal next;

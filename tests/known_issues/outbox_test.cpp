@@ -7,16 +7,35 @@
 namespace pullwire {
 namespace {
 
-TEST(KnownOutboxIssue, EarlierFormatStallsOnFullDisk) {
-  constexpr std::uint64_t kMessageCount = 400;
-  const std::string name = "receiver.test";
+lab::DiskImage read_fixture(const std::string& name) {
   lab::DiskImage image;
-  for (const auto& entry :
-       std::filesystem::directory_iterator(get_fixture_path("outbox-release-0.1.0"))) {
+  for (const auto& entry : std::filesystem::directory_iterator(get_fixture_path(name))) {
     std::vector<std::byte>& bytes = image["/outbox" / entry.path().filename()];
     bytes.resize(entry.file_size());
     std::ifstream(entry.path()).read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));
   }
+  return image;
+}
+
+TEST(KnownOutboxIssue, EarlierFormatConfirmsInWrongStream) {
+  // Block 6 starts the second stream, whose message 3 has an unacknowledged outcome.
+  lab::DiskImage image = read_fixture("outbox-0.1.0-unacknowledged");
+  std::fill_n(&image["/outbox/outbox.0.log"][6 * kFileBlockSize], kFileBlockSize, std::byte{});
+  lab::FakeDisk disk(1);
+  SystemRandom random;
+  disk.restore_snapshot(image);
+  const OpenedOutbox outbox = require_value(open_directory_outbox(disk, random, "/outbox"));
+  const RecoveredConnection& connection = outbox.recovered.connections.begin()->second;
+  ASSERT_EQ(connection.outcomes.size(), 1U);
+  if (connection.streams.size() == 1 && !connection.cancellations.contains(3)) {
+    GTEST_SKIP() << "expected failure: an attach confirms message 3 in the first stream";
+  }
+}
+
+TEST(KnownOutboxIssue, EarlierFormatStallsOnFullDisk) {
+  constexpr std::uint64_t kMessageCount = 400;
+  const std::string name = "receiver.test";
+  lab::DiskImage image = read_fixture("outbox-release-0.1.0");
   lab::FakeDisk disk(1);
   SystemRandom random;
   disk.restore_snapshot(image);

@@ -141,6 +141,15 @@ TEST_F(OutboxGapTest, AnOutcomeWhoseStreamIsLostIsNotConfirmedInThePreviousStrea
   check_each_gap(kFirstFile);
 }
 
+TEST_F(OutboxGapTest, ALostMessageOfFormat2CostsNoOutcomeOfAnother) {
+  // Block 8 has message 2. Only the outcome of message 3 is not acknowledged.
+  load_fixture("outbox-0.1.0-unacknowledged");
+  std::fill_n(&original_[kFirstFile][8 * kFileBlockSize], kFileBlockSize, std::byte{});
+  disk_.restore_snapshot(original_);
+  EXPECT_THAT(require_value(open_outbox()).recovered.connections.begin()->second.outcomes,
+              testing::Contains(testing::Field(&StoredOutcome::sequence, 3)));
+}
+
 TEST_F(OutboxGapTest, OneZeroedBlockCostsNoRecord) {
   write_history();
   for (std::size_t offset = 0; offset < original_[kFirstFile].size(); offset += kFileBlockSize) {
@@ -233,6 +242,12 @@ TEST_F(OutboxGapTest, AnUnreadableBlockOfTheWithdrawalFileCostsNothing) {
     EXPECT_TRUE(
         require_value(open_outbox()).recovered.connections.at(name_).cancellations.contains(9));
   }
+  lab::DiskImage zeroed_image = image;
+  std::fill_n(zeroed_image[path].begin(), kFileBlockSize, std::byte{});
+  disk_.restore_snapshot(zeroed_image);
+  disk_.set_faults({});
+  EXPECT_TRUE(
+      require_value(open_outbox()).recovered.connections.at(name_).cancellations.contains(9));
 }
 
 TEST_F(OutboxGapTest, AnUnreadableFileFailsTheOpeningAndChangesNothing) {

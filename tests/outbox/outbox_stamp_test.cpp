@@ -32,6 +32,17 @@ TEST_F(OutboxStampTest, OutlastsStartsAndARenameOfTheDirectory) {
   EXPECT_EQ(store_message(directory_.get_path() / "renamed"), stamp_);
 }
 
+TEST_F(OutboxStampTest, OutlastsAHardLinkAndAChangeOfMode) {
+  const std::filesystem::path file = path_ / "outbox.stamp";
+  // A modification time in the past differs from each later change time.
+  std::filesystem::last_write_time(
+      file, std::filesystem::file_time_type::clock::now() - std::chrono::seconds(10));
+  const std::uint64_t stamp = store_message(path_);
+  std::filesystem::create_hard_link(file, directory_.get_path() / "link");
+  std::filesystem::permissions(file, std::filesystem::perms::owner_all);
+  EXPECT_EQ(store_message(path_), stamp);
+}
+
 TEST_F(OutboxStampTest, DiffersInACopy) {
   std::filesystem::copy(path_, directory_.get_path() / "copy");
   EXPECT_NE(store_message(directory_.get_path() / "copy"), stamp_);

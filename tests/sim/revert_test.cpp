@@ -306,6 +306,23 @@ TEST_P(RevertRestartTest, RevertedSenderIsKilledFarBehindItsDiscardedRun) {
   expect_outbox_behind();
 }
 
+TEST_P(RevertRestartTest, KilledSenderInheritsNoCancellationOfItsDiscardedRun) {
+  original_.send_messages(11, 3);
+  for (const std::uint64_t tag : {11, 12, 13}) {
+    original_.sender.access_core().get_outbox().get_ledger(0).cancel_message(
+        original_.sender.read_clock(), original_.ids[tag].sequence);
+  }
+  run_for(1s);
+  revert_sender();
+  is_link_up_ = false;
+  send_one_by_one(101, 1);
+  restart_sender();
+  is_link_up_ = true;
+  run_for(5s);
+  EXPECT_EQ(sending_->outcomes.at(101),
+            receiving_->flags.contains(101) ? Outcome::delivered : Outcome::unknown);
+}
+
 TEST_P(RevertRestartTest, CopiedBackupFarBehindItsStreamGetsItsOutcomeAfterTwoStarts) {
   run_before_snapshot([](Deployment& deployment) {
     deployment.send_messages(11, 1);
