@@ -10,16 +10,15 @@ constexpr std::uint32_t kMaxFailedIntervalCount = 5;
 /// A sender without alternatives may still reach another receiver, through a load balancer or a new
 /// address. It is detached only after errors, and later, as a detach can flag its messages.
 constexpr std::uint32_t kMaxErrorIntervalCount = 25;
-/// Each write compares the verdicts too, so only an idle connection needs this.
+/// Each write compares the verdicts too, but only those before the first unsettled message.
 constexpr std::uint32_t kIntervalsPerVerdictCheck = 5;
 
 /// A restore into the open database can keep the ownership, and lose the latest verdicts.
 std::vector<StreamRange> list_stored_ranges(const ConnectionRecord& record) {
   std::vector<StreamRange> ranges;
   for (const auto& [id, stream] : record.get_stream_table().get_streams()) {
-    if (stream.last_stored.end != 0) {
-      ranges.push_back({id, {stream.write.first_sequence, stream.write.min_watermark}});
-      ranges.push_back({id, stream.last_stored});
+    for (const Interval& range : stream.stored) {
+      ranges.push_back({id, range});
     }
   }
   return ranges;

@@ -111,7 +111,7 @@ bool StreamTable::trim_streams(std::uint64_t completed_sequence) {
 }
 
 void StreamTable::mark_stored(StreamRecord& stream, SequenceRange sequences) {
-  stream.last_stored = sequences;
+  stream.stored.insert(sequences);
   stream.decided.insert(sequences);
   stream.remove_outstanding(sequences);
   if (stream.write.entries.empty() && !stream.written_watermark) {

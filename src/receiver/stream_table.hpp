@@ -26,8 +26,8 @@ struct StreamRecord {
   IntervalSet skipped;
   /// The highest tag of the messages that were queued.
   std::uint64_t max_tag = 0;
-  /// The sequences of the latest verdict that was stored under this ownership, if any.
-  SequenceRange last_stored;
+  /// The sequences whose verdicts were stored under this ownership.
+  IntervalSet stored;
   /// Whether a reply or a rejection was stored since `trim_streams`.
   bool needs_trim = false;
   /// Of the messages that were queued or have a verdict.
