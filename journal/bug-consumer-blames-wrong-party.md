@@ -36,4 +36,5 @@ parsers of `tsquery` and similar types.
 **Tests.** `OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit` for both databases, `test_sqlite_match_value_never_rejected`.
 
 An independent tester (a model) of the clients then found NaN for an integer column (0A000) and a value that pgcrypto cannot decrypt
-(39000). Both now count, and are in that test.
+(39000). The first now counts. Counting the second was undone: another tester (a model) showed that a missing cipher or a wrong key has the
+same error, and rejected every valid message.

@@ -18,5 +18,5 @@ takes the default action.
 **Cost and limits.** The application's own handlers can still run on a consumer's thread. A signal that is passed on loses its sender's id.
 
 An independent tester (a model) of the clients then lost 12 to 17% of the SIGINTs of a busy Python consumer. Unblocking for a callback took
-the pending signal from the main thread, whose wait then restarted. A termination signal that is pending now stays blocked in that
+the pending signal from the main thread, whose wait then restarted. Any signal but SIGCHLD that is pending now stays blocked in that
 callback (`ACallbackLeavesAPendingSignalToTheApplicationsThread`). One that arrives between those two system calls can still be taken.

@@ -38,14 +38,12 @@ void forward_signal(int signal_number, siginfo_t* /*information*/, void* context
 }
 
 /// Unblocking a pending signal would take it from the thread that the kernel is waking for it.
+/// SIGCHLD is left out, because programs such as `timeout` hang if they inherit it blocked.
 sigset_t add_pending_signals(sigset_t mask) {
-  sigset_t pending;
+  sigset_t pending{};
   sigpending(&pending);
-  for (const int signal_number : kTerminationSignals) {
-    if (sigismember(&pending, signal_number) == 1) {
-      sigaddset(&mask, signal_number);
-    }
-  }
+  sigdelset(&pending, SIGCHLD);
+  sigorset(&mask, &mask, &pending);
   return mask;
 }
 

@@ -10,8 +10,8 @@ namespace pullwire {
 void install_signal_forwarding();
 
 /// Sets `mask`, which the programs that a callback starts inherit. A termination signal that
-/// arrives meanwhile goes back to the process, as if this thread had blocked it. One that is
-/// already pending stays blocked.
+/// arrives meanwhile goes back to the process, as if this thread had blocked it. A signal
+/// other than SIGCHLD that is already pending stays blocked.
 class CallbackSignalScope {
  public:
   explicit CallbackSignalScope(const sigset_t& mask);

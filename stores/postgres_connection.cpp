@@ -158,10 +158,9 @@ bool is_data_error(const PGresult* result) {
   constexpr auto kValueParserFiles = std::to_array<std::string_view>(
       {"tsquery.c", "tsvector_parser.c", "jsonpath_scan.l", "jsonpath_gram.y", "hstore_io.c",
        "ltree_io.c", "ltxtquery_io.c"});
-  // Such as NaN for an integer, and a value that pgcrypto cannot decrypt.
-  const bool is_refused_value = (get_error_field(result, PG_DIAG_SQLSTATE) == "0A000" &&
-                                 get_error_field(result, PG_DIAG_SOURCE_FILE) == "numeric.c") ||
-                                get_error_field(result, PG_DIAG_SQLSTATE) == "39000";
+  // Such as NaN for an integer.
+  const bool is_refused_value = get_error_field(result, PG_DIAG_SQLSTATE) == "0A000" &&
+                                get_error_field(result, PG_DIAG_SOURCE_FILE) == "numeric.c";
   constexpr std::string_view kCheckViolation = "23514";
   constexpr std::string_view kSequenceExhausted = "2200H";
   const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);

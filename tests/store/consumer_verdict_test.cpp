@@ -277,18 +277,18 @@ TEST_F(SqliteVerdict, ItsThreadsBlockSignalsExceptInCallbacks) {
 TEST_F(SqliteVerdict, ACallbackLeavesAPendingSignalToTheApplicationsThread) {
   static std::atomic<pid_t> handler_thread_id;
   handler_thread_id = 0;
-  const auto previous_handler = std::signal(SIGUSR1, [](int) { handler_thread_id = gettid(); });
+  const auto previous_handler = std::signal(SIGALRM, [](int) { handler_thread_id = gettid(); });
   open_consumer();
   sigset_t signals{};
-  sigaddset(&signals, SIGUSR1);
+  sigaddset(&signals, SIGALRM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  kill(getpid(), SIGUSR1);
+  kill(getpid(), SIGALRM);
   send_message(connection_, 1);
   expect_delivered(sender_, 1);
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
   wait_until([] { return handler_thread_id != 0; });
   EXPECT_EQ(handler_thread_id, gettid());
-  std::signal(SIGUSR1, previous_handler);
+  std::signal(SIGALRM, previous_handler);
 }
 
 class PostgresVerdict : public StatementErrorTest<PostgresBackend> {
@@ -393,9 +393,10 @@ TEST_F(PostgresVerdict, OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit)
   expect_rejections(
       {"DO $$ BEGIN RAISE SQLSTATE '45000'; END $$", "DO $$ BEGIN RAISE SQLSTATE 'U0001'; END $$",
        "SELECT to_tsquery('Smith Jones')", "SELECT '$ $'::text::jsonpath",
-       "SELECT 'NaN'::numeric::bigint", "DO $$ BEGIN RAISE SQLSTATE '39000'; END $$"},
+       "SELECT 'NaN'::numeric::bigint"},
       {"SELECT Smith Jones Brown", "SELECT 1; SELECT 2", "SELECT FROM missing",
-       "SELECT count(*) FROM ledger FOR UPDATE", "DO 'BEGIN RAISE deadlock_detected; END'"});
+       "SELECT count(*) FROM ledger FOR UPDATE", "DO $$ BEGIN RAISE SQLSTATE '39000'; END $$",
+       "DO 'BEGIN RAISE deadlock_detected; END'"});
 }
 
 TEST_F(PostgresVerdict, TheUnusedResultOfAStatementMayHaveAnyType) {
