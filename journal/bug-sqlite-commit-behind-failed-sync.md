@@ -30,4 +30,7 @@ restart and a power cut. Plain SQLite did the same once in 350, so this cause is
 
 **Test.** `SqliteFiles.AWalIsNotCheckpointedBeforeItsFailedSyncIsRepaired`.
 
+Another tester (a model) showed that an unreadable block after the last frame then failed every start. Only the valid frames are now
+written again (`AnUnreadableBlockAfterTheLastFrameFailsNoCommit`).
+
 **Cost.** One more write and sync of a remaining WAL at opening.

@@ -32,4 +32,8 @@ transaction, so a replacement between its claim and that commit is a restore of 
 
 **Test.** `SqliteFiles.ARedirectedSymbolicLinkEndsTheOwnership`.
 
+Another tester (a model) found two faults of that fix. A claim passed once the store had closed its connections, so the link is now
+watched for as long as the store is open (`AClaimFailsWhileTheStoresLinkLeadsToNoFile`). And `../ledger.db` failed once the working
+directory was removed, so leading `..` components are resolved at once (`ARelativePathOutlastsTheRemovalOfTheWorkingDirectory`).
+
 **Cost.** One more `statx` for each check, if the two paths differ.

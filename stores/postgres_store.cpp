@@ -71,30 +71,33 @@ constexpr std::array kCreateTables{
 #undef PULLWIRE_FUNCTION_SETTINGS
 
 /// The row lock makes a migration wait for the writes that have passed the check. The function
-/// reads the verdict summary that docs/contributors/storage-formats.md describes.
+/// reads the verdict summary that docs/contributors/storage-formats.md describes, with its owner's
+/// privileges, because an older receiver's role has none on pullwire_rows.
 constexpr std::array kCreateReceiptGuard{R"(
   DO $$ BEGIN
     IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_fence'
                    AND tgrelid = 'pullwire_receipts'::regclass) THEN
-      PERFORM set_config('search_path', relnamespace::regnamespace::text, true) FROM pg_class
-      WHERE oid = 'pullwire_store'::regclass;
+      PERFORM set_config('search_path', relnamespace::regnamespace || ', pg_temp', true)
+      FROM pg_class WHERE oid = 'pullwire_store'::regclass;
       CREATE OR REPLACE FUNCTION pullwire_fence_receipt() RETURNS trigger AS $body$ BEGIN
         IF (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name FOR SHARE)
             IS DISTINCT FROM 'pullwire-schema2' THEN
           RETURN NEW;
         END IF;
         IF NEW.begin_sequence < NEW.end_sequence AND EXISTS (
-            SELECT FROM pullwire_rows, generate_series(0, 7) AS run_index,
-              substr(value, length(value) - 267 + 32 * run_index, 32) AS run
+            SELECT FROM pullwire_rows,
+              generate_series(1, CASE WHEN substr(value, length(value) - 11, 8) = 'verdicts'
+                THEN encode(substr(value, length(value) - 15, 4), 'escape')::int END) AS number,
+              substr(value, length(value) - 15 - 32 * number, 32) AS run
             WHERE key = 's'::bytea || NEW.stream_id
-              AND substr(value, length(value) - 11, 8) = 'verdicts'
               AND substr(run, 1, 8) <= int8send(NEW.begin_sequence)
               AND substr(run, 9, 8) >= int8send(NEW.end_sequence)
               AND substr(run, 17) = int8send(NEW.verdict) || int8send(NEW.rejection_code)) THEN
           RETURN NULL;
         END IF;
         RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
-      END $body$ LANGUAGE plpgsql;
+      END $body$ LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT;
+      REVOKE ALL ON FUNCTION pullwire_fence_receipt FROM PUBLIC;
       IF EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_migration'
                  AND tgrelid = 'pullwire_receipts'::regclass) THEN
         SET LOCAL lock_timeout = '1s';

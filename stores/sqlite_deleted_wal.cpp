@@ -13,11 +13,6 @@
 namespace pullwire::sqlite {
 namespace {
 
-// SQLite's "Database File Format" defines the WAL's layout.
-constexpr sqlite3_int64 kWalHeaderSize = 32;
-constexpr sqlite3_int64 kPageSizeOffset = 8;
-constexpr sqlite3_int64 kFrameHeaderSize = 24;
-
 /// Returns whether `file` has each page that a checkpoint would skip as copied, or nothing after a
 /// read error. A backup that was copied over the file may lack them.
 std::optional<bool> has_checkpointed_pages(sqlite3_file* file, sqlite3_file* wal,

@@ -1,5 +1,6 @@
 #include "sqlite_file.hpp"
 
+#include <endian.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/stat.h>
@@ -31,6 +32,9 @@ struct FileRegistry {
   /// Held during a `fork`.
   std::mutex mutex;
   std::map<std::string, std::weak_ptr<DatabaseFiles>> files_by_path;
+  /// The argument of the latest `add_alias`, which outlives the connections while its store is
+  /// open.
+  std::map<std::string, std::weak_ptr<const std::filesystem::path>> aliases_by_path;
 };
 
 // It is never destroyed, as threads may open connections during `exit`.
@@ -82,6 +86,16 @@ std::shared_ptr<DatabaseFiles> find_open_files(const std::string& path) {
   const std::scoped_lock lock(registry.mutex);
   const auto found = registry.files_by_path.find(path);
   return found != registry.files_by_path.end() ? found->second.lock() : nullptr;
+}
+
+/// Returns whether an open store reached `path` through a link that now leads elsewhere.
+bool is_alias_redirected(const std::string& path) {
+  FileRegistry& registry = get_file_registry();
+  std::unique_lock lock(registry.mutex);
+  const auto found = registry.aliases_by_path.find(path);
+  const auto alias = found != registry.aliases_by_path.end() ? found->second.lock() : nullptr;
+  lock.unlock();
+  return alias && identify_file(alias->c_str()) != identify_file(path.c_str());
 }
 
 /// The result is absolute, and has no symbolic links.
@@ -192,6 +206,15 @@ struct OpenWal {
 Status rewrite_wal(sqlite3* database) {
   constexpr sqlite3_int64 kChunkSize = 65536;
   auto [file, size, code] = OpenWal(database);
+  // The rest of the file holds no commit, and may have a block that cannot be read.
+  if (const volatile std::uint32_t* header = size > 0 ? map_index_header(database) : nullptr) {
+    std::uint32_t page_size = 0;
+    if (code == SQLITE_OK && header[kFrameCountIndex] != 0) {
+      code = file->pMethods->xRead(file, &page_size, sizeof(page_size), kPageSizeOffset);
+    }
+    size = std::min(
+        size, kWalHeaderSize + header[kFrameCountIndex] * (kFrameHeaderSize + be32toh(page_size)));
+  }
   std::vector<char> buffer(kChunkSize);
   for (sqlite3_int64 offset = 0; code == SQLITE_OK && offset < size; offset += kChunkSize) {
     const auto count = static_cast<int>(std::min(kChunkSize, size - offset));
@@ -297,16 +320,21 @@ Status DatabaseFiles::prepare_borrowed_commit(sqlite3* database) {
   }
   const auto files = find_open_files(path);
   if (!files) {
-    return has_wal_index_moved(path) ? make_replacement_error(database) : rewrite_wal(database);
+    return has_wal_index_moved(path) || is_alias_redirected(path) ? make_replacement_error(database)
+                                                                  : rewrite_wal(database);
   }
   const Status status = check_before_use(database);
   return status ? files->make_wal_durable(database) : status;
 }
 
-void DatabaseFiles::add_alias(const std::string& path) {
-  if (path != path_) {
-    const std::scoped_lock lock(alias_mutex_);
-    aliases_.insert(path);
+void DatabaseFiles::add_alias(const std::shared_ptr<const std::filesystem::path>& path) {
+  if (*path != path_) {
+    FileRegistry& registry = get_file_registry();
+    const std::scoped_lock lock(registry.mutex, alias_mutex_);
+    aliases_.insert(*path);
+    std::erase_if(registry.aliases_by_path,
+                  [](const auto& entry) { return entry.second.expired(); });
+    registry.aliases_by_path[path_] = path;
   }
 }
 

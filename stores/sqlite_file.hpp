@@ -39,7 +39,8 @@ class DatabaseFiles {
   explicit DatabaseFiles(std::string path);
 
   /// Has `check_paths` also watch `path`, which may lead to the database through symbolic links.
-  void add_alias(const std::string& path);
+  /// `prepare_borrowed_commit` watches it for as long as `path` exists.
+  void add_alias(const std::shared_ptr<const std::filesystem::path>& path);
   /// Fails if one of the files was deleted, moved or replaced.
   Status check_paths(sqlite3* database) const;
   /// Returns whether the same database file now has no WAL, or another one that is empty.

@@ -31,10 +31,15 @@ constexpr std::array kCreateReceiptGuard{
        WHEN (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name)
             = CAST('pullwire-schema2' AS BLOB) BEGIN
          SELECT RAISE(IGNORE)
-         FROM (SELECT hex(substr(value, -268 + 32 * column1, 32)) AS run
-               FROM pullwire_rows, (VALUES (0), (1), (2), (3), (4), (5), (6), (7))
-               WHERE key = CAST('s' || NEW.stream_id AS BLOB)
-                 AND substr(value, -12, 8) = CAST('verdicts' AS BLOB))
+         FROM (WITH RECURSIVE
+                 summary AS (SELECT value FROM pullwire_rows
+                             WHERE key = CAST('s' || NEW.stream_id AS BLOB)
+                               AND substr(value, -12, 8) = CAST('verdicts' AS BLOB)),
+                 numbers(number) AS (
+                   SELECT CAST(substr(value, -16, 4) AS INTEGER) FROM summary
+                   UNION ALL SELECT number - 1 FROM numbers WHERE number > 1)
+               SELECT hex(substr(value, -16 - 32 * number, 32)) AS run FROM summary, numbers
+               WHERE number > 0)
          WHERE NEW.begin_sequence < NEW.end_sequence
            AND substr(run, 1, 16) <= printf('%016X', NEW.begin_sequence)
            AND substr(run, 17, 16) >= printf('%016X', NEW.end_sequence)
@@ -184,7 +189,7 @@ class SqliteConnection final : public sql::Connection {
   }
 
   /// For a connection of the library's own, once it has opened its WAL.
-  Status register_files(const std::filesystem::path& path,
+  Status register_files(const std::shared_ptr<const std::filesystem::path>& path,
                         std::shared_ptr<UnsavedWalList> unsaved_wals) {
     const Status status = verify_commits();
     auto files = status ? DatabaseFiles::register_connection(database_.get()) : status.error();
@@ -193,7 +198,7 @@ class SqliteConnection final : public sql::Connection {
     }
     files_ = std::move(*files);
     // A URI is not absolute.
-    if (path.is_absolute()) {
+    if (path->is_absolute()) {
       files_->add_alias(path);
     }
     unsaved_wals_ = std::move(unsaved_wals);
@@ -307,7 +312,8 @@ class SqliteConnection final : public sql::Connection {
   void checkpoint_first_commit() {
     constexpr int kBusyTimeoutMs = 250;
     sqlite3_busy_timeout(database_.get(), kBusyTimeoutMs);
-    sqlite3_wal_checkpoint_v2(database_.get(), "main", SQLITE_CHECKPOINT_RESTART, nullptr, nullptr);
+    sqlite3_wal_checkpoint_v2(database_.get(), "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr,
+                              nullptr);
     sqlite3_busy_timeout(database_.get(), 0);
   }
 
@@ -450,9 +456,10 @@ class SqliteConnection final : public sql::Connection {
 /// Without `may_create`, it writes nothing to a file that lacks the store, which may be a backup
 /// that is still being copied.
 Result<std::unique_ptr<sql::Connection>> open_connection(
-    const std::filesystem::path& path, Duration busy_timeout, bool may_create,
-    std::shared_ptr<sql::ProgressTime> progress_time,
+    const std::shared_ptr<const std::filesystem::path>& shared_path, Duration busy_timeout,
+    bool may_create, std::shared_ptr<sql::ProgressTime> progress_time,
     std::shared_ptr<UnsavedWalList> unsaved_wals) {
+  const std::filesystem::path& path = *shared_path;
   unsaved_wals->retry_saves();
   if (const Status status = DatabaseFiles::check_before_open(path); !status) {
     return status.error();
@@ -490,23 +497,40 @@ Result<std::unique_ptr<sql::Connection>> open_connection(
   // After a change of the journal mode, the next read opens the WAL.
   rows = connection->run_statement({"PRAGMA schema_version"});
   if (const Status status =
-          rows ? connection->register_files(path, std::move(unsaved_wals)) : rows.error();
+          rows ? connection->register_files(shared_path, std::move(unsaved_wals)) : rows.error();
       !status) {
     return status.error();
   }
   return std::unique_ptr<sql::Connection>(std::move(connection));
 }
 
+/// The result leads through the working directory only if the file is inside it.
+std::filesystem::path make_absolute_path(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::path result = std::filesystem::current_path(error);
+  // A later ".." may follow a symbolic link, but the working directory's path has none.
+  bool is_leading = !error;
+  for (const std::filesystem::path& part : path) {
+    is_leading = is_leading && (part == "." || part == "..");
+    if (!is_leading) {
+      result /= part;
+    } else if (part == "..") {
+      result = result.parent_path();
+    }
+  }
+  return result;
+}
+
 sql::Database make_database(std::filesystem::path path, Duration busy_timeout) {
   // A later connection must reach the same file after a change of the working directory.
   if (!path.empty() && path != ":memory:" && !path.string().starts_with("file:")) {
-    std::error_code error;
-    path = std::filesystem::current_path(error) / path;
+    path = make_absolute_path(path);
   }
   const auto progress_time = std::make_shared<sql::ProgressTime>(Clock::time_point::max());
+  const auto shared_path = std::make_shared<const std::filesystem::path>(std::move(path));
   const auto unsaved_wals = std::make_shared<UnsavedWalList>();
   const auto open_for_purpose = [=](sql::ConnectionPurpose purpose) {
-    return open_connection(path, busy_timeout, purpose == sql::ConnectionPurpose::setup,
+    return open_connection(shared_path, busy_timeout, purpose == sql::ConnectionPurpose::setup,
                            purpose == sql::ConnectionPurpose::apply ? progress_time : nullptr,
                            unsaved_wals);
   };

@@ -15,6 +15,11 @@ inline constexpr std::size_t kSaltIndex = 8;
 inline constexpr std::size_t kCheckpointedCountIndex = 24;
 inline constexpr std::size_t kAttemptedCountIndex = 32;
 
+// SQLite's "Database File Format" defines the WAL's layout.
+inline constexpr sqlite3_int64 kWalHeaderSize = 32;
+inline constexpr sqlite3_int64 kPageSizeOffset = 8;
+inline constexpr sqlite3_int64 kFrameHeaderSize = 24;
+
 inline constexpr int kWriteLockIndex = 0;
 /// A reader that ignores the WAL holds the lock before these.
 inline constexpr int kFirstWalReadLockIndex = 4;

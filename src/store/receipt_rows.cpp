@@ -1,5 +1,7 @@
 #include "store/receipt_rows.hpp"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <concepts>
 #include <ranges>
@@ -279,25 +281,23 @@ void append_big_endian(std::string& key, std::uint64_t value) {
 }
 
 // The triggers of the SQL stores read this layout, at the end of a legacy stream's row.
-constexpr std::size_t kSummaryRunCount = 8;
-constexpr std::size_t kSummaryRunSize = 4 * sizeof(std::uint64_t);
+constexpr std::size_t kMaxSummaryRunCount = 512;
 constexpr std::string_view kSummaryMarker = "verdicts";
-constexpr std::size_t kSummarySize = kSummaryRunCount * kSummaryRunSize + kSummaryMarker.size();
 
 /// Appends the application's latest verdicts in a form that SQL can compare with a late receipt of
-/// an earlier release. Unused runs are zero.
+/// an earlier release.
 void append_verdict_summary(const StreamReceipts& receipts, std::string& value) {
-  const std::size_t end = value.size() + kSummaryRunCount * kSummaryRunSize;
+  std::size_t run_count = 0;
   for (const OutcomeRun& run : std::views::reverse(receipts.runs)) {
-    if (value.size() < end && run.verdict <= Verdict::rejected) {
+    if (run_count < kMaxSummaryRunCount && run.verdict <= Verdict::rejected) {
+      ++run_count;
       append_big_endian(value, run.sequences.begin);
       append_big_endian(value, run.sequences.end);
       append_big_endian(value, static_cast<std::uint64_t>(run.verdict));
       append_big_endian(value, run.verdict == Verdict::rejected ? run.rejection_code : 0);
     }
   }
-  value.resize(end);
-  value.append(kSummaryMarker);
+  value.append(fmt::format("{:04}{}", run_count, kSummaryMarker));
 }
 
 RowContent make_content(std::string_view key) {
@@ -429,8 +429,9 @@ std::optional<RowContent> decode_row(std::string_view key, const StoredRow& row)
   auto* stream = std::get_if<StreamRow>(&content);
   if (format_version == (stream != nullptr ? kStreamRowFormatVersion : kRowFormatVersion)) {
     std::visit(RowDecoder(input), content);
-    if (stream != nullptr && input.get_remaining() == kSummarySize + sizeof(std::uint32_t)) {
-      input.read_bytes(kSummarySize);
+    if (stream != nullptr && input.get_remaining() > sizeof(std::uint32_t) &&
+        body.ends_with(kSummaryMarker)) {
+      input.read_bytes(input.get_remaining() - sizeof(std::uint32_t));
     }
   } else if (stream != nullptr && format_version == kRowFormatVersion) {
     RowDecoder(input).read_former_stream(*stream, is_legacy_stream_id(get_key_stream_id(key)));

@@ -189,7 +189,7 @@ TEST(Migration, PostgresKeepsALateReceiptAndRestoresTheFence) {
 /// The earlier release stores the verdicts of all its senders in one transaction, which it retries
 /// until it succeeds.
 template <typename Backend>
-void expect_equal_receipt_skipped(const std::string& name) {
+void expect_equal_receipt_skipped(const std::string& name, const char* assume_older_role) {
   const Backend backend;
   load_fixture(backend, name);
   ASSERT_TRUE(backend.execute_sql(
@@ -204,28 +204,33 @@ void expect_equal_receipt_skipped(const std::string& name) {
   const auto store = require_value(backend.open_store());
   TestConnection connection("gw", make_id(1));
   connection.attach(*store);
+  ASSERT_TRUE(backend.execute_sql(assume_older_role));
   EXPECT_FALSE(insert_receipt(5, 7, 0, 0));
   run_write(*store, connection.make_write({{5, 300}}));
-  for (std::uint64_t sequence = 300; sequence < 307; ++sequence) {
+  for (std::uint64_t sequence = 300; sequence < 400; ++sequence) {
     run_write(*store, connection.make_write({{sequence, sequence + 1}, Verdict::rejected, 8}));
   }
   EXPECT_TRUE(insert_receipt(5, 7, 0, 0));
   EXPECT_TRUE(insert_receipt(299, 300, 0, 0));
   EXPECT_TRUE(insert_receipt(306, 307, 1, 8));
+  EXPECT_TRUE(insert_receipt(399, 400, 1, 8));
   EXPECT_FALSE(insert_receipt(4, 6, 0, 0));
   EXPECT_FALSE(insert_receipt(299, 301, 0, 0));
   EXPECT_FALSE(insert_receipt(5, 6, 1, 0));
   EXPECT_FALSE(insert_receipt(306, 307, 1, 9));
-  EXPECT_FALSE(insert_receipt(307, 308, 0, 0));
+  EXPECT_FALSE(insert_receipt(400, 401, 0, 0));
   EXPECT_EQ(backend.query_value("SELECT count(*) FROM pullwire_receipts"), "0");
 }
 
 TEST(Migration, SqliteSkipsALateReceiptOnceItHasTheSameVerdict) {
-  expect_equal_receipt_skipped<SqliteBackend>("sqlite-v1");
+  expect_equal_receipt_skipped<SqliteBackend>("sqlite-v1", "");
 }
 
 TEST(Migration, PostgresSkipsALateReceiptOnceItHasTheSameVerdict) {
-  expect_equal_receipt_skipped<PostgresBackend>("postgres-v1");
+  expect_equal_receipt_skipped<PostgresBackend>("postgres-v1", R"(
+    CREATE ROLE older;
+    GRANT SELECT, INSERT, UPDATE, DELETE ON streams, pullwire_senders, pullwire_receipts TO older;
+    SET ROLE older)");
 }
 
 TEST(Migration, ARepeatedImportKeepsALaterWithdrawal) {

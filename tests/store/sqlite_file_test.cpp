@@ -178,6 +178,45 @@ TEST_F(SqliteFiles, ARedirectedSymbolicLinkEndsTheOwnership) {
   EXPECT_EQ(run_write(*store_, connection_.make_write({{0, 1}})), "fenced");
 }
 
+TEST_F(SqliteFiles, AClaimFailsWhileTheStoresLinkLeadsToNoFile) {
+  const std::filesystem::path link = directory_.get_path() / "link.db";
+  std::filesystem::create_symlink(path_, link);
+  store_ = require_value(sqlite::open_receipt_store(link, 0s));
+  const DatabaseHandle client = open_client(link, "SELECT * FROM pullwire_rows");
+  std::filesystem::remove(link);
+  ASSERT_FALSE(write_receipt());
+  ASSERT_EQ(sqlite3_exec(client.get(), "BEGIN IMMEDIATE", nullptr, nullptr, nullptr), SQLITE_OK);
+  EXPECT_THAT(claim_receipt(client), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
+}
+
+TEST_F(SqliteFiles, ARelativePathOutlastsTheRemovalOfTheWorkingDirectory) {
+  const std::filesystem::path working_directory = std::filesystem::current_path();
+  std::filesystem::create_directory(directory_.get_path() / "release");
+  std::filesystem::current_path(directory_.get_path() / "release");
+  store_ = require_value(sqlite::open_receipt_store("../ledger.db"));
+  std::filesystem::current_path(working_directory);
+  std::filesystem::remove(directory_.get_path() / "release");
+  EXPECT_THAT(write_receipt(), IsOk());
+}
+
+TEST_F(SqliteFiles, AnUnreadableBlockAfterTheLastFrameFailsNoCommit) {
+  static off_t unreadable_offset;
+  const auto read_file = [](int descriptor, void* data, size_t size, off_t offset) -> ssize_t {
+    if (offset + static_cast<off_t>(size) > unreadable_offset) {
+      errno = EIO;
+      return -1;
+    }
+    return ::pread(descriptor, data, size, offset);
+  };
+  close_connections_without_checkpoint();
+  unreadable_offset = 1 << 20;
+  std::filesystem::resize_file(wal_path_, unreadable_offset + 1);
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  vfs->xSetSystemCall(vfs, "pread64", reinterpret_cast<sqlite3_syscall_ptr>(+read_file));
+  EXPECT_THAT(write_receipt(), IsOk());
+  vfs->xSetSystemCall(vfs, nullptr, nullptr);
+}
+
 TEST_F(SqliteFiles, ARelativePathOutlastsAChangeOfTheWorkingDirectory) {
   const std::filesystem::path working_directory = std::filesystem::current_path();
   std::filesystem::current_path(directory_.get_path());
@@ -665,23 +704,44 @@ TEST_F(SqliteConsumer, ContinuesInAFileThatIsRestoredWhileItRuns) {
 }
 
 TEST_F(SqliteConsumer, AnOnlineRestoreIsReportedToAnIdleSender) {
-  const auto copy_database = [](const DatabaseHandle& source, const DatabaseHandle& target) {
+  const auto copy_database = [](const std::string& source_path, const std::string& target_path) {
+    const DatabaseHandle source = open_client(source_path, "");
+    const DatabaseHandle target = open_client(target_path, "");
     sqlite3_backup* backup = sqlite3_backup_init(target.get(), "main", source.get(), "main");
     EXPECT_EQ(sqlite3_backup_step(backup, -1), SQLITE_DONE);
     sqlite3_backup_finish(backup);
   };
   open_consumer();
   const std::string path = backend_.get_path();
-  const DatabaseHandle ledger = open_client(path, "");
-  const DatabaseHandle backup = open_client(path + ".backup", "");
   for (const std::uint64_t tag : {1, 2}) {
-    copy_database(ledger, backup);
+    copy_database(path, path + ".backup");
     send_message(connection_, tag);
     expect_delivered(sender_, 1);
   }
-  copy_database(backup, ledger);
+  copy_database(path + ".backup", path);
   wait_for_event(sender_, EventKind::receipts_lost);
   wait_until([&] { return log_.contains("receipts_lost"); });
+}
+
+TEST_F(SqliteConsumer, ALossBehindAFailingMessageIsReported) {
+  const std::string path = backend_.get_path();
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    return messages.front()->tag() == 1 ? Error{ErrorCode::storage, "injected"}
+                                        : insert_messages(transaction, messages);
+  }});
+  const auto send_unordered = [&](std::uint64_t tag) {
+    require_value(connection_.send(make_payload(tag, 100), {.tag = tag, .ordered = false}));
+  };
+  send_unordered(1);
+  wait_until([&] { return failure_count_ > 0; });
+  send_unordered(2);
+  expect_delivered(sender_, 1);
+  open_client(path, "CREATE TABLE backup AS SELECT * FROM pullwire_rows");
+  send_unordered(3);
+  expect_delivered(sender_, 1);
+  open_client(path, "REPLACE INTO pullwire_rows SELECT * FROM backup");
+  send_unordered(4);
+  wait_for_event(sender_, EventKind::receipts_lost);
 }
 
 TEST_F(SqliteConsumer, ReadsAnAttachedFileButDoesNotWriteToIt) {
