@@ -35,3 +35,9 @@ The simulator's oracle had two errors in worlds with two stores:
 - Seed 11003537: it required `receipts_lost` by a message's first outcome, although a restored outbox had heard `unknown`. It now goes by that outbox's own outcome.
 - Seeds 11000040 and 11008481: both stores had decided a message, and the outbox had the outcome from one but not the other's mark. The second store reported a loss. Its rows
   and the request equal those after a wipe and a copy's delivery, where the report is due. The oracle now allows it for a message that both stores have decided.
+
+Two more, in the next 30,000 seeds:
+
+- Seed 13012460: a message had a receipt from an unacknowledged commit, which a backup kept and a power cut lost. The restore discarded its second receipt, from which the outbox
+  had its outcome. The oracle compared only verdicts, and called that report false. It now notes a repeated message's receipt that is newer than the restored backup.
+- Seed 13018723: a kill lost an unstored message, which a backup had. The oracle required its order among the next start's messages, although no outbox ever had both.

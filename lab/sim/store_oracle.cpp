@@ -80,6 +80,15 @@ void StoreOracle::record_rollback() {
   is_rollback_due_ = true;
 }
 
+void StoreOracle::record_restore(Duration backup_time) {
+  record_rollback();
+  for (MessageHistory& message : log_.messages) {
+    message.was_receipt_discarded |= aggregators_.contains(message.aggregator) &&
+                                     message.stored_verdict && message.stored_time > backup_time &&
+                                     message.handed_count > 1;
+  }
+}
+
 bool StoreOracle::is_receipt_lost(const MessageHistory& message, Outcome outcome) const {
   const auto has_verdict = [&](const auto& streams) {
     const auto stream = streams.find(message.id.stream_id);
