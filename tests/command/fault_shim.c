@@ -6,6 +6,7 @@
 // output. The rule "statx:0:remap" shows other inode numbers and whole seconds, as sshfs does.
 // The ACTION "disk_full" is ENOSPC until the process has truncated a file to size 0.
 // The rule "clock:SECONDS:ahead" adds SECONDS to the real-time clock and to the times of `statx`.
+// The rule "SO_SNDBUF:0:ignore" leaves each socket the default send buffer of the kernel.
 // The FUNCTION "end_of_file" is a read at the end of a file whose mode has the sticky bit,
 // and "staging_directory" is the creation of such a directory by `send --remove`.
 #include <dlfcn.h>
@@ -205,6 +206,10 @@ int fcntl(int file, int command, ...) {
 }
 
 int setsockopt(int socket, int level, int name, const void* value, socklen_t size) {
+  if (level == SOL_SOCKET && name == SO_SNDBUF &&
+      apply_rules("SO_SNDBUF", socket, &(bool){false})) {
+    return 0;
+  }
   FORWARD_CALL(setsockopt, level == SOL_UDP && name == UDP_GRO ? "UDP_GRO" : "setsockopt", socket,
                socket, level, name, value, size);
 }

@@ -2,7 +2,7 @@
 
 import re
 
-from command_case import COMMAND, wait_until
+from command_case import COMMAND, inject_faults, wait_until
 from network_case import FILE_SIZE, LAN_ADDRESS, NetworkCase
 
 
@@ -87,7 +87,9 @@ class PathRecoveryTest(NetworkCase):
         self.add_default_route("aggregator1", 200)
         self.address = "10.0.4.2:7500"
         options = ["--listen=0.0.0.0:7500", "--credentials=pki/agg"]
-        self.start_program(*self.enter_host("aggregator"), COMMAND, "bench", *options)
+        # The 10,000 replies that fill a buffer of 8 MiB take a minute if the CPUs are busy.
+        prefix = [*self.enter_host("aggregator"), *inject_faults("SO_SNDBUF:0:ignore")]
+        self.start_program(*prefix, COMMAND, "bench", *options)
         # The permanent neighbor entry keeps the kernel from moving the default route.
         self.run_script(
             "aggregator",
