@@ -13,3 +13,6 @@ the application has held it for 2 s. A cancelled message only leaves the evicted
 **Tests.** `EvictedBacklogTest`.
 
 **Cost.** After such a retry succeeds, its successors take up to 100 ms and a round trip longer.
+
+**Regression,** found by a developer (a model) of attaches with seed 13018133. The successors in memory waited for ever for the retry of a sender
+that had gone. They are now freed once it is detached (`SuccessorsOfADeadSendersRetryAreFreed`).

@@ -16,3 +16,6 @@ the longest reply does not fit beside the acks.
 
 **Cost:** Control packets have 1,200 bytes while an outcome is overdue. The path returns to UDP after each such episode, so a
 later long reply waits again. `doctor` still probes only the forward size.
+
+**Corrected** after seed 24003055 of the fault simulator, which is its test. On a return path that queues one packet, the padded packet
+displaced the one with a long reply behind it, each time. Every second repetition of an overdue outcome now precedes the control packet.

@@ -554,8 +554,10 @@ void ConnectionRecord::drop_queue(Instant now) {
 }
 
 void ConnectionRecord::pull_due_messages(Instant now) {
-  if (is_head_pulled() && (dropped_.contains(*evicted_head_id_) ||
-                           context_.queue.is_blocker(source_, evicted_head_->ticket))) {
+  // Without a sender the head does not return, and its successors must be freed.
+  if (connection_ != nullptr && is_head_pulled() &&
+      (dropped_.contains(*evicted_head_id_) ||
+       context_.queue.is_blocker(source_, evicted_head_->ticket))) {
     evicted_head_->due_time = now + kMaxHeadHoldTime;
   }
   const bool is_head_due = evicted_head_ && now >= evicted_head_->due_time;

@@ -62,6 +62,18 @@ TEST_F(EvictedBacklogTest, SuccessorsFollowARetryThatIsHeld) {
   }
 }
 
+TEST_F(EvictedBacklogTest, SuccessorsOfADeadSendersRetryAreFreed) {
+  block_backlog(10s);
+  // It waits behind the evicted messages, and is too small to cause an eviction.
+  get_sender().send_message({.size = 100});
+  EXPECT_EQ(receive_tags(1, 1s), Tags());
+  ASSERT_NE(get_statistics().unconsumed_bytes, 0U);
+  world_->kill_sender(kOriginal);
+  EXPECT_EQ(receive_tags(1, 40s), Tags());
+  EXPECT_EQ(get_statistics().unconsumed_bytes, 0U);
+  world_->start_sender(kOriginal);
+}
+
 TEST_F(EvictedBacklogTest, ExpiriesBehindADeferredMessagePullNothing) {
   block_backlog(30s, true);
   EXPECT_EQ(receive_tags(1, 15s), Tags());

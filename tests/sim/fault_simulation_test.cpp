@@ -28,17 +28,16 @@ TEST_P(RegressionSeedTest, KeepsEveryGuarantee) {
 
 // Each of these once found a bug (see journal/simulator-*.md). A change of timing gives a seed
 // another run, so only the directed tests and planted_bugs.toml keep those bugs out.
-INSTANTIATE_TEST_SUITE_P(Seeds, RegressionSeedTest,
-                         testing::Values(621, 1461, 1463, 1989, 2123, 2883, 3380, 3457, 6051, 7431,
-                                         9613, 10884, 12454, 14023, 39258, 49338, 59004, 63542,
-                                         13490, 32189, 38350, 49519, 77839, 4984, 75811, 76080, 608,
-                                         5677, 37924, 125284, 132819, 138202, 150896, 166997,
-                                         171129, 192952, 224089, 264821, 269544, 275278, 375680,
-                                         68413, 5413, 17855, 19898, 26114, 44895, 56700, 65169,
-                                         78573, 96, 353, 3299, 8386, 11128, 11303, 13420, 14246,
-                                         19571, 71830, 72026, 3962, 4968, 6967, 600116, 3003296,
-                                         7200301, 5000966, 11000525, 11007058, 22001075),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Seeds, RegressionSeedTest,
+    testing::Values(621, 1461, 1463, 1989, 2123, 2883, 3380, 3457, 6051, 7431, 9613, 10884, 12454,
+                    14023, 39258, 49338, 59004, 63542, 13490, 32189, 38350, 49519, 77839, 4984,
+                    75811, 76080, 608, 5677, 37924, 125284, 132819, 138202, 150896, 166997, 171129,
+                    192952, 224089, 264821, 269544, 275278, 375680, 68413, 5413, 17855, 19898,
+                    26114, 44895, 56700, 65169, 78573, 96, 353, 3299, 8386, 11128, 11303, 13420,
+                    14246, 19571, 71830, 72026, 3962, 4968, 6967, 600116, 3003296, 7200301, 5000966,
+                    11000525, 11007058, 22001075, 13018133, 24003055),
+    testing::PrintToStringParamName());
 
 // See WorldVariant.
 INSTANTIATE_TEST_SUITE_P(Variants, RegressionSeedTest, testing::Range<std::uint64_t>(960, 980),
