@@ -204,6 +204,11 @@ class FakeDisk::FakeDirectory final : public Directory {
     return names;
   }
 
+  Result<std::uint64_t> get_free_space() override {
+    const std::uint64_t capacity = disk_.faults_.capacity.value_or(UINT64_MAX);
+    return capacity - std::min(capacity, disk_.get_used_bytes());
+  }
+
   Status sync_entries() override {
     if (Status status = disk_.begin_change(process_index_); !status) {
       return status;

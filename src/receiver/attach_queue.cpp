@@ -376,6 +376,11 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   state.retention.handle_attach(
       now, may_have_copy && record->get_source().check_expiry.load() != kNever);
   state.check_gaps.handle_attach();
+  // A restored outbox gives the sequences from before a past gap to new messages.
+  if (std::atomic<std::uint64_t>& flagged_end = record->get_source().flagged_end;
+      request.is_first_attach && flagged_end != kMaxCounter) {
+    flagged_end = std::min(flagged_end.load(), request.streams.back().sequences.begin);
+  }
   state.tags.is_increasing = request.has_increasing_tags;
   state.tags.may_begin_with_zero =
       request.has_durable_outbox || !request.outbox_name.starts_with(kUnnamedOutboxPrefix);

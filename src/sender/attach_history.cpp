@@ -304,7 +304,7 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
                         .exposed_sequence = ledger_.get_exposed_sequence(),
                         .acknowledged_loss_id = state_.acknowledged_loss_id};
   request.has_increasing_tags = context_.has_increasing_tags;
-  state_.listed_streams.extend_request(request);
+  state_.listed_streams.extend_request(request, state_.accepts_stream_gaps);
   if (state_.known_marks) {
     request.mark_ids = state_.known_marks->list_ids();
     request.latest_mark = state_.known_marks->get_latest_mark();

@@ -1,6 +1,7 @@
 #include "sender/known_marks.hpp"
 
 #include "wire/parameters.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
@@ -10,7 +11,7 @@ constexpr std::ptrdiff_t kMaxFormerIdCount = 64;
 }  // namespace
 
 void KnownMarks::add_reply(const AttachRequest& request, const AttachReply& reply) {
-  if (reply.receipts_lost) {
+  if (reply.receipts_lost || request.streams.size() == kMaxAttachStreams) {
     displaced_end_ = request.exposed_sequence;
   } else if (displaced_end_ <= request.streams.front().sequences.begin) {
     displaced_end_.reset();

@@ -25,8 +25,9 @@ class KnownMarks {
   /// Those of the latest reply are the last.
   std::vector<std::uint32_t> ids_;
   std::optional<PendingMark> latest_mark_;
-  /// The exposed sequence at the latest `receipts_lost`. The intact store may return, so all former
-  /// ids are kept while a stream below this is listed.
+  /// The exposed sequence at the latest `receipts_lost` or full list of streams. The intact store
+  /// or an omitted stream may return, so all former ids are kept while a stream below this is
+  /// listed.
   std::optional<std::uint64_t> displaced_end_;
 };
 

@@ -9,7 +9,7 @@
 
 namespace pullwire {
 
-void ListedStreams::extend_request(AttachRequest& request) const {
+void ListedStreams::extend_request(AttachRequest& request, bool accepts_gaps) const {
   std::vector<StreamRange>& listed = request.streams;
   request.loss_horizon = listed.front().sequences.begin;
   if (listed.size() > kMaxAttachStreams) {
@@ -24,12 +24,15 @@ void ListedStreams::extend_request(AttachRequest& request) const {
   const auto oldest = std::find_if(streams_.begin(), next, [&](const Stream& stream) {
     return stream.settlement_sequence >= request.loss_horizon;
   });
-  while (next != oldest && listed.size() < kMaxAttachStreams) {
+  while (next != oldest && (accepts_gaps || listed.size() < kMaxAttachStreams)) {
     --next;
     listed.insert(listed.begin(),
                   {next->stream_id, {next->first_sequence, listed.front().sequences.begin}});
   }
   std::erase_if(listed, [](const StreamRange& range) { return range.stream_id == StreamId(); });
+  if (listed.size() > kMaxAttachStreams) {
+    omit_finished_streams(request);
+  }
 }
 
 void ListedStreams::omit_finished_streams(AttachRequest& request) const {

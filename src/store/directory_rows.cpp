@@ -28,6 +28,8 @@ constexpr std::size_t kMaxCachedRowCount = 32768;
 /// Bounds the delay of a commit, however many pages there are.
 constexpr std::size_t kMaxRewrittenPageCount = 128;
 constexpr std::size_t kMaxRepairedPageCount = 16;
+/// No page is rewritten only for its second copy unless this much is free, which the log may need.
+constexpr std::uint64_t kMinRepairSpace = 32_MiB;
 constexpr std::uint64_t kPageRecordSize = 48;
 
 std::uint64_t estimate_record_size(const RowMap::value_type& row) {
@@ -176,8 +178,12 @@ std::uint64_t DirectoryRows::estimate_state_size() const {
 Result<PageMap> DirectoryRows::write_pages(Directory& directory, std::size_t max_row_count) {
   PageMap written;
   const bool is_log_full = logged_rows_.size() > max_row_count;
+  const bool can_repair = !is_log_full && pages_.has_unprotected_keys() && [&] {
+    const Result<std::uint64_t> space = directory.get_free_space();
+    return !space || *space >= kMinRepairSpace;
+  }();
   std::set<std::string> unprotected_keys =
-      pages_.take_unprotected_keys(is_log_full ? 0 : kMaxRepairedPageCount);
+      pages_.take_unprotected_keys(can_repair ? kMaxRepairedPageCount : 0);
   if (!is_log_full && unprotected_keys.empty()) {
     return written;
   }

@@ -67,6 +67,8 @@ class Directory {
   virtual Status remove_file(const std::string& name) = 0;
   virtual Result<std::vector<std::string>> list_files() = 0;
   virtual Status sync_entries() = 0;
+  /// Returns the bytes that its file system has left for an unprivileged process.
+  virtual Result<std::uint64_t> get_free_space() = 0;
 };
 
 enum class DirectoryAccess : std::uint8_t {

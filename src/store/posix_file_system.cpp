@@ -6,6 +6,7 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -294,6 +295,14 @@ class PosixDirectory final : public Directory, Handle {
   }
 
   Status sync_entries() override { return check_call(::fsync(get_descriptor()), "sync"); }
+
+  Result<std::uint64_t> get_free_space() override {
+    struct statvfs volume {};
+    if (::fstatvfs(get_descriptor(), &volume) < 0) {
+      return describe_errno("measure", get_path());
+    }
+    return std::uint64_t{volume.f_bavail} * volume.f_frsize;
+  }
 
  private:
   Result<std::unique_ptr<File>> open_entry(const std::string& name, int flags) {

@@ -56,6 +56,7 @@ class RowPages {
   /// Reads an intact copy, or else one whose damage is confined to values. Those then fail their
   /// own checksums.
   Result<Page> read_page(const PageMap::value_type& entry) const;
+  bool has_unprotected_keys() const { return !unprotected_keys_.empty(); }
   /// Returns, once each, the first keys of up to `max_count` pages that are known to lack a second
   /// intact copy.
   std::set<std::string> take_unprotected_keys(std::size_t max_count);

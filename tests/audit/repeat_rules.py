@@ -1,6 +1,8 @@
 """The rules of P3 for hand-overs, and for which verdict stands."""
 
+import itertools
 import math
+from collections import defaultdict
 from typing import NamedTuple
 
 from disk_rules import DiskRules
@@ -32,6 +34,9 @@ class RepeatRules(DiskRules):
         self.unflagged_start_time: int | None = None
         # The flagged first hand-overs since then, which `check_restart_flags` judges.
         self.restart_flags: list[Record] = []
+        # By sender name: the aggregator that it last attached to, and when that changed.
+        self.latest_owners: dict[str, Process] = {}
+        self.owner_change_times: defaultdict[str, list[int]] = defaultdict(list)
         # Hand-overs after a drain by an aggregator that was running during it.
         self.standby_repeats: list[Record] = []
 
@@ -45,17 +50,23 @@ class RepeatRules(DiskRules):
         self.processes[record.pid].open_time = record.time
 
     def handle_connected(self, record: Record) -> None:
-        self.processes[record.pid].connect_times[record.fields[0]].append(record.time)
+        process, name = self.processes[record.pid], record.fields[0]
+        process.connect_times[name].append(record.time)
+        if process.role == "aggregator" and self.latest_owners.get(name) is not process:
+            self.latest_owners[name] = process
+            self.owner_change_times[name].append(record.time)
 
     def may_have_copy(self, message: Message, aggregator: Process) -> bool:
         """Whether a copy of the outbox can have delivered `message` before a restore of the store,
         for all that either end knows. journal/limits-of-the-promises.md has the proof."""
         gateway = message.submitter
+        change_times = self.owner_change_times[gateway.name]
         reply_times = [
             time
             for times in gateway.connect_times.values()
-            for time in times
+            for previous_time, time in itertools.pairwise([0, *times])
             if message.submit_time < time < (message.confirmation_time or math.inf)
+            and any(previous_time < change < time + MAX_EVENT_DELAY for change in change_times)
         ]
         if gateway.disk_name == "memory" or not reply_times:
             return False

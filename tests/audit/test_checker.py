@@ -128,6 +128,7 @@ PENDING_AT_RESTART = """\
 8 started gateway other outbox1
 0 expect_no_flags 1
 8 submit 10 10 1
+3 connected other
 8 connected agg
 8 submit 11 10 1
 3 handed 10 v:0 other 1 1 NOW
@@ -275,6 +276,7 @@ EDITS_BY_EXTENSION = {
         ("P3 false_flag", "v:1 other 0", "v:1 other 1"),
         ("P3 false_flag", "8 connected agg\n", ""),
         ("P3 false_flag", "outbox1", "memory"),
+        ("P3 false_flag", "0 expect", "3 connected other\n8 connected agg\n0 expect"),
     ),
     OTHER_OUTBOX: (
         ("P5 missing_settled_tag", "6 ended", "6 stayed_offline"),

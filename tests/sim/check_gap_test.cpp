@@ -157,6 +157,24 @@ TEST_F(CheckGapTest, PauseFlagsNoLaterMessageOfAnIdleSender) {
   EXPECT_EQ(std::ranges::count(get_messages(), 0U, &MessageHistory::flagged_count), 3);
 }
 
+TEST_F(CheckGapTest, PastGapFlagsNoNewMessageOfARestoredOutbox) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  const DiskSnapshot backup = take_outbox_snapshot();
+  send_messages(kOriginal, 5, 100);
+  get_primary_process().pause();
+  world_->run_for(2s);
+  get_primary_process().resume();
+  world_->run_for(1s);
+  send_and_wait();
+  world_->restore_outbox(kOriginal, backup);
+  world_->start_sender(kOriginal);
+  world_->run_for(1s);
+  send_and_wait();
+  EXPECT_EQ(get_messages().back().handed_count, 1U);
+  EXPECT_EQ(get_messages().back().flagged_count, 0U);
+}
+
 TEST_F(CheckGapTest, RefutedContestFlagsNothing) {
   start_world();
   isolate_pairs({{kOriginal, kStandby}, {kClone, kPrimary}});

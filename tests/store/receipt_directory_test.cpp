@@ -148,6 +148,28 @@ TEST_F(ReceiptDirectory, DamageToOneCopyOfAPageRefusesNobody) {
   }
 }
 
+TEST_F(ReceiptDirectory, SecondCopyWaitsForFreeSpace) {
+  lab::DiskImage image = disk_.take_snapshot();
+  std::vector<std::byte>& pages = image[page_path_];
+  const auto instance_id = std::as_bytes(std::span(connections_[700].request.instance_id.bytes));
+  // Earlier versions of the page may remain, so the first copy of each is damaged.
+  std::span<std::byte> rest = pages;
+  for (bool is_first = true; const auto found = std::ranges::search(rest, instance_id);
+       is_first = !is_first) {
+    found.front() ^= std::byte{is_first};
+    rest = {found.end(), rest.end()};
+  }
+  disk_.restore_snapshot(image);
+  disk_.set_faults({.capacity = disk_.get_used_bytes() + 1_MiB});
+  const auto store =
+      require_value(open_directory_receipts(disk_, random_, "/receipts", kSmallLog, 1000));
+  EXPECT_EQ(connections_[700].read_outcomes(*store), "0-3 consumed");
+  EXPECT_TRUE(disk_.take_snapshot().at(page_path_) == pages);
+  disk_.set_faults({});
+  connections_[700].attach(*store);
+  EXPECT_FALSE(disk_.take_snapshot().at(page_path_) == pages);
+}
+
 TEST_F(ReceiptDirectory, DamageToAValueInBothCopiesRefusesOnlyItsSender) {
   lab::DiskImage image = disk_.take_snapshot();
   // The instance id is only in the value of the connection row.

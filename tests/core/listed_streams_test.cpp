@@ -1,0 +1,47 @@
+#include "sender/listed_streams.hpp"
+
+#include <gtest/gtest.h>
+
+#include "sender/known_marks.hpp"
+#include "wire/protocol_limits.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Each stream from `first_sequence` to `last_sequence` begins with its one message.
+AttachRequest make_request(std::uint64_t first_sequence, std::uint64_t last_sequence) {
+  AttachRequest request;
+  for (std::uint64_t sequence = first_sequence; sequence <= last_sequence; ++sequence) {
+    const StreamId id{
+        {1, static_cast<std::uint8_t>(sequence), static_cast<std::uint8_t>(sequence >> 8U)}};
+    request.streams.push_back({id, {sequence, sequence + 1}});
+  }
+  request.streams.back().sequences.end = kMaxCounter;
+  return request;
+}
+
+TEST(ListedStreamsTest, OldestStreamThatFinishedLastStaysListed) {
+  ListedStreams streams;
+  AttachRequest full = make_request(0, kMaxAttachStreams - 1);
+  full.confirmed.insert({1, kMaxAttachStreams - 1});
+  streams.record_request(full);
+  AttachRequest request = make_request(kMaxAttachStreams - 8, kMaxAttachStreams);
+  request.confirmed.insert({0, kMaxAttachStreams});
+  streams.extend_request(request, true);
+  EXPECT_EQ(request.streams.size(), kMaxAttachStreams);
+  EXPECT_EQ(request.streams.front().stream_id, full.streams.front().stream_id);
+  EXPECT_TRUE(decode_attach_request(encode_attach_request(request)));
+}
+
+TEST(ListedStreamsTest, MarkIdsOfOmittedStreamsAreKept) {
+  KnownMarks marks;
+  AttachRequest request = make_request(0, kMaxAttachStreams - 1);
+  request.exposed_sequence = kMaxAttachStreams;
+  for (std::uint32_t id = 0; id < 200; ++id) {
+    marks.add_reply(request, {.mark_ids = {id}});
+  }
+  EXPECT_EQ(marks.list_ids().size(), 200U);
+}
+
+}  // namespace
+}  // namespace pullwire

@@ -1,0 +1,57 @@
+// Known issues of attaches and expiries. The oracle's violations do not fail these tests.
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+WorldConfig make_config() {
+  WorldConfig config;
+  config.scenario.durable = true;
+  config.scenario.gateways = {{.paths = {make_path(20ms, 100)}}};
+  config.deployment.outbox_name = "ledger";
+  return config;
+}
+
+TEST(KnownAttachIssue, RestoreAfterWipingBothEndsIsNotReported) {
+  World world(make_config());
+  ObservedSender& sender = world.get_senders()[0];
+  const auto restart_and_deliver = [&] {
+    world.kill_sender(0);
+    world.start_sender(0);
+    sender.send_message({.size = 100});
+    world.run_for(3s);
+    ASSERT_EQ(world.get_messages().back().outcome, Outcome::delivered);
+  };
+  for (int start_count = 0; start_count < 12; ++start_count) {
+    restart_and_deliver();
+  }
+  const DiskSnapshot backup = world.take_snapshot(sender.get_host().get_disk());
+  world.restore_outbox(0, {});
+  world.kill_receiver(0);
+  world.start_receiver(0);
+  restart_and_deliver();
+  world.restore_outbox(0, backup);
+  restart_and_deliver();
+  if (sender.get_event_count(EventKind::outbox_behind) == 0) {
+    GTEST_SKIP() << "expected failure: the backup gets no outbox_behind";
+  }
+}
+
+TEST(KnownAttachIssue, PausedReceiverHandsOverAfterExpiry) {
+  World world(make_config());
+  world.run_for(1s);
+  Process& receiver = world.get_receivers()[0].get_host().get_process();
+  receiver.pause();
+  world.get_senders()[0].send_message({.size = 100, .lifetime = 1s});
+  world.run_for(500ms);
+  world.get_senders()[0].get_host().get_process().pause();
+  world.run_for(5s);
+  receiver.resume();
+  world.run_for(1s);
+  if (world.get_messages().at(0).handed_count != 0) {
+    GTEST_SKIP() << "expected failure: the message is handed over 4.5 s after its expiry";
+  }
+}
+
+}  // namespace
+}  // namespace pullwire::sim
