@@ -13,3 +13,4 @@
   the later ones of its connection flagged. A store that takes over 0.6 s for every check flags all of them.
 - **Incomplete at first,** as an independent tester (a model) of this fix showed: a withdrawal of such a message ended as `not_delivered`. It now ends as `unknown`,
   unless the receiver is transactional. `CheckGapExpiryTest`.
+- **A regression,** found by the same tester: a past gap flagged the new messages of a restored outbox, which reuse sequences. `CheckGapTest.PastGapFlagsNoNewMessageOfARestoredOutbox`.

@@ -17,3 +17,7 @@ latest receiver has said that it accepts gaps. A loss in the next finished strea
 
 **Cost:** An outbox past the limit cannot go back to a receiver of 6d4566f until its pending message has an outcome. One that has
 never attached to a newer receiver keeps the old limit.
+
+**Two regressions,** found by an independent tester (a model) of the attach fixes. Once the pending message had finished, a full list dropped its stream first, so the loss of
+its receipt went unreported; the list now drops those that finished first. And an omitted stream that was listed again had marks whose ids the outbox had dropped, which raised a
+false `receipts_lost`; it now keeps all ids after a full list. Tests: `ListedStreamsTest`.

@@ -41,3 +41,6 @@ Two more, in the next 30,000 seeds:
 - Seed 13012460: a message had a receipt from an unacknowledged commit, which a backup kept and a power cut lost. The restore discarded its second receipt, from which the outbox
   had its outcome. The oracle compared only verdicts, and called that report false. It now notes a repeated message's receipt that is newer than the restored backup.
 - Seed 13018723: a kill lost an unstored message, which a backup had. The oracle required its order among the next start's messages, although no outbox ever had both.
+
+An independent tester (a model) checked the two rules of the audit. `false_flag` still excused a flag after any reconnect, and now needs a change of aggregator.
+`missing_settled_tag` still excuses a replacement whose recovered, unacknowledged report omits its predecessor's tags: the audit's journal does not show which reports are recovered.

@@ -8,6 +8,8 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
 | `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. |
+| `RestoreAfterWipingBothEndsIsNotReported` | The simulator, seed 13036293 | The replacement's stream ends below the backup's first listed one, so it looks like a stream that the backup has forgotten. An outbox keeps no id of those. |
+| `PausedReceiverHandsOverAfterExpiry` | Tester, recorded histories | The lifetime counts from when the receiver reads the first frame. Over TCP, it has no time of arrival. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_backup_lacks_only_own_commit` | Developer, SQL stores | [The check](bug-sqlite-wal-of-replaced-file.md) sees only the commits of the library. |
