@@ -19,6 +19,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
 | `ExtendedReceiptHidesRevert` | Tester, revert fixes | A receipt has room for [one fingerprint](bug-reverted-sender.md). Answering `unknown` for the later messages would also do so after ordinary crashes. |
 | `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bug-unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
+| `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bug-outbox-lost-commits.md) was undone. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) end the lasting overloads, but 2 of 2,000 networks still drop over 20% with the packets from before they act. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
