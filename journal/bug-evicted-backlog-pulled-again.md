@@ -16,3 +16,7 @@ the application has held it for 2 s. A cancelled message only leaves the evicted
 
 **Regression,** found by a developer (a model) of attaches with seed 13018133. The successors in memory waited for ever for the retry of a sender
 that had gone. They are now freed once it is detached (`SuccessorsOfADeadSendersRetryAreFreed`).
+
+**Second regression,** found by an independent tester (a model) of this fix. Successors that had arrived after the eviction filled the
+`memory_quota`, and the lone message was never admitted. Its pull now evicts them. If it still has no memory after 2 s, everything is pulled as before
+(`SuccessorsThatFillTheQuotaDoNotExcludeTheRetry`).

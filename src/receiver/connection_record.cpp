@@ -554,10 +554,11 @@ void ConnectionRecord::drop_queue(Instant now) {
 }
 
 void ConnectionRecord::pull_due_messages(Instant now) {
-  // Without a sender the head does not return, and its successors must be freed.
+  // A head that is not on its way, for lack of memory or of a sender, ends in a pull of everything.
   if (connection_ != nullptr && is_head_pulled() &&
-      (dropped_.contains(*evicted_head_id_) ||
-       context_.queue.is_blocker(source_, evicted_head_->ticket))) {
+      (dropped_.contains(*evicted_head_id_)
+           ? connection_->get_admitted_sequence() > evicted_head_id_->sequence
+           : context_.queue.is_blocker(source_, evicted_head_->ticket))) {
     evicted_head_->due_time = now + kMaxHeadHoldTime;
   }
   const bool is_head_due = evicted_head_ && now >= evicted_head_->due_time;
@@ -582,6 +583,13 @@ void ConnectionRecord::pull_due_messages(Instant now) {
   // blocker.
   if (is_head_due && evicted_head_id_ && !is_head_pulled() && evicted_head_->delivery_count != 0 &&
       is_long_blocker(now, *evicted_head_) && evicted_.count_values() > 1) {
+    // The successors that have arrived since its eviction may hold the memory that it needs.
+    context_.push_deliveries();
+    DeliveryList removed;
+    context_.queue.remove_selected(source_, select_ordered_after(evicted_head_->ticket), removed);
+    for (auto& delivery : removed) {
+      evict_delivery(std::move(delivery));
+    }
     sequences.insert_value(evicted_head_id_->sequence);
     evicted_head_->due_time = now + kMaxHeadHoldTime;
   } else if (is_head_due) {

@@ -74,6 +74,21 @@ TEST_F(EvictedBacklogTest, SuccessorsOfADeadSendersRetryAreFreed) {
   world_->start_sender(kOriginal);
 }
 
+TEST_F(EvictedBacklogTest, SuccessorsThatFillTheQuotaDoNotExcludeTheRetry) {
+  set_policy(kOriginal, {.memory_quota = 200'000});
+  get_sender().send_message({.size = 60'000});
+  release_delivery(receive_deliveries(1).at(0), 8s);
+  get_receiver().access_behavior() = {};
+  send_messages(kOriginal, 2, 60'000);
+  world_->run_for(1s);
+  // It evicts the three ordered messages.
+  get_sender().send_message({.size = 60'000, .is_ordered = false});
+  world_->run_for(1s);
+  send_messages(kOriginal, 10, 60'000);
+  world_->run_for(7500ms);
+  EXPECT_EQ(count_delivered(), get_messages().size());
+}
+
 TEST_F(EvictedBacklogTest, ExpiriesBehindADeferredMessagePullNothing) {
   block_backlog(30s, true);
   EXPECT_EQ(receive_tags(1, 15s), Tags());
