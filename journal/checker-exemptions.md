@@ -30,17 +30,9 @@ Each now excuses what [its proof](limits-of-the-promises.md#where-a-promise-yiel
 a message whose outcome precedes the attach, what a directory outbox stores once a receiver with a directory runs ([fixed](bug-restored-store-hides-a-copy.md)), or
 missing tags after a start that stayed offline.
 
-The simulator's oracle had two errors in worlds with two stores:
-
-- Seed 11003537: it required `receipts_lost` by a message's first outcome, although a restored outbox had heard `unknown`. It now goes by that outbox's own outcome.
-- Seeds 11000040 and 11008481: both stores had decided a message, and the outbox had the outcome from one but not the other's mark. The second store reported a loss. Its rows
-  and the request equal those after a wipe and a copy's delivery, where the report is due. The oracle now allows it for a message that both stores have decided.
-
-Two more, in the next 30,000 seeds:
-
-- Seed 13012460: a message had a receipt from an unacknowledged commit, which a backup kept and a power cut lost. The restore discarded its second receipt, from which the outbox
-  had its outcome. The oracle compared only verdicts, and called that report false. It now notes a repeated message's receipt that is newer than the restored backup.
-- Seed 13018723: a kill lost an unstored message, which a backup had. The oracle required its order among the next start's messages, although no outbox ever had both.
+Seed 11003537 showed an error of the simulator's oracle: with two stores, it required `receipts_lost` by a message's first outcome, although a restored outbox had
+heard `unknown`. It now goes by that outbox's own outcome. Three exemptions, for seeds 11008481, 13012460 and 13018723, were added and removed again, since no promise
+states them. Those cases are [known issues](open-bugs.md).
 
 An independent tester (a model) checked the two rules of the audit. `false_flag` still excused a flag after any reconnect, and now needs a change of aggregator.
-`missing_settled_tag` still excuses a replacement whose recovered, unacknowledged report omits its predecessor's tags: the audit's journal does not show which reports are recovered.
+`missing_settled_tag` excused a replacement whose recovered, unacknowledged report omitted its predecessor's tags, and no longer does.

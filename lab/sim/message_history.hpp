@@ -39,8 +39,6 @@ struct MessageHistory {
   std::uint32_t rollback_count = 0;
   /// Whether a backup or a clone has recovered it as pending.
   bool was_restored = false;
-  /// The first tag after a start that lacked it, since it was not stored. A backup may have it.
-  Tag loss_tag = UINT64_MAX;
 
   std::vector<Header> headers;
   std::optional<Duration> expiry_time;
@@ -64,12 +62,6 @@ struct MessageHistory {
   Duration stored_time{};
   std::set<Verdict> stored_verdicts;
   bool was_receipt_lost = false;
-  /// Whether each of two stores has had a verdict for it. Neither store can tell an outcome that
-  /// came from the other from one that came from a receipt that it has lost.
-  bool has_two_receipts = false;
-  /// Whether a restore has gone back to before its receipt. The backup may have an earlier one,
-  /// from a commit that was never acknowledged.
-  bool was_receipt_discarded = false;
   /// Whether later rejections have made its verdict `forgotten`.
   bool was_verdict_trimmed = false;
   /// Whether the latest rollback that concerns it took its verdict, and it has not had one again.

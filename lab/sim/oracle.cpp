@@ -84,9 +84,6 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
     if (obligation.is_stored && !state.obligations.contains(tag)) {
       report_violation("P5", tag, "a stored message or its unacknowledged outcome was lost");
     }
-    if (!obligation.has_outcome && !state.obligations.contains(tag)) {
-      log_.messages[tag].loss_tag = std::min(log_.messages[tag].loss_tag, get_next_tag());
-    }
   }
 }
 
@@ -343,8 +340,7 @@ void Oracle::check_order(const HandOver& hand_over) {
   // Messages of different copies of an outbox have only the order of their predecessors.
   const Tag last_tag = std::exchange(last_first_tags_[hand_over.owner_token], tag);
   if (last_tag > tag && log_.messages[last_tag].sender == message.sender &&
-      log_.messages[last_tag].rollback_count == message.rollback_count &&
-      !(message.was_restored && message.loss_tag <= last_tag)) {
+      log_.messages[last_tag].rollback_count == message.rollback_count) {
     report_violation("P4", tag, fmt::format("first handed over after tag {}", last_tag));
   }
 }

@@ -153,9 +153,7 @@ void ReportOracle::record_lost_ranges(const Event& event, std::uint32_t name_ind
     }
     for (const Tag tag : log_.list_tags(range)) {
       reported_tags.insert(tag);
-      if (const MessageHistory& message = log_.messages[tag]; !message.was_receipt_lost &&
-                                                              !message.was_receipt_discarded &&
-                                                              !message.has_two_receipts) {
+      if (!log_.messages[tag].was_receipt_lost) {
         environment_.report_violation(
             fmt::format("P5: receipts_lost for a receipt that was not lost (tag {})", tag));
       }

@@ -42,7 +42,7 @@ void StoreOracle::record_rows(std::uint32_t receiver, std::span<const StoredRow>
       for (const OutcomeRun& run : stream->receipts.runs) {
         sets.at(static_cast<std::size_t>(run.verdict)).insert(run.sequences);
         if (has_second_store_ && run.verdict != Verdict::forgotten) {
-          record_decision(receiver, {get_key_stream_id(row.key), run.sequences});
+          decided_sequences_[receiver][get_key_stream_id(row.key)].insert(run.sequences);
         }
       }
     } else {
@@ -57,19 +57,6 @@ void StoreOracle::record_rows(std::uint32_t receiver, std::span<const StoredRow>
   }
 }
 
-void StoreOracle::record_decision(std::uint32_t receiver, const StreamRange& range) {
-  if (decided_sequences_[receiver][range.stream_id].insert(range.sequences) == 0) {
-    return;
-  }
-  for (auto& [other, streams] : decided_sequences_) {
-    for (const Interval& shared : streams[range.stream_id].intersect(range.sequences)) {
-      for (const Tag tag : log_.list_tags({range.stream_id, shared})) {
-        log_.messages[tag].has_two_receipts |= other != receiver;
-      }
-    }
-  }
-}
-
 void StoreOracle::record_replies(const StreamId& stream_id, const ReplyPageRow& page) {
   for (const auto& [sequence, bytes] : page.replies) {
     log_.messages[log_.tags.at({stream_id, sequence})].stored_replies.insert(bytes);
@@ -78,15 +65,6 @@ void StoreOracle::record_replies(const StreamId& stream_id, const ReplyPageRow& 
 
 void StoreOracle::record_rollback() {
   is_rollback_due_ = true;
-}
-
-void StoreOracle::record_restore(Duration backup_time) {
-  record_rollback();
-  for (MessageHistory& message : log_.messages) {
-    message.was_receipt_discarded |= aggregators_.contains(message.aggregator) &&
-                                     message.stored_verdict && message.stored_time > backup_time &&
-                                     message.handed_count > 1;
-  }
 }
 
 bool StoreOracle::is_receipt_lost(const MessageHistory& message, Outcome outcome) const {

@@ -20,8 +20,6 @@ class StoreOracle {
   void record_rows(std::uint32_t receiver, std::span<const StoredRow> rows, bool is_whole_store);
   /// The store was restored or wiped, so the next whole store may have any earlier contents.
   void record_rollback();
-  /// Records a rollback to a backup from `backup_time`.
-  void record_restore(Duration backup_time);
   /// The rows come from two stores, so any change may be a rollback.
   void record_second_store() { has_second_store_ = is_rollback_due_ = true; }
   /// Lets the library reject a message by itself after this many hand-overs.
@@ -45,7 +43,6 @@ class StoreOracle {
 
   void update_stream(const StreamId& stream_id, VerdictSets sets);
   void change_verdict(Tag tag, std::optional<Verdict> verdict);
-  void record_decision(std::uint32_t receiver, const StreamRange& range);
   void record_replies(const StreamId& stream_id, const ReplyPageRow& page);
   /// Returns what is wrong with a change to `verdict` that no rollback has caused.
   const char* find_invalid_change(const MessageHistory& message,

@@ -213,7 +213,7 @@ void World::kill_receiver(std::uint32_t index) {
 }
 
 DiskSnapshot World::take_snapshot(const lab::FakeDisk& disk) {
-  DiskSnapshot snapshot{.image = disk.take_snapshot(), .time = environment_.get_elapsed()};
+  DiskSnapshot snapshot{disk.take_snapshot()};
   for (std::uint32_t index = 0; index < senders_.size(); ++index) {
     if (&senders_[index].get_host().get_disk() == &disk) {
       snapshot.outbox = oracle_.get_reports().get_outbox(index);
@@ -231,7 +231,7 @@ void World::restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot) {
 void World::restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot) {
   kill_receiver(receiver);
   receivers_[receiver].get_host().get_disk().restore_snapshot(snapshot.image);
-  oracle_.get_store(receiver).record_restore(snapshot.time);
+  oracle_.get_store(receiver).record_rollback();
 }
 
 void World::restore_database(std::uint32_t aggregator, RowMap backup, bool ends_incarnation) {

@@ -36,7 +36,6 @@ struct DiskSnapshot {
   lab::DiskImage image;
   /// The oracle's model of a sender's disk.
   OutboxModel outbox;
-  Duration time{};
 };
 
 /// Every process starts at t=0. A process that cannot open its store tries again.

@@ -47,7 +47,8 @@ class Checker(RepeatRules, OrderRules):
                     self.copied_names.add(name)
             if disk.creation_time is None:
                 disk.creation_time = record.time
-            process.has_used_outbox = disk.online_start_count > 0
+            process.has_used_outbox = disk.online_start_count > 0 and not disk.has_first_report
+            disk.has_first_report = False
             disk.online_start_count += 1
             self.gateways.append(process)
             self.start_counts[name] += 1

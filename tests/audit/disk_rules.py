@@ -110,6 +110,8 @@ class DiskRules(History):
         self.require(is_in_memory or name in self.copied_names, "P5 false_outbox_behind", record)
         if "ignores_reports" not in process.flags:
             self.due_behind_reports.discard((process.role, name))
+        elif process.role == "gateway" and not process.has_used_outbox:
+            process.disk.has_first_report = True
 
     def handle_through_tag(self, record: Record) -> None:
         self.processes[record.pid].through_tags[record.fields[0]] = int(record.fields[1])

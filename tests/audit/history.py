@@ -64,6 +64,8 @@ class Disk:
     creation_time: int | None = None
     # Outbox: the starts that may have attached it. A kill can hide a `connected` record.
     online_start_count: int = 0
+    # Outbox: whether the `outbox_behind` of its first attach is unacknowledged.
+    has_first_report: bool = False
 
 
 @dataclass(eq=False)
@@ -78,7 +80,7 @@ class Process:
     flags: dict[str, str] = field(default_factory=dict)
     is_closing: bool = False
     has_ended: bool = False
-    # Gateway: whether an earlier start may have attached its outbox.
+    # Gateway: whether an earlier start may have attached its outbox, and left no report of that.
     has_used_outbox: bool = False
     # The times of its `connected` events, by peer name.
     connect_times: defaultdict[str, list[int]] = field(default_factory=lambda: defaultdict(list))

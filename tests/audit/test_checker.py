@@ -280,6 +280,7 @@ EDITS_BY_EXTENSION = {
     ),
     OTHER_OUTBOX: (
         ("P5 missing_settled_tag", "6 ended", "6 stayed_offline"),
+        ("P5 missing_settled_tag", "6 ended", "6 flag ignores_reports 1\n6 outbox_behind agg"),
         ("P5 missing_settled_tag", "6 started gateway gw outbox\n6 ended\n", ""),
         ("P5 missing_settled_tag", "3 outbox_behind", "7 flag outbox_name main\n3 outbox_behind"),
         ("P5 missing_settled_tag", "0 copied empty outbox\n", ""),

@@ -1,4 +1,5 @@
 // Known issues of attaches and expiries. The oracle's violations do not fail these tests.
+#include "lab/sim/fault_simulation.hpp"
 #include "tests/sim/world_fixture.hpp"
 
 namespace pullwire::sim {
@@ -35,6 +36,49 @@ TEST(KnownAttachIssue, RestoreAfterWipingBothEndsIsNotReported) {
   if (sender.get_event_count(EventKind::outbox_behind) == 0) {
     GTEST_SKIP() << "expected failure: the backup gets no outbox_behind";
   }
+}
+
+TEST(KnownAttachIssue, SecondStoreReportsAReceiptThatItHas) {
+  WorldConfig config = make_config();
+  config.scenario.aggregators.standby = true;
+  config.deployment.hides_standbys = true;
+  World world(config);
+  ObservedSender& sender = world.get_senders()[0];
+  const auto reach_only = [&](std::uint32_t receiver) {
+    world.get_environment().get_fabric().set_filter([=](const Flow& flow) {
+      return flow.receiver == receiver ? std::optional(Duration()) : std::nullopt;
+    });
+    world.run_for(receiver == UINT32_MAX ? 1s : 40s);
+  };
+  reach_only(0);
+  reach_only(UINT32_MAX);
+  sender.send_message({.size = 100});
+  world.run_for(100ms);
+  const DiskSnapshot backup = world.take_snapshot(sender.get_host().get_disk());
+  reach_only(1);
+  world.restore_outbox(0, backup);
+  world.start_sender(0);
+  reach_only(0);
+  ASSERT_EQ(world.get_messages().at(0).handed_count, 2U);
+  reach_only(1);
+  if (!sender.get_lost_ranges().empty()) {
+    GTEST_SKIP() << "expected failure: receipts_lost, although both stores have the receipt";
+  }
+}
+
+// An unrelated change can alter the course of a seed, and so hide its bug.
+void skip_at_violation(std::uint64_t seed) {
+  if (const std::optional violation = simulate_faults(seed).violation) {
+    GTEST_SKIP() << "expected failure: " << *violation;
+  }
+}
+
+TEST(KnownAttachIssue, RestoreReportsAnUnacknowledgedReceipt) {
+  skip_at_violation(13012460);
+}
+
+TEST(KnownAttachIssue, RestoredUnstoredMessageArrivesLate) {
+  skip_at_violation(13018723);
 }
 
 TEST(KnownAttachIssue, PausedReceiverHandsOverAfterExpiry) {
