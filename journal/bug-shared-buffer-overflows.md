@@ -13,9 +13,10 @@
 - **Cost.** Their p99 rose from 1.8 and 1.5 s to 3.3 and 2.4 s. Of the 2,000 seeds from 7,300,000, which were used for tuning, p99
   rose by over a quarter in 16 and fell by over a fifth in 11, together with [the handshakes'
   backoff](bug-handshakes-overload-narrow-link.md).
-- **Corrected.** Three senders with seven receivers each dropped 28% for as long as their load lasted (seed 7510909; now 9%). A receiver with two or
-  three sessions now backs off if all of them lose that much. Of 302 other networks of two or three senders, p99 changed by over a quarter in at most two.
-- **Open.** About one network in 2,000 still drops over 20%, for two to eight seconds. Those read were of two kinds: one burst of all senders, or 2,400
+- **Undone.** Three senders with seven receivers each drop 28% for as long as their load lasts (seed 7510909). Backing off when all of two or three
+  sessions lose that much gave 9%. But an independent tester (a model) of that change showed that two senders with 17 to 20% of random loss then
+  fell to a tenth of their rate for 15 s or more, which is the likelier case. Four such senders may suffer the same; one simulated load did not show it.
+- **Open.** About one network in 2,000 still drops over 20%. The others that were read recover within eight seconds, from one burst of all senders or from 2,400
   handshakes on 10 Mbit/s, which alone need the link for about five seconds. Among the 44 lossiest of 14,000 seeds, 9 collapsed. These attempts were not kept:
 
   | Attempt | Collapses | Cost |

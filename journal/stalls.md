@@ -66,3 +66,17 @@ The uplink causes are rare, so I drew 3,000 worlds with mostly 600 ms, 10% loss,
 Halving the guess gains nothing there. It did on a path without loss in `LongPathTest`, which after later changes to the
 transport passes without it too. The slow run that I read
 afterwards is no stall: with a buffer below one packet and 10% loss, 256 KiB moves at a steady 5 KB/s.
+
+## A later search for long waits
+
+About 13,000 fresh seeds of the fault simulator, at several commits, had eight waits of over 20 s after healing. The earlier seeds do not replay on later commits.
+
+| Seeds | Cause |
+| --- | --- |
+| 22001075 | Fixed: [every grant expired before it arrived](bug-slow-path-expires-grants.md). |
+| 24003055 | Fixed: [padding displaced a long reply](bug-small-return-mtu.md). |
+| 24002545, 24005034 | A `rate_cap` is divided among a name's sessions. The traces show a third of the cap, probably because a killed sender's session counts until its timeout of 30 s. In the second, that transfer held a budget of one largest message. |
+| 22000851 | A capped transfer that progressed steadily at a sixth of its cap, probably for the same reason. |
+| 24000592, 24005436, 25003953 | Not traced. The first two have a lasting cap. |
+
+None showed the 50 s of `limiter=uplink` on lossless paths. The failover of 10 s in the audit, and the delays under stolen CPU time, were not run again.

@@ -47,20 +47,17 @@ void PacingBackoff::add_sample(const SenderSample& sample) {
   }
 }
 
-bool PacingBackoff::is_loss_common(std::size_t session_count) const {
+bool PacingBackoff::is_loss_common() const {
   // One sender's loss is not common because others lose a packet now and then.
   const double min_bytes =
       missing_bytes_ / 20 /
       static_cast<double>(std::max(kMinSenderCount, missing_bytes_by_sender_.size()));
   const auto sender_count = std::ranges::count_if(
       missing_bytes_by_sender_, [&](const auto& entry) { return entry.second > min_bytes; });
-  // Two or three senders overflow the buffer too, if each has sessions at several receivers.
-  return std::cmp_greater_equal(sender_count,
-                                std::clamp<std::size_t>(session_count, 2, kMinSenderCount));
+  return std::cmp_greater_equal(sender_count, kMinSenderCount);
 }
 
-void PacingBackoff::update_factor(Instant now, Duration round_trip_time,
-                                  std::size_t session_count) {
+void PacingBackoff::update_factor(Instant now, Duration round_trip_time) {
   if (now < check_time_) {
     return;
   }
@@ -68,7 +65,7 @@ void PacingBackoff::update_factor(Instant now, Duration round_trip_time,
   const double loss = missing_bytes_ / std::max(bytes, 1.0);
   const bool has_sample = bytes >= kMinIntervalBytes;
   const bool is_heavy = loss > random_loss_ + kHeavyLoss;
-  if (has_sample && is_heavy && is_loss_common(session_count)) {
+  if (has_sample && is_heavy && is_loss_common()) {
     handle_heavy_loss(loss);
   } else if ((has_sample && !is_heavy) || now >= start_time_ + kMaxIntervalLength) {
     lossy_interval_count_ = 0;

@@ -24,10 +24,10 @@ class PacingBackoff {
   /// Returns the reduced form of the usual limits, or nothing while there is no backoff.
   std::optional<PacingLimits> get_limits(double max_rate, std::uint64_t max_burst_bytes) const;
   void add_sample(const SenderSample& sample);
-  void update_factor(Instant now, Duration round_trip_time, std::size_t session_count);
+  void update_factor(Instant now, Duration round_trip_time);
 
  private:
-  bool is_loss_common(std::size_t session_count) const;
+  bool is_loss_common() const;
   void handle_heavy_loss(double loss);
 
   /// Of the interval since `start_time_`.

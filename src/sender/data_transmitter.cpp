@@ -89,8 +89,8 @@ Instant DataTransmitter::send_backlog(Instant now, std::uint64_t backlog, Transm
   Instant deadline = kNever;
   for (const PathShare& share : paths.split_over_paths(now, plan_bytes, state_.window.max_rate)) {
     SenderPath& path = *share.path;
-    if (path.get_route().is_tcp) {
-      // No ingress rule sees a mark inside a stream.
+    // No ingress rule sees a mark inside a stream.
+    if (path.get_route().is_tcp || path.drops_unscheduled_packets()) {
       state_.unscheduled.set_limit(0);
     }
     UplinkController& uplink = path.get_uplink();

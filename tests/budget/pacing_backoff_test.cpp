@@ -23,7 +23,7 @@ class PacingBackoffTest : public testing::Test {
              .missing_bytes = static_cast<std::int64_t>(missing_bytes)});
       }
       now_ += 200ms;
-      backoff_.update_factor(now_, 10ms, 100);
+      backoff_.update_factor(now_, 10ms);
     }
   }
 

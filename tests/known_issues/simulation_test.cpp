@@ -19,7 +19,7 @@ void check_known_issue(bool is_correct, const std::string& symptom) {
 }
 
 TEST(known_issues, network_collapse) {
-  const auto scenario = networks::parse_network(networks::draw_network(7400072, 60'000));
+  const auto scenario = networks::parse_network(networks::draw_network(7510909, 60'000));
   ASSERT_TRUE(scenario);
   const networks::Judgement judgement = networks::simulate_and_judge(*scenario);
   check_known_issue(!judgement[networks::Criterion::collapse].has_failed(),
