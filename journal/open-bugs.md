@@ -34,4 +34,5 @@ Developers found those without a test, as the limits of their fixes:
 | --- | --- |
 | A rejection for the size, after a revert | A waiting list has no [fingerprints](bug-reverted-sender.md). |
 | An outbox on a full disk | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space. A test needs a mounted XFS. |
+| An expiry behind slow transactions | A shard has one write out at a time. [The fix](bug-slow-apply-stops-other-writes.md) covers one slow `apply`. |
 | An idle group connection keeps moving | Each member has its own TCP connection, so one can stall while another answers, which is the evidence for a failover. Counting only packets on usable paths gave 42 failovers in 53 s against 25, and was undone. |

@@ -53,13 +53,13 @@ class WorkerTransaction final : public SerializableTransaction {
         isolation_level_(isolation_level) {}
   WorkerTransaction(const WorkerTransaction&) = delete;
   WorkerTransaction& operator=(const WorkerTransaction&) = delete;
-  ~WorkerTransaction() override { store_.get_activity().set_worker_keys(&worker_, {}); }
+  ~WorkerTransaction() override { publish_keys({}); }
 
   Status lock_rows(std::span<const std::string> keys) override {
     if (isolation_level_ != IsolationLevel::read_committed) {
       key_lock_.emplace(store_.get_activity().get_key_lock_queue(), keys, true);
     }
-    store_.get_activity().set_worker_keys(&worker_, keys);
+    publish_keys(keys);
     return SerializableTransaction::lock_rows(keys);
   }
 
@@ -71,6 +71,13 @@ class WorkerTransaction final : public SerializableTransaction {
   }
 
  private:
+  void publish_keys(std::span<const std::string> keys) {
+    store_.get_activity().set_worker_keys(&worker_, keys);
+    if (store_.get_database().dialect.lock_rows != nullptr) {
+      store_.application_locks->set_keys(&worker_, keys, std::chrono::steady_clock::now());
+    }
+  }
+
   /// Only a receiver blocks a claim. What blocks `apply` may be any client, with a reused process
   /// id.
   Status handle_wait(Duration wait_time) override {

@@ -138,13 +138,16 @@ void close_stale_connections(const std::stop_token& stop_token, ConnectionPool* 
     std::erase_if(pool->idle_connections, [](const PooledConnection& idle) {
       return idle.connection->is_stale() && Clock::now() > idle.use_time + kVerificationInterval;
     });
+    if (!pool->idle_connections.empty()) {
+      pool->idle_connections.back().connection->run_idle_work();
+    }
     lock.unlock();
     database->maintain_files();
     lock.lock();
   }
 }
 
-class SqlReceiptStore final : public ConsumerStore, public ApplicationWaitSource {
+class SqlReceiptStore final : public ConsumerStore {
  public:
   SqlReceiptStore(Database database, const UniqueId& id)
       : database_(std::move(database)), id_(id) {}

@@ -5,6 +5,7 @@
 
 #include "sql_activity.hpp"
 #include "sql_connection.hpp"
+#include "store/application_wait.hpp"
 
 namespace pullwire::sql {
 
@@ -15,7 +16,7 @@ struct WorkerConnection {
 };
 
 /// The store as the workers of its consumer use it.
-class ConsumerStore : public ReceiptStore {
+class ConsumerStore : public ReceiptStore, public ApplicationWaitSource {
  public:
   virtual const Database& get_database() const = 0;
   virtual StoreActivity& get_activity() = 0;

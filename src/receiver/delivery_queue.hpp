@@ -14,6 +14,8 @@
 
 namespace pullwire {
 
+class ApplicationLocks;
+
 class MemoryLedger;
 
 /// One attempt of a `receive` call.
@@ -45,6 +47,12 @@ class DeliveryQueue {
   void set_application_wait_time(std::shared_ptr<const std::atomic<Instant>> time) {
     application_wait_time_ = std::move(time);
   }
+  /// The same.
+  void set_application_locks(std::shared_ptr<const ApplicationLocks> locks) {
+    application_locks_ = std::move(locks);
+  }
+  /// May return null.
+  const ApplicationLocks* get_application_locks() const { return application_locks_.get(); }
   /// Reports a write that has hung, unless writes have recently waited for the application.
   void check_write_stall(Instant now, StorageHealth& health, std::vector<Event>& events) const {
     if (!application_wait_time_ || now >= application_wait_time_->load() + kStorageStallTime) {
@@ -143,6 +151,7 @@ class DeliveryQueue {
   const std::uint32_t max_delivery_count_;
   std::atomic<bool> is_store_shared_;
   std::shared_ptr<const std::atomic<Instant>> application_wait_time_;
+  std::shared_ptr<const ApplicationLocks> application_locks_;
   std::atomic<Duration> suspended_time_{};
   /// Counts the checks that have begun.
   std::atomic<std::uint64_t> check_round_ = 0;

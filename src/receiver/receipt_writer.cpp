@@ -6,15 +6,44 @@
 #include "receiver/connection_record.hpp"
 #include "receiver/delivery_queue.hpp"
 #include "receiver/sender_record.hpp"
+#include "store/application_wait.hpp"
+#include "store/receipt_rows.hpp"
 
 namespace pullwire {
+namespace {
+
+constexpr Duration kDeferralPollInterval = 5ms;
+/// A write that has been deferred this long waits for the next transaction in the database, so that
+/// a series of short ones cannot starve it.
+constexpr Duration kMaxDeferralTime = 250ms;
+
+}  // namespace
 
 ReceiptWriter::~ReceiptWriter() {
   std::ranges::for_each(due_records_, &ConnectionRecord::discard_lookups);
   std::ranges::for_each(written_records_, &ConnectionRecord::discard_lookups);
 }
 
-std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::vector<Event>& events) {
+Instant ReceiptWriter::get_deadline(Instant now) const {
+  if (retry_time_ > now) {
+    return retry_time_;
+  }
+  return deferral_times_.empty() ? kNever : now + kDeferralPollInterval;
+}
+
+bool ReceiptWriter::defer_write(Instant now, ConnectionRecord& record) {
+  const ApplicationLocks* locks = queue_.get_application_locks();
+  if (locks == nullptr || !locks->is_used() || record.has_ended()) {
+    return false;
+  }
+  const auto lock_time =
+      locks->find_lock_time(make_row_key(RowKind::connection, record.get_source().key));
+  return lock_time &&
+         *lock_time <= deferral_times_.try_emplace(&record, now).first->second + kMaxDeferralTime;
+}
+
+std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::size_t record_count,
+                                                          std::vector<Event>& events) {
   queue_.check_write_stall(now, storage_health_, events);
   if (is_request_out_ || now < retry_time_) {
     return nullptr;
@@ -23,6 +52,12 @@ std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::vect
   if (written_records_.empty()) {
     operations.reserve(due_records_.size());
     for (auto& record : std::exchange(due_records_, {})) {
+      // While it waited for a slow `apply`, no other connection could write.
+      if (record_count > 1 && defer_write(now, *record)) {
+        due_records_.push_back(std::move(record));
+        continue;
+      }
+      deferral_times_.erase(record.get());
       WriteOperation operation = record->take_write(now);
       if (record->has_ended()) {
         // A successor of the same key may be in this transaction.

@@ -1,6 +1,7 @@
 // Groups the writes of a shard's connections into transactions.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -26,9 +27,11 @@ class ReceiptWriter {
     due_records_.push_back(std::move(record));
   }
   /// Returns null if nothing is due. The request's completion may append to `events`.
-  std::unique_ptr<StoreRequest> take_request(Instant now, std::vector<Event>& events);
-  /// Returns when a failed transaction is due again, if that is after `now`.
-  Instant get_deadline(Instant now) const { return retry_time_ > now ? retry_time_ : kNever; }
+  /// `record_count` is the number of the shard's connections.
+  std::unique_ptr<StoreRequest> take_request(Instant now, std::size_t record_count,
+                                             std::vector<Event>& events);
+  /// Returns when a failed transaction or a deferred write is due again, if that is after `now`.
+  Instant get_deadline(Instant now) const;
   bool empty() const { return due_records_.empty() && written_records_.empty(); }
   /// Whether the latest transaction has failed.
   bool has_failed() const { return has_failed_; }
@@ -36,8 +39,13 @@ class ReceiptWriter {
  private:
   using RecordList = std::vector<std::shared_ptr<ConnectionRecord>>;
 
+  /// Returns whether the write of `record` would wait for the application, and so stays due.
+  bool defer_write(Instant now, ConnectionRecord& record);
+
   const DeliveryQueue& queue_;
   RecordList due_records_;
+  /// When each deferred one of `due_records_` was first deferred.
+  std::map<const ConnectionRecord*, Instant> deferral_times_;
   /// Those of the transaction that is out, or that must be repeated with `failed_operations_`.
   RecordList written_records_;
   std::vector<WriteOperation> failed_operations_;

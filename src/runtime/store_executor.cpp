@@ -41,6 +41,7 @@ StoreExecutor::StoreExecutor(std::shared_ptr<ReceiptStore> store, DeliveryQueue&
       may_block_(store_->is_durable() || store_->is_shared()) {
   if (const auto* source = cast_application_object<const ApplicationWaitSource>(*store_)) {
     queue.set_application_wait_time(source->application_wait_time);
+    queue.set_application_locks(source->application_locks);
   }
   OpenReceivers& receivers = get_open_receivers();
   const std::lock_guard lock(receivers.mutex);

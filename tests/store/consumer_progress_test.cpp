@@ -245,6 +245,22 @@ TEST_F(ConsumerProgress, ACancellationWaitsForASlowApplyWithoutFailing) {
   EXPECT_THAT(collect_tags(2, Outcome::delivered), ::testing::Contains(0));
 }
 
+TEST_F(ConsumerProgress, ACancellationBehindASlowApplyDelaysNoOtherSendersWrite) {
+  Sender other = open_sender({.credentials = issue_credentials("other.test")});
+  Connection connection = connect_sender(other, {get_private_address()});
+  queue_batch({.receiver = {.io_threads = 1}, .apply = insert_messages}, {1});
+  wait_for_event(other, EventKind::connected);
+  ASSERT_THAT(sender_.cancel(blocked_message_->id()), IsOk());
+  wait_until([this] { return blocked_message_->is_cancelled(); });
+  const SendOptions expired{.tag = 2, .expires_at = std::chrono::system_clock::now() - 1s};
+  require_value(connection.send(make_payload(2, 100), expired));
+  EXPECT_EQ(collect_completions(other, 1).front().outcome(), Outcome::not_delivered);
+  EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "0");
+  EXPECT_EQ(failure_count_, 0);
+  is_blocked_ = false;
+  expect_delivered(sender_, 2);
+}
+
 TEST_F(ConsumerProgress, CloseStartsNoTransactionAfterItsTimeout) {
   const auto call_count = std::make_shared<std::atomic<int>>(0);
   const auto apply = [call_count](sql::Transaction& /*transaction*/, Messages /*messages*/) {
