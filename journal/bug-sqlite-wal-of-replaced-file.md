@@ -43,8 +43,9 @@ since a WAL that creates the table would supply all of it.
 
 **Tests.** `SqliteRestore.AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal`, `test_earlier_backup_keeps_wal`.
 
-**Cost and limits.** Two more pages in up to two commits of each WAL. A `VACUUM` after such a backup can move that page, and a read of
-over 250 ms can prevent that checkpoint.
+**Cost and limits.** Two more pages in up to two commits of each WAL. A `VACUUM` after such a backup can move that page. An independent
+tester (a model) prevented that checkpoint with a long read, so later commits and the idle store now retry it
+(`AReadDuringTheUpgradeOnlyPostponesTheCheckpoint`); until then such a backup is not detected.
 
 **Still open:** a backup that lacks only the application's commits without a claim (`test_backup_lacks_only_own_commit`). It differs
 from the right file only in pages that the library never reads. The file's modification time shows the restore, but a kill during a

@@ -229,7 +229,7 @@ class SqliteConnection final : public sql::Connection {
           return status.error();
         }
       }
-      if (statement.text == "COMMIT" && std::exchange(has_begun_chain_, false) && !is_stale()) {
+      if (statement.text == "COMMIT") {
         checkpoint_first_commit();
       }
     }
@@ -237,6 +237,7 @@ class SqliteConnection final : public sql::Connection {
     return status ? Result(std::move(rows)) : status.error();
   }
 
+  void run_idle_work() override { checkpoint_first_commit(); }
   void* get_native_handle() override { return database_.get(); }
   std::uint64_t get_incarnation() const override { return incarnation_; }
   bool take_disk_failure() override { return std::exchange(has_disk_failed_, false); }
@@ -308,12 +309,17 @@ class SqliteConnection final : public sql::Connection {
     unsaved_wals_->add_connection([successor] { return successor->prepare_close(); });
   }
 
-  /// The commit is durable even if this fails, as it does beside a long read.
+  /// Call it after each commit, and when idle. A later call retries if a read prevents it.
   void checkpoint_first_commit() {
     constexpr int kBusyTimeoutMs = 250;
-    sqlite3_busy_timeout(database_.get(), kBusyTimeoutMs);
-    sqlite3_wal_checkpoint_v2(database_.get(), "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr,
-                              nullptr);
+    const bool is_first_attempt = std::exchange(has_begun_chain_, false);
+    if (!(is_first_attempt || files_->is_checkpoint_due()) || is_stale()) {
+      return;
+    }
+    sqlite3_busy_timeout(database_.get(), is_first_attempt ? kBusyTimeoutMs : 0);
+    files_->set_checkpoint_due(sqlite3_wal_checkpoint_v2(database_.get(), "main",
+                                                         SQLITE_CHECKPOINT_TRUNCATE, nullptr,
+                                                         nullptr) != SQLITE_OK);
     sqlite3_busy_timeout(database_.get(), 0);
   }
 

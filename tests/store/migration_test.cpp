@@ -187,9 +187,10 @@ TEST(Migration, PostgresKeepsALateReceiptAndRestoresTheFence) {
 }
 
 /// The earlier release stores the verdicts of all its senders in one transaction, which it retries
-/// until it succeeds.
+/// until it succeeds. `install_former_trigger` imitates the trigger of an earlier build.
 template <typename Backend>
-void expect_equal_receipt_skipped(const std::string& name, const char* assume_older_role) {
+void expect_equal_receipt_skipped(const std::string& name, const char* install_former_trigger,
+                                  const char* assume_older_role) {
   const Backend backend;
   load_fixture(backend, name);
   ASSERT_TRUE(backend.execute_sql(
@@ -201,6 +202,8 @@ void expect_equal_receipt_skipped(const std::string& name, const char* assume_ol
                     begin, end, verdict, rejection_code)
             .c_str());
   };
+  require_value(backend.open_store());
+  ASSERT_TRUE(backend.execute_sql(install_former_trigger));
   const auto store = require_value(backend.open_store());
   TestConnection connection("gw", make_id(1));
   connection.attach(*store);
@@ -223,11 +226,19 @@ void expect_equal_receipt_skipped(const std::string& name, const char* assume_ol
 }
 
 TEST(Migration, SqliteSkipsALateReceiptOnceItHasTheSameVerdict) {
-  expect_equal_receipt_skipped<SqliteBackend>("sqlite-v1", "");
+  expect_equal_receipt_skipped<SqliteBackend>("sqlite-v1", R"(
+    DROP TRIGGER pullwire_receipt_fence;
+    CREATE TRIGGER pullwire_receipt_migration BEFORE INSERT ON pullwire_receipts
+    BEGIN SELECT RAISE(ABORT, 'migrated'); END)",
+                                              "");
 }
 
 TEST(Migration, PostgresSkipsALateReceiptOnceItHasTheSameVerdict) {
   expect_equal_receipt_skipped<PostgresBackend>("postgres-v1", R"(
+    DROP TRIGGER pullwire_fence ON pullwire_receipts;
+    CREATE TRIGGER pullwire_migration BEFORE INSERT ON pullwire_receipts
+    FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender())",
+                                                R"(
     CREATE ROLE older;
     GRANT SELECT, INSERT, UPDATE, DELETE ON streams, pullwire_senders, pullwire_receipts TO older;
     SET ROLE older)");

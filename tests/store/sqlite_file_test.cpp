@@ -460,6 +460,21 @@ TEST_F(SqliteRestore, AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal) {
   require_value(sqlite::open_receipt_store(path_ + ".restored"));
 }
 
+TEST_F(SqliteRestore, AReadDuringTheUpgradeOnlyPostponesTheCheckpoint) {
+  store_.reset();
+  open_client(path_, R"(DROP TABLE pullwire_commits; UPDATE pullwire_store SET rowid = 1;
+                        CREATE TABLE account (credit); VACUUM)");
+  const std::string backup = take_backup();
+  open_client(path_, "INSERT INTO account VALUES (5)");
+  store_ = require_value(sqlite::open_receipt_store(path_));
+  DatabaseHandle reader = open_client(path_, "BEGIN; SELECT * FROM account");
+  connection_.attach(*store_);
+  reader.reset();
+  wait_until([&] { return std::filesystem::file_size(wal_path_) == 0; });
+  commit_receipt();
+  EXPECT_FALSE(can_open_with_wal(backup, false));
+}
+
 TEST_F(SqliteRestore, AnOpenFileThatIsOverwrittenTakesNoCommitAndStaysIntact) {
   const std::string backup = take_outdated_backup();
   restore_in_place(backup);
