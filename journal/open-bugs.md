@@ -24,7 +24,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bug-unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
 | `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bug-outbox-lost-commits.md) was undone. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
-| `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) end the lasting overloads, but 2 of 2,000 networks still drop over 20% with the packets from before they act. |
+| `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The proof](bug-slow-transfers-fill-budget.md) shows that in such a budget one of the two must wait. |
 
@@ -35,4 +35,3 @@ Developers found those without a test, as the limits of their fixes:
 | A rejection for the size, after a revert | A waiting list has no [fingerprints](bug-reverted-sender.md). |
 | An outbox on a full disk | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space. A test needs a mounted XFS. |
 | An expiry behind slow transactions | A shard has one write out at a time. [The fix](bug-slow-apply-stops-other-writes.md) covers one slow `apply`. |
-| An idle group connection keeps moving | Each member has its own TCP connection, so one can stall while another answers, which is the evidence for a failover. Counting only packets on usable paths gave 42 failovers in 53 s against 25, and was undone. |
