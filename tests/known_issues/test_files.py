@@ -25,4 +25,5 @@ class FileTest(TransferCase):
         path = self.write_file("x", b"x")
         prefix = inject_faults(*DISK_FULL, NO_RESERVE)
         self.start_sender("x", "--remove", prefix=prefix).wait_for_exit()
+        self.assertTrue((self.inbox / "x").exists())
         check_known_issue(not path.exists(), "the delivered file keeps the disk full")
