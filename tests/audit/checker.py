@@ -85,6 +85,9 @@ class Checker(RepeatRules, OrderRules):
             if " ".join(record.fields[1:]) not in DRAIN_ERRORS:
                 for tag in process.pending_tags:
                     self.messages[tag].is_interrupted = True
+            elif "group" in process.flags:
+                # An aggregator's records do not tell the connections of a group apart.
+                self.owner_change_times[process.name].append(record.time)
 
     def handle_ended(self, record: Record) -> None:
         process = self.processes[record.pid]
