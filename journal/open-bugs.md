@@ -25,6 +25,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bug-outbox-lost-commits.md) was undone. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
+| `DistantSenderStallsAfterItsAttach` | The simulator, seed 13056517 | Not traced. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The proof](bug-slow-transfers-fill-budget.md) shows that in such a budget one of the two must wait. |
 
@@ -34,4 +35,7 @@ Developers found those without a test, as the limits of their fixes:
 | --- | --- |
 | A rejection for the size, after a revert | A waiting list has no [fingerprints](bug-reverted-sender.md). |
 | An outbox on a full disk | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space. A test needs a mounted XFS. |
+| A false `storage_damaged`; memory that stays reserved | Not traced. They showed in 1 and 2 of 500 runs under load. |
+| Omitted `later_tags` | Seed 9203 of the audit, which fails `missing_settled_tag`. Probably a trimmed verdict looks like a withdrawal, so [the list](bug-later-tags-omitted.md) goes on after it. |
+| The limit of streams in use | An attach counts its own connection's streams twice. A fix was written, and not kept for lack of a quick test. |
 | An expiry behind slow transactions | A shard has one write out at a time. [The fix](bug-slow-apply-stops-other-writes.md) covers one slow `apply`. |

@@ -81,6 +81,10 @@ TEST(KnownAttachIssue, RestoredUnstoredMessageArrivesLate) {
   skip_at_violation(13018723);
 }
 
+TEST(KnownAttachIssue, DistantSenderStallsAfterItsAttach) {
+  skip_at_violation(13056517);
+}
+
 TEST(KnownAttachIssue, PausedReceiverHandsOverAfterExpiry) {
   World world(make_config());
   world.run_for(1s);
