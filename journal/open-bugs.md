@@ -27,6 +27,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
 | `DistantSenderStallsAfterItsAttach` | The simulator, seed 13056517 | Not traced. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
+| `SlowFailurePullsBacklog` | Tester, network fixes | [The successors](bug-evicted-backlog-pulled-again.md) follow a message that is held for 2 s, since the application may wait for them. A hold time that grows with each failure is untried. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The proof](bug-slow-transfers-fill-budget.md) shows that in such a budget one of the two must wait. |
 
 Developers found those without a test, as the limits of their fixes:

@@ -126,6 +126,25 @@ TEST_F(KnownIssue, MessageWaitsForTwoHungMembers) {
 
 using KnownRetryIssue = ManualReceiveTest;
 
+TEST_F(KnownRetryIssue, SlowFailurePullsBacklog) {
+  config_.scenario.durable = false;
+  config_.scenario.aggregators.memory_budget_bytes = 1_MiB;
+  config_.deployment.max_message_size = 64_KiB;
+  start_without_application();
+  get_sender().send_message({.size = 100});
+  release_delivery(receive_deliveries(1).at(0), 6s);
+  send_messages(kOriginal, 40, 60'000);
+  EXPECT_EQ(receive_tags(1, 5s), Tags());
+  const std::uint64_t initial_count = get_statistics().packets_received;
+  for (int count = 0; count < 4; ++count) {
+    DeliveryList deliveries = receive_deliveries(1, 8s);
+    world_->run_for(3s);
+    release_delivery(deliveries.at(0), 6s);
+  }
+  const std::uint64_t packet_count = get_statistics().packets_received - initial_count;
+  check_known_issue(packet_count < 600, fmt::format("{} packets for four retries", packet_count));
+}
+
 TEST_F(KnownRetryIssue, UnorderedMessageWaitsBehindManyBlockedOnes) {
   constexpr std::uint64_t kSendBuffer = 64_KiB;
   config_.scenario.gateways[kOriginal].send_buffer_bytes = kSendBuffer;
