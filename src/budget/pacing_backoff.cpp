@@ -68,8 +68,11 @@ void PacingBackoff::update_factor(Instant now, Duration round_trip_time) {
   if (has_sample && is_heavy && is_loss_common()) {
     handle_heavy_loss(loss);
   } else if ((has_sample && !is_heavy) || now >= start_time_ + kMaxIntervalLength) {
-    lossy_interval_count_ = 0;
     factor_ /= std::max(factor_, get_decay_factor(now - start_time_, kRecoveryTime));
+    // Random loss near kHeavyLoss has light intervals too, which must not hide that it persists.
+    if (factor_ == 1 || loss < random_loss_ + kHeavyLoss / 2) {
+      lossy_interval_count_ = 0;
+    }
     random_loss_ = std::clamp(
         loss, random_loss_ * get_decay_factor(now - start_time_, kLinkMemoryTime), random_loss_);
   } else {

@@ -53,6 +53,14 @@ TEST_F(PacingBackoffTest, LossOfThreeSendersSlowsNoSender) {
   EXPECT_EQ(get_max_rate(), kMaxRate);
 }
 
+TEST_F(PacingBackoffTest, RandomLossNearTheThresholdIsTolerated) {
+  for (int round = 0; round < 20; ++round) {
+    run_intervals(2, 0.16);
+    run_intervals(1, 0.14);
+  }
+  EXPECT_EQ(get_max_rate(), kMaxRate);
+}
+
 TEST_F(PacingBackoffTest, LossThatPacingDoesNotReduceIsTolerated) {
   run_intervals(9, 0.2);
   for (int interval = 0; interval < 100; ++interval) {
