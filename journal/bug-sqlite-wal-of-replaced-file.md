@@ -50,3 +50,6 @@ tester (a model) prevented that checkpoint with a long read, so later commits an
 **Still open:** a backup that lacks only the application's commits without a claim (`test_backup_lacks_only_own_commit`). It differs
 from the right file only in pages that the library never reads. The file's modification time shows the restore, but a kill during a
 checkpoint changes it too, and refusing that file would lose the commits in its WAL.
+
+**Also open:** after a partial checkpoint, a backup that is copied over the open file may lack copied pages that the chain does not show.
+An independent tester (a model) reached that through the retries above, which now wait until no read uses the WAL.

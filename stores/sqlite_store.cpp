@@ -13,6 +13,7 @@
 #include "sqlite_deleted_wal.hpp"
 #include "sqlite_file.hpp"
 #include "sqlite_statement_monitor.hpp"
+#include "sqlite_wal_index.hpp"
 
 namespace pullwire::sqlite {
 namespace {
@@ -314,6 +315,12 @@ class SqliteConnection final : public sql::Connection {
     constexpr int kBusyTimeoutMs = 250;
     const bool is_first_attempt = std::exchange(has_begun_chain_, false);
     if (!(is_first_attempt || files_->is_checkpoint_due()) || is_stale()) {
+      return;
+    }
+    // Beside a reader a retry would copy a part of the WAL, which the chain then does not cover.
+    sqlite3_file* file = get_open_file(database_.get(), SQLITE_FCNTL_FILE_POINTER);
+    if (!is_first_attempt &&
+        !IndexLock(file, kFirstWalReadLockIndex, kWalReadLockCount).is_held()) {
       return;
     }
     sqlite3_busy_timeout(database_.get(), is_first_attempt ? kBusyTimeoutMs : 0);

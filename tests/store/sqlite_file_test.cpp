@@ -469,7 +469,14 @@ TEST_F(SqliteRestore, AReadDuringTheUpgradeOnlyPostponesTheCheckpoint) {
   store_ = require_value(sqlite::open_receipt_store(path_));
   DatabaseHandle reader = open_client(path_, "BEGIN; SELECT * FROM account");
   connection_.attach(*store_);
+  DatabaseHandle later_reader = open_client(path_, "BEGIN; SELECT * FROM account");
+  const auto change_time = std::filesystem::last_write_time(path_);
+  const auto file_size = std::filesystem::file_size(path_);
   reader.reset();
+  commit_receipt();
+  EXPECT_TRUE(std::filesystem::last_write_time(path_) == change_time);
+  EXPECT_EQ(std::filesystem::file_size(path_), file_size);
+  later_reader.reset();
   wait_until([&] { return std::filesystem::file_size(wal_path_) == 0; });
   commit_receipt();
   EXPECT_FALSE(can_open_with_wal(backup, false));
