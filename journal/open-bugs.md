@@ -39,4 +39,5 @@ Developers found those without a test, as the limits of their fixes:
 | A false `storage_damaged`; memory that stays reserved | Not traced. They showed in 1 and 2 of 500 runs under load. |
 | Omitted `later_tags` | Seed 9203 of the audit, which fails `missing_settled_tag`. Probably a trimmed verdict looks like a withdrawal, so [the list](bug-later-tags-omitted.md) goes on after it. |
 | The limit of streams in use | An attach counts its own connection's streams twice. A fix was written, and not kept for lack of a quick test. |
+| A restore in place after a partial checkpoint | A tester showed that the copied frames are then read from the backup, while [the chain](bug-sqlite-wal-of-replaced-file.md) is complete in the later ones. Comparing them with the file, as for a deleted WAL, is untried. |
 | An expiry behind slow transactions | A shard has one write out at a time. [The fix](bug-slow-apply-stops-other-writes.md) covers one slow `apply`. |
