@@ -46,6 +46,41 @@ class SqliteLimitTest(EndpointCase):
             poll_condition(has_report), "a confirmed row is lost without receipts_lost"
         )
 
+    def test_restore_after_partial_checkpoint(self) -> None:
+        path, backup_path = self.directory / "ledger.db", self.directory / "backup.db"
+        self.run_query("CREATE TABLE account (credit)")
+        receiver = self.open_receiver(receipts=sql.open_receipt_store(sql.Sqlite(path)))
+        sender = self.open_sender()
+        connection = sender.connect("agg", [self.address])
+
+        def deliver_messages(message_count: int) -> None:
+            for _ in range(message_count):
+                connection.send(b"x")
+                self.receive_message(receiver).consume()
+                self.take_completions(sender)
+
+        deliver_messages(1)
+        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+        subprocess.run(["cp", path, backup_path], check=True)
+        self.run_query("INSERT INTO account VALUES (5)")
+        deliver_messages(1)
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as report:
+            report.execute("BEGIN")
+            report.execute("SELECT * FROM account").fetchall()
+            deliver_messages(8)
+            self.run_query("PRAGMA wal_checkpoint(PASSIVE)")
+            subprocess.run(["cp", backup_path, path], check=True)
+        connection.send(b"x")
+
+        def has_report() -> bool:
+            kinds = (EventKind.RECEIPTS_LOST, EventKind.STORAGE_FAILED)
+            return any(event.kind in kinds for event in receiver.poll_events())
+
+        check_known_issue(
+            self.run_query("SELECT * FROM account") or poll_condition(has_report),
+            "a confirmed row is lost without a report",
+        )
+
     def test_late_verdict_stops_old_aggregator(self) -> None:
         path = self.directory / "ledger.db"
         shutil.copy(pathlib.Path(__file__).parent.parent / "store/fixtures/sqlite-v1.db", path)
