@@ -57,6 +57,17 @@ TEST_F(RollbackTest, IdleOwnerNoticesANewIncarnation) {
   expect_receipts_lost_at_both_ends();
 }
 
+// The check of stored verdicts finds the loss above too. Here only the incarnation differs.
+TEST_F(RollbackTest, NewIncarnationEndsAnOwnershipWhoseRowsAreIntact) {
+  start_world();
+  send_and_wait();
+  ASSERT_EQ(get_sender().get_event_count(EventKind::connected), 1U);
+  world_->restore_database(0, get_database().take_backup(), true);
+  world_->run_for(10s);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::connected), 2U);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 0U);
+}
+
 TEST_F(RollbackTest, NextWriteDoesNotCoverALossInTheSameIncarnation) {
   start_world();
   deliver_message_and_lose_its_receipt(false);
