@@ -14,5 +14,5 @@ cancellation before them is stored.
 **Test.** `ConsumerProgress.ACancellationBehindASlowApplyDelaysNoOtherSendersWrite`.
 
 **Cost and limits.** Such a write is up to 250 ms later. The stall remains if slow transactions of one connection follow each other
-without a gap, if the write began just before the transaction or while its shard had no other connection, and for the application's own
+without a gap (`ConsecutiveSlowAppliesDelayOtherExpiry`), if the write began just before the transaction or while its shard had no other connection, and for the application's own
 transactions.

@@ -45,11 +45,31 @@ since a WAL that creates the table would supply all of it.
 
 **Cost and limits.** Two more pages in up to two commits of each WAL. A `VACUUM` after such a backup can move that page. An independent
 tester (a model) prevented that checkpoint with a long read, so later commits and the idle store now retry it
-(`AReadDuringTheUpgradeOnlyPostponesTheCheckpoint`); until then such a backup is not detected.
+(`AReadDuringTheUpgradeOnlyPostponesTheCheckpoint`); until then such a backup is not detected
+(`test_read_since_upgrade_hides_restore`).
 
 **Still open:** a backup that lacks only the application's commits without a claim (`test_backup_lacks_only_own_commit`). It differs
 from the right file only in pages that the library never reads. The file's modification time shows the restore, but a kill during a
 checkpoint changes it too, and refusing that file would lose the commits in its WAL.
 
-**Also open:** after a partial checkpoint, a backup that is copied over the open file may lack copied pages that the chain does not show.
-An independent tester (a model) reached that through the retries above, which now wait until no read uses the WAL.
+## A restore after a partial checkpoint
+
+**Found by** an independent tester (a model) of the SQL fixes, through the retries above, which now wait until no read uses the WAL.
+
+**Symptom.** A backup was copied over the open file after a checkpoint beside a report. A delivered row was gone, without a report.
+
+**Cause.** SQLite reads the frames that a checkpoint has copied from the file, while the chain was complete in the later frames.
+
+**Fix.** While the WAL is partly checkpointed, verifying the chain also compares each copied page that no later frame replaces with the
+file. That happens at an open, at a close, and at a commit that finds a new modification time. No checkpoint writes such a page again, so
+a difference has no legitimate cause. Outside a write transaction, the result is ignored if the WAL has changed meanwhile.
+
+**Tests.** `test_restore_after_partial_checkpoint`, `test_commit_fails_after_restore_of_checkpointed_pages`; the control is
+`test_partial_checkpoints_cause_no_refusal`. 15,895 commits and 4,091 opens beside two readers and two clients that ran checkpoints and
+`VACUUM` had no refusal.
+
+**Cost.** One pass over the WAL after each partial checkpoint that copies a page. With a WAL of 100 MB and overlapping reads that let
+every commit's checkpoint advance, a commit took 107 ms instead of 4 ms on a loaded machine.
+
+**Still open:** a complete checkpoint after the restore discards the frames, and with them the evidence
+(`test_completed_checkpoint_hides_restore`). That also ends a refusal. The chain has no page that only the copied frames contain.

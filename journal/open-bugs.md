@@ -17,7 +17,9 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_backup_lacks_only_own_commit` | Developer, SQL stores | [The check](bug-sqlite-wal-of-replaced-file.md) sees only the commits of the library. |
 | `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bug-upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |
-| `test_restore_after_partial_checkpoint` | Tester, SQL fixes | The copied frames are then read from the backup, while [the chain](bug-sqlite-wal-of-replaced-file.md) is complete in the later ones. Comparing them with the file, as for a deleted WAL, is untried. |
+| `test_completed_checkpoint_hides_restore` | Developer, SQL stores | [The comparison](bug-sqlite-wal-of-replaced-file.md) needs the checkpointed frames, and a complete checkpoint discards them. |
+| `test_read_since_upgrade_hides_restore` | Tester, SQL stores | The read prevents the checkpoint of [the chain's first commit](bug-sqlite-wal-of-replaced-file.md), so the WAL supplies the whole chain. |
+| `ConsecutiveSlowAppliesDelayOtherExpiry` | Developer, SQL stores | A shard has one write out at a time. [The fix](bug-slow-apply-stops-other-writes.md) covers one slow `apply`. |
 | `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |
 | `test_unread_output_blocks_program` | Tester, command | The output may be the only copy of a confirmed file, so [it cannot be dropped](bug-unread-output-stops-program.md). |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
@@ -40,4 +42,3 @@ Developers found those without a test, as the limits of their fixes:
 | A false `storage_damaged`; memory that stays reserved | Not traced. They showed in 1 and 2 of 500 runs under load. |
 | Omitted `later_tags` | Seed 9203 of the audit, which fails `missing_settled_tag`. Probably a trimmed verdict looks like a withdrawal, so [the list](bug-later-tags-omitted.md) goes on after it. |
 | The limit of streams in use | An attach counts its own connection's streams twice. A fix was written, and not kept for lack of a quick test. |
-| An expiry behind slow transactions | A shard has one write out at a time. [The fix](bug-slow-apply-stops-other-writes.md) covers one slow `apply`. |

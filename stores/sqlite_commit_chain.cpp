@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
+#include "sqlite_deleted_wal.hpp"
 #include "sqlite_file.hpp"
 #include "sqlite_wal_index.hpp"
 
@@ -84,10 +86,35 @@ bool may_restart_wal(sqlite3* database) {
 
 Error make_missing_commit_error(sqlite3* database) {
   return make_sqlite_error(database,
-                           "pullwire_commits shows that the file was combined with the -wal of "
+                           "the file was combined with the -wal of "
                            "another version of it, so commits are missing. Stop its programs, "
                            "restore the backup again, and delete the -wal and the -shm",
                            ErrorCode::corrupt_storage);
+}
+
+/// After a partial checkpoint, SQLite reads the copied pages from the file, while all slots may be
+/// in later frames.
+Status verify_checkpointed_pages(sqlite3* database) {
+  sqlite3_file* wal = get_open_file(database, SQLITE_FCNTL_JOURNAL_POINTER);
+  if (wal == nullptr || wal->pMethods == nullptr || !is_partly_checkpointed(database)) {
+    return {};
+  }
+  const Result<FileState> before = read_file_state(database);
+  if (!before) {
+    return before.error();
+  }
+  const std::optional<bool> has_pages = has_checkpointed_pages(
+      get_open_file(database, SQLITE_FCNTL_FILE_POINTER), wal, map_index_header(database));
+  const Result<FileState> after = read_file_state(database);
+  // Without the write lock, a concurrent commit or WAL restart invalidates the comparison.
+  if (after &&
+      (after->wal_salt != before->wal_salt || after->wal_frame_count != before->wal_frame_count)) {
+    return {};
+  }
+  if (!has_pages) {
+    return make_sqlite_error(database, "cannot read the checkpointed pages of its -wal");
+  }
+  return *has_pages ? Status() : make_missing_commit_error(database);
 }
 
 /// Runs `statement` if pullwire_store exists. Otherwise it returns no rows.
@@ -152,7 +179,7 @@ Status verify_commit_chain(sqlite3* database, const StatementRunner& run_stateme
     return tables ? first_use_status : tables.error();
   }
   const auto slots = read_verified_slots(database, run_statement);
-  return slots ? Status() : slots.error();
+  return slots ? verify_checkpointed_pages(database) : slots.error();
 }
 
 bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement) {

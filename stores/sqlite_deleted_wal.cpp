@@ -11,10 +11,7 @@
 #include "sqlite_wal_index.hpp"
 
 namespace pullwire::sqlite {
-namespace {
 
-/// Returns whether `file` has each page that a checkpoint would skip as copied, or nothing after a
-/// read error. A backup that was copied over the file may lack them.
 std::optional<bool> has_checkpointed_pages(sqlite3_file* file, sqlite3_file* wal,
                                            const volatile std::uint32_t* header) {
   const std::uint32_t checkpointed_count = header[kCheckpointedCountIndex];
@@ -53,8 +50,6 @@ std::optional<bool> has_checkpointed_pages(sqlite3_file* file, sqlite3_file* wal
   }
   return has_failed ? std::nullopt : std::optional(true);
 }
-
-}  // namespace
 
 bool is_partly_checkpointed(sqlite3* database) {
   const volatile std::uint32_t* header = map_index_header(database);

@@ -8,10 +8,16 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "sqlite_file.hpp"
 
 namespace pullwire::sqlite {
+
+/// Returns whether `file` has each page that a checkpoint would skip as copied, or nothing after a
+/// read error. A backup that was copied over the file may lack them. The WAL must not change.
+std::optional<bool> has_checkpointed_pages(sqlite3_file* file, sqlite3_file* wal,
+                                           const volatile std::uint32_t* header);
 
 /// Returns whether a checkpoint has begun to copy the WAL, and has not copied all of it.
 bool is_partly_checkpointed(sqlite3* database);

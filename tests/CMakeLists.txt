@@ -40,6 +40,10 @@ function(add_python_tests)
   endforeach()
 endfunction()
 
+# Debian keeps the server's programs out of PATH. Only running the tests needs them.
+file(GLOB postgres_directories /usr/lib/postgresql/*/bin)
+find_path(POSTGRES_PROGRAM_DIRECTORY initdb HINTS ${postgres_directories})
+
 file(GLOB suite_lists CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite_list IN LISTS suite_lists)
   cmake_path(GET suite_list PARENT_PATH suite_directory)

@@ -16,6 +16,13 @@ from pullwire import EventKind, sql
 class SqliteLimitTest(EndpointCase):
     start_consumer = test_sqlite_faults.SqliteFaultTest.start_consumer
     run_query = test_sqlite_faults.SqliteFaultTest.run_query
+    begin_read = test_sqlite_faults.SqliteFaultTest.begin_read
+    open_endpoints = test_sqlite_faults.SqliteFaultTest.open_endpoints
+    deliver_messages = test_sqlite_faults.SqliteFaultTest.deliver_messages
+    consume_and_poll_events = test_sqlite_faults.SqliteFaultTest.consume_and_poll_events
+    restore_after_partial_checkpoint = (
+        test_sqlite_faults.SqliteFaultTest.restore_after_partial_checkpoint
+    )
 
     def test_backup_lacks_only_own_commit(self) -> None:
         path, restored_path = self.directory / "ledger.db", self.directory / "restored.db"
@@ -33,6 +40,9 @@ class SqliteLimitTest(EndpointCase):
         self.take_completions(sender)
         subprocess.run(["cp", f"{path}-wal", f"{restored_path}-wal"], check=True)
         receiver.close(0)
+        self.check_combined_file(restored_path)
+
+    def check_combined_file(self, restored_path: pathlib.Path) -> None:
         try:
             store = sql.open_receipt_store(sql.Sqlite(restored_path))
         except pullwire.Error:
@@ -46,40 +56,33 @@ class SqliteLimitTest(EndpointCase):
             poll_condition(has_report), "a confirmed row is lost without receipts_lost"
         )
 
-    def test_restore_after_partial_checkpoint(self) -> None:
-        path, backup_path = self.directory / "ledger.db", self.directory / "backup.db"
-        self.run_query("CREATE TABLE account (credit)")
-        receiver = self.open_receiver(receipts=sql.open_receipt_store(sql.Sqlite(path)))
-        sender = self.open_sender()
-        connection = sender.connect("agg", [self.address])
-
-        def deliver_messages(message_count: int) -> None:
-            for _ in range(message_count):
-                connection.send(b"x")
-                self.receive_message(receiver).consume()
-                self.take_completions(sender)
-
-        deliver_messages(1)
+    def test_completed_checkpoint_hides_restore(self) -> None:
+        self.restore_after_partial_checkpoint()
         self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
-        subprocess.run(["cp", path, backup_path], check=True)
-        self.run_query("INSERT INTO account VALUES (5)")
-        deliver_messages(1)
-        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as report:
-            report.execute("BEGIN")
-            report.execute("SELECT * FROM account").fetchall()
-            deliver_messages(8)
-            self.run_query("PRAGMA wal_checkpoint(PASSIVE)")
-            subprocess.run(["cp", backup_path, path], check=True)
-        connection.send(b"x")
+        self.connection.send(b"x")
 
         def has_report() -> bool:
-            kinds = (EventKind.RECEIPTS_LOST, EventKind.STORAGE_FAILED)
-            return any(event.kind in kinds for event in receiver.poll_events())
+            kinds = {EventKind.RECEIPTS_LOST, EventKind.STORAGE_FAILED}
+            return bool(kinds & self.consume_and_poll_events())
 
         check_known_issue(
             self.run_query("SELECT * FROM account") or poll_condition(has_report),
             "a confirmed row is lost without a report",
         )
+
+    def test_read_since_upgrade_hides_restore(self) -> None:
+        path, restored_path = self.directory / "ledger.db", self.directory / "restored.db"
+        shutil.copy(pathlib.Path(__file__).parent.parent / "store/fixtures/sqlite-v1.db", path)
+        self.run_query("PRAGMA journal_mode = WAL")
+        self.run_query("CREATE TABLE account (credit)")
+        shutil.copy(path, restored_path)
+        self.run_query("INSERT INTO account VALUES (5)")
+        self.begin_read()
+        self.open_endpoints()
+        self.deliver_messages(2)
+        subprocess.run(["cp", f"{path}-wal", f"{restored_path}-wal"], check=True)
+        self.receiver.close(0)
+        self.check_combined_file(restored_path)
 
     def test_late_verdict_stops_old_aggregator(self) -> None:
         path = self.directory / "ledger.db"

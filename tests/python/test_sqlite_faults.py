@@ -2,6 +2,7 @@
 
 import contextlib
 import sqlite3
+import subprocess
 import sys
 
 import pullwire
@@ -69,6 +70,75 @@ class SqliteFaultTest(EndpointCase):
             path.with_name(path.name + suffix).unlink()
         self.open_receiver(receipts=sql.open_receipt_store(sql.Sqlite(path)))
         self.wait_for_event(sender, EventKind.RECEIPTS_LOST)
+
+    def begin_read(self) -> sqlite3.Connection:
+        database = sqlite3.connect(self.directory / "ledger.db", TIMEOUT, isolation_level=None)
+        self.addCleanup(database.close)
+        database.execute("BEGIN")
+        database.execute("SELECT * FROM account").fetchall()
+        return database
+
+    def open_endpoints(self) -> None:
+        store = sql.open_receipt_store(sql.Sqlite(self.directory / "ledger.db"))
+        self.receiver, self.sender = self.open_receiver(receipts=store), self.open_sender()
+        self.connection = self.sender.connect("agg", [self.address])
+
+    def deliver_messages(self, message_count: int) -> None:
+        for _ in range(message_count):
+            self.connection.send(b"x")
+            self.receive_message(self.receiver).consume()
+            outcome = self.take_completions(self.sender)[0].outcome
+            self.assertEqual(outcome, pullwire.Outcome.DELIVERED)
+
+    def consume_and_poll_events(self) -> set[EventKind]:
+        if (message := self.receiver.receive(0)) is not None:
+            message.consume()
+        return {event.kind for event in self.receiver.poll_events()}
+
+    def restore_after_partial_checkpoint(self) -> None:
+        """Copies a backup that lacks the only row of `account` over the open database file."""
+        path, backup_path = self.directory / "ledger.db", self.directory / "backup.db"
+        self.run_query("CREATE TABLE account (credit)")
+        self.open_endpoints()
+        self.deliver_messages(1)
+        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+        # Closing a descriptor in this process would drop SQLite's locks on the file.
+        subprocess.run(["cp", path, backup_path], check=True)
+        self.run_query("INSERT INTO account VALUES (5)")
+        self.deliver_messages(1)
+        reader = self.begin_read()
+        self.deliver_messages(8)
+        self.run_query("PRAGMA wal_checkpoint(PASSIVE)")
+        subprocess.run(["cp", backup_path, path], check=True)
+        reader.rollback()
+
+    def test_restore_after_partial_checkpoint(self) -> None:
+        self.restore_after_partial_checkpoint()
+        with self.assertRaisesRegex(pullwire.Error, "delete the -wal"):
+            sql.open_receipt_store(sql.Sqlite(self.directory / "ledger.db"))
+
+    def test_commit_fails_after_restore_of_checkpointed_pages(self) -> None:
+        self.restore_after_partial_checkpoint()
+        self.connection.send(b"x")
+        wait_until(lambda: EventKind.STORAGE_FAILED in self.consume_and_poll_events())
+
+    def test_partial_checkpoints_cause_no_refusal(self) -> None:
+        self.run_query("CREATE TABLE account (credit)")
+        self.open_endpoints()
+        self.deliver_messages(1)
+        insert = "INSERT INTO account VALUES (randomblob(100000))"
+        reader = self.begin_read()
+        for query in (insert, insert, "DELETE FROM account", "VACUUM") * 3:
+            self.run_query(query)
+            previous_reader, reader = reader, self.begin_read()
+            previous_reader.rollback()
+            self.deliver_messages(1)
+            _, frame_count, checkpointed_count = self.run_query("PRAGMA wal_checkpoint(PASSIVE)")[0]
+            self.assertLess(checkpointed_count, frame_count)
+            self.deliver_messages(1)
+        sql.open_receipt_store(sql.Sqlite(self.directory / "ledger.db"))
+        kinds = [event.kind for event in self.receiver.poll_events()]
+        self.assertNotIn(EventKind.STORAGE_FAILED, kinds)
 
     def test_paused_sqlite_primary(self) -> None:
         self.run_command("cert", "issue", "agg2")

@@ -1,8 +1,5 @@
 add_test_program(store_test lab_fake_disk pullwire::sqlite pullwire::postgres)
 
-# Debian keeps the server's programs out of PATH. Only running the tests needs them.
-file(GLOB postgres_directories /usr/lib/postgresql/*/bin)
-find_path(POSTGRES_PROGRAM_DIRECTORY initdb HINTS ${postgres_directories})
 target_compile_definitions(store_test
                            PRIVATE POSTGRES_PROGRAM_DIRECTORY="${POSTGRES_PROGRAM_DIRECTORY}")
 find_program(PGBOUNCER_PROGRAM pgbouncer HINTS /usr/sbin)
