@@ -463,7 +463,7 @@ std::optional<std::uint64_t> ConnectionRecord::find_blocked_successor(Instant no
                                                                       const Delivery& delivery) {
   if (!delivery.is_ordered ||
       (connection_ != nullptr &&
-       connection_->get_session().get_receive_time() >= delivery.drop_time)) {
+       connection_->get_session().get_arrival_time() >= delivery.drop_time)) {
     return std::nullopt;
   }
   context_.push_deliveries();

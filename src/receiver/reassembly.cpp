@@ -151,7 +151,7 @@ void Reassembly::skip_messages(SequenceRange sequences) {
   deliver_in_order();
 }
 
-bool Reassembly::add_frame(Instant now, const DataFrame& frame) {
+bool Reassembly::add_frame(Instant now, Instant arrival_time, const DataFrame& frame) {
   const auto found = find_slot(frame.sequence);
   if (found == slots_.end()) {
     return true;
@@ -178,7 +178,7 @@ bool Reassembly::add_frame(Instant now, const DataFrame& frame) {
   if (frame.offset == 0) {
     slot.delivery->tag = frame.tag;
     if (const auto lifetime = parse_lifetime(frame.extensions)) {
-      slot.delivery->drop_time = now + *lifetime + kExpiryMargin;
+      slot.delivery->drop_time = arrival_time + *lifetime + kExpiryMargin;
     }
   }
   const std::uint64_t new_bytes = slot.contents.get_received_bytes() - previous_bytes;

@@ -53,7 +53,7 @@ class Reassembly {
   void reject_oversized(std::uint64_t sequence, std::uint32_t size, std::uint64_t tag = 0);
   /// Requires `!needs_admission(frame.sequence)`. Returns false if the frame contradicts
   /// earlier ones.
-  [[nodiscard]] bool add_frame(Instant now, const DataFrame& frame);
+  [[nodiscard]] bool add_frame(Instant now, Instant arrival_time, const DataFrame& frame);
   /// Delivers the messages that became complete while a drain was requested.
   void deliver_complete_messages();
   /// Drops what has arrived of cancelled messages, and takes them as done.

@@ -174,7 +174,7 @@ void ReceiverConnection::handle_cancellation(Instant now, CancelFrame frame) {
   }
 }
 
-Status ReceiverConnection::handle_data(Instant now, const DataFrame& frame) {
+Status ReceiverConnection::handle_data(Instant now, Instant arrival_time, const DataFrame& frame) {
   count_sender_entries(now, 1);
   if (frame.sequence >= get_end_sequence()) {
     return make_violation("has too many messages without an outcome");
@@ -186,7 +186,7 @@ Status ReceiverConnection::handle_data(Instant now, const DataFrame& frame) {
     }
     return {};
   }
-  if (!reassembly_.add_frame(now, frame)) {
+  if (!reassembly_.add_frame(now, arrival_time, frame)) {
     return make_violation("sent contradictory or too many fragments of a message");
   }
   return {};

@@ -36,7 +36,7 @@ class ReceiverConnection {
                        const ConnectionStatusFrame& status);
   void handle_waiting_list(Instant now, const WaitingFrame& frame);
   void handle_cancellation(Instant now, CancelFrame frame);
-  Status handle_data(Instant now, const DataFrame& frame);
+  Status handle_data(Instant now, Instant arrival_time, const DataFrame& frame);
   /// If `status` acknowledges the timed outcome run, returns a time before that run was sent.
   std::optional<Instant> take_acknowledged_time(const ConnectionStatusFrame& status);
   /// Until `expiry`, the sender cannot have moved to a receiver with another store.

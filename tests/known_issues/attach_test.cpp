@@ -85,19 +85,21 @@ TEST(KnownAttachIssue, DistantSenderStallsAfterItsAttach) {
   skip_at_violation(13056517);
 }
 
-TEST(KnownAttachIssue, PausedReceiverHandsOverAfterExpiry) {
-  World world(make_config());
+TEST(KnownAttachIssue, SmallMessagesOfASlowApplicationDelayAnotherSender) {
+  WorldConfig config = make_config();
+  config.scenario.gateways.resize(4, config.scenario.gateways[0]);
+  World world(config);
   world.run_for(1s);
-  Process& receiver = world.get_receivers()[0].get_host().get_process();
-  receiver.pause();
-  world.get_senders()[0].send_message({.size = 100, .lifetime = 1s});
-  world.run_for(500ms);
-  world.get_senders()[0].get_host().get_process().pause();
+  world.get_receivers()[0].access_behavior() = {.batch_size = 1, .batch_interval = 200ms};
+  for (std::size_t count = 0; count < 3 * 128; ++count) {
+    world.get_senders()[count % 3].send_message({.size = 100});
+  }
   world.run_for(5s);
-  receiver.resume();
-  world.run_for(1s);
-  if (world.get_messages().at(0).handed_count != 0) {
-    GTEST_SKIP() << "expected failure: the message is handed over 4.5 s after its expiry";
+  world.get_senders()[3].send_message({.size = 100});
+  world.run_for(60s);
+  ASSERT_GT(std::ranges::count(world.get_messages(), 1U, &MessageHistory::handed_count), 300);
+  if (world.get_messages().back().handed_count == 0) {
+    GTEST_SKIP() << "expected failure: the message waits behind 60 s of other senders' messages";
   }
 }
 

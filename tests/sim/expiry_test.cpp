@@ -28,6 +28,30 @@ TEST_F(QueuedExpiryTest, MessageOfAPausedSenderIsNotHandedOverAfterItsExpiry) {
   EXPECT_EQ(count_delivered(), 2U);
 }
 
+TEST_F(QueuedExpiryTest, LifetimeIncludesTheTimeInTheSocketOfAPausedReceiver) {
+  start_world();
+  Process& receiver = get_receiver().get_host().get_process();
+  Process& sender = get_sender().get_host().get_process();
+  receiver.pause();
+  get_sender().send_message({.size = 100, .lifetime = 6s});
+  get_sender().send_message({.size = 100, .lifetime = 1s});
+  get_sender().send_message({.size = 100});
+  world_->run_for(500ms);
+  sender.pause();
+  world_->run_for(5s);
+  receiver.resume();
+  world_->run_for(1s);
+  EXPECT_EQ(get_messages().at(0).handed_count, 1U);
+  EXPECT_EQ(get_messages().at(1).handed_count, 0U);
+  // The packets that were read after the pause do not count as a reply to the expiry.
+  world_->run_for(12s);
+  EXPECT_EQ(get_messages().at(2).handed_count, 1U);
+  sender.resume();
+  world_->finish_work(5s);
+  EXPECT_EQ(get_messages().at(1).handed_count, 0U);
+  EXPECT_EQ(get_messages().at(1).cancellation, Cancellation::expired);
+}
+
 TEST_F(QueuedExpiryTest, OrderedMessagesPassExpiredOnesOfASilentSender) {
   constexpr std::size_t kExpiredCount = 500;
   start_world();
