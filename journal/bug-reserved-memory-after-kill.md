@@ -10,4 +10,5 @@ session ends after 30 s of silence, or until another sender waits for memory (`S
 in that run were other gateways'.
 
 **Fix.** None in the library. On real processes, the reservation of a sender that was killed during a transfer was freed after 30.1 s.
+In a repeat of the seed with a longer wait, two receivers had reservations at 25 s and none at 35 s.
 A check for leaks must wait for over 30 s after the last kill.

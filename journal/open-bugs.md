@@ -12,7 +12,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `SecondStoreReportsAReceiptThatItHas` | The simulator, seed 11008481 | The outbox has its outcome from one store, and lacks the other's [mark](bug-copy-hides-lost-receipts.md). That store's rows and the request equal those after a wipe and a copy's delivery, where the report is due. |
 | `RestoreReportsAnUnacknowledgedReceipt` | The simulator, seed 13012460 | The restore discarded the receipt that gave the outcome, and the backup has an earlier one from a commit that was never acknowledged. The outbox's latest mark shows the first. |
 | `RestoredUnstoredMessageArrivesLate` | The simulator, seeds 13018723 and 13038911 | The start after the crash lacked the message, so no outbox had both it and the later ones. |
-| `PausedReceiverHandsOverAfterExpiry` | Tester, recorded histories | The lifetime counts from when the receiver reads the first frame. Over TCP, it has no time of arrival. |
+| `test_long_pause_hands_over_expired_message` | Tester, recorded histories | [The fix](bug-expired-message-handed-over.md) needs the time of arrival. TCP reads have none, and a UDP timestamp that is over 10 s old counts as a step of the clock. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_backup_lacks_only_own_commit` | Developer, SQL stores | [The check](bug-sqlite-wal-of-replaced-file.md) sees only the commits of the library. |
@@ -28,7 +28,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bug-outbox-lost-commits.md) was undone. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
-| `DistantSenderStallsAfterItsAttach` | The simulator, seed 13056517 | Not traced. |
+| `SmallMessagesOfASlowApplicationDelayAnotherSender`, `DistantSenderStallsAfterItsAttach` | The simulator, seed 13056517 | [The floors](bug-slow-application-long-queue.md) of the queue's length are in bytes, whatever a message costs the application. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
 | `SlowFailurePullsBacklog` | Tester, network fixes | [The successors](bug-evicted-backlog-pulled-again.md) follow a message that is held for 2 s, since the application may wait for them. A hold time that grows with each failure is untried. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The proof](bug-slow-transfers-fill-budget.md) shows that in such a budget one of the two must wait. |
@@ -39,6 +39,6 @@ Developers found those without a test, as the limits of their fixes:
 | --- | --- |
 | A rejection for the size, after a revert | A waiting list has no [fingerprints](bug-reverted-sender.md). |
 | An outbox on a full disk | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space. A test needs a mounted XFS. |
-| A false `storage_damaged`; memory that stays reserved | Not traced. They showed in 1 and 2 of 500 runs under load. |
+| A false `storage_damaged` | Not traced. It showed in 1 of 500 runs under load. |
 | Omitted `later_tags` | Seed 9203 of the audit, which fails `missing_settled_tag`. Probably a trimmed verdict looks like a withdrawal, so [the list](bug-later-tags-omitted.md) goes on after it. |
 | The limit of streams in use | An attach counts its own connection's streams twice. A fix was written, and not kept for lack of a quick test. |
