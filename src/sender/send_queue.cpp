@@ -256,7 +256,8 @@ void SendQueue::unload_payload(std::uint64_t sequence) {
   message.payload = {};
   message.is_unloaded = true;
   unloaded_.insert_value(sequence);
-  if (!is_acked(sequence)) {
+  // A message that was already cancelled when it was pushed is never acked, and has no payload.
+  if (!message.is_cancelled && !is_acked(sequence)) {
     missing_payloads_.insert_value(sequence);
   }
 }

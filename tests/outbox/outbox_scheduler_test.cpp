@@ -142,6 +142,28 @@ TEST_F(OutboxSchedulerTest, DrainsABacklogThroughItsWindowAndFreesTheSpace) {
   EXPECT_LE(disk_.get_used_bytes(), 2 * 128_KiB);
 }
 
+TEST_F(OutboxSchedulerTest, ReloadingPayloadsReportsNoDamageForARecoveredWithdrawal) {
+  store_messages(2, 20_KiB);
+  get_ledger().withdraw_message(require_value(submit_message(100)).sequence);
+  store_messages(1, 30_KiB);
+  start_sender();
+  execute_requests();
+  // The receiver acknowledges two payloads, so the sender frees them to load the last one.
+  SendQueue& queue = get_ledger().get_queue();
+  queue.mark_acked({0, queue.get_position(2)});
+  queue.set_throttled(true);
+  execute_requests();
+  ASSERT_TRUE(queue.get_message(1).is_unloaded);
+  ASSERT_EQ(queue.get_next_sequence(), 4U);
+  // Reloading both needs room, so the sender unloads the withdrawn and the last message.
+  queue.set_throttled(false);
+  queue.end_session(false);
+  execute_requests();
+  ASSERT_FALSE(queue.get_message(1).is_unloaded);
+  ASSERT_TRUE(queue.get_message(3).is_unloaded);
+  EXPECT_THAT(take_storage_events(), IsEmpty());
+}
+
 TEST_F(OutboxSchedulerTest, KeepsOutcomesThatArriveBeforeTheirMessagesAreRead) {
   store_messages(200, 3000);
   get_ledger().apply_outcomes(now_, {{0, 150}});
