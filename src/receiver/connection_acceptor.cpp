@@ -148,6 +148,13 @@ Status ConnectionAcceptor::check_request(const ReceiverSession& session,
   for (ConnectionRecord* record : context_.list_records(session.get_sender().name)) {
     stream_count += record->count_streams();
   }
+  // The connection's record keeps one entry for a stream that the request lists again.
+  if (const ConnectionRecord* record = context_.find_record(
+          {session.get_sender().name, request.outbox_name, request.connection_name})) {
+    for (const StreamRange& stream : request.streams) {
+      stream_count -= record->has_stream(stream.stream_id) ? 1 : 0;
+    }
+  }
   if (stream_count > kMaxStreamsPerSender) {
     return Error{ErrorCode::limit_exceeded,
                  fmt::format("a sender name may have {} streams in use", kMaxStreamsPerSender)};

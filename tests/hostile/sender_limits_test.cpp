@@ -11,6 +11,7 @@
 #include "receiver/receiver_core.hpp"
 #include "store/memory_receipts.hpp"
 #include "store/receipt_rows.hpp"
+#include "wire/session_parameters.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -181,6 +182,54 @@ TEST_F(SenderLimitsTest, EndlessStreamsAreThrottled) {
   // A refused attach leaves nothing, and an accepted one a row for each stream and three more.
   EXPECT_EQ(list_stored_runs().size(), attach_count * (kMaxAttachStreams - 1));
   EXPECT_LE(store->copy_rows().size(), attach_count * (kMaxAttachStreams + 3));
+}
+
+TEST_F(SenderLimitsTest, AConnectionAtTheStreamLimitAttachesAgain) {
+  const auto make_request = [&](const std::string& connection_name, std::uint64_t stream_count) {
+    AttachRequest request{.outbox_name = "outbox",
+                          .connection_name = connection_name,
+                          .instance_id = random.draw_value<UniqueId>(),
+                          .has_durable_outbox = true};
+    for (std::uint64_t index = 0; index < stream_count; ++index) {
+      request.streams.push_back({random.draw_value<StreamId>(), {index, index + 1}});
+    }
+    request.streams.back().sequences.end = kMaxCounter;
+    return request;
+  };
+  const auto attach_connection = [&](AttachRequest& request) {
+    request.is_first_attach = ++request.attach_number == 1;
+    const auto handshake = handshakes.start_handshake(
+        now, "peer", {Route()}, encode_handshake_request({encode_attach_request(request)}));
+    auto result = handshake->take_result();
+    for (; !result; result = handshake->take_result(), now += 1ms) {
+      TransmitQueue to_receiver;
+      TransmitQueue to_sender;
+      handshake->poll_transmit(now, to_receiver);
+      deliver_datagrams(to_receiver, [&](const Datagram& datagram) {
+        server.handle_datagram(now, datagram, to_sender);
+      });
+      poll_receiver(to_sender);
+      deliver_datagrams(to_sender, [&](const Datagram& datagram) {
+        if (get_packet_kind(datagram.bytes) == PacketKind::handshake) {
+          handshake->handle_datagram(now, datagram);
+        }
+      });
+    }
+    return decode_handshake_reply((*result)->reply)->session.has_value();
+  };
+  AttachRequest request;
+  for (const char* connection_name : {"first", "second", "third", "fourth"}) {
+    request = make_request(connection_name, kMaxAttachStreams);
+    ASSERT_TRUE(attach_connection(request));
+  }
+  EXPECT_TRUE(attach_connection(request));
+  // The same streams count again for another connection, and so do new ones for this connection.
+  request.connection_name = "fifth";
+  EXPECT_FALSE(attach_connection(request));
+  request.connection_name = "fourth";
+  request.streams = make_request("fourth", 1).streams;
+  EXPECT_FALSE(attach_connection(request));
+  EXPECT_THAT(errors, Contains(HasSubstr("may have 4096 streams in use")));
 }
 
 TEST_F(SenderLimitsTest, ClaimedReceiptsGrowTheStoreNoFasterThanAttachesMay) {
