@@ -13,7 +13,7 @@ class Deployment final : public SenderApplication, public ReceiverApplication {
   explicit Deployment(const lab::Scenario& scenario)
       : environment(scenario, {}, {}),
         receiver(environment, make_durable_config(scenario), *this),
-        sender(environment, make_sender_config(scenario, {}, 0), *this) {
+        sender(environment, make_sender_config(scenario, {.max_message_size = 8_MiB}, 0), *this) {
     PW_CHECK(receiver.start_process() && sender.start_process());
   }
 
