@@ -27,6 +27,9 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bug-unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
 | `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bug-outbox-lost-commits.md) was undone. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
+| `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
+| `NewMessageInheritsRejectionForSize` | Developer, outcomes | A waiting list has no [fingerprints](bug-reverted-sender.md), so its rejection stores none. Once another start has attached, no position proves the revert either. A fingerprint in that frame is untried. |
+| `LaterTagsContinueAfterAnOmittedTag` | Developer, outbox | A rejection for the size stores no tag, and only the part after the first 1,024 tags [ends at an unknown one](bug-later-tags-omitted.md). Ending that first part too would hide settled tags, at a receiver without an error. The test has no control. |
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
 | `SmallMessagesOfASlowApplicationDelayAnotherSender`, `DistantSenderStallsAfterItsAttach` | The simulator, seed 13056517 | [The floors](bug-slow-application-long-queue.md) of the queue's length are in bytes, whatever a message costs the application. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
@@ -37,8 +40,4 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| A rejection for the size, after a revert | A waiting list has no [fingerprints](bug-reverted-sender.md). |
-| An outbox on a full disk | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space. A test needs a mounted XFS. |
-| A false `storage_damaged` | Not traced. It showed in 1 of 500 runs under load. |
-| Omitted `later_tags` | Seed 9203 of the audit, which fails `missing_settled_tag`. Probably a trimmed verdict looks like a withdrawal, so [the list](bug-later-tags-omitted.md) goes on after it. |
-| The limit of streams in use | An attach counts its own connection's streams twice. A fix was written, and not kept for lack of a quick test. |
+| Omitted `later_tags` | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bug-later-tags-omitted.md). |
