@@ -216,6 +216,19 @@ TEST_F(TakeoverTest, SuspendEndsTheLeaseBetweenTwoStores) {
   EXPECT_EQ(get_messages()[0].handed_count, 2U);
 }
 
+// The hand-over precedes the end of the longer lease that a sender with one address has.
+TEST_F(TakeoverTest, ShortLeaseFlagsARepeatBetweenTwoStores) {
+  start_with_two_stores();
+  queue_message_at_primary();
+  access_standby().is_settling = false;
+  isolate_pairs({{kOriginal, kPrimary}});
+  run_until([&] { return get_messages()[0].handed_count == 1; });
+  access_primary().is_receiving = true;
+  run_until([&] { return get_messages()[0].handed_count == 2; });
+  EXPECT_EQ(get_messages()[0].flagged_count, 2U);
+  isolate_pairs({});
+}
+
 TEST_F(TakeoverTest, ReturnFromAnotherStoreDoesNotReviveTheLease) {
   start_with_two_stores();
   queue_message_at_primary();
