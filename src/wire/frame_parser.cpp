@@ -165,8 +165,8 @@ void read_connection_window(ByteReader& reader, ConnectionWindowFrame& frame) {
   frame.kept_sequences.clear();
   std::uint64_t end = frame.revoked_sequence;
   for (std::size_t count = 0; count < kMaxKeptRanges && reader.get_remaining() != 0; ++count) {
-    const std::uint64_t begin = end + read_field(reader, kMaxCounter);
-    end = begin + read_field(reader, kMaxCounter);
+    const std::uint64_t begin = end + read_field(reader, 2 * kMaxCounter - end);
+    end = begin + read_field(reader, 2 * kMaxCounter - begin);
     frame.kept_sequences.insert({begin, end});
   }
 }

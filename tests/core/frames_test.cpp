@@ -157,6 +157,21 @@ TEST_F(FramesTest, LongDetachRoundTripsWithinItsStatedSize) {
                        frame.final_outcome_index));
 }
 
+TEST_F(FramesTest, KeptRangesBeyondTheLargestSequenceAreMalformed) {
+  const auto parse_window = [&](std::uint64_t range_count) {
+    ConnectionWindowFrame frame;
+    for (std::uint64_t index = 1; index <= range_count; ++index) {
+      frame.kept_sequences.insert({index * kMaxCounter - 1, index * kMaxCounter});
+    }
+    writer = ByteWriter(buffer);
+    write_frame(writer, frame);
+    ReceiverPacket packet;
+    return parse_packet(get_body(), packet);
+  };
+  EXPECT_TRUE(parse_window(2));
+  EXPECT_FALSE(parse_window(3));
+}
+
 TEST(PacketHeaderTest, TruncatedNumbersExpandAcrossTheWrap) {
   constexpr std::uint64_t kWrap = std::uint64_t{1} << 32U;
   EXPECT_EQ(expand_truncated(3, kWrap - 2), kWrap + 3);
