@@ -13,7 +13,8 @@ standby, the return needs no drain. A return or failover gives the message its m
 own wait would avoid the return to a hung member, but needs a new field on the wire.
 
 **Test.** `SlowMemberTest.HungMemberLosesItsConnectionToOneThatReleasesMessages`,
-`MemberThatHangsWithAllConnectionsLosesThem` and `ConnectionLeavesAHungMemberAgainAfterItsReturn`.
+`MemberThatHangsWithAllConnectionsLosesThem` and `ConnectionLeavesAHungMemberAgainAfterItsReturn`, which the correction below
+replaced with `ConnectionDoesNotReturnWithTheMessageThatMovedIt`.
 
 **Cost.** A message that a standby member holds for 5 s comes again at its own member, flagged.
 

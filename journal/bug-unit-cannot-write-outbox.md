@@ -8,4 +8,4 @@
 
 **Fix:** That path is a second `StateDirectory`, and the manual names `ReadWritePaths` for others.
 
-**Test:** None; the tests have no running systemd.
+**Test:** `test_units_can_write_the_directories_of_the_example_files` reads the units; the tests have no running systemd.

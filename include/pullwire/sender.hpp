@@ -156,9 +156,9 @@ class PULLWIRE_API Connection {
 
   /// Copies `payload`, and waits up to `timeout` for space and, with a durable outbox, for the
   /// sync. A disk that has not failed gets at least 250 ms for that. An error means that the
-  /// message was not accepted and is never sent, except for `closed` during the wait for the sync:
-  /// the message then gets a completion. As after any crash, `get_recovered_state` tells what the
-  /// disk kept.
+  /// message was not accepted and is not sent, except for `closed` during the wait for the sync:
+  /// the message then gets a completion. After a crash, or a write in doubt that the disk could not
+  /// withdraw, `get_recovered_state` tells what the disk kept and the sender transmits.
   Result<MessageId> send(std::span<const std::byte> payload, const SendOptions& options = {},
                          Duration timeout = kNoTimeout);
   /// As above, without a copy: the sender holds `payload.owner` at most until the outcome.

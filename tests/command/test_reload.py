@@ -1,5 +1,6 @@
 """SIGHUP, `pullwire reload` and the systemd units."""
 
+import re
 import signal
 from pathlib import Path
 
@@ -81,6 +82,16 @@ class ReloadTest(CommandCase):
             unit_section, service_section = unit.read_text().split("[Service]")
             self.assertIn("\nStartLimitIntervalSec=0\n", unit_section)
             self.assertIn("\nExecReload=/usr/bin/pullwire reload $MAINPID\n", service_section)
+
+    def test_units_can_write_the_directories_of_the_example_files(self) -> None:
+        directory = SOURCE_DIRECTORY / "tools/systemd"
+        for command, role in (("send", "gateway"), ("receive", "aggregator")):
+            unit = (directory / f"pullwire-{command}.service").read_text()
+            [names] = re.findall(r"^StateDirectory=(.*)$", unit, re.MULTILINE)
+            paths = re.findall(r'"/var/lib/(.*?)"', (directory / f"{role}.toml").read_text())
+            self.assertTrue(paths)
+            for path in paths:
+                self.assertTrue(any(map(Path(path).is_relative_to, names.split())), path)
 
     def test_version_names_the_wire_version(self) -> None:
         self.assertRegex(

@@ -40,7 +40,7 @@ TEST_P(SharedLinkTest, DoesNotCollapse) {
   EXPECT_FALSE(judgement[Criterion::collapse].has_failed()) << judgement.format_scores(false);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SharedLinkTest, testing::Values(201912, 7301174));
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedLinkTest, testing::Values(201912, 7301174, 7400072));
 // With 2,400 sessions each, these would take minutes under a sanitizer.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 INSTANTIATE_TEST_SUITE_P(LargeSeeds, SharedLinkTest, testing::Values(202197, 202341));
