@@ -80,6 +80,8 @@ class SenderRuntime : public ProcessBound {
   Status add_uplink(const Uplink& uplink);
   Status remove_uplink(const Uplink& uplink);
   Status set_credentials(Credentials credentials);
+  /// Applies the content of an outbox's revocation file to later handshakes, without storing it.
+  Result<bool> add_revocations(std::string_view lists) { return engine_.add_revocations(lists); }
 
   /// Returns `function(core)`.
   template <typename Function>

@@ -1,6 +1,6 @@
 """Configurations that `doctor` must fail because `send` or `receive` would."""
 
-from command_case import CommandCase, read_tree
+from command_case import COMMAND, CommandCase, read_tree
 
 
 class DoctorTest(CommandCase):
@@ -61,6 +61,7 @@ class DoctorTest(CommandCase):
             list_option = "--revocation-list=pki/revocation_list.pem"
             self.run_command("send", *options, list_option, "-", status=status)
             outbox_files = read_tree(self.directory / "out")
-            output = self.run_command("doctor", *options, status=status).stdout
+            command = ["env", "TMPDIR=missing", COMMAND, "doctor", *options]
+            output = self.run_program(*command, status=status).stdout
             self.assertRegex(output, rf"(?s)out/revocations.pem.*handshake.*{expected_text}")
             self.assertTrue(read_tree(self.directory / "out") == outbox_files)

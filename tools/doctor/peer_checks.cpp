@@ -11,7 +11,7 @@
 #include "crypto/tls_context.hpp"
 #include "doctor/checks.hpp"
 #include "files/file_io.hpp"
-#include "runtime/revocation_file.hpp"
+#include "runtime/sender_runtime.hpp"
 #include "runtime/socket_address.hpp"
 
 namespace pullwire::tool {
@@ -23,6 +23,8 @@ constexpr std::uint32_t kEthernetMtu = 1500;
 constexpr int kMtuSearchRoundTrips = 30;
 /// How much longer a TCP path, a new session or the end of a path's timeout is awaited.
 constexpr Duration kPathRecoveryTimeout = 10s;
+
+using RuntimePointer = std::shared_ptr<SenderRuntime>;
 
 /// Returns the days from now to `time`, rounded down.
 int count_days_until(const ASN1_TIME* time) {
@@ -61,12 +63,12 @@ Finding check_chain(const CredentialFiles& files, const Credentials& credentials
       "replace a revoked one"};
 }
 
-Finding wait_for_connection(Sender& sender, const std::string& label, const std::string& name,
-                            Duration timeout) {
+Finding wait_for_connection(const RuntimePointer& sender, const std::string& label,
+                            const std::string& name, Duration timeout) {
   const Instant start = read_clock();
   while (read_clock() - start < timeout) {
-    sender.poll_completions(kPollInterval);
-    for (const Event& event : sender.poll_events()) {
+    sender->wait_for_completions(kPollInterval, sender);
+    for (const Event& event : sender->take_events()) {
       if (event.kind == EventKind::connected) {
         return {Severity::ok, "handshake",
                 fmt::format("{}: {} answered in {}", label, name,
@@ -92,12 +94,12 @@ bool has_passed_full_packet(const PathStatistics& path) {
 
 /// Returns the paths once the search has had its time and one of them carries data. A late ack
 /// makes a path unusable for a moment, and can end the session, so such a state must last.
-std::vector<PathStatistics> wait_for_mtu_search(Sender& sender, Duration timeout) {
+std::vector<PathStatistics> wait_for_mtu_search(const RuntimePointer& sender, Duration timeout) {
   const Instant start = read_clock();
   Instant search_start = start;
   std::set<std::uint32_t> answered_indexes;
   while (true) {
-    std::vector<PathStatistics> paths = sender.get_statistics().connections.at(0).paths;
+    std::vector<PathStatistics> paths = sender->get_statistics().connections.at(0).paths;
     const Instant now = read_clock();
     if (paths.empty()) {
       search_start = now;
@@ -118,8 +120,8 @@ std::vector<PathStatistics> wait_for_mtu_search(Sender& sender, Duration timeout
     if ((is_complete && has_data_path) || now - start > search_time + kPathRecoveryTimeout) {
       return paths;
     }
-    sender.poll_completions(10ms);
-    sender.poll_events();
+    sender->wait_for_completions(10ms, sender);
+    sender->take_events();
   }
 }
 
@@ -180,19 +182,20 @@ Findings check_connection(const Credentials& credentials, std::string_view store
                           bool is_udp_only, std::set<UniqueId>& store_ids) {
   const std::string label =
       fmt::format("{} to {}", format_uplink(uplink), fmt::join(receiver.addresses, ", "));
-  // Only an outbox can supply lists whose signer is no longer among the credentials.
-  std::optional<TemporaryDirectory> outbox;
-  if (!stored_revocations.empty()) {
-    outbox.emplace(std::filesystem::temp_directory_path(), "pullwire-doctor-");
-    write_new_file(outbox->get_path() / kRevocationFileName, stored_revocations, 0600);
-  }
-  Sender sender = get_value(Sender::open(
-      {.credentials = credentials,
-       .uplinks = {{uplink.interface, uplink.local_address}},
-       .outbox = outbox ? Outbox::in_directory(outbox->get_path()) : Outbox::in_memory(),
-       .udp_only = is_udp_only}));
-  const Connection connection = get_value(
-      sender.connect({.name = receiver.name, .addresses = receiver.addresses, .diagnostic = true}));
+  // A `Sender` takes stored lists only from a directory outbox, which would need disk space.
+  const RuntimePointer sender =
+      get_value(SenderRuntime::open({.credentials = credentials,
+                                     .uplinks = {{uplink.interface, uplink.local_address}},
+                                     .outbox = Outbox::in_memory(),
+                                     .udp_only = is_udp_only}));
+  const std::unique_ptr<SenderRuntime, void (*)(SenderRuntime*)> shutdown_guard(
+      sender.get(), [](SenderRuntime* runtime) { runtime->shut_down(); });
+  // `send` also ignores a damaged file.
+  static_cast<void>(sender->add_revocations(stored_revocations));
+  const Connection connection(
+      get_value(sender->connect(
+          {.name = receiver.name, .addresses = receiver.addresses, .diagnostic = true})),
+      sender);
   Findings findings = {wait_for_connection(sender, label, receiver.name, timeout)};
   if (findings.front().severity == Severity::ok) {
     const std::vector<PathStatistics> paths = wait_for_mtu_search(sender, timeout);
