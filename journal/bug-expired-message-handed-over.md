@@ -25,6 +25,16 @@ receiver may have had the message; the wait lets a short outage still end in `no
 counted from the read, so the message was handed over late by the length of the pause. It now counts from the datagram's arrival, and
 so does the sender's silence, or the successors would wait for a sender that is gone (`LifetimeIncludesTheTimeInTheSocketOfAPausedReceiver`).
 
-**Open.** TCP reads have no time of arrival, and `DatagramReader` takes a timestamp that is over 10 s old for a step of the wall clock
-(`test_long_pause_hands_over_expired_message`). Untried: `SO_TIMESTAMPNS` on TCP sockets, and detecting steps from the offset between the
-two clocks. Both also change the input of the leases and the link controller.
+**Corrected for TCP and long pauses,** which that tester had also shown. TCP reads had no time of arrival, and a UDP timestamp that was over
+10 s old counted as a step of the wall clock. A smaller forward step made waiting data look older, and could expire a live message (found by reading).
+
+- `ArrivalClock` detects a step from the offset between the two clocks, and takes the later of the two possible arrival times. It accepts
+  any timestamp since the socket was last empty.
+- A receiver's TCP sockets have timestamps too. The kernel gives waiting data that of the last segment behind it, so data that has waited for
+  over 1 s is dated by the sender's session clock. Dating all data so would drop live messages after a suspension of the sender's host.
+
+`test_paused_receiver.py` has both transports, and `ArrivalClockTest` the steps. No test steps the kernel's clock. It costs one more clock
+read for each socket read.
+
+**Limits.** The lifetime excludes the time in the network, and a step of the wall clock during a pause can add up to its size. So can the time until
+the last TCP segment, if that arrives in the last second of the pause and its sender then stops before the expiry.

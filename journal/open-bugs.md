@@ -12,7 +12,6 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `SecondStoreReportsAReceiptThatItHas` | The simulator, seed 11008481 | The outbox has its outcome from one store, and lacks the other's [mark](bug-copy-hides-lost-receipts.md). That store's rows and the request equal those after a wipe and a copy's delivery, where the report is due. |
 | `RestoreReportsAnUnacknowledgedReceipt` | The simulator, seed 13012460 | The restore discarded the receipt that gave the outcome, and the backup has an earlier one from a commit that was never acknowledged. The outbox's latest mark shows the first. |
 | `RestoredUnstoredMessageArrivesLate` | The simulator, seeds 13018723 and 13038911 | The start after the crash lacked the message, so no outbox had both it and the later ones. |
-| `test_long_pause_hands_over_expired_message` | Tester, recorded histories | [The fix](bug-expired-message-handed-over.md) needs the time of arrival. TCP reads have none, and a UDP timestamp that is over 10 s old counts as a step of the clock. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_backup_lacks_only_own_commit` | Developer, SQL stores | [The check](bug-sqlite-wal-of-replaced-file.md) sees only the commits of the library. |

@@ -8,9 +8,6 @@
 namespace pullwire {
 namespace {
 
-// Kernel timestamps use the wall clock. An older one means that this clock was stepped.
-constexpr Duration kMaxQueueingDelay = 10s;
-
 template <typename T>
 T read_control_value(const cmsghdr* control) {
   T value{};
@@ -20,7 +17,6 @@ T read_control_value(const cmsghdr* control) {
 
 struct ControlValues {
   std::size_t segment_size = 0;
-  Duration wall_time{};
 };
 
 // Also stores the destination address, if there is one, in `local`.
@@ -30,10 +26,7 @@ ControlValues read_control_values(msghdr& header, Address& local) {
        control = CMSG_NXTHDR(&header, control)) {
     const int level = control->cmsg_level;
     const int type = control->cmsg_type;
-    if (level == SOL_SOCKET && type == SCM_TIMESTAMPNS) {
-      const auto time = read_control_value<timespec>(control);
-      values.wall_time = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-    } else if (level == SOL_UDP && type == UDP_GRO) {
+    if (level == SOL_UDP && type == UDP_GRO) {
       values.segment_size = static_cast<std::size_t>(read_control_value<int>(control));
     } else if (level == IPPROTO_IP && type == IP_PKTINFO) {
       const auto info = read_control_value<in_pktinfo>(control);
@@ -70,15 +63,17 @@ std::span<Datagram> DatagramReader::read_datagrams(const UdpSocket& socket,
                                .msg_control = slot.control.data(),
                                .msg_controllen = slot.control.size()};
   }
+  ArrivalClock& clock = clocks_[socket_index];
+  const Instant start_time = read_clock();
   const int count = recvmmsg(socket.get_descriptor(), headers_.data(),
                              static_cast<unsigned>(headers_.size()), 0, nullptr);
   used_count_ = static_cast<std::size_t>(std::max(count, 0));
   if (used_count_ == 0) {
+    clock.set_drain_time(start_time);
     return {};
   }
   datagrams_.clear();
-  const Instant now = read_clock();
-  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+  clock.sample_clocks();
   for (std::size_t index = 0; index < used_count_; ++index) {
     mmsghdr& header = headers_[index];
     if ((header.msg_hdr.msg_flags & MSG_TRUNC) != 0) {
@@ -86,8 +81,7 @@ std::span<Datagram> DatagramReader::read_datagrams(const UdpSocket& socket,
     }
     Route route{socket_index, to_address(slots_[index].remote), socket.get_local_address()};
     const ControlValues values = read_control_values(header.msg_hdr, route.local);
-    const Duration delay = wall_time - values.wall_time;
-    const Instant arrival_time = delay > 0s && delay < kMaxQueueingDelay ? now - delay : now;
+    const Instant arrival_time = clock.convert_timestamp(read_receive_timestamp(header.msg_hdr));
     std::span bytes(static_cast<std::byte*>(slots_[index].buffer.iov_base), header.msg_len);
     const std::size_t segment_size = values.segment_size > 0 ? values.segment_size : bytes.size();
     while (!bytes.empty() && segment_size <= kMaxDatagramSize) {
@@ -95,6 +89,9 @@ std::span<Datagram> DatagramReader::read_datagrams(const UdpSocket& socket,
       datagrams_.push_back({route, bytes.first(size), arrival_time});
       bytes = bytes.subspan(size);
     }
+  }
+  if (!is_full()) {
+    clock.set_drain_time(start_time);
   }
   return datagrams_;
 }

@@ -3,10 +3,12 @@
 
 #include <sys/socket.h>
 
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "base/datagram.hpp"
+#include "runtime/arrival_clock.hpp"
 #include "runtime/socket_address.hpp"
 #include "runtime/udp_socket.hpp"
 
@@ -39,6 +41,8 @@ class DatagramReader {
   std::vector<mmsghdr> headers_;
   std::size_t used_count_;
   std::vector<Datagram> datagrams_;
+  /// By socket index.
+  std::map<std::uint32_t, ArrivalClock> clocks_;
 };
 
 }  // namespace pullwire

@@ -67,6 +67,7 @@ Status TcpServer::add_listener(const Address& address, bool is_ipv6_only) {
   if (const Status status = set_socket_options(
           socket->get(),
           {{"SO_REUSEADDR", SOL_SOCKET, SO_REUSEADDR, 1},
+           {"SO_TIMESTAMPNS", SOL_SOCKET, SO_TIMESTAMPNS, 1},
            {"IPV6_V6ONLY", IPPROTO_IPV6, IPV6_V6ONLY, is_ipv6_only ? 1 : 0, !address.is_ipv4()}});
       !status) {
     return status.error();

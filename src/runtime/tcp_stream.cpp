@@ -49,14 +49,26 @@ void TcpStream::read_datagrams(StreamInput& input) {
   input.datagrams.clear();
   input.buffer.resize(kReadBufferSize);
   const std::span<std::byte> space = splitter_.get_read_space(input.buffer);
-  const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+  iovec buffer{space.data(), space.size()};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr header{.msg_iov = &buffer,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  const Instant start_time = read_clock();
+  const ssize_t size = recvmsg(socket_.get(), &header, 0);
   input.has_more = size == std::ssize(space);
   if (size <= 0) {
     record_error(size == 0 ? ESHUTDOWN : errno);
     return;
   }
-  const auto add_datagram = [&, now = read_clock()](std::span<std::byte> bytes) {
-    input.datagrams.push_back({route_, bytes, now});
+  clock_.sample_clocks();
+  const Instant arrival_time = clock_.convert_timestamp(read_receive_timestamp(header));
+  if (!input.has_more) {
+    clock_.set_drain_time(start_time);
+  }
+  const auto add_datagram = [&](std::span<std::byte> bytes) {
+    input.datagrams.push_back({route_, bytes, arrival_time});
   };
   if (!splitter_.split_input(input.buffer, size, std::cref(add_datagram))) {
     record_error(EPROTO);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/datagram.hpp"
+#include "runtime/arrival_clock.hpp"
 #include "runtime/system.hpp"
 #include "wire/stream_framing.hpp"
 
@@ -40,7 +41,8 @@ class TcpStream {
   /// Whether the kernel has not taken all that was queued.
   bool has_pending_output() const { return !output_.empty(); }
 
-  /// Makes one system call.
+  /// Makes one system call. With SO_TIMESTAMPNS, every datagram gets the arrival time of the last
+  /// segment that was read.
   void read_datagrams(StreamInput& input);
   /// Drops `transmit` if too much output is pending.
   void queue_transmit(const TransmitQueue& queue, const Transmit& transmit);
@@ -52,6 +54,7 @@ class TcpStream {
   UniqueDescriptor socket_;
   Route route_;
   StreamSplitter splitter_;
+  ArrivalClock clock_;
   std::vector<std::byte> output_;
   int error_ = 0;
 };
