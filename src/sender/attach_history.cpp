@@ -27,6 +27,7 @@ enum class StateType : std::uint64_t {
   displaced_marks_end = 13,
   latest_mark = 14,
   unnamed_report = 15,
+  earliest_streams = 16,
 };
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
@@ -196,6 +197,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::listed_streams:
         state.listed_streams.decode_streams(value);
         break;
+      case StateType::earliest_streams:
+        state.earliest_streams.decode_streams(value);
+        break;
     }
   });
   return state;
@@ -226,6 +230,7 @@ std::vector<std::byte> AttachHistory::encode_state() const {
   add_ends(StateType::stream_end, state_.stream_ends);
   writer.add_flag(StateType::accepts_stream_gaps, state_.accepts_stream_gaps);
   writer.add_parameter(StateType::listed_streams, state_.listed_streams.encode_streams());
+  writer.add_parameter(StateType::earliest_streams, state_.earliest_streams.encode_streams());
   for (const auto& [stream_id, tags] : state_.further_tags) {
     ValueWriter value;
     value.write_id(stream_id);
@@ -349,6 +354,7 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   state_.owner_token = reply.owner_token;
   state_.is_report_stored = state_.outbox_behind.has_value();
   state_.listed_streams.record_request(request_);
+  state_.earliest_streams.record_request(request_);
   (state_.known_marks ? *state_.known_marks : state_.known_marks.emplace())
       .add_reply(request_, reply);
   state_.accepts_stream_gaps = reply.accepts_stream_gaps;
@@ -431,7 +437,8 @@ void AttachHistory::compare_positions(Instant now, AttachReply reply) {
       news.positions.push_back(position);
     }
   }
-  const bool is_behind = is_outbox_behind(request_.streams, news);
+  const bool is_behind = is_outbox_behind(request_.streams, news) ||
+                         state_.earliest_streams.has_foreign_stream(request_, news.positions);
   if (is_behind) {
     record_outbox_behind(reply);
   }

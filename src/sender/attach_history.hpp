@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "sender/earliest_streams.hpp"
 #include "sender/known_marks.hpp"
 #include "sender/listed_streams.hpp"
 #include "sender/message_ledger.hpp"
@@ -109,6 +110,7 @@ class AttachHistory {
     /// The settled ends that an `outbox_behind` has reported and the outbox lacks, the latest last.
     std::vector<MessageId> reported_ends;
     ListedStreams listed_streams;
+    EarliestStreams earliest_streams;
     /// Of the streams in `outbox_behind`, until it is acknowledged.
     std::map<StreamId, FurtherTags> further_tags;
     /// Not set until this build has applied a reply.

@@ -205,6 +205,37 @@ TEST_F(LostRecordTest, IntactStoreThatReturnsAfterAnEmptyOneReportsNoLoss) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
 }
 
+/// The parameter is whether the outbox is wiped too, and so is behind when its backup returns.
+class ForgottenStreamTest : public LostRecordTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Wiped, ForgottenStreamTest, testing::Bool());
+
+TEST_P(ForgottenStreamTest, OutboxTellsItsReplacementsStreamFromItsOwnFirst) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  deliver_message(kOriginal);
+  RowMap early_rows = get_database().take_backup();
+  for (int start_count = 0; start_count < 12; ++start_count) {
+    restart_original();
+    deliver_message(kOriginal);
+  }
+  const DiskSnapshot backup = take_outbox_snapshot();
+  world_->restore_outbox(kOriginal, {});
+  world_->restore_database(0, GetParam() ? RowMap() : std::move(early_rows));
+  if (GetParam()) {
+    world_->start_sender(kOriginal);
+    deliver_message(kOriginal);
+  }
+  world_->restore_outbox(kOriginal, backup);
+  world_->start_sender(kOriginal);
+  deliver_message(kOriginal);
+  restart_original();
+  deliver_message(kOriginal);
+  EXPECT_EQ(count_behind_reports(kOriginal), GetParam() ? 1U : 0U);
+  EXPECT_EQ(get_receiver().get_event_count(EventKind::outbox_behind), GetParam() ? 1U : 0U);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
+}
+
 TEST_F(LostRecordTest, LossIsReportedToAnOutboxInMemoryUntilItIsAcknowledged) {
   config_.scenario.aggregators.standby = false;
   config_.scenario.durable = false;
