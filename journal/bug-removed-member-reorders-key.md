@@ -14,4 +14,6 @@ before a hand-over reads that count, and after a start the queue is dropped unle
 **Tests.** `GroupRestartTest`.
 
 **Cost.** One row per named outbox in memory, and one more row read per connection in each ownership check; the time was
-not measured. The first messages after a group's start can wait one more round trip. Earlier releases ignore the row.
+not measured. Earlier releases ignore the row.
+
+**Two gaps** have [their own entry](bug-key-reordered-after-restart.md).

@@ -346,6 +346,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
     }
     record = &context_.replace_record(*attach.sender, operation.key, result.ownership);
     record->get_source().start_count = result.start_count;
+    record->get_source().is_outbox_in_memory = !request.has_durable_outbox;
     record->get_source().check_expiry = may_have_copy ? now + kContestTimeout : kNever;
     record->get_attach_state().succession = make_succession(request, result);
     // An incarnation with this bit in its lineage began with a recovery, so it continues no other.

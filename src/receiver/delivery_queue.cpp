@@ -159,7 +159,9 @@ std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now) {
   sources.erase(std::ranges::unique(sources).begin(), sources.end());
   std::vector<CheckOperation> operations;
   for (const auto& source : sources) {
-    operations.push_back({source->key, source->ownership});
+    operations.push_back({.key = source->key,
+                          .ownership = source->ownership,
+                          .is_outbox_in_memory = source->is_outbox_in_memory});
   }
 
   is_check_out_ = true;
@@ -185,8 +187,11 @@ void DeliveryQueue::return_outdated_queue(Instant now, DeliverySource& source,
   if (first == ready_.end() || (*first)->has_waited_for_sender) {
     return;
   }
+  // Every start that a named outbox in memory counts is its own successor's.
+  const bool has_siblings =
+      !source.is_outbox_in_memory || source.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
   for (auto entry = first; entry != ready_.end() && get_ticket(*entry) <= last_ticket; ++entry) {
-    (*entry)->has_waited_for_sender |= is_affected(*entry);
+    (*entry)->has_waited_for_sender |= has_siblings && is_affected(*entry);
   }
   source.start_count = start_count;
   add_source_blocker(now, source);
