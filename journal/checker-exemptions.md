@@ -36,3 +36,6 @@ states them. Those cases are [known issues](open-bugs.md).
 
 An independent tester (a model) checked the two rules of the audit. `false_flag` still excused a flag after any reconnect, and now needs a change of aggregator.
 `missing_settled_tag` excused a replacement whose recovered, unacknowledged report omitted its predecessor's tags, and no longer does.
+
+An aggregator's records do not tell the connections of a group apart, so `false_flag` counts each drain of one as a change of owner for all of them. That is wider than the
+proof: it also excuses a flag after a sibling connection's reconnect to its former owner. It excuses no repeat. `DRAINED_GROUP` in `test_checker.py` has the cases.

@@ -134,6 +134,18 @@ PENDING_AT_RESTART = """\
 3 handed 10 v:0 other 1 1 NOW
 3 handed 11 v:1 other 0 1 NOW
 """
+# One connection of a group is drained, and attaches where another already is.
+DRAINED_GROUP = """\
+8 started gateway other outbox1
+8 flag group 1
+3 connected other
+8 connected agg
+0 expect_no_flags 1
+8 submit 10 10 1
+8 disconnected agg the connection is drained
+8 connected agg
+3 handed 10 v:0 other 1 1 NOW
+"""
 # An unnamed outbox is wiped, and the new one gets no tags at its second start.
 OTHER_OUTBOX = """\
 0 copied empty outbox
@@ -277,6 +289,12 @@ EDITS_BY_EXTENSION = {
         ("P3 false_flag", "8 connected agg\n", ""),
         ("P3 false_flag", "outbox1", "memory"),
         ("P3 false_flag", "0 expect", "3 connected other\n8 connected agg\n0 expect"),
+    ),
+    DRAINED_GROUP: (
+        ("P3 false_flag", "8 flag group 1\n", ""),
+        ("P3 false_flag", "8 disconnected agg the connection is drained\n", ""),
+        ("P3 false_flag", "drained\n8 connected agg\n", "drained\n"),
+        ("P3 false_flag", "outbox1", "memory"),
     ),
     OTHER_OUTBOX: (
         ("P5 missing_settled_tag", "6 ended", "6 stayed_offline"),
