@@ -13,7 +13,7 @@
   row. Both ends must be upgraded.
 - **Remaining.** A row keeps 8 marks of 16 ranges each. A restore that brings back a displaced mark can overstate the loss, as seed 6000800 did before repeated attaches ceased to displace any.
 - **A regression,** found by an independent tester (a model) of this fix: an attach to an empty store left the outbox only 16 ids, so the intact store then reported a
-  false loss. After a `receipts_lost` it now keeps all of them while their streams are listed. `LostRecordTest.IntactStoreThatReturnsAfterAnEmptyOneReportsNoLoss`.
+  false loss. After a `receipts_lost` it now keeps all of them while their streams are listed. `AttachReports.IntactStoreReportsNoLossAfterAnEmptyOneDisplacedManyMarks`.
 
 ## Three more ways to hide it
 

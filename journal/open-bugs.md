@@ -8,10 +8,10 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
 | `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. |
-| `RestoreAfterWipingBothEndsIsNotReported` | The simulator, seed 13036293 | The replacement's stream ends below the backup's first listed one, so it looks like a stream that the backup has forgotten. An outbox keeps no id of those. |
-| `SecondStoreReportsAReceiptThatItHas` | The simulator, seed 11008481 | The outbox has its outcome from one store, and lacks the other's [mark](bug-copy-hides-lost-receipts.md). That store's rows and the request equal those after a wipe and a copy's delivery, where the report is due. |
-| `RestoreReportsAnUnacknowledgedReceipt` | The simulator, seed 13012460 | The restore discarded the receipt that gave the outcome, and the backup has an earlier one from a commit that was never acknowledged. The outbox's latest mark shows the first. |
-| `RestoredUnstoredMessageArrivesLate` | The simulator, seeds 13018723 and 13038911 | The start after the crash lacked the message, so no outbox had both it and the later ones. |
+| `RestoreAfterWipingBothEndsIsNotReported` | The simulator, seed 13036293 | The replacement's stream looks like one that the backup has forgotten. [The fix](bug-replacement-taken-for-forgotten-stream.md) keeps the ids of the first 256. |
+| `UnnamedOutboxIsReorderedAfterASiblingsStart` | Developer, attaches | A message waits for its sender after one start only. [The fix](bug-key-reordered-after-restart.md) covers named outboxes, and has the proof for the others. |
+| `SecondStoreReportsAReceiptThatItHas`, `LateReceiptOfAFormerStoreIsReported`, `RestoreReportsAnUnacknowledgedReceipt` | The simulator, 8 seeds | The store's receipt is not the one that gave the outcome. [The proofs](bug-loss-reported-for-stored-receipt.md) show the same rows and request after a real loss. Switching the rule off ended seven of them, and hid a true report. |
+| `RestoredUnstoredMessageArrivesLate` | The simulator, seeds 13018723 and 13038911 | The start after the crash lacked the message. [The proof](bug-restored-message-arrives-late.md) shows that dropping it would lose a stored one. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_backup_lacks_only_own_commit` | Developer, SQL stores | [The check](bug-sqlite-wal-of-replaced-file.md) sees only the commits of the library. |

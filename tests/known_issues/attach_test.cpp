@@ -16,21 +16,24 @@ WorldConfig make_config() {
 TEST(KnownAttachIssue, RestoreAfterWipingBothEndsIsNotReported) {
   World world(make_config());
   ObservedSender& sender = world.get_senders()[0];
-  const auto restart_and_deliver = [&] {
+  const auto restart_and_deliver = [&](int message_count = 1) {
     world.kill_sender(0);
     world.start_sender(0);
-    sender.send_message({.size = 100});
+    for (int count = 0; count < message_count; ++count) {
+      sender.send_message({.size = 100});
+    }
     world.run_for(3s);
     ASSERT_EQ(world.get_messages().back().outcome, Outcome::delivered);
   };
-  for (int start_count = 0; start_count < 12; ++start_count) {
+  // The outbox keeps the ids of its first 256 streams.
+  for (int start_count = 0; start_count < 270; ++start_count) {
     restart_and_deliver();
   }
   const DiskSnapshot backup = world.take_snapshot(sender.get_host().get_disk());
   world.restore_outbox(0, {});
   world.kill_receiver(0);
   world.start_receiver(0);
-  restart_and_deliver();
+  restart_and_deliver(257);
   world.restore_outbox(0, backup);
   restart_and_deliver();
   if (sender.get_event_count(EventKind::outbox_behind) == 0) {
@@ -66,23 +69,68 @@ TEST(KnownAttachIssue, SecondStoreReportsAReceiptThatItHas) {
   }
 }
 
+TEST(KnownAttachIssue, UnnamedOutboxIsReorderedAfterASiblingsStart) {
+  WorldConfig config = make_config();
+  config.scenario.durable = false;
+  config.scenario.aggregators.standby = true;
+  config.scenario.gateways.push_back(config.scenario.gateways[0]);
+  config.deployment.outbox_name.clear();
+  config.receipt_mode = ReceiptMode::database;
+  config.has_clone_host = true;
+  World world(config);
+  ObservedReceiver& primary = world.get_receivers()[0];
+  world.run_for(1s);
+  primary.access_behavior().is_receiving = false;
+  world.get_senders()[0].send_message({.size = 100});
+  world.run_for(1s);
+  world.get_environment().get_fabric().set_filter([](const Flow& flow) {
+    return flow.gateway == 1 && flow.receiver == 0 ? std::nullopt : std::optional(Duration());
+  });
+  world.start_sender(1);
+  world.run_for(5s);
+  // The message waits for its sender, which answers after the application has stopped receiving.
+  primary.access_behavior().is_receiving = true;
+  world.run_for(10ms);
+  primary.access_behavior().is_receiving = false;
+  world.run_for(1s);
+  ASSERT_EQ(world.get_messages()[0].handed_count, 0U);
+  world.kill_sender(0);
+  world.get_environment().get_fabric().set_filter([](const Flow& flow) {
+    return flow.receiver == 0 ? std::nullopt : std::optional(Duration());
+  });
+  world.start_sender(0);
+  world.get_senders()[0].send_message({.size = 100});
+  world.run_for(5s);
+  ASSERT_EQ(world.get_messages()[1].handed_count, 1U);
+  primary.access_behavior().is_receiving = true;
+  world.run_for(5s);
+  if (world.get_messages()[0].handed_count != 0) {
+    GTEST_SKIP() << "expected failure: the killed program's message follows its successor's";
+  }
+}
+
 // An unrelated change can alter the course of a seed, and so hide its bug.
-void skip_at_violation(std::uint64_t seed) {
+void skip_at_violation(std::uint64_t seed, std::string_view expected_text) {
   if (const std::optional violation = simulate_faults(seed).violation) {
+    ASSERT_NE(violation->find(expected_text), std::string::npos) << *violation;
     GTEST_SKIP() << "expected failure: " << *violation;
   }
 }
 
+TEST(KnownAttachIssue, LateReceiptOfAFormerStoreIsReported) {
+  skip_at_violation(31065457, "P5: receipts_lost for a receipt that was not lost");
+}
+
 TEST(KnownAttachIssue, RestoreReportsAnUnacknowledgedReceipt) {
-  skip_at_violation(13012460);
+  skip_at_violation(13012460, "P5: receipts_lost for a receipt that was not lost");
 }
 
 TEST(KnownAttachIssue, RestoredUnstoredMessageArrivesLate) {
-  skip_at_violation(13018723);
+  skip_at_violation(13018723, "P4: first handed over after tag");
 }
 
 TEST(KnownAttachIssue, DistantSenderStallsAfterItsAttach) {
-  skip_at_violation(13056517);
+  skip_at_violation(13056517, "P8: a message that was handed over 0 times has no outcome");
 }
 
 TEST(KnownAttachIssue, SmallMessagesOfASlowApplicationDelayAnotherSender) {

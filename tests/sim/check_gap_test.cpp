@@ -62,11 +62,28 @@ TEST_F(CheckGapTest, QueuedMessageIsFlaggedAfterAPause) {
 
 TEST_F(CheckGapTest, MessageIsFlaggedAfterASlowCheck) {
   start_with_isolated_original();
+  get_receiver().get_host().set_extra_store_delay(24s);
+  world_->run_for(300ms);
+  get_receiver().get_host().set_extra_store_delay({});
+  deliver_through_copy_and_restore();
+  world_->run_for(25s);
+  expect_flag_for_only_the_repeat();
+}
+
+// The queued message keeps the ownership from being drained while the sender is detached.
+TEST_F(CheckGapTest, QueuedMessageIsFlaggedAfterASlowCheck) {
+  start_world();
+  access_primary().is_receiving = false;
+  send_and_wait();
+  isolate_pairs({{kOriginal, kPrimary}, {kOriginal, kStandby}, {kClone, kPrimary}});
   get_receiver().get_host().set_extra_store_delay(8s);
   world_->run_for(300ms);
   get_receiver().get_host().set_extra_store_delay({});
   deliver_through_copy_and_restore();
   world_->run_for(9s);
+  isolate_pairs({{kClone, kPrimary}});
+  world_->run_for(10s);
+  access_primary().is_receiving = true;
   expect_flag_for_only_the_repeat();
 }
 

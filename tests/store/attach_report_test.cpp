@@ -1,4 +1,5 @@
 // The evidence that an attach reads for `receipts_lost` and `outbox_behind`.
+#include "sender/known_marks.hpp"
 #include "store/memory_receipts.hpp"
 #include "tests/store/receipt_helpers.hpp"
 
@@ -75,6 +76,19 @@ TEST_F(AttachReports, RowWithEightMarksGetsAnother) {
   EXPECT_THAT(list_lost_ranges(connection_), ::testing::ElementsAre(SequenceRange{7, 8}));
 }
 
+TEST_F(AttachReports, AttachesWithoutAVerdictDisplaceNoMark) {
+  attach_outbox(connection_);
+  TestConnection copy = connection_;
+  connection_.request.confirmed.insert_value(0);
+  copy.restart_sender(2);
+  attach_outbox(copy);
+  consume_range(copy, {0, 1});
+  for (int count = 0; count < 10; ++count) {
+    attach_outbox(copy);
+  }
+  EXPECT_THAT(list_lost_ranges(connection_), ::testing::ElementsAre(SequenceRange{0, 1}));
+}
+
 TEST_F(AttachReports, DisplacedMarksReportNoLoss) {
   attach_outbox(connection_);
   consume_range(connection_, {0, 1});
@@ -90,6 +104,29 @@ TEST_F(AttachReports, DisplacedMarksReportNoLoss) {
     ASSERT_THAT(list_lost_ranges(connection_), ::testing::IsEmpty());
     consume_range(connection_, {sequence, sequence + 1});
   }
+}
+
+TEST_F(AttachReports, IntactStoreReportsNoLossAfterAnEmptyOneDisplacedManyMarks) {
+  KnownMarks marks;
+  const auto attach_with_known_marks = [&] {
+    connection_.request.mark_ids = marks.list_ids();
+    const AttachResult result = connection_.attach(store_);
+    marks.add_reply(connection_.request,
+                    {.receipts_lost = result.receipts_lost, .mark_ids = result.mark_ids});
+    return result.receipts_lost.has_value();
+  };
+  // Each stream keeps a mark of its own, and an outbox otherwise keeps 64 former ids.
+  for (std::uint64_t sequence = 0; sequence < 80; ++sequence) {
+    ASSERT_FALSE(attach_with_known_marks());
+    consume_range(connection_, {sequence, sequence + 1});
+    connection_.restart_sender(sequence + 1);
+  }
+  connection_.request.exposed_sequence = 80;
+  RowMap intact_rows = store_.copy_rows();
+  store_.restore_rows({});
+  ASSERT_TRUE(attach_with_known_marks());
+  store_.restore_rows(std::move(intact_rows));
+  EXPECT_FALSE(attach_with_known_marks());
 }
 
 TEST_F(AttachReports, StreamsThatACopyHasSettledHideNoEarlierOne) {
