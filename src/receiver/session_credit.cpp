@@ -159,7 +159,7 @@ double SessionCredit::update_allowance(Instant now) {
 }
 
 AccountUpdate SessionCredit::make_update(Instant now, std::size_t active_count,
-                                         std::uint64_t oldest_size) {
+                                         std::size_t cap_share_count, std::uint64_t oldest_size) {
   const SenderPolicy& policy = sender_.policy;
   const BudgetState& state = context_.budget_state;
   const double name_share = 1 / static_cast<double>(active_count);
@@ -184,7 +184,7 @@ AccountUpdate SessionCredit::make_update(Instant now, std::size_t active_count,
                      .weight = policy.weight * name_share * size_weight,
                      .name_share = name_share,
                      .rate_cap = static_cast<double>(policy.rate_cap) /
-                                 static_cast<double>(sender_.sessions.size()),
+                                 static_cast<double>(cap_share_count),
                      .offer = offer_,
                      .unscheduled_target = unscheduled_target_,
                      .max_spent = max_spent_},

@@ -35,9 +35,10 @@ class SessionCredit {
   /// Counts a trimmed packet as backlog, so that its grant leaves with the report.
   void add_trimmed_packet();
 
-  /// `active_count` sessions share the sender name's weight and allowance. `oldest_size` is that of
-  /// the largest message which another waits for.
-  AccountUpdate make_update(Instant now, std::size_t active_count, std::uint64_t oldest_size);
+  /// `active_count` sessions share the sender name's weight and allowance, and `cap_share_count`
+  /// its `rate_cap`. `oldest_size` is that of the largest message which another waits for.
+  AccountUpdate make_update(Instant now, std::size_t active_count, std::size_t cap_share_count,
+                            std::uint64_t oldest_size);
   /// Returns whether the sender is waiting for this grant.
   bool apply_grant(Instant now, const Grant& grant);
   /// Sets the credit fields of `window`, which the sender is about to be told.

@@ -111,6 +111,31 @@ TEST_F(ShapingTest, CreditFromBeforeARateCapDoesNotDelayTheNextSession) {
   EXPECT_EQ(get_messages().back().outcome, Outcome::delivered);
 }
 
+class KilledSessionTest : public WorldTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(KilledSessionTest, TakesNoShareOfTheRateCap) {
+  constexpr std::uint64_t kRateCap = 20'000;
+  config_.scenario.durable = GetParam();
+  add_gateways(1, {make_path(2ms, 1000)});
+  start_world();
+  set_policy(0, {.rate_cap = kRateCap});
+  for (int count = 0; count < 5; ++count) {
+    world_->run_for(200ms);
+    world_->kill_sender(0);
+    world_->start_sender(0);
+  }
+  // Without a directory outbox, the restarts leave the earlier connections attached.
+  world_->run_for(GetParam() ? 1s : 10s);
+  send_messages(0, 60, kRateCap / 4);
+  // The standing credit leaves first.
+  world_->run_for(1s);
+  const std::size_t initial_count = count_delivered(0);
+  world_->run_for(8s);
+  EXPECT_NEAR(static_cast<double>(count_delivered(0) - initial_count), 30, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outboxes, KilledSessionTest, testing::Bool());
+
 /// Sender 0 spends hundreds of kilobytes of conditional credit before it hears of a withdrawal.
 class OverdraftTest : public WorldTest {
  protected:
