@@ -4,6 +4,22 @@
 #include "send/part_options.hpp"
 
 namespace pullwire::tool {
+namespace {
+
+/// Whether the input with `state` has the content of `file`, and is its source or a copy of that.
+/// Requires equal names.
+bool is_source_copy(const RecoveredFile& file, const SourceState& state) {
+  if (!file.content || file.content->digest != state.digest) {
+    return false;
+  }
+  const std::optional<std::int64_t> time = file.content->modification_time;
+  const std::int64_t input_time = state.version.modification_time;
+  // An archive may keep only whole seconds.
+  return !file.has_stable_identity ||
+         (time && (input_time == *time || input_time == *time - *time % (1s / 1ns)));
+}
+
+}  // namespace
 
 void AdoptableFiles::add_file(const RecoveredFile& file,
                               const std::shared_ptr<Transfer>& transfer) {
@@ -15,7 +31,9 @@ void AdoptableFiles::add_file(const RecoveredFile& file,
   }
   if (file.has_stable_identity) {
     candidates_by_prefix_[file.tag.value().get_prefix()].push_back({&file, transfer});
-  } else if (content) {
+  }
+  // Two raw files can differ in nothing but their tags.
+  if (content && (!file.has_stable_identity || !file.name.empty())) {
     candidates_by_name_and_size_[{file.name, content->size}].push_back({&file, transfer});
   }
 }
@@ -76,6 +94,7 @@ std::optional<AdoptableFiles::Match> AdoptableFiles::find_match(const InputFile&
     }
   };
   add_candidates(candidates_by_prefix_, reader.get_first_tag().get_prefix());
+  const std::size_t prefix_count = candidates.size();
   add_candidates(candidates_by_name_and_size_,
                  std::pair(settings_.is_raw ? "" : input.name, reader.get_state().version.size));
   std::optional<OutgoingPart> part;
@@ -85,10 +104,10 @@ std::optional<AdoptableFiles::Match> AdoptableFiles::find_match(const InputFile&
     }
     part = reader.read_part();
   }
-  for (const auto& [file, transfer] : candidates) {
-    const bool is_match = file->has_stable_identity
+  for (std::size_t index = 0; const auto& [file, transfer] : candidates) {
+    const bool is_match = index++ < prefix_count
                               ? file->tag.value().get_value() == part->tag.get_value()
-                              : file->content.value().digest == reader.get_state().digest;
+                              : is_source_copy(*file, reader.get_state());
     if (is_match && !std::exchange(transfer->is_adopted, true)) {
       return Match{{file, transfer}, reader.get_state(), reader.get_first_tag().get_identity()};
     }

@@ -35,7 +35,8 @@ class AdoptableFiles {
 
   const SendSettings& settings_;
   std::map<std::uint64_t, std::vector<Candidate>> candidates_by_prefix_;
-  /// Those of release 0.1.0, whose transfer identifiers are random. A raw file has no name.
+  /// Those that can match by their content: of release 0.1.0, whose transfer identifiers are
+  /// random, and those whose source may have been copied since. A raw file has no name.
   std::map<std::pair<std::string, std::uint64_t>, std::vector<Candidate>>
       candidates_by_name_and_size_;
 };

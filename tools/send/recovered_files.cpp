@@ -36,6 +36,9 @@ RecoveredMessage describe_message(const OutboxEntry& entry) {
     result.content = {result.header->offset + result.data_size, result.header->digest,
                       list_user_headers(entry.headers),
                       std::ranges::count(entry.headers, kKeepExistingHeader, &Header::name) > 0};
+    if (const auto source = parse_source_header(entry.headers)) {
+      result.content->modification_time = source->modification_time;
+    }
   }
   if (!result.tag && result.header) {
     // Release 0.1.0 set no tags.

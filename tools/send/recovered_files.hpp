@@ -19,6 +19,8 @@ struct RecoveredFile {
     std::vector<Header> headers;
     /// Whether it has kKeepExistingHeader.
     bool keeps_existing = false;
+    /// That of its source, if the message states it.
+    std::optional<std::int64_t> modification_time;
   };
 
   /// Both are known only if a pending message has a file header.
