@@ -1,5 +1,6 @@
 """SIGHUP, `pullwire reload` and the systemd units."""
 
+import os
 import re
 import signal
 from pathlib import Path
@@ -18,6 +19,20 @@ class ReloadTest(CommandCase):
         self.write_file("b.toml" if process else "a.toml", text.encode())
         pid = (process or self.receiver).child.pid
         return self.run_command("reload", str(pid), status=status).stderr
+
+    def test_reload_does_not_end_a_process_that_is_starting(self) -> None:
+        self.assertEqual(self.receiver.stop(), 0)
+        os.mkfifo(self.directory / "b.toml")
+        options = ["--credentials=pki/agg", f"--listen={self.address}", "--directory=inbox"]
+        receiver = self.start_program(COMMAND, "receive", "--config=b.toml", *options)
+        with open(self.directory / "b.toml", "wb"):
+            pid = str(receiver.child.pid)
+            errors = self.run_command("reload", "--timeout=100ms", pid, status=1).stderr
+            self.assertIn("has not answered", errors)
+            reload = self.start_program(COMMAND, "reload", "--timeout=50s", pid)
+            self.write_file("empty", b"").rename(self.directory / "b.toml")
+        self.assertEqual(reload.wait_for_exit(), 0)
+        self.assertEqual(receiver.stop(), 0)
 
     def test_signal_applies_allow(self) -> None:
         self.send_files("x", name="gw2", status=1)

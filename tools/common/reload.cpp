@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -61,6 +62,18 @@ UniqueDescriptor lock_process(pid_t process, Instant deadline) {
     std::this_thread::sleep_for(10ms);
   }
   return lock;
+}
+
+/// Whether /proc shows that `process` has no handler for SIGHUP, which would then end it.
+bool lacks_hangup_handler(pid_t process) {
+  constexpr std::string_view kKey = "SigCgt:";
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kKey)) {
+      return (std::stoull(line.substr(kKey.size()), nullptr, 16) & (1U << (SIGHUP - 1))) == 0;
+    }
+  }
+  return false;
 }
 
 std::vector<std::string> list_unapplied_keys(Command& running, Command& next,
@@ -119,7 +132,14 @@ void request_reload(pid_t process, Duration timeout) {
   check_call(bind(reply.get(), ReplyAddress(token).get_pointer(), sizeof(sockaddr_un)), "bind");
   const Instant deadline = make_deadline(timeout);
   const UniqueDescriptor lock = lock_process(process, deadline);
-  send_reload_signal(process, token);
+  // A process that has just started installs its handler after it has read its configuration.
+  bool lacks_handler = false;
+  while ((lacks_handler = lacks_hangup_handler(process)) && read_clock() < deadline) {
+    std::this_thread::sleep_for(10ms);
+  }
+  if (!lacks_handler) {
+    send_reload_signal(process, token);
+  }
   pollfd request{.fd = reply.get(), .events = POLLIN};
   const timespec limit = to_timespec(std::max<Duration>(deadline - read_clock(), 0s));
   if (check_call(ppoll(&request, 1, &limit, nullptr), "poll") == 0) {
