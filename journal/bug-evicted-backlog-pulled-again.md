@@ -20,3 +20,7 @@ that had gone. They are now freed once it is detached (`SuccessorsOfADeadSenders
 **Second regression,** found by an independent tester (a model) of this fix. Successors that had arrived after the eviction filled the
 `memory_quota`, and the lone message was never admitted. Its pull now evicts them. If it still has no memory after 2 s, everything is pulled as before
 (`SuccessorsThatFillTheQuotaDoNotExcludeTheRetry`).
+
+**Open** (`SlowFailurePullsBacklog`). A hold time that grows with each slow failure was considered, and not built. An application that holds a message for 3 s
+and releases it because its database timed out looks like one that does so because the rest of its batch did not come. Once the hold time had passed 3 s,
+the second would never get its successors.

@@ -10,4 +10,4 @@
   connection that is not authenticated in 10 s; those bound the round trip, and the sender reports `connect_failed`.
 - **Regression,** found by an independent tester (a model) of this fix. The late answers of a paused receiver raised the timeout
   for good, and delayed a later failover by 10 s. The timeout now follows the echoed send time, and expires
-  (`LateAnswersAfterAPauseDoNotDelayALaterFailover`). A port that has had a reply is kept.
+  (`LateAnswersAfterAPauseDoNotDelayALaterFailover`). A port that has had a reply is kept (`SourcePortTest`).

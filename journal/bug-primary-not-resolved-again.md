@@ -7,4 +7,4 @@
 - **Test.** `test_primary_address_is_resolved_again`.
 - **Cost.** One lookup per name and failed probe.
 - **Regression,** found by an independent tester (a model) of this fix. Resolving the standbys' names too ended a working session
-  whenever their DNS answer changed. Only the primary's are resolved now.
+  whenever their DNS answer changed. Only the primary's are resolved now (`test_standby_is_not_resolved_with_the_primary`).

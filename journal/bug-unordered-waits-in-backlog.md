@@ -21,3 +21,6 @@ unloaded. `UnorderedMessagePassesBlockedOnesThatEachFillMostOfTheSendBuffer`
 
 **What remains:** Each blocked message still counts 256 bytes and one of the connection's 65,536 messages. Segments of earlier
 releases do not state whether they have an unordered message.
+
+A reconnect also starts the evicted messages again. If they take longer than a session lasts, as under a small `memory_quota`, the unordered message
+waits until the first one succeeds (`ReconnectsKeepUnorderedMessageBehindBacklog`). A developer (a model) of attaches found that with a tester's load script.

@@ -64,7 +64,8 @@ The uplink causes are rare, so I drew 3,000 worlds with mostly 600 ms, 10% loss,
 | The fixes of the table | 20 | 3 |
 
 Halving the guess gains nothing there. It did on a path without loss in `LongPathTest`, which after later changes to the
-transport passes without it too. The slow run that I read
+transport passes without it too. `LowersItsGuessBehindABufferOfOnePacket` checks the estimate, which stays 12 to 25 times too high without
+the halving; a bulk flow's throughput is no lower for that. The slow run that I read
 afterwards is no stall: with a buffer below one packet and 10% loss, 256 KiB moves at a steady 5 KB/s.
 
 ## A later search for long waits
@@ -80,3 +81,18 @@ About 13,000 fresh seeds of the fault simulator, at several commits, had eight w
 | 24000592, 24005436, 25003953 | Not traced. The first two have a lasting cap. |
 
 None showed the 50 s of `limiter=uplink` on lossless paths. The failover of 10 s in the audit, and the delays under stolen CPU time, were not run again.
+
+## A search of 97,000 seeds
+
+102 seeds from 31000000 on waited over 20 s. All but three had a lasting `rate_cap`, under which a largest message takes 8 s.
+The causes after the first row come from each wait's counts of packets and limiters; the first seed of each row was also read.
+
+| Seeds | Cause |
+| --- | --- |
+| 85 seeds | Fixed: [the sessions of killed senders shared the cap](bug-dead-sessions-share-rate-cap.md). |
+| 31007925, 31085707, 31024137, 31032253, 31035091 | A fifth or more of the capped sender's data is lost. In the first two, each grant leaves as a burst, and a buffer of one packet passes only its first packet, so the rate estimate never falls (`CappedSenderOverflowsBufferOfOnePacket`). No fix was tried. |
+| 31096234, 31097965, 31041878, 31050977, 31038717, 31027553 | The data arrives at about the cap. In the first, the application releases a message six times, and each retry transmits it again after an eviction. |
+| 31031850, 31074971, 31085200 | The sender waits for memory or for the application, while other senders' data arrives. |
+| 31004325 | 256 KiB move steadily at 14 kB/s, on a path of 600 ms with a buffer below one packet. |
+| 31086153 | A patched sender that ignores its credit fills the shared link, which P8 excludes. The other sender got no grant for 60 s; why is not traced. |
+| 31075926 | Not traced. A capped message starts three times while its session has no usable path for long periods. |

@@ -26,6 +26,23 @@ TEST(known_issues, network_collapse) {
                     judgement.format_scores(false));
 }
 
+using KnownPathIssue = WorldTest;
+
+TEST_F(KnownPathIssue, CappedSenderOverflowsBufferOfOnePacket) {
+  constexpr std::uint64_t kRateCap = 32_KiB;
+  lab::PathSpec path = make_path(28ms, 1.3);
+  path.buffer = 6ms;
+  add_gateways(1, {path});
+  start_world();
+  set_policy(0, {.rate_cap = kRateCap});
+  world_->kill_sender(0);
+  world_->start_sender(0);
+  send_messages(0, 100, kRateCap / 4);
+  world_->run_for(20s);
+  check_known_issue(count_delivered() > 40, fmt::format("{} of 80 messages", count_delivered()));
+  set_policy(0, {});
+}
+
 using KnownRevertIssue = RevertTest;
 
 TEST_P(KnownRevertIssue, CopyOfRevertedOutboxGetsFalseOutcomes) {
@@ -143,6 +160,26 @@ TEST_F(KnownRetryIssue, SlowFailurePullsBacklog) {
   }
   const std::uint64_t packet_count = get_statistics().packets_received - initial_count;
   check_known_issue(packet_count < 600, fmt::format("{} packets for four retries", packet_count));
+}
+
+TEST_F(KnownRetryIssue, ReconnectsKeepUnorderedMessageBehindBacklog) {
+  config_.scenario.durable = false;
+  start_without_application();
+  set_policy(kOriginal, {.memory_quota = 1});
+  get_sender().send_message({.size = 100});
+  release_delivery(receive_deliveries(1).at(0), 30s);
+  send_messages(kOriginal, 40, 60'000);
+  get_sender().send_message({.size = 100, .is_ordered = false});
+  ReceiverHost& host = get_receiver().get_host();
+  const std::string name = make_sender_name(kOriginal);
+  bool is_handed_over = false;
+  for (int count = 0; count < 10; ++count) {
+    is_handed_over |= !receive_tags(1, 2s).empty();
+    host.get_process().post({}, [&host, name] {
+      host.access_shard(name).disconnect_sender(host.read_clock(), name, {ErrorCode::closed, "x"});
+    });
+  }
+  check_known_issue(is_handed_over, "each reconnect starts the blocked backlog again");
 }
 
 TEST_F(KnownRetryIssue, UnorderedMessageWaitsBehindManyBlockedOnes) {

@@ -27,3 +27,11 @@ class FileTest(TransferCase):
         self.start_sender("x", "--remove", prefix=prefix).wait_for_exit()
         self.assertTrue((self.inbox / "x").exists())
         check_known_issue(not path.exists(), "the delivered file keeps the disk full")
+
+    def test_copied_gateway_repeats_raw_file(self) -> None:
+        self.write_file("spool/x", b"x")
+        self.fill_outbox(1, "--raw", "spool")
+        self.run_program("sh", "-ec", "mkdir old; mv spool out old; cp -a old/* .")
+        self.start_script("echo $PULLWIRE_MESSAGE_ID >> ids", "--directory=inbox")
+        self.send_files("--raw", "--outbox=out", "spool")
+        check_known_issue(len(set(self.read_lines("ids"))) == 1, "the file arrives under two ids")

@@ -8,7 +8,7 @@ from ipaddress import IPv4Address
 from unittest import mock
 
 import pullwire
-from command_case import BIN_DIRECTORY, wait_until
+from command_case import BIN_DIRECTORY, Process, wait_until
 from endpoint_case import EndpointCase
 from pullwire import EventKind
 from test_receipt_store import DictionaryStore
@@ -27,19 +27,56 @@ class ReconnectTest(EndpointCase):
         super().setUp()
         self.host = self.address.split(":")[0]
 
-    def test_primary_address_is_resolved_again(self) -> None:
-        hosts = self.write_file("hosts", f"{self.host:15} primary.test\n".encode())
+    def start_gateway(self, standby_address: str) -> Process:
+        """It resolves names with the file `hosts`."""
         self.write_file("nsswitch.conf", b"hosts: files\n")
         script = (
             'for name in hosts nsswitch.conf; do mount --bind $name /etc/$name; done; exec "$@"'
         )
-        store = DictionaryStore()
-        standby = self.open_receiver(receipts=store)
-        gateway = self.start_program(
+        return self.start_program(
             *("unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh"),
             *(BIN_DIRECTORY / "durable_gateway", *self.list_pem_files("gw1")),
-            *("outbox", "100000", "10", "agg", "primary.test:7502", "agg", self.address),
+            *("outbox", "100000", "10", "agg", "primary.test:7502", "agg", standby_address),
         )
+
+    def test_standby_is_not_resolved_with_the_primary(self) -> None:
+        # Like `self.host`, these addresses depend on the process ID.
+        addresses = [self.host, str(IPv4Address(self.host) - 2**22)]
+        hosts = self.write_file("hosts", f"{self.host:15} primary.test standby.test\n".encode())
+        standby = pullwire.Receiver(
+            self.load_credentials("agg"),
+            listen=[f"{host}:7500" for host in addresses],
+            receipts=DictionaryStore(),
+        )
+        self.addCleanup(self.close_endpoint, standby)
+        gateway = self.start_gateway("standby.test:7500")
+
+        def consume_backlog() -> None:
+            tags: list[int] = []
+            gateway.wait_for_output(lambda: tags.extend(consume_messages(standby)) or tags[30:])
+            wait_until(lambda: not consume_messages(standby))
+            wait_until(lambda: consume_messages(standby))
+
+        def keeps_session() -> bool:
+            standby.poll_events()
+            addresses.reverse()
+            with socket.socket(type=socket.SOCK_DGRAM) as primary:
+                primary.bind((addresses[0], 7502))
+                with hosts.open("r+") as file:
+                    file.write(f"{addresses[0]:15}")
+                wait_until(lambda: select.select([primary], [], [], 0)[0])
+            consume_backlog()
+            return all(event.kind is not EventKind.CONNECTED for event in standby.poll_events())
+
+        consume_backlog()
+        # A timeout on a busy host can also end the session, but not at every attempt.
+        wait_until(keeps_session)
+
+    def test_primary_address_is_resolved_again(self) -> None:
+        hosts = self.write_file("hosts", f"{self.host:15} primary.test\n".encode())
+        store = DictionaryStore()
+        standby = self.open_receiver(receipts=store)
+        gateway = self.start_gateway(self.address)
         gateway.wait_for_output(lambda: max(consume_messages(standby), default=0) > 30)
         # Like `self.host`, this address depends on the process ID.
         new_host = str(IPv4Address(self.host) - 2**22)

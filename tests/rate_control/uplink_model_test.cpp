@@ -42,6 +42,16 @@ TEST(UplinkModelTest, FitsABufferMuchShorterThanTheRoundTrip) {
   EXPECT_GT(flow.megabits_per_second, 0.85 * 50);
 }
 
+TEST(UplinkModelTest, LowersItsGuessBehindABufferOfOnePacket) {
+  for (const std::string path : {"rtt_ms=600", "rtt_ms=300, jitter_ms=5"}) {
+    SCOPED_TRACE(path);
+    Bottleneck bottleneck("mbit=1, buffer_ms=6, " + path);
+    const auto& flow = bottleneck.add_flow<PullwireFlow>();
+    bottleneck.run_for(30s);
+    EXPECT_LT(flow.get_controller().get_rate() * 8e-6, 2);
+  }
+}
+
 TEST(UplinkModelTest, FollowsARateThatFallsAndRecovers) {
   Bottleneck bottleneck("rtt_ms=40, mbit=50, buffer_ms=1000",
                         "{at_s=2, for_s=4, kind='set_path', mbit=5}");
