@@ -70,6 +70,8 @@ struct MessageHistory {
   /// The first outcome.
   std::optional<Outcome> outcome;
   std::optional<Duration> outcome_time;
+  /// The sender that heard it, which may be a clone.
+  std::optional<std::uint32_t> outcome_sender;
   Cancellation cancellation = Cancellation::none;
 
   bool is_withdrawn(Duration now) const {

@@ -65,9 +65,11 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
       state.connections[message.aggregator].last_ordered_tag = tag;
     }
     const auto& entries = reports_.get_outbox(sender).messages;
+    // A clone can copy an outcome from the page cache, which a power loss then discards.
+    const bool has_own_outcome = message.outcome_sender == sender && !message.was_restored;
     if (const auto entry = entries.find(tag);
         entry != entries.end()
-            ? entry->second.has_outcome || (message.outcome && !message.was_restored)
+            ? entry->second.has_outcome || has_own_outcome
             : message.outcome.has_value()) {
       report_violation("P2", tag, "a message with an outcome was recovered as pending");
     }
@@ -136,6 +138,7 @@ void Oracle::record_completion(std::uint32_t sender, const Completion::Data& com
   }
   if (!message.outcome) {
     message.outcome = completion.outcome;
+    message.outcome_sender = sender;
     message.cancellation = completion.cancellation;
     message.outcome_time = environment_.get_elapsed();
   }

@@ -114,7 +114,9 @@ void GrantScheduler::issue_grants(Instant now, std::vector<AccountIndex>& grante
     }
   }
   while (!queue_.empty() && serve_next_account(now)) {
+    blocked_time_ = now;
   }
+  blocked_time_ = queue_.empty() ? kNever : std::min(blocked_time_, now);
   for (; !releases_.empty() && releases_.top().time <= now; releases_.pop()) {
     const Release& release = releases_.top();
     Account& account = accounts_[release.index];

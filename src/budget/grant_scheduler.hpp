@@ -53,6 +53,8 @@ class GrantScheduler {
   double get_min_pacing_rate() const { return limits_.min_pacing_rate; }
   /// Returns when a grant last waited for the link.
   Instant get_wait_time() const { return wait_time_; }
+  /// Returns since when the queue has served none of its accounts; kNever if it is empty.
+  Instant get_blocked_time() const { return blocked_time_; }
   /// Returns how long the link needs for the demand that only the link holds back.
   Duration get_backlog_time() const {
     return from_seconds(static_cast<double>(queue_.get_queued_bytes()) / limits_.rate);
@@ -97,6 +99,7 @@ class GrantScheduler {
   MinHeap<std::pair<Instant, AccountIndex>> schedule_;
   MinHeap<Release> releases_;
   Instant wait_time_ = Instant::min();
+  Instant blocked_time_ = kNever;
 };
 
 }  // namespace pullwire

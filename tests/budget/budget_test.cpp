@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "budget/budget.hpp"
 #include "budget/burst_detector.hpp"
 #include "budget/credit_ledger.hpp"
 #include "budget/memory_ledger.hpp"
@@ -97,6 +98,32 @@ TEST(DelayProfileTest, NearSenderGetsAnOfferOnlyForItsRecentRate) {
   EXPECT_GT(offer.early_rate, 0U);
   EXPECT_LE(offer.early_rate, 4'000'000U);
   EXPECT_LE(offer.credit, 40'000U);
+}
+
+TEST(BudgetTest, ConditionalCreditDoesNotStarveAQueuedSender) {
+  constexpr std::uint64_t kLinkRate = 700'000;
+  Budget budget({.link_rate = kLinkRate, .link_buffer = 2_MiB, .standing_credit = 0});
+  const AccountIndex streaming_index = budget.open_account({.number = 1}, 0, {})->index;
+  const AccountIndex queued_index = budget.open_account({.number = 2}, 0, {})->index;
+  Demand streaming{.rate = 30e6, .round_trip_time = 600ms};
+  Demand queued{.rate = 20e3, .round_trip_time = 600ms};
+  std::array<std::uint64_t, 3> credit_limits{};
+  std::vector<Grant> grants;
+  for (Duration time{}; time < 20s; time += 10ms) {
+    // The first sender spends the link's rate, and is never behind its grants.
+    streaming.spent = streaming.max_spent = streaming.target;
+    streaming.target = std::min(streaming.target, credit_limits[1]) + kLinkRate / 100;
+    queued.spent = credit_limits[2];
+    queued.target = time < 5s ? 0 : 100'000;
+    ShardReport report{.updates = {{streaming_index, streaming}, {queued_index, queued}}};
+    const BudgetState state = budget.exchange(kStart + time, 0, report, grants);
+    streaming.offer = {.credit = state.offers_conditional_credit ? 400'000U : 0, .delay = 300ms};
+    for (const Grant& grant : grants) {
+      credit_limits.at(grant.session_number) = grant.credit_limit;
+    }
+  }
+  EXPECT_GT(credit_limits[1], 10 * kLinkRate);
+  EXPECT_GE(credit_limits[2], queued.target);
 }
 
 TEST(MemoryLedgerTest, UnscheduledMessagesLeaveRoomForOneLargestMessage) {
