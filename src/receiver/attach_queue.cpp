@@ -67,6 +67,7 @@ AttachReply make_reply(Instant now, const AttachRequest& request, ConnectionReco
   reply.accepts_stream_gaps = request.has_durable_outbox;
   reply.fingerprints = record.get_stream_table().list_fingerprints(request.confirmed,
                                                                    std::move(result.fingerprints));
+  reply.unverified_sequences = std::move(result.unverified_sequences);
   if (const auto& succession = record.get_attach_state().succession) {
     reply.drained_sequences = succession->drained_sequences;
     reply.exclusive_time = now - succession->exclusive_since.value_or(now);

@@ -213,11 +213,11 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   has_new_delivery_ = true;
 }
 
-void ConnectionRecord::add_verdict(OutcomeRun run) {
+void ConnectionRecord::add_verdict(OutcomeRun run, std::optional<std::uint64_t> tag) {
   StreamRecord& stream = streams_.find_stream(run.sequences.begin);
   stream.outstanding.insert(run.sequences);
   stream.skipped.insert(run.sequences);
-  add_entry(stream, std::move(run), std::nullopt);
+  add_entry(stream, std::move(run), tag);
 }
 
 void ConnectionRecord::audit_unqueued_message(std::uint64_t sequence, AuditRecord record) {

@@ -99,7 +99,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// Queues the complete message `sequence` for the application.
   void add_delivery(std::uint64_t sequence, std::unique_ptr<Delivery> delivery);
   /// Stores a verdict for a message that is not handed over.
-  void add_verdict(OutcomeRun run);
+  void add_verdict(OutcomeRun run, std::optional<std::uint64_t> tag = std::nullopt);
   /// Adds `record` of a message that is not queued to the audit log, with its names and id.
   void audit_unqueued_message(std::uint64_t sequence, AuditRecord record);
   /// Gives a verdict to those of the frame's messages that have none. One that the application

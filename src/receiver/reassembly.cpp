@@ -122,8 +122,9 @@ std::optional<std::uint64_t> Reassembly::reclassify_messages(double rate,
   return excess_sequence;
 }
 
-void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size, std::uint64_t tag) {
-  record_.audit_unqueued_message(sequence, {.tag = tag,
+void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size, std::optional<std::uint64_t> tag, MessageFingerprint fingerprint) {
+  record_.get_stream_table().find_stream(sequence).add_fingerprint(sequence, fingerprint);
+  record_.audit_unqueued_message(sequence, {.tag = tag.value_or(0),
                                             .size = size,
                                             .outcome = Outcome::rejected,
                                             .rejection_code = kRejectedTooLarge});
@@ -131,12 +132,12 @@ void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size, st
                 Verdict::rejected,
                 kRejectedTooLarge,
                 fmt::format("the message has {} bytes, but the receiver's max_message_size is {}",
-                            size, context_.budget.get_max_message_size())});
+                            size, context_.budget.get_max_message_size())}, tag);
 }
 
-void Reassembly::skip_message(OutcomeRun run) {
+void Reassembly::skip_message(OutcomeRun run, std::optional<std::uint64_t> tag) {
   const SequenceRange sequences = run.sequences;
-  record_.add_verdict(std::move(run));
+  record_.add_verdict(std::move(run), tag);
   skip_messages(sequences);
 }
 
@@ -230,8 +231,9 @@ void Reassembly::deliver_message(SlotMap::iterator slot) {
                                                 .rejection_code = rejection->rejection_code});
       record_.get_stream_table().find_stream(sequence).add_fingerprint(sequence,
                                                                        complete.fingerprint);
+      const std::uint64_t tag = complete.tag;
       discard_slot(slot);
-      record_.add_verdict(std::move(*rejection));
+      record_.add_verdict(std::move(*rejection), tag);
       return;
     }
   }

@@ -195,19 +195,28 @@ bool AttachedConnection::is_waiting_list_due() const {
 }
 
 void AttachedConnection::write_waiting_list(ByteWriter& writer) {
-  if (writer.get_remaining() < kMaxWaitingHeaderSize + kMaxWaitingEntrySize) {
-    return;
-  }
-  const std::uint64_t max_count = std::min(
-      kMaxListedPerPacket, (writer.get_remaining() - kMaxWaitingHeaderSize) / kMaxWaitingEntrySize);
   const std::uint64_t first = std::max(window_.admitted_sequence, queue_.get_first_sequence());
   WaitingFrame frame{.first_sequence = std::max(first, listed_sequence_),
                      .connection_id = get_id()};
-  listed_sequence_ = std::min({queue_.get_stored_sequence(), first + kMaxWaitingMessages,
-                               frame.first_sequence + max_count});
-  for (std::uint64_t sequence = frame.first_sequence; sequence < listed_sequence_; ++sequence) {
-    frame.sizes.push_back(queue_.get_message(sequence).size);
+  const std::uint64_t end = std::min({queue_.get_stored_sequence(), first + kMaxWaitingMessages,
+                                      frame.first_sequence + kMaxListedPerPacket});
+  std::size_t max_frame_size = kMaxWaitingHeaderSize;
+  for (std::uint64_t sequence = frame.first_sequence; sequence < end; ++sequence) {
+    const OutgoingMessage& message = queue_.get_message(sequence);
+    const bool is_oversized = message.size > queue_.get_receiver_size_limit();
+    max_frame_size += kMaxWaitingEntrySize + (is_oversized ? kMaxOversizedEntrySize : 0);
+    if (max_frame_size > writer.get_remaining()) {
+      break;
+    }
+    if (is_oversized) {
+      frame.oversized_messages.push_back({frame.sizes.size(), message.tag, message.fingerprint});
+    }
+    frame.sizes.push_back(message.size);
   }
+  if (frame.sizes.empty()) {
+    return;
+  }
+  listed_sequence_ = frame.first_sequence + frame.sizes.size();
   write_frame(writer, frame);
   queue_.mark_announced(listed_sequence_);
 }

@@ -162,7 +162,7 @@ Status MessageLedger::check_capacity(std::uint64_t size) {
   if (context_.is_closed) {
     return Error{ErrorCode::closed, "the sender is closed"};
   }
-  if (const std::uint64_t limit = std::min(context_.max_message_size, receiver_size_limit_);
+  if (const std::uint64_t limit = std::min(context_.max_message_size, queue_.get_receiver_size_limit());
       size > limit) {
     return Error{ErrorCode::message_too_large,
                  fmt::format("the message has {} bytes, but the {}'s max_message_size is {}", size,
@@ -714,7 +714,7 @@ void MessageLedger::flag_stored_messages(Instant time) {
 
 void MessageLedger::set_receiver(Instant now, const UniqueId& store_id,
                                  std::uint64_t max_message_size) {
-  receiver_size_limit_ = max_message_size;
+  queue_.set_receiver_size_limit(max_message_size);
   if (std::exchange(store_id_, store_id) != store_id && context_.is_durable) {
     context_.outbox.add_record(now, connection_index_, {name_, StoredReceiptStoreId{store_id}});
   }

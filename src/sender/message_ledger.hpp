@@ -183,7 +183,6 @@ class MessageLedger {
   std::uint32_t connection_index_;
   std::string name_;
   SendBudget budget_;
-  std::uint64_t receiver_size_limit_ = kMessageSizeLimit;
   /// The backlog starts at the queue's next sequence.
   MessageBacklog backlog_;
   SendQueue queue_;

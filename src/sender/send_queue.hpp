@@ -85,6 +85,9 @@ class SendQueue {
   bool has_later_unordered() const { return unordered_end_ > next_sequence_; }
   /// `end_sequence` is one past the connection's last unordered message.
   void set_unordered_end(std::uint64_t end_sequence) { unordered_end_ = end_sequence; }
+  /// The `max_message_size` of the latest receiver.
+  std::uint64_t get_receiver_size_limit() const { return receiver_size_limit_; }
+  void set_receiver_size_limit(std::uint64_t size) { receiver_size_limit_ = size; }
   /// Returns whether a stored message is not completed.
   bool has_stored_messages() const { return get_first_sequence() < stored_sequence_; }
   /// A sequence that the queue does not hold reads as a completed message of size 0.
@@ -215,6 +218,7 @@ class SendQueue {
   IntervalSet missing_payloads_;
   bool is_throttled_ = false;
   std::uint64_t unordered_end_ = 0;
+  std::uint64_t receiver_size_limit_ = kMessageSizeLimit;
   /// The sequences of the stored unordered messages that are pending.
   IntervalSet unordered_;
   /// The sequences of the announced cancellations without an outcome.

@@ -718,6 +718,15 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
         request.confirmed.find_absent(sequences.begin) < sequences.end) {
       result.fingerprints.push_back({sequences.end - 1, 0});
     }
+    // An earlier release has written a row without entries.
+    if (const auto& entries = stream.fingerprints.entries; !entries.empty()) {
+      const std::uint64_t begin =
+          request.confirmed.find_absent(std::max(entries.back().sequence + 1, sequences.begin));
+      const std::uint64_t end = std::min(stream.receipts.settled_end, sequences.end);
+      if (begin < end) {
+        result.unverified_sequences.insert({begin, end});
+      }
+    }
   }
   for (const FormerConnection& former : rows.former_connections) {
     result.former_keys.push_back(former.key);

@@ -54,9 +54,10 @@ struct AttachResult {
   /// See AttachReply::unlisted_tag and CheckResult::start_count.
   std::optional<std::uint64_t> unlisted_tag;
   std::uint64_t start_count = 0;
-  /// These two are as in AttachReply.
+  /// These three are as in AttachReply.
   std::optional<std::uint64_t> previous_attach_number;
   std::vector<SequenceFingerprint> fingerprints;
+  IntervalSet unverified_sequences;
   /// See AttachReply::max_handed_tag.
   std::optional<std::uint64_t> max_handed_tag;
   /// The connection's keys from before its outbox was named. This attach has ended their

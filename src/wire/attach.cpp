@@ -48,6 +48,7 @@ enum class ReplyType : std::uint64_t {
   // 13 is reserved.
   fingerprints = 24,
   accepts_stream_gaps = 25,
+  unverified_sequences = 26,
   max_handed_tag = 14,
   mark_ids = 15,
   latest_mark = 16,
@@ -428,6 +429,9 @@ std::vector<std::byte> encode_attach_reply(const Result<AttachReply>& reply) {
     }
     writer.add_parameter(ReplyType::fingerprints, value.take_bytes());
   }
+  if (!reply->unverified_sequences.empty()) {
+    writer.add_parameter(ReplyType::unverified_sequences, reply->unverified_sequences);
+  }
   if (!reply->mark_ids.empty()) {
     writer.add_parameter(ReplyType::mark_ids, encode_mark_ids(reply->mark_ids));
   }
@@ -514,6 +518,9 @@ Result<AttachReply> decode_attach_reply(std::span<const std::byte> bytes) {
           reply.fingerprints.push_back(
               {sequence, static_cast<std::uint32_t>(value.read_varint(UINT32_MAX))});
         }
+        break;
+      case ReplyType::unverified_sequences:
+        reply.unverified_sequences = read_interval_set(value);
         break;
       case ReplyType::received_sequence:
         reply.received_sequence = value.read_varint(kMaxCounter);

@@ -153,6 +153,9 @@ struct AttachReply {
   /// Those that the receiver has of the listed, unconfirmed messages, ascending. The value 0 states
   /// that the stream continues after `sequence`, which is its last listed one.
   std::vector<SequenceFingerprint> fingerprints;
+  /// The verdicts after the last fingerprint in their stream's row. An application has extended
+  /// the receipt of an earlier message over them.
+  IntervalSet unverified_sequences;
   /// Whether a request may omit finished streams between two others. Earlier releases refuse that.
   bool accepts_stream_gaps = false;
 };

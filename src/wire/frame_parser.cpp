@@ -110,6 +110,12 @@ void read_waiting(ByteReader& reader, WaitingFrame& frame) {
   for (std::uint32_t& size : frame.sizes) {
     size = read_bounded<std::uint32_t>(reader, kMessageSizeLimit);
   }
+  frame.oversized_messages.resize(read_field(reader, frame.sizes.size()));
+  for (auto& [index, tag, fingerprint] : frame.oversized_messages) {
+    index = read_field(reader, frame.sizes.size() - 1);
+    tag = read_field(reader);
+    fingerprint = {read_field<std::uint32_t>(reader), read_field<std::uint32_t>(reader)};
+  }
 }
 
 void read_cancel(ByteReader& reader, CancelFrame& frame) {

@@ -195,6 +195,21 @@ class SettledTagsTest : public ResubmissionTest {
   }
 };
 
+TEST_F(SettledTagsTest, BatchThatWasRejectedForAHeaderIsListed) {
+  {
+    Gateway gateway(make_outbox("outbox", "main"), *receiver_);
+    const SendOptions expired{.tag = 1, .expires_at = std::chrono::system_clock::now() - 1s};
+    ASSERT_THAT(gateway.connection.send(make_payload(1, 1), expired, kTestTimeout), IsOk());
+    const std::vector<Header> headers = {{"unknown", "1", true}};
+    ASSERT_THAT(gateway.connection.send(make_payload(2, 1), {.tag = 2, .headers = headers}), IsOk());
+    send_message(gateway.connection, 3);
+    receive_message(*receiver_).consume();
+    collect_completions(gateway.sender, 3);
+  }
+  const Gateway gateway(make_outbox("empty", "main"), *receiver_);
+  EXPECT_THAT(gateway.get_settled_tags().at(0).later_tags, ElementsAre(2, 3));
+}
+
 TEST_F(SettledTagsTest, EveryTagAfterAnExpiredBatchIsListed) {
   Tags tags;
   for (std::uint64_t index = 0; index < 3000; ++index) {

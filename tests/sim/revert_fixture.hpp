@@ -38,6 +38,9 @@ class Deployment final : public SenderApplication, public ReceiverApplication {
   void handle_event(const Event& event) override {
     const bool is_at_receiver = event.peer_name == make_sender_name(0);
     ++(is_at_receiver ? receiver_events : sender_events)[event.kind];
+    if (!is_at_receiver && event.kind == EventKind::outbox_behind) {
+      settled_tags = event.settled_tags;
+    }
     if (is_at_receiver && event.kind == EventKind::receipts_lost) {
       receiver.acknowledge_report(event);
     }
@@ -66,6 +69,8 @@ class Deployment final : public SenderApplication, public ReceiverApplication {
   std::map<std::uint64_t, std::vector<bool>> flags;
   EventCounts sender_events;
   EventCounts receiver_events;
+  /// Those of the sender's latest `outbox_behind`.
+  std::vector<SettledTags> settled_tags;
   bool is_holding = false;
   DeliveryList held;
 

@@ -39,6 +39,11 @@ local function read_waiting(reader)
   for _ = 1, reader:read_field("count") do
     reader:read_field("size")
   end
+  if reader:get_remaining() > 0 then
+    for _ = 1, reader:read_field("oversized_count") do
+      reader:read_fields("index tag fingerprint previous_fingerprint")
+    end
+  end
 end
 
 local function read_connection_window(reader)
@@ -82,7 +87,9 @@ local FRAMES = {
                      .. "unsent_age_us unscheduled_target exposed_count displaced_count"},
   [0x03] = {name = "spend", fields = "path_spend:4", has_no_length = true},
   [0x04] = {name = "write_off", fields = "path path_spend unscheduled_spend"},
-  [0x05] = {name = "waiting", fields = "connection first_sequence count size", read = read_waiting},
+  [0x05] = {name = "waiting", read = read_waiting,
+            fields = "connection first_sequence count size oversized_count index tag fingerprint "
+                     .. "previous_fingerprint"},
   [0x06] = {name = "path_response", fields = "token:8"},
   [0x07] = {name = "close", value_names = {error = ERRORS},
             fields = "error message_size message:text"},

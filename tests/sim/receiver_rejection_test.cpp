@@ -1,0 +1,93 @@
+// A rejection by the receiver itself stores the message's tag and fingerprint.
+#include "sender/outbox_scheduler.hpp"
+#include "tests/sim/revert_fixture.hpp"
+#include "tests/store/store_helpers.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+class ReceiverRejectionTest : public RevertTest {
+ protected:
+  /// Until its first attach, a sender accepts a message above the receiver's `max_message_size`.
+  ReceiverRejectionTest() {
+    run_before_snapshot([](Deployment& deployment) {
+      deployment.receiver.kill_process();
+      deployment.sender.kill_process();
+      ASSERT_TRUE(deployment.sender.start_process());
+    });
+  }
+
+  static void submit_message(Deployment& deployment, std::uint64_t tag, std::size_t size) {
+    static const std::vector<std::byte> payload(5_MiB);
+    deployment.ids[tag] = require_value(deployment.sender.access_core().submit_message(
+        deployment.sender.read_clock(), 0, {std::span(payload).first(size)}, {tag}));
+    deployment.run_for(1s);
+  }
+
+  /// One message of 4 MiB fills the budget, so only a waiting list names those after the next.
+  void deliver_with_closed_window() {
+    ASSERT_TRUE(original_.receiver.start_process());
+    ASSERT_TRUE(original_.receiver.access_core().set_memory_budget(4_MiB));
+    original_.is_holding = true;
+    run_for(10s);
+    original_.is_holding = false;
+    run_for(10s);
+  }
+
+  /// Returns the latest stream's tags, as a copy of the outbox from the snapshot is told them.
+  SettledTags read_settled_tags() {
+    revert_sender(1);
+    restart_sender();
+    run_for(40s);
+    return sending_->settled_tags.empty() ? SettledTags() : sending_->settled_tags.back();
+  }
+};
+
+TEST_P(ReceiverRejectionTest, NewMessageInheritsNoRejectionForSize) {
+  run_before_snapshot([](Deployment& deployment) {
+    submit_message(deployment, 11, 4_MiB);
+    submit_message(deployment, 12, 4_MiB);
+  });
+  submit_message(original_, 13, 5_MiB);
+  deliver_with_closed_window();
+  ASSERT_EQ(original_.outcomes.at(13), Outcome::rejected);
+  // The attach of another instance hides the positions that would prove the revert.
+  restart_sender();
+  run_for(10s);
+  revert_sender();
+  sending_->send_messages(101, 1);
+  run_for(20s);
+  expect_delivered(101, 1);
+}
+
+TEST_P(ReceiverRejectionTest, LaterTagsIncludeAnOversizedMessageOfAWaitingList) {
+  submit_message(original_, 11, 100);
+  original_.sender.access_core().get_outbox().get_ledger(0).cancel_message(
+      original_.sender.read_clock(), original_.ids[11].sequence);
+  submit_message(original_, 12, 4_MiB);
+  submit_message(original_, 13, 4_MiB);
+  submit_message(original_, 14, 5_MiB);
+  submit_message(original_, 15, 100);
+  deliver_with_closed_window();
+  ASSERT_EQ(original_.outcomes.at(14), Outcome::rejected);
+  EXPECT_THAT(read_settled_tags().later_tags, testing::ElementsAre(12, 13, 14, 15));
+}
+
+TEST_P(ReceiverRejectionTest, OversizedMessageWhoseFirstFragmentIsLostStoresItsTag) {
+  revert_sender(0);
+  submit_message(*sending_, 11, 5_MiB);
+  ASSERT_TRUE(original_.receiver.start_process());
+  const auto connect_count = original_.receiver_events[EventKind::connected];
+  while (original_.receiver_events[EventKind::connected] == connect_count) {
+    run_for(1ms);
+  }
+  lost_uplink_packet_count_ = 3;
+  run_for(5s);
+  ASSERT_EQ(sending_->outcomes.at(11), Outcome::rejected);
+  EXPECT_EQ(read_settled_tags().through_tag, 11U);
+}
+
+INSTANTIATE_TEST_SUITE_P(DurableOutbox, ReceiverRejectionTest, testing::Values(true));
+
+}  // namespace
+}  // namespace pullwire::sim
