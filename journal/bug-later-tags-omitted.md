@@ -11,3 +11,7 @@
 **Three omissions at the limits,** found with the audit's rule `missing_settled_tag` and by reading. A receiver's event ended at 1,024 tags without an error. An unnamed
 outbox's stream behind 8 of other outboxes lost its `later_tags` without one. Both now have `limit_exceeded`. A truncated list could skip tags before its last one, and now
 ends at the first that is unknown. Tests: `SettledTagsTest.BothEndsGetAnErrorAboveTheirTagCounts`, `AttachReports.PositionWithoutItsLaterTagsIsTruncated` and `StreamTags`.
+
+**The receiver's own rejections,** found by a developer (a model) of the outbox. A rejection for the size or for an unknown header stored no tag, so `later_tags` went on after an omitted one.
+Both now store it; [a waiting list](bug-revert-inherits-rejection.md) carries it for an oversized message. A sender of 6d4566f lists none. Tests:
+`ReceiverRejectionTest.LaterTagsIncludeAnOversizedMessageOfAWaitingList`, `SettledTagsTest.BatchThatWasRejectedForAHeaderIsListed`.
