@@ -67,10 +67,9 @@ void Oracle::record_sender_start(std::uint32_t sender, const std::vector<Tag>& p
     const auto& entries = reports_.get_outbox(sender).messages;
     // A clone can copy an outcome from the page cache, which a power loss then discards.
     const bool has_own_outcome = message.outcome_sender == sender && !message.was_restored;
-    if (const auto entry = entries.find(tag);
-        entry != entries.end()
-            ? entry->second.has_outcome || has_own_outcome
-            : message.outcome.has_value()) {
+    if (const auto entry = entries.find(tag); entry != entries.end()
+                                                  ? entry->second.has_outcome || has_own_outcome
+                                                  : message.outcome.has_value()) {
       report_violation("P2", tag, "a message with an outcome was recovered as pending");
     }
   }

@@ -183,8 +183,9 @@ void Admission::handle_waiting_list(const WaitingFrame& frame, std::uint64_t end
        ++sequence) {
     const std::uint32_t size = frame.sizes[sequence - frame.first_sequence];
     if (size > context_.budget.get_max_message_size() && reassembly_.needs_admission(sequence)) {
-      const auto message = std::ranges::find(frame.oversized_messages, sequence - frame.first_sequence,
-                                             &WaitingFrame::OversizedMessage::index);
+      const auto message =
+          std::ranges::find(frame.oversized_messages, sequence - frame.first_sequence,
+                            &WaitingFrame::OversizedMessage::index);
       if (message != frame.oversized_messages.end()) {
         reassembly_.reject_oversized(sequence, size, message->tag, message->fingerprint);
       } else {
@@ -206,7 +207,8 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
     return false;
   }
   if (frame.message_size > context_.budget.get_max_message_size()) {
-    // Only the first fragment has the tag and the fingerprint. Without a slot, the others are ignored.
+    // Only the first fragment has the tag and the fingerprint. Without a slot, the others are
+    // ignored.
     if (frame.offset == 0) {
       reassembly_.reject_oversized(frame.sequence, frame.message_size, frame.tag,
                                    parse_fingerprint(frame.extensions));

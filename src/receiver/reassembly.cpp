@@ -122,7 +122,9 @@ std::optional<std::uint64_t> Reassembly::reclassify_messages(double rate,
   return excess_sequence;
 }
 
-void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size, std::optional<std::uint64_t> tag, MessageFingerprint fingerprint) {
+void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size,
+                                  std::optional<std::uint64_t> tag,
+                                  MessageFingerprint fingerprint) {
   record_.get_stream_table().find_stream(sequence).add_fingerprint(sequence, fingerprint);
   record_.audit_unqueued_message(sequence, {.tag = tag.value_or(0),
                                             .size = size,
@@ -132,7 +134,8 @@ void Reassembly::reject_oversized(std::uint64_t sequence, std::uint32_t size, st
                 Verdict::rejected,
                 kRejectedTooLarge,
                 fmt::format("the message has {} bytes, but the receiver's max_message_size is {}",
-                            size, context_.budget.get_max_message_size())}, tag);
+                            size, context_.budget.get_max_message_size())},
+               tag);
 }
 
 void Reassembly::skip_message(OutcomeRun run, std::optional<std::uint64_t> tag) {

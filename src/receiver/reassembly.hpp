@@ -50,7 +50,8 @@ class Reassembly {
   /// the last one that is in excess of the slow pool.
   std::optional<std::uint64_t> reclassify_messages(double rate, std::uint64_t lead_bytes);
   /// Rejects a message above the size limit. Requires `needs_admission(sequence)`.
-  void reject_oversized(std::uint64_t sequence, std::uint32_t size, std::optional<std::uint64_t> tag, MessageFingerprint fingerprint);
+  void reject_oversized(std::uint64_t sequence, std::uint32_t size,
+                        std::optional<std::uint64_t> tag, MessageFingerprint fingerprint);
   /// Requires `!needs_admission(frame.sequence)`. Returns false if the frame contradicts
   /// earlier ones.
   [[nodiscard]] bool add_frame(Instant now, Instant arrival_time, const DataFrame& frame);

@@ -162,7 +162,8 @@ Status MessageLedger::check_capacity(std::uint64_t size) {
   if (context_.is_closed) {
     return Error{ErrorCode::closed, "the sender is closed"};
   }
-  if (const std::uint64_t limit = std::min(context_.max_message_size, queue_.get_receiver_size_limit());
+  if (const std::uint64_t limit =
+          std::min(context_.max_message_size, queue_.get_receiver_size_limit());
       size > limit) {
     return Error{ErrorCode::message_too_large,
                  fmt::format("the message has {} bytes, but the {}'s max_message_size is {}", size,

@@ -94,7 +94,8 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(const AttachRepl
   if (conflict_sequence == UINT64_MAX) {
     mark_ambiguous_messages(reply.fingerprints);
     const std::uint64_t begin = std::max(verified_end, history_.get_restored_sequence());
-    for (const Interval& range : reply.unverified_sequences.intersect({begin, progress.next_sequence})) {
+    for (const Interval& range :
+         reply.unverified_sequences.intersect({begin, progress.next_sequence})) {
       ledger_.mark_ambiguous(range);
     }
     return Comparison::consistent;

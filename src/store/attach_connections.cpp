@@ -645,6 +645,21 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
   return positions;
 }
 
+/// Adds to AttachReply::unverified_sequences for a stream that a request lists with `sequences`.
+void add_unverified_sequences(const StreamRow& stream, SequenceRange sequences,
+                              const IntervalSet& confirmed, IntervalSet& unverified) {
+  // A row without entries is from an earlier release, at either end.
+  const std::vector<FingerprintChain::Entry>& entries = stream.fingerprints.entries;
+  if (entries.empty()) {
+    return;
+  }
+  const std::uint64_t begin =
+      confirmed.find_absent(std::max(entries.back().sequence + 1, sequences.begin));
+  if (const std::uint64_t end = std::min(stream.receipts.settled_end, sequences.end); begin < end) {
+    unverified.insert({begin, end});
+  }
+}
+
 Result<AttachResult> attach_connection(const AttachOperation& operation, const AttachRows& rows,
                                        const LegacyNames& legacy_names, std::uint64_t incarnation,
                                        IndexChanges& index_changes) {
@@ -718,15 +733,7 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
         request.confirmed.find_absent(sequences.begin) < sequences.end) {
       result.fingerprints.push_back({sequences.end - 1, 0});
     }
-    // An earlier release has written a row without entries.
-    if (const auto& entries = stream.fingerprints.entries; !entries.empty()) {
-      const std::uint64_t begin =
-          request.confirmed.find_absent(std::max(entries.back().sequence + 1, sequences.begin));
-      const std::uint64_t end = std::min(stream.receipts.settled_end, sequences.end);
-      if (begin < end) {
-        result.unverified_sequences.insert({begin, end});
-      }
-    }
+    add_unverified_sequences(stream, sequences, request.confirmed, result.unverified_sequences);
   }
   for (const FormerConnection& former : rows.former_connections) {
     result.former_keys.push_back(former.key);

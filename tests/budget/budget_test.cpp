@@ -1,6 +1,7 @@
+#include "budget/budget.hpp"
+
 #include <gtest/gtest.h>
 
-#include "budget/budget.hpp"
 #include "budget/burst_detector.hpp"
 #include "budget/credit_ledger.hpp"
 #include "budget/memory_ledger.hpp"

@@ -201,7 +201,8 @@ TEST_F(SettledTagsTest, BatchThatWasRejectedForAHeaderIsListed) {
     const SendOptions expired{.tag = 1, .expires_at = std::chrono::system_clock::now() - 1s};
     ASSERT_THAT(gateway.connection.send(make_payload(1, 1), expired, kTestTimeout), IsOk());
     const std::vector<Header> headers = {{"unknown", "1", true}};
-    ASSERT_THAT(gateway.connection.send(make_payload(2, 1), {.tag = 2, .headers = headers}), IsOk());
+    ASSERT_THAT(gateway.connection.send(make_payload(2, 1), {.tag = 2, .headers = headers}),
+                IsOk());
     send_message(gateway.connection, 3);
     receive_message(*receiver_).consume();
     collect_completions(gateway.sender, 3);

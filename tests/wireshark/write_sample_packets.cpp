@@ -88,7 +88,10 @@ void print_sender_frames(PacketPrinter& printer) {
   printer.print_frame(std::uint32_t{4'000'000'000});
   printer.print_frame(
       WriteOffFrame{.path_index = 1, .path_spend = 2000, .unscheduled_spend = 3000});
-  printer.print_frame(WaitingFrame{.first_sequence = 1, .sizes = {300, 4}, .connection_id = 5, .oversized_messages = {{0, 6, {7, 8}}}});
+  printer.print_frame(WaitingFrame{.first_sequence = 1,
+                                   .sizes = {300, 4},
+                                   .connection_id = 5,
+                                   .oversized_messages = {{0, 6, {7, 8}}}});
   printer.print_frame(FrameType::path_response, std::uint64_t{1} << 60U);
   printer.print_frame(CloseFrame{.error = {ErrorCode::fenced, "why"}});
   printer.print_frame(ConnectionFrame{200});
