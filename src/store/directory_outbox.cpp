@@ -96,12 +96,28 @@ RecoveredOutbox export_outbox(const OutboxState& state) {
   return outbox;
 }
 
+struct StampFile {
+  /// Null if it cannot be opened.
+  std::unique_ptr<File> file;
+  /// OutboxIdentity::stamp.
+  std::uint64_t stamp = 0;
+
+  /// After a `touch`, the next opening would take the messages that follow for a backup's.
+  void restore_stamp() const {
+    const Result<std::uint64_t> current = file != nullptr ? file->get_modification_stamp() : stamp;
+    if (current && *current != stamp) {
+      std::ignore = file->restore_modification_stamp(stamp);
+    }
+  }
+};
+
 class DirectoryOutbox final : public OutboxStore {
  public:
-  DirectoryOutbox(Log log, OutboxState state, const LogOptions& options,
+  DirectoryOutbox(Log log, OutboxState state, StampFile stamp_file, const LogOptions& options,
                   std::uint64_t segment_charge, std::uint64_t first_segment_id)
       : log_(std::move(log)),
         state_(std::move(state)),
+        stamp_file_(std::move(stamp_file)),
         reserve_size_(std::max(options.min_checkpoint_offset / 4, 2 * kLogBlockSize)),
         segment_charge_(segment_charge),
         next_segment_id_(first_segment_id) {}
@@ -141,6 +157,9 @@ class DirectoryOutbox final : public OutboxStore {
     }
     may_hold_failed_commit_ = false;
     Additions additions = collect_additions(records, state_);
+    if (std::ranges::any_of(records, holds_change<StoredMessage>)) {
+      stamp_file_.restore_stamp();
+    }
     Status status = write_segments(additions);
     if (status) {
       status = commit_to_journal(records, additions);
@@ -348,6 +367,7 @@ class DirectoryOutbox final : public OutboxStore {
   const UniqueId log_id_ = log_.get_id();
   OutboxState state_;
   OutboxReader reader_{state_, log_.get_directory(), log_.get_id()};
+  StampFile stamp_file_;
   std::uint64_t reserve_size_;
   std::uint64_t segment_charge_;
   std::uint64_t next_segment_id_;
@@ -383,9 +403,9 @@ bool has_restored_journal(FileSystem& file_system, const std::filesystem::path& 
          });
 }
 
-/// Returns OutboxIdentity::stamp, and creates its file if that is missing or `needs_new_stamp`. A
+/// Opens the stamp file, and creates it if it is missing or `needs_new_stamp`. A
 /// failure does not fail the opening, since an outbox must drain on a full disk.
-std::uint64_t load_stamp(Directory& directory, bool needs_new_stamp) {
+StampFile load_stamp(Directory& directory, bool needs_new_stamp) {
   if (needs_new_stamp) {
     std::ignore = directory.remove_file(kStampFileName);
   }
@@ -395,7 +415,7 @@ std::uint64_t load_stamp(Directory& directory, bool needs_new_stamp) {
     std::ignore = file && (*file)->sync_data() && directory.sync_entries();
   }
   const Result<std::uint64_t> stamp = file ? (*file)->get_modification_stamp() : file.error();
-  return stamp ? *stamp : 0;
+  return stamp ? StampFile{std::move(*file), *stamp} : StampFile();
 }
 
 /// What an OutboxInspection's reader refers to.
@@ -431,13 +451,13 @@ Result<OpenedOutbox> open_directory_outbox(FileSystem& file_system, RandomSource
   if (!unused_segment_ids) {
     return unused_segment_ids.error();
   }
-  OutboxIdentity identity{
-      log->get_id(), recovery.get_state().names,
-      load_stamp(log->get_directory(), is_restored || !log->get_description().damage.empty())};
+  StampFile stamp_file =
+      load_stamp(log->get_directory(), is_restored || !log->get_description().damage.empty());
+  OutboxIdentity identity{log->get_id(), recovery.get_state().names, stamp_file.stamp};
   // Random ids keep a journal from naming a segment of a copy of the outbox. No id is 0.
-  auto store =
-      std::make_unique<DirectoryOutbox>(std::move(*log), std::move(recovery.get_state()), options,
-                                        segment_charge, random.draw_value<std::uint64_t>() / 2 + 1);
+  auto store = std::make_unique<DirectoryOutbox>(std::move(*log), std::move(recovery.get_state()),
+                                                 std::move(stamp_file), options, segment_charge,
+                                                 random.draw_value<std::uint64_t>() / 2 + 1);
   auto recovered = store->finish_opening(std::move(*unused_segment_ids));
   if (!recovered) {
     return recovered.error();

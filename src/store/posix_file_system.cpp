@@ -102,6 +102,20 @@ class PosixFile final : public File, Handle {
   Result<std::uint64_t> get_change_stamp() override { return read_stamp(&stat::st_ctim); }
   Result<std::uint64_t> get_modification_stamp() override { return read_stamp(&stat::st_mtim); }
 
+  Status restore_modification_stamp(std::uint64_t stamp) override {
+    struct stat attributes {};
+    if (::fstat(get_descriptor(), &attributes) < 0) {
+      return describe_errno("stat", get_path());
+    }
+    const auto time = static_cast<std::int64_t>(stamp ^ (attributes.st_ino << 32U));
+    const std::array times{timespec{.tv_nsec = UTIME_OMIT},
+                           timespec{time / 1'000'000'000, time % 1'000'000'000}};
+    if (::futimens(get_descriptor(), times.data()) < 0 || ::fsync(get_descriptor()) < 0) {
+      return describe_errno("set the modification time of", get_path());
+    }
+    return {};
+  }
+
   Result<bool> has_restored_time() override {
     struct stat attributes {};
     if (::fstat(get_descriptor(), &attributes) < 0) {
