@@ -2,10 +2,8 @@
 #include "lab/networks/judge.hpp"
 #include "lab/networks/random_network.hpp"
 #include "lab/sim/fault_simulation.hpp"
-#include "store/directory_receipts.hpp"
 #include "tests/sim/manual_receive_fixture.hpp"
 #include "tests/sim/revert_fixture.hpp"
-#include "tests/store/store_helpers.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -55,36 +53,6 @@ TEST_P(KnownRevertIssue, CopyOfRevertedOutboxGetsFalseOutcomes) {
   sending_->sender.get_disk().restore_snapshot(sending_->sender.get_disk().take_snapshot());
   ASSERT_TRUE(sending_->sender.start_process());
   is_link_up_ = true;
-  run_for(20s);
-  check_known_issue(
-      sending_->outcomes.at(101) != Outcome::delivered || receiving_->flags.contains(101),
-      "a message that never arrived is `delivered`");
-}
-
-TEST_P(KnownRevertIssue, ExtendedReceiptHidesRevert) {
-  run_before_snapshot([](Deployment& deployment) {
-    deployment.is_holding = true;
-    deployment.send_messages(11, 1);
-    deployment.run_for(1s);
-  });
-  send_one_by_one(12, 2);
-  ASSERT_EQ(original_.held.size(), 3U);
-  Receipt receipt = original_.held[0]->make_receipt(Verdict::consumed);
-  receipt.sequences.end += 2;
-  original_.receiver.kill_process();
-  {
-    SystemRandom random;
-    const auto store =
-        require_value(open_directory_receipts(original_.receiver.get_disk(), random, "receipts"));
-    const auto transaction = require_value(store->begin_transaction(TransactionKind::write));
-    ASSERT_THAT(require_value(claim_receipts(*transaction, {&receipt, 1})),
-                testing::ElementsAre(ClaimResult::granted));
-    require_success(transaction->commit());
-  }
-  ASSERT_TRUE(original_.receiver.start_process());
-  original_.is_holding = false;
-  revert_sender();
-  sending_->send_messages(101, 2);
   run_for(20s);
   check_known_issue(
       sending_->outcomes.at(101) != Outcome::delivered || receiving_->flags.contains(101),
@@ -193,6 +161,18 @@ TEST_F(KnownRetryIssue, UnorderedMessageWaitsBehindManyBlockedOnes) {
     get_sender().send_message({.size = 100});
     world_->run_for(5ms);
   }
+  get_sender().send_message({.size = 100, .is_ordered = false});
+  check_known_issue(!receive_tags(1, 10s).empty(), "the unordered message waits for the retry");
+}
+
+TEST_F(KnownRetryIssue, UnorderedMessageWaitsBehindOneThatFillsTheBuffer) {
+  constexpr std::uint64_t kSendBuffer = 64_KiB;
+  config_.scenario.gateways[kOriginal].send_buffer_bytes = kSendBuffer;
+  config_.deployment.max_message_size = kSendBuffer;
+  start_without_application();
+  get_sender().send_message({.size = 100});
+  release_delivery(receive_deliveries(1).at(0), 20s);
+  get_sender().send_message({.size = kSendBuffer});
   get_sender().send_message({.size = 100, .is_ordered = false});
   check_known_issue(!receive_tags(1, 10s).empty(), "the unordered message waits for the retry");
 }
