@@ -43,32 +43,33 @@ class ReconnectTest(EndpointCase):
         # Like `self.host`, these addresses depend on the process ID.
         addresses = [self.host, str(IPv4Address(self.host) - 2**22)]
         hosts = self.write_file("hosts", f"{self.host:15} primary.test standby.test\n".encode())
-        standby = pullwire.Receiver(
-            self.load_credentials("agg"),
-            listen=[f"{host}:7500" for host in addresses],
-            receipts=DictionaryStore(),
-        )
-        self.addCleanup(self.close_endpoint, standby)
+        store = DictionaryStore()
+        standbys = []
+        for host in addresses:
+            self.address = f"{host}:7500"
+            standbys.append(self.open_receiver(receipts=store))
         gateway = self.start_gateway("standby.test:7500")
 
-        def consume_backlog() -> None:
-            tags: list[int] = []
-            gateway.wait_for_output(lambda: tags.extend(consume_messages(standby)) or tags[30:])
-            wait_until(lambda: not consume_messages(standby))
-            wait_until(lambda: consume_messages(standby))
+        def find_current_standby() -> int:
+            """Returns the index of the one that gets messages after those that are queued."""
+            wait_until(lambda: not any(map(consume_messages, standbys)))
+            indexes: list[int] = []
+            while len(indexes) < 30:
+                indexes += gateway.wait_for_output(
+                    lambda: [index for index in (0, 1) if consume_messages(standbys[index])]
+                )
+            return indexes[-1]
 
         def keeps_session() -> bool:
-            standby.poll_events()
-            addresses.reverse()
+            index = find_current_standby()
             with socket.socket(type=socket.SOCK_DGRAM) as primary:
-                primary.bind((addresses[0], 7502))
+                primary.bind((addresses[1 - index], 7502))
                 with hosts.open("r+") as file:
-                    file.write(f"{addresses[0]:15}")
+                    file.write(f"{addresses[1 - index]:15}")
+                # A probe at the new address shows that the primary's name was resolved again.
                 wait_until(lambda: select.select([primary], [], [], 0)[0])
-            consume_backlog()
-            return all(event.kind is not EventKind.CONNECTED for event in standby.poll_events())
+            return find_current_standby() == index
 
-        consume_backlog()
         # A timeout on a busy host can also end the session, but not at every attempt.
         wait_until(keeps_session)
 
