@@ -389,6 +389,11 @@ void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, Outcome
     evicted_head_id_.reset();
     evicted_head_->due_time = now;
   }
+  if (run.sequences.begin < source_.cancelled_end) {
+    const std::scoped_lock lock(source_.cancelled_ids_mutex);
+    std::set<MessageId>& ids = source_.cancelled_ids;
+    ids.erase(ids.lower_bound({id, run.sequences.begin}), ids.lower_bound({id, run.sequences.end}));
+  }
   dropped_.erase(dropped_.lower_bound({id, run.sequences.begin}),
                  dropped_.lower_bound({id, run.sequences.end}));
   discarded_audit_fields_.erase(discarded_audit_fields_.lower_bound({id, run.sequences.begin}),

@@ -60,7 +60,7 @@ struct DeliverySource {
   /// One past the highest sequence whose cancellation had to wait for a delivery. The shard decides
   /// what follows a release below it.
   std::atomic<std::uint64_t> cancelled_end = 0;
-  /// The messages whose cancellations had to wait, until their senders have the outcomes.
+  /// The messages whose cancellations had to wait, until their verdicts are stored.
   std::mutex cancelled_ids_mutex;
   std::set<MessageId> cancelled_ids;
   /// `generation` after the latest revocation, refusal or disconnection of the sender.

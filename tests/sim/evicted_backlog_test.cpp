@@ -39,6 +39,19 @@ class EvictedBacklogTest : public ManualReceiveTest {
   std::uint64_t initial_packet_count_ = 0;
 };
 
+TEST_F(EvictedBacklogTest, CancellationsBehindADeferredMessageLeaveNoState) {
+  get_sender().send_message({.size = 100, .is_ordered = false});
+  DeliveryList deliveries = receive_deliveries(1);
+  const auto source = deliveries.at(0)->source;
+  release_delivery(deliveries.at(0), 20s);
+  for (int count = 0; count < 10; ++count) {
+    get_sender().send_message({.size = 100, .is_ordered = false, .lifetime = 500ms});
+  }
+  world_->run_for(2s);
+  ASSERT_EQ(source->cancelled_end, 11U);
+  EXPECT_EQ(source->cancelled_ids.size(), 0U);
+}
+
 TEST_F(EvictedBacklogTest, RetryPullsOnlyTheFailingMessage) {
   block_backlog(6s);
   for (int count = 0; count < 4; ++count) {
