@@ -94,5 +94,5 @@ The causes after the first row come from each wait's counts of packets and limit
 | 31096234, 31097965, 31041878, 31050977, 31038717, 31027553 | The data arrives at about the cap. In the first, the application releases a message six times, and each retry transmits it again after an eviction. |
 | 31031850, 31074971, 31085200 | The sender waits for memory or for the application, while other senders' data arrives. |
 | 31004325 | 256 KiB move steadily at 14 kB/s, on a path of 600 ms with a buffer below one packet. |
-| 31086153 | A patched sender that ignores its credit fills the shared link, which P8 excludes. The other sender got no grant for 60 s; why is not traced. |
+| 31086153 | Fixed: [no grant for 60 s](bug-conditional-credit-starves-queue.md) beside a patched sender that fills the shared link. |
 | 31075926 | Not traced. A capped message starts three times while its session has no usable path for long periods. |
