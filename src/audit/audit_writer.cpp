@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <tuple>
 #include <utility>
 
 #include "audit/audit_reader.hpp"
@@ -29,10 +30,14 @@ Status validate_audit_options(const AuditOptions& options) {
 Result<AuditWriter> AuditWriter::open(FileSystem& file_system, const AuditOptions& options,
                                       SystemTime now) {
   auto writer = recover_directory(file_system, options);
+  // Readers report a segment without a block as a gap, so its name is all that a start needs.
+  if (const Status status = writer ? writer->start_segment() : writer.error(); !status) {
+    return status.error();
+  }
   std::deque<AuditBlock> blocks;
   blocks.push_back({{.begin_time = now, .end_time = now, .flags = AuditSpan::kOpens}});
-  if (const Status status = writer ? writer->write_blocks(blocks) : writer.error(); !status) {
-    return status.error();
+  if (!writer->write_blocks(blocks) && !blocks.empty()) {
+    writer->unwritten_opening_block_ = std::move(blocks.front());
   }
   return writer;
 }
@@ -89,7 +94,10 @@ Status AuditWriter::recover_segments() {
       summary.spans.empty() ? segment_number_ << 32U : summary.spans.back().end_number;
   // The index must not describe blocks that a killed process left unsynced.
   Status status = *file ? (*file)->sync_data() : Status();
-  status = status ? write_index(numbers->back(), summary) : status;
+  if (status) {
+    // Without an intact index, readers scan the segment.
+    std::ignore = write_index(numbers->back(), summary);
+  }
   for (const std::uint64_t number : *numbers) {
     status = status ? add_sealed_segment(number) : status;
   }
@@ -178,6 +186,9 @@ Status AuditWriter::fill_segment(std::deque<AuditBlock>& blocks) {
 }
 
 Status AuditWriter::write_blocks(std::deque<AuditBlock>& blocks) {
+  if (auto block = std::exchange(unwritten_opening_block_, std::nullopt)) {
+    blocks.push_front(*std::move(block));
+  }
   Status status = directory_ ? Status() : reopen_directory();
   Status path_status;
   while (status && !blocks.empty()) {

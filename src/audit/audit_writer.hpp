@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "audit/audit_format.hpp"
 
@@ -13,7 +14,7 @@ Status validate_audit_options(const AuditOptions& options);
 class AuditWriter {
  public:
   /// Requires valid `options`. Locks the directory, and durably records that the log is open since
-  /// `now`.
+  /// `now`. If the disk takes no data, `write_blocks` retries that record.
   static Result<AuditWriter> open(FileSystem& file_system, const AuditOptions& options,
                                   SystemTime now);
 
@@ -54,6 +55,7 @@ class AuditWriter {
   std::unique_ptr<File> file_;
   std::uint64_t synced_size_ = 0;
   AuditSummary summary_;
+  std::optional<AuditBlock> unwritten_opening_block_;
 };
 
 }  // namespace pullwire

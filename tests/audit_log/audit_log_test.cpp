@@ -139,6 +139,39 @@ TEST_F(AuditFiles, FullDiskFillsTheBufferAndThenBecomesAGap) {
   EXPECT_THAT(gaps, ElementsAre(has_cause(AuditGapCause::overflow)));
 }
 
+TEST_F(AuditFiles, RunsOnAFullDiskStartAndBecomeAGap) {
+  write_closed_log(2);
+  disk.set_faults({.capacity = disk.get_used_bytes()});
+  for (int run_index = 0; run_index < 2; ++run_index) {
+    auto writer = open_writer();
+    ASSERT_THAT(writer, IsOk());
+    EXPECT_FALSE(write_block(*writer, AuditSpan::kCloses));
+    disk.lose_power();
+    disk.set_faults({.capacity = disk.get_used_bytes()});
+    expect_each_tag_present_or_in_gap();
+  }
+  disk.set_faults({});
+  write_closed_log(2);
+  expect_each_tag_present_or_in_gap();
+  EXPECT_EQ(find_tags().size(), 400U);
+  EXPECT_EQ(gaps.size(), 1U);
+}
+
+TEST_F(AuditFiles, StartOnAFullDiskIsRecordedOnceSpaceIsFree) {
+  {
+    AuditWriter crashed_writer = unwrap_result(open_writer());
+    ASSERT_THAT(write_block(crashed_writer), IsOk());
+  }
+  next_tag += 100;
+  disk.set_faults({.capacity = disk.get_used_bytes()});
+  auto writer = open_writer();
+  ASSERT_THAT(writer, IsOk());
+  disk.set_faults({});
+  ASSERT_THAT(write_block(*writer, AuditSpan::kCloses), IsOk());
+  expect_each_tag_present_or_in_gap();
+  EXPECT_THAT(gaps, ElementsAre(has_cause(AuditGapCause::crash)));
+}
+
 TEST(AuditEndpoints, EachEndRecordsEachOutcome) {
   const TemporaryDirectory directory;
   const std::array paths = {directory.get_path() / "sender", directory.get_path() / "receiver"};

@@ -9,6 +9,7 @@
 // The rule "SO_SNDBUF:0:ignore" leaves each socket the default send buffer of the kernel.
 // The FUNCTION "end_of_file" is a read at the end of a file whose mode has the sticky bit,
 // and "staging_directory" is the creation of such a directory by `send --remove`.
+// "audit_file" is the creation of a file of an audit log.
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -150,6 +151,16 @@ int mkdirat(int directory, const char* path, mode_t mode) {
   FORWARD_CALL(mkdirat,
                strstr(path, ".pullwire-removing-") == path ? "staging_directory" : "mkdirat",
                directory, directory, path, mode);
+}
+
+int openat(int directory, const char* path, int flags, ...) {
+  va_list arguments;
+  va_start(arguments, flags);
+  const mode_t mode = va_arg(arguments, mode_t);
+  va_end(arguments);
+  const bool is_audit_file = (flags & O_CREAT) != 0 && strstr(path, "audit.") == path;
+  FORWARD_CALL(openat, is_audit_file ? "audit_file" : "openat", directory, directory, path, flags,
+               mode);
 }
 
 int unlink(const char* path) {

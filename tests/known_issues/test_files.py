@@ -1,5 +1,7 @@
 """Known issues of `pullwire send` and `pullwire receive`."""
 
+import errno
+
 from command_case import inject_faults
 from expected_failure import check_known_issue
 from test_full_spool import DISK_FULL, NO_RESERVE
@@ -19,6 +21,15 @@ class FileTest(TransferCase):
             self.send_files("x")
             receiver.stop()
         check_known_issue(self.read_lines("flags")[-1] == "1", "the repeat is not flagged")
+
+    def test_audit_log_without_a_free_name_stops_the_start(self) -> None:
+        self.start_receiver("--directory=inbox")
+        self.write_file("x", b"x")
+        self.send_files("x", "--audit=audit")
+        self.write_file("y", b"y")
+        prefix = inject_faults(f"audit_file:0:{errno.ENOSPC}")
+        self.start_sender("y", "--audit=audit", prefix=prefix).wait_for_exit()
+        check_known_issue((self.inbox / "y").exists(), "the sender does not start")
 
     def test_full_spool_never_drains(self) -> None:
         self.start_receiver("--directory=inbox")
