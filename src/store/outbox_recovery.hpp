@@ -15,7 +15,7 @@ class OutboxRecovery {
 
   /// Call it after the log has been read. If that found damage, adds it to the state's report and
   /// takes in the segment files that the journal no longer names. Returns the ids of the segment
-  /// files that are not needed. `random_id` is for messages whose stream is lost.
+  /// files that are not needed. `random_id` is for sequences whose stream is lost.
   Result<std::vector<std::uint64_t>> finish_recovery(Directory& directory,
                                                      const LogDescription& log,
                                                      const StreamId& random_id);
@@ -30,9 +30,15 @@ class OutboxRecovery {
   bool apply_block(const Block& block, ByteSpan bytes);
   /// Notes that commits are missing before the next one.
   void mark_gap();
+  /// In formats 1 and 2 a StreamStart is in the frame of its first message, so a gap has hidden none
+  /// up to the first message that it has hidden.
+  void note_legacy_message(const std::string& name, std::uint64_t sequence);
   void end_uncertain_range(const std::string& name, std::uint64_t end_sequence);
-  /// Returns whether pending messages may now have other ids than they were given.
-  bool resolve_gaps(const StreamId& random_id);
+  /// Moves the pending messages whose ids are uncertain to names with kQuarantineSuffix, and returns
+  /// the text for the damage report.
+  std::string resolve_gaps(const StreamId& random_id);
+  /// Returns the ids of the known segments that may have the only record of a stream.
+  std::vector<std::uint64_t> list_uncertain_segments();
   Status adopt_segments(Directory& directory, const UniqueId& log_id,
                         std::span<const std::uint64_t> ids);
 

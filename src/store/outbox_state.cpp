@@ -108,7 +108,10 @@ void ConnectionState::adopt_segment(const StoredSegment& segment,
                                     std::span<const StreamStart> streams) {
   const std::optional<std::uint64_t> last_tag =
       segment.sequences.end > next_sequence_ ? segment.last_tag : last_stored_tag_;
-  apply_record(segment);
+  if (const auto known = segments_.find(segment.sequences.end);
+      known == segments_.end() || known->second.id != segment.id) {
+    apply_record(segment);
+  }
   last_stored_tag_ = last_tag;
   for (const StreamStart& start : streams) {
     const auto next =
@@ -148,14 +151,34 @@ std::uint64_t ConnectionState::find_first_message() const {
                                : next_sequence_;
 }
 
-bool ConnectionState::replace_lost_stream(const StreamId& stream_id) {
+SequenceRange ConnectionState::replace_lost_stream(const StreamId& stream_id) {
   const std::uint64_t sequence = find_live_sequence(find_first_message());
   if (sequence >= (streams_.empty() ? next_sequence_ : streams_[0].first_sequence)) {
-    return false;
+    return {};
   }
   streams_.insert(streams_.begin(), {stream_id, sequence});
-  reopen_sequences({sequence, streams_.size() > 1 ? streams_[1].first_sequence : next_sequence_});
-  return true;
+  const SequenceRange sequences{sequence,
+                                streams_.size() > 1 ? streams_[1].first_sequence : next_sequence_};
+  reopen_sequences(sequences);
+  return sequences;
+}
+
+ConnectionState ConnectionState::extract_residents(const IntervalSet& sequences) {
+  ConnectionState extracted;
+  extracted.apply_record(StreamStart());
+  IntervalSet moved;
+  for (const auto& [sequence, message] : residents_) {
+    if (sequences.contains(sequence)) {
+      extracted.apply_record(StoredSettlement{{extracted.next_sequence_, sequence}});
+      extracted.apply_record(message);
+      moved.insert_value(sequence);
+    }
+  }
+  for (const Interval& range : moved) {
+    apply_record(StoredCancellation{range});
+    damaged_ranges_.push_back({StreamId(), range});
+  }
+  return extracted;
 }
 
 void ConnectionState::abandon_unknown_history(bool has_checkpoint) {

@@ -24,15 +24,20 @@ class ConnectionState {
   void apply_record(const StoredSettlement& settlement);
   void apply_record(const LegacyPosition& position);
 
-  /// Adds a segment whose record damage has destroyed, unless it overlaps another.
+  /// Adds a segment whose record damage has destroyed, unless it overlaps another, and the
+  /// `streams` of its file.
   void adopt_segment(const StoredSegment& segment, std::span<const StreamStart> streams);
   /// Turns the finished messages among `sequences`, whose StreamStart may be lost, into
   /// cancellations. An attach would otherwise confirm them in a stream that never had them.
   void reopen_sequences(SequenceRange sequences);
   /// Deletes the unacknowledged outcomes among `sequences`, and names their messages as damaged.
   void discard_outcomes(SequenceRange sequences);
-  /// Gives `stream_id` to the intact messages that have lost their stream. Returns whether any had.
-  bool replace_lost_stream(const StreamId& stream_id);
+  /// Gives `stream_id` to the sequences from the first intact message that has lost its stream up
+  /// to the next stream, and returns them.
+  SequenceRange replace_lost_stream(const StreamId& stream_id);
+  /// Cancels the resident messages among `sequences` and names them as damaged. Returns a state that
+  /// has only those, in a stream with the id 0.
+  ConnectionState extract_residents(const IntervalSet& sequences);
   /// Reports the oldest sequences as damaged if their streams are lost, or if nothing but the lost
   /// checkpoint said which are finished. No attach lists them afterwards.
   void abandon_unknown_history(bool has_checkpoint);

@@ -150,6 +150,88 @@ TEST_F(OutboxGapTest, ALostMessageOfFormat2CostsNoOutcomeOfAnother) {
               testing::Contains(testing::Field(&StoredOutcome::sequence, 3)));
 }
 
+TEST_F(OutboxGapTest, LostFramesOfFormat2ChangeNoIdAndDeleteNoIntactMessage) {
+  name_ = "receiver.test";
+  load_fixture("outbox-release-0.1.0");
+  const RecoveredConnection expected = require_value(open_outbox()).recovered.connections.at(name_);
+  // The block of each message; sequences equal tags. Messages 0 and 6 started the streams.
+  const std::map<std::uint64_t, std::size_t> blocks = {{0, 2}, {1, 3}, {2, 4},  {3, 7},
+                                                       {4, 8}, {5, 9}, {6, 11}, {7, 12}};
+  // Block 12 is the last frame, whose loss is a torn tail.
+  for (std::size_t begin = 0; begin < 12; ++begin) {
+    for (std::size_t end = begin + 1; end <= 12; ++end) {
+      SCOPED_TRACE(fmt::format("blocks {} to {}", begin, end));
+      lab::DiskImage image = original_;
+      std::fill_n(&image[kFirstFile][begin * kFileBlockSize], (end - begin) * kFileBlockSize,
+                  std::byte{});
+      disk_.restore_snapshot(image);
+      require_value(open_outbox());
+      OpenedOutbox outbox = require_value(open_outbox());
+      const auto list_ids = [&](const std::string& name) {
+        std::map<std::uint64_t, StreamId> ids;
+        for (const OutboxEntry& entry : require_value(outbox.store->read_entries(name, 0))) {
+          if (entry.payload) {
+            ids[entry.id.sequence] = entry.id.stream_id;
+          }
+        }
+        return ids;
+      };
+      const auto sendable = list_ids(name_);
+      const auto quarantined = list_ids(name_ + "/quarantine");
+      bool is_uncertain = false;
+      for (const auto& [sequence, block] : blocks) {
+        SCOPED_TRACE(sequence);
+        const bool is_lost = block >= begin && block < end;
+        is_uncertain = is_lost || (is_uncertain && sequence != 6);
+        if (expected.pending_messages.contains(sequence) && !is_lost) {
+          ASSERT_EQ(quarantined.contains(sequence), is_uncertain);
+          ASSERT_EQ(sendable.contains(sequence), !is_uncertain);
+        }
+        ASSERT_TRUE(!sendable.contains(sequence) ||
+                    sendable.at(sequence) == find_stream_id(expected, sequence));
+      }
+    }
+  }
+}
+
+TEST_F(OutboxGapTest, ASegmentSuppliesTheStreamsThatLaterSummariesOmit) {
+  constexpr std::uint64_t kStreamCount = 40;
+  const auto open_large_outbox = [&] {
+    return require_value(
+        open_directory_outbox(disk_, random_, "/outbox", {}, kStreamCount * kMinMessageCharge));
+  };
+  std::size_t gap_end = 0;
+  {
+    const OpenedOutbox outbox = open_large_outbox();
+    // The last commit moves all messages to a segment.
+    for (std::uint64_t sequence = 0; sequence < kStreamCount; ++sequence) {
+      original_ = disk_.take_snapshot();
+      require_success(outbox.store->commit_records(Records{
+          {name_, StreamStart{make_id(sequence + 1), sequence}}, {name_, make_message(sequence, 1)}}));
+    }
+    // The last commit begins at the first change after the seal.
+    const ByteSpan before = original_[kFirstFile];
+    const lab::DiskImage after = disk_.take_snapshot();
+    gap_end = 10 * kFileBlockSize;
+    while (std::ranges::equal(before.subspan(gap_end, kFileBlockSize),
+                              ByteSpan(after.at(kFirstFile)).subspan(gap_end, kFileBlockSize))) {
+      gap_end += kFileBlockSize;
+    }
+  }
+  original_ = disk_.take_snapshot();
+  for (std::size_t begin = 0; begin < 10 * kFileBlockSize; begin += kFileBlockSize) {
+    SCOPED_TRACE(begin);
+    lab::DiskImage image = original_;
+    std::fill_n(&image[kFirstFile][begin], gap_end - begin, std::byte{});
+    disk_.restore_snapshot(image);
+    const RecoveredConnection connection = open_large_outbox().recovered.connections.at(name_);
+    ASSERT_THAT(connection.pending_tags, testing::Optional(testing::SizeIs(kStreamCount)));
+    for (std::uint64_t sequence = 0; sequence < kStreamCount; ++sequence) {
+      ASSERT_EQ(find_stream_id(connection, sequence), make_id(sequence + 1)) << sequence;
+    }
+  }
+}
+
 TEST_F(OutboxGapTest, OneZeroedBlockCostsNoRecord) {
   write_history();
   for (std::size_t offset = 0; offset < original_[kFirstFile].size(); offset += kFileBlockSize) {

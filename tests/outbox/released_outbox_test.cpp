@@ -11,6 +11,7 @@ namespace pullwire {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 
 std::vector<std::byte> make_fixture_payload(std::uint64_t tag) {
   std::vector<std::byte> payload;
@@ -78,24 +79,40 @@ TEST_F(ReleasedOutboxTest, DamageToAnAcknowledgedMessageCostsNothing) {
               ElementsAre(3, 4, 5, 6, 7));
 }
 
-TEST_F(ReleasedOutboxTest, DamageThatMayHaveChangedIdsIsReportedAndCostsNoMessage) {
+TEST_F(ReleasedOutboxTest, MessagesThatMayHaveLostTheirIdsAreKeptButNotSent) {
+  // The frame of tag 0 started the stream of the tags 3 to 5.
   damage_payload(0);
-  OutboxInspection inspection =
-      unwrap_result(inspect_outbox(get_posix_file_system(), directory_.get_path()));
-  EXPECT_EQ(inspection.recovered.connections[kReceiverName].pending_messages.count_values(), 5U);
+  const std::string quarantine_name = std::string(kReceiverName) + "/quarantine";
   Receiver receiver = open_receiver();
-  Sender sender = unwrap_result(open_as("gw1"));
-  EXPECT_THAT(wait_for_event(sender, EventKind::storage_damaged).error,
-              testing::Optional(
-                  testing::Field(&Error::message, testing::HasSubstr("ids of later messages"))));
-  EXPECT_THAT(connect_sender(sender, receiver.get_addresses()).get_recovered_state().pending_tags,
-              ElementsAre(3, 4, 5, 6, 7));
-  for (int count = 0; count < 5; ++count) {
-    Message message = receive_message(receiver);
-    EXPECT_TRUE(message.redelivered());
-    message.consume();
+  {
+    Sender sender = unwrap_result(open_as("gw1"));
+    EXPECT_THAT(wait_for_event(sender, EventKind::storage_damaged).error,
+                testing::Optional(testing::Field(&Error::message, HasSubstr(quarantine_name))));
+    ASSERT_THAT(connect_sender(sender, receiver.get_addresses()).get_recovered_state().pending_tags,
+                ElementsAre(6, 7));
+    std::vector<std::uint64_t> tags;
+    while (tags.size() < 2) {
+      Message message = receive_message(receiver);
+      tags.push_back(message.tag());
+      message.consume();
+    }
+    EXPECT_THAT(tags, testing::UnorderedElementsAre(6, 7));
+    expect_delivered(sender, 2);
   }
-  expect_delivered(sender, 5);
+  Sender sender = unwrap_result(open_as("gw1"));
+  EXPECT_THAT(sender.get_recovered_names(), testing::Contains(quarantine_name));
+  EXPECT_THAT(sender.connect({.name = quarantine_name, .addresses = receiver.get_addresses()}),
+              IsError(ErrorCode::invalid_argument, "not a DNS name"));
+  const std::vector<OutboxEntry> entries = unwrap_result(sender.read_outbox(quarantine_name));
+  ASSERT_EQ(entries.size(), 3U);
+  for (std::uint64_t tag = 3; const OutboxEntry& entry : entries) {
+    EXPECT_EQ(entry.tag, tag);
+    EXPECT_EQ(entry.outcome, Outcome::unknown);
+    EXPECT_TRUE(std::ranges::equal(entry.payload.value_or(SharedPayload()).bytes,
+                                   make_fixture_payload(tag++)));
+  }
+  EXPECT_TRUE(sender.remove_from_outbox(quarantine_name, entries.back().id.sequence + 1));
+  EXPECT_THAT(unwrap_result(sender.read_outbox(quarantine_name)), testing::IsEmpty());
 }
 
 }  // namespace

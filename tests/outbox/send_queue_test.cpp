@@ -41,6 +41,20 @@ TEST(SendQueue, FindsHeldMessagesAmongManyThatHavePassed) {
   EXPECT_EQ(send_all_messages(queue), (std::vector<std::uint64_t>{0, 50'000, 100'000, 150'000}));
 }
 
+TEST(SendQueue, SearchForALoadedMessagePassesOneThatWasCancelledWhileUnloaded) {
+  SendQueue queue(0);
+  for (int count = 0; count < 3; ++count) {
+    add_unordered_message(queue);
+  }
+  queue.unload_payload(0);
+  queue.unload_payload(1);
+  queue.cancel_message(0, Cancellation::requested);
+  EXPECT_EQ(queue.find_loaded_message(0), &queue.get_message(2));
+  queue.unload_payload(2);
+  queue.cancel_message(2, Cancellation::expired);
+  EXPECT_EQ(queue.find_loaded_message(0), nullptr);
+}
+
 // Each change of order is an interval that every later operation has to step over.
 TEST(SendQueue, EqualUnorderedMessagesOvertakeEachOtherABoundedNumberOfTimes) {
   SendQueue queue(0);
