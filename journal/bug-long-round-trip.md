@@ -11,3 +11,6 @@
 - **Regression,** found by an independent tester (a model) of this fix. The late answers of a paused receiver raised the timeout
   for good, and delayed a later failover by 10 s. The timeout now follows the echoed send time, and expires
   (`LateAnswersAfterAPauseDoNotDelayALaterFailover`). A port that has had a reply is kept (`SourcePortTest`).
+- **Still open.** A reviewer (a model) noted that the two 10 s timeouts break the promise of progress
+  (`VeryLongRoundTripNeverConnects`, over UDP). They bound how long an unauthenticated peer keeps a handshake or a descriptor, and
+  longer constants would only move the threshold. Timeouts that follow a measured round trip are untried.

@@ -12,3 +12,4 @@ changed. They arrive flagged, as all recovered messages do.
 **Test:** `ReleasedOutboxTest.DamageThatMayHaveChangedIdsIsReportedAndCostsNoMessage`, which replaces the test of the refusal.
 
 **Cost:** If the frame did start a stream, a message that a receiver has already settled comes again, flagged, under another id.
+That broke the identity of messages, and [was replaced](bug-old-outbox-changes-ids.md), with its test.

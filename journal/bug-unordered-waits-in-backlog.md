@@ -9,7 +9,7 @@ overtake, but needed a second `send_buffer`.
 
 **Fix:** While the receiver says that messages wait by its application's choice, and the backlog has an unordered message, the sender frees
 the payloads that the receiver has acknowledged. It reads them again if the receiver drops them. A first version
-did not advance past a cancelled message whose payload was freed.
+[did not advance](bug-loaded-message-search-loops.md) past a cancelled message whose payload was freed.
 
 **Test:** `BacklogTest.UnorderedMessagePassesMoreBlockedOnesThanTheSendBufferHolds`.
 

@@ -21,8 +21,8 @@ ByteSpan get_clipped_range(ByteSpan bytes, std::uint64_t offset, std::uint64_t s
 /// A connection name and a sequence.
 using MessageKeys = std::vector<std::pair<std::string, std::uint64_t>>;
 
-/// Returns the messages in `bytes`, if those still read as one frame of format 1 or 2 that starts no
-/// stream.
+/// Returns the messages in `bytes`, if those still read as one frame of format 1 or 2 that starts
+/// no stream.
 MessageKeys list_messages_without_stream_start(ByteSpan bytes) {
   ByteReader body(bytes);
   body.read_fixed<FrameHeader>();

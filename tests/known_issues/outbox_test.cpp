@@ -32,6 +32,21 @@ TEST(KnownOutboxIssue, EarlierFormatConfirmsInWrongStream) {
   }
 }
 
+TEST(KnownOutboxIssue, EarlierFormatWithholdsIntactMessages) {
+  // Block 8 has message 4, which started no stream.
+  lab::DiskImage image = read_fixture("outbox-release-0.1.0");
+  std::fill_n(&image["/outbox/outbox.0.log"][8 * kFileBlockSize], kFileBlockSize, std::byte{});
+  lab::FakeDisk disk(1);
+  SystemRandom random;
+  disk.restore_snapshot(image);
+  OpenedOutbox outbox = require_value(open_directory_outbox(disk, random, "/outbox"));
+  auto& connections = outbox.recovered.connections;
+  if (!connections["receiver.test"].pending_messages.contains(5)) {
+    ASSERT_TRUE(connections["receiver.test/quarantine"].pending_messages.contains(5));
+    GTEST_SKIP() << "expected failure: the intact message 5 is not sent";
+  }
+}
+
 TEST(KnownOutboxIssue, EarlierFormatStallsOnFullDisk) {
   constexpr std::uint64_t kMessageCount = 400;
   const std::string name = "receiver.test";

@@ -206,8 +206,9 @@ TEST_F(OutboxGapTest, ASegmentSuppliesTheStreamsThatLaterSummariesOmit) {
     // The last commit moves all messages to a segment.
     for (std::uint64_t sequence = 0; sequence < kStreamCount; ++sequence) {
       original_ = disk_.take_snapshot();
-      require_success(outbox.store->commit_records(Records{
-          {name_, StreamStart{make_id(sequence + 1), sequence}}, {name_, make_message(sequence, 1)}}));
+      require_success(outbox.store->commit_records(
+          Records{{name_, StreamStart{make_id(sequence + 1), sequence}},
+                  {name_, make_message(sequence, 1)}}));
     }
     // The last commit begins at the first change after the seal.
     const ByteSpan before = original_[kFirstFile];
