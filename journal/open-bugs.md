@@ -27,6 +27,8 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `ExtendedReceiptHidesRevert` | Tester, revert fixes | A receipt has room for [one fingerprint](bug-reverted-sender.md). Answering `unknown` for the later messages would also do so after ordinary crashes. |
 | `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bug-unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
 | `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bug-outbox-lost-commits.md) was undone. |
+| `EarlierFormatWithholdsIntactMessages` | Developer, outbox | The lost frame may have started a stream. [The proof](bug-old-outbox-changes-ids.md) shows that the files cannot tell. |
+| `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bug-long-round-trip.md). The test covers UDP. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
 | `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
 | `NewMessageInheritsRejectionForSize` | Developer, outcomes | A waiting list has no [fingerprints](bug-reverted-sender.md), so its rejection stores none. Once another start has attached, no position proves the revert either. A fingerprint in that frame is untried. |
