@@ -27,6 +27,10 @@ class CheckGapTracker {
     if (send_time <= gap_end_time_) {
       return std::nullopt;
     }
+    if (status.accepted_sequence != 0) {
+      gap_end_time_ = kNever;
+      return status.accepted_sequence;
+    }
     gap_end_timestamp_ = gap_end_timestamp_.value_or(session_status.timestamp);
     // A status without a pending message says nothing of a backlog that is only on the disk.
     if (status.limiter == Limiter::none ||

@@ -10,6 +10,8 @@ constexpr std::size_t kMaxAnnouncements = 4096;
 constexpr Duration kMaxAnnouncementDelay = 1h;
 constexpr Duration kAnnouncementMargin = 5ms;
 constexpr Duration kAnnouncementLifetime = 100ms;
+/// Below this age of the oldest message, a receiver soon learns as much from the age itself.
+constexpr Duration kMinAgeForAcceptedSequence = 250ms;
 
 }  // namespace
 
@@ -167,20 +169,23 @@ ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter sessi
   is_acknowledgement_due_ = false;
   unreported_outcome_bytes_ = 0;
   const std::uint64_t first_sequence = queue_.get_first_sequence();
+  const Duration oldest_age = first_sequence == queue_.get_next_sequence()
+                                  ? Duration()
+                                  : now - queue_.get_message(first_sequence).submit_time;
   return {.connection_id = get_id(),
           .outcome_index = get_outcome_index(),
           .completed_sequence = first_sequence,
           .window_epoch = window_.window_epoch,
-          .oldest_age = first_sequence == queue_.get_next_sequence()
-                            ? Duration()
-                            : now - queue_.get_message(first_sequence).submit_time,
+          .oldest_age = oldest_age,
           .limiter = get_limiter(session_limiter),
           .requests_drain = is_draining(),
           .later_outcomes = find_later_outcomes(),
           .synced_outcome_index = sync_tracker_.update_synced_index(queue_, get_outcome_index()),
           .acknowledges_loss = acknowledges_loss_,
           .lease_extension = lease_extension_,
-          .has_waiting_unordered = queue_.has_waiting_unordered(window_.admitted_sequence)};
+          .has_waiting_unordered = queue_.has_waiting_unordered(window_.admitted_sequence),
+          .accepted_sequence =
+              oldest_age >= kMinAgeForAcceptedSequence ? queue_.get_accepted_sequence() : 0};
 }
 
 bool AttachedConnection::is_waiting_list_due() const {

@@ -67,6 +67,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       damaged_ranges_(std::move(recovered.damaged_ranges)),
       reported_stored_sequence_(recovered.next_sequence) {
   queue_.set_unordered_end(recovered.unordered_end);
+  queue_.set_accepted_sequence(recovered.next_sequence);
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
   streams_.push_back({draw_stream_id(context.random), recovered.next_sequence});
   for (const StreamStart& stream : streams_) {
@@ -194,6 +195,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   const bool has_headers = !options.headers.empty();
   ++statistics_.pending_messages;
   if (context_.is_durable) {
+    queue_.set_accepted_sequence(next_sequence_);
     if (deferred_attach_state_) {
       store_attach_state(now, std::move(*deferred_attach_state_));
     }

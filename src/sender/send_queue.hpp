@@ -88,6 +88,9 @@ class SendQueue {
   /// The `max_message_size` of the latest receiver.
   std::uint64_t get_receiver_size_limit() const { return receiver_size_limit_; }
   void set_receiver_size_limit(std::uint64_t size) { receiver_size_limit_ = size; }
+  /// One past the last message that a durable outbox has accepted, in the backlog too; else 0.
+  std::uint64_t get_accepted_sequence() const { return accepted_sequence_; }
+  void set_accepted_sequence(std::uint64_t sequence) { accepted_sequence_ = sequence; }
   /// Returns whether a stored message is not completed.
   bool has_stored_messages() const { return get_first_sequence() < stored_sequence_; }
   /// A sequence that the queue does not hold reads as a completed message of size 0.
@@ -218,6 +221,7 @@ class SendQueue {
   IntervalSet missing_payloads_;
   bool is_throttled_ = false;
   std::uint64_t unordered_end_ = 0;
+  std::uint64_t accepted_sequence_ = 0;
   std::uint64_t receiver_size_limit_ = kMessageSizeLimit;
   /// The sequences of the stored unordered messages that are pending.
   IntervalSet unordered_;

@@ -101,6 +101,7 @@ void read_connection_status(ByteReader& reader, ConnectionStatusFrame& frame) {
   frame.synced_outcome_index = read_field(reader, kMaxCounter);
   frame.lease_extension =
       std::chrono::seconds(read_field(reader, static_cast<std::uint64_t>(kMaxLeaseExtension / 1s)));
+  frame.accepted_sequence = read_field(reader, kMaxCounter);
 }
 
 void read_waiting(ByteReader& reader, WaitingFrame& frame) {

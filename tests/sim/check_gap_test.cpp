@@ -162,6 +162,22 @@ TEST_F(CheckGapTest, FlagsEndUnderSteadyLoad) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::disconnected), 0U);
 }
 
+TEST_F(CheckGapTest, PendingMessageKeepsNoLaterOneFlagged) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  access_primary().is_settling = false;
+  send_and_wait();
+  get_primary_process().pause();
+  world_->run_for(1s);
+  send_and_wait();
+  get_primary_process().resume();
+  world_->run_for(200ms);
+  send_and_wait();
+  EXPECT_EQ(get_messages()[1].flagged_count, 1U);
+  EXPECT_EQ(get_messages()[2].handed_count, 1U);
+  EXPECT_EQ(get_messages()[2].flagged_count, 0U);
+}
+
 TEST_F(CheckGapTest, PauseFlagsNoLaterMessageOfAnIdleSender) {
   config_.scenario.aggregators.standby = false;
   start_world();

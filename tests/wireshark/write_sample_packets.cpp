@@ -78,7 +78,8 @@ void print_sender_frames(PacketPrinter& printer) {
                                             .limiter = Limiter::memory,
                                             .acknowledges_loss = true,
                                             .lease_extension = std::chrono::seconds(6),
-                                            .has_waiting_unordered = true});
+                                            .has_waiting_unordered = true,
+                                            .accepted_sequence = 17});
   printer.print_frame(ConnectionStatusFrame{.connection_id = 3,
                                             .outcome_index = 9,
                                             .completed_sequence = 10,
