@@ -183,11 +183,13 @@ Result<AttachReply> ConnectionAcceptor::add_connection(Instant now, ReceiverSess
   sender.reconnect_count += request.is_first_attach ? 0 : 1;
   for (ConnectionRecord* other : context_.list_records(sender.name)) {
     // What a dead predecessor left in the network or in the queue must not be handed over after
-    // newer messages. A group's next start may give a key to another connection.
+    // newer messages. A group's next start may give a key to another connection. An outbox with
+    // another name is no predecessor.
     const ConnectionKey& key = other->get_source().key;
     if (request.is_first_attach && !request.has_durable_outbox && other != &*accepted.record &&
-        (key.connection_name == request.connection_name ||
-         key.outbox_name == request.outbox_name)) {
+        (key.outbox_name == request.outbox_name ||
+         (key.connection_name == request.connection_name &&
+          key.outbox_name.starts_with(kUnnamedOutboxPrefix)))) {
       other->handle_possible_successor(now);
     }
   }

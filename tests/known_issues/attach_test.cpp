@@ -109,6 +109,33 @@ TEST(KnownAttachIssue, UnnamedOutboxIsReorderedAfterASiblingsStart) {
   }
 }
 
+TEST(KnownAttachIssue, HeldMessageCommitsAfterItsSuccessors) {
+  WorldConfig config = make_config();
+  config.scenario.durable = false;
+  config.scenario.aggregators.standby = true;
+  config.deployment.outbox_name.clear();
+  config.receipt_mode = ReceiptMode::transaction;
+  World world(config);
+  ObservedReceiver& primary = world.get_receivers()[0];
+  primary.access_behavior().is_settling = false;
+  world.get_senders()[0].send_message({.size = 100});
+  world.run_for(1s);
+  ASSERT_EQ(world.get_messages()[0].handed_count, 1U);
+  world.kill_sender(0);
+  world.get_environment().get_fabric().set_filter([](const Flow& flow) {
+    return flow.receiver == 0 ? std::nullopt : std::optional(Duration());
+  });
+  world.start_sender(0);
+  world.get_senders()[0].send_message({.size = 100});
+  world.run_for(5s);
+  ASSERT_EQ(world.get_messages()[1].outcome, Outcome::delivered);
+  primary.access_behavior().is_settling = true;
+  world.run_for(1s);
+  if (world.get_messages()[0].stored_verdict == Verdict::consumed) {
+    GTEST_SKIP() << "expected failure: the killed program's message commits after its successor's";
+  }
+}
+
 // An unrelated change can alter the course of a seed, and so hide its bug.
 void skip_at_violation(std::uint64_t seed, std::string_view expected_text) {
   if (const std::optional violation = simulate_faults(seed).violation) {
@@ -126,7 +153,7 @@ TEST(KnownAttachIssue, RestoreReportsAnUnacknowledgedReceipt) {
 }
 
 TEST(KnownAttachIssue, RestoredUnstoredMessageArrivesLate) {
-  skip_at_violation(13018723, "P4: first handed over after tag");
+  skip_at_violation(13038911, "P4: first handed over after tag");
 }
 
 TEST(KnownAttachIssue, DistantSenderStallsAfterItsAttach) {

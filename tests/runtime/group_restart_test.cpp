@@ -35,5 +35,20 @@ TEST_P(GroupRestartTest, RemovedMemberHandsNothingOverAfterANewerMessageOfTheKey
   EXPECT_EQ(late_count, 0U);
 }
 
+TEST(OutboxNameTest, StartDoesNotConcernTheQueueOfAnotherName) {
+  Receiver receiver = open_receiver({.credentials = issue_credentials("a.test")});
+  {
+    Sender sender = open_sender({.outbox = Outbox::in_memory("spool")});
+    Connection connection = unwrap_result(sender.connect({"a.test", receiver.get_addresses()}));
+    unwrap_result(connection.send(make_payload(1, 100), {.tag = 1}, kTestTimeout));
+    receive_message(receiver).release();
+    std::ignore = sender.close(0s);
+  }
+  Sender sender = open_sender({.outbox = Outbox::in_memory("job")});
+  unwrap_result(sender.connect({"a.test", receiver.get_addresses()}));
+  wait_until([&] { return sender.get_statistics().connections.at(0).connected; });
+  EXPECT_EQ(receive_message(receiver).tag(), 1U);
+}
+
 }  // namespace
 }  // namespace pullwire
