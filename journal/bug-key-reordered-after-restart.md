@@ -16,3 +16,6 @@
 - **Remaining.** An unnamed outbox still waits once. Its sender answers after a sibling's start, and the next check shows another start. In one execution that is
   a sibling's again, and so is every later one, so waiting each time would never end (P8). In the other, the sender has died and it is the successor's.
   The receiver has the same rows and packets in both. `KnownAttachIssue.UnnamedOutboxIsReorderedAfterASiblingsStart`.
+- **Also open,** and seen in 1 of 20 runs under random faults after the fix: a consumer's worker had a killed program's messages, and committed them 1.3 s after the successor's had
+  committed at another member. The hand-overs were in order. A successor fences only the connections that it attaches under the same outbox name. Ending its predecessor's other ownerships is untried, and
+  would end a running sibling's if the outbox is unnamed. `KnownAttachIssue.HeldMessageCommitsAfterItsSuccessors`.

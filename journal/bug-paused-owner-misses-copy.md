@@ -9,8 +9,9 @@
   (`CheckGapTracker`). The ownership and the session continue, so nothing is repeated. The status already had that age, so earlier senders are covered too.
   Ending the ownership instead would repeat held messages, and stop all delivery on a store that is always that slow.
 - **Test.** `CheckGapTest`.
-- **Cost.** With a SQL store and a directory outbox, a pause of the receiver or its store of over a second flags the backlog. A message that then stays pending keeps
-  the later ones of its connection flagged. A store that takes over 0.6 s for every check flags all of them.
+- **Cost.** With a SQL store and a directory outbox, a pause of the receiver or its store of over a second flags the backlog.
+  A store that takes over 0.6 s for every check flags all of them.
 - **Incomplete at first,** as an independent tester (a model) of this fix showed: a withdrawal of such a message ended as `not_delivered`. It now ends as `unknown`,
   unless the receiver is transactional. `CheckGapExpiryTest`.
 - **A regression,** found by the same tester: a past gap flagged the new messages of a restored outbox, which reuse sequences. `CheckGapTest.PastGapFlagsNoNewMessageOfARestoredOutbox`.
+- **Flags beyond the proof** have [their own entry](bug-flags-outlast-check-gap.md).

@@ -24,6 +24,7 @@ The SQLite writer that is paused has [its own entry](bug-paused-sqlite-primary.m
 | --- | --- | --- | --- |
 | A planned restart flags nothing | A drains. A durable outbox stores m, and attaches at A's successor. | After the drain the store is backed up. A copy of the outbox delivers m while the original is cut off, and the backup is restored. | Flagged, or the second would be a silent repeat. |
 | A pause flags nothing | A does not read its shared store for 3 s, and its sender keeps its session. | Meanwhile a copy delivers m at B, and the rows are restored in place. | [Flagged](bug-paused-owner-misses-copy.md). |
+| A network fault flags nothing | A has m queued, and hears nothing of its sender for 2 s. | Meanwhile the sender's address for A leads to a receiver with another store, which hands m over. | [Flagged](bug-moved-address-unflagged.md). |
 | `outbox_behind` has the settled tags | Unnamed outbox P is backed up and wiped. Its replacement Q delivers, and P is restored. | P stops, a second program with the same certificate delivers from its outbox Q, and P starts again. | P gets the event without Q's tags, or it would [skip its own batches](bug-tags-of-another-outbox.md) in the second. In the first, its resubmissions are flagged. |
 
 The first proof needs a copy that has m, and a time in which the store could change unseen. So it covers no outbox in memory, and no message that is stored after the
@@ -31,7 +32,9 @@ attach reply. A directory is locked by its receiver, so there it covers only wha
 If every copy waited for some time T before its first attach, a restart shorter than T could go unflagged. No outbox can tell that it is a copy, so every recovery would
 wait that long, and the proof still holds for a longer restart.
 
-The third proof needs a past of P's own. It covers no named outbox, and no first attach.
+The second proof covers what was stored before the gap ended. The receiver learns that from the sender's next status, and flags [up to there](bug-flags-outlast-check-gap.md).
+
+The fourth proof needs a past of P's own. It covers no named outbox, and no first attach.
 
 ## Attempts
 

@@ -9,6 +9,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | --- | --- | --- |
 | `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. |
 | `RestoreAfterWipingBothEndsIsNotReported` | The simulator, seed 13036293 | The replacement's stream looks like one that the backup has forgotten. [The fix](bug-replacement-taken-for-forgotten-stream.md) keeps the ids of the first 256. |
+| `HeldMessageCommitsAfterItsSuccessors` | Developer, attaches | The next start has other connections, so it [fences no claim](bug-key-reordered-after-restart.md). |
 | `UnnamedOutboxIsReorderedAfterASiblingsStart` | Developer, attaches | A message waits for its sender after one start only. [The fix](bug-key-reordered-after-restart.md) covers named outboxes, and has the proof for the others. |
 | `SecondStoreReportsAReceiptThatItHas`, `LateReceiptOfAFormerStoreIsReported`, `RestoreReportsAnUnacknowledgedReceipt` | The simulator, 8 seeds | The store's receipt is not the one that gave the outcome. [The proofs](bug-loss-reported-for-stored-receipt.md) show the same rows and request after a real loss. Switching the rule off ended seven of them, and hid a true report. |
 | `RestoredUnstoredMessageArrivesLate` | The simulator, seeds 13018723 and 13038911 | The start after the crash lacked the message. [The proof](bug-restored-message-arrives-late.md) shows that dropping it would lose a stored one. |
