@@ -6,6 +6,7 @@
 #include <array>
 #include <optional>
 
+#include "sqlite_checkpoint_markers.hpp"
 #include "sqlite_deleted_wal.hpp"
 #include "sqlite_file.hpp"
 #include "sqlite_wal_index.hpp"
@@ -73,9 +74,7 @@ Result<FileState> read_file_state(sqlite3* database) {
   if (header == nullptr) {
     return make_sqlite_error(database, "cannot read its -shm");
   }
-  return FileState{
-      static_cast<std::int64_t>(std::uint64_t{header[kSaltIndex]} << 32U | header[kSaltIndex + 1]),
-      header[kFrameCountIndex], read_change_time(database)};
+  return FileState{read_wal_salt(header), header[kFrameCountIndex], read_change_time(database)};
 }
 
 /// Returns whether the commit of the current transaction may be the first of a new WAL.
@@ -90,6 +89,13 @@ Error make_missing_commit_error(sqlite3* database) {
                            "another version of it, so commits are missing. Stop its programs, "
                            "restore the backup again, and delete the -wal and the -shm",
                            ErrorCode::corrupt_storage);
+}
+
+Status convert_marker_result(sqlite3* database, const Result<bool>& is_consistent) {
+  if (!is_consistent) {
+    return is_consistent.error();
+  }
+  return *is_consistent ? Status() : make_missing_commit_error(database);
 }
 
 /// After a partial checkpoint, SQLite reads the copied pages from the file, while all slots may be
@@ -142,14 +148,10 @@ Result<std::vector<Slot>> read_verified_slots(sqlite3* database,
   }
   std::vector<Slot> slots;
   for (const sql::Row& row : *rows) {
-    const auto get_column = [&](std::size_t index) {
-      const auto* value = std::get_if<std::int64_t>(&row.at(index));
-      return value != nullptr ? *value : 0;
-    };
-    slots.push_back({get_column(0),
-                     get_column(1),
-                     get_column(2),
-                     {get_column(3), get_column(4), get_column(5)}});
+    slots.push_back({get_integer(row, 0),
+                     get_integer(row, 1),
+                     get_integer(row, 2),
+                     {get_integer(row, 3), get_integer(row, 4), get_integer(row, 5)}});
   }
   const auto is_present = [&](std::int64_t number) {
     return std::ranges::count(slots, number, &Slot::commit_number) == 1;
@@ -179,7 +181,10 @@ Status verify_commit_chain(sqlite3* database, const StatementRunner& run_stateme
     return tables ? first_use_status : tables.error();
   }
   const auto slots = read_verified_slots(database, run_statement);
-  return slots ? verify_checkpointed_pages(database) : slots.error();
+  const Status status = slots
+                            ? convert_marker_result(database, has_consistent_markers(run_statement))
+                            : slots.error();
+  return status ? verify_checkpointed_pages(database) : status;
 }
 
 bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement) {
@@ -207,6 +212,12 @@ Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_s
   // A transaction with several claims takes one number.
   if (!slots || slots->back().files == *files) {
     return slots ? Result(is_first_commit) : slots.error();
+  }
+  // `read_file_state` has mapped the header.
+  if (const Status status = convert_marker_result(
+          database, write_marker(map_index_header(database), page_size, run_statement));
+      !status) {
+    return status.error();
   }
   Slot next = slots->back();
   ++next.commit_number;

@@ -5,6 +5,7 @@
 // its own, and spares the row of the last commit before the current WAL. Only the database file has
 // that page, so an older file lacks that number, even after a checkpoint. A file from before those
 // rows existed has pullwire_store, so each WAL also gets that table's page, with a negative rowid.
+// sqlite_checkpoint_markers.hpp covers the commits of the current WAL that a checkpoint has copied.
 #pragma once
 
 #include <sqlite3.h>
@@ -14,6 +15,12 @@
 namespace pullwire::sqlite {
 
 using StatementRunner = std::function<Result<std::vector<sql::Row>>(const sql::Statement&)>;
+
+/// Returns 0 if column `index` has another type.
+inline std::int64_t get_integer(const sql::Row& row, std::size_t index) {
+  const auto* value = std::get_if<std::int64_t>(&row.at(index));
+  return value != nullptr ? *value : 0;
+}
 
 /// Fails with `corrupt_storage` if a commit is missing. `run_statement` uses `database`.
 Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement);

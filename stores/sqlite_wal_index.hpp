@@ -13,6 +13,7 @@ inline constexpr std::size_t kFrameCountIndex = 4;
 inline constexpr std::size_t kPageCountIndex = 5;
 inline constexpr std::size_t kSaltIndex = 8;
 inline constexpr std::size_t kCheckpointedCountIndex = 24;
+inline constexpr std::size_t kFirstWalReadMarkIndex = 26;
 inline constexpr std::size_t kAttemptedCountIndex = 32;
 
 // SQLite's "Database File Format" defines the WAL's layout.
@@ -69,6 +70,11 @@ inline const volatile std::uint32_t* map_index_header(sqlite3* database) {
     return nullptr;
   }
   return static_cast<const volatile std::uint32_t*>(region);
+}
+
+inline std::int64_t read_wal_salt(const volatile std::uint32_t* header) {
+  return static_cast<std::int64_t>(std::uint64_t{header[kSaltIndex]} << 32U |
+                                   header[kSaltIndex + 1]);
 }
 
 }  // namespace pullwire::sqlite

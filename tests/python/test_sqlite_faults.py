@@ -43,7 +43,10 @@ class SqliteFaultTest(EndpointCase):
     def test_earlier_backup_keeps_wal(self) -> None:
         # These leave the file as an earlier release writes it.
         self.check_restore_in_place(
-            "DROP TABLE pullwire_commits", "UPDATE pullwire_store SET rowid = 1", "VACUUM"
+            "DROP TABLE pullwire_commits",
+            "DROP TABLE pullwire_markers",
+            "UPDATE pullwire_store SET rowid = 1",
+            "VACUUM",
         )
 
     def check_restore_in_place(self, *queries_before_backup: str) -> None:
@@ -119,6 +122,12 @@ class SqliteFaultTest(EndpointCase):
 
     def test_commit_fails_after_restore_of_checkpointed_pages(self) -> None:
         self.restore_after_partial_checkpoint()
+        self.connection.send(b"x")
+        wait_until(lambda: EventKind.STORAGE_FAILED in self.consume_and_poll_events())
+
+    def test_restore_is_refused_after_completed_checkpoint(self) -> None:
+        self.restore_after_partial_checkpoint()
+        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
         self.connection.send(b"x")
         wait_until(lambda: EventKind.STORAGE_FAILED in self.consume_and_poll_events())
 

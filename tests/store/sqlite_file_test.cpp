@@ -439,7 +439,8 @@ TEST_F(SqliteRestore, AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal) {
     open_client(path_, fmt::format("CREATE TABLE account{} ({:a>1000})", index, ""));
   }
   store_.reset();
-  open_client(path_, "DROP TABLE pullwire_commits; UPDATE pullwire_store SET rowid = 1; VACUUM");
+  open_client(path_, R"(DROP TABLE pullwire_commits; DROP TABLE pullwire_markers;
+                        UPDATE pullwire_store SET rowid = 1; VACUUM)");
   const std::string backup = take_backup();
   open_client(path_, "INSERT INTO account0 VALUES (5)");
   store_ = require_value(sqlite::open_receipt_store(path_));
@@ -462,7 +463,8 @@ TEST_F(SqliteRestore, AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal) {
 
 TEST_F(SqliteRestore, AReadDuringTheUpgradeOnlyPostponesTheCheckpoint) {
   store_.reset();
-  open_client(path_, R"(DROP TABLE pullwire_commits; UPDATE pullwire_store SET rowid = 1;
+  open_client(path_, R"(DROP TABLE pullwire_commits; DROP TABLE pullwire_markers;
+                        UPDATE pullwire_store SET rowid = 1;
                         CREATE TABLE account (credit); VACUUM)");
   const std::string backup = take_backup();
   open_client(path_, "INSERT INTO account VALUES (5)");
@@ -490,6 +492,70 @@ TEST_F(SqliteRestore, AnOpenFileThatIsOverwrittenTakesNoCommitAndStaysIntact) {
   EXPECT_TRUE(directory_.read_file("ledger.db") == backup);
   EXPECT_THAT(claim_receipt(open_client(path_, "BEGIN IMMEDIATE")),
               fails_with(ErrorCode::corrupt_storage, "-wal"));
+}
+
+/// The parameter is the number of reads that end before the partial checkpoint.
+class SqlitePartialCheckpoint : public SqliteRestore, public ::testing::WithParamInterface<int> {
+ protected:
+  /// Returns a backup that lacks only the last commit that the checkpoint has copied.
+  std::string run_partial_checkpoint() {
+    open_client(path_, "CREATE TABLE account (credit)");
+    std::vector<std::string> backups;
+    std::vector<DatabaseHandle> readers;
+    for (int index = 0; index < 4; ++index) {
+      backups.push_back(take_backup());
+      open_client(path_, index == GetParam() ? "INSERT INTO account VALUES (5)" : "");
+      commit_receipt();
+      readers.push_back(open_client(path_, "BEGIN; SELECT * FROM account"));
+      commit_many();
+    }
+    readers.erase(readers.begin(), readers.begin() + GetParam());
+    open_client(path_, "PRAGMA schema_version; PRAGMA wal_checkpoint");
+    commit_many();
+    return backups.at(GetParam());
+  }
+
+  /// Commits more often than there are markers.
+  void commit_many() {
+    for (int count = 0; count < 13; ++count) {
+      count % 2 == 0 ? commit_claims() : commit_receipt();
+    }
+  }
+
+  void complete_checkpoint() const {
+    open_client(path_, "PRAGMA schema_version; PRAGMA wal_checkpoint(TRUNCATE)");
+    ASSERT_EQ(std::filesystem::file_size(wal_path_), 0U);
+  }
+};
+
+TEST_P(SqlitePartialCheckpoint, ARestoreIsRefusedAfterACompleteCheckpoint) {
+  restore_in_place(run_partial_checkpoint());
+  complete_checkpoint();
+  const auto is_refused = fails_with(ErrorCode::corrupt_storage, "-wal");
+  EXPECT_THAT(write_receipt(), is_refused);
+  EXPECT_THAT(claim_receipt(open_client(path_, "BEGIN IMMEDIATE")), is_refused);
+  store_.reset();
+  open_client(path_, "VACUUM");
+  EXPECT_THAT(sqlite::open_receipt_store(path_), is_refused);
+}
+
+TEST_P(SqlitePartialCheckpoint, TheBackupAloneAndTheUnchangedFileAreAccepted) {
+  std::ofstream(path_ + ".restored") << run_partial_checkpoint();
+  EXPECT_THAT(sqlite::open_receipt_store(path_ + ".restored"), IsOk());
+  complete_checkpoint();
+  EXPECT_THAT(write_receipt(), IsOk());
+  EXPECT_THAT(sqlite::open_receipt_store(path_), IsOk());
+}
+
+INSTANTIATE_TEST_SUITE_P(EndedReads, SqlitePartialCheckpoint, ::testing::Range(0, 4));
+
+TEST_F(SqliteRestore, ADatabaseWithoutMarkersGetsThemAtItsNextCommit) {
+  open_client(path_, "DROP TABLE pullwire_markers");
+  store_ = require_value(sqlite::open_receipt_store(path_));
+  commit_claims();
+  EXPECT_EQ(sqlite3_changes(open_client(path_, "UPDATE pullwire_markers SET slot = slot").get()),
+            12);
+  EXPECT_THAT(write_receipt(), IsOk());
 }
 
 TEST_F(SqliteRestore, ADeletedWalIsNotCheckpointedIntoAnOverwrittenFile) {
