@@ -192,6 +192,19 @@ bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement) 
   return slots && !slots->empty() && slots->back().files.change_time == read_change_time(database);
 }
 
+bool has_wal_ended(sqlite3* database, const StatementRunner& run_statement) {
+  const auto tables = run_statement({kFindTable});
+  if (!tables || tables->empty()) {
+    return false;
+  }
+  const auto slots = read_verified_slots(database, run_statement);
+  const Result<FileState> files = read_file_state(database);
+  // The salt also differs if the last commit has itself started a WAL, which changes no file time.
+  return slots && !slots->empty() && files &&
+         slots->back().files.change_time != files->change_time &&
+         (slots->back().files.wal_salt != files->wal_salt || may_restart_wal(database));
+}
+
 Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
   const Result<FileState> files = read_file_state(database);
   auto rows = files ? run_statement({kCreateTable}) : files.error();

@@ -26,6 +26,9 @@ inline std::int64_t get_integer(const sql::Row& row, std::size_t index) {
 Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement);
 /// Returns whether nothing has changed the database file since the last commit in the chain.
 bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement);
+/// Returns whether a checkpoint has ended a WAL since the last commit in the chain. The file may
+/// then have later commits of the application. The current transaction holds the write lock.
+bool has_wal_ended(sqlite3* database, const StatementRunner& run_statement);
 /// Verifies the chain, and adds the current transaction, which holds the write lock. Returns
 /// whether that began the chain, which shows nothing until this commit has left the WAL.
 Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_statement);

@@ -232,6 +232,10 @@ class SqliteConnection final : public sql::Connection {
       }
       if (statement.text == "COMMIT") {
         checkpoint_first_commit();
+      } else if (statement.text == kDialect.begin_write) {
+        if (const Status status = checkpoint_empty_commit(handle_wait); !status) {
+          return status.error();
+        }
       }
     }
     const Status status = files_ ? files_->check_paths(database_.get()) : Status();
@@ -330,11 +334,47 @@ class SqliteConnection final : public sql::Connection {
     sqlite3_busy_timeout(database_.get(), 0);
   }
 
-  Status prepare_commit() {
+  /// Call it in a new write transaction, which it may replace with another. After a checkpoint, it
+  /// adds a commit to the chain that only the file has, so that a backup which lacks an earlier
+  /// commit of the application lacks that one too. A long read prevents that without an error.
+  Status checkpoint_empty_commit(const sql::WaitCallback& handle_wait) {
+    constexpr int kBusyTimeoutMs = 50;
+    if (!has_wal_ended(database_.get(), make_statement_runner())) {
+      return {};
+    }
+    // A rollback leaves the guard active, and these transactions have no statement of `apply`.
+    const Guard guard = std::exchange(guard_, {});
+    std::vector<sql::Row> rows;
+    const auto commit_empty_transaction = [&] {
+      Status status = prepare_commit(true);
+      status = status ? run_until_not_busy({"COMMIT"}, {}, rows) : status;
+      return status ? files_->check_paths(database_.get()) : status;
+    };
+    const auto begin_transaction = [&] {
+      return run_until_not_busy({kDialect.begin_write}, {}, rows, handle_wait);
+    };
+    Status status = commit_empty_transaction();
+    if (status) {
+      // Like an automatic checkpoint, this one may fail without failing the transaction.
+      const bool has_disk_failed = has_disk_failed_;
+      sqlite3_busy_timeout(database_.get(), kBusyTimeoutMs);
+      std::ignore = run_until_not_busy({"PRAGMA main.wal_checkpoint(RESTART)"}, {}, rows);
+      sqlite3_busy_timeout(database_.get(), 0);
+      has_disk_failed_ = has_disk_failed;
+      status = begin_transaction();
+    }
+    // Without this commit, each later transaction that changes no row would cause a checkpoint.
+    status = status ? commit_empty_transaction() : status;
+    status = status ? begin_transaction() : status;
+    guard_ = guard;
+    return status;
+  }
+
+  Status prepare_commit(bool must_extend_chain = false) {
     Status status = files_->check_paths(database_.get());
     // The commit hook refuses a COMMIT while the guard is active.
     if (status && !guard_.is_active &&
-        sqlite3_total_changes(database_.get()) != initial_change_count_) {
+        (must_extend_chain || sqlite3_total_changes(database_.get()) != initial_change_count_)) {
       status = record_commit();
     }
     return status && sqlite3_txn_state(database_.get(), "main") == SQLITE_TXN_WRITE

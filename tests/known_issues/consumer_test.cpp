@@ -42,5 +42,23 @@ TEST_F(KnownConsumerIssue, ConsecutiveSlowAppliesDelayOtherExpiry) {
   }
 }
 
+TEST_F(KnownConsumerIssue, UndecryptableValueIsNeverRejected) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE EXTENSION pgcrypto"));
+  open_consumer({.receiver = {.max_delivery_count = 1},
+                 .apply = [](sql::Transaction& transaction, Messages messages) {
+                   if (messages.front()->delivery_count() == 1) {
+                     transaction.execute("SELECT pgp_sym_decrypt('damaged', 'key')");
+                   }
+                   return Status();
+                 }});
+  send_message(connection_, 1);
+  const Outcome outcome = collect_completions(sender_, 1).front().outcome();
+  ASSERT_TRUE(log_.contains("Wrong key or corrupt data"));
+  if (outcome == Outcome::delivered) {
+    GTEST_SKIP() << "expected failure: the message is retried beyond max_delivery_count";
+  }
+  EXPECT_EQ(outcome, Outcome::rejected);
+}
+
 }  // namespace
 }  // namespace pullwire

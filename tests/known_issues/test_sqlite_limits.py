@@ -19,28 +19,10 @@ class SqliteLimitTest(EndpointCase):
     begin_read = test_sqlite_faults.SqliteFaultTest.begin_read
     open_endpoints = test_sqlite_faults.SqliteFaultTest.open_endpoints
     deliver_messages = test_sqlite_faults.SqliteFaultTest.deliver_messages
-    consume_and_poll_events = test_sqlite_faults.SqliteFaultTest.consume_and_poll_events
-    restore_after_partial_checkpoint = (
-        test_sqlite_faults.SqliteFaultTest.restore_after_partial_checkpoint
-    )
+    restore_without_own_commit = test_sqlite_faults.SqliteFaultTest.restore_without_own_commit
 
-    def test_backup_lacks_only_own_commit(self) -> None:
-        path, restored_path = self.directory / "ledger.db", self.directory / "restored.db"
-        self.run_query("CREATE TABLE account (credit)")
-        receiver = self.open_receiver(receipts=sql.open_receipt_store(sql.Sqlite(path)))
-        sender = self.open_sender()
-        sender.connect("agg", [self.address]).send(b"x")
-        message = self.receive_message(receiver)
-        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
-        # Closing a descriptor in this process would drop SQLite's locks on the file.
-        subprocess.run(["cp", path, restored_path], check=True)
-        self.run_query("INSERT INTO account VALUES (5)")
-        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
-        message.consume()
-        self.take_completions(sender)
-        subprocess.run(["cp", f"{path}-wal", f"{restored_path}-wal"], check=True)
-        receiver.close(0)
-        self.check_combined_file(restored_path)
+    def test_read_hides_missing_own_commit(self) -> None:
+        self.check_combined_file(self.restore_without_own_commit(self.begin_read))
 
     def check_combined_file(self, restored_path: pathlib.Path) -> None:
         try:
@@ -54,20 +36,6 @@ class SqliteLimitTest(EndpointCase):
 
         check_known_issue(
             poll_condition(has_report), "a confirmed row is lost without receipts_lost"
-        )
-
-    def test_completed_checkpoint_hides_restore(self) -> None:
-        self.restore_after_partial_checkpoint()
-        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
-        self.connection.send(b"x")
-
-        def has_report() -> bool:
-            kinds = {EventKind.RECEIPTS_LOST, EventKind.STORAGE_FAILED}
-            return bool(kinds & self.consume_and_poll_events())
-
-        check_known_issue(
-            self.run_query("SELECT * FROM account") or poll_condition(has_report),
-            "a confirmed row is lost without a report",
         )
 
     def test_read_since_upgrade_hides_restore(self) -> None:

@@ -1,9 +1,11 @@
 """A SQLite consumer in a process that is killed or paused."""
 
 import contextlib
+import pathlib
 import sqlite3
 import subprocess
 import sys
+from collections.abc import Callable
 
 import pullwire
 from command_case import TIMEOUT, Process, wait_until
@@ -97,6 +99,30 @@ class SqliteFaultTest(EndpointCase):
         if (message := self.receiver.receive(0)) is not None:
             message.consume()
         return {event.kind for event in self.receiver.poll_events()}
+
+    def restore_without_own_commit(self, before_consume: Callable[[], object]) -> pathlib.Path:
+        """Returns a backup that lacks the only row of `account`, beside the later -wal."""
+        path, restored_path = self.directory / "ledger.db", self.directory / "restored.db"
+        self.run_query("CREATE TABLE account (credit)")
+        self.open_endpoints()
+        self.connection.send(b"x")
+        message = self.receive_message(self.receiver)
+        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+        # Closing a descriptor in this process would drop SQLite's locks on the file.
+        subprocess.run(["cp", path, restored_path], check=True)
+        self.run_query("INSERT INTO account VALUES (5)")
+        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+        before_consume()
+        message.consume()
+        self.take_completions(self.sender)
+        subprocess.run(["cp", f"{path}-wal", f"{restored_path}-wal"], check=True)
+        self.receiver.close(0)
+        return restored_path
+
+    def test_backup_lacks_only_own_commit(self) -> None:
+        restored_path = self.restore_without_own_commit(lambda: None)
+        with self.assertRaisesRegex(pullwire.Error, "delete the -wal"):
+            sql.open_receipt_store(sql.Sqlite(restored_path))
 
     def restore_after_partial_checkpoint(self) -> None:
         """Copies a backup that lacks the only row of `account` over the open database file."""

@@ -385,6 +385,13 @@ class SqliteRestore : public SqliteFiles {
     });
   }
 
+  /// Returns the file's content without that of the WAL.
+  std::string copy_database_file() const {
+    ChildProcess copy({"cp", path_, path_ + ".copy"}, directory_.get_path() / "output");
+    EXPECT_EQ(copy.wait_for_exit(), 0);
+    return directory_.read_file("ledger.db.copy");
+  }
+
   /// Returns a backup that lacks a commit which is not in the WAL either.
   std::string take_outdated_backup() {
     std::string backup = take_backup();
@@ -419,8 +426,10 @@ TEST_F(SqliteRestore, ABackupOpensWithAWalUnlessACommitIsInNeither) {
   for (const std::string checkpoint : checkpoints) {
     for (const int commit_count : {1, 1, 2, 5, 1}) {
       const std::string outdated_backup = previous_backup;
-      const std::string complete_backup = take_backup();
+      const std::string latest_backup = take_backup();
       open_client(path_, "PRAGMA schema_version; " + checkpoint);
+      // The store, unlike a claim, first checkpoints an empty commit.
+      const bool is_latest_complete = sequence_ % 3 == 0;
       for (int count = 0; count < commit_count; ++count) {
         previous_backup = take_backup();
         sequence_ % 3 == 0 ? commit_claims() : commit_receipt();
@@ -428,9 +437,47 @@ TEST_F(SqliteRestore, ABackupOpensWithAWalUnlessACommitIsInNeither) {
       SCOPED_TRACE(fmt::format("{} commits after {}", commit_count, checkpoint));
       EXPECT_FALSE(can_open_with_wal(outdated_backup, false));
       EXPECT_FALSE(can_open_with_wal(outdated_backup, true));
-      EXPECT_TRUE(can_open_with_wal(complete_backup, commit_count == 1));
+      EXPECT_EQ(can_open_with_wal(latest_backup, commit_count == 1), is_latest_complete);
+      EXPECT_TRUE(can_open_with_wal(copy_database_file(), commit_count == 1));
     }
   }
+}
+
+TEST_F(SqliteRestore, ABackupThatLacksOnlyACommitOfTheApplicationIsRefusedWithAWal) {
+  open_client(path_, "CREATE TABLE account (credit)");
+  // Without a checkpoint of the application, its close or the store's opening runs one.
+  for (const std::string checkpoint : {"PRAGMA wal_checkpoint", "PRAGMA wal_checkpoint(TRUNCATE)",
+                                       "PRAGMA wal_checkpoint; PRAGMA user_version = 1", ""}) {
+    SCOPED_TRACE(checkpoint);
+    const std::string backup = take_backup();
+    if (checkpoint.empty()) {
+      store_.reset();
+    }
+    open_client(path_, "INSERT INTO account VALUES (5); " + checkpoint);
+    // The file's modification time may have a resolution of several milliseconds.
+    std::filesystem::last_write_time(path_, std::filesystem::last_write_time(path_) + 1s);
+    if (!store_) {
+      store_ = require_value(sqlite::open_receipt_store(path_));
+    }
+    for (int count = 0; count < 5; ++count) {
+      count % 2 == 0 ? commit_receipt() : commit_claims();
+      EXPECT_FALSE(can_open_with_wal(backup, false));
+      EXPECT_FALSE(can_open_with_wal(backup, true));
+      EXPECT_TRUE(can_open_with_wal(copy_database_file(), false));
+    }
+  }
+}
+
+TEST_F(SqliteRestore, TransactionsThatChangeNoRowCauseNoFurtherCheckpoint) {
+  const auto run_empty_transaction = [&] {
+    const auto transaction = require_value(store_->begin_transaction(TransactionKind::write));
+    require_value(transaction->read_rows(std::vector<std::string>{"key"}));
+    require_success(transaction->commit());
+  };
+  run_empty_transaction();
+  const std::string expected_content = take_backup();
+  run_empty_transaction();
+  EXPECT_TRUE(take_backup() == expected_content);
 }
 
 TEST_F(SqliteRestore, AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal) {
