@@ -351,10 +351,15 @@ void ConsumerWorker::apply_batch(Batch batch) {
     Batch& current = batches.back();
     const bool is_closing = is_past_deadline_();
     std::erase_if(current, [&](PendingMessage* pending) {
-      if (pending->message &&
-          (is_closing || returned_.blocks(*pending) || pending->message.is_revoked())) {
+      if (!pending->message) {
+        return true;
+      }
+      const bool is_cancelled = pending->message.is_cancelled();
+      // A sender whose clock is late may transmit an expired message again, so the later ones wait.
+      if (is_closing || returned_.blocks(*pending) || pending->message.is_revoked() ||
+          (!is_cancelled && pending->message.is_expired())) {
         return_message(*pending, Duration::zero());
-      } else if (pending->message && pending->message.is_cancelled()) {
+      } else if (is_cancelled) {
         // It never comes again, so no later message has to wait.
         pending->message.release(Duration::zero());
       }
@@ -432,7 +437,8 @@ Result<Status> ConsumerWorker::run_transaction(Batch& batch) {
   // The claims may have waited long. Steady cancellations must not keep every batch from running.
   has_skipped_apply_ = std::ranges::any_of(batch, [&](const PendingMessage* pending) {
     return pending->message.is_revoked() ||
-           (!has_skipped_apply_ && pending->message.is_cancelled());
+           (!has_skipped_apply_ &&
+            (pending->message.is_cancelled() || pending->message.is_expired()));
   });
   if (!has_skipped_apply_ &&
       std::ranges::count(*claims, ClaimResult::granted) == std::ssize(batch)) {

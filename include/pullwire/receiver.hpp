@@ -122,6 +122,9 @@ class PULLWIRE_API Message {
   /// Likewise, whether the sender was revoked, refused or disconnected. A release drops the
   /// message.
   bool is_revoked() const;
+  /// Likewise, whether it expired over a second ago, although its sender may be silent. Release it
+  /// together with the ordered messages behind it, which wait until it is withdrawn.
+  bool is_expired() const;
 
   /// Takes the message. The sender hears `delivered` once the receipt is in the store.
   void consume();

@@ -2,6 +2,7 @@
 #include "base/prefetch.hpp"
 #include "pullwire/receiver.hpp"
 #include "runtime/inbox.hpp"
+#include "runtime/system.hpp"
 
 namespace pullwire {
 namespace {
@@ -76,6 +77,11 @@ bool Message::is_cancelled() const {
 
 bool Message::is_revoked() const {
   return get_delivery().generation < get_delivery().source->authorized_generation;
+}
+
+bool Message::is_expired() const {
+  const Instant drop_time = get_delivery().drop_time;
+  return drop_time != kNever && read_clock() >= drop_time;
 }
 
 std::uint64_t Message::epoch() const {
