@@ -156,11 +156,14 @@ constexpr const char* kVerifySchema = R"(
 constexpr const char* kReplaceRows = "SELECT pullwire_replace_rows($1, $2, $3)";
 
 /// A commit must wait for the disk, and for a synchronous replica if there is one. A value that is
-/// sufficient is set too, so that a reload of the configuration cannot lower it.
+/// sufficient is set too, so that a reload of the configuration cannot lower it. Only a warning
+/// shows that the wait for the replica was cancelled, so the client must get warnings.
 constexpr const char* kRequireDurableCommit = R"(
   SELECT set_config('synchronous_commit',
                     CASE WHEN current_setting('synchronous_commit') IN ('off', 'local') THEN 'on'
-                         ELSE current_setting('synchronous_commit') END, true))";
+                         ELSE current_setting('synchronous_commit') END, true),
+         set_config('client_min_messages',
+                    replace(current_setting('client_min_messages'), 'error', 'warning'), true))";
 
 /// If the transaction that this starts is rolled back, the session refuses every write. A commit
 /// leaves it writable, as a pooler may give it to another client.

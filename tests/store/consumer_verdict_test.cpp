@@ -349,6 +349,25 @@ TEST_F(PostgresVerdict, ACommitIsDurableAlthoughTheSessionsSettingWasLowered) {
   EXPECT_EQ(query_value("SELECT sender_name FROM ledger"), "on");
 }
 
+// Only a warning shows that the commit's wait for a synchronous replica was cancelled.
+TEST_F(PostgresVerdict, ACommitGetsWarningsAlthoughTheApplicationHasSuppressedThem) {
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    transaction.execute("SET LOCAL client_min_messages = error");
+    return insert_messages(transaction, messages);
+  }});
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE FUNCTION record_setting() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+      UPDATE ledger SET sender_name = current_setting('client_min_messages'); RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER record_setting AFTER INSERT ON ledger INITIALLY DEFERRED
+      FOR EACH ROW EXECUTE FUNCTION record_setting(); SET client_min_messages = error)"));
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(query_value("SELECT sender_name FROM ledger"), "warning");
+  ASSERT_TRUE(backend_.begin_transaction());
+  ASSERT_THAT(backend_.claim_receipts({}), IsOk());
+  EXPECT_EQ(query_value("SHOW client_min_messages"), "warning");
+}
+
 // A reload changes a setting unless its source is the session.
 TEST_F(PostgresVerdict, AClaimKeepsASufficientSynchronousCommitFromBeingReloaded) {
   ASSERT_TRUE(backend_.execute_sql("ALTER ROLE test SET synchronous_commit = remote_apply"));
