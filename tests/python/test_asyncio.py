@@ -3,6 +3,7 @@
 import asyncio
 import threading
 import unittest
+import unittest.mock
 from typing import Any
 
 import pullwire
@@ -148,6 +149,25 @@ class AsyncioTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
 
         pullwire.AsyncSender(self.open_sender(), handle_event).connect("agg", [self.address])
         self.assertEqual((await asyncio.wait_for(events.get(), TIMEOUT)).peer_name, "agg")
+
+    async def test_no_task_polls_events_before_the_handler_has_the_previous_ones(self) -> None:
+        receiver, polled_events = self.receiver.receiver, []
+        poll_events = receiver.poll_events
+
+        def poll_checked_events() -> list[pullwire.Event]:
+            # This poll acknowledges the reports of the previous one.
+            self.assertEqual(self.events, polled_events)
+            polled_events.extend(events := poll_events())
+            return events
+
+        connection = self.open_sender().connect("agg", [self.address])
+        for _ in range(2):
+            connection.send(b"x")
+        with unittest.mock.patch.object(receiver, "poll_events", poll_checked_events):
+            batches = await asyncio.gather(*(self.receiver.receive_batch(1) for _ in range(2)))
+        for [message] in batches:
+            message.consume()
+        self.assertTrue(polled_events)
 
     async def test_a_cancellation_survives_a_simultaneous_timeout_of_a_send(self) -> None:
         sender = pullwire.AsyncSender(self.open_sender(outbox=self.directory / "out"))

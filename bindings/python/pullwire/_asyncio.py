@@ -42,6 +42,7 @@ class _Adapter:
         if any(map(inspect.iscoroutinefunction, (on_event, type(on_event).__call__))):
             raise TypeError("on_event must not be async")
         self._handler_tasks: set[asyncio.Task[object]] = set()
+        self._unhandled_event_count = 0
         self._endpoint = endpoint
         self._on_event = on_event
         self._loop = asyncio.get_running_loop()
@@ -53,6 +54,7 @@ class _Adapter:
         self._changed.clear()
 
     def _call_handler(self, handler: Callable[[Event], object], event: Event) -> None:
+        self._unhandled_event_count -= 1
         # A plain function that wraps an async one is recognized only by its result.
         if inspect.iscoroutine(result := handler(event)):
             task = self._loop.create_task(result)
@@ -63,6 +65,7 @@ class _Adapter:
         events = self._endpoint.poll_events()
         if self._on_event is not None:
             for event in events:
+                self._unhandled_event_count += 1
                 self._loop.call_soon(self._call_handler, self._on_event, event)
         return events
 
@@ -126,7 +129,9 @@ class AsyncReceiver(_Adapter):
         await asyncio.sleep(0)
         while True:
             self._check_open()
-            self._poll_events()
+            # This poll would acknowledge a report that another task has polled for the handler.
+            if self._unhandled_event_count == 0:
+                self._poll_events()
             if messages := self.receiver.receive_batch(0, max_count):
                 return messages
             self._add_readers(self._handle_readable)
