@@ -15,11 +15,29 @@ void BatchQueue::push_message(PendingMessage pending) {
   std::deque<PendingMessage>& queue = queues_[pending.key.sender_name];
   if (queue.empty()) {
     rotation_.push_back(pending.key.sender_name);
+    ++new_sender_count_;
   }
   queue.push_back(std::move(pending));
 }
 
+void BatchQueue::promote_short_queues(std::size_t max_count) {
+  const auto new_count =
+      static_cast<std::ptrdiff_t>(std::min(std::exchange(new_sender_count_, 0), rotation_.size()));
+  const auto first_new = rotation_.end() - new_count;
+  std::size_t remaining_count = max_count / 2;
+  const auto promoted_end =
+      std::stable_partition(first_new, rotation_.end(), [&](const std::string& name) {
+        const std::size_t count = queues_.at(name).size();
+        const std::size_t share = std::max<std::size_t>(max_count / rotation_.size(), 1);
+        const bool is_promoted = count <= std::min(share, remaining_count);
+        remaining_count -= is_promoted ? count : 0;
+        return is_promoted;
+      });
+  std::rotate(rotation_.begin(), first_new, promoted_end);
+}
+
 std::vector<PendingMessage> BatchQueue::take_batch(std::size_t max_count) {
+  promote_short_queues(max_count);
   std::vector<PendingMessage> batch;
   taken_counts_.clear();
   for (std::size_t turns = rotation_.size(); turns > 0 && batch.size() < max_count; --turns) {

@@ -23,6 +23,10 @@ class BatchQueue {
   void return_blocked_messages(ReturnedMessages& returned);
 
  private:
+  /// Moves the senders that have begun to wait since the latest batch, and have no more than an
+  /// equal share of `max_count` messages, to the front. They take up to half of the batch.
+  void promote_short_queues(std::size_t max_count);
+
   /// These three are by sender name. No queue is empty.
   std::unordered_map<std::string, std::deque<PendingMessage>> queues_;
   /// Has only the senders that may not fill a batch.
@@ -30,6 +34,8 @@ class BatchQueue {
   std::vector<std::pair<std::string, std::size_t>> taken_counts_;
   /// The keys of `queues_`, the next one first.
   std::deque<std::string> rotation_;
+  /// The number of names that `push_message` has appended to it since the latest batch.
+  std::size_t new_sender_count_ = 0;
 };
 
 }  // namespace pullwire::sql

@@ -155,6 +155,37 @@ TEST_F(ConsumerProgress, ABacklogOfRejectedMessagesDoesNotDelayAnotherSender) {
   EXPECT_LT(std::stoul(query_value("SELECT max(tag) FROM ledger")), kBacklogCount);
 }
 
+TEST_F(ConsumerProgress, ASingleMessageDoesNotWaitForABatchOfEachBacklog) {
+  constexpr std::size_t kBacklogCount = 40;
+  constexpr std::size_t kBatchSize = 20;
+  queue_batch({.apply = insert_messages, .worker_count = 1, .max_batch_size = kBatchSize}, {});
+  const auto get_held_bytes = [this] {
+    return consumer_->get_receiver().get_statistics().unconsumed_bytes;
+  };
+  const std::uint64_t message_bytes = get_held_bytes();
+  std::vector<Sender> senders;
+  std::size_t held_count = 1;
+  for (const std::size_t count : {kBacklogCount, kBacklogCount, kBacklogCount, std::size_t{1}}) {
+    const std::string name = fmt::format("sender{}.test", senders.size());
+    senders.push_back(open_sender({.credentials = issue_credentials(name)}));
+    Connection connection = connect_sender(senders.back(), {get_private_address()});
+    for (std::uint64_t tag = 1; tag <= count; ++tag) {
+      send_message(connection, tag);
+    }
+    held_count += count;
+    wait_until([&] { return get_held_bytes() >= held_count * message_bytes; });
+  }
+  // Nothing shows the step to the worker's queue, so each batch leaves time for it.
+  ASSERT_TRUE(backend_.execute_sql(
+      "ALTER TABLE ledger ADD position SERIAL, ADD delay TEXT DEFAULT pg_sleep(0.02)::text"));
+  std::this_thread::sleep_for(1s);
+  is_blocked_ = false;
+  expect_delivered(senders.back(), 1);
+  EXPECT_LE(
+      std::stoul(query_value("SELECT position FROM ledger WHERE sender_name = 'sender3.test'")),
+      3 * kBatchSize);
+}
+
 TEST_F(ConsumerProgress, AWorkerThatCannotConnectRaisesStorageFailed) {
   ASSERT_TRUE(backend_.execute_sql(
       "CREATE ROLE aggregator LOGIN; GRANT ALL ON SCHEMA public TO aggregator"));
