@@ -133,7 +133,10 @@ sql::Value read_column(sqlite3_stmt* statement, int index) {
   if (type == SQLITE_FLOAT) {
     return sqlite3_column_double(statement, index);
   }
-  const auto* data = static_cast<const char*>(sqlite3_column_blob(statement, index));
+  // Only sqlite3_column_text converts the text of a UTF-16 database.
+  const auto* data =
+      static_cast<const char*>(type == SQLITE_BLOB ? sqlite3_column_blob(statement, index)
+                                                   : sqlite3_column_text(statement, index));
   std::string bytes(data, data + sqlite3_column_bytes(statement, index));
   return type == SQLITE_BLOB ? sql::Value(sql::Blob{std::move(bytes)}) : std::move(bytes);
 }

@@ -468,6 +468,19 @@ TEST_F(SqliteRestore, ABackupThatLacksOnlyACommitOfTheApplicationIsRefusedWithAW
   }
 }
 
+// SQLite keeps a connection's cached pages while the WAL is unchanged.
+TEST_F(SqliteRestore, NoCachedReceiptIsWrittenToABackupAfterACompleteCheckpoint) {
+  const std::string backup = take_backup();
+  for (int count = 0; count < 5; ++count) {
+    commit_receipt();
+  }
+  open_client(path_, "PRAGMA schema_version; PRAGMA wal_checkpoint");
+  ASSERT_FALSE(connection_.is_fenced(*store_));
+  restore_in_place(backup);
+  std::ignore = write_receipt();
+  EXPECT_THAT(connection_.read_outcomes(*store_), ::testing::AnyOf("", "0-1 consumed"));
+}
+
 TEST_F(SqliteRestore, TransactionsThatChangeNoRowCauseNoFurtherCheckpoint) {
   const auto run_empty_transaction = [&] {
     const auto transaction = require_value(store_->begin_transaction(TransactionKind::write));
@@ -751,6 +764,24 @@ TEST_F(SqliteFiles, AForkedChildOpensOnlyADatabaseThatItsParentHadClosed) {
 }
 
 using SqliteConsumer = ConsumerTest<SqliteBackend>;
+
+TEST_F(SqliteConsumer, TextKeepsItsCharactersInAUtf16Database) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "ledger.db";
+  open_client(path, "PRAGMA encoding = 'UTF-16le'; CREATE TABLE branch (name)");
+  const auto apply = [](sql::Transaction& transaction, Messages /*messages*/) {
+    const sql::Row expected{std::int64_t{0xfc}, "\u00a3", ""};
+    EXPECT_THAT(require_value(transaction.query("SELECT unicode($1), char(163), ''", "\u00fc")),
+                ::testing::ElementsAre(expected));
+    return Status();
+  };
+  Consumer consumer = require_value(
+      sqlite::open_consumer(path, {.receiver = {.credentials = issue_credentials(kReceiverName),
+                                                .listen = {get_private_address()}},
+                                   .apply = apply}));
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+}
 
 TEST_F(SqliteConsumer, TheBusyTimeoutDoesNotApplyToTheConsumersOwnTransaction) {
   queue_batch({.apply = insert_messages}, {});
