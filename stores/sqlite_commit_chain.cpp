@@ -98,8 +98,8 @@ Status convert_marker_result(sqlite3* database, const Result<bool>& is_consisten
   return *is_consistent ? Status() : make_missing_commit_error(database);
 }
 
-/// After a partial checkpoint, SQLite reads the copied pages from the file, while all slots may be
-/// in later frames.
+/// After a partial checkpoint, SQLite reads the copied pages from the file, and the markers show
+/// only the loss of the library's commits. This reads the whole WAL, so no commit calls it.
 Status verify_checkpointed_pages(sqlite3* database) {
   sqlite3_file* wal = get_open_file(database, SQLITE_FCNTL_JOURNAL_POINTER);
   if (wal == nullptr || wal->pMethods == nullptr || !is_partly_checkpointed(database)) {
@@ -169,22 +169,34 @@ Result<std::vector<Slot>> read_verified_slots(sqlite3* database,
   return make_missing_commit_error(database);
 }
 
-}  // namespace
-
-Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
+/// Like `read_verified_slots`, but it bypasses the cache, and verifies the markers too.
+Result<std::vector<Slot>> reload_verified_slots(sqlite3* database,
+                                                const StatementRunner& run_statement) {
   // Cached pages would hide that the file was overwritten.
   sqlite3_db_release_memory(database);
   // In this order, a first commit between the two reads causes no error.
   const Status first_use_status = verify_first_use(database, run_statement);
   const auto tables = run_statement({kFindTable});
-  if (!tables || tables->empty()) {
-    return tables ? first_use_status : tables.error();
+  if (!tables) {
+    return tables.error();
   }
-  const auto slots = read_verified_slots(database, run_statement);
-  const Status status = slots
-                            ? convert_marker_result(database, has_consistent_markers(run_statement))
-                            : slots.error();
-  return status ? verify_checkpointed_pages(database) : status;
+  if (tables->empty()) {
+    return first_use_status ? Result(std::vector<Slot>()) : first_use_status.error();
+  }
+  auto slots = read_verified_slots(database, run_statement);
+  const Status status =
+      slots ? convert_marker_result(database, has_consistent_markers(run_statement)) : Status();
+  return status ? std::move(slots) : status.error();
+}
+
+}  // namespace
+
+Status verify_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
+  const auto slots = reload_verified_slots(database, run_statement);
+  if (!slots) {
+    return slots.error();
+  }
+  return slots->empty() ? Status() : verify_checkpointed_pages(database);
 }
 
 bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement) {
@@ -219,8 +231,12 @@ Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_s
     rows = run_statement({kInsertSlots, {page_size}});
     slots = rows ? read_verified_slots(database, run_statement) : rows.error();
   } else if (slots->back().files.change_time != files->change_time) {
-    const Status status = verify_commit_chain(database, run_statement);
-    slots = status ? slots : status.error();
+    const std::int64_t cached_number = slots->back().commit_number;
+    slots = reload_verified_slots(database, run_statement);
+    // The transaction may have changed other cached pages, which the file no longer has either.
+    if (slots && (slots->empty() || slots->back().commit_number != cached_number)) {
+      return make_missing_commit_error(database);
+    }
   }
   // A transaction with several claims takes one number.
   if (!slots || slots->back().files == *files) {

@@ -477,8 +477,29 @@ TEST_F(SqliteRestore, NoCachedReceiptIsWrittenToABackupAfterACompleteCheckpoint)
   open_client(path_, "PRAGMA schema_version; PRAGMA wal_checkpoint");
   ASSERT_FALSE(connection_.is_fenced(*store_));
   restore_in_place(backup);
-  std::ignore = write_receipt();
-  EXPECT_THAT(connection_.read_outcomes(*store_), ::testing::AnyOf("", "0-1 consumed"));
+  EXPECT_THAT(write_receipt(), fails_with(ErrorCode::corrupt_storage, "-wal"));
+  EXPECT_TRUE(copy_database_file() == backup);
+  EXPECT_EQ(connection_.read_outcomes(*store_), "");
+}
+
+TEST_F(SqliteRestore, ACommitAfterAPartialCheckpointDoesNotReadTheWholeWal) {
+  static std::atomic<std::size_t> read_count;
+  const auto read_file = [](int descriptor, void* data, size_t size, off_t offset) {
+    ++read_count;
+    return ::pread(descriptor, data, size, offset);
+  };
+  commit_receipt();
+  open_client(path_, "CREATE TABLE account AS SELECT zeroblob(2000000)");
+  const DatabaseHandle reader = open_client(path_, "BEGIN; SELECT count(*) FROM account");
+  commit_receipt();
+  open_client(path_, "PRAGMA schema_version; PRAGMA wal_checkpoint");
+  read_count = 0;
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  vfs->xSetSystemCall(vfs, "pread64", reinterpret_cast<sqlite3_syscall_ptr>(+read_file));
+  commit_receipt();
+  vfs->xSetSystemCall(vfs, nullptr, nullptr);
+  // The WAL has about 500 frames.
+  EXPECT_LT(read_count, 200U);
 }
 
 TEST_F(SqliteRestore, TransactionsThatChangeNoRowCauseNoFurtherCheckpoint) {
