@@ -16,3 +16,18 @@ rejected: one receive serves all workers.
 `TheQueuedMessagesOfARefusedSenderAreNotApplied`.
 
 **Cost and limits.** Two new methods of `Message`. A batch whose `apply` has begun still commits.
+
+## Expired messages of a silent sender
+
+**Found by** independent testers (models) of recorded histories and of the clients.
+
+**Symptom.** While its gateway was cut off, a queued message was first applied 10 s after its expiry.
+
+**Cause.** The receiver checks the expiry only at the hand-over, and `is_cancelled` needs the sender's withdrawal.
+
+**Fix.** A worker also asks `Message::is_expired`. It returns such a message with the ordered ones behind it, and the receiver then treats
+it like one that has expired in its own queue. Those must wait, because a sender whose clock is late may transmit it again.
+
+**Test.** `test_expired_message_of_a_paused_sender_is_not_applied`.
+
+**Cost and limits.** One more method of `Message`. As for a cancellation, a worker skips no two transactions in a row after their claims.

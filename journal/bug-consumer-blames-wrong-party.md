@@ -38,3 +38,8 @@ parsers of `tsquery` and similar types.
 An independent tester (a model) of the clients then found NaN for an integer column (0A000) and a value that pgcrypto cannot decrypt
 (39000). The first now counts. Counting the second was undone: another tester (a model) showed that a missing cipher or a wrong key has the
 same error, and rejected every valid message.
+
+**Still open** (`UndecryptableValueIsNeverRejected`), since no rule is right for both. In execution 1 a ciphertext is damaged. In execution 2
+it is intact, and the operator installs its key later than `max_delivery_count` attempts take. Until then the consumer gets the same error,
+"Wrong key or corrupt data", and other messages may succeed in both. Counting it rejects a valid message for good in execution 2, and not
+counting it stalls the connection in execution 1. The promise against a false outcome wins. `apply` can call `reject` after the failed query.

@@ -20,3 +20,6 @@ takes the default action.
 An independent tester (a model) of the clients then lost 12 to 17% of the SIGINTs of a busy Python consumer. Unblocking for a callback took
 the pending signal from the main thread, whose wait then restarted. Any signal but SIGCHLD that is pending now stays blocked in that
 callback (`ACallbackLeavesAPendingSignalToTheApplicationsThread`). One that arrives between those two system calls can still be taken.
+
+**Still open** (`test_callback_takes_interrupt_from_main_thread`): at a load average near 90, that tester's scripts each missed 1 of 400 signals.
+Python then runs the handler only when the main thread's wait ends. No system call combines that check with the unblocking.

@@ -39,3 +39,6 @@ A worker reads the level again with each rollback, and the pool with each verifi
 
 **Cost and limits.** One more round trip a second for each pooled connection. At those levels a worker can wait for a write that waits
 for another worker. The application's own transactions at those levels still conflict with such writes.
+
+**Still open** (`VerdictWriteFailsOwnRepeatableReadClaim`): an independent tester (a model) of the clients showed that steady expiries then fail
+every claim of that connection until they end. No fix was tried.

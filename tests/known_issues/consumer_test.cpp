@@ -60,5 +60,20 @@ TEST_F(KnownConsumerIssue, UndecryptableValueIsNeverRejected) {
   EXPECT_EQ(outcome, Outcome::rejected);
 }
 
+// Steady expiries put such a write into every transaction of the application.
+TEST_F(KnownConsumerIssue, VerdictWriteFailsOwnRepeatableReadClaim) {
+  const auto store = require_value(backend_.open_store());
+  TestConnection connection;
+  connection.attach(*store);
+  run_write(*store, connection.make_write({{0, 1}}));
+  ASSERT_TRUE(backend_.execute_sql("BEGIN ISOLATION LEVEL REPEATABLE READ; DO 'BEGIN END'"));
+  run_write(*store, connection.make_write({{1, 2}}));
+  const auto results = backend_.claim_receipts({make_claim(connection, 2)});
+  if (!results) {
+    ASSERT_THAT(results, fails_with(ErrorCode::storage, "could not serialize"));
+    GTEST_SKIP() << "expected failure: the verdict of another message fails the claim";
+  }
+}
+
 }  // namespace
 }  // namespace pullwire
