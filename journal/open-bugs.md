@@ -17,10 +17,11 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_copied_gateway_repeats_raw_file` | Tester, operations | A copy has another inode, and so another tag. [The fix](bug-copied-gateway-imports-twice.md) matches by name, which a raw message lacks; matching without it could delete an unsent file. |
 | `test_audit_log_without_a_free_name_stops_the_start` | Tester, operations | A start [needs one empty file](bug-audit-log-stops-start-on-full-disk.md), or its missing records would be no gap. A reserved file is untried. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
-| `test_backup_lacks_only_own_commit` | Developer, SQL stores | [The check](bug-sqlite-wal-of-replaced-file.md) sees only the commits of the library. |
+| `test_read_hides_missing_own_commit`, `test_read_since_upgrade_hides_restore` | Developer and tester, SQL stores | Checkpointing an empty commit fixed the case without a read, and fails beside one. [The proof](bug-sqlite-wal-of-replaced-file.md) shows that the rest needs a read of the whole file after each checkpoint, or a stall. |
 | `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bug-upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |
-| `test_completed_checkpoint_hides_restore` | Developer, SQL stores | [The comparison](bug-sqlite-wal-of-replaced-file.md) needs the checkpointed frames, and a complete checkpoint discards them. |
-| `test_read_since_upgrade_hides_restore` | Tester, SQL stores | The read prevents the checkpoint of [the chain's first commit](bug-sqlite-wal-of-replaced-file.md), so the WAL supplies the whole chain. |
+| `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bug-consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
+| `VerdictWriteFailsOwnRepeatableReadClaim` | Tester, clients | The receiver's write changes the stream's row after the snapshot. [The fix](bug-serializable-receipts-conflict.md) covers only a consumer's workers. The test shows one conflict. |
+| `test_callback_takes_interrupt_from_main_thread` | Tester, clients | [The fix](bug-consumer-threads-take-signals.md) leaves a race between two system calls, and blocking signals in callbacks was undone. The test imitates the race. |
 | `ConsecutiveSlowAppliesDelayOtherExpiry` | Developer, SQL stores | A shard has one write out at a time. [The fix](bug-slow-apply-stops-other-writes.md) covers one slow `apply`. |
 | `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |
 | `test_unread_output_blocks_program` | Tester, command | The output may be the only copy of a confirmed file, so [it cannot be dropped](bug-unread-output-stops-program.md). |
