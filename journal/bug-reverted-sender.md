@@ -55,45 +55,17 @@ attach after a revert. A claim is fenced by its epoch and 56 bits of the token i
 message with sequence k, and is killed before any receiver has answered. Execution 2: the outbox is restored from a backup whose last
 message is that run's k. The two outboxes differ only in that message, and k can be any of the n. Execution 2 must hear `delivered`
 however old the backup is, and execution 1 must not, so the store would need a fingerprint of every message for ever: 14 GB a day at
-40,000 messages/s. The third fix decides what happens without a sample among the pending messages. For the same reason a message that was
+40,000 messages/s. [A later fix](bug-killed-reverted-sender.md) decides what happens without a sample among the pending messages. For the same reason a message that was
 unacknowledged in the snapshot, and has no sample at or after it, comes again, flagged, under a new id.
 
-An independent tester (a model) of this fix found five more, four of them with QEMU:
+Later bugs of this fix have their own pages:
 
-| Bug | State |
-| --- | --- |
-| An outcome in a packet without an ack had no digest, and gave a false `delivered`. | Fixed: it counts only for messages that an ack has followed. `OutcomeOfTheDiscardedRunArrivesBeforeAnyAck` |
-| With a receiver of 6d4566f, the sender kept 4 bytes per packet. | Fixed. `AckVerifier.KeepsNoTagsOfPacketsAcknowledgedWithoutADigest` |
-| Only a first fragment has a fingerprint, so fragments of both runs can be joined before the first ack ends the session. | Fixed: the first fragment has a checksum of the whole payload. `FragmentsOfTwoRunsAreNotJoined` |
-| A cancellation has no fingerprint, so a new message can get its verdict. | Fixed: a cancel frame has that of its last message, and the receiver's own rejections store theirs. `NewMessagesDoNotInheritCancellations` |
-| A receipt's token had 8 bits of the sequence, so one for 256 messages stored no fingerprint. | Fixed with 18 bits, and the verdicts too now show that a stream continues. `AClaimOfTheMostPendingMessagesStoresItsFingerprint`, `AnAttachShowsThatAClaimContinuesBeyondTheListedSequences` |
-
-The developer of those fixes found that verdicts which outlast a clean restart of PostgreSQL lost their fingerprints too.
-`VerdictsKeepTheirFingerprintsAcrossACleanRestart`
-
-The fixes cost 4 bytes and a CRC-32C at both ends for each message that spans packets, and 10 bytes per cancel frame. A fingerprint in each
-frame would have exceeded the 50 bytes of overhead. A claim is fenced by its epoch and 46 bits of the token.
-
-## Third fix: a killed sender
-
-**Cause:** The two executions above need different answers, and the sender assumed the restore. A volume snapshot of execution 2 has the
-same inodes and times as execution 1, so "no false `delivered`" and "any backup hears its original outcomes" cannot both hold for it.
-
-**Fix:** The first of them wins. If a recovered stream continues at the receiver, its messages after the last matching fingerprint end as
-`unknown`, which is true in both executions. Sending them again under new ids would double the effect in execution 2. That applies only
-to messages that were stored in these very files: `outbox.stamp` changes when the outbox is copied or damaged, and the outbox of an
-earlier release has none. `rsync` skips that file, but gives the journal a modification time that differs from its change time.
-A first version used the stamp file's change time; an independent tester (a model) of this fix showed that any earlier `chmod` or hard link then hid a revert.
-Without a rollback no stream continues beyond its outbox, so a kill or a power loss changes no outcome.
-
-**Test:** `RevertedSenderIsKilledFarBehindItsDiscardedRun`, `CopiedBackupFarBehindItsStreamGetsItsOutcomeAfterTwoStarts`, `OutboxStampTest`.
-
-**Cost:** Overwriting only the journal files, without their times, looks like a volume snapshot. After either, the operator deletes `outbox.stamp`, or gets `unknown` for some pending messages. One more file, and two
-syncs when it is created.
-
-**What remains:** If the outbox is also copied between the kill and the next attach, the restore is assumed. The two executions above then
-have the same bytes in new files. A `chmod` or `chown` leaves the inodes and times of `cp -a` over the existing files, and a `touch` those of `cp -r`, so
-they cannot be told from a restore either. The only other answer, `unknown`, would be that of every restored backup of a running sender.
-[Rejections for the size](bug-revert-inherits-rejection.md) and [extended receipts](bug-extended-receipt-hides-revert.md) have their own fixes.
+- [After a memory revert, an outcome in a packet without an ack was believed](bug-outcome-without-ack.md)
+- [A sender kept 4 bytes per packet with a receiver of 6d4566f](bug-old-receiver-grows-sender.md)
+- [After a memory revert, fragments of two messages were joined](bug-revert-joins-two-payloads.md)
+- [After a memory revert, new messages got the verdicts of cancelled ones](bug-revert-inherits-cancellations.md)
+- [A receipt for 256 or more messages hid a memory revert](bug-large-receipt-lacks-fingerprint.md)
+- [Verdicts that outlasted a restart of PostgreSQL lost their fingerprints](bug-adopted-verdicts-lose-fingerprints.md)
+- [A reverted sender was killed](bug-killed-reverted-sender.md)
 
 Not tested: with several paths, an ack of one path counts for messages that took another.
