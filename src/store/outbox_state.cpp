@@ -12,6 +12,7 @@ namespace {
 constexpr std::uint64_t kRecordSize = 55;
 constexpr std::uint64_t kFixedRecordsSize = 600;
 constexpr std::size_t kMaxSummaryCount = 32;
+constexpr std::size_t kMaxSummaryAttachStateSize = 4_KiB;
 
 auto select_last(const auto& elements, std::size_t max_count) {
   return elements | std::views::drop(elements.size() - std::min(elements.size(), max_count));
@@ -299,6 +300,10 @@ void ConnectionState::encode_position(RecordEncoder& encoder) const {
 void ConnectionState::encode_summary(RecordEncoder& encoder) const {
   encoder.add_record(StoredSettlement{{0, find_unfinished_sequence()}});
   encode_streams_and_withdrawals(kMaxSummaryCount, encoder);
+  // An outcome without the marks of its attach would raise a false `receipts_lost`.
+  if (!attach_state_.empty() && attach_state_.size() <= kMaxSummaryAttachStateSize) {
+    encoder.add_record(StoredAttachState{attach_state_});
+  }
   encode_position(encoder);
 }
 
