@@ -7,7 +7,8 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
-| `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. |
+| `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. A `chown` or `touch` after the kill leaves the metadata of a restore in place. [An earlier `touch`](bug-touch-hides-revert.md) is fixed; for a deleted stamp no fix was tried. |
+| `PartialRestoreLooksLikeARevert` | Tester, operations | The files and their times equal those of [a reverted sender that was killed](bug-killed-reverted-sender.md), where `delivered` would be false. No fix was tried. The test checks only the stamp. |
 | `RestoreAfterWipingBothEndsIsNotReported` | The simulator, seed 13036293 | The replacement's stream looks like one that the backup has forgotten. [The fix](bug-replacement-taken-for-forgotten-stream.md) keeps the ids of the first 256. |
 | `HeldMessageCommitsAfterItsSuccessors` | Developer, attaches | The next start has other connections, so it [fences no claim](bug-key-reordered-after-restart.md). |
 | `UnnamedOutboxIsReorderedAfterASiblingsStart` | Developer, attaches | A message waits for its sender after one start only. [The fix](bug-key-reordered-after-restart.md) covers named outboxes, and has the proof for the others. |
@@ -26,15 +27,14 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |
 | `test_unread_output_blocks_program` | Tester, command | The output may be the only copy of a confirmed file, so [it cannot be dropped](bug-unread-output-stops-program.md). |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
-| `ExtendedReceiptHidesRevert` | Tester, revert fixes | A receipt has room for [one fingerprint](bug-reverted-sender.md). Answering `unknown` for the later messages would also do so after ordinary crashes. |
 | `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bug-unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
+| `UnorderedMessageWaitsBehindOneThatFillsTheBuffer` | Tester, operations | Each unloaded message keeps 256 bytes of `send_buffer`, so the large one is never loaded. No fix was tried. |
 | `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bug-outbox-lost-commits.md) was undone. |
 | `EarlierFormatWithholdsIntactMessages` | Developer, outbox | The lost frame may have started a stream. [The proof](bug-old-outbox-changes-ids.md) shows that the files cannot tell. |
 | `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bug-long-round-trip.md). The test covers UDP. |
+| `LargeAttachStateIsLostWithItsCommit` | Developer, outbox | [The fix](bug-lost-attach-state.md) restates up to 4 KiB in each commit. A separate record for the marks is untried. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
 | `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
-| `NewMessageInheritsRejectionForSize` | Developer, outcomes | A waiting list has no [fingerprints](bug-reverted-sender.md), so its rejection stores none. Once another start has attached, no position proves the revert either. A fingerprint in that frame is untried. |
-| `LaterTagsContinueAfterAnOmittedTag` | Developer, outbox | A rejection for the size stores no tag, and only the part after the first 1,024 tags [ends at an unknown one](bug-later-tags-omitted.md). Ending that first part too would hide settled tags, at a receiver without an error. The test has no control. |
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
 | `SmallMessagesOfASlowApplicationDelayAnotherSender`, `DistantSenderStallsAfterItsAttach` | The simulator, seed 13056517 | [The floors](bug-slow-application-long-queue.md) of the queue's length are in bytes, whatever a message costs the application. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
@@ -47,4 +47,4 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| Omitted `later_tags` | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bug-later-tags-omitted.md). |
+| Omitted `later_tags` | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bug-later-tags-omitted.md). Six further runs of the seed passed. No fix was tried. |
