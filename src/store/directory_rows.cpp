@@ -25,6 +25,8 @@ enum class RecordType : std::uint8_t {
 
 constexpr const char* kStampFileName = "receipts.stamp";
 constexpr std::size_t kMaxCachedRowCount = 32768;
+/// For the logged rows, and again for the cached ones. A row of rejections or replies is large.
+constexpr std::uint64_t kMaxRowMemory = 16_MiB;
 /// Bounds the delay of a commit, however many pages there are.
 constexpr std::size_t kMaxRewrittenPageCount = 128;
 constexpr std::size_t kMaxRepairedPageCount = 16;
@@ -158,7 +160,10 @@ void DirectoryRows::apply_changes(RowChanges changes) {
   for (auto& [key, row] : changes.rows) {
     const auto [entry, is_new] = logged_rows_.try_emplace(key);
     if (is_new) {
-      cached_rows_.erase(key);
+      if (const auto cached = cached_rows_.find(key); cached != cached_rows_.end()) {
+        cached_size_ -= estimate_record_size(*cached);
+        cached_rows_.erase(cached);
+      }
     } else {
       logged_size_ -= estimate_record_size(*entry);
     }
@@ -177,7 +182,8 @@ std::uint64_t DirectoryRows::estimate_state_size() const {
 
 Result<PageMap> DirectoryRows::write_pages(Directory& directory, std::size_t max_row_count) {
   PageMap written;
-  const bool is_log_full = logged_rows_.size() > max_row_count;
+  const bool is_log_too_large = logged_size_ > kMaxRowMemory;
+  const bool is_log_full = is_log_too_large || logged_rows_.size() > max_row_count;
   const bool can_repair = !is_log_full && pages_.has_unprotected_keys() && [&] {
     const Result<std::uint64_t> space = directory.get_free_space();
     return !space || *space >= kMinRepairSpace;
@@ -190,6 +196,7 @@ Result<PageMap> DirectoryRows::write_pages(Directory& directory, std::size_t max
   struct PageChanges {
     PageMap::const_iterator page;
     std::vector<RowView> rows;
+    std::uint64_t size = 0;
   };
   std::vector<PageChanges> changes;
   for (const auto& [key, row] : logged_rows_) {
@@ -201,16 +208,18 @@ Result<PageMap> DirectoryRows::write_pages(Directory& directory, std::size_t max
       changes.push_back({page});
     }
     changes.back().rows.push_back({key, row.version, row.value});
+    changes.back().size += row.value.size();
   }
   for (const std::string& key : unprotected_keys) {
     changes.push_back({pages_.find_page(key)});
   }
   // The pages with the most changes free the most memory for each write.
-  std::ranges::stable_sort(changes, std::greater(),
-                           [](const PageChanges& page) { return page.rows.size(); });
+  std::ranges::stable_sort(changes, std::greater(), [&](const PageChanges& page) {
+    return is_log_too_large ? page.size : page.rows.size();
+  });
   changes.resize(std::min(changes.size(), kMaxRewrittenPageCount));
   pages_.reclaim_space();
-  for (const auto& [page, rows] : changes) {
+  for (const auto& [page, rows, size] : changes) {
     if (const Status status = pages_.rewrite_page(directory, page->first, rows, written); !status) {
       return status.error();
     }
@@ -236,10 +245,14 @@ Result<VersionedValue> DirectoryRows::find_row(const std::string& key) {
   if (found == page->rows.end() || found->key != key) {
     return VersionedValue();
   }
-  if (cached_rows_.size() >= kMaxCachedRowCount) {
+  if (cached_rows_.size() >= kMaxCachedRowCount || cached_size_ > kMaxRowMemory) {
     cached_rows_.clear();
+    cached_size_ = 0;
   }
-  return cached_rows_[key] = {found->version, std::string(found->value)};
+  const auto cached =
+      cached_rows_.try_emplace(key, found->version, std::string(found->value)).first;
+  cached_size_ += estimate_record_size(*cached);
+  return cached->second;
 }
 
 Result<std::vector<StoredRow>> DirectoryRows::list_rows(const RowRange& range,

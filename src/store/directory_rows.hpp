@@ -46,9 +46,9 @@ class DirectoryRows {
   /// Returns about how many bytes `encode_state` writes.
   std::uint64_t estimate_state_size() const;
 
-  /// If the log holds more than `max_row_count` rows, durably writes some of them to new pages,
-  /// and otherwise rewrites pages that lack a second copy. Returns the new pages, which must be
-  /// applied before the next call.
+  /// If the log holds more than `max_row_count` rows or 16 MiB, durably writes some of them to new
+  /// pages, and otherwise rewrites pages that lack a second copy. Returns the new pages, which must
+  /// be applied before the next call.
   Result<PageMap> write_pages(Directory& directory, std::size_t max_row_count);
 
   Status check_page_file() const { return pages_.check_file(); }
@@ -75,6 +75,7 @@ class DirectoryRows {
   std::uint64_t logged_size_ = 0;
   /// Rows of pages that were read lately. Each write of a receipt reads its connection's row.
   RowMap cached_rows_;
+  std::uint64_t cached_size_ = 0;
   std::map<LegacyKey, LegacyReceipt> legacy_receipts_;
 };
 

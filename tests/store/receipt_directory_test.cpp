@@ -4,6 +4,7 @@
 #include "lab/fake_disk/fake_disk.hpp"
 #include "lab/scenario/seeded_random.hpp"
 #include "store/directory_receipts.hpp"
+#include "store/directory_rows.hpp"
 #include "store/memory_receipts.hpp"
 #include "store/row_pages.hpp"
 #include "tests/store/crash_schedule.hpp"
@@ -219,6 +220,22 @@ TEST_F(ReceiptDirectory, InspectionHasTheTrimmedVerdicts) {
   }
   const ReceiptInspection inspection = require_value(inspect_receipts(disk_, "/receipts"));
   EXPECT_EQ(describe_runs(inspection.senders.at("gw").begin()->second.runs), outcomes);
+}
+
+TEST(ReceiptFiles, LargeRowsLeaveTheMemoryBeforeThereAreMany) {
+  lab::FakeDisk disk(1);
+  const auto directory =
+      require_value(disk.open_directory("/receipts", DirectoryAccess::exclusive));
+  DirectoryRows rows;
+  const auto make_value = [](int index) { return std::string(50_KiB, static_cast<char>(index)); };
+  for (int index = 0; index < 500; ++index) {
+    rows.apply_changes({require_value(rows.write_pages(*directory, kMaxLoggedRowCount)),
+                        {{fmt::format("w{}", index), {1, make_value(index)}}}});
+    ASSERT_LT(rows.estimate_state_size(), 17_MiB);
+  }
+  for (int index = 0; index < 500; ++index) {
+    ASSERT_TRUE(require_value(rows.find_row(fmt::format("w{}", index))).value == make_value(index));
+  }
 }
 
 TEST(ReceiptFiles, NothingIsConfirmedWithoutThePageFile) {
