@@ -20,6 +20,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_read_hides_missing_own_commit`, `test_read_since_upgrade_hides_restore` | Developer and tester, SQL stores | Checkpointing an empty commit fixed the case without a read, and fails beside one. [The proof](bug-sqlite-wal-of-replaced-file.md) shows that the rest needs a read of the whole file after each checkpoint, or a stall. |
 | `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bug-upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |
+| `test_slow_consumer_pulls_whole_backlog` | Tester, clients | The dispatcher empties the receiver's queue, so the application never counts as slow. [The fix](bug-consumer-backlogs-delay-light-sender.md) covers only senders with few messages. |
 | `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bug-consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
 | `VerdictWriteFailsOwnRepeatableReadClaim` | Tester, clients | The receiver's write changes the stream's row after the snapshot. [The fix](bug-serializable-receipts-conflict.md) covers only a consumer's workers. The test shows one conflict. |
 | `test_callback_takes_interrupt_from_main_thread` | Tester, clients | [The fix](bug-consumer-threads-take-signals.md) leaves a race between two system calls, and blocking signals in callbacks was undone. The test imitates the race. |
@@ -48,3 +49,4 @@ Developers found those without a test, as the limits of their fixes:
 | Bug | Cause, and any attempt |
 | --- | --- |
 | Omitted `later_tags` | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bug-later-tags-omitted.md). Six further runs of the seed passed. No fix was tried. |
+| A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |

@@ -1,0 +1,38 @@
+"""Known issues of a slow consumer."""
+
+import time
+
+from command_case import wait_until
+from endpoint_case import EndpointCase
+from expected_failure import check_known_issue
+from pullwire import sql
+
+PAYLOAD_SIZE = 16384
+APPLY_SECONDS = 0.01
+
+
+class SlowConsumerTest(EndpointCase):
+    def test_slow_consumer_pulls_whole_backlog(self) -> None:
+        applied_tags: list[int] = []
+
+        def apply(_: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            time.sleep(APPLY_SECONDS * len(messages))
+            applied_tags.extend(message.tag for message in messages)
+
+        consumer = sql.Consumer(
+            self.load_credentials("agg"),
+            database=sql.Sqlite(self.directory / "ledger.db"),
+            listen=[self.address],
+            apply=apply,
+            max_batch_size=10,
+        )
+        self.addCleanup(consumer.close, 0)
+        connection = self.open_sender().connect("agg", [self.address])
+        # The backlog grows gradually, so that the receiver can measure the application's rate.
+        for count in range(1, 51):
+            for _ in range(40):
+                connection.send(bytes(PAYLOAD_SIZE))
+            wait_until(lambda: len(applied_tags) >= 10 * count)
+        held_count = consumer.receiver.get_statistics().unconsumed_bytes / PAYLOAD_SIZE
+        held_seconds = held_count * APPLY_SECONDS
+        check_known_issue(held_seconds < 5, f"the receiver holds {held_seconds:.0f} s of work")
