@@ -36,6 +36,8 @@ EXPECTED_STATUSES = (0, 1, -signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -si
 class Audit:
     def __init__(self, directory: Path, seed: int, stack: ExitStack) -> None:
         self.generator = random.Random(seed)
+        # The number of draws from `generator` depends on the timing; that from this one does not.
+        self.fault_generator = random.Random(seed)
         for arguments in (
             ["ca"],
             ["issue", "--role=receiver", "agg"],
@@ -101,8 +103,8 @@ class Audit:
                     path.write_bytes(replacement)
 
     def inject_fault(self) -> None:
-        node = self.generator.choice([self.receiver, *self.nodes])
-        kind = self.generator.choice(
+        node = self.fault_generator.choice([self.receiver, *self.nodes])
+        kind = self.fault_generator.choice(
             ["KILL", "KILL", "TERM", "INT", "HUP", "STOP", "full", "damage"]
         )
         self.counts[f"fault {kind}"] += 1
@@ -120,7 +122,7 @@ class Audit:
             self.observe_and_restart()
             self.recover_nodes(time.monotonic())
             self.generator.choice(self.senders).produce_file()
-            if self.generator.random() < 0.15:
+            if self.fault_generator.random() < 0.15:
                 self.inject_fault()
             time.sleep(STEP_INTERVAL)
 
