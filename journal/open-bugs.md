@@ -10,6 +10,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. A `chown` or `touch` after the kill leaves the metadata of a restore in place. [An earlier `touch`](bug-touch-hides-revert.md) is fixed; for a deleted stamp no fix was tried. |
 | `PartialRestoreLooksLikeARevert` | Tester, operations | The files and their times equal those of [a reverted sender that was killed](bug-killed-reverted-sender.md), where `delivered` would be false. No fix was tried. The test checks only the stamp. |
 | `RestoreAfterWipingBothEndsIsNotReported` | The simulator, seed 13036293 | The replacement's stream looks like one that the backup has forgotten. [The fix](bug-replacement-taken-for-forgotten-stream.md) keeps the ids of the first 256. |
+| `LostAttachReplyFlagsTheNextStart` | Developer, attaches | The unanswered attach looks like a copy's, but [the proof](limits-of-the-promises.md#where-a-promise-yields-to-another) covers only what was stored before it. Replying with the time since the previous attach is untried. |
 | `HeldMessageCommitsAfterItsSuccessors` | Developer, attaches | The next start has other connections, so it [fences no claim](bug-key-reordered-after-restart.md). |
 | `UnnamedOutboxIsReorderedAfterASiblingsStart` | Developer, attaches | A message waits for its sender after one start only. [The fix](bug-key-reordered-after-restart.md) covers named outboxes, and has the proof for the others. |
 | `SecondStoreReportsAReceiptThatItHas`, `LateReceiptOfAFormerStoreIsReported`, `RestoreReportsAnUnacknowledgedReceipt` | The simulator, 8 seeds | The store's receipt is not the one that gave the outcome. [The proofs](bug-loss-reported-for-stored-receipt.md) show the same rows and request after a real loss. Switching the rule off ended seven of them, and hid a true report. |
@@ -37,7 +38,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
 | `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
 | `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
-| `SmallMessagesOfASlowApplicationDelayAnotherSender`, `DistantSenderStallsAfterItsAttach` | The simulator, seed 13056517 | [The floors](bug-slow-application-long-queue.md) of the queue's length are in bytes, whatever a message costs the application. |
+| `SmallMessagesOfASlowApplicationDelayAnotherSender` | The simulator, seed 13056517, which now takes another course | [The floors](bug-slow-application-long-queue.md) of the queue's length are in bytes, whatever a message costs the application. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
 | `SlowFailurePullsBacklog` | Tester, network fixes | [The successors](bug-evicted-backlog-pulled-again.md) follow a message that is held for 2 s, since the application may wait for them. A hold time that grows with each failure was not built: that page shows how it could stop such an application. |
 | `ReconnectsKeepUnorderedMessageBehindBacklog` | Developer, attaches | Admission goes by sequence, and [each attach](bug-unordered-waits-in-backlog.md) starts at the first evicted message. |

@@ -136,6 +136,30 @@ TEST(KnownAttachIssue, HeldMessageCommitsAfterItsSuccessors) {
   }
 }
 
+TEST(KnownAttachIssue, LostAttachReplyFlagsTheNextStart) {
+  WorldConfig config = make_config();
+  config.receipt_mode = ReceiptMode::directory;
+  World world(config);
+  world.run_for(1s);
+  // The idle ownership is drained, so the next attach draws a new owner token.
+  world.close_sender(0);
+  world.run_for(1s);
+  world.start_sender(0);
+  for (int step = 0; world.get_receivers()[0].get_event_count(EventKind::connected) < 2; ++step) {
+    ASSERT_LT(step, 1000);
+    world.run_for(1ms);
+  }
+  world.kill_sender(0);
+  world.run_for(1s);
+  world.start_sender(0);
+  world.get_senders()[0].send_message({.size = 100});
+  world.run_for(3s);
+  ASSERT_EQ(world.get_messages()[0].handed_count, 1U);
+  if (world.get_messages()[0].flagged_count != 0) {
+    GTEST_SKIP() << "expected failure: a message that no copy can have had is flagged";
+  }
+}
+
 // An unrelated change can alter the course of a seed, and so hide its bug.
 void skip_at_violation(std::uint64_t seed, std::string_view expected_text) {
   if (const std::optional violation = simulate_faults(seed).violation) {
@@ -153,7 +177,33 @@ TEST(KnownAttachIssue, RestoreReportsAnUnacknowledgedReceipt) {
 }
 
 TEST(KnownAttachIssue, RestoredUnstoredMessageArrivesLate) {
-  skip_at_violation(13038911, "P4: first handed over after tag");
+  // Each attempt crashes at another step of the message's commit, and keeps other unsynced writes.
+  for (std::uint64_t attempt = 0; attempt < 64; ++attempt) {
+    WorldConfig config = make_config();
+    config.scenario.seed = attempt;
+    World world(config);
+    ObservedSender& sender = world.get_senders()[0];
+    lab::FakeDisk& disk = sender.get_host().get_disk();
+    world.run_for(1s);
+    disk.set_faults({.operations_until_crash = attempt % 4});
+    sender.send_message({.size = 100});
+    world.run_for(5ms);
+    const DiskSnapshot backup = world.take_snapshot(disk);
+    world.kill_sender(0);
+    disk.lose_power();
+    disk.set_faults({});
+    world.start_sender(0);
+    sender.send_message({.size = 100});
+    world.run_for(3s);
+    ASSERT_EQ(world.get_messages().at(1).handed_count, 1U);
+    const bool was_lost = world.get_messages()[0].handed_count == 0;
+    world.restore_outbox(0, backup);
+    world.start_sender(0);
+    world.run_for(3s);
+    if (was_lost && world.get_messages()[0].handed_count != 0) {
+      GTEST_SKIP() << "expected failure: the first message is handed over after the second";
+    }
+  }
 }
 
 TEST(KnownAttachIssue, DistantSenderStallsAfterItsAttach) {
