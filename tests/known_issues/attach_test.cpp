@@ -206,10 +206,6 @@ TEST(KnownAttachIssue, RestoredUnstoredMessageArrivesLate) {
   }
 }
 
-TEST(KnownAttachIssue, DistantSenderStallsAfterItsAttach) {
-  skip_at_violation(13056517, "P8: a message that was handed over 0 times has no outcome");
-}
-
 TEST(KnownAttachIssue, SmallMessagesOfASlowApplicationDelayAnotherSender) {
   WorldConfig config = make_config();
   config.scenario.gateways.resize(4, config.scenario.gateways[0]);
