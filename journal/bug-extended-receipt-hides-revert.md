@@ -17,7 +17,11 @@ a later fingerprint in memory, or the outbox is a copy.
 Two other designs were rejected. Refusing such a receipt would stop an application of 6d4566f at its upgrade. A token with the fingerprint of the batch's last message would unlink the chain for every
 application, and so lose its samples.
 
+**A regression,** found by an independent tester (a model) of this fix: a sender that had all acks closed and started again, while a pause of 2 s made the receiver drop its state. Four
+consumed messages ended as `unknown`, since the acks were known only in memory. A close now stores that, unless a message of a killed start is still pending.
+`AcknowledgedMessagesAreDeliveredAfterAClose`
+
 **Test:** `ExtendedReceiptTest`, `ExtendedReceiptRestartTest`.
 
-**Cost:** An application that extends the first receipt of a batch can cause `unknown` for consumed messages without any revert: if the sender has restarted or missed the acks, and
-the receiver has lost its state of the connection. Extending the last message's receipt avoids that; the consumers and the examples extend none. One reply parameter, which earlier builds ignore; no store write.
+**Cost:** An application that extends the first receipt of a batch can cause `unknown` for consumed messages without any revert: if the sender was killed or missed the acks, and
+the receiver has lost its state of the connection. Extending the last message's receipt avoids that; the consumers and the examples extend none. One reply parameter, which earlier builds ignore; no store write. One more outbox commit when a sender closes with acknowledged, pending messages.

@@ -13,5 +13,6 @@ outbox's stream behind 8 of other outboxes lost its `later_tags` without one. Bo
 ends at the first that is unknown. Tests: `SettledTagsTest.BothEndsGetAnErrorAboveTheirTagCounts`, `AttachReports.PositionWithoutItsLaterTagsIsTruncated` and `StreamTags`.
 
 **The receiver's own rejections,** found by a developer (a model) of the outbox. A rejection for the size or for an unknown header stored no tag, so `later_tags` went on after an omitted one.
-Both now store it; [a waiting list](bug-revert-inherits-rejection.md) carries it for an oversized message. A sender of 6d4566f lists none. Tests:
+Both now store it; [a waiting list](bug-revert-inherits-rejection.md) carries it for an oversized message. A sender of 6d4566f lists none, and a receipt
+for several messages has only the last tag; those two omissions remain (`LaterTagsContinueAfterAnOmittedTag`). Tests:
 `ReceiverRejectionTest.LaterTagsIncludeAnOversizedMessageOfAWaitingList`, `SettledTagsTest.BatchThatWasRejectedForAHeaderIsListed`.

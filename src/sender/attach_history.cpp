@@ -280,6 +280,11 @@ void AttachHistory::store_stream_end(Instant now, const StreamId& stream_id,
   store_state(now);
 }
 
+void AttachHistory::store_restored_sequence(Instant now, std::uint64_t sequence) {
+  state_.restored_sequence = sequence;
+  store_state(now);
+}
+
 bool AttachHistory::flags_resubmissions() const {
   // Unnamed outboxes in memory may be unrelated programs, whose tags have nothing in common.
   return context_.has_increasing_tags &&

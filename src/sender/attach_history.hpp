@@ -54,8 +54,10 @@ class AttachHistory {
   void store_stream_end(Instant now, const StreamId& stream_id,
                         std::optional<std::uint64_t> sequence);
 
-  /// The messages below this were stored before the outbox was last copied or damaged.
+  /// The messages below this were stored before the outbox was last copied or damaged, or were
+  /// verified at a close. An attach takes none of them for a reverted run's.
   std::uint64_t get_restored_sequence() const { return state_.restored_sequence; }
+  void store_restored_sequence(Instant now, std::uint64_t sequence);
 
   /// Returns whether tags tell the messages that may be resubmissions.
   bool flags_resubmissions() const;

@@ -80,6 +80,7 @@ class MessageLedger {
   /// The verdicts of `sequences` may be those of a discarded run's messages, so they become
   /// `unknown`, except for the verdict of the message's own cancellation.
   void mark_ambiguous(Interval sequences) { ambiguous_sequences_.insert(sequences); }
+  const IntervalSet& get_ambiguous_sequences() const { return ambiguous_sequences_; }
   /// Returns when the latest message was accepted.
   Instant get_submit_time() const { return submit_time_; }
   /// Returns whether the outbox has that stream. Until then the connection must not attach.

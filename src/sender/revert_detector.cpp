@@ -132,6 +132,19 @@ void RevertDetector::record_revert(Instant now) {
                             ledger_.get_progress().stored_sequence);
 }
 
+void RevertDetector::store_verified_sequence(Instant now) {
+  const std::uint64_t begin =
+      std::max(history_.get_restored_sequence(), ledger_.get_progress().completed_sequence);
+  // An ack also raises the verified sequence over recovered and ambiguous messages.
+  std::uint64_t end = ledger_.get_verified_sequence();
+  if (const auto ambiguous = ledger_.get_ambiguous_sequences().find_first({begin, end})) {
+    end = ambiguous->begin;
+  }
+  if (!is_reverted_ && begin >= recovered_sequence_ && begin < end) {
+    history_.store_restored_sequence(now, end);
+  }
+}
+
 StreamId RevertDetector::restart_stream(Instant now) {
   const StreamStart former = ledger_.get_stream(diverged_sequence_);
   if (former == ledger_.get_stream(kMaxCounter)) {

@@ -40,6 +40,8 @@ class RevertDetector {
   bool proves_revert(const OutcomeRun& run) const;
   /// A session has proved a revert. The next reply shows which messages may keep their ids.
   void record_revert(Instant now);
+  /// At a close, lets the next start know which pending messages of this one are verified.
+  void store_verified_sequence(Instant now);
   /// Follows the result `reverted`. Gives new ids to the messages that may follow the snapshot.
   StreamId restart_stream(Instant now);
 

@@ -1,0 +1,42 @@
+// A receiving application that commits one receipt for three messages.
+#pragma once
+
+#include "store/directory_receipts.hpp"
+#include "tests/sim/revert_fixture.hpp"
+#include "tests/store/store_helpers.hpp"
+
+namespace pullwire::sim {
+
+class ExtendedReceiptTest : public RevertTest {
+ protected:
+  /// The snapshot follows message 11, and the receiver then holds 11 to 13.
+  ExtendedReceiptTest() {
+    run_before_snapshot([](Deployment& deployment) {
+      deployment.is_holding = true;
+      deployment.send_messages(11, 1);
+      deployment.run_for(1s);
+    });
+    send_one_by_one(12, 2);
+  }
+
+  /// Commits the receipt of `held[index]` for all three messages, and restarts the receiver.
+  void commit_receipt(std::size_t index) {
+    ASSERT_EQ(original_.held.size(), 3U);
+    Receipt receipt = original_.held[index]->make_receipt(Verdict::consumed);
+    receipt.sequences = {original_.ids[11].sequence, original_.ids[13].sequence + 1};
+    original_.receiver.kill_process();
+    {
+      SystemRandom random;
+      const auto store =
+          require_value(open_directory_receipts(original_.receiver.get_disk(), random, "receipts"));
+      const auto transaction = require_value(store->begin_transaction(TransactionKind::write));
+      ASSERT_THAT(require_value(claim_receipts(*transaction, {&receipt, 1})),
+                  testing::ElementsAre(ClaimResult::granted));
+      require_success(transaction->commit());
+    }
+    ASSERT_TRUE(original_.receiver.start_process());
+    original_.is_holding = false;
+  }
+};
+
+}  // namespace pullwire::sim
