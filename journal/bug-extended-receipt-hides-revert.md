@@ -21,6 +21,9 @@ application, and so lose its samples.
 consumed messages ended as `unknown`, since the acks were known only in memory. A close now stores that, unless a message of a killed start is still pending.
 `AcknowledgedMessagesAreDeliveredAfterAClose`
 
+**A gap,** found by the same tester with QEMU: the sender's disk stalled before it had those `unknown` outcomes, a later message was committed, and the sender was killed. That message's fingerprint
+then verified the earlier verdicts, which became a false `delivered`. The sender now syncs the unverified sequences before it transmits. `LaterMessageVerifiesNoVerdictAfterASecondKill`
+
 **Test:** `ExtendedReceiptTest`, `ExtendedReceiptRestartTest`.
 
 **Cost:** An application that extends the first receipt of a batch can cause `unknown` for consumed messages without any revert: if the sender was killed or missed the acks, and

@@ -19,7 +19,7 @@ Without a rollback no stream continues beyond its outbox, so a kill or a power l
 **Cost:** Overwriting only the journal files, without their times, looks like a volume snapshot. After either, the operator deletes `outbox.stamp`, or gets `unknown` for some pending messages. One more file, and two
 syncs when it is created.
 
-**What remains:** If the outbox is also copied between the kill and the next attach, the restore is assumed. The two executions then
+**What remains:** If the outbox is also copied between its last stored message and the next attach, the restore is assumed. The two executions then
 have the same bytes in new files. A `chmod` or `chown` leaves the inodes and times of `cp -a` over the existing files, and a `touch` those of `cp -r`, so
 they cannot be told from a restore either. The only other answer, `unknown`, would be that of every restored backup of a running sender.
 [Rejections for the size](bug-revert-inherits-rejection.md) and [extended receipts](bug-extended-receipt-hides-revert.md) have their own fixes.

@@ -19,6 +19,7 @@ enum class StateType : std::uint64_t {
   stream_end = 24,
   accepts_stream_gaps = 25,
   outbox_stamp = 26,
+  unverified_sequences = 27,
   reported_end = 8,
   listed_streams = 9,
   further_tags = 10,
@@ -120,6 +121,9 @@ AttachHistory::AttachHistory(Instant now, SenderContext& context, MessageLedger&
     state_.restored_sequence = ledger.get_progress().next_sequence;
     ledger_.defer_attach_state(encode_state());
   }
+  for (const Interval& range : state_.unverified_sequences) {
+    ledger_.mark_ambiguous(range);
+  }
   if (state_.accepts_stream_gaps) {
     ledger_.allow_stream_gaps();
   }
@@ -163,6 +167,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::outbox_stamp:
         state.outbox_stamp = value.read_varint();
         state.restored_sequence = value.read_varint();
+        break;
+      case StateType::unverified_sequences:
+        state.unverified_sequences = read_interval_set(value);
         break;
       case StateType::stream_end:
         state.stream_ends.push_back({value.read_fixed<StreamId>(), value.read_varint()});
@@ -249,6 +256,11 @@ std::vector<std::byte> AttachHistory::encode_state() const {
     writer.add_parameter(StateType::lease_extension,
                          static_cast<std::uint64_t>(state_.lease_extension / 1s));
   }
+  if (const IntervalSet pending = state_.unverified_sequences.intersect(
+          {ledger_.get_progress().completed_sequence, kMaxCounter});
+      !pending.empty()) {
+    writer.add_parameter(StateType::unverified_sequences, pending);
+  }
   if (state_.outbox_stamp != 0) {
     ValueWriter value;
     value.write_varint(state_.outbox_stamp);
@@ -282,6 +294,18 @@ void AttachHistory::store_stream_end(Instant now, const StreamId& stream_id,
 
 void AttachHistory::store_restored_sequence(Instant now, std::uint64_t sequence) {
   state_.restored_sequence = sequence;
+  store_state(now);
+}
+
+void AttachHistory::store_unverified_sequences(Instant now, const IntervalSet& sequences) {
+  if (sequences.empty()) {
+    return;
+  }
+  for (const Interval& range : sequences) {
+    state_.unverified_sequences.insert(range);
+    ledger_.mark_ambiguous(range);
+  }
+  has_unsynced_report_ = true;
   store_state(now);
 }
 

@@ -58,6 +58,9 @@ class AttachHistory {
   /// verified at a close. An attach takes none of them for a reverted run's.
   std::uint64_t get_restored_sequence() const { return state_.restored_sequence; }
   void store_restored_sequence(Instant now, std::uint64_t sequence);
+  /// Marks `sequences` as ambiguous, also for later starts. `check_report_synced` waits for that,
+  /// since the store stops naming them once it has a later message's fingerprint.
+  void store_unverified_sequences(Instant now, const IntervalSet& sequences);
 
   /// Returns whether tags tell the messages that may be resubmissions.
   bool flags_resubmissions() const;
@@ -107,6 +110,7 @@ class AttachHistory {
     /// The OutboxIdentity::stamp under which the messages from `restored_sequence` on were stored.
     std::uint64_t outbox_stamp = 0;
     std::uint64_t restored_sequence = 0;
+    IntervalSet unverified_sequences;
     /// As in the latest AttachReply.
     bool accepts_stream_gaps = false;
     /// The settled ends that an `outbox_behind` has reported and the outbox lacks, the latest last.

@@ -58,7 +58,8 @@ void RevertDetector::check_reply(const AttachReply& reply) {
   is_reverted_ |= reply.received_sequence > get_known_end();
 }
 
-RevertDetector::Comparison RevertDetector::compare_fingerprints(const AttachReply& reply) {
+RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
+                                                                const AttachReply& reply) {
   if (std::ranges::count_if(reply.fingerprints, [&](const SequenceFingerprint& fingerprint) {
         return !ledger_.request_fingerprint(fingerprint.sequence);
       }) != 0) {
@@ -94,10 +95,8 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(const AttachRepl
   if (conflict_sequence == UINT64_MAX) {
     mark_ambiguous_messages(reply.fingerprints);
     const std::uint64_t begin = std::max(verified_end, history_.get_restored_sequence());
-    for (const Interval& range :
-         reply.unverified_sequences.intersect({begin, progress.next_sequence})) {
-      ledger_.mark_ambiguous(range);
-    }
+    history_.store_unverified_sequences(
+        now, reply.unverified_sequences.intersect({begin, progress.next_sequence}));
     return Comparison::consistent;
   }
   // A receiver with another store may have verified the conflicting message.

@@ -36,7 +36,7 @@ class RevertDetector {
   /// Takes the reply to the latest request that was not a diagnostic, before any of its outcomes.
   void check_reply(const AttachReply& reply);
   /// Call it after `check_reply`, until the result is not `pending`.
-  Comparison compare_fingerprints(const AttachReply& reply);
+  Comparison compare_fingerprints(Instant now, const AttachReply& reply);
   bool proves_revert(const OutcomeRun& run) const;
   /// A session has proved a revert. The next reply shows which messages may keep their ids.
   void record_revert(Instant now);

@@ -46,6 +46,25 @@ TEST_P(ExtendedReceiptRestartTest, KilledRevertedSenderGetsNoFalseOutcome) {
   EXPECT_EQ(sending_->outcomes.at(102), Outcome::unknown);
 }
 
+TEST_P(ExtendedReceiptRestartTest, LaterMessageVerifiesNoVerdictAfterASecondKill) {
+  commit_receipt(0);
+  revert_sender();
+  is_link_up_ = false;
+  send_one_by_one(101, 3);
+  restart_sender();
+  run_for(1s);
+  sending_->sender.get_disk().set_faults({.operations_until_crash = 0});
+  is_link_up_ = true;
+  run_for(20s);
+  sending_->sender.kill_process();
+  sending_->sender.get_disk().set_faults({});
+  ASSERT_TRUE(sending_->sender.start_process());
+  run_for(20s);
+  expect_delivered(103, 1);
+  EXPECT_EQ(sending_->outcomes.at(101), Outcome::unknown);
+  EXPECT_EQ(sending_->outcomes.at(102), Outcome::unknown);
+}
+
 TEST_P(ExtendedReceiptRestartTest, AcknowledgedMessagesAreDeliveredAfterAClose) {
   TransmitQueue output;
   original_.sender.access_core().close(original_.sender.read_clock(), output);
