@@ -7,7 +7,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
-| `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. A `chown` or `touch` after the kill leaves the metadata of a restore in place. [An earlier `touch`](bug-touch-hides-revert.md) is fixed; for a deleted stamp no fix was tried. |
+| `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. A `chown` or `touch` after the kill leaves the metadata of a restore in place. [A `touch` before the last message](bug-touch-hides-revert.md) is fixed; for one between that and the kill, or a deleted stamp, no fix was tried. |
 | `PartialRestoreLooksLikeARevert` | Tester, operations | The files and their times equal those of [a reverted sender that was killed](bug-killed-reverted-sender.md), where `delivered` would be false. No fix was tried. The test checks only the stamp. |
 | `RestoreAfterWipingBothEndsIsNotReported` | The simulator, seed 13036293 | The replacement's stream looks like one that the backup has forgotten. [The fix](bug-replacement-taken-for-forgotten-stream.md) keeps the ids of the first 256. |
 | `LostAttachReplyFlagsTheNextStart` | Developer, attaches | The unanswered attach looks like a copy's, but [the proof](limits-of-the-promises.md#where-a-promise-yields-to-another) covers only what was stored before it. Replying with the time since the previous attach is untried. |
