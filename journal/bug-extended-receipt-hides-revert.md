@@ -18,7 +18,7 @@ Two other designs were rejected. Refusing such a receipt would stop an applicati
 application, and so lose its samples.
 
 **A regression,** found by an independent tester (a model) of this fix: a sender that had all acks closed and started again, while a pause of 2 s made the receiver drop its state. Four
-consumed messages ended as `unknown`, since the acks were known only in memory. A close now stores that, unless a message of a killed start is still pending.
+consumed messages ended as `unknown`, since the acks were known only in memory. A close now stores that, unless an unverified recovered message is still pending.
 `AcknowledgedMessagesAreDeliveredAfterAClose`
 
 **A gap,** found by the same tester with QEMU: the sender's disk stalled before it had those `unknown` outcomes, a later message was committed, and the sender was killed. That message's fingerprint
@@ -26,5 +26,5 @@ then verified the earlier verdicts, which became a false `delivered`. The sender
 
 **Test:** `ExtendedReceiptTest`, `ExtendedReceiptRestartTest`.
 
-**Cost:** An application that extends the first receipt of a batch can cause `unknown` for consumed messages without any revert: if the sender was killed or missed the acks, and
+**Cost:** An application that extends the first receipt of a batch can cause `unknown` for consumed messages without any revert: if the sender was killed, missed the acks or closed with a recovered backlog, and
 the receiver has lost its state of the connection. Extending the last message's receipt avoids that; the consumers and the examples extend none. One reply parameter, which earlier builds ignore; no store write. One more outbox commit when a sender closes with acknowledged, pending messages.

@@ -34,7 +34,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bug-outbox-lost-commits.md) was undone. |
 | `EarlierFormatWithholdsIntactMessages` | Developer, outbox | The lost frame may have started a stream. [The proof](bug-old-outbox-changes-ids.md) shows that the files cannot tell. |
 | `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bug-long-round-trip.md). The test covers UDP. |
-| `ExtendedReceiptGivesUnknownAfterAKill` | Developer, outcomes | The cost of [a fix](bug-extended-receipt-hides-revert.md) for a false `delivered`; that page has the proof. |
+| `ExtendedReceiptGivesUnknownAfterAKill` | Developer, outcomes | The cost of [a fix](bug-extended-receipt-hides-revert.md) for a false `delivered`; that page has the proof. For a recovered backlog, which the test does not cover, no fix was tried. |
 | `LaterTagsContinueAfterAnOmittedTag` | Developer, outbox; tester, revert fixes | The receiver's own rejections [now store their tags](bug-later-tags-omitted.md), but these verdicts have none. Ending the list at an unknown tag was not tried: it would hide settled tags, at a receiver without an error. The test has no control. |
 | `LargeAttachStateIsLostWithItsCommit` | Developer, outbox | [The fix](bug-lost-attach-state.md) restates up to 4 KiB in each commit. A separate record for the marks is untried. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
