@@ -47,6 +47,37 @@ TEST(KnownOutboxIssue, EarlierFormatWithholdsIntactMessages) {
   }
 }
 
+TEST(KnownOutboxIssue, EarlierFormatLosesDamagedCheckpoint) {
+  // The checkpoint has the messages 2 and 3. This byte is in the payload of the first.
+  lab::DiskImage image = read_fixture("outbox-v2");
+  image["/outbox/outbox.1.log"][100] ^= std::byte{4};
+  lab::FakeDisk disk(1);
+  SystemRandom random;
+  disk.restore_snapshot(image);
+  const OpenedOutbox outbox = require_value(open_directory_outbox(disk, random, "/outbox"));
+  ASSERT_FALSE(outbox.recovered.damage_report.text.empty());
+  if (std::ranges::none_of(outbox.recovered.connections, [](const auto& entry) {
+        return entry.second.pending_messages.contains(3);
+      })) {
+    GTEST_SKIP() << "expected failure: the intact message 3 is lost";
+  }
+}
+
+TEST(KnownOutboxIssue, EarlierFormatMisreadsStreamStart) {
+  // Block 5 starts the second stream, at message 3. This changes the type of that record to 6.
+  lab::DiskImage image = read_fixture("outbox-0.1.0-two-starts");
+  image["/outbox/outbox.0.log"][5 * kFileBlockSize + 70] ^= std::byte{4};
+  lab::FakeDisk disk(1);
+  SystemRandom random;
+  disk.restore_snapshot(image);
+  OpenedOutbox outbox = require_value(open_directory_outbox(disk, random, "/outbox"));
+  const RecoveredConnection& connection = outbox.recovered.connections["agg1.example"];
+  ASSERT_TRUE(connection.pending_messages.contains(2));
+  if (connection.streams.size() == 1 && connection.pending_messages.contains(4)) {
+    GTEST_SKIP() << "expected failure: message 4 is sent in the first stream";
+  }
+}
+
 TEST(KnownOutboxIssue, EarlierFormatStallsOnFullDisk) {
   constexpr std::uint64_t kMessageCount = 400;
   const std::string name = "receiver.test";

@@ -1,6 +1,8 @@
 """Known issues of `pullwire send` and `pullwire receive`."""
 
 import errno
+import shutil
+from pathlib import Path
 
 from command_case import inject_faults
 from expected_failure import check_known_issue
@@ -8,6 +10,7 @@ from test_full_spool import DISK_FULL, NO_RESERVE
 from transfer_case import TransferCase
 
 LOG_FLAG = "echo $PULLWIRE_REDELIVERED >> flags"
+FIXTURES = Path(__file__).resolve().parents[1] / "store/fixtures"
 
 
 class FileTest(TransferCase):
@@ -30,6 +33,19 @@ class FileTest(TransferCase):
         prefix = inject_faults(f"audit_file:0:{errno.ENOSPC}")
         self.start_sender("y", "--audit=audit", prefix=prefix).wait_for_exit()
         check_known_issue((self.inbox / "y").exists(), "the sender does not start")
+
+    def test_quarantine_fails_every_send(self) -> None:
+        shutil.copytree(FIXTURES / "outbox-0.1.0-two-starts", self.directory / "out")
+        with (self.directory / "out/outbox.0.log").open("r+b") as journal:
+            journal.seek(3 * 4096)
+            journal.write(bytes(4096))
+        self.start_receiver("--directory=inbox")
+        self.write_file("x", b"x")
+        sender = self.start_sender("x", "--outbox=out")
+        sender.wait_for_exit()
+        self.assertTrue((self.inbox / "x").exists())
+        has_advice = "--receiver-name agg1.example/quarantine" in sender.read_errors()
+        check_known_issue(not has_advice, "it advises a receiver name that it refuses")
 
     def test_full_spool_never_drains(self) -> None:
         self.start_receiver("--directory=inbox")

@@ -83,6 +83,10 @@ TEST_F(ReleasedOutboxTest, MessagesThatMayHaveLostTheirIdsAreKeptButNotSent) {
   // The frame of tag 0 started the stream of the tags 3 to 5.
   damage_payload(0);
   const std::string quarantine_name = std::string(kReceiverName) + "/quarantine";
+  auto inspected =
+      unwrap_result(inspect_outbox(get_posix_file_system(), directory_.get_path())).recovered;
+  EXPECT_EQ(inspected.connections[kReceiverName].pending_messages.count_values(), 2U);
+  EXPECT_EQ(inspected.connections[quarantine_name].pending_messages.count_values(), 3U);
   Receiver receiver = open_receiver();
   {
     Sender sender = unwrap_result(open_as("gw1"));
@@ -93,6 +97,7 @@ TEST_F(ReleasedOutboxTest, MessagesThatMayHaveLostTheirIdsAreKeptButNotSent) {
     std::vector<std::uint64_t> tags;
     while (tags.size() < 2) {
       Message message = receive_message(receiver);
+      EXPECT_TRUE(message.redelivered());
       tags.push_back(message.tag());
       message.consume();
     }
