@@ -9,6 +9,8 @@ marked message without knowing the mark looks like one whose receipt was lost.
 
 **Fix:** Every commit restates the attach state of its connections. Dropping the marks after damage would have hidden a real loss.
 
+An independent tester (a model) of this fix found that a lost commit with a new receipt store's id made the outbox refuse the right standby. Every commit restates that id too.
+
 **Test:** `LostAttachStateTest`.
 
 **Cost:** A commit has that state twice more, usually a few hundred bytes. A state of over 4 KiB, as with hundreds of pending starts or a long `later_tags`, is not restated

@@ -300,6 +300,9 @@ void ConnectionState::encode_position(RecordEncoder& encoder) const {
 void ConnectionState::encode_summary(RecordEncoder& encoder) const {
   encoder.add_record(StoredSettlement{{0, find_unfinished_sequence()}});
   encode_streams_and_withdrawals(kMaxSummaryCount, encoder);
+  if (receipt_store_id_) {
+    encoder.add_record(StoredReceiptStoreId{*receipt_store_id_});
+  }
   // An outcome without the marks of its attach would raise a false `receipts_lost`.
   if (!attach_state_.empty() && attach_state_.size() <= kMaxSummaryAttachStateSize) {
     encoder.add_record(StoredAttachState{attach_state_});

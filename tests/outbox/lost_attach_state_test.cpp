@@ -17,7 +17,8 @@ TEST(LostAttachStateTest, NoLostCommitLeavesAnOutcomeWithAnEarlierAttachState) {
        {Records{{"agg", StoredAttachState{{std::byte{1}}}},
                 {"agg", StreamStart{make_id(1), 0}},
                 {"agg", make_message(0, 100)}},
-        Records{{"agg", StoredAttachState{attach_state}}},
+        Records{{"agg", StoredReceiptStoreId{make_id(9)}},
+                {"agg", StoredAttachState{attach_state}}},
         Records{{"agg", StoredOutcome{0, 100, Outcome::delivered}}},
         Records{{"agg", StoredAcknowledgement{0}}}, Records{{"agg", make_message(1, 100)}}}) {
     require_success(outbox.store->commit_records(records));
@@ -32,8 +33,9 @@ TEST(LostAttachStateTest, NoLostCommitLeavesAnOutcomeWithAnEarlierAttachState) {
                   (end - begin) * kFileBlockSize, std::byte{});
       disk.restore_snapshot(image);
       const RecoveredConnection connection = open_outbox().recovered.connections["agg"];
-      EXPECT_TRUE(connection.next_sequence == 0 || connection.pending_messages.contains(0) ||
-                  connection.attach_state == attach_state)
+      EXPECT_TRUE(
+          connection.next_sequence == 0 || connection.pending_messages.contains(0) ||
+          (connection.attach_state == attach_state && connection.receipt_store_id == make_id(9)))
           << "blocks " << begin << " to " << end;
     }
   }
