@@ -36,6 +36,9 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bug-long-round-trip.md). The test covers UDP. |
 | `ExtendedReceiptGivesUnknownAfterAKill` | Developer, outcomes | The cost of [a fix](bug-extended-receipt-hides-revert.md) for a false `delivered`; that page has the proof. For a recovered backlog, which the test does not cover, no fix was tried. |
 | `LaterTagsContinueAfterAnOmittedTag` | Developer, outbox; tester, revert fixes | The receiver's own rejections [now store their tags](bug-later-tags-omitted.md), but these verdicts have none. Ending the list at an unknown tag was not tried: it would hide settled tags, at a receiver without an error. The test has no control. |
+| `EarlierFormatLosesDamagedCheckpoint` | Tester, outbox fixes | Such a frame has one checksum, so the damaged record is unknown, and none is salvaged. Quarantining all of them is untried. |
+| `EarlierFormatMisreadsStreamStart` | Tester, outbox fixes | The search for a stream start trusts bytes that failed their checksum; 1 of 1,172 changed bytes misled it. No fix was tried. |
+| `test_quarantine_fails_every_send` | Tester, outbox fixes | A regression of [the quarantine](bug-old-outbox-changes-ids.md), which `send` counts as another receiver. No fix was tried; undoing it would repeat effects under other ids. The test checks only the advice. |
 | `LargeAttachStateIsLostWithItsCommit` | Developer, outbox | [The fix](bug-lost-attach-state.md) restates up to 4 KiB in each commit. A separate record for the marks is untried. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
 | `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
