@@ -8,10 +8,10 @@
   1. Unnamed outboxes had one count per connection name, which a start without that member never raises.
   2. A message [waits for its sender once](bug-start-restarts-other-programs.md), and each first attach of the group's own connections counted as a start.
      A message that had waited for one of those ignored the successor's.
-- **Fix.** Unnamed outboxes in memory also share a count over all connection names. An instance counts once. A named outbox in memory waits after every start, since each is its successor's.
+- **Fix.** An instance counts once. A named outbox in memory waits after every start, since each is its successor's.
 - **Tests.** `GroupRestartTest` and `StartCountTest`.
-- **Cost.** With a shared store and an unnamed outbox in memory, each ownership check reads one more row, in the same request, and a first attach locks it. A start of such an outbox
-  delays the ordered messages of the certificate's other ones by a round trip at every receiver of that store. Programs that share an outbox name in memory and start in every
+- **Undone.** A count over all connection names closed the first gap, but [slowed other programs](bug-starts-slow-other-receiver.md). Order across restarts is promised only for a named outbox.
+- **Cost.** Programs that share an outbox name in memory and start in every
   round trip can now hold up each other's ordered messages.
 - **Remaining.** An unnamed outbox still waits once. Its sender answers after a sibling's start, and the next check shows another start. In one execution that is
   a sibling's again, and so is every later one, so waiting each time would never end (P8). In the other, the sender has died and it is the successor's.

@@ -8,6 +8,6 @@
 - **Test.** `ForgottenStreamTest`, with and without the wipe.
 - **Cost.** Up to 1.3 KB in each connection's attach state. Earlier builds skip it.
 - **Remaining.** The report is still missed if the replacement has delivered more messages than those streams had and fewer than the backup no longer lists, or if an earlier build
-  made the first starts. The ids also end at a stream that no attach has listed as finished. Keeping every id would make the state grow for ever.
+  made the first starts, or if the outbox [has had a report](bug-predecessor-taken-for-replacement.md). The ids also end at a stream that no attach has listed as finished. Keeping every id would make the state grow for ever.
   Reporting every such stream would give a false report after each restore of an old store. Stream ids that name their outbox are untried.
   `KnownAttachIssue.RestoreAfterWipingBothEndsIsNotReported`.

@@ -159,9 +159,7 @@ std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now) {
   sources.erase(std::ranges::unique(sources).begin(), sources.end());
   std::vector<CheckOperation> operations;
   for (const auto& source : sources) {
-    operations.push_back({.key = source->key,
-                          .ownership = source->ownership,
-                          .is_outbox_in_memory = source->is_outbox_in_memory});
+    operations.push_back({source->key, source->ownership});
   }
 
   is_check_out_ = true;

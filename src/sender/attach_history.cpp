@@ -466,8 +466,10 @@ void AttachHistory::compare_positions(Instant now, AttachReply reply) {
       news.positions.push_back(position);
     }
   }
+  // An outbox that has had a report may have a predecessor, whose earliest streams are foreign too.
   const bool is_behind = is_outbox_behind(request_.streams, news) ||
-                         state_.earliest_streams.has_foreign_stream(request_, news.positions);
+                         (state_.reported_ends.empty() &&
+                          state_.earliest_streams.has_foreign_stream(request_, news.positions));
   if (is_behind) {
     record_outbox_behind(reply);
   }

@@ -42,8 +42,8 @@ struct AttachRows {
   CachedRow* connection;
   CachedRow* reports;
   CachedRow* horizon;
-  /// Empty unless the store is shared.
-  std::vector<CachedRow*> start_counts;
+  /// Null unless the store is shared.
+  CachedRow* start_count = nullptr;
   bool has_damaged_index = false;
   std::vector<CachedStream> listed_streams;
   /// The latest streams that the request does not list.
@@ -381,17 +381,13 @@ bool is_counted_start(const AttachRequest& request) {
 }
 
 /// Returns `AttachResult::start_count`.
-std::uint64_t count_start(const AttachRequest& request, std::span<CachedRow* const> rows) {
-  std::uint64_t count = 0;
-  for (CachedRow* cached : rows) {
-    // An instance's further connections and repeated requests are no further start.
-    const auto* row = cached->find_content<ConnectionRow>();
-    if (is_counted_start(request) && (row == nullptr || row->instance_id != request.instance_id)) {
-      cached->change_content<ConnectionRow>().instance_id = request.instance_id;
-    }
-    count += cached->version + (cached->is_changed ? 1 : 0);
+std::uint64_t count_start(const AttachRequest& request, CachedRow& cached) {
+  // An instance's further connections and repeated requests are no further start.
+  const auto* row = cached.find_content<ConnectionRow>();
+  if (is_counted_start(request) && (row == nullptr || row->instance_id != request.instance_id)) {
+    cached.change_content<ConnectionRow>().instance_id = request.instance_id;
   }
-  return count;
+  return cached.version + (cached.is_changed ? 1 : 0);
 }
 
 /// Gives a stream the outbox name of `key` and `index`, and moves its index row accordingly.
@@ -701,7 +697,7 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
       !request.is_first_attach && stored != nullptr && stored->instance_id != request.instance_id;
   auto& row = rows.connection->change_content<ConnectionRow>();
   result.unlisted_tag = update_unlisted_message(operation, row);
-  result.start_count = count_start(request, rows.start_counts);
+  result.start_count = rows.start_count != nullptr ? count_start(request, *rows.start_count) : 0;
   take_ownership(operation, incarnation, row, result);
   register_streams(operation, rows, is_returning, index_changes);
   update_reports(operation, compare_streams(operation, rows, result.outcomes), row, *rows.reports,
@@ -774,10 +770,7 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
           if (!operation.is_only_receiver) {
             const auto request_count =
                 is_counted_start(operation.request) ? request_row : &RowCache::request_row;
-            for (const std::string& count_key :
-                 make_start_count_keys(key, !operation.request.has_durable_outbox)) {
-              rows.back().start_counts.push_back(&(cache.*request_count)(count_key));
-            }
+            rows.back().start_count = &(cache.*request_count)(make_start_count_key(key));
           }
           if (operation.request.has_increasing_tags) {
             rows.back().tags = &(cache.*request_row)(make_tag_key(key));

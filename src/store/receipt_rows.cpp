@@ -328,17 +328,11 @@ std::string make_row_key(RowKind kind, const ConnectionKey& key) {
   return make_key(kind, key.sender_name, key.outbox_name, key.connection_name);
 }
 
-std::vector<std::string> make_start_count_keys(const ConnectionKey& key, bool is_outbox_in_memory) {
+std::string make_start_count_key(const ConnectionKey& key) {
   const bool is_unnamed = key.outbox_name.starts_with(kUnnamedOutboxPrefix);
   // No outbox has an empty name.
-  std::vector keys = {
-      make_row_key(RowKind::connection,
-                   {key.sender_name, "", is_unnamed ? key.connection_name : key.outbox_name})};
-  // A group's next start may give a key to a connection with another name.
-  if (is_unnamed && is_outbox_in_memory) {
-    keys.push_back(make_row_key(RowKind::connection, {key.sender_name}));
-  }
-  return keys;
+  return make_row_key(RowKind::connection,
+                      {key.sender_name, "", is_unnamed ? key.connection_name : key.outbox_name});
 }
 
 std::string make_sender_key(RowKind kind, std::string_view sender_name) {

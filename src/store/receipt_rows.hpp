@@ -140,10 +140,9 @@ using RowContent = std::variant<std::monostate, ConnectionRow, StreamRow, IndexR
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);
-/// Returns the keys of connection rows that nobody owns, whose versions count the starts of
-/// outboxes in memory. A named outbox has one. An unnamed one has that of its connection name,
-/// which earlier releases use too, and if `is_outbox_in_memory`, that of all connection names.
-std::vector<std::string> make_start_count_keys(const ConnectionKey& key, bool is_outbox_in_memory);
+/// Returns the key of a connection row that nobody owns. Its version counts the first attaches of a
+/// named outbox in memory, or of the sender's unnamed ones with that connection name.
+std::string make_start_count_key(const ConnectionKey& key);
 /// The key of a horizon row, and the prefix of a sender's connection, index and report rows.
 std::string make_sender_key(RowKind kind, std::string_view sender_name);
 std::string make_stream_key(const StreamId& stream_id);

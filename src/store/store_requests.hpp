@@ -130,8 +130,6 @@ struct CheckOperation {
   Ownership ownership;
   /// Sequences that had verdicts in the store. If one lacks it now, the result is fenced.
   std::vector<StreamRange> stored_ranges;
-  /// Selects the rows of `CheckResult::start_count`.
-  bool is_outbox_in_memory = false;
 };
 
 struct CheckResult {

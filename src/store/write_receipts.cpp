@@ -362,16 +362,13 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
       store, TransactionKind::read,
       [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
         std::vector<CachedRow*> rows;
-        std::vector<std::pair<std::size_t, CachedRow*>> start_counts;
+        std::vector<CachedRow*> start_counts;
         std::vector<CachedRow*> tag_rows;
         for (const CheckOperation& operation : operations) {
           const bool is_unnamed = operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
           tag_rows.push_back(is_unnamed ? &cache.request_row(make_tag_key(operation.key))
                                         : nullptr);
-          for (std::string& key :
-               make_start_count_keys(operation.key, operation.is_outbox_in_memory)) {
-            start_counts.emplace_back(rows.size(), &cache.request_row(std::move(key)));
-          }
+          start_counts.push_back(&cache.request_row(make_start_count_key(operation.key)));
           for (const StreamRange& range : operation.stored_ranges) {
             cache.request_row(make_stream_key(range.stream_id));
           }
@@ -388,12 +385,10 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
                                 ? CheckResult{.is_fenced = true}
                                 : CheckResult{.contest_mark = row->contest_mark});
           results.back().incarnation = transaction.get_incarnation();
+          results.back().start_count = start_counts[index]->version;
           if (tag_rows[index] != nullptr && tag_rows[index]->find_content<TagRow>() != nullptr) {
             results.back().tags = std::get<TagRow>(tag_rows[index]->content);
           }
-        }
-        for (const auto& [index, row] : start_counts) {
-          results[index].start_count += row->version;
         }
         return {};
       });

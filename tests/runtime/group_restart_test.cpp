@@ -5,24 +5,19 @@
 namespace pullwire {
 namespace {
 
-/// The parameter is the outbox's name.
-using GroupRestartTest = testing::TestWithParam<std::string>;
-
-INSTANTIATE_TEST_SUITE_P(Outboxes, GroupRestartTest, testing::Values("spool", ""));
-
-TEST_P(GroupRestartTest, RemovedMemberHandsNothingOverAfterANewerMessageOfTheKey) {
+TEST(GroupRestartTest, RemovedMemberHandsNothingOverAfterANewerMessageOfTheKey) {
   const auto store = std::make_shared<MemoryReceiptStore>(UniqueId{{1}}, true, true);
   Receiver removed = open_receiver({.credentials = issue_credentials("a.test"), .receipts = store});
   Receiver added = open_receiver({.credentials = issue_credentials("b.test"), .receipts = store});
   {
-    Sender sender = open_sender({.outbox = Outbox::in_memory(GetParam())});
+    Sender sender = open_sender({.outbox = Outbox::in_memory("spool")});
     Group group = unwrap_result(
         sender.connect_group({.name = "ledger", .members = {{"a.test", removed.get_addresses()}}}));
     unwrap_result(group.send(make_payload(1, 100), {.tag = 1, .key = 7}, kTestTimeout));
     receive_message(removed).release();
     std::ignore = sender.close(0s);
   }
-  Sender sender = open_sender({.outbox = Outbox::in_memory(GetParam())});
+  Sender sender = open_sender({.outbox = Outbox::in_memory("spool")});
   Group group = unwrap_result(
       sender.connect_group({.name = "ledger", .members = {{"b.test", added.get_addresses()}}}));
   unwrap_result(group.send(make_payload(2, 100), {.tag = 2, .key = 7}, kTestTimeout));

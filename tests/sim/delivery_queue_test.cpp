@@ -110,6 +110,19 @@ TEST_F(StartCountTest, FurtherConnectionOfAnInstanceIsNoStart) {
   EXPECT_EQ(receive_deliveries(10).size(), 3U);
 }
 
+TEST_F(StartCountTest, UnnamedOutboxCountsNoStartOfAnotherConnectionName) {
+  for (std::uint8_t instance = 2; instance <= 4; ++instance) {
+    const std::string name = std::to_string(instance);
+    const AttachOperation operation{
+        .key = {key_.sender_name, kUnnamedOutboxPrefix + name, name},
+        .request = {.instance_id = {{instance}},
+                    .is_first_attach = true,
+                    .streams = {{{{++attach_count_}}, {0, kMaxCounter}}}},
+        .random_id = {{attach_count_}}};
+    EXPECT_EQ(attach_connections(store_, {&operation, 1})->front()->start_count, 1U);
+  }
+}
+
 TEST_F(DeliveryQueueTest, OneCheckCoversABatch) {
   const PopRequest request{queue_.begin_receive(), 10};
   EXPECT_TRUE(pop_deliveries(request).empty());

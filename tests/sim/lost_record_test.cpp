@@ -236,6 +236,30 @@ TEST_P(ForgottenStreamTest, OutboxTellsItsReplacementsStreamFromItsOwnFirst) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
 }
 
+TEST_F(LostRecordTest, StoreFromThePredecessorsTimeShowsNoOutboxBehind) {
+  config_.scenario.aggregators.standby = false;
+  start_world();
+  const auto run_starts = [&] {
+    for (int start_count = 0; start_count < 12; ++start_count) {
+      restart_original();
+      deliver_message(kOriginal);
+    }
+  };
+  deliver_message(kOriginal);
+  RowMap early_rows = get_database().take_backup();
+  run_starts();
+  world_->restore_outbox(kOriginal, {});
+  world_->start_sender(kOriginal);
+  deliver_message(kOriginal);
+  run_starts();
+  ASSERT_EQ(count_behind_reports(kOriginal), 1U);
+  world_->restore_database(0, std::move(early_rows));
+  restart_original();
+  deliver_message(kOriginal);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::receipts_lost), 1U);
+  EXPECT_EQ(count_behind_reports(kOriginal), 1U);
+}
+
 TEST_F(LostRecordTest, LossIsReportedToAnOutboxInMemoryUntilItIsAcknowledged) {
   config_.scenario.aggregators.standby = false;
   config_.scenario.durable = false;
