@@ -15,5 +15,7 @@ again with a flag was rejected, because the second id would defeat a program tha
 **Cost and limits:** A file that is created again with the name, content and time of a pending one counts as that file. A copy is still a new file
 if it has lost its time, if the outbox has the outcome already, or if the message has no `pullwire-source`.
 
+**Corrected:** [a restored version](bug-restored-version-is-overwritten.md) and [a second file with the same content](bug-copy-takes-message-of-existing-file.md).
+
 **Open:** A raw file has no name in its message. Two files with the same content and time would be taken for one, and
 `--remove` would delete the second unsent, so the rule does not apply to them (`test_copied_gateway_repeats_raw_file`).

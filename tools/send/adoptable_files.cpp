@@ -24,6 +24,9 @@ bool is_source_copy(const RecoveredFile& file, const SourceState& state) {
 void AdoptableFiles::add_file(const RecoveredFile& file,
                               const std::shared_ptr<Transfer>& transfer) {
   const std::optional<RecoveredFile::Content>& content = file.content;
+  if (content && !file.name.empty() && !content->keeps_existing) {
+    replacing_files_by_name_[file.name].push_back(&file);
+  }
   if (file.parts.empty() || !file.parts.back().is_last ||
       (content && (file.name.empty() != settings_.is_raw ||
                    !std::ranges::is_permutation(content->headers, settings_.headers)))) {
@@ -42,15 +45,19 @@ std::vector<InputFile> AdoptableFiles::adopt_inputs(std::deque<InputFile>& input
   // By the index of the input.
   std::map<std::size_t, Match> matches;
   std::map<std::uint64_t, std::size_t> indexes_by_sequence;
-  for (std::size_t index = 0; index < inputs.size(); ++index) {
-    try {
-      if (const auto match = find_match(inputs[index])) {
-        matches.emplace(index, *match);
-        indexes_by_sequence[match->candidate.file->parts.back().id.sequence] = index;
+  // A copy must not take the messages of a source that still exists.
+  for (const MatchRule rule : {MatchRule::tag, MatchRule::content}) {
+    for (std::size_t index = 0; index < inputs.size(); ++index) {
+      try {
+        if (const auto match =
+                matches.contains(index) ? std::nullopt : find_match(inputs[index], rule)) {
+          matches.emplace(index, *match);
+          indexes_by_sequence[match->candidate.file->parts.back().id.sequence] = index;
+        }
+      } catch (const std::runtime_error&) {
+        // The attempt to send it reports the error.
+        continue;
       }
-    } catch (const std::runtime_error&) {
-      // The attempt to send it reports the error.
-      continue;
     }
   }
   // If one input's messages can replace another's file, their outcomes allow no removal.
@@ -62,6 +69,14 @@ std::vector<InputFile> AdoptableFiles::adopt_inputs(std::deque<InputFile>& input
     if (first_paths.try_emplace(inputs[index].name, path).first->second != path &&
         settings_.removes_files && !settings_.is_raw && !(content && content->keeps_existing)) {
       conflicting_names.insert(inputs[index].name);
+    }
+    // Nor does an outcome show that the receiver keeps this version, if a later one has no input.
+    for (const RecoveredFile* file : replacing_files_by_name_[inputs[index].name]) {
+      const std::uint64_t other_sequence = file->parts.back().id.sequence;
+      if (other_sequence > sequence && !indexes_by_sequence.contains(other_sequence) &&
+          file->content.value().digest != matches.at(index).state.digest) {
+        conflicting_names.insert(inputs[index].name);
+      }
     }
   }
   std::vector<InputFile> adopted_inputs;
@@ -81,7 +96,8 @@ std::vector<InputFile> AdoptableFiles::adopt_inputs(std::deque<InputFile>& input
   return adopted_inputs;
 }
 
-std::optional<AdoptableFiles::Match> AdoptableFiles::find_match(const InputFile& input) {
+std::optional<AdoptableFiles::Match> AdoptableFiles::find_match(const InputFile& input,
+                                                                MatchRule rule) {
   if ((candidates_by_prefix_.empty() && candidates_by_name_and_size_.empty()) ||
       input.path == "-" || !is_regular_file(input.path)) {
     return std::nullopt;
@@ -93,10 +109,12 @@ std::optional<AdoptableFiles::Match> AdoptableFiles::find_match(const InputFile&
       candidates.insert(candidates.end(), entry->second.rbegin(), entry->second.rend());
     }
   };
-  add_candidates(candidates_by_prefix_, reader.get_first_tag().get_prefix());
-  const std::size_t prefix_count = candidates.size();
-  add_candidates(candidates_by_name_and_size_,
-                 std::pair(settings_.is_raw ? "" : input.name, reader.get_state().version.size));
+  if (rule == MatchRule::tag) {
+    add_candidates(candidates_by_prefix_, reader.get_first_tag().get_prefix());
+  } else {
+    add_candidates(candidates_by_name_and_size_,
+                   std::pair(settings_.is_raw ? "" : input.name, reader.get_state().version.size));
+  }
   std::optional<OutgoingPart> part;
   while (!part || !part->tag.is_last()) {
     if (candidates.empty() || is_stop_requested() || !reader.get_state().version.is_regular) {
@@ -104,8 +122,8 @@ std::optional<AdoptableFiles::Match> AdoptableFiles::find_match(const InputFile&
     }
     part = reader.read_part();
   }
-  for (std::size_t index = 0; const auto& [file, transfer] : candidates) {
-    const bool is_match = index++ < prefix_count
+  for (const auto& [file, transfer] : candidates) {
+    const bool is_match = rule == MatchRule::tag
                               ? file->tag.value().get_value() == part->tag.get_value()
                               : is_source_copy(*file, reader.get_state());
     if (is_match && !std::exchange(transfer->is_adopted, true)) {

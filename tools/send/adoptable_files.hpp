@@ -23,6 +23,7 @@ class AdoptableFiles {
     const RecoveredFile* file;
     std::shared_ptr<Transfer> transfer;
   };
+  enum class MatchRule : std::uint8_t { tag, content };
   struct Match {
     Candidate candidate;
     SourceState state;
@@ -31,7 +32,7 @@ class AdoptableFiles {
 
   /// Returns the candidate with the content of `input`, and marks it as adopted.
   /// Throws std::runtime_error if `input` cannot be read.
-  std::optional<Match> find_match(const InputFile& input);
+  std::optional<Match> find_match(const InputFile& input, MatchRule rule);
 
   const SendSettings& settings_;
   std::map<std::uint64_t, std::vector<Candidate>> candidates_by_prefix_;
@@ -39,6 +40,8 @@ class AdoptableFiles {
   /// random, and those whose source may have been copied since. A raw file has no name.
   std::map<std::pair<std::string, std::uint64_t>, std::vector<Candidate>>
       candidates_by_name_and_size_;
+  /// The whole pending files that can replace a file of their name at the receiver.
+  std::map<std::string, std::vector<const RecoveredFile*>> replacing_files_by_name_;
 };
 
 }  // namespace pullwire::tool
