@@ -8,9 +8,8 @@ as 65,618 bytes, and stayed in the spool until `send` restarted.
 **Cause:** `pullwire-source` had room under the earlier limit. The retry without that header had been
 [replaced](bug-full-spool-never-drains.md) by a wait for the first attach, which covers no later one.
 
-**Fix:** The wait stays, and the retry is back for a file that is rejected for its size.
+**Undone:** The retry came back for a file that is rejected for its size. An independent tester (a model) of that fix then crashed the
+receiver after a hand-over and lowered its limit. The repeat was rejected for its size, so the retry handed the file over again, unflagged and under another id.
+That is worse than a file that stays in the spool.
 
-**Test:** `test_raw_file_fits_a_limit_that_has_dropped_since_the_attach` in `tests/command/test_outcomes.py`.
-
-**Cost and limits:** Files that were already queued overtake that one. Standard input, and a stored file that is no input of the
-run, cannot be read again, and are reported as rejected.
+**Open:** `test_raw_file_near_a_lowered_limit_is_rejected`. Answering `unknown` for a flagged message that is too large is untried.

@@ -18,6 +18,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
 | `test_copied_gateway_repeats_raw_file` | Tester, operations | A copy has another inode, and so another tag. [The fix](bug-copied-gateway-imports-twice.md) matches by name, which a raw message lacks; matching without it could delete an unsent file. |
 | `test_audit_log_without_a_free_name_stops_the_start` | Tester, operations | A start [needs one empty file](bug-audit-log-stops-start-on-full-disk.md), or its missing records would be no gap. A reserved file is untried. |
+| `test_raw_file_near_a_lowered_limit_is_rejected` | Tester, command fixes | The header was added under the earlier limit. [A retry without it](bug-raw-file-near-lowered-limit.md) was undone. The test omits the crash. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_read_hides_missing_own_commit`, `test_read_since_upgrade_hides_restore` | Developer and tester, SQL stores | Checkpointing an empty commit fixed the case without a read, and fails beside one. [The proof](bug-sqlite-wal-of-replaced-file.md) shows that the rest needs a read of the whole file after each checkpoint, or a stall. |
 | `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bug-upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |

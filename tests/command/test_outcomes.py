@@ -203,22 +203,6 @@ class OutcomeTest(TransferCase):
         self.send_files("--raw", "--outbox=out")
         self.assertEqual(self.read_lines("sizes"), ["65536", "1", "2"] * 2)
 
-    def test_raw_file_fits_a_limit_that_has_dropped_since_the_attach(self) -> None:
-        receiver = self.start_script("wc -c >> sizes")
-        self.write_file("source/a", b"a")
-        sender = self.start_sender("--raw", "--watch", "--remove", "--outbox=out", "source")
-        wait_until(lambda: not os.listdir(self.directory / "source"))
-        self.assertEqual(receiver.stop(), 0)
-        for name, size in (("b", 65536), ("c", 65537)):
-            self.write_file(name, bytes(size)).rename(self.directory / "source" / name)
-        wait_until(lambda: self.count_pending_messages() == 2)
-        self.start_script("wc -c >> sizes", "--max-message-size=64KiB")
-        sender.wait_for_output(lambda: len(sender.find_records("file")) >= 3)
-        outcomes = dict(list_outcomes(sender.find_records("file")))
-        self.assertEqual(outcomes["source/b"], "delivered")
-        self.assertIn(outcomes["source/c"], ("not_sent", "rejected"))
-        self.assertEqual(self.read_lines("sizes"), ["1", "65536"])
-
     def test_hangup_stops_a_run_whose_later_input_is_a_pipe(self) -> None:
         self.start_script(f"touch started; {WAIT_FOR_READY}; echo $PULLWIRE_FILE_NAME >> runs")
         self.write_file("source/a", b"a")

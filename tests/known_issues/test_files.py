@@ -4,7 +4,7 @@ import errno
 import shutil
 from pathlib import Path
 
-from command_case import inject_faults
+from command_case import inject_faults, wait_until
 from expected_failure import check_known_issue
 from test_full_spool import DISK_FULL, NO_RESERVE
 from transfer_case import TransferCase
@@ -46,6 +46,19 @@ class FileTest(TransferCase):
         self.assertTrue((self.inbox / "x").exists())
         has_advice = "--receiver-name agg1.example/quarantine" in sender.read_errors()
         check_known_issue(not has_advice, "it advises a receiver name that it refuses")
+
+    def test_raw_file_near_a_lowered_limit_is_rejected(self) -> None:
+        receiver = self.start_script("true")
+        first_path = self.write_file("source/a", b"a")
+        sender = self.start_sender("--raw", "--watch", "--remove", "--outbox=out", "source")
+        wait_until(lambda: not first_path.exists())
+        self.assertEqual(receiver.stop(), 0)
+        self.write_file("b", bytes(65536)).rename(self.directory / "source/b")
+        wait_until(lambda: self.count_pending_messages() == 1)
+        self.start_script("true", "--max-message-size=64KiB")
+        sender.wait_for_output(lambda: len(sender.find_records("file")) >= 2)
+        outcome = sender.find_records("file")[1]["outcome"]
+        check_known_issue(outcome == "delivered", f"the outcome is {outcome}")
 
     def test_full_spool_never_drains(self) -> None:
         self.start_receiver("--directory=inbox")

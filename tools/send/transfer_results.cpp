@@ -84,14 +84,6 @@ void TransferResults::erase_expected_files(const Transfer& transfer) {
 
 void TransferResults::handle_failure(Transfer& transfer) {
   InputFile input = transfer.input;
-  // The header was added under a higher limit than this receiver has. Later files may overtake.
-  if (may_retry_ && settings_.is_raw && transfer.rejection_code == kRejectedTooLarge &&
-      is_regular_input(input) && !std::exchange(input.omits_source_header, true)) {
-    std::deque<InputFile>& files = inputs_.get_waiting_files();
-    files.insert(std::ranges::find(files, false, &InputFile::omits_source_header),
-                 std::move(input));
-    return;
-  }
   const bool may_succeed_later = is_transient(transfer);
   // Messages of an earlier run can have expired or been damaged. New messages have no flag, so
   // they must not repeat a file that an aggregator without a file history may have taken.
