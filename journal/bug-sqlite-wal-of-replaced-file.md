@@ -66,7 +66,12 @@ a difference has no legitimate cause. Outside a write transaction, the result is
 
 **Corrected.** Each commit that found a new modification time compared them too. An independent tester (a model) of the clients showed
 that one reader with 20 ms reads makes every checkpoint partial, and that the latency then grew from 0.02 s to 40 s within a minute. A
-commit now verifies only the markers below (`ACommitAfterAPartialCheckpointDoesNotReadTheWholeWal`).
+commit now compares only a WAL of up to 2,000 frames, and otherwise relies on the markers below
+(`ACommitAfterAPartialCheckpointDoesNotReadALargeWal`). Comparing none was tried first: an independent tester (a model) of that change lost a
+commit of the application that no marker followed (`test_commit_fails_after_restore_of_checkpointed_own_commit`).
+
+**Still open** (`test_large_wal_hides_missing_own_commit`): with a larger WAL, only an open or a close before the next complete checkpoint
+detects that loss. The comparison at each commit was undone for those, since it stopped deliveries in plain use.
 
 ## A complete checkpoint after that restore
 

@@ -15,6 +15,9 @@ namespace pullwire::sqlite {
 namespace {
 
 constexpr std::size_t kSlotCount = 4;
+/// Beside one reader every commit follows a partial checkpoint, and the WAL grows without limit. So
+/// a commit compares the checkpointed pages only up to twice the size of an automatic checkpoint.
+constexpr std::int64_t kMaxComparedFrameCount = 2000;
 
 constexpr const char* kFindTable =
     "SELECT 1 FROM main.sqlite_master WHERE name = 'pullwire_commits'";
@@ -99,7 +102,7 @@ Status convert_marker_result(sqlite3* database, const Result<bool>& is_consisten
 }
 
 /// After a partial checkpoint, SQLite reads the copied pages from the file, and the markers show
-/// only the loss of the library's commits. This reads the whole WAL, so no commit calls it.
+/// only the loss of the library's commits. This reads the whole WAL.
 Status verify_checkpointed_pages(sqlite3* database) {
   sqlite3_file* wal = get_open_file(database, SQLITE_FCNTL_JOURNAL_POINTER);
   if (wal == nullptr || wal->pMethods == nullptr || !is_partly_checkpointed(database)) {
@@ -236,6 +239,10 @@ Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_s
     // The transaction may have changed other cached pages, which the file no longer has either.
     if (slots && (slots->empty() || slots->back().commit_number != cached_number)) {
       return make_missing_commit_error(database);
+    }
+    if (slots && files->wal_frame_count <= kMaxComparedFrameCount) {
+      const Status status = verify_checkpointed_pages(database);
+      slots = status ? slots : status.error();
     }
   }
   // A transaction with several claims takes one number.

@@ -20,6 +20,22 @@ class SqliteLimitTest(EndpointCase):
     open_endpoints = test_sqlite_faults.SqliteFaultTest.open_endpoints
     deliver_messages = test_sqlite_faults.SqliteFaultTest.deliver_messages
     restore_without_own_commit = test_sqlite_faults.SqliteFaultTest.restore_without_own_commit
+    consume_and_poll_events = test_sqlite_faults.SqliteFaultTest.consume_and_poll_events
+    restore_without_checkpointed_own_commit = (
+        test_sqlite_faults.SqliteFaultTest.restore_without_checkpointed_own_commit
+    )
+
+    def test_large_wal_hides_missing_own_commit(self) -> None:
+        self.restore_without_checkpointed_own_commit(12_000_000)
+
+        def has_report() -> bool:
+            kinds = {EventKind.RECEIPTS_LOST, EventKind.STORAGE_FAILED}
+            return bool(kinds & self.consume_and_poll_events())
+
+        check_known_issue(
+            poll_condition(has_report) or self.run_query("SELECT * FROM account"),
+            "a confirmed row is lost without a report",
+        )
 
     def test_read_hides_missing_own_commit(self) -> None:
         self.check_combined_file(self.restore_without_own_commit(self.begin_read))

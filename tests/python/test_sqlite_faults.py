@@ -157,6 +157,29 @@ class SqliteFaultTest(EndpointCase):
         self.connection.send(b"x")
         wait_until(lambda: EventKind.STORAGE_FAILED in self.consume_and_poll_events())
 
+    def restore_without_checkpointed_own_commit(self, padding_size: int) -> None:
+        """The checkpoint copies no commit of the library that the backup lacks."""
+        path, backup_path = self.directory / "ledger.db", self.directory / "backup.db"
+        self.run_query("CREATE TABLE account (credit)")
+        self.run_query("CREATE TABLE padding (bytes)")
+        self.open_endpoints()
+        self.deliver_messages(2)
+        with contextlib.closing(sqlite3.connect(path, TIMEOUT)) as source:
+            with contextlib.closing(sqlite3.connect(backup_path)) as target:
+                source.backup(target)
+        self.run_query("INSERT INTO account VALUES (5)")
+        reader = self.begin_read()
+        self.deliver_messages(1)
+        self.run_query(f"INSERT INTO padding VALUES (zeroblob({padding_size}))")
+        self.run_query("PRAGMA wal_checkpoint(PASSIVE)")
+        reader.rollback()
+        subprocess.run(["cp", backup_path, path], check=True)
+        self.connection.send(b"x")
+
+    def test_commit_fails_after_restore_of_checkpointed_own_commit(self) -> None:
+        self.restore_without_checkpointed_own_commit(1)
+        wait_until(lambda: EventKind.STORAGE_FAILED in self.consume_and_poll_events())
+
     def test_partial_checkpoints_cause_no_refusal(self) -> None:
         self.run_query("CREATE TABLE account (credit)")
         self.open_endpoints()

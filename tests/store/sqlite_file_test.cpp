@@ -482,14 +482,15 @@ TEST_F(SqliteRestore, NoCachedReceiptIsWrittenToABackupAfterACompleteCheckpoint)
   EXPECT_EQ(connection_.read_outcomes(*store_), "");
 }
 
-TEST_F(SqliteRestore, ACommitAfterAPartialCheckpointDoesNotReadTheWholeWal) {
+TEST_F(SqliteRestore, ACommitAfterAPartialCheckpointDoesNotReadALargeWal) {
   static std::atomic<std::size_t> read_count;
   const auto read_file = [](int descriptor, void* data, size_t size, off_t offset) {
     ++read_count;
     return ::pread(descriptor, data, size, offset);
   };
   commit_receipt();
-  open_client(path_, "CREATE TABLE account AS SELECT zeroblob(2000000)");
+  open_client(path_,
+              "PRAGMA wal_autocheckpoint = 0; CREATE TABLE account AS SELECT zeroblob(12000000)");
   const DatabaseHandle reader = open_client(path_, "BEGIN; SELECT count(*) FROM account");
   commit_receipt();
   open_client(path_, "PRAGMA schema_version; PRAGMA wal_checkpoint");
@@ -498,7 +499,7 @@ TEST_F(SqliteRestore, ACommitAfterAPartialCheckpointDoesNotReadTheWholeWal) {
   vfs->xSetSystemCall(vfs, "pread64", reinterpret_cast<sqlite3_syscall_ptr>(+read_file));
   commit_receipt();
   vfs->xSetSystemCall(vfs, nullptr, nullptr);
-  // The WAL has about 500 frames.
+  // The WAL has about 3,000 frames.
   EXPECT_LT(read_count, 200U);
 }
 
