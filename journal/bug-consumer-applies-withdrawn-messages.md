@@ -30,4 +30,6 @@ it like one that has expired in its own queue. Those must wait, because a sender
 
 **Test.** `test_expired_message_of_a_paused_sender_is_not_applied`.
 
-**Cost and limits.** One more method of `Message`. As for a cancellation, a worker skips no two transactions in a row after their claims.
+**Cost and limits.** One more method of `Message`. As for a cancellation, a worker skips no two transactions of one batch in a row
+after their claims. An independent tester (a model) of this fix showed that a skip also counted for the next batch
+(`test_no_message_is_applied_after_it_expired_in_a_lock_wait`).

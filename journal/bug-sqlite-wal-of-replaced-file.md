@@ -112,7 +112,8 @@ the file from before that checkpoint is refused beside the later WAL, although i
 
 The fix above fails if a read lasts through those 50 ms (`test_read_hides_missing_own_commit`), and the upgrade's checkpoint likewise
 (`test_read_since_upgrade_hides_restore`). It also does if a claim is the first commit after a checkpoint, since the library cannot commit
-the application's transaction.
+the application's transaction. An independent tester (a model) of that fix added the WAL that has only commits of the application, which
+lost confirmed rows that those had moved (`test_wal_of_own_commits_hides_restore`). The library writes nothing in that history.
 
 **Why no check of bounded cost exists.** The application commits a change to a page P, checkpoints it, and begins a read. From then on SQLite
 lets nobody write to the file. The library commits a receipt to the WAL, and is killed. In execution 1 the operator copies the WAL and the

@@ -366,6 +366,8 @@ void ConsumerWorker::apply_batch(Batch batch) {
       return !pending->message;
     });
     if (current.empty()) {
+      // No message of the skipped transaction is left to starve.
+      has_skipped_apply_ = false;
       batches.pop_back();
       continue;
     }

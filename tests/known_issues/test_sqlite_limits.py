@@ -37,6 +37,21 @@ class SqliteLimitTest(EndpointCase):
             "a confirmed row is lost without a report",
         )
 
+    def test_wal_of_own_commits_hides_restore(self) -> None:
+        path, restored_path = self.directory / "ledger.db", self.directory / "restored.db"
+        self.run_query("CREATE TABLE account (credit)")
+        self.open_endpoints()
+        self.deliver_messages(1)
+        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+        # Closing a descriptor in this process would drop SQLite's locks on the file.
+        subprocess.run(["cp", path, restored_path], check=True)
+        self.run_query("INSERT INTO account VALUES (5)")
+        self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
+        self.run_query("CREATE TABLE later AS SELECT 1")
+        subprocess.run(["cp", f"{path}-wal", f"{restored_path}-wal"], check=True)
+        self.receiver.close(0)
+        self.check_combined_file(restored_path)
+
     def test_read_hides_missing_own_commit(self) -> None:
         self.check_combined_file(self.restore_without_own_commit(self.begin_read))
 

@@ -1,6 +1,7 @@
 """Messages that expire in a consumer's queue."""
 
 import signal
+import sqlite3
 import sys
 import threading
 import time
@@ -57,3 +58,34 @@ class ConsumerExpiryTest(EndpointCase):
         wait_until(lambda: len(sender.read_output().split()) == 4)
         self.assertCountEqual(payloads, [b"first", b"unordered", b"successor"])
         self.assertCountEqual(sender.read_output().split(), ["delivered"] * 3 + ["not_delivered"])
+
+    def test_no_message_is_applied_after_it_expired_in_a_lock_wait(self) -> None:
+        payloads: list[bytes] = []
+        path = self.directory / "ledger.db"
+        consumer = sql.Consumer(
+            self.load_credentials("agg"),
+            database=sql.Sqlite(path),
+            listen=[self.address],
+            apply=lambda _, messages: payloads.extend(bytes(m.payload) for m in messages),
+        )
+        self.addCleanup(consumer.close, 0)
+        sender = self.open_sender()
+        connection = sender.connect("agg", [self.address])
+        connection.send(b"first")
+        self.take_completions(sender)
+        client = sqlite3.connect(path, TIMEOUT, isolation_level=None)
+        self.addCleanup(client.close)
+
+        def get_held_bytes() -> int:
+            return consumer.receiver.get_statistics().unconsumed_bytes
+
+        for _ in range(2):
+            client.execute("BEGIN IMMEDIATE")
+            connection.send(bytes(LAST_SIZE), expires_at=time.time() + 1)
+            # On a busy host it may expire before it is transmitted.
+            deadline = time.monotonic() + 10
+            wait_until(lambda: get_held_bytes() >= LAST_SIZE or time.monotonic() > deadline)
+            time.sleep(2.5)
+            client.rollback()
+            self.take_completions(sender)
+        self.assertEqual(len(payloads), 1)
