@@ -23,6 +23,8 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_read_hides_missing_own_commit`, `test_read_since_upgrade_hides_restore` | Developer and tester, SQL stores | Checkpointing an empty commit fixed the case without a read, and fails beside one. [The proof](bug-sqlite-wal-of-replaced-file.md) shows that the rest needs a read of the whole file after each checkpoint, or a stall. |
 | `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bug-upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |
 | `test_slow_consumer_pulls_whole_backlog` | Tester, clients | The dispatcher empties the receiver's queue, so the application never counts as slow. [The fix](bug-consumer-backlogs-delay-light-sender.md) covers only senders with few messages. |
+| `test_wal_of_own_commits_hides_restore` | Tester, SQL fixes | [The empty commit](bug-sqlite-wal-of-replaced-file.md) precedes the store's next write, and none has come yet. No fix was tried for this case. |
+| `test_large_wal_hides_missing_own_commit` | Tester, SQL fixes | Comparing a WAL of over 2,000 frames at each commit was [undone](bug-sqlite-wal-of-replaced-file.md): one reader then stopped deliveries. |
 | `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bug-consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
 | `VerdictWriteFailsOwnRepeatableReadClaim` | Tester, clients | The receiver's write changes the stream's row after the snapshot. [The fix](bug-serializable-receipts-conflict.md) covers only a consumer's workers. The test shows one conflict. |
 | `test_callback_takes_interrupt_from_main_thread` | Tester, clients | [The fix](bug-consumer-threads-take-signals.md) leaves a race between two system calls, and blocking signals in callbacks was undone. The test imitates the race. |
