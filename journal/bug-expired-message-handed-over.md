@@ -25,7 +25,7 @@ receiver may have had the message; the wait lets a short outage still end in `no
 counted from the read, so the message was handed over late by the length of the pause. It now counts from the datagram's arrival, and
 so does the sender's silence, or the successors would wait for a sender that is gone (`LifetimeIncludesTheTimeInTheSocketOfAPausedReceiver`).
 
-**Corrected for TCP and long pauses,** which that tester had also shown. TCP reads had no time of arrival, and a UDP timestamp that was over
+**Corrected for long pauses, and in part for TCP,** which that tester had also shown. TCP reads had no time of arrival, and a UDP timestamp that was over
 10 s old counted as a step of the wall clock. A smaller forward step made waiting data look older, and could expire a live message (found by reading).
 
 - `ArrivalClock` detects a step from the offset between the two clocks, and takes the later of the two possible arrival times. It accepts
@@ -35,6 +35,14 @@ so does the sender's silence, or the successors would wait for a sender that is 
 
 `test_paused_receiver.py` has both transports, and `ArrivalClockTest` the steps. No test steps the kernel's clock. It costs one more clock
 read for each socket read.
+
+**Still open on TCP.** No fix was tried for either case.
+
+- An independent tester (a model) of the command paused the receiver while its sender kept running. The hand-over was late by the rest of the pause, 2 to 9 s.
+  The sender's probes keep the timestamp fresh, so `estimate_arrival_time` relies on its cancellation. By reading, that only marks the delivery, and
+  `pop_ready` does not check the mark. The test above stops its sender early, and so misses this. `test_running_sender_hides_expiry_from_paused_tcp_receiver`
+- The tester of recorded histories cut the link for 2 to 3.3 s, and a message was handed over 3.2 s after its expiry. The kernel retransmits the frame with the
+  lifetime that it had at the write. `TcpOutageHandsOverExpiredMessage`
 
 **Limits.** The lifetime excludes the time in the network, and a step of the wall clock during a pause can add up to its size. So can the time until
 the last TCP segment, if that arrives in the last second of the pause and its sender then stops before the expiry.

@@ -17,3 +17,5 @@ reported. An input whose messages from an earlier run have expired or are damage
 
 **Cost and limits:** An unacknowledged `delivered` in an outbox of 0.1.0 is `unknown` even if it ended a file, because
 that release set no tags.
+An independent tester (a model) of the operator's tools saw `unknown` or `incomplete`, and status 1, in 5 of 60 random upgrades, each with such an
+outbox. None lost a file. No fix was tried. `test_outbox_of_the_first_release_fails_the_send`

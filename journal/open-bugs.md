@@ -16,6 +16,12 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `SecondStoreReportsAReceiptThatItHas`, `LateReceiptOfAFormerStoreIsReported`, `RestoreReportsAnUnacknowledgedReceipt` | The simulator, 8 seeds | The store's receipt is not the one that gave the outcome. [The proofs](bug-loss-reported-for-stored-receipt.md) show the same rows and request after a real loss. Switching the rule off ended seven of them, and hid a true report. |
 | `RestoredUnstoredMessageArrivesLate` | The simulator, seeds 13018723 and 13038911 | The start after the crash lacked the message. [The proof](bug-restored-message-arrives-late.md) shows that dropping it would lose a stored one. |
 | `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
+| `test_running_sender_hides_expiry_from_paused_tcp_receiver` | Tester, command | The sender's probes keep the socket's timestamp fresh, and [the hand-over can precede its cancellation](bug-expired-message-handed-over.md). No fix was tried. |
+| `TcpOutageHandsOverExpiredMessage` | Tester, recorded histories | The kernel retransmits the frame with [the lifetime that it had at the write](bug-expired-message-handed-over.md). No fix was tried. |
+| `test_corrected_clock_withdraws_unexpired_message` | Tester, recorded histories | A regression: the receiver [trusts the first frame's lifetime](bug-unexpired-message-withdrawn.md), which the sender does not restate after a step. No fix was tried. |
+| `test_second_upgrade_leaves_repeat_unflagged` | Tester, operations | The restored log [gets the incarnation 1 again](bug-second-upgrade-repeat-unflagged.md), so the stale file history passes for complete. No fix was tried. The test imitates 0.1.0. |
+| `test_restored_audit_log_lists_no_gap`, `test_run_without_audit_log_lists_no_gap` | Tester, operations | The time between a close and the next opening [counts as complete](bug-audit-log-lists-no-gap.md). No fix was tried. |
+| `test_outbox_of_the_first_release_fails_the_send` | Tester, operations | That release set no tags, so [a stored outcome names no file](bug-file-delivered-by-default.md). No fix was tried. The test covers only `unknown`, and has no control. |
 | `test_copied_gateway_repeats_raw_file` | Tester, operations | A copy has another inode, and so another tag. [The fix](bug-copied-gateway-imports-twice.md) matches by name, which a raw message lacks; matching without it could delete an unsent file. |
 | `test_audit_log_without_a_free_name_stops_the_start` | Tester, operations | A start [needs one empty file](bug-audit-log-stops-start-on-full-disk.md), or its missing records would be no gap. A reserved file is untried. |
 | `test_raw_file_near_a_lowered_limit_is_rejected` | Tester, command fixes | The header was added under the earlier limit. [A retry without it](bug-raw-file-near-lowered-limit.md) was undone. The test omits the crash. |
