@@ -17,3 +17,4 @@ also be a rejection of a message that was reported as `delivered`. The report th
 The first and the last kind need two stores behind one connection, and each move between those also raises true reports. The second needs a restore that discards a confirmed commit.
 
 - **Tests.** `KnownAttachIssue.SecondStoreReportsAReceiptThatItHas`, `LateReceiptOfAFormerStoreIsReported` and `RestoreReportsAnUnacknowledgedReceipt`. The oracle excuses none of them.
+- **Not traced.** Seeds 41033014, 42049938, 42057983, 42081112 and 42091686 have the same symptom.

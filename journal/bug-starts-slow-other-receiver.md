@@ -4,4 +4,4 @@
 - **Symptom.** Both programs had unnamed outboxes in memory and one certificate. Ten starts a second at one receiver cut the other's rate at a second receiver of that store from 430 to 10 messages/s.
 - **Cause.** That fix counted the starts of unnamed outboxes over all connection names, and each start made the queued messages wait for a round trip.
 - **Fix.** That count is removed. It kept an order that is not promised, and broke the promise that such programs never wait for each other.
-- **Test.** `StartCountTest.UnnamedOutboxCountsNoStartOfAnotherConnectionName`. `GroupRestartTest` has lost the unnamed case, which that fix had added.
+- **Test.** `StartCountTest.UnnamedOutboxCountsNoStartOfAnotherConnectionName`. The unnamed case of `GroupRestartTest`, which that fix had added, is now the known issue `UnnamedOutboxReordersAKeyAtAFormerMember`.

@@ -5,6 +5,23 @@ Each `bug-*.md` has the costs of its own fix, with its changes of format, protoc
 `pullwire-lab run scenarios/NAME.toml --state-directory` on a tmpfs, on otherwise idle 32-core AMD EPYC virtual machines, with
 `6d4566f` and the later build in turn. No run had a violation.
 
+## At `3ff874e`
+
+All 24 runs were valid. Only `crashes` flagged messages, repeats included.
+
+| Scenario | Build | p50, ms | p99, ms | Aggregator, µs per message | Gateway, µs per message | Flagged |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` | Before | 25.9, 25.3, 25.4 | 62, 61, 60 | 57.7, 52.6, 52.1 | 223, 199, 195 | 0 |
+| | After | 34.8, 27.5, 29.8 | 88, 67, 133 | 67.5, 66.0, 63.4 | 202, 216, 208 | 0 |
+| `peak-cuts` | Before | 26.9, 26.6, 26.7 | 71, 71, 70 | 58.3, 52.8, 51.5 | 225, 204, 199 | 0 |
+| | After | 38.1, 32.0, 29.7 | 373, 94, 87 | 66.2, 62.9, 64.1 | 206, 207, 217 | 0 |
+| `peak-ledger` | Before | 64, 43, 44 | 208, 83, 84 | 73.2, 71.9, 73.8 | 378, 384, 380 | 0 |
+| | After | 105, 99, 103 | 261, 160, 177 | 79.2, 79.5, 78.8 | 372, 374, 374 | 0 |
+| `crashes` | Before | 44, 43, 41 | 1,514, 1,515, 1,420 | 108, 102, 96 | 551, 529, 518 | 11.2, 11.0, 11.0% |
+| | After | 54, 57, 54 | 2,794, 2,816, 2,811 | 136, 137, 134 | 549, 534, 534 | 9.4% each |
+
+The 373 ms of `peak-cuts` is not traced.
+
 ## At `58294b3`
 
 All 24 runs were valid, and none flagged a message.

@@ -25,6 +25,10 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_copied_gateway_repeats_raw_file` | Tester, operations | A copy has another inode, and so another tag. [The fix](bug-copied-gateway-imports-twice.md) matches by name, which a raw message lacks; matching without it could delete an unsent file. |
 | `test_audit_log_without_a_free_name_stops_the_start` | Tester, operations | A start [needs one empty file](bug-audit-log-stops-start-on-full-disk.md), or its missing records would be no gap. A reserved file is untried. |
 | `test_raw_file_near_a_lowered_limit_is_rejected` | Tester, command fixes | The header was added under the earlier limit. [A retry without it](bug-raw-file-near-lowered-limit.md) was undone. The test omits the crash. |
+| `SecondRevertForgetsUnverifiedMessages` | Tester, revert fixes | Only the outbox remembers the unverified range, and the store stops naming it once it has a later fingerprint. After an expired message, `mark_ambiguous_messages` keeps its range only in memory; the test omits that case. Storing that range too is untried. |
+| `SecondRestoreRevivesAWithdrawnMessage` | The simulator, seed 42036704 | The outcome was true in the store that gave it. The sender keeps it, and nothing reports that the restored store has another verdict. |
+| `RepeatedRestoresHideOutboxBehind`, `RepeatedRestoresHideALostReceipt` | The simulator, seeds 42040282 and 42093839 | Not traced. The first misses a replacement's first stream, like [an outbox that has had a report](bug-predecessor-taken-for-replacement.md). |
+| `UnnamedOutboxReordersAKeyAtAFormerMember` | Developer, attaches | A start without that member raises no count that it reads. A count over all members [was undone](bug-starts-slow-other-receiver.md); one for groups alone is untried. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_read_hides_missing_own_commit`, `test_read_since_upgrade_hides_restore` | Developer and tester, SQL stores | Checkpointing an empty commit fixed the case without a read, and fails beside one. [The proof](bug-sqlite-wal-of-replaced-file.md) shows that the rest needs a read of the whole file after each checkpoint, or a stall. |
 | `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bug-upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |

@@ -206,6 +206,18 @@ TEST(KnownAttachIssue, RestoredUnstoredMessageArrivesLate) {
   }
 }
 
+TEST(KnownAttachIssue, SecondRestoreRevivesAWithdrawnMessage) {
+  skip_at_violation(42036704, "P2: not_delivered for a cancelled message that took effect");
+}
+
+TEST(KnownAttachIssue, RepeatedRestoresHideOutboxBehind) {
+  skip_at_violation(42040282, "P5: no outbox_behind for a missing message");
+}
+
+TEST(KnownAttachIssue, RepeatedRestoresHideALostReceipt) {
+  skip_at_violation(42093839, "P5: the sender was not told of a lost receipt");
+}
+
 TEST(KnownAttachIssue, SmallMessagesOfASlowApplicationDelayAnotherSender) {
   WorldConfig config = make_config();
   config.scenario.gateways.resize(4, config.scenario.gateways[0]);
