@@ -29,6 +29,8 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `SecondRestoreRevivesAWithdrawnMessage` | The simulator, seed 42036704 | The outcome was true in the store that gave it. The sender keeps it, and nothing reports that the restored store has another verdict. |
 | `RepeatedRestoresHideOutboxBehind`, `RepeatedRestoresHideALostReceipt` | The simulator, seeds 42040282 and 42093839 | Not traced. The first misses a replacement's first stream, like [an outbox that has had a report](bug-predecessor-taken-for-replacement.md). |
 | `UnnamedOutboxReordersAKeyAtAFormerMember` | Developer, attaches | A start without that member raises no count that it reads. A count over all members [was undone](bug-starts-slow-other-receiver.md); one for groups alone is untried. |
+| `test_restored_version_is_lost_after_unacknowledged_outcomes` | Tester, command fixes | A file with an outcome has no name or content in the outbox, so [the rule for later versions](bug-restored-version-is-overwritten.md) omits it. |
+| `test_copied_gateway_repeats_a_name_of_two_directories` | Tester, command fixes | A regression of that rule, which cannot know that a program replaces nothing. Undoing it would lose a file without any fault. |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_read_hides_missing_own_commit`, `test_read_since_upgrade_hides_restore` | Developer and tester, SQL stores | Checkpointing an empty commit fixed the case without a read, and fails beside one. [The proof](bug-sqlite-wal-of-replaced-file.md) shows that the rest needs a read of the whole file after each checkpoint, or a stall. |
 | `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bug-upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |
@@ -69,3 +71,4 @@ Developers found those without a test, as the limits of their fixes:
 | --- | --- |
 | Omitted `later_tags` | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bug-later-tags-omitted.md). Eight further runs of the seed passed. No fix was tried. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
+| A late `apply` after two lock waits | Found by a tester of the consumer's fixes, in 5 of 10 trials. A batch is checked for expiries after only its first wait. |
