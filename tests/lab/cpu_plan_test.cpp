@@ -5,11 +5,13 @@
 #include <numeric>
 #include <set>
 
+#include "tests/support/build_paths.hpp"
+
 namespace pullwire::lab {
 namespace {
 
 Scenario load_peak() {
-  return *load_scenario(PULLWIRE_SOURCE_DIR "/scenarios/peak.toml");
+  return *load_scenario(get_source_path("scenarios/peak.toml"));
 }
 
 std::vector<unsigned> list_cpus(std::size_t count) {

@@ -14,6 +14,7 @@
 #include "lab/emulator/tun_device.hpp"
 #include "lab/run/child_process.hpp"
 #include "lab/run/network_namespace.hpp"
+#include "tests/support/build_paths.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pullwire::lab {
@@ -24,18 +25,19 @@ using testing::Contains;
 using testing::HasSubstr;
 
 constexpr Duration kTimeout = 200s;
-constexpr const char* kScenarioPath = PULLWIRE_SOURCE_DIR "/tests/lab/small.toml";
+constexpr const char* kScenarioFile = "tests/lab/small.toml";
 
 class LabTest : public testing::Test {
  protected:
   ChildProcess start_lab(const Arguments& arguments) const {
     const UniqueDescriptor log(::creat((directory_.get_path() / "terminal").c_str(), 0600));
-    return *ChildProcess::start_program({.log_descriptor = log.get()}, PULLWIRE_LAB_PROGRAM,
-                                        arguments);
+    return *ChildProcess::start_program({.log_descriptor = log.get()},
+                                        get_build_path("bin/pullwire-lab"), arguments);
   }
 
   ChildProcess start_run(Arguments arguments) const {
-    arguments.insert(arguments.begin(), {"run", kScenarioPath, "--output", directory_.get_path()});
+    arguments.insert(arguments.begin(),
+                     {"run", get_source_path(kScenarioFile), "--output", directory_.get_path()});
     return start_lab(arguments);
   }
 
@@ -167,7 +169,7 @@ TEST_F(EmulatedLabTest, CompetingFlowIsBoundedByTheAccessLink) {
 
 TEST_F(EmulatedLabTest, SocketsSeeTheConfiguredDelayAndLoss) {
   const std::string output = wait_for_output(
-      start_lab({"calibrate", kScenarioPath, "--set",
+      start_lab({"calibrate", get_source_path(kScenarioFile), "--set",
                  "gateways.0.paths=[{rtt_ms=20, mbit=5, buffer_ms=200, loss=0.2, loss_burst=3}]"}));
   const auto get_measured = [&](const std::string& key) {
     std::istringstream row(output.substr(output.find(key + " ") + key.size()));

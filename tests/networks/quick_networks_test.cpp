@@ -3,6 +3,7 @@
 
 #include "lab/networks/judge.hpp"
 #include "lab/networks/random_network.hpp"
+#include "tests/support/build_paths.hpp"
 
 namespace pullwire::networks {
 namespace {
@@ -48,7 +49,7 @@ INSTANTIATE_TEST_SUITE_P(LargeSeeds, SharedLinkTest, testing::Values(202197, 202
 
 TEST(QuickNetworksTest, BrownoutStaysWithinItsLimits) {
   const Judgement judgement =
-      simulate_and_judge(*lab::load_scenario(PULLWIRE_SOURCE_DIR "/scenarios/brownout.toml"));
+      simulate_and_judge(*lab::load_scenario(get_source_path("scenarios/brownout.toml")));
   EXPECT_LT(judgement[Criterion::latency].value, 600);
 }
 

@@ -5,6 +5,7 @@
 
 #include "store/directory_outbox.hpp"
 #include "tests/runtime/endpoints.hpp"
+#include "tests/support/build_paths.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pullwire {
@@ -24,7 +25,7 @@ std::vector<std::byte> make_fixture_payload(std::uint64_t tag) {
 class ReleasedOutboxTest : public testing::Test {
  protected:
   void SetUp() override {
-    std::filesystem::copy(PULLWIRE_SOURCE_DIR "/tests/store/fixtures/outbox-release-0.1.0",
+    std::filesystem::copy(get_source_path("tests/store/fixtures/outbox-release-0.1.0"),
                           directory_.get_path());
   }
 

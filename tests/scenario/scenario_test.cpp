@@ -4,6 +4,7 @@
 
 #include "lab/scenario/schedule.hpp"
 #include "tests/scenario/scenario_builder.hpp"
+#include "tests/support/build_paths.hpp"
 
 namespace pullwire::lab {
 namespace {
@@ -29,7 +30,7 @@ std::string replace_text(const std::string& pattern, const std::string& replacem
 TEST(ScenarioTest, LoadsEveryScenarioOfTheRepository) {
   int file_count = 0;
   for (const auto& entry :
-       std::filesystem::recursive_directory_iterator(PULLWIRE_SOURCE_DIR "/scenarios")) {
+       std::filesystem::recursive_directory_iterator(get_source_path("scenarios"))) {
     if (entry.path().extension() == ".toml") {
       const Result<Scenario> scenario = load_scenario(entry.path());
       ASSERT_TRUE(scenario) << scenario.error().message;

@@ -6,6 +6,7 @@
 
 #include "crypto/certificate_authority.hpp"
 #include "tests/store/store_backends.hpp"
+#include "tests/support/build_paths.hpp"
 
 namespace pullwire {
 namespace {
@@ -47,7 +48,7 @@ class LedgerCluster {
       arguments.insert(arguments.begin(), aggregator_program_);
       arguments.insert(arguments.end(), {addresses_[index], database_});
     } else {
-      arguments.insert(arguments.begin(), DURABLE_GATEWAY_PROGRAM);
+      arguments.insert(arguments.begin(), get_build_path("bin/durable_gateway"));
       arguments.insert(arguments.end(), {name + ".outbox", std::to_string(kBatchCount), "100",
                                          get_name(0), addresses_[0], get_name(1), addresses_[1]});
     }
@@ -60,8 +61,8 @@ class LedgerCluster {
 
   /// Returns the exit status of check_ledger.py.
   int check_ledger(const std::string& store) const {
-    std::vector<std::string> arguments{PULLWIRE_SOURCE_DIR "/examples/ledger/check_ledger.py",
-                                       store, database_, std::to_string(kBatchCount)};
+    std::vector<std::string> arguments{get_source_path("examples/ledger/check_ledger.py"), store,
+                                       database_, std::to_string(kBatchCount)};
     for (std::size_t index = kAggregatorCount; index < processes_.size(); ++index) {
       arguments.push_back(get_name(index) + ".out");
     }
@@ -119,14 +120,14 @@ void run_faults(LedgerCluster& cluster) {
 
 TEST(LedgerExample, SqliteHasEachBatchOnce) {
   const SqliteBackend backend;
-  LedgerCluster cluster(SQLITE_AGGREGATOR_PROGRAM, backend.get_path());
+  LedgerCluster cluster(get_build_path("bin/sqlite_aggregator"), backend.get_path());
   run_faults(cluster);
   EXPECT_EQ(cluster.check_ledger("sqlite"), 0);
 }
 
 TEST(LedgerExample, NoStartAfterAWipedOutboxRepeatsABatch) {
   const SqliteBackend backend;
-  LedgerCluster cluster(SQLITE_AGGREGATOR_PROGRAM, backend.get_path());
+  LedgerCluster cluster(get_build_path("bin/sqlite_aggregator"), backend.get_path());
   for (std::size_t index = kAggregatorCount; index < kAggregatorCount + kGatewayCount; ++index) {
     ASSERT_EQ(cluster.get_process(index).wait_for_exit(), 0);
   }
@@ -140,7 +141,8 @@ TEST(LedgerExample, NoStartAfterAWipedOutboxRepeatsABatch) {
 
 TEST(LedgerExample, PostgresHasEachBatchOnceAfterAServerCrashToo) {
   PostgresBackend backend;
-  LedgerCluster cluster(POSTGRES_AGGREGATOR_PROGRAM, backend.server.get_connection_string());
+  LedgerCluster cluster(get_build_path("bin/postgres_aggregator"),
+                        backend.server.get_connection_string());
   std::this_thread::sleep_for(500ms);
   backend.server.crash_server();
   backend.server.start_server();

@@ -8,6 +8,7 @@
 
 #include "crypto/system_random.hpp"
 #include "pullwire/receipts.hpp"
+#include "tests/support/build_paths.hpp"
 
 namespace pullwire {
 
@@ -34,7 +35,7 @@ MATCHER_P2(fails_with, code, text, "") {
 }
 
 inline std::filesystem::path get_fixture_path(const std::string& name) {
-  return std::filesystem::path(PULLWIRE_SOURCE_DIR) / "tests/store/fixtures" / name;
+  return std::filesystem::path(get_source_path("tests/store/fixtures")) / name;
 }
 
 inline UniqueId make_id(std::uint64_t value) {
