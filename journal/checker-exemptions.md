@@ -4,10 +4,10 @@ A review by a model listed the exemptions that had been added after failing runs
 
 | Checker | It excused | Now |
 | --- | --- | --- |
-| Simulator | An unflagged repeat after a sender's suspension | [Fixed](bug-stopped-clock-hides-copy.md); no exemption |
+| Simulator | An unflagged repeat after a sender's suspension | [Fixed](bugs/stopped-clock-hides-copy.md); no exemption |
 | | No `receipts_lost` with two stores, for unlisted streams, or after a copy's delivery | Required in all three |
 | | No `outbox_behind` for a named outbox after 8 starts | Required |
-| | Omitted `settled_tags` after an outbox's first start | Only in a report that a start recovers, or beyond the 8 streams that an attach refreshes. That found [a bug](bug-unnamed-outbox-reports.md). |
+| | Omitted `settled_tags` after an outbox's first start | Only in a report that a start recovers, or beyond the 8 streams that an attach refreshes. That found [a bug](bugs/unnamed-outbox-reports.md). |
 | | One report to the receiver for all rollbacks of a name | The last new report must reach it |
 | | After any rollback of a name: a finished message pending again, a dropped reply, `unknown` for a transactional cancellation, any order of first hand-overs | The first two only for a message that a backup or clone has recovered; the third never; order only between different copies |
 | | `not_delivered` with an effect after any two rollbacks | Only if that message was restored and its verdict lost |
@@ -27,7 +27,7 @@ These remain:
 
 Two rules of the audit, `false_flag` and `missing_settled_tag`, failed 7 of 12 new seeds, and were loosened without a proof. They were restored, and then failed 8 of 12.
 Each now excuses what [its proof](limits-of-the-promises.md#where-a-promise-yields-to-another) covers. Compared with the loosened rules, that no longer includes
-a message whose outcome precedes the attach, what a directory outbox stores once a receiver with a directory runs ([fixed](bug-restored-store-hides-a-copy.md)), or
+a message whose outcome precedes the attach, what a directory outbox stores once a receiver with a directory runs ([fixed](bugs/restored-store-hides-a-copy.md)), or
 missing tags after a start that stayed offline.
 
 Seed 11003537 showed an error of the simulator's oracle: with two stores, it required `receipts_lost` by a message's first outcome, although a restored outbox had

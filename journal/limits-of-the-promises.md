@@ -16,31 +16,31 @@ same state, with the same input. These are arguments by a model, not machine-che
 | An outcome that differs | m is pending, and the store has no verdict. | m was rejected, and both were restored to before that. | Handed over, flagged. The application's new verdict is reported. |
 | A lowered `memory_budget` | The application will not read a held payload again. | It will. | The memory stays until the message is settled. |
 
-The SQLite writer that is paused has [its own entry](bug-paused-sqlite-primary.md).
+The SQLite writer that is paused has [its own entry](bugs/paused-sqlite-primary.md).
 
 ## Where a promise yields to another
 
 | Promise | The harmless execution | The other one | Behaviour in both |
 | --- | --- | --- | --- |
 | A planned restart flags nothing | A drains. A durable outbox stores m, and attaches at A's successor. | After the drain the store is backed up. A copy of the outbox delivers m while the original is cut off, and the backup is restored. | Flagged, or the second would be a silent repeat. |
-| A pause flags nothing | A does not read its shared store for 3 s, and its sender keeps its session. | Meanwhile a copy delivers m at B, and the rows are restored in place. | [Flagged](bug-paused-owner-misses-copy.md). |
-| A network fault flags nothing | A has m queued, and hears nothing of its sender for 2 s. | Meanwhile the sender's address for A leads to a receiver with another store, which hands m over. | [Flagged](bug-moved-address-unflagged.md). |
-| `outbox_behind` has the settled tags | Unnamed outbox P is backed up and wiped. Its replacement Q delivers, and P is restored. | P stops, a second program with the same certificate delivers from its outbox Q, and P starts again. | P gets the event without Q's tags, or it would [skip its own batches](bug-tags-of-another-outbox.md) in the second. In the first, its resubmissions are flagged. |
+| A pause flags nothing | A does not read its shared store for 3 s, and its sender keeps its session. | Meanwhile a copy delivers m at B, and the rows are restored in place. | [Flagged](bugs/paused-owner-misses-copy.md). |
+| A network fault flags nothing | A has m queued, and hears nothing of its sender for 2 s. | Meanwhile the sender's address for A leads to a receiver with another store, which hands m over. | [Flagged](bugs/moved-address-unflagged.md). |
+| `outbox_behind` has the settled tags | Unnamed outbox P is backed up and wiped. Its replacement Q delivers, and P is restored. | P stops, a second program with the same certificate delivers from its outbox Q, and P starts again. | P gets the event without Q's tags, or it would [skip its own batches](bugs/tags-of-another-outbox.md) in the second. In the first, its resubmissions are flagged. |
 
 The first proof needs a copy that has m, and a time in which the store could change unseen. So it covers no outbox in memory, and no message that is stored after the
 attach reply. A directory is locked by its receiver, so there it covers only what was stored before that receiver opened it. A shared store can change until the attach.
 If every copy waited for some time T before its first attach, a restart shorter than T could go unflagged. No outbox can tell that it is a copy, so every recovery would
 wait that long, and the proof still holds for a longer restart.
 
-The second proof covers what was stored before the gap ended. The receiver learns that from the sender's next status, and flags [up to there](bug-flags-outlast-check-gap.md).
+The second proof covers what was stored before the gap ended. The receiver learns that from the sender's next status, and flags [up to there](bugs/flags-outlast-check-gap.md).
 
 The fourth proof needs a past of P's own. It covers no named outbox, and no first attach.
 
 ## Attempts
 
-- **A sender's stopped clock** hid a copy's delivery from a first owner. [That is fixed](bug-stopped-clock-hides-copy.md), unless the wall clock stops too
+- **A sender's stopped clock** hid a copy's delivery from a first owner. [That is fixed](bugs/stopped-clock-hides-copy.md), unless the wall clock stops too
   and is not corrected before the attach. That execution equals one in which the message was stored a moment before the attach.
-- **A receiver's suspension** now [ends every lease](bug-lease-outlasts-sender.md). Only a pause that `CLOCK_BOOTTIME` misses remains.
+- **A receiver's suspension** now [ends every lease](bugs/lease-outlasts-sender.md). Only a pause that `CLOCK_BOOTTIME` misses remains.
 - **Pinning the store** in the outbox would stop a copy at another store, but also every restart of a receiver with receipts in memory and every replaced disk,
   which P8 and P5 require to go on. It would not stop a copy from before the first attach.
 - **Two stores and `receipts_lost`.** A receipt that one of two stores still has is not lost. Once neither has it, the next attach reports it, and the simulator now

@@ -7,68 +7,68 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
-| `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bug-reverted-sender.md) shows that these need one for every message, for ever. A `chown` or `touch` after the kill leaves the metadata of a restore in place. [A `touch` before the last message](bug-touch-hides-revert.md) is fixed; for one between that and the kill, or a deleted stamp, no fix was tried. |
-| `PartialRestoreLooksLikeARevert` | Tester, operations | The files and their times equal those of [a reverted sender that was killed](bug-killed-reverted-sender.md), where `delivered` would be false. No fix was tried. The test checks only the stamp. |
-| `RestoreAfterWipingBothEndsIsNotReported` | The simulator, seed 13036293 | The replacement's stream looks like one that the backup has forgotten. [The fix](bug-replacement-taken-for-forgotten-stream.md) keeps the ids of the first 256. |
+| `CopyOfRevertedOutboxGetsFalseOutcomes`, `RevertRepeatsPendingMessages` | Developer, outcomes | The store keeps only a sample of the fingerprints. [The proof](bugs/reverted-sender.md) shows that these need one for every message, for ever. A `chown` or `touch` after the kill leaves the metadata of a restore in place. [A `touch` before the last message](bugs/touch-hides-revert.md) is fixed; for one between that and the kill, or a deleted stamp, no fix was tried. |
+| `PartialRestoreLooksLikeARevert` | Tester, operations | The files and their times equal those of [a reverted sender that was killed](bugs/killed-reverted-sender.md), where `delivered` would be false. No fix was tried. The test checks only the stamp. |
+| `RestoreAfterWipingBothEndsIsNotReported` | The simulator, seed 13036293 | The replacement's stream looks like one that the backup has forgotten. [The fix](bugs/replacement-taken-for-forgotten-stream.md) keeps the ids of the first 256. |
 | `LostAttachReplyFlagsTheNextStart` | Developer, attaches | The unanswered attach looks like a copy's, but [the proof](limits-of-the-promises.md#where-a-promise-yields-to-another) covers only what was stored before it. Replying with the time since the previous attach is untried. |
-| `HeldMessageCommitsAfterItsSuccessors` | Developer, attaches | The next start has other connections, so it [fences no claim](bug-key-reordered-after-restart.md). |
-| `UnnamedOutboxIsReorderedAfterASiblingsStart` | Developer, attaches | A message waits for its sender after one start only. [The fix](bug-key-reordered-after-restart.md) covers named outboxes, and has the proof for the others. |
-| `SecondStoreReportsAReceiptThatItHas`, `LateReceiptOfAFormerStoreIsReported`, `RestoreReportsAnUnacknowledgedReceipt` | The simulator, 8 seeds | The store's receipt is not the one that gave the outcome. [The proofs](bug-loss-reported-for-stored-receipt.md) show the same rows and request after a real loss. Switching the rule off ended seven of them, and hid a true report. |
-| `RestoredUnstoredMessageArrivesLate` | The simulator, seeds 13018723 and 13038911 | The start after the crash lacked the message. [The proof](bug-restored-message-arrives-late.md) shows that dropping it would lose a stored one. |
-| `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bug-lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
-| `test_running_sender_hides_expiry_from_paused_tcp_receiver` | Tester, command | The sender's probes keep the socket's timestamp fresh, and [the hand-over can precede its cancellation](bug-expired-message-handed-over.md). No fix was tried. |
-| `TcpOutageHandsOverExpiredMessage` | Tester, recorded histories | The kernel retransmits the frame with [the lifetime that it had at the write](bug-expired-message-handed-over.md). No fix was tried. |
-| `test_corrected_clock_withdraws_unexpired_message` | Tester, recorded histories | A regression: the receiver [trusts the first frame's lifetime](bug-unexpired-message-withdrawn.md), which the sender does not restate after a step. No fix was tried. |
-| `test_second_upgrade_leaves_repeat_unflagged` | Tester, operations | The restored log [gets the incarnation 1 again](bug-second-upgrade-repeat-unflagged.md), so the stale file history passes for complete. No fix was tried. The test imitates 0.1.0. |
-| `test_restored_audit_log_lists_no_gap`, `test_run_without_audit_log_lists_no_gap` | Tester, operations | The time between a close and the next opening [counts as complete](bug-audit-log-lists-no-gap.md). No fix was tried. |
-| `test_outbox_of_the_first_release_fails_the_send` | Tester, operations | That release set no tags, so [a stored outcome names no file](bug-file-delivered-by-default.md). No fix was tried. The test covers only `unknown`, and has no control. |
-| `test_copied_gateway_repeats_raw_file` | Tester, operations | A copy has another inode, and so another tag. [The fix](bug-copied-gateway-imports-twice.md) matches by name, which a raw message lacks; matching without it could delete an unsent file. |
-| `test_audit_log_without_a_free_name_stops_the_start` | Tester, operations | A start [needs one empty file](bug-audit-log-stops-start-on-full-disk.md), or its missing records would be no gap. A reserved file is untried. |
-| `test_raw_file_near_a_lowered_limit_is_rejected` | Tester, command fixes | The header was added under the earlier limit. [A retry without it](bug-raw-file-near-lowered-limit.md) was undone. The test omits the crash. |
+| `HeldMessageCommitsAfterItsSuccessors` | Developer, attaches | The next start has other connections, so it [fences no claim](bugs/key-reordered-after-restart.md). |
+| `UnnamedOutboxIsReorderedAfterASiblingsStart` | Developer, attaches | A message waits for its sender after one start only. [The fix](bugs/key-reordered-after-restart.md) covers named outboxes, and has the proof for the others. |
+| `SecondStoreReportsAReceiptThatItHas`, `LateReceiptOfAFormerStoreIsReported`, `RestoreReportsAnUnacknowledgedReceipt` | The simulator, 8 seeds | The store's receipt is not the one that gave the outcome. [The proofs](bugs/loss-reported-for-stored-receipt.md) show the same rows and request after a real loss. Switching the rule off ended seven of them, and hid a true report. |
+| `RestoredUnstoredMessageArrivesLate` | The simulator, seeds 13018723 and 13038911 | The start after the crash lacked the message. [The proof](bugs/restored-message-arrives-late.md) shows that dropping it would lose a stored one. |
+| `test_repeat_unflagged_after_snapshot` | Developer, command | The disk equals that of a receiver that was stopped at that time, and a plain `send` keeps no state. [The fix](bugs/lost-history-unflagged.md) covers restores by copying or renaming. The test imitates the snapshot. |
+| `test_running_sender_hides_expiry_from_paused_tcp_receiver` | Tester, command | The sender's probes keep the socket's timestamp fresh, and [the hand-over can precede its cancellation](bugs/expired-message-handed-over.md). No fix was tried. |
+| `TcpOutageHandsOverExpiredMessage` | Tester, recorded histories | The kernel retransmits the frame with [the lifetime that it had at the write](bugs/expired-message-handed-over.md). No fix was tried. |
+| `test_corrected_clock_withdraws_unexpired_message` | Tester, recorded histories | A regression: the receiver [trusts the first frame's lifetime](bugs/unexpired-message-withdrawn.md), which the sender does not restate after a step. No fix was tried. |
+| `test_second_upgrade_leaves_repeat_unflagged` | Tester, operations | The restored log [gets the incarnation 1 again](bugs/second-upgrade-repeat-unflagged.md), so the stale file history passes for complete. No fix was tried. The test imitates 0.1.0. |
+| `test_restored_audit_log_lists_no_gap`, `test_run_without_audit_log_lists_no_gap` | Tester, operations | The time between a close and the next opening [counts as complete](bugs/audit-log-lists-no-gap.md). No fix was tried. |
+| `test_outbox_of_the_first_release_fails_the_send` | Tester, operations | That release set no tags, so [a stored outcome names no file](bugs/file-delivered-by-default.md). No fix was tried. The test covers only `unknown`, and has no control. |
+| `test_copied_gateway_repeats_raw_file` | Tester, operations | A copy has another inode, and so another tag. [The fix](bugs/copied-gateway-imports-twice.md) matches by name, which a raw message lacks; matching without it could delete an unsent file. |
+| `test_audit_log_without_a_free_name_stops_the_start` | Tester, operations | A start [needs one empty file](bugs/audit-log-stops-start-on-full-disk.md), or its missing records would be no gap. A reserved file is untried. |
+| `test_raw_file_near_a_lowered_limit_is_rejected` | Tester, command fixes | The header was added under the earlier limit. [A retry without it](bugs/raw-file-near-lowered-limit.md) was undone. The test omits the crash. |
 | `SecondRevertForgetsUnverifiedMessages` | Tester, revert fixes | Only the outbox remembers the unverified range, and the store stops naming it once it has a later fingerprint. After an expired message, `mark_ambiguous_messages` keeps its range only in memory; the test omits that case. Storing that range too is untried. |
 | `SecondRestoreRevivesAWithdrawnMessage` | The simulator, seed 42036704 | The outcome was true in the store that gave it. The sender keeps it, and nothing reports that the restored store has another verdict. |
-| `RepeatedRestoresHideOutboxBehind`, `RepeatedRestoresHideALostReceipt` | The simulator, seeds 42040282 and 42093839 | Not traced. The first misses a replacement's first stream, like [an outbox that has had a report](bug-predecessor-taken-for-replacement.md). |
-| `UnnamedOutboxReordersAKeyAtAFormerMember` | Developer, attaches | A start without that member raises no count that it reads. A count over all members [was undone](bug-starts-slow-other-receiver.md); one for groups alone is untried. |
-| `test_restored_version_is_lost_after_unacknowledged_outcomes` | Tester, command fixes | A file with an outcome has no name or content in the outbox, so [the rule for later versions](bug-restored-version-is-overwritten.md) omits it. |
+| `RepeatedRestoresHideOutboxBehind`, `RepeatedRestoresHideALostReceipt` | The simulator, seeds 42040282 and 42093839 | Not traced. The first misses a replacement's first stream, like [an outbox that has had a report](bugs/predecessor-taken-for-replacement.md). |
+| `UnnamedOutboxReordersAKeyAtAFormerMember` | Developer, attaches | A start without that member raises no count that it reads. A count over all members [was undone](bugs/starts-slow-other-receiver.md); one for groups alone is untried. |
+| `test_restored_version_is_lost_after_unacknowledged_outcomes` | Tester, command fixes | A file with an outcome has no name or content in the outbox, so [the rule for later versions](bugs/restored-version-is-overwritten.md) omits it. |
 | `test_copied_gateway_repeats_a_name_of_two_directories` | Tester, command fixes | A regression of that rule, which cannot know that a program replaces nothing. Undoing it would lose a file without any fault. |
-| `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bug-full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
-| `test_read_hides_missing_own_commit`, `test_read_since_upgrade_hides_restore` | Developer and tester, SQL stores | Checkpointing an empty commit fixed the case without a read, and fails beside one. [The proof](bug-sqlite-wal-of-replaced-file.md) shows that the rest needs a read of the whole file after each checkpoint, or a stall. |
-| `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bug-upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |
-| `test_slow_consumer_pulls_whole_backlog` | Tester, clients | The dispatcher empties the receiver's queue, so the application never counts as slow. [The fix](bug-consumer-backlogs-delay-light-sender.md) covers only senders with few messages. |
-| `test_wal_of_own_commits_hides_restore` | Tester, SQL fixes | [The empty commit](bug-sqlite-wal-of-replaced-file.md) precedes the store's next write, and none has come yet. No fix was tried for this case. |
-| `test_large_wal_hides_missing_own_commit` | Tester, SQL fixes | Comparing a WAL of over 2,000 frames at each commit was [undone](bug-sqlite-wal-of-replaced-file.md): one reader then stopped deliveries. |
-| `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bug-consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
-| `VerdictWriteFailsOwnRepeatableReadClaim` | Tester, clients | The receiver's write changes the stream's row after the snapshot. [The fix](bug-serializable-receipts-conflict.md) covers only a consumer's workers. The test shows one conflict. |
-| `test_callback_takes_interrupt_from_main_thread` | Tester, clients | [The fix](bug-consumer-threads-take-signals.md) leaves a race between two system calls, and blocking signals in callbacks was undone. The test imitates the race. |
-| `ConsecutiveSlowAppliesDelayOtherExpiry` | Developer, SQL stores | A shard has one write out at a time. [The fix](bug-slow-apply-stops-other-writes.md) covers one slow `apply`. |
-| `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bug-paused-sqlite-primary.md). |
-| `test_unread_output_blocks_program` | Tester, command | The output may be the only copy of a confirmed file, so [it cannot be dropped](bug-unread-output-stops-program.md). |
-| `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bug-python-failed-loop-reorders.md) was undone. |
-| `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bug-unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
+| `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bugs/full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
+| `test_read_hides_missing_own_commit`, `test_read_since_upgrade_hides_restore` | Developer and tester, SQL stores | Checkpointing an empty commit fixed the case without a read, and fails beside one. [The proof](bugs/sqlite-wal-of-replaced-file.md) shows that the rest needs a read of the whole file after each checkpoint, or a stall. |
+| `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bugs/upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |
+| `test_slow_consumer_pulls_whole_backlog` | Tester, clients | The dispatcher empties the receiver's queue, so the application never counts as slow. [The fix](bugs/consumer-backlogs-delay-light-sender.md) covers only senders with few messages. |
+| `test_wal_of_own_commits_hides_restore` | Tester, SQL fixes | [The empty commit](bugs/sqlite-wal-of-replaced-file.md) precedes the store's next write, and none has come yet. No fix was tried for this case. |
+| `test_large_wal_hides_missing_own_commit` | Tester, SQL fixes | Comparing a WAL of over 2,000 frames at each commit was [undone](bugs/sqlite-wal-of-replaced-file.md): one reader then stopped deliveries. |
+| `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bugs/consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
+| `VerdictWriteFailsOwnRepeatableReadClaim` | Tester, clients | The receiver's write changes the stream's row after the snapshot. [The fix](bugs/serializable-receipts-conflict.md) covers only a consumer's workers. The test shows one conflict. |
+| `test_callback_takes_interrupt_from_main_thread` | Tester, clients | [The fix](bugs/consumer-threads-take-signals.md) leaves a race between two system calls, and blocking signals in callbacks was undone. The test imitates the race. |
+| `ConsecutiveSlowAppliesDelayOtherExpiry` | Developer, SQL stores | A shard has one write out at a time. [The fix](bugs/slow-apply-stops-other-writes.md) covers one slow `apply`. |
+| `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bugs/paused-sqlite-primary.md). |
+| `test_unread_output_blocks_program` | Tester, command | The output may be the only copy of a confirmed file, so [it cannot be dropped](bugs/unread-output-stops-program.md). |
+| `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bugs/python-failed-loop-reorders.md) was undone. |
+| `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bugs/unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
 | `UnorderedMessageWaitsBehindOneThatFillsTheBuffer` | Tester, operations | Each unloaded message keeps 256 bytes of `send_buffer`, so the large one is never loaded. No fix was tried. |
-| `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bug-outbox-lost-commits.md) was undone. |
-| `EarlierFormatWithholdsIntactMessages` | Developer, outbox | The lost frame may have started a stream. [The proof](bug-old-outbox-changes-ids.md) shows that the files cannot tell. |
-| `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bug-long-round-trip.md). The test covers UDP. |
-| `ExtendedReceiptGivesUnknownAfterAKill` | Developer, outcomes | The cost of [a fix](bug-extended-receipt-hides-revert.md) for a false `delivered`; that page has the proof. For a recovered backlog, which the test does not cover, no fix was tried. |
-| `LaterTagsContinueAfterAnOmittedTag` | Developer, outbox; tester, revert fixes | The receiver's own rejections [now store their tags](bug-later-tags-omitted.md), but these verdicts have none. Ending the list at an unknown tag was not tried: it would hide settled tags, at a receiver without an error. The test has no control. |
+| `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bugs/outbox-lost-commits.md) was undone. |
+| `EarlierFormatWithholdsIntactMessages` | Developer, outbox | The lost frame may have started a stream. [The proof](bugs/old-outbox-changes-ids.md) shows that the files cannot tell. |
+| `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bugs/long-round-trip.md). The test covers UDP. |
+| `ExtendedReceiptGivesUnknownAfterAKill` | Developer, outcomes | The cost of [a fix](bugs/extended-receipt-hides-revert.md) for a false `delivered`; that page has the proof. For a recovered backlog, which the test does not cover, no fix was tried. |
+| `LaterTagsContinueAfterAnOmittedTag` | Developer, outbox; tester, revert fixes | The receiver's own rejections [now store their tags](bugs/later-tags-omitted.md), but these verdicts have none. Ending the list at an unknown tag was not tried: it would hide settled tags, at a receiver without an error. The test has no control. |
 | `EarlierFormatLosesDamagedCheckpoint` | Tester, outbox fixes | Such a frame has one checksum, so the damaged record is unknown, and none is salvaged. Quarantining all of them is untried. |
 | `EarlierFormatMisreadsStreamStart` | Tester, outbox fixes | The search for a stream start trusts bytes that failed their checksum; 1 of 1,172 changed bytes misled it. No fix was tried. |
-| `test_quarantine_fails_every_send` | Tester, outbox fixes | A regression of [the quarantine](bug-old-outbox-changes-ids.md), which `send` counts as another receiver. No fix was tried; undoing it would repeat effects under other ids. The test checks only the advice. |
-| `LargeAttachStateIsLostWithItsCommit` | Developer, outbox | [The fix](bug-lost-attach-state.md) restates up to 4 KiB in each commit. A separate record for the marks is untried. |
-| `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bug-outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
-| `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bug-outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
-| `network_collapse` | Developer, random networks | [The backoffs](bug-shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
-| `SmallMessagesOfASlowApplicationDelayAnotherSender` | The simulator, seed 13056517, which now takes another course | [The floors](bug-slow-application-long-queue.md) of the queue's length are in bytes, whatever a message costs the application. |
-| `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bug-group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
-| `SlowFailurePullsBacklog` | Tester, network fixes | [The successors](bug-evicted-backlog-pulled-again.md) follow a message that is held for 2 s, since the application may wait for them. A hold time that grows with each failure was not built: that page shows how it could stop such an application. |
-| `ReconnectsKeepUnorderedMessageBehindBacklog` | Developer, attaches | Admission goes by sequence, and [each attach](bug-unordered-waits-in-backlog.md) starts at the first evicted message. |
+| `test_quarantine_fails_every_send` | Tester, outbox fixes | A regression of [the quarantine](bugs/old-outbox-changes-ids.md), which `send` counts as another receiver. No fix was tried; undoing it would repeat effects under other ids. The test checks only the advice. |
+| `LargeAttachStateIsLostWithItsCommit` | Developer, outbox | [The fix](bugs/lost-attach-state.md) restates up to 4 KiB in each commit. A separate record for the marks is untried. |
+| `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bugs/outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
+| `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bugs/outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
+| `network_collapse` | Developer, random networks | [The backoffs](bugs/shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
+| `SmallMessagesOfASlowApplicationDelayAnotherSender` | The simulator, seed 13056517, which now takes another course | [The floors](bugs/slow-application-long-queue.md) of the queue's length are in bytes, whatever a message costs the application. |
+| `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bugs/group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
+| `SlowFailurePullsBacklog` | Tester, network fixes | [The successors](bugs/evicted-backlog-pulled-again.md) follow a message that is held for 2 s, since the application may wait for them. A hold time that grows with each failure was not built: that page shows how it could stop such an application. |
+| `ReconnectsKeepUnorderedMessageBehindBacklog` | Developer, attaches | Admission goes by sequence, and [each attach](bugs/unordered-waits-in-backlog.md) starts at the first evicted message. |
 | `CappedSenderOverflowsBufferOfOnePacket` | The simulator, seed 31007925 | Each grant leaves as [one burst](stalls.md#a-search-of-97000-seeds), of which one packet passes, so no sample lowers the uplink's rate. |
-| `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The proof](bug-slow-transfers-fill-budget.md) shows that in such a budget one of the two must wait. |
+| `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The proof](bugs/slow-transfers-fill-budget.md) shows that in such a budget one of the two must wait. |
 
 Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| Omitted `later_tags` | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bug-later-tags-omitted.md). Eight further runs of the seed passed. No fix was tried. |
+| Omitted `later_tags` | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bugs/later-tags-omitted.md). Eight further runs of the seed passed. No fix was tried. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 | A late `apply` after two lock waits | Found by a tester of the consumer's fixes, in 5 of 10 trials. A batch is checked for expiries after only its first wait. |

@@ -74,8 +74,8 @@ About 13,000 fresh seeds of the fault simulator, at several commits, had eight w
 
 | Seeds | Cause |
 | --- | --- |
-| 22001075 | Fixed: [every grant expired before it arrived](bug-slow-path-expires-grants.md). |
-| 24003055 | Fixed: [padding displaced a long reply](bug-small-return-mtu.md). |
+| 22001075 | Fixed: [every grant expired before it arrived](bugs/slow-path-expires-grants.md). |
+| 24003055 | Fixed: [padding displaced a long reply](bugs/small-return-mtu.md). |
 | 24002545, 24005034 | A `rate_cap` is divided among a name's sessions. The traces show a third of the cap, probably because a killed sender's session counts until its timeout of 30 s. In the second, that transfer held a budget of one largest message. |
 | 22000851 | A capped transfer that progressed steadily at a sixth of its cap, probably for the same reason. |
 | 24000592, 24005436, 25003953 | Not traced. The first two have a lasting cap. |
@@ -89,10 +89,10 @@ The causes after the first row come from each wait's counts of packets and limit
 
 | Seeds | Cause |
 | --- | --- |
-| 85 seeds | Fixed: [the sessions of killed senders shared the cap](bug-dead-sessions-share-rate-cap.md). |
+| 85 seeds | Fixed: [the sessions of killed senders shared the cap](bugs/dead-sessions-share-rate-cap.md). |
 | 31007925, 31085707, 31024137, 31032253, 31035091 | A fifth or more of the capped sender's data is lost. In the first two, each grant leaves as a burst, and a buffer of one packet passes only its first packet, so the rate estimate never falls (`CappedSenderOverflowsBufferOfOnePacket`). No fix was tried. |
 | 31096234, 31097965, 31041878, 31050977, 31038717, 31027553 | The data arrives at about the cap. In the first, the application releases a message six times, and each retry transmits it again after an eviction. |
 | 31031850, 31074971, 31085200 | The sender waits for memory or for the application, while other senders' data arrives. |
 | 31004325 | 256 KiB move steadily at 14 kB/s, on a path of 600 ms with a buffer below one packet. |
-| 31086153 | Fixed: [no grant for 60 s](bug-conditional-credit-starves-queue.md) beside a patched sender that fills the shared link. |
+| 31086153 | Fixed: [no grant for 60 s](bugs/conditional-credit-starves-queue.md) beside a patched sender that fills the shared link. |
 | 31075926 | Not traced. A capped message starts three times while its session has no usable path for long periods. |

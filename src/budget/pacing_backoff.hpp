@@ -18,7 +18,7 @@ struct PacingLimits {
 
 /// The bursts of several receivers' senders overflow a shallow buffer that they share, although no
 /// receiver sees the link busy. OverflowDetector takes that for random loss. This leaves the grant
-/// rate alone, so many senders still fill the link. See journal/bug-shared-buffer-overflows.md.
+/// rate alone, so many senders still fill the link. See journal/bugs/shared-buffer-overflows.md.
 class PacingBackoff {
  public:
   /// Returns the reduced form of the usual limits, or nothing while there is no backoff.
