@@ -4,14 +4,17 @@
 PRESET ?= release
 FUZZ_SECONDS ?= 20
 JOBS ?= $(shell nproc)
+# The commit that lint-changed compares the working tree with.
+BASE ?= HEAD
 
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1)))
 CPP_SOURCES = $(call list_files,'*.cpp' '*.c')
 CPP_FILES = $(CPP_SOURCES) $(call list_files,'*.hpp' '*.h')
 PYTHON_FILES = $(call list_files,'*.py' '*.pyi')
+TIDY_SOURCES = $(CPP_SOURCES)
 SHELL_FILES = .ci/run $(call list_files,'*.sh')
 
-.PHONY: build test demo fuzz lint format package clean configure
+.PHONY: build test test-fast demo fuzz lint lint-changed format package clean configure
 .NOTPARALLEL:
 
 build: configure
@@ -19,6 +22,10 @@ build: configure
 
 test: install-test-packages build
 	ctest --preset $(PRESET) --parallel $(JOBS) --no-tests=error
+
+test-fast: configure
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target fast_tests
+	ctest --preset $(PRESET) --parallel $(JOBS) --no-tests=error --label-regex fast
 
 demo: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire-lab
@@ -34,9 +41,14 @@ lint: install-lint-packages configure
 	@echo flake8; flake8 --max-line-length 100 --extend-ignore E203 $(PYTHON_FILES)
 	@echo mypy; mypy --strict $(filter-out tests/%,$(PYTHON_FILES))
 	@echo shellcheck; shellcheck $(SHELL_FILES)
-	@echo clang-tidy; echo $(CPP_SOURCES) | \
-	  xargs --max-procs $(JOBS) --max-args 1 clang-tidy-19 --quiet -p build/$(PRESET) \
-	  --extra-arg=-fno-caret-diagnostics
+	@echo links; scripts/check_links.py $(call list_files,'*.md')
+	@echo clang-tidy; echo $(TIDY_SOURCES) | \
+	  xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 --quiet \
+	  -p build/$(PRESET) --extra-arg=-fno-caret-diagnostics
+
+lint-changed: build
+	sources=$$(scripts/list_changed_sources.py build/$(PRESET) $(BASE)) && \
+	  $(MAKE) --assume-old=configure lint TIDY_SOURCES="$$sources"
 
 format: install-lint-packages
 	@clang-format -i $(CPP_FILES)
