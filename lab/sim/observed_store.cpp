@@ -3,11 +3,10 @@
 #include <array>
 
 #include "base/check.hpp"
-#include "store/lineage_source.hpp"
 
 namespace pullwire::sim {
 
-class ObservedStore::Transaction final : public ReceiptTransaction, public LineageSource {
+class ObservedStore::Transaction final : public ReceiptTransaction {
  public:
   Transaction(ObservedStore& store, std::unique_ptr<ReceiptTransaction> inner, CommitFault fault)
       : store_(store), inner_(std::move(inner)), fault_(fault) {}

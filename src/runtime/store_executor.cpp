@@ -5,7 +5,6 @@
 #include <map>
 #include <mutex>
 
-#include "base/application_cast.hpp"
 #include "store/application_wait.hpp"
 
 namespace pullwire {
@@ -39,7 +38,7 @@ StoreExecutor::StoreExecutor(std::shared_ptr<ReceiptStore> store, DeliveryQueue&
     : store_(std::move(store)),
       queue_(queue),
       may_block_(store_->is_durable() || store_->is_shared()) {
-  if (const auto* source = cast_application_object<const ApplicationWaitSource>(*store_)) {
+  if (const ApplicationWaitSource* source = store_->get_application_waits()) {
     queue.set_application_wait_time(source->application_wait_time);
     queue.set_application_locks(source->application_locks);
   }

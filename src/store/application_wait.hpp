@@ -47,7 +47,7 @@ class ApplicationLocks {
   std::map<const void*, LockingTransaction> transactions_;
 };
 
-/// A second base class of a ReceiptStore.
+/// What a store knows of the transactions that the application runs in this process.
 struct PULLWIRE_API ApplicationWaitSource {
   /// When a transaction last waited for a lock that this process's application held.
   const std::shared_ptr<std::atomic<Instant>> application_wait_time =

@@ -19,6 +19,7 @@ class MemoryReceiptStore final : public ReceiptStore {
   bool is_durable() const override { return is_durable_; }
   bool is_shared() const override { return is_shared_; }
   Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override;
+  MemoryReceiptStore* get_memory_store() override { return this; }
 
   /// For a write to one stream, which needs no transaction and runs beside others of its kind.
   DecodedStreams& get_decoded_streams() { return streams_; }

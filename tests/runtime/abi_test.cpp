@@ -1,4 +1,4 @@
-// Programs that were linked to libpullwire.so.0.2 depend on these sizes. A change needs a new
+// Programs that were linked to libpullwire.so.0.3 depend on these sizes. A change needs a new
 // soname.
 #include <gtest/gtest.h>
 
