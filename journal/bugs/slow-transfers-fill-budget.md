@@ -18,6 +18,6 @@ happen at each attempt, and the slow message never arrives. So it lets the fast 
 programs that follow the documents.
 
 **Tests.** `NarrowLinkTest.SlowTransfersLeaveRoomForALargestMessage`, `SlowTransfersShareASmallBudget` and
-`SlowTransfersYieldASmallBudgetToAFastSender`.
+`SmallBudgetTest.SlowTransfersYieldASmallBudgetToAFastSender`.
 
 **Cost.** One slow transfer fewer may run at once in a budget under six largest messages. Under four, a slow transfer can restart once.

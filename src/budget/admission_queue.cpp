@@ -83,9 +83,11 @@ AdmissionQueue::Choice AdmissionQueue::choose_request(const Entry& oldest, doubl
       total_seconds += seconds;
       total_bytes += static_cast<double>(entry.request.bytes);
       ++count;
-      // An account passes each request at most once, which keeps the round robin fair.
+      // An account passes each request at most once, which keeps the round robin fair. The order of
+      // two transfers that cannot overlap does not change the use of the link.
       if (seconds > max_seconds && positions_[entry.index].admission_number < oldest.number &&
-          entry.request.turn_fraction <= oldest.request.turn_fraction) {
+          entry.request.turn_fraction <= oldest.request.turn_fraction &&
+          !memory_.are_mutually_exclusive(entry.request, oldest.request)) {
         longest = &entry;
         max_seconds = seconds;
       }

@@ -90,6 +90,12 @@ class MemoryLedger {
     return request.transfer_class != TransferClass::slow &&
            pools_.get_bytes(TransferClass::slow) + request.bytes > budget_;
   }
+  /// Returns whether both requests are slow, and the slow pool takes only one of them at a time.
+  bool are_mutually_exclusive(const MemoryRequest& first, const MemoryRequest& second) const {
+    return first.transfer_class == TransferClass::slow &&
+           second.transfer_class == TransferClass::slow &&
+           !fits_slow_pool(first.bytes, second.bytes);
+  }
   void set_slow_pool_contended(bool is_contended) { is_slow_pool_contended_ = is_contended; }
   /// Returns whether a slow transfer of `bytes` must return its reservation to a faster request.
   bool is_excess_slow_transfer(std::uint64_t bytes) const {

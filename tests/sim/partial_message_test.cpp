@@ -50,10 +50,16 @@ TEST_F(NarrowLinkTest, SlowTransfersShareASmallBudget) {
   EXPECT_EQ(count_delivered(1), 1U);
 }
 
-TEST_F(NarrowLinkTest, SlowTransfersYieldASmallBudgetToAFastSender) {
+/// The parameter is the round-trip time in microseconds.
+class SmallBudgetTest : public NarrowLinkTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(RoundTripTimes, SmallBudgetTest, testing::Range(20'000, 22'000, 50));
+
+TEST_P(SmallBudgetTest, SlowTransfersYieldASmallBudgetToAFastSender) {
   constexpr std::uint32_t kSlowCount = 3;
-  add_gateways(kSlowCount, {make_path(20ms, 0.4)});
-  add_gateways(1, {make_path(20ms, 100)});
+  const std::chrono::microseconds round_trip_time(GetParam());
+  add_gateways(kSlowCount, {make_path(round_trip_time, 0.4)});
+  add_gateways(1, {make_path(round_trip_time, 100)});
   config_.scenario.aggregators.memory_budget_bytes = 2_MiB;
   config_.deployment.max_message_size = 1_MiB;
   start_world();
