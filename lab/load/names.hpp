@@ -7,6 +7,9 @@
 
 namespace pullwire::lab {
 
+/// A group needs a name for an outbox in memory.
+inline constexpr const char* kGroupOutboxName = "lab";
+
 std::string get_gateway_name(std::uint32_t gateway);
 std::string get_aggregator_name(std::uint32_t aggregator, bool is_standby = false);
 /// The inverses of the two above, except for standbys.

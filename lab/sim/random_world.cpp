@@ -206,6 +206,9 @@ WorldConfig draw_world_config(std::uint64_t seed) {
   if (config.deployment.has_mutual_standbys && !aggregators.standby && random.draw_chance(0.5)) {
     config.deployment.has_mutual_standbys = false;
     config.scenario.aggregators.group = true;
+    if (!config.scenario.durable) {
+      config.deployment.outbox_name = "ledger";
+    }
   }
   config.deployment.uses_tcp = random.draw_chance(0.4);
   if (config.deployment.uses_tcp) {

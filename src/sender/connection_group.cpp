@@ -25,20 +25,24 @@ ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, std::strin
     connection.set_held(is_holding_);
     const SenderCore::Progress progress = connection.get_ledger().get_progress();
     GroupRecord record = decode_group_record(connection.get_history().get_group_record());
-    if (record.group_name != name_ || progress.completed_sequence == progress.next_sequence) {
+    if (record.group_name != name_) {
       record = {name_};
     }
-    std::erase_if(record.memberships, [&](const Membership& former) {
-      return std::ranges::is_permutation(former, members_);
+    for (GroupRecord::Route& route : record.routes) {
+      route.end_sequence = route.end_sequence.value_or(progress.next_sequence);
+    }
+    std::erase_if(record.routes, [&](const GroupRecord::Route& route) {
+      return route.end_sequence <= progress.completed_sequence ||
+             std::ranges::is_permutation(route.members, members_);
     });
-    for (const Membership& former : record.memberships) {
-      former_routes_.push_back({&connection.get_ledger(), progress.next_sequence,
-                                hash_name(connection.get_name()), former});
+    for (const auto& [former_members, end_sequence] : record.routes) {
+      former_routes_.push_back({&connection.get_ledger(), *end_sequence,
+                                hash_name(connection.get_name()), former_members});
     }
     if (index < members_.size()) {
-      record.memberships.push_back(members_);
-      connection.get_history().store_group_record(now, encode_group_record(record));
+      record.routes.push_back({members_});
     }
+    connection.get_history().store_group_record(now, encode_group_record(record));
   }
 }
 

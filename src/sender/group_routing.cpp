@@ -7,7 +7,8 @@
 namespace pullwire {
 namespace {
 
-enum class RecordType : std::uint64_t { group_name = 1, membership = 2 };
+/// An `end_sequence` follows its `membership`.
+enum class RecordType : std::uint64_t { group_name = 1, membership = 2, end_sequence = 3 };
 
 /// The finalizer of SplitMix64.
 constexpr std::uint64_t mix_bits(std::uint64_t value) {
@@ -54,8 +55,9 @@ std::vector<std::size_t> rank_standbys(const Membership& members, std::uint64_t 
 std::vector<std::byte> encode_group_record(const GroupRecord& record) {
   ParameterWriter<RecordType> writer;
   writer.add_parameter(RecordType::group_name, record.group_name);
-  for (const Membership& members : record.memberships) {
+  for (const auto& [members, end_sequence] : record.routes) {
     writer.add_parameter(RecordType::membership, std::as_bytes(std::span(members)));
+    writer.add_parameter(RecordType::end_sequence, end_sequence);
   }
   return writer.take_bytes();
 }
@@ -67,9 +69,12 @@ GroupRecord decode_group_record(std::span<const std::byte> bytes) {
     if (type == RecordType::group_name) {
       record.group_name = read_remaining_text(value, SIZE_MAX);
     } else if (type == RecordType::membership && value.get_remaining() != 0) {
-      for (Membership& members = record.memberships.emplace_back(); value.get_remaining() != 0;) {
+      for (Membership& members = record.routes.emplace_back().members;
+           value.get_remaining() != 0;) {
         members.push_back(value.read_fixed<std::uint64_t>());
       }
+    } else if (type == RecordType::end_sequence && !record.routes.empty()) {
+      record.routes.back().end_sequence = value.read_varint();
     }
   });
   return record;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -25,9 +26,15 @@ std::vector<std::size_t> rank_standbys(const Membership& members, std::uint64_t 
 
 /// What a connection of a group keeps in the outbox.
 struct GroupRecord {
+  struct Route {
+    Membership members;
+    /// No message at or above this was routed under `members`. Not set for the latest start's.
+    std::optional<std::uint64_t> end_sequence;
+  };
+
   std::string group_name;
-  /// Each one under which a message that may be pending was routed.
-  std::vector<Membership> memberships;
+  /// Each membership under which a message that may be pending was routed.
+  std::vector<Route> routes;
 };
 
 std::vector<std::byte> encode_group_record(const GroupRecord& record);

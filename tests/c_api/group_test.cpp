@@ -6,6 +6,7 @@ namespace {
 
 TEST_F(CApi, GroupSendsThroughItsMembersConnection) {
   open_receiver();
+  sender_options.outbox_name = "spool";
   ASSERT_OK(pullwire_sender_open(&sender_options, &sender));
   const char* target = address.c_str();
   const pullwire_receiver_address member{"node", &target, 1};

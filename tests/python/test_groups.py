@@ -17,7 +17,7 @@ class GroupTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
         return fields
 
     def test_only_a_message_without_a_key_passes_a_released_one(self) -> None:
-        receiver, sender = self.open_receiver(), self.open_sender()
+        receiver, sender = self.open_receiver(), self.open_sender(outbox_name="spool")
         group = sender.connect_group("ledger", self.list_members())
         self.assertEqual(group.get_connections()[group.get_member_index(7)].index, 0)
         self.assertIsNone(group.get_last_stored_tag())
@@ -30,11 +30,16 @@ class GroupTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
 
     async def test_asynchronous_group_delivers(self) -> None:
         receiver = self.open_receiver()
-        async with pullwire.AsyncSender(self.open_sender()) as sender:
+        async with pullwire.AsyncSender(self.open_sender(outbox_name="spool")) as sender:
             group = sender.connect_group("ledger", self.list_members())
             await group.send(b"batch", tag=4, key=7)
             self.assertEqual(self.consume_message(receiver), (4, False))
             self.assertEqual((await anext(sender)).outcome, pullwire.Outcome.DELIVERED)
+
+    def test_unnamed_outbox_in_memory_is_refused(self) -> None:
+        self.open_receiver()
+        with self.assertRaisesRegex(pullwire.Error, "set the outbox name"):
+            self.open_sender().connect_group("ledger", self.list_members())
 
     def test_diagnostic_connection_takes_no_message(self) -> None:
         self.open_receiver()

@@ -88,7 +88,7 @@ class GroupTest : public testing::Test {
 };
 
 TEST_F(GroupTest, KeysKeepTheirConnectionAndOrderWhileAMemberCloses) {
-  Sender sender = open_sender();
+  Sender sender = open_sender({.outbox = Outbox::in_memory("spool")});
   Group group = connect_group(sender);
   send_tags(group, 1, 61);
   expect_key_order(consume_tags(60));
@@ -105,7 +105,7 @@ TEST_F(GroupTest, KeysKeepTheirConnectionAndOrderWhileAMemberCloses) {
 }
 
 TEST_F(GroupTest, MessagesWithoutAKeyAvoidALongQueue) {
-  Sender sender = open_sender();
+  Sender sender = open_sender({.outbox = Outbox::in_memory("spool")});
   Group group = connect_group(sender);
   wait_until([&] {
     return std::ranges::all_of(sender.get_statistics().connections,
@@ -158,7 +158,8 @@ class FullGroupTest : public GroupTest {
     });
   }
 
-  Sender sender_ = open_sender({.max_message_size = kBufferSize});
+  Sender sender_ =
+      open_sender({.outbox = Outbox::in_memory("spool"), .max_message_size = kBufferSize});
   Group group_ = unwrap_result(
       sender_.connect_group({.name = "ledger", .members = members_, .send_buffer = kBufferSize}));
   std::vector<std::byte> payload_ = make_payload(0, 8_KiB);
@@ -285,8 +286,54 @@ TEST_F(GroupTest, ResubmissionOnAnotherConnectionIsFlagged) {
   EXPECT_TRUE(consume_tags(1).at(0).is_flagged);
 }
 
-TEST_F(GroupTest, InvalidOptionsConnectNothing) {
+TEST_F(GroupTest, UnnamedOutboxInMemoryIsRefused) {
   Sender sender = open_sender();
+  EXPECT_THAT(sender.connect_group({.name = "ledger", .members = members_}),
+              IsError(ErrorCode::invalid_argument, "set the outbox name"));
+  EXPECT_TRUE(sender.get_statistics().connections.empty());
+}
+
+TEST_F(GroupTest, FinishedChangeOfMembersRefusesNoKeyAtALaterStart) {
+  {
+    Sender sender = open_durable_sender();
+    Group group = connect_group(sender, 1);
+    send_tags(group, 1, 13);
+  }
+  {
+    Sender sender = open_durable_sender();
+    Group group = connect_group(sender);
+    consume_tags(12);
+    finish_sender(sender, 12);
+    receivers_.clear();
+    send_tags(group, 13, 25);
+    ASSERT_NE(sender.get_statistics().connections.at(0).pending_messages, 0U);
+  }
+  Sender sender = open_durable_sender();
+  Group group = connect_group(sender);
+  for (std::uint64_t key = 0; key < kKeyCount; ++key) {
+    EXPECT_TRUE(group.try_send(make_payload(0, 1), {.tag = 25 + key, .key = key})) << key;
+  }
+}
+
+TEST_F(GroupTest, UnfinishedChangeOfMembersRefusesAMovedKeyAtEachStart) {
+  receivers_.clear();
+  {
+    Sender sender = open_durable_sender();
+    Group group = connect_group(sender, 1);
+    send_tags(group, 1, 13);
+  }
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    Sender sender = open_durable_sender();
+    Group group = connect_group(sender);
+    for (std::uint64_t key = 0; key < kKeyCount; ++key) {
+      EXPECT_EQ(static_cast<bool>(group.try_send(make_payload(0, 1), {.key = key})),
+                group.get_member_index(key) == 0);
+    }
+  }
+}
+
+TEST_F(GroupTest, InvalidOptionsConnectNothing) {
+  Sender sender = open_sender({.outbox = Outbox::in_memory("spool")});
   EXPECT_THAT(sender.connect_group({.members = members_}),
               IsError(ErrorCode::invalid_argument, "group name"));
   EXPECT_THAT(sender.connect_group({.name = "ledger"}),
