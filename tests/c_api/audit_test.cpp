@@ -14,7 +14,7 @@ TEST_F(CApi, AuditLogsOfBothEndsAreReadable) {
       *static_cast<std::string*>(context) += pullwire_get_outcome_name(record->outcome);
     };
     const auto append_gap = [](void* context, const pullwire_audit_gap* gap) {
-      *static_cast<std::string*>(context) += gap->cause;
+      *static_cast<std::string*>(context) += std::string(" ") + gap->cause;
     };
     EXPECT_EQ(pullwire_read_audit_log(directory, "node", &tag, append_record, append_gap, &text),
               PULLWIRE_OK);
@@ -22,15 +22,15 @@ TEST_F(CApi, AuditLogsOfBothEndsAreReadable) {
   };
   open_receiver();
   open_sender();
-  EXPECT_EQ(read_log(sender_options.audit_directory, 5), "unclosed");
+  EXPECT_EQ(read_log(sender_options.audit_directory, 5), " closed unclosed");
   send_text("batch", 5);
   ASSERT_OK(pullwire_message_consume(receive_message()));
   take_outcomes();
   ASSERT_OK(pullwire_sender_close(sender, kTestTimeout));
   ASSERT_OK(pullwire_receiver_close(receiver, kTestTimeout));
-  EXPECT_EQ(read_log(sender_options.audit_directory, 5), "delivered");
-  EXPECT_EQ(read_log(receiver_options.audit_directory, 5), "delivered");
-  EXPECT_EQ(read_log(receiver_options.audit_directory, 6), "");
+  EXPECT_EQ(read_log(sender_options.audit_directory, 5), "delivered closed closed");
+  EXPECT_EQ(read_log(receiver_options.audit_directory, 5), "delivered closed closed");
+  EXPECT_EQ(read_log(receiver_options.audit_directory, 6), " closed closed");
 }
 
 }  // namespace

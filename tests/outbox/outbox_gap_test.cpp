@@ -5,6 +5,7 @@
 
 #include "lab/fake_disk/fake_disk.hpp"
 #include "store/outbox_reader.hpp"
+#include "tests/outbox/fixture_image.hpp"
 #include "tests/store/outbox_helpers.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -52,11 +53,7 @@ class OutboxGapTest : public testing::Test {
   }
 
   void load_fixture(const std::string& fixture_name) {
-    for (const auto& entry : std::filesystem::directory_iterator(get_fixture_path(fixture_name))) {
-      std::vector<std::byte>& bytes = original_["/outbox" / entry.path().filename()];
-      bytes.resize(entry.file_size());
-      std::ifstream(entry.path()).read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));
-    }
+    original_ = read_fixture_image(fixture_name);
     disk_.restore_snapshot(original_);
   }
 
@@ -141,55 +138,20 @@ TEST_F(OutboxGapTest, AnOutcomeWhoseStreamIsLostIsNotConfirmedInThePreviousStrea
   check_each_gap(kFirstFile);
 }
 
-TEST_F(OutboxGapTest, ALostMessageOfFormat2CostsNoOutcomeOfAnother) {
-  // Block 8 has message 2. Only the outcome of message 3 is not acknowledged.
-  load_fixture("outbox-0.1.0-unacknowledged");
-  std::fill_n(&original_[kFirstFile][8 * kFileBlockSize], kFileBlockSize, std::byte{});
-  disk_.restore_snapshot(original_);
-  EXPECT_THAT(require_value(open_outbox()).recovered.connections.begin()->second.outcomes,
-              testing::Contains(testing::Field(&StoredOutcome::sequence, 3)));
-}
-
-TEST_F(OutboxGapTest, LostFramesOfFormat2ChangeNoIdAndDeleteNoIntactMessage) {
-  name_ = "receiver.test";
+TEST_F(OutboxGapTest, LostFramesOfFormat2AreRefusedWithoutAChange) {
   load_fixture("outbox-release-0.1.0");
-  const RecoveredConnection expected = require_value(open_outbox()).recovered.connections.at(name_);
-  // The block of each message; sequences equal tags. Messages 0 and 6 started the streams.
-  const std::map<std::uint64_t, std::size_t> blocks = {{0, 2}, {1, 3}, {2, 4},  {3, 7},
-                                                       {4, 8}, {5, 9}, {6, 11}, {7, 12}};
-  // Block 12 is the last frame, whose loss is a torn tail.
-  for (std::size_t begin = 0; begin < 12; ++begin) {
-    for (std::size_t end = begin + 1; end <= 12; ++end) {
+  // Block 1 is the seal, and block 12 is the last frame.
+  for (std::size_t begin = 0; begin <= 12; ++begin) {
+    for (std::size_t end = begin + (begin == 1 ? 2 : 1); end <= 12; ++end) {
       SCOPED_TRACE(fmt::format("blocks {} to {}", begin, end));
       lab::DiskImage image = original_;
       std::fill_n(&image[kFirstFile][begin * kFileBlockSize], (end - begin) * kFileBlockSize,
                   std::byte{});
       disk_.restore_snapshot(image);
-      require_value(open_outbox());
-      OpenedOutbox outbox = require_value(open_outbox());
-      const auto list_ids = [&](const std::string& name) {
-        std::map<std::uint64_t, StreamId> ids;
-        for (const OutboxEntry& entry : require_value(outbox.store->read_entries(name, 0))) {
-          if (entry.payload) {
-            ids[entry.id.sequence] = entry.id.stream_id;
-          }
-        }
-        return ids;
-      };
-      const auto sendable = list_ids(name_);
-      const auto quarantined = list_ids(name_ + "/quarantine");
-      bool is_uncertain = false;
-      for (const auto& [sequence, block] : blocks) {
-        SCOPED_TRACE(sequence);
-        const bool is_lost = block >= begin && block < end;
-        is_uncertain = is_lost || (is_uncertain && sequence != 6);
-        if (expected.pending_messages.contains(sequence) && !is_lost) {
-          ASSERT_EQ(quarantined.contains(sequence), is_uncertain);
-          ASSERT_EQ(sendable.contains(sequence), !is_uncertain);
-        }
-        ASSERT_TRUE(!sendable.contains(sequence) ||
-                    sendable.at(sequence) == find_stream_id(expected, sequence));
-      }
+      const auto outbox = open_outbox();
+      ASSERT_FALSE(outbox);
+      EXPECT_EQ(outbox.error().code, ErrorCode::corrupt_storage);
+      EXPECT_TRUE(disk_.take_snapshot() == image);
     }
   }
 }

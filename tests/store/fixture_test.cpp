@@ -58,13 +58,14 @@ TEST_P(LogFixture, OutboxMovesToTheCurrentVersionAtItsNextCheckpoint) {
   }
 }
 
-TEST_P(LogFixture, OutboxReportsDamageToItsLastCommit) {
+TEST_P(LogFixture, OutboxWithDamageToItsLastCommitIsRefused) {
   copy_fixture("outbox");
   // The commit follows a checkpoint of one block, and in version 2 the seal.
   std::fstream(path_ / "outbox.1.log").seekp(std::streamoff{GetParam()} * 4096).put('x');
-  EXPECT_THAT(
-      require_value(inspect_outbox(get_posix_file_system(), path_)).recovered.damage_report.text,
-      ::testing::HasSubstr("outbox.1.log is damaged"));
+  const auto inspection = inspect_outbox(get_posix_file_system(), path_);
+  ASSERT_FALSE(inspection);
+  EXPECT_EQ(inspection.error().code, ErrorCode::corrupt_storage);
+  EXPECT_THAT(inspection.error().message, ::testing::HasSubstr("outbox.1.log is damaged"));
 }
 
 TEST(Fixture, OutboxVersion3) {

@@ -25,7 +25,7 @@ typedef struct pullwire_audit_record {
 } pullwire_audit_record;
 
 typedef struct pullwire_audit_gap {
-  /* "deleted", "crash", "overflow", "damage" or "unclosed". */
+  /* "deleted", "crash", "overflow", "damage", "unclosed" or "closed". */
   const char* cause;
   /* INT64_MIN and INT64_MAX if unlimited. */
   int64_t begin_time;
