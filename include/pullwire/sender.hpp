@@ -101,6 +101,14 @@ struct RecoveredState {
   std::optional<Error> error;
 };
 
+/// Input that the application has yet to send, such as the files in a spool directory.
+struct InputBacklog {
+  std::uint64_t message_count = 0;
+  std::uint64_t byte_count = 0;
+  /// Of the oldest input without an outcome, which may already have been sent.
+  Duration oldest_age{};
+};
+
 /// The outcome of one message. Move-only; may outlive its Sender.
 class PULLWIRE_API Completion {
  public:
@@ -172,6 +180,9 @@ class PULLWIRE_API Connection {
 
   /// Requests link credit for a message of about `size` bytes that will be sent after `delay`.
   void announce(std::uint64_t size, Duration delay);
+  /// Adds `backlog` to the connection's statistics at both ends, until the next call replaces it.
+  /// Its age advances by itself.
+  void set_input_backlog(const InputBacklog& backlog);
 
   /// Waits until every message accepted before the call has an outcome.
   Status flush(Duration timeout);

@@ -40,10 +40,17 @@ struct PathStatistics {
 
 /// One connection, as seen from either end. At a receiver, `buffered_bytes`, `reconnects` and the
 /// delivered and rejected counts cover the peer's name, and appear in only one of its connections.
+///
+/// `pending_messages`, `pending_bytes` and `oldest_unconfirmed_age` describe the sender's whole
+/// backlog for the connection: in memory, in its outbox, and in its InputBacklog. A receiver has
+/// them from the sender's latest report.
 struct ConnectionStatistics {
   std::string peer_name;
+  /// False while the peer does not answer. In a Group, also while another member serves the
+  /// connection.
   bool connected = false;
   Limiter limiter = Limiter::none;
+  /// With a directory outbox, it continues across restarts of the sender.
   Duration oldest_unconfirmed_age{};
   /// Sender: bytes that count against `send_buffer`. Receiver: reserved bytes of this name.
   std::uint64_t buffered_bytes = 0;
@@ -53,6 +60,12 @@ struct ConnectionStatistics {
   std::uint64_t delivered_bytes = 0;
   std::uint64_t reconnects = 0;
   std::vector<PathStatistics> paths;
+  /// The sizes of the pending messages, with their headers.
+  std::uint64_t pending_bytes = 0;
+  /// The part of the oldest message's age since the running sender accepted or recovered it.
+  Duration oldest_queued_age{};
+  /// Sender: the primary, standby or member that serves the connection. Empty if none answers.
+  std::string receiver_name;
 };
 
 /// Link credit in wire bytes:

@@ -129,6 +129,8 @@ enum class EventKind : std::uint8_t {
   storage_damaged,    ///< An outbox or a stored report is damaged. `ranges` cannot be sent.
   /// Receiver: unscheduled packets have displaced others, so `ingress_rule` is suspended.
   ingress_rule_missing,
+  /// Sender: replaces `connected` when a Group's connection is served by another member.
+  failed_over,
 };
 
 PULLWIRE_API std::string_view to_string(EventKind kind);
@@ -150,12 +152,15 @@ struct SettledTags {
 
 struct Event {
   EventKind kind;
-  /// The receiver's name at a sender, and the sender's name at a receiver.
+  /// The connection's name at a sender, and the sender's name at a receiver.
   std::string peer_name;
   std::optional<Error> error;
   std::vector<StreamRange> ranges;
   /// Oldest stream first.
   std::vector<SettledTags> settled_tags;
+  /// Sender: the primary, standby or member that a `connected`, `failed_over`, `disconnected` or
+  /// `connect_failed` concerns. `peer_name` is the connection's name.
+  std::string receiver_name;
 };
 
 }  // namespace pullwire

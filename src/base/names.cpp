@@ -29,7 +29,8 @@ std::string_view to_string(EventKind kind) {
   static constexpr std::array kNames = {
       "connected",     "disconnected",     "connect_failed",    "writable",
       "stored",        "storage_failed",   "storage_recovered", "receipts_lost",
-      "outbox_behind", "delivery_failing", "storage_damaged",   "ingress_rule_missing"};
+      "outbox_behind", "delivery_failing", "storage_damaged",   "ingress_rule_missing",
+      "failed_over"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

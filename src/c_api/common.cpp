@@ -14,8 +14,7 @@ static_assert(PULLWIRE_REJECTED_TOO_MANY_DELIVERIES == kRejectedTooManyDeliverie
 static_assert(PULLWIRE_INVALID_ARGUMENT == static_cast<int>(ErrorCode::invalid_argument));
 static_assert(PULLWIRE_STORE_UNAVAILABLE == static_cast<int>(ErrorCode::store_unavailable));
 static_assert(PULLWIRE_OUTCOME_UNKNOWN == static_cast<int>(Outcome::unknown));
-static_assert(PULLWIRE_EVENT_INGRESS_RULE_MISSING ==
-              static_cast<int>(EventKind::ingress_rule_missing));
+static_assert(PULLWIRE_EVENT_FAILED_OVER == static_cast<int>(EventKind::failed_over));
 static_assert(PULLWIRE_LIMITER_STORAGE == static_cast<int>(Limiter::storage));
 static_assert(PULLWIRE_LOG_ERROR == static_cast<int>(LogLevel::error));
 static_assert(PULLWIRE_VERDICT_FORGOTTEN == static_cast<int>(Verdict::forgotten));
@@ -132,7 +131,8 @@ void dispatch_events(const std::vector<Event>& events, pullwire_event_callback c
         .ranges = ranges.data(),
         .range_count = ranges.size(),
         .settled_tags = settled_tags.data(),
-        .settled_tags_count = settled_tags.size()};
+        .settled_tags_count = settled_tags.size(),
+        .receiver_name = event.receiver_name.c_str()};
     callback(context, &converted);
   }
 }
@@ -176,7 +176,7 @@ const char* pullwire_get_outcome_name(pullwire_outcome outcome) {
 }
 
 const char* pullwire_get_event_name(pullwire_event_kind kind) {
-  return get_name<EventKind>(kind, 0, PULLWIRE_EVENT_INGRESS_RULE_MISSING);
+  return get_name<EventKind>(kind, 0, PULLWIRE_EVENT_FAILED_OVER);
 }
 
 const char* pullwire_get_limiter_name(pullwire_limiter limiter) {

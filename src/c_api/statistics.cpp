@@ -47,7 +47,10 @@ class ConnectionList {
                             .delivered_bytes = source.delivered_bytes,
                             .reconnects = source.reconnects,
                             .paths = path_pointers.data(),
-                            .path_count = path_pointers.size()});
+                            .path_count = path_pointers.size(),
+                            .pending_bytes = source.pending_bytes,
+                            .oldest_queued_age = source.oldest_queued_age.count(),
+                            .receiver_name = source.receiver_name.c_str()});
     pointers_.push_back(&connections_.back());
   }
 

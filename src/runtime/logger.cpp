@@ -15,6 +15,7 @@ LogLevel select_level(const Event& event) {
     case EventKind::stored:
       return LogLevel::debug;
     case EventKind::connected:
+    case EventKind::failed_over:
     case EventKind::storage_recovered:
       return LogLevel::info;
     case EventKind::disconnected:
@@ -55,6 +56,9 @@ void Logger::write_event(const Event& event) const {
   std::string text(to_string(event.kind));
   if (!event.peer_name.empty()) {
     text += fmt::format(" peer={}", event.peer_name);
+  }
+  if (!event.receiver_name.empty() && event.receiver_name != event.peer_name) {
+    text += fmt::format(" receiver={}", event.receiver_name);
   }
   for (const StreamRange& range : event.ranges) {
     text += fmt::format(" range={}:[{},{})", to_string(range.stream_id), range.sequences.begin,

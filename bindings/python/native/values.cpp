@@ -25,7 +25,8 @@ py::list convert_connections(const std::vector<ConnectionStatistics>& connection
         source.peer_name, source.connected, get_type("Limiter")(to_string(source.limiter)),
         convert_duration(source.oldest_unconfirmed_age), source.buffered_bytes,
         source.pending_messages, source.delivered_messages, source.rejected_messages,
-        source.delivered_bytes, source.reconnects, paths));
+        source.delivered_bytes, source.reconnects, paths, source.pending_bytes,
+        convert_duration(source.oldest_queued_age), source.receiver_name));
   }
   return result;
 }
@@ -79,7 +80,8 @@ py::list convert_events(const std::vector<Event>& events) {
           get_type("create_error")(to_string(event.error->code), decode_text(event.error->message));
     }
     result.append(get_type("Event")(get_type("EventKind")(to_string(event.kind)),
-                                    decode_text(event.peer_name), error, ranges, settled_tags));
+                                    decode_text(event.peer_name), error, ranges, settled_tags,
+                                    decode_text(event.receiver_name)));
   }
   return result;
 }

@@ -70,6 +70,7 @@ class EventKind(enum.StrEnum):
     DELIVERY_FAILING = enum.auto()
     STORAGE_DAMAGED = enum.auto()
     INGRESS_RULE_MISSING = enum.auto()
+    FAILED_OVER = enum.auto()
 
 
 class Limiter(enum.StrEnum):
@@ -173,6 +174,7 @@ class Event:
     error: Error | None
     ranges: list[StreamRange]
     settled_tags: list[SettledTags]
+    receiver_name: str = ""
 
 
 @dataclass(frozen=True)
@@ -203,6 +205,9 @@ class ConnectionStatistics:
     delivered_bytes: int
     reconnects: int
     paths: list[PathStatistics]
+    pending_bytes: int
+    oldest_queued_age: float
+    receiver_name: str
 
 
 @dataclass(frozen=True)

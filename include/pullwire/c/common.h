@@ -81,7 +81,8 @@ typedef enum pullwire_event_kind {
   PULLWIRE_EVENT_OUTBOX_BEHIND,
   PULLWIRE_EVENT_DELIVERY_FAILING,
   PULLWIRE_EVENT_STORAGE_DAMAGED,
-  PULLWIRE_EVENT_INGRESS_RULE_MISSING
+  PULLWIRE_EVENT_INGRESS_RULE_MISSING,
+  PULLWIRE_EVENT_FAILED_OVER
 } pullwire_event_kind;
 
 typedef enum pullwire_limiter {
@@ -154,6 +155,7 @@ typedef struct pullwire_event {
   size_t range_count;
   const pullwire_settled_tags* settled_tags;
   size_t settled_tags_count;
+  const char* receiver_name;
 } pullwire_event;
 
 /* `event` is valid until the callback returns. The callback may call into the library.

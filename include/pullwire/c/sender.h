@@ -193,6 +193,9 @@ pullwire_status pullwire_connection_try_send(pullwire_connection* connection, co
                                              pullwire_message_id* id);
 pullwire_status pullwire_connection_announce(pullwire_connection* connection, uint64_t size,
                                              int64_t delay);
+pullwire_status pullwire_connection_set_input_backlog(pullwire_connection* connection,
+                                                      uint64_t message_count, uint64_t byte_count,
+                                                      int64_t oldest_age);
 pullwire_status pullwire_connection_flush(pullwire_connection* connection, int64_t timeout);
 uint32_t pullwire_connection_get_index(const pullwire_connection* connection);
 /* The connection owns the result. NULL if the tags of a long backlog could not be read. */

@@ -37,6 +37,9 @@ typedef struct pullwire_connection_statistics {
   uint64_t reconnects;
   const pullwire_path_statistics* const* paths;
   size_t path_count;
+  uint64_t pending_bytes;
+  int64_t oldest_queued_age;
+  const char* receiver_name;
 } pullwire_connection_statistics;
 
 typedef struct pullwire_health_statistics {
