@@ -192,7 +192,10 @@ pullwire_receipt convert_receipt(const Receipt& receipt) {
           .min_watermark = receipt.min_watermark,
           .completed_sequence = receipt.completed_sequence,
           .reply = receipt.reply.c_str(),
-          .reply_size = receipt.reply.size()};
+          .reply_size = receipt.reply.size(),
+          .fingerprint_sequence = receipt.fingerprint.sequence,
+          .fingerprint = receipt.fingerprint.value,
+          .previous_fingerprint = receipt.fingerprint.previous_value};
 }
 
 Receipt convert_receipt(const pullwire_receipt& receipt) {
@@ -214,7 +217,9 @@ Receipt convert_receipt(const pullwire_receipt& receipt) {
           .rejection_code = receipt.rejection_code,
           .rejection_reason =
               std::string(read_reason(receipt.rejection_reason, receipt.rejection_reason_size)),
-          .reply = read_bytes({receipt.reply, receipt.reply_size}, "reply")};
+          .reply = read_bytes({receipt.reply, receipt.reply_size}, "reply"),
+          .fingerprint = {receipt.fingerprint_sequence, receipt.fingerprint,
+                          receipt.previous_fingerprint}};
 }
 
 // GCC does not apply the visibility of the header to a definition in another namespace.

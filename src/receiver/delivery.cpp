@@ -1,7 +1,6 @@
 #include "receiver/delivery.hpp"
 
 #include "budget/memory_ledger.hpp"
-#include "store/receipt_token.hpp"
 
 namespace pullwire {
 
@@ -27,7 +26,7 @@ Receipt Delivery::make_receipt(Verdict receipt_verdict, std::uint32_t code,
   return {.sender_name = source->key.sender_name,
           .outbox_name = source->key.outbox_name,
           .connection_name = source->key.connection_name,
-          .ownership = embed_fingerprint(source->ownership, id.sequence, fingerprint),
+          .ownership = source->ownership,
           .stream_id = id.stream_id,
           .first_sequence = first_sequence,
           .min_watermark = min_watermark,
@@ -36,7 +35,8 @@ Receipt Delivery::make_receipt(Verdict receipt_verdict, std::uint32_t code,
           .verdict = receipt_verdict,
           .tag = tag,
           .rejection_code = code,
-          .rejection_reason = std::string(reason.substr(0, kMaxReasonSize))};
+          .rejection_reason = std::string(reason.substr(0, kMaxReasonSize)),
+          .fingerprint = {id.sequence, fingerprint.value, fingerprint.previous_value}};
 }
 
 bool Delivery::settle_committed(const Receipt& receipt) {

@@ -268,7 +268,8 @@ py::object convert_receipt(const Receipt& receipt) {
       py::bytes(receipt.connection_name), receipt.ownership.epoch,
       convert_id(receipt.ownership.owner_token), receipt.ownership.incarnation,
       receipt.first_sequence, receipt.min_watermark, receipt.completed_sequence,
-      py::bytes(receipt.reply));
+      py::bytes(receipt.reply), receipt.fingerprint.sequence, receipt.fingerprint.value,
+      receipt.fingerprint.previous_value);
 }
 
 Receipt read_receipt(const py::handle& receipt) {
@@ -289,7 +290,10 @@ Receipt read_receipt(const py::handle& receipt) {
           .tag = read_field<std::optional<std::uint64_t>>(receipt, "tag"),
           .rejection_code = read_field<std::uint32_t>(receipt, "rejection_code"),
           .rejection_reason = read_bytes(receipt, "rejection_reason"),
-          .reply = read_bytes(receipt, "reply")};
+          .reply = read_bytes(receipt, "reply"),
+          .fingerprint = {read_integer("fingerprint_sequence"),
+                          read_field<std::uint32_t>(receipt, "fingerprint"),
+                          read_field<std::uint32_t>(receipt, "previous_fingerprint")}};
 }
 
 void bind_receipts(py::module_& module) {

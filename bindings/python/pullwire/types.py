@@ -286,6 +286,10 @@ class Receipt:
     min_watermark: int
     completed_sequence: int
     reply: bytes = b""
+    # These three identify the message for which the receipt was made. Keep them unchanged.
+    fingerprint_sequence: int = 0
+    fingerprint: int = 0
+    previous_fingerprint: int = 0
 
 
 @dataclass(frozen=True)

@@ -58,6 +58,10 @@ typedef struct pullwire_receipt {
   /* The application may set these two before it claims the receipt. */
   const char* reply;
   size_t reply_size;
+  /* See ReceiptFingerprint in receipts.hpp. Keep these three unchanged. */
+  uint64_t fingerprint_sequence;
+  uint32_t fingerprint;
+  uint32_t previous_fingerprint;
 } pullwire_receipt;
 
 typedef struct pullwire_bytes {
