@@ -112,7 +112,8 @@ void add_totals(const ReceiverStatistics& source, FamilyBuilder& builder) {
 
 void add_peer(const std::string& name, const ConnectionStatistics& source, FamilyBuilder& builder) {
   const Labels labels = {{"peer", name}};
-  builder.add_series("peer_connected", "1 while a connection is open.", source.connected, labels);
+  builder.add_series("peer_connected", "1 while the peer is connected and answers.",
+                     source.connected, labels);
   builder.add_series("peer_oldest_unconfirmed_seconds", "Age of the oldest unconfirmed message.",
                      convert_to_seconds(source.oldest_unconfirmed_age), labels);
   builder.add_series("peer_limiter", "1, labelled with what holds that message back.", 1,
@@ -121,6 +122,13 @@ void add_peer(const std::string& name, const ConnectionStatistics& source, Famil
                      source.buffered_bytes, labels);
   builder.add_series("peer_pending_messages", "Messages without an outcome.",
                      source.pending_messages, labels);
+  builder.add_series("peer_pending_bytes", "The size of the messages without an outcome.",
+                     source.pending_bytes, labels);
+  if (!source.receiver_name.empty()) {
+    builder.add_series("peer_receiver_info",
+                       "1, labelled with the receiver that serves the connection.", 1,
+                       {{"peer", name}, {"receiver", source.receiver_name}});
+  }
   builder.add_series("peer_delivered_messages_total", "Messages delivered.",
                      source.delivered_messages, labels);
   builder.add_series("peer_rejected_messages_total", "Messages rejected.", source.rejected_messages,
@@ -165,8 +173,9 @@ void merge_connection(ConnectionStatistics& total, ConnectionStatistics source) 
   total.connected = total.connected || source.connected;
   for (const auto field :
        {&ConnectionStatistics::buffered_bytes, &ConnectionStatistics::pending_messages,
-        &ConnectionStatistics::delivered_messages, &ConnectionStatistics::rejected_messages,
-        &ConnectionStatistics::delivered_bytes, &ConnectionStatistics::reconnects}) {
+        &ConnectionStatistics::pending_bytes, &ConnectionStatistics::delivered_messages,
+        &ConnectionStatistics::rejected_messages, &ConnectionStatistics::delivered_bytes,
+        &ConnectionStatistics::reconnects}) {
     total.*field += source.*field;
   }
 }
@@ -204,6 +213,7 @@ class Collector final : public prometheus::Collectable {
       if (!listed_names_.contains(connection.peer_name)) {
         connection.peer_name = kOtherPeers;
         connection.paths.clear();
+        connection.receiver_name.clear();
       }
       if (const auto [peer, is_new] = peers.try_emplace(connection.peer_name, connection);
           !is_new) {

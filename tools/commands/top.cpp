@@ -59,9 +59,11 @@ Json describe_peer(const Scrape::value_type& entry, const PeerMetrics& previous,
   return {{"role", key.first},
           {"peer", key.second},
           {"connected", peer.get_gauge("connected") > 0},
+          {"receiver", metrics.receiver},
           {"oldest_unconfirmed_seconds", peer.get_gauge("oldest_unconfirmed_seconds")},
           {"limiter", metrics.limiter},
           {"pending_messages", peer.get_count("pending_messages")},
+          {"pending_bytes", peer.get_count("pending_bytes")},
           {"buffered_bytes", peer.get_count("buffered_bytes")},
           {"messages_per_second", peer.get_rate("delivered_messages_total")},
           {"bytes_per_second", peer.get_rate("delivered_bytes_total")},
@@ -70,16 +72,21 @@ Json describe_peer(const Scrape::value_type& entry, const PeerMetrics& previous,
 }
 
 std::vector<std::string> format_table(const Json& peers) {
-  static constexpr std::string_view kRow = "{:<28} {:<5} {:>9} {:<11} {:>7} {:>10} {:>7} {:>12}";
+  static constexpr std::string_view kRow =
+      "{:<28} {:<5} {:>9} {:<11} {:>7} {:>10} {:>10} {:>7} {:>12}";
   std::vector<std::string> lines = {fmt::format(kRow, "PEER", "STATE", "OLDEST", "LIMITER",
-                                                "PENDING", "BUFFERED", "MSG/S", "RATE")};
+                                                "PENDING", "SIZE", "BUFFERED", "MSG/S", "RATE")};
   for (const Json& peer : peers) {
     lines.push_back(fmt::format(
         kRow, peer["peer"].get<std::string>(), peer["connected"].get<bool>() ? "up" : "down",
         format_seconds(peer["oldest_unconfirmed_seconds"]), peer["limiter"].get<std::string>(),
-        peer["pending_messages"].get<std::uint64_t>(), format_size(peer["buffered_bytes"]),
+        peer["pending_messages"].get<std::uint64_t>(), format_size(peer["pending_bytes"]),
+        format_size(peer["buffered_bytes"]),
         fmt::format("{:.0f}", peer["messages_per_second"].get<double>()),
         format_size(peer["bytes_per_second"]) + "/s"));
+    if (peer["receiver"] != "" && peer["receiver"] != peer["peer"]) {
+      lines.push_back("  served by " + peer["receiver"].get<std::string>());
+    }
     for (const Json& path : peer["paths"]) {
       const std::string uplink = path["uplink"];
       const std::string route = fmt::format(

@@ -23,6 +23,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.peer }} is connected to no receiver"
+      - alert: PullwireReceiverGone
+        expr: pullwire_sender_peer_connected == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not connected to {{ $labels.peer }}"
       - alert: PullwirePathDown
         expr: pullwire_sender_path_usable == 0
         for: 10m

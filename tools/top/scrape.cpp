@@ -51,6 +51,8 @@ void parse_line(std::string_view line, Scrape& scrape) {
     peer.paths[find_label(line, "path")][name] = value;
   } else if (name == "limiter") {
     peer.limiter = find_label(line, "limiter");
+  } else if (name == "receiver_info") {
+    peer.receiver = find_label(line, "receiver");
   } else {
     peer.values[name] = value;
   }

@@ -14,6 +14,8 @@ using MetricValues = std::map<std::string, double, std::less<>>;
 
 struct PeerMetrics {
   std::string limiter;
+  /// The receiver that serves a sender's connection.
+  std::string receiver;
   MetricValues values;
   /// By path label.
   std::map<std::string, MetricValues> paths;
