@@ -35,6 +35,13 @@ pullwire_status pullwire_postgres_open_consumer(const pullwire_postgres_options*
       [&] { return export_consumer(options, open_consumer, dereference(consumer, "consumer")); });
 }
 
+pullwire_status pullwire_postgres_promote_store(const pullwire_postgres_options* database) {
+  return call_guarded([&] {
+    const Result<UniqueId> store_id = postgres::promote_store(read_database(database));
+    return store_id ? Status() : store_id.error();
+  });
+}
+
 pullwire_status pullwire_postgres_claim_receipts(pg_conn* connection,
                                                  const pullwire_receipt* receipts,
                                                  size_t receipt_count, int64_t timeout,

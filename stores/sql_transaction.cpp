@@ -262,6 +262,12 @@ Result<std::vector<ClaimResult>> claim_receipts(const Dialect& dialect, Connecti
       owned.push_back(std::move(receipts[index]));
     }
   }
+  // A copy has another incarnation, so it fences every claim. Only this statement says why.
+  if (results && owned.size() != receipts.size()) {
+    if (const auto rows = connection.run_statement({dialect.verify_location}); !rows) {
+      return rows.error();
+    }
+  }
   auto owned_results = results ? run_claims({dialect, connection, {}}, owned) : results;
   if (!owned_results) {
     return owned_results;

@@ -30,6 +30,8 @@ std::vector<CommandEntry> list_commands() {
        {"doctor", "send", "receive"}},
       {"inspect", "Show or export an outbox, a receipt directory or an audit log",
        create_inspect_command},
+      {"store promote", "Let a copy of a PostgreSQL store replace its original",
+       create_store_promote_command},
       {"ingress install", "Install the rule on an interface", create_ingress_install_command},
       {"ingress show", "Show the rule and its counters", create_ingress_show_command},
       {"ingress remove", "Remove the rule", create_ingress_remove_command}};
@@ -109,6 +111,7 @@ std::unique_ptr<Command> parse_arguments(std::span<char*> arguments, OutputOptio
                                                  pullwire_version(), kProtocolVersion));
   root.require_subcommand(1);
   root.add_subcommand("cert", "Create, issue and revoke certificates")->require_subcommand(1);
+  root.add_subcommand("store", "Manage a receipt store")->require_subcommand(1);
   root.add_subcommand("ingress", "Manage the ingress rule of a Linux router")
       ->require_subcommand(1);
 

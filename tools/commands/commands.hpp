@@ -16,6 +16,7 @@ std::unique_ptr<Command> create_bench_command();
 std::unique_ptr<Command> create_top_command();
 std::unique_ptr<Command> create_doctor_command();
 std::unique_ptr<Command> create_inspect_command();
+std::unique_ptr<Command> create_store_promote_command();
 std::unique_ptr<Command> create_ingress_install_command();
 std::unique_ptr<Command> create_ingress_show_command();
 std::unique_ptr<Command> create_ingress_remove_command();

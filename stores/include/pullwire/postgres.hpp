@@ -27,12 +27,19 @@ struct StoreOptions {
 
 /// Connects, and creates the `pullwire_*` tables and functions unless they exist. The store has its
 /// own connections, and replaces broken ones. Any number of receivers may share the database.
+/// Fails with `store_mismatch` if the database is a copy of a store, until `promote_store`.
 PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(const StoreOptions& options);
 
 /// Opens the receipt store, and a receiver whose messages are applied to the same database.
 /// `statement_timeout` also holds for the statements of `options.apply`.
 PULLWIRE_API Result<Consumer> open_consumer(const StoreOptions& store_options,
                                             ConsumerOptions options);
+
+/// Makes a copy of a store usable in place of its original, after a restore into another database,
+/// `pg_upgrade` or a cutover by logical replication. Make the original unreachable first: this call
+/// does not disable it. Running receivers then continue by themselves. It changes nothing in a
+/// store that is no copy. Returns the store's id, which stays the same.
+PULLWIRE_API Result<UniqueId> promote_store(const StoreOptions& options);
 
 /// Checks the ownership and writes the receipt of each of `claims` in three round trips, and
 /// returns one result for each. `connection` is the application's, inside a transaction. For that
