@@ -145,11 +145,13 @@ class Checker {
     const bool is_confirmed = is_confirmation(send.outcome);
     const bool is_taken = receive.decision != RecordedOutcome::none;
     const bool has_sql_ledger = scenario_.aggregators.has_sql_store() && !metadata_.simulated;
-    const bool lacks_row =
-        has_sql_ledger && send.outcome == RecordedOutcome::delivered && row.applied_count == 0;
-    if (is_confirmed && (!is_taken || lacks_row ||
-                         send.confirmed_ns + metadata_.clock_uncertainty_ns < receive.taken_ns)) {
+    if (is_confirmed &&
+        (!is_taken || send.confirmed_ns + metadata_.clock_uncertainty_ns < receive.taken_ns)) {
       add_violation(ViolationKind::confirmed_before_taken, row);
+    }
+    if (scenario_.aggregators.has_sql_store() && send.outcome == RecordedOutcome::delivered &&
+        row.applied_count == 0) {
+      add_violation(ViolationKind::lost_after_delivery, row);
     }
     if (send.conflicting_outcome ||
         (is_confirmed && is_taken && send.outcome != receive.decision) ||
@@ -254,8 +256,9 @@ class Checker {
 
 std::string_view to_string(ViolationKind kind) {
   constexpr std::array<std::string_view, kViolationKindCount> kNames = {
-      "confirmed_before_taken", "outcome_mismatch", "unflagged_repeat",      "applied_twice",
-      "out_of_order",           "bad_payload",      "memory_bound_exceeded", "no_outcome"};
+      "confirmed_before_taken", "outcome_mismatch", "unflagged_repeat",
+      "applied_twice",          "out_of_order",     "bad_payload",
+      "memory_bound_exceeded",  "no_outcome",       "lost_after_delivery"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

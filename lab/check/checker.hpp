@@ -24,8 +24,9 @@ enum class ViolationKind : std::uint8_t {
   bad_payload,
   memory_bound_exceeded,
   no_outcome,
+  lost_after_delivery,
 };
-inline constexpr std::size_t kViolationKindCount = 8;
+inline constexpr std::size_t kViolationKindCount = 9;
 
 std::string_view to_string(ViolationKind kind);
 /// Returns an empty string for `none`.

@@ -101,6 +101,7 @@ void merge_sample(TimelineSample& merged, const TimelineSample& other) {
   merged.unscheduled_drops += other.unscheduled_drops;
   merged.socket_drops += other.socket_drops;
   merged.cpu_ns += other.cpu_ns;
+  merged.handshakes += other.handshakes;
   merged.unidentified_messages += other.unidentified_messages;
   merged.ingress_queue_max_ns = std::max(merged.ingress_queue_max_ns, other.ingress_queue_max_ns);
   merged.unconsumed_bytes = std::max(merged.unconsumed_bytes, other.unconsumed_bytes);

@@ -6,10 +6,11 @@
 //    `cold_start`.
 // 4. Call RunControl::set_start_time(), then wait until every gateway has finished.
 // 5. Send SIGTERM. A process then completes its records and exits with status 0.
+// 6. With a SQL store, call record_all_ledger_rows().
 //
 // A killed process is restarted with the same arguments. The processes apply the events `burst`,
 // `set_load`, `set_consumer` and `stall_consumer` by themselves. An aggregator samples its own
-// `cpu_ns`, `rss_bytes`, `unconsumed_bytes` and `socket_drops`.
+// `cpu_ns`, `rss_bytes`, `unconsumed_bytes`, `socket_drops` and `handshakes`.
 #pragma once
 
 #include <array>

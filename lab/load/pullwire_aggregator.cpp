@@ -22,10 +22,10 @@ class PullwireAggregator final : public AggregatorTransport {
         queue_(application.get_model()),
         thread_([this](const std::stop_token& stop) { run_until(stop); }) {}
 
-  AggregatorSample take_sample() override {
-    const ReceiverStatistics statistics = receiver_.get_statistics();
-    return {statistics.peak_unconsumed_bytes, statistics.socket_drops};
-  }
+  AggregatorSample take_sample() override { return make_sample(receiver_.get_statistics()); }
+
+  // The gateways send the messages again that a timeout leaves unsettled.
+  void close(Duration timeout) override { std::ignore = receiver_.close(timeout); }
 
  private:
   void run_until(const std::stop_token& stop) {
@@ -45,10 +45,7 @@ class PullwireAggregator final : public AggregatorTransport {
       }
       settle_ready_messages(context.get_time());
       for (const pullwire::Event& event : receiver_.poll_events()) {
-        // The ledger is outside the transport's state, so it has lost nothing.
-        if (event.kind == pullwire::EventKind::receipts_lost) {
-          receiver_.acknowledge_lost_receipts(event.peer_name);
-        }
+        acknowledge_lost_receipts(receiver_, event);
       }
     }
   }

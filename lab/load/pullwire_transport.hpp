@@ -13,6 +13,17 @@ namespace pullwire::lab {
 inline constexpr std::uint32_t kRejectionCode = 1;
 inline constexpr std::string_view kRejectionReason = "selected by reject_fraction";
 
+inline AggregatorSample make_sample(const ReceiverStatistics& statistics) {
+  return {statistics.peak_unconsumed_bytes, statistics.socket_drops, statistics.handshakes};
+}
+
+/// Resumes the sender of a `receipts_lost` event. The checker reports the rows that a ledger lost.
+inline void acknowledge_lost_receipts(Receiver& receiver, const pullwire::Event& event) {
+  if (event.kind == pullwire::EventKind::receipts_lost) {
+    receiver.acknowledge_lost_receipts(event.peer_name);
+  }
+}
+
 Result<std::unique_ptr<GatewayTransport>> open_pullwire_gateway(const RunContext& context,
                                                                 const GatewayEndpoints& endpoints);
 

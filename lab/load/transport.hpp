@@ -58,8 +58,9 @@ class GatewayTransport {
 struct AggregatorSample {
   /// The maximum since the previous sample.
   std::uint64_t unconsumed_bytes = 0;
-  /// Cumulative.
+  /// Both are cumulative.
   std::uint64_t socket_drops = 0;
+  std::uint64_t handshakes = 0;
 };
 
 /// Feeds an AggregatorApplication from its own threads, until it is destroyed.
@@ -67,8 +68,8 @@ class AggregatorTransport {
  public:
   virtual ~AggregatorTransport() = default;
   virtual AggregatorSample take_sample() = 0;
-  /// Called once, when the run has ended.
-  virtual Status finish_records() { return {}; }
+  /// Lets the application settle what it holds, for up to `timeout`, and tells the gateways.
+  virtual void close(Duration /*timeout*/) {}
 };
 
 }  // namespace pullwire::lab

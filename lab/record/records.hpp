@@ -105,6 +105,8 @@ struct TimelineSample {
   std::uint64_t cpu_ns = 0;
   /// Hand-overs whose payload names no message of the run. Each is a violation.
   std::uint64_t unidentified_messages = 0;
+  /// Handshakes that the aggregator completed, whether or not it then attached the sender.
+  std::uint64_t handshakes = 0;
 };
 
 /// Totals of one gateway process. A process that hosts several gateways writes one record.

@@ -20,6 +20,13 @@ struct CopyLoss {
   std::int64_t killed_ns = 0;
 };
 
+/// A time during which a database event left no writable server.
+struct DatabaseOutage {
+  /// An index of `Scenario::events`.
+  std::size_t event_index = 0;
+  std::int64_t length_ns = 0;
+};
+
 /// Times are on the clock of the run, like those of the records.
 struct RunMetadata {
   std::string transport = "pullwire";
@@ -30,6 +37,7 @@ struct RunMetadata {
   /// The largest difference between the clocks of two processes; 0 on one machine.
   std::int64_t clock_uncertainty_ns = 0;
   std::vector<CopyLoss> copy_losses;
+  std::vector<DatabaseOutage> database_outages;
 
   /// How long after its emulated time a packet was forwarded.
   Histogram emulator_lateness_up;

@@ -168,6 +168,7 @@ Json make_summary(const SummaryInput& input) {
   summary.update(summarize_lateness(input));
   const Json latency = summarize_latency(input);
   summary.update(events.get());
+  summary.update(summarize_faults(input));
   summary.update(latency);
   return summary;
 }

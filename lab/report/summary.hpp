@@ -24,6 +24,7 @@ Json make_summary(const SummaryInput& input);
 // The parts of make_summary(). Each returns an object with top-level keys.
 Json summarize_latency(const SummaryInput& input);
 Json summarize_events(const SummaryInput& input);
+Json summarize_faults(const SummaryInput& input);
 
 inline Json to_milliseconds(std::int64_t time_ns) {
   return time_ns == kNoTime ? Json() : Json(static_cast<double>(time_ns) / 1e6);

@@ -134,10 +134,7 @@ Json summarize_events(const SummaryInput& input) {
         summarize_recovery(input, "cold_start", 0s, 0s, [](const MessageRow&) { return true; }));
   }
   for (const Event& event : input.scenario.events) {
-    const bool is_aggregator_event =
-        event.kind == EventKind::kill_aggregator || event.kind == EventKind::pause_aggregator;
-    const bool is_gateway_event =
-        event.kind == EventKind::kill_gateways || event.kind == EventKind::pause_gateways;
+    const bool is_aggregator_event = event.is_aggregator_fault();
     if (event.at >= input.scenario.duration) {
       continue;
     }
@@ -145,7 +142,7 @@ Json summarize_events(const SummaryInput& input) {
       bursts.push_back(summarize_burst(input, event));
     } else if (is_aggregator_event && input.scenario.aggregators.has_failover()) {
       recoveries.push_back(summarize_outage(input, event, event.at, true));
-    } else if ((is_aggregator_event || is_gateway_event) && event.length) {
+    } else if (event.is_fault() && event.length) {
       recoveries.push_back(summarize_outage(input, event, event.get_end(), is_aggregator_event));
     }
   }

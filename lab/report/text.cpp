@@ -69,6 +69,18 @@ void add_delivery(const Json& summary, Lines& lines) {
   }
 }
 
+std::string format_fault(const Json& fault) {
+  std::string text =
+      fmt::format("{} at {:g} s: ", fault["kind"].get<std::string>(), fault["at_s"].get<double>());
+  if (!fault["unwritable_ms"].is_null()) {
+    text += fmt::format("no writable database for {}, ", format_duration(fault["unwritable_ms"]));
+  }
+  return text + fmt::format("worst-second p99 {} ms, {} new handshakes",
+                            format_number(fault["worst_second_p99_ms"], 0,
+                                          fault["second_count"] > 0 ? "inf" : "n/a"),
+                            format_number(fault["handshakes"], 0));
+}
+
 void add_events(const Json& summary, Lines& lines) {
   for (const Json& burst : summary["bursts"]) {
     lines.push_back(
@@ -78,6 +90,9 @@ void add_events(const Json& summary, Lines& lines) {
                      burst["size_bytes"].get<double>() / 1024,
                      format_duration(burst["duration_ms"]), format_duration(burst["link_limit_ms"]),
                      burst["ingress_drops"].dump())});
+  }
+  for (const Json& fault : summary["faults"]) {
+    lines.push_back({"fault", format_fault(fault)});
   }
   for (const Json& recovery : summary["recoveries"]) {
     if (recovery["gateway_count"] > 0) {

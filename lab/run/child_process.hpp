@@ -36,6 +36,8 @@ class ChildProcess {
                                             const std::string& program,
                                             std::vector<std::string> arguments);
 
+  /// Returns 0 once the process has been reaped.
+  pid_t get_pid() const { return pid_; }
   /// Reaps the process if it has ended.
   bool is_running();
   /// Has no effect on a process that has been reaped.

@@ -71,6 +71,10 @@ Status Node::start_process() {
   return {};
 }
 
+Status Node::restart_if_due() {
+  return kill_count == 0 && !is_closing ? start_process() : Status();
+}
+
 NodeSet make_nodes(const Scenario& scenario, const RunOptions& options,
                    const ProcessEnvironment& aggregator_environment,
                    const ProcessEnvironment& gateway_environment) {
@@ -109,7 +113,13 @@ NodeSet make_nodes(const Scenario& scenario, const RunOptions& options,
 
 Status check_nodes_running(std::vector<Node>& nodes) {
   for (Node& node : nodes) {
-    if (node.kill_count == 0 && !node.process.is_running()) {
+    if (node.is_closing && !node.process.is_running()) {
+      node.is_closing = false;
+      const Status exit = node.process.wait_for_exit(kNever);
+      if (Status status = exit ? node.restart_if_due() : make_node_error(node, exit); !status) {
+        return status;
+      }
+    } else if (!node.is_closing && node.kill_count == 0 && !node.process.is_running()) {
       ++node.kill_count;
       return make_node_error(node, node.process.wait_for_exit(kNever));
     }
@@ -126,7 +136,7 @@ Status stop_nodes(std::vector<Node>& nodes) {
   Status result;
   for (Node& node : nodes) {
     const Status status = node.process.wait_for_exit(deadline);
-    if (!status && node.kill_count == 0 && result) {
+    if (!status && (node.kill_count == 0 || node.is_closing) && result) {
       result = make_node_error(node, status);
     }
   }

@@ -14,11 +14,15 @@ struct Node {
   /// The transport's state, which a kill event keeps, restores or deletes.
   std::filesystem::path state_directory;
   ChildProcess process;
-  /// The number of kill and pause events in effect.
+  /// The number of kill and stop events in effect.
   std::uint32_t kill_count = 0;
   std::uint32_t pause_count = 0;
+  /// A stop event has sent SIGTERM, and the process has not been reaped.
+  bool is_closing = false;
 
   Status start_process();
+  /// Starts the process unless an event is in effect or the previous process is still closing.
+  Status restart_if_due();
 };
 
 struct NodeSet {
@@ -33,7 +37,8 @@ NodeSet make_nodes(const Scenario& scenario, const RunOptions& options,
                    const ProcessEnvironment& aggregator_environment,
                    const ProcessEnvironment& gateway_environment);
 
-/// Fails if a process has ended that no event has killed.
+/// Restarts each process that has closed after the end of its stop event. Fails if a close fails,
+/// or if a process has ended that no event has killed or stopped.
 Status check_nodes_running(std::vector<Node>& nodes);
 
 /// Sends SIGTERM and waits. Fails if a process does not exit with status 0.

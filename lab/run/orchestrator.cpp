@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "lab/emulator/cpu_affinity.hpp"
+#include "lab/load/sql_ledger.hpp"
 #include "lab/run/process_events.hpp"
 
 namespace pullwire::lab {
@@ -65,10 +66,10 @@ void block_termination_signals() {
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
-Orchestrator::Orchestrator(const Scenario& scenario, const RunOptions& options, RunControl control,
+Orchestrator::Orchestrator(const Scenario& scenario, RunOptions options, RunControl control,
                            int log_descriptor, RunMetadata& metadata)
     : scenario_(scenario),
-      options_(options),
+      options_(std::move(options)),
       control_(std::move(control)),
       log_descriptor_(log_descriptor),
       metadata_(metadata) {}
@@ -101,18 +102,17 @@ Status Orchestrator::start_processes() {
     aggregators = {network_->get_aggregator_namespace(), cpus->aggregators, log_descriptor_};
     gateways = {network_->get_gateway_namespace(), cpus->gateways, log_descriptor_};
   }
-  RunOptions options = options_;
   if (scenario_.aggregators.store == StoreKind::postgres) {
     ProcessEnvironment database{.cpus = gateways.cpus, .log_descriptor = log_descriptor_};
     database.cpus.insert(database.cpus.end(), aggregators.cpus.begin(), aggregators.cpus.end());
-    const Result<std::string> connection_string =
-        database_.start_server(database, options.output_directory, options.launch.run_directory);
-    if (!connection_string) {
-      return connection_string.error();
+    database_ = std::make_unique<PostgresCluster>(scenario_.aggregators, database,
+                                                  options_.launch.run_directory);
+    if (Status status = database_->start_servers(options_.output_directory); !status) {
+      return status;
     }
-    options.launch.database = *connection_string;
+    options_.launch.database = database_->get_connection_string();
   }
-  nodes_ = make_nodes(scenario_, options, aggregators, gateways);
+  nodes_ = make_nodes(scenario_, options_, aggregators, gateways);
   fmt::print(stderr, "Starting {} aggregator and {} gateway processes.\n",
              nodes_.aggregators.size(), nodes_.gateways.size());
   if (Status status = start_nodes(
@@ -126,7 +126,7 @@ Status Orchestrator::start_processes() {
     return control_.count_ready_gateways() == scenario_.gateways.size();
   });
   metadata_.counters["gateway_start_seconds"] = to_seconds(read_clock() - start);
-  return status;
+  return status && database_ ? database_->wait_for_replica() : status;
 }
 
 Status Orchestrator::start_nodes(std::vector<Node>& nodes, const std::function<bool()>& are_ready) {
@@ -162,7 +162,8 @@ void Orchestrator::run_load() {
   const Duration softirq_before = read_machine_time(CpuState::softirq);
   const Duration steal_before = read_machine_time(CpuState::steal);
   const Status status = start_competing_flows(origin);
-  record_failure(status ? watch_load(origin) : status);
+  DatabaseEvents database_events(scenario_, origin, database_.get(), metadata_.database_outages);
+  record_failure(status ? watch_load(origin, database_events) : status);
   metadata_.softirq_ns =
       static_cast<std::uint64_t>((read_machine_time(CpuState::softirq) - softirq_before).count());
   metadata_.counters["steal_seconds"] =
@@ -173,7 +174,11 @@ void Orchestrator::run_load() {
   }
   competing_flows_.clear();
   record_failure(stop_nodes(nodes_.gateways));
+  record_failure(database_events.finish_current_event());
   record_failure(stop_nodes(nodes_.aggregators));
+  if (scenario_.aggregators.has_sql_store()) {
+    record_failure(record_all_ledger_rows(options_.launch));
+  }
   if (network_) {
     network_->stop(metadata_);
   }
@@ -191,14 +196,15 @@ Status Orchestrator::start_competing_flows(Instant origin) {
   return {};
 }
 
-Status Orchestrator::watch_load(Instant origin) {
+Status Orchestrator::watch_load(Instant origin, DatabaseEvents& database_events) {
   ProcessEvents events(scenario_, origin, nodes_, metadata_.copy_losses);
   const Duration progress_interval = from_seconds(2 * scenario_.time_dilation);
   Duration next_progress = progress_interval;
   while (true) {
     for (const Status& status :
-         {sleep_interruptibly(events.get_next_time()), check_nodes_running(nodes_.aggregators),
-          check_nodes_running(nodes_.gateways), events.apply_due_actions()}) {
+         {sleep_interruptibly(std::min(events.get_next_time(), database_events.get_next_time())),
+          check_nodes_running(nodes_.aggregators), check_nodes_running(nodes_.gateways),
+          events.apply_due_actions(), database_events.apply_due_actions()}) {
       if (!status) {
         return status;
       }

@@ -3,8 +3,8 @@
 
 #include "lab/load/run_control.hpp"
 #include "lab/run/competing_flow.hpp"
+#include "lab/run/database_events.hpp"
 #include "lab/run/node_set.hpp"
-#include "lab/run/postgres_server.hpp"
 
 namespace pullwire::lab {
 
@@ -14,8 +14,8 @@ void block_termination_signals();
 class Orchestrator {
  public:
   /// `scenario` is dilated and `options.launch` is complete. Children log to `log_descriptor`.
-  Orchestrator(const Scenario& scenario, const RunOptions& options, RunControl control,
-               int log_descriptor, RunMetadata& metadata);
+  Orchestrator(const Scenario& scenario, RunOptions options, RunControl control, int log_descriptor,
+               RunMetadata& metadata);
 
   /// Starts the network and every process, and waits until they are ready.
   Status start_processes();
@@ -26,17 +26,18 @@ class Orchestrator {
  private:
   Status start_nodes(std::vector<Node>& nodes, const std::function<bool()>& are_ready);
   Status start_competing_flows(Instant origin);
-  Status watch_load(Instant origin);
+  Status watch_load(Instant origin, DatabaseEvents& database_events);
   void print_progress(Duration time) const;
   void record_failure(const Status& status);
 
   const Scenario& scenario_;
-  const RunOptions& options_;
+  RunOptions options_;
   RunControl control_;
   int log_descriptor_;
   RunMetadata& metadata_;
   std::optional<EmulatedNetwork> network_;
-  PostgresServer database_;
+  /// Null unless the store is PostgreSQL.
+  std::unique_ptr<PostgresCluster> database_;
   NodeSet nodes_;
   std::vector<CompetingFlow> competing_flows_;
 };

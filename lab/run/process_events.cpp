@@ -10,18 +10,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_kill(const Event& event) {
-  return event.kind == EventKind::kill_aggregator || event.kind == EventKind::kill_gateways;
-}
-
-bool is_pause(const Event& event) {
-  return event.kind == EventKind::pause_aggregator || event.kind == EventKind::pause_gateways;
-}
-
-bool affects_gateway_processes(const Event& event) {
-  return event.kind == EventKind::kill_gateways || event.kind == EventKind::pause_gateways;
-}
-
 fs::path get_snapshot_path(const Node& node, std::size_t event_index) {
   return fmt::format("{}.snapshot{}", node.state_directory.native(), event_index);
 }
@@ -35,7 +23,7 @@ Status convert_file_error(const std::error_code& error, const fs::path& path) {
 
 Status check_process_events(const Scenario& scenario, const RunOptions& options) {
   for (const Event& event : scenario.events) {
-    if (affects_gateway_processes(event) && options.gateways_per_process > 1) {
+    if (event.is_gateway_fault() && options.gateways_per_process > 1) {
       return Error{ErrorCode::invalid_argument,
                    fmt::format("{} needs --gateways-per-process 1", to_string(event.kind))};
     }
@@ -54,20 +42,33 @@ ProcessEvents::ProcessEvents(const Scenario& scenario, Instant origin, NodeSet& 
     : scenario_(scenario), origin_(origin), nodes_(nodes), copy_losses_(copy_losses) {
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     const Event& event = scenario.events[index];
-    if (!is_kill(event) && !is_pause(event)) {
+    if (!event.is_aggregator_fault() && !event.is_gateway_fault()) {
       continue;
     }
     if (event.disk == DiskState::stale) {
       actions_.push_back({origin + event.at - scenario.stale_age, Step::snapshot, index});
     }
-    actions_.push_back({origin + event.at, is_kill(event) ? Step::kill : Step::pause, index});
+    const Step step = get_first_step(event);
+    actions_.push_back({origin + event.at, step, index});
     if (event.length) {
       actions_.push_back(
-          {origin + event.get_end(), is_kill(event) ? Step::restart : Step::resume, index});
+          {origin + event.get_end(), step == Step::pause ? Step::resume : Step::restart, index});
     }
   }
   std::stable_sort(actions_.begin(), actions_.end(),
                    [](const Action& left, const Action& right) { return left.time < right.time; });
+}
+
+ProcessEvents::Step ProcessEvents::get_first_step(const Event& event) {
+  switch (event.kind) {
+    case EventKind::stop_aggregator:
+      return Step::stop;
+    case EventKind::kill_aggregator:
+    case EventKind::kill_gateways:
+      return Step::kill;
+    default:
+      return Step::pause;
+  }
 }
 
 Status ProcessEvents::apply_due_actions() {
@@ -81,7 +82,7 @@ Status ProcessEvents::apply_due_actions() {
 
 Status ProcessEvents::apply_action(const Action& action) {
   const Event& event = scenario_.events[action.event_index];
-  const bool has_gateways = affects_gateway_processes(event);
+  const bool has_gateways = event.is_gateway_fault();
   std::vector<Node>& nodes = has_gateways ? nodes_.gateways : nodes_.aggregators;
   const std::vector<std::uint32_t>& indexes = has_gateways ? event.gateways : event.aggregators;
   if (action.step == Step::kill) {
@@ -97,8 +98,13 @@ Status ProcessEvents::apply_action(const Action& action) {
       status = take_snapshot(node, action.event_index);
     } else if (action.step == Step::kill) {
       status = finish_kill(node, index, action.event_index);
-    } else if (action.step == Step::restart && --node.kill_count == 0) {
-      status = node.start_process();
+    } else if (action.step == Step::stop) {
+      ++node.kill_count;
+      node.is_closing = true;
+      node.process.send_signal(SIGTERM);
+    } else if (action.step == Step::restart) {
+      --node.kill_count;
+      status = node.restart_if_due();
     } else if (action.step == Step::pause && ++node.pause_count == 1) {
       node.process.send_signal(SIGSTOP);
     } else if (action.step == Step::resume && --node.pause_count == 0) {
@@ -130,8 +136,9 @@ Status ProcessEvents::finish_kill(Node& node, std::uint32_t node_index, std::siz
   const Event& event = scenario_.events[event_index];
   const fs::path snapshot = get_snapshot_path(node, event_index);
   node.process.kill_and_wait();
+  node.is_closing = false;
   ++node.kill_count;
-  if (affects_gateway_processes(event) && (!scenario_.durable || event.disk != DiskState::kept)) {
+  if (event.is_gateway_fault() && (!scenario_.durable || event.disk != DiskState::kept)) {
     const Duration accepted_from = scenario_.durable ? snapshot_times_[snapshot] : 0ns;
     copy_losses_.push_back({.gateway = node_index,
                             .accepted_from_ns = std::max(accepted_from, 0ns).count(),

@@ -1,4 +1,4 @@
-// Applies the pause and kill events.
+// Applies the events that pause, kill or stop gateways and aggregators.
 #pragma once
 
 #include <deque>
@@ -21,7 +21,7 @@ class ProcessEvents {
   Status apply_due_actions();
 
  private:
-  enum class Step : std::uint8_t { snapshot, pause, resume, kill, restart };
+  enum class Step : std::uint8_t { snapshot, pause, resume, kill, stop, restart };
 
   struct Action {
     Instant time;
@@ -29,6 +29,7 @@ class ProcessEvents {
     std::size_t event_index;
   };
 
+  static Step get_first_step(const Event& event);
   Status apply_action(const Action& action);
   Status take_snapshot(Node& node, std::size_t event_index);
   Status finish_kill(Node& node, std::uint32_t node_index, std::size_t event_index);

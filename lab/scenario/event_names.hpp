@@ -7,9 +7,10 @@
 namespace pullwire::lab {
 
 /// Indexed by EventKind.
-inline constexpr std::array<std::string_view, 13> kEventNames = {
-    "burst",          "set_load",        "cut_path",     "set_path",       "rebind_path",
-    "set_link",       "cross_traffic",   "set_consumer", "stall_consumer", "pause_aggregator",
-    "pause_gateways", "kill_aggregator", "kill_gateways"};
+inline constexpr std::array<std::string_view, 17> kEventNames = {
+    "burst",          "set_load",        "cut_path",      "set_path",        "rebind_path",
+    "set_link",       "cross_traffic",   "set_consumer",  "stall_consumer",  "pause_aggregator",
+    "pause_gateways", "kill_aggregator", "kill_gateways", "stop_aggregator", "pause_database",
+    "kill_database",  "promote_replica"};
 
 }  // namespace pullwire::lab

@@ -86,6 +86,7 @@ class EventParser {
         [[fallthrough]];
       case EventKind::stall_consumer:
       case EventKind::pause_aggregator:
+      case EventKind::stop_aggregator:
         select_aggregators();
         break;
       case EventKind::kill_gateways:
@@ -94,6 +95,23 @@ class EventParser {
       case EventKind::pause_gateways:
         select_gateways();
         break;
+      case EventKind::pause_database:
+      case EventKind::kill_database:
+      case EventKind::promote_replica:
+        check_database();
+        break;
+    }
+  }
+
+  void check_database() {
+    // The ledger is read from the database at the end of the run, so the fault must end.
+    required_keys_.emplace_back("for_s");
+    if (scenario_.aggregators.store != StoreKind::postgres) {
+      table_.report_error(
+          "kind", fmt::format("{} needs aggregators.store = \"postgres\"", to_string(event_.kind)));
+    } else if (event_.kind == EventKind::promote_replica &&
+               scenario_.aggregators.replica == ReplicaKind::none) {
+      table_.report_error("kind", "promote_replica needs aggregators.replica");
     }
   }
 
@@ -158,6 +176,33 @@ class EventParser {
   Event event_;
 };
 
+/// Whether the two events cannot both be in effect.
+bool are_exclusive(const Event& left, const Event& right) {
+  if (left.is_aggregator_fault() && right.is_aggregator_fault()) {
+    return (left.kind == EventKind::stop_aggregator || right.kind == EventKind::stop_aggregator) &&
+           std::ranges::any_of(left.aggregators,
+                               [&](auto index) { return right.selects_aggregator(index); });
+  }
+  return left.is_database_fault() && right.is_database_fault();
+}
+
+/// Appends `event`, and reports an error if it conflicts with one of `events`.
+void append_checked_event(TableReader& table, const Event& event, std::vector<Event>& events) {
+  for (const Event& other : events) {
+    if (event.kind == EventKind::promote_replica && other.kind == event.kind) {
+      table.report_error("kind", "promote_replica can occur only once, as there is one replica");
+    } else if (event.at <= other.get_end() && other.at <= event.get_end() &&
+               are_exclusive(event, other)) {
+      table.report_error(
+          "at_s", fmt::format("{} at {:g} s overlaps {} at {:g} s; one must start after the other "
+                              "has ended",
+                              to_string(event.kind), to_seconds(event.at), to_string(other.kind),
+                              to_seconds(other.at)));
+    }
+  }
+  events.push_back(event);
+}
+
 }  // namespace
 
 PathChange draw_path_keys(TableReader& table, SeededRandom random) {
@@ -190,10 +235,10 @@ void append_event(TableReader& table, std::size_t index, Scenario& scenario) {
   std::optional<Duration> period;
   read_number(table, "every_s", {0.001, kSeconds.max}, kSecond, period);
   Event event = EventParser(table, index, scenario).parse_table();
-  scenario.events.push_back(event);
+  append_checked_event(table, event, scenario.events);
   while (period && (event.at += *period) < scenario.duration &&
          scenario.events.size() <= kMaxEventCount) {
-    scenario.events.push_back(event);
+    append_checked_event(table, event, scenario.events);
   }
   if (scenario.events.size() > kMaxEventCount) {
     table.report_error(period ? "every_s" : "at_s",

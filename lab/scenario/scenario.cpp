@@ -40,10 +40,21 @@ std::string_view to_string(EventKind kind) {
 }
 
 bool Scenario::has_outage() const {
-  return std::ranges::any_of(events, [](const Event& event) {
-    return event.kind == EventKind::kill_aggregator || event.kind == EventKind::kill_gateways ||
-           event.kind == EventKind::pause_aggregator || event.kind == EventKind::pause_gateways;
-  });
+  return std::ranges::any_of(events, &Event::is_fault);
+}
+
+bool Event::is_database_fault() const {
+  return kind == EventKind::pause_database || kind == EventKind::kill_database ||
+         kind == EventKind::promote_replica;
+}
+
+bool Event::is_aggregator_fault() const {
+  return kind == EventKind::pause_aggregator || kind == EventKind::kill_aggregator ||
+         kind == EventKind::stop_aggregator;
+}
+
+bool Event::is_gateway_fault() const {
+  return kind == EventKind::pause_gateways || kind == EventKind::kill_gateways;
 }
 
 bool Event::selects_gateway(std::uint32_t gateway) const {
@@ -65,7 +76,8 @@ Scenario dilate_time(Scenario scenario, double factor) {
   dilation.apply_to_all(scenario.duration, scenario.warmup, scenario.drain_timeout,
                         scenario.stale_age, scenario.load.messages_per_second, scenario.load.notice,
                         aggregators.link_bits_per_second, aggregators.consume_per_second,
-                        aggregators.consume_delay, aggregators.consume_jitter);
+                        aggregators.consume_delay, aggregators.consume_jitter,
+                        aggregators.replica_lag);
   for (GatewaySpec& gateway : scenario.gateways) {
     for (PathSpec& path : gateway.paths) {
       dilate_path(path);

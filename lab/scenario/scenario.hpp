@@ -64,6 +64,8 @@ struct GatewaySpec {
 
 enum class StoreKind : std::uint8_t { directory, sqlite, postgres };
 
+enum class ReplicaKind : std::uint8_t { none, synchronous, asynchronous };
+
 /// What an ingress rule does with an unscheduled packet. `none` is a rule that is only declared.
 enum class IngressAction : std::uint8_t { trim, drop, none };
 
@@ -75,6 +77,10 @@ struct AggregatorSpec {
   bool group = false;
   /// `directory` stands for a store in memory unless the scenario is durable.
   StoreKind store = StoreKind::directory;
+  /// A streaming replica of the PostgreSQL server.
+  ReplicaKind replica = ReplicaKind::none;
+  /// How late an asynchronous replica receives the WAL.
+  Duration replica_lag{};
   std::uint64_t link_buffer_bytes = 4U << 20U;
   bool shared_link = false;
   bool trimming = false;
@@ -142,7 +148,14 @@ enum class EventKind : std::uint8_t {
   pause_gateways,
   kill_aggregator,
   kill_gateways,
+  stop_aggregator,
+  pause_database,
+  kill_database,
+  promote_replica,
 };
+
+/// The `timeout` with which an aggregator calls `close`.
+inline constexpr Duration kAggregatorCloseTimeout = 2s;
 
 /// Returns the name that the file format uses, such as "cut_path".
 std::string_view to_string(EventKind kind);
@@ -176,6 +189,15 @@ struct Event {
   /// Returns when the event is undone, or Duration::max().
   Duration get_end() const { return length ? at + *length : Duration::max(); }
   bool is_active_at(Duration time) const { return at <= time && time < get_end(); }
+  /// Such events have a `length`, and do not overlap each other.
+  bool is_database_fault() const;
+  /// Whether the event pauses, kills or stops the processes of `aggregators`.
+  bool is_aggregator_fault() const;
+  /// Whether the event pauses or kills the processes of `gateways`.
+  bool is_gateway_fault() const;
+  bool is_fault() const {
+    return is_database_fault() || is_aggregator_fault() || is_gateway_fault();
+  }
   bool selects_gateway(std::uint32_t gateway) const;
   bool selects_aggregator(std::uint32_t aggregator) const;
 };
@@ -200,7 +222,7 @@ struct Scenario {
   /// Sorted by `at`; ties keep file order.
   std::vector<Event> events;
 
-  /// Whether an event kills or pauses a process.
+  /// Whether an event pauses, kills or stops a process.
   bool has_outage() const;
 };
 

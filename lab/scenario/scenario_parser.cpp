@@ -17,6 +17,19 @@ constexpr std::size_t kMaxFileSize = 1 << 20;
 constexpr std::size_t kMaxTableCount = 1000;
 constexpr std::uint32_t kMaxGatewayCount = 16'000;
 constexpr std::uint32_t kMaxAggregatorCount = 32;
+constexpr double kMaxReplicaLagSeconds = 60;
+
+void read_replica(TableReader& table, AggregatorSpec& spec) {
+  constexpr std::array<std::string_view, 3> kReplicaNames = {"none", "synchronous", "asynchronous"};
+  spec.replica = static_cast<ReplicaKind>(table.get_choice("replica", kReplicaNames).value_or(0));
+  read_number(table, "replica_lag_s", {0, kMaxReplicaLagSeconds}, kSecond, spec.replica_lag);
+  if (spec.replica != ReplicaKind::none && spec.store != StoreKind::postgres) {
+    table.report_error("replica", "needs aggregators.store = \"postgres\"");
+  }
+  if (spec.replica_lag > 0s && spec.replica != ReplicaKind::asynchronous) {
+    table.report_error("replica_lag_s", "needs aggregators.replica = \"asynchronous\"");
+  }
+}
 
 AggregatorSpec parse_aggregators(TableReader table) {
   AggregatorSpec spec;
@@ -33,6 +46,7 @@ AggregatorSpec parse_aggregators(TableReader table) {
   if (spec.standby && spec.group) {
     table.report_error("standby", "cannot be combined with group, whose members are the standbys");
   }
+  read_replica(table, spec);
   read_number(table, "link_buffer_kib", {1, 1 << 24}, kKibibyte, spec.link_buffer_bytes);
   read_boolean(table, "shared_link", spec.shared_link);
   read_boolean(table, "trimming", spec.trimming);

@@ -74,6 +74,9 @@ class ReceiverHost final : public Host {
   bool has_waiting_attach() const { return !instance_->attaching_names.empty(); }
   /// Each way of each store request takes up to `delay` longer.
   void set_extra_store_delay(Duration delay) { extra_store_delay_ = delay; }
+  /// No store request executes until `resume_store`. A pause lasts across a restart.
+  void pause_store() { is_store_paused_ = true; }
+  void resume_store();
   void wake_application() { application_thread_.wake(); }
 
   /// Both require a live process, and wake the threads that take up what the caller changes.
@@ -118,6 +121,8 @@ class ReceiverHost final : public Host {
     /// Of the receive call in progress.
     std::optional<std::uint64_t> check_round;
     bool is_draining = false;
+    /// The store requests that wait for `resume_store`.
+    std::vector<Callback> blocked_requests;
   };
 
   Result<std::shared_ptr<ReceiptStore>> open_store();
@@ -148,6 +153,7 @@ class ReceiverHost final : public Host {
   Instant next_audit_;
   std::uint64_t peak_unconsumed_bytes_ = 0;
   Duration extra_store_delay_{};
+  bool is_store_paused_ = false;
 };
 
 }  // namespace pullwire::sim

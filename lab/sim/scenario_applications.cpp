@@ -45,6 +45,18 @@ lab::Records Ledger::copy_records() const {
   return records;
 }
 
+std::vector<std::uint16_t> Ledger::copy_applied_counts() const {
+  std::vector<std::uint16_t> counts(records_.receives.size());
+  std::ranges::transform(records_.receives, counts.begin(), &lab::ReceiveRecord::applied_count);
+  return counts;
+}
+
+void Ledger::restore_applied_counts(std::span<const std::uint16_t> counts) {
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    records_.receives[index].applied_count = counts[index];
+  }
+}
+
 Gateway::Gateway(Environment& environment, const lab::Scenario& scenario, SenderHostConfig config,
                  Ledger& ledger)
     : environment_(environment),
@@ -182,6 +194,11 @@ Aggregator::Aggregator(Environment& environment, const lab::Scenario& scenario,
       held_(model_),
       host_(environment, std::move(config), *this) {}
 
+void Aggregator::set_database_writable(bool is_writable) {
+  is_database_writable_ = is_writable;
+  host_.wake_application();
+}
+
 Duration Aggregator::process_messages() {
   const Duration now = environment_.get_elapsed();
   host_.receive_messages(std::numeric_limits<std::uint32_t>::max(), handed_);
@@ -189,6 +206,9 @@ Duration Aggregator::process_messages() {
     record_hand_over(std::move(delivery));
   }
   handed_.clear();
+  if (!is_database_writable_) {
+    return Duration::max();
+  }
   while (auto delivery = held_->pop_message(now)) {
     take_message(std::move(*delivery));
   }

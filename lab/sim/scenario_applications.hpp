@@ -1,6 +1,8 @@
 // The gateway and aggregator applications of a scenario.
 #pragma once
 
+#include <utility>
+
 #include "lab/load/consumer_model.hpp"
 #include "lab/record/records.hpp"
 #include "lab/record/run_metadata.hpp"
@@ -21,6 +23,9 @@ class Ledger {
   std::span<lab::ReceiveRecord> get_receives(std::uint32_t gateway, std::uint32_t aggregator);
   const PayloadSource& get_payloads() const { return payloads_; }
   lab::Records copy_records() const;
+  /// The ledger's table, for a database that loses its latest commits.
+  std::vector<std::uint16_t> copy_applied_counts() const;
+  void restore_applied_counts(std::span<const std::uint16_t> counts);
 
  private:
   std::uint32_t aggregator_count_;
@@ -82,10 +87,15 @@ class Aggregator final : public ReceiverApplication {
              Ledger& ledger, ApplicationStore* store);
 
   ReceiverHost& get_host() { return host_; }
+  /// While the database is not writable, the application holds the messages that it was handed.
+  void set_database_writable(bool is_writable);
+  /// Returns the number of handshakes since the previous call.
+  std::uint64_t take_handshake_count() { return std::exchange(handshake_count_, 0); }
 
   Duration process_messages() override;
   void handle_event(const Event& event) override;
   void handle_stop(StopCause /*cause*/) override { held_.emplace(model_); }
+  void observe_reply(const std::string& /*sender_name*/) override { ++handshake_count_; }
 
  private:
   lab::MessageKey get_key(const Delivery& delivery) const;
@@ -100,6 +110,8 @@ class Aggregator final : public ReceiverApplication {
   ReceiverHost host_;
   DeliveryList handed_;
   std::uint32_t handed_count_ = 0;
+  std::uint64_t handshake_count_ = 0;
+  bool is_database_writable_ = true;
 };
 
 }  // namespace pullwire::sim

@@ -6,6 +6,7 @@
 
 #include "lab/load/workload.hpp"
 #include "lab/sim/scenario_applications.hpp"
+#include "lab/sim/scenario_database.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 /// Without `cold_start`, the gateways start this long before t=0.
 constexpr Duration kLeadTime = 3s;
 constexpr Duration kAuditInterval = 5ms;
+constexpr Duration kExitPollInterval = 5ms;
 
 class ScenarioSimulation {
  public:
@@ -21,7 +23,8 @@ class ScenarioSimulation {
         interval_(from_seconds(to_seconds(lab::kTimelineInterval) * scenario.time_dilation)),
         network_scenario_(options.hostile_sender ? add_hostile_gateway(scenario) : scenario),
         environment_(network_scenario_, options.host_model, get_lead_time()),
-        ledger_(scenario) {
+        ledger_(scenario),
+        database_(environment_, scenario, ledger_) {
     environment_.set_trace_level(options.trace_level);
     DeploymentOptions deployment = options.deployment;
     deployment.max_message_size = lab::Workload(scenario).get_max_size();
@@ -40,7 +43,11 @@ class ScenarioSimulation {
     for (const lab::Event& event : scenario_.events) {
       schedule_process_event(event);
     }
+    database_.schedule_events();
     run_until({});
+    for (Aggregator& aggregator : aggregators_) {
+      aggregator.take_handshake_count();
+    }
     Duration time{};
     for (std::uint32_t interval = 0; !environment_.get_violation() && !is_finished(time) &&
                                      time < scenario_.duration + scenario_.drain_timeout;
@@ -69,17 +76,13 @@ class ScenarioSimulation {
   }
 
   void create_aggregators(const DeploymentOptions& deployment) {
-    std::vector<std::shared_ptr<ApplicationStore>> stores(
-        scenario_.aggregators.group ? 1 : scenario_.aggregators.count);
     for (std::uint32_t receiver = 0; receiver < count_receiver_hosts(scenario_); ++receiver) {
-      std::shared_ptr<ApplicationStore>& store = stores[receiver % stores.size()];
-      if (scenario_.aggregators.has_sql_store() && !store) {
-        store = std::make_shared<ApplicationStore>(environment_.make_random());
-      }
+      const std::shared_ptr<ApplicationStore> store = database_.open_store(receiver);
       ReceiverHostConfig config = make_receiver_config(scenario_, deployment, receiver);
       config.shared_store = store;
       config.audit_interval = kAuditInterval;
-      aggregators_.emplace_back(environment_, scenario_, config, ledger_, store.get());
+      database_.add_client(
+          aggregators_.emplace_back(environment_, scenario_, config, ledger_, store.get()));
     }
     socket_drop_counts_.resize(aggregators_.size());
   }
@@ -113,6 +116,8 @@ class ScenarioSimulation {
         schedule_pause(event, host.get_process());
       } else if (event.kind == lab::EventKind::kill_aggregator) {
         schedule_kill(event, host, [] {});
+      } else if (event.kind == lab::EventKind::stop_aggregator) {
+        schedule_stop(event, host);
       }
     }
     for (const std::uint32_t index : event.gateways) {
@@ -156,6 +161,31 @@ class ScenarioSimulation {
     }
   }
 
+  void schedule_stop(const lab::Event& event, ReceiverHost& host) {
+    environment_.schedule_at(event.at, [this, &host] {
+      ++kill_counts_[&host];
+      if (host.get_process().is_alive()) {
+        host.begin_drain(lab::kAggregatorCloseTimeout);
+      }
+    });
+    if (event.length) {
+      environment_.schedule_at(event.get_end(), [this, &host] {
+        --kill_counts_[&host];
+        start_after_exit(host);
+      });
+    }
+  }
+
+  /// A close may take longer than its event.
+  void start_after_exit(ReceiverHost& host) {
+    if (host.is_draining()) {
+      environment_.get_loop().schedule_after(kExitPollInterval,
+                                             [this, &host] { start_after_exit(host); });
+    } else if (kill_counts_[&host] == 0 && !host.get_process().is_alive()) {
+      start_host(host);
+    }
+  }
+
   void record_copy_loss(const lab::Event& event, std::uint32_t gateway) {
     if (scenario_.durable && event.disk == lab::DiskState::kept && event.length) {
       return;
@@ -180,7 +210,8 @@ class ScenarioSimulation {
           {.interval = interval,
            .aggregator = receiver % scenario_.aggregators.count,
            .socket_drops = drop_count - std::exchange(socket_drop_counts_[receiver], drop_count),
-           .unconsumed_bytes = host.take_peak_unconsumed_bytes()});
+           .unconsumed_bytes = host.take_peak_unconsumed_bytes(),
+           .handshakes = aggregators_[receiver].take_handshake_count()});
       host.trace_statistics();
     }
   }
@@ -189,7 +220,8 @@ class ScenarioSimulation {
     SimulationResult result{.records = ledger_.copy_records(),
                             .metadata = {.simulated = true,
                                          .time_dilation = scenario_.time_dilation,
-                                         .copy_losses = copy_losses_}};
+                                         .copy_losses = copy_losses_,
+                                         .database_outages = database_.get_outages()}};
     result.records.samples = samples_;
     add_link_measurements(result);
     std::map<std::string, double>& counters = result.metadata.counters;
@@ -260,10 +292,11 @@ class ScenarioSimulation {
   lab::Scenario network_scenario_;
   Environment environment_;
   Ledger ledger_;
+  ScenarioDatabase database_;
   std::deque<Aggregator> aggregators_;
   std::deque<Gateway> gateways_;
   std::optional<HostileHost> hostile_host_;
-  /// The active kill events of each host. Never iterated, so the addresses decide nothing.
+  /// The active kill and stop events of each host. Never iterated, so the addresses decide nothing.
   std::map<const Endpoint*, int> kill_counts_;
   std::vector<lab::CopyLoss> copy_losses_;
   std::vector<lab::TimelineSample> samples_;

@@ -9,6 +9,7 @@
 #include "lab/check/checker.hpp"
 #include "lab/load/identities.hpp"
 #include "lab/load/run_control.hpp"
+#include "lab/load/sql_ledger.hpp"
 #include "tests/load/scenario_text.hpp"
 #include "tests/support/private_network.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -42,6 +43,7 @@ class ProgramsTest : public testing::TestWithParam<Transport> {
     const Scenario scenario = *load_launch_scenario(common_);
     ASSERT_TRUE(write_credentials(common_.run_directory, scenario));
     run_programs(scenario);
+    ASSERT_TRUE(!scenario.aggregators.has_sql_store() || record_all_ledger_rows(common_));
 
     const auto records = read_records(get_record_directory(common_.run_directory));
     const auto run = check_records(scenario, {.direct = true}, *records);
