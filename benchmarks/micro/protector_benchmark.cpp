@@ -15,7 +15,6 @@ std::vector<std::unique_ptr<PacketProtector>> create_protectors(const benchmark:
     const auto secret = random.draw_value<Secret>();
     protectors.push_back(create_aead_protector(
         secret, secret, {.library = static_cast<CipherLibrary>(state.range(2))}));
-    protectors.back()->enable_salted_nonces();
   }
   return protectors;
 }

@@ -38,24 +38,16 @@ class PacketKey {
   }
 
   void seal_packet(std::uint8_t path_index, std::uint64_t number, const PacketParts& packet) {
-    cipher_.encrypt_packet(make_nonce(path_index, number), packet);
-  }
-  bool open_packet(std::uint8_t path_index, std::uint64_t number, const PacketParts& packet) {
-    return cipher_.decrypt_packet(make_nonce(path_index, number), packet);
-  }
-
-  void seal_salted_packet(std::uint8_t path_index, std::uint64_t number,
-                          const PacketParts& packet) {
     const NonceSalt salt = compute_salt(packet);
-    seal_packet(path_index, number ^ (std::uint64_t{salt} << 32U), packet);
+    cipher_.encrypt_packet(make_nonce(path_index, number, salt), packet);
     std::memcpy(packet.tag + kSaltOffset, &salt, sizeof(salt));
   }
-  bool open_salted_packet(std::uint8_t path_index, std::uint64_t number, const PacketParts& parts) {
+  bool open_packet(std::uint8_t path_index, std::uint64_t number, const PacketParts& parts) {
     PacketParts packet = parts;
     NonceSalt salt = 0;
     std::memcpy(&salt, packet.tag + kSaltOffset, sizeof(salt));
     packet.tag_size = kSaltOffset;
-    return open_packet(path_index, number ^ (std::uint64_t{salt} << 32U), packet) &&
+    return cipher_.decrypt_packet(make_nonce(path_index, number, salt), packet) &&
            compute_salt(packet) == salt;
   }
 
@@ -87,11 +79,11 @@ class PacketKey {
     phase_ = phase;
   }
 
-  PacketNonce make_nonce(std::uint8_t path_index, std::uint64_t number) const {
+  PacketNonce make_nonce(std::uint8_t path_index, std::uint64_t number, NonceSalt salt) const {
     PacketNonce nonce;
     ByteWriter writer{std::as_writable_bytes(std::span(nonce))};
     writer.write_fixed<std::uint32_t>(path_mask_ ^ path_index);
-    writer.write_fixed<std::uint64_t>(number_mask_ ^ number);
+    writer.write_fixed<std::uint64_t>(number_mask_ ^ number ^ (std::uint64_t{salt} << 32U));
     return nonce;
   }
 
@@ -124,8 +116,7 @@ class AeadProtector final : public PacketProtector {
     }
     ++sealed_count_;
     packet[0] = (packet[0] & ~std::byte{kKeyPhaseBits}) | std::byte{seal_key_.get_phase()};
-    const auto seal = is_salted_ ? &Key::seal_salted_packet : &Key::seal_packet;
-    (seal_key_.*seal)(path_index, packet_number, PacketParts(packet));
+    seal_key_.seal_packet(path_index, packet_number, PacketParts(packet));
   }
 
   bool open_packet(std::uint8_t path_index, std::uint64_t packet_number,
@@ -134,8 +125,7 @@ class AeadProtector final : public PacketProtector {
       return false;
     }
     Key* key = select_open_key(static_cast<std::uint8_t>(packet[0]) & kKeyPhaseBits);
-    const auto open = is_salted_ ? &Key::open_salted_packet : &Key::open_packet;
-    if (key == nullptr || !(key->*open)(path_index, packet_number, PacketParts(packet))) {
+    if (key == nullptr || !key->open_packet(path_index, packet_number, PacketParts(packet))) {
       ++forgery_count_;
       return false;
     }
@@ -144,8 +134,6 @@ class AeadProtector final : public PacketProtector {
     }
     return true;
   }
-
-  void enable_salted_nonces() override { is_salted_ = true; }
 
   void prefetch_open_key() const override { prefetch_objects(open_key_.get()); }
 
@@ -169,7 +157,6 @@ class AeadProtector final : public PacketProtector {
   }
 
   ProtectorOptions options_;
-  bool is_salted_ = false;
   std::uint64_t sealed_count_ = 0;
   std::uint64_t forgery_count_ = 0;
   std::unique_ptr<Key> open_key_;

@@ -13,15 +13,13 @@ class PacketProtector {
   virtual ~PacketProtector() = default;
 
   /// Encrypts the body in place, writes the tag and sets kKeyPhaseBits in byte 0.
-  /// Each (`path_index`, `packet_number`) may be sealed once.
+  /// The nonce includes a MAC of the plaintext, so an endpoint whose memory was reverted can seal
+  /// other contents under a used `packet_number`.
   virtual void seal_packet(std::uint8_t path_index, std::uint64_t packet_number,
                            std::span<std::byte> packet) = 0;
   /// Decrypts the body in place. Returns false, leaving it undefined, if it is not authentic.
   [[nodiscard]] virtual bool open_packet(std::uint8_t path_index, std::uint64_t packet_number,
                                          std::span<std::byte> packet) = 0;
-  /// From now on each nonce includes a MAC of the plaintext, so that an endpoint whose memory was
-  /// reverted can seal other contents under a used packet number. The peer must call it too.
-  virtual void enable_salted_nonces() {}
   /// Starts loading the key for `open_packet` into the cache.
   virtual void prefetch_open_key() const {}
   /// Whether a usage limit of the cipher was reached, so that the session must end.

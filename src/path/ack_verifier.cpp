@@ -26,9 +26,7 @@ bool AckVerifier::verify_ack(const AckFrame& ack) {
     counted_numbers_.insert(range);
   }
   // The digest can include packets that no ack has listed. A later ack must not add them again.
-  // Earlier releases state no digest.
-  const bool is_comparable =
-      digest_.packet_count != 0 && expected.packet_count == digest_.packet_count;
+  const bool is_comparable = expected.packet_count == digest_.packet_count;
   counted_numbers_.insert({0, is_comparable ? end - std::min(end, kMaxReorderDistance) : end});
   for (const std::uint64_t first = counted_numbers_.find_absent(0); first_number_ < first;
        ++first_number_) {

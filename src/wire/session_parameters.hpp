@@ -13,8 +13,6 @@ namespace pullwire {
 enum class Capability : std::uint64_t {
   /// The receiver honours ConnectionStatusFrame::requests_drain.
   drain_on_request = 1,
-  /// If both ends state it, both call PacketProtector::enable_salted_nonces.
-  salted_nonces = 16,
   /// Always stated, and never given a meaning.
   grease = 64,
 };

@@ -5,7 +5,7 @@ local crypto = dofile(directory .. "pullwire_crypto.lua")
 local frames = dofile(directory .. "pullwire_frames.lua")
 
 local DEFAULT_PORT = 7400
-local PROTOCOL_VERSION = 4
+local PROTOCOL_VERSION = 5
 local HEADER_SIZE, SALT_SIZE, TAG_SIZE, HANDSHAKE_HEADER_SIZE = 12, 4, 16, 45
 local KEY_PHASE_COUNT = 8
 -- After this many packets without a matching secret, a session is not searched for again.
@@ -96,15 +96,10 @@ end
 -- The high half of the packet number is taken as 0.
 local function decrypt_packet(packet, direction, generation)
   local key = derive_key(direction, generation)
-  local function decrypt_body(salt, tag)
-    local nonce = packet:sub(8, 8) .. "\0\0\0" .. packet:sub(9, 12) .. salt
-    return crypto.decrypt_gcm(key.cipher, crypto.xor_strings(nonce, key.nonce_mask),
-                              packet:sub(1, HEADER_SIZE),
-                              packet:sub(HEADER_SIZE + 1, -TAG_SIZE - 1), tag)
-  end
-  -- A session with an earlier release has no salt.
-  return decrypt_body(packet:sub(-SALT_SIZE), packet:sub(-TAG_SIZE, -SALT_SIZE - 1))
-         or decrypt_body("\0\0\0\0", packet:sub(-TAG_SIZE))
+  local nonce = packet:sub(8, 8) .. "\0\0\0" .. packet:sub(9, 12) .. packet:sub(-SALT_SIZE)
+  return crypto.decrypt_gcm(key.cipher, crypto.xor_strings(nonce, key.nonce_mask),
+                            packet:sub(1, HEADER_SIZE), packet:sub(HEADER_SIZE + 1, -TAG_SIZE - 1),
+                            packet:sub(-TAG_SIZE, -SALT_SIZE - 1))
 end
 
 local function try_directions(packet, candidates)
