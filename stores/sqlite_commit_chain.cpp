@@ -172,6 +172,16 @@ Result<std::vector<Slot>> read_verified_slots(sqlite3* database,
   return make_missing_commit_error(database);
 }
 
+/// Like `read_verified_slots`, but the table may be missing.
+Result<std::vector<Slot>> read_existing_slots(sqlite3* database,
+                                              const StatementRunner& run_statement) {
+  const auto tables = run_statement({kFindTable});
+  if (!tables) {
+    return tables.error();
+  }
+  return tables->empty() ? std::vector<Slot>() : read_verified_slots(database, run_statement);
+}
+
 /// Like `read_verified_slots`, but it bypasses the cache, and verifies the markers too.
 Result<std::vector<Slot>> reload_verified_slots(sqlite3* database,
                                                 const StatementRunner& run_statement) {
@@ -208,11 +218,7 @@ bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement) 
 }
 
 bool has_wal_ended(sqlite3* database, const StatementRunner& run_statement) {
-  const auto tables = run_statement({kFindTable});
-  if (!tables || tables->empty()) {
-    return false;
-  }
-  const auto slots = read_verified_slots(database, run_statement);
+  const auto slots = read_existing_slots(database, run_statement);
   const Result<FileState> files = read_file_state(database);
   // The salt also differs if the last commit has itself started a WAL, which changes no file time.
   return slots && !slots->empty() && files &&
@@ -220,7 +226,22 @@ bool has_wal_ended(sqlite3* database, const StatementRunner& run_statement) {
          (slots->back().files.wal_salt != files->wal_salt || may_restart_wal(database));
 }
 
-Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
+bool has_commit_in_wal(sqlite3* database, const StatementRunner& run_statement) {
+  const auto slots = read_existing_slots(database, run_statement);
+  const Result<FileState> files = read_file_state(database);
+  return slots && !slots->empty() && files && slots->back().files.wal_salt == files->wal_salt;
+}
+
+Result<std::int64_t> count_chain_commits(sqlite3* database, const StatementRunner& run_statement) {
+  const auto slots = read_existing_slots(database, run_statement);
+  if (!slots) {
+    return slots.error();
+  }
+  // The slots start with the numbers 1 to kSlotCount.
+  return slots->empty() ? 0 : slots->back().commit_number - std::ssize(*slots);
+}
+
+Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement) {
   const Result<FileState> files = read_file_state(database);
   auto rows = files ? run_statement({kCreateTable}) : files.error();
   rows = rows ? run_statement({"PRAGMA main.page_size"}) : rows;
@@ -229,8 +250,7 @@ Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_s
     return slots.error();
   }
   const sql::Value page_size = rows->at(0).at(0);
-  const bool is_first_commit = slots->empty();
-  if (is_first_commit) {
+  if (slots->empty()) {
     rows = run_statement({kInsertSlots, {page_size}});
     slots = rows ? read_verified_slots(database, run_statement) : rows.error();
   } else if (slots->back().files.change_time != files->change_time) {
@@ -247,7 +267,7 @@ Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_s
   }
   // A transaction with several claims takes one number.
   if (!slots || slots->back().files == *files) {
-    return slots ? Result(is_first_commit) : slots.error();
+    return slots ? Status() : slots.error();
   }
   // `read_file_state` has mapped the header.
   if (const Status status = convert_marker_result(
@@ -269,7 +289,7 @@ Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_s
   if (rows && (next.first_number == next.commit_number || may_restart_wal(database))) {
     rows = run_on_store_table(run_statement, {kMarkStoreRow, {next.commit_number}});
   }
-  return rows ? Result(is_first_commit) : rows.error();
+  return rows ? Status() : rows.error();
 }
 
 }  // namespace pullwire::sqlite

@@ -29,8 +29,12 @@ bool is_file_unchanged(sqlite3* database, const StatementRunner& run_statement);
 /// Returns whether a checkpoint has ended a WAL since the last commit in the chain. The file may
 /// then have later commits of the application. The current transaction holds the write lock.
 bool has_wal_ended(sqlite3* database, const StatementRunner& run_statement);
-/// Verifies the chain, and adds the current transaction, which holds the write lock. Returns
-/// whether that began the chain, which shows nothing until this commit has left the WAL.
-Result<bool> extend_commit_chain(sqlite3* database, const StatementRunner& run_statement);
+/// Returns whether a transaction in the chain began with the current WAL.
+bool has_commit_in_wal(sqlite3* database, const StatementRunner& run_statement);
+/// Returns the number of commits in the chain. The chain proves nothing until the first one has
+/// left the WAL.
+Result<std::int64_t> count_chain_commits(sqlite3* database, const StatementRunner& run_statement);
+/// Verifies the chain, and adds the current transaction, which holds the write lock.
+Status extend_commit_chain(sqlite3* database, const StatementRunner& run_statement);
 
 }  // namespace pullwire::sqlite

@@ -18,6 +18,7 @@
 #include <utility>
 #include <vector>
 
+#include "sqlite_wal_guard.hpp"
 #include "sqlite_wal_index.hpp"
 
 namespace pullwire::sqlite {
@@ -35,6 +36,7 @@ struct FileRegistry {
   /// The argument of the latest `add_alias`, which outlives the connections while its store is
   /// open.
   std::map<std::string, std::weak_ptr<const std::filesystem::path>> aliases_by_path;
+  std::set<std::uint64_t> damaged_file_ids;
 };
 
 // It is never destroyed, as threads may open connections during `exit`.
@@ -243,6 +245,18 @@ std::uint64_t identify_file(const char* path) {
   return birth_time ^ (attributes.stx_ino << 32U);
 }
 
+void mark_file_damaged(std::uint64_t file_id) {
+  FileRegistry& registry = get_file_registry();
+  const std::scoped_lock lock(registry.mutex);
+  registry.damaged_file_ids.insert(file_id);
+}
+
+bool is_file_damaged(std::uint64_t file_id) {
+  FileRegistry& registry = get_file_registry();
+  const std::scoped_lock lock(registry.mutex);
+  return registry.damaged_file_ids.contains(file_id);
+}
+
 DatabaseFiles::DatabaseFiles(std::string path)
     : path_(std::move(path)),
       database_id_(identify_file(path_.c_str())),
@@ -370,7 +384,8 @@ bool DatabaseFiles::prepare_checkpoint(sqlite3* database) {
   }
   const IndexLock write_lock(get_open_file(database, SQLITE_FCNTL_FILE_POINTER), kWriteLockIndex,
                              1);
-  return write_lock.is_held() && make_wal_durable(database);
+  return write_lock.is_held() && check_wal_state(database) == WalState::safe &&
+         make_wal_durable(database);
 }
 
 Status DatabaseFiles::checkpoint_wal(sqlite3* database) {

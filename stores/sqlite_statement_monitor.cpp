@@ -1,8 +1,47 @@
 #include "sqlite_statement_monitor.hpp"
 
+#include <algorithm>
+#include <array>
+#include <span>
 #include <string_view>
 
 namespace pullwire::sqlite {
+namespace {
+
+constexpr std::array kTrueValues{"1", "on", "true", "yes"};
+/// SQLite ignores these once the file has a table.
+constexpr std::array kFileFormatPragmas{"auto_vacuum", "encoding", "page_size"};
+/// These end with the connection that runs the consumer's `schema`.
+constexpr std::array kConnectionPragmas{"automatic_index",
+                                        "busy_timeout",
+                                        "cache_size",
+                                        "cache_spill",
+                                        "case_sensitive_like",
+                                        "cell_size_check",
+                                        "checkpoint_fullfsync",
+                                        "fullfsync",
+                                        "ignore_check_constraints",
+                                        "journal_size_limit",
+                                        "locking_mode",
+                                        "max_page_count",
+                                        "mmap_size",
+                                        "query_only",
+                                        "read_uncommitted",
+                                        "recursive_triggers",
+                                        "reverse_unordered_selects",
+                                        "secure_delete",
+                                        "temp_store",
+                                        "threads",
+                                        "trusted_schema",
+                                        "wal_autocheckpoint"};
+
+/// Ignores the case.
+bool contains_keyword(std::span<const char* const> keywords, const char* word) {
+  return std::ranges::any_of(
+      keywords, [&](const char* keyword) { return sqlite3_stricmp(keyword, word) == 0; });
+}
+
+}  // namespace
 
 bool is_attached_file(sqlite3* database, const char* schema_name) {
   const char* path = sqlite3_db_filename(database, schema_name);
@@ -10,25 +49,89 @@ bool is_attached_file(sqlite3* database, const char* schema_name) {
 }
 
 void StatementMonitor::install_hooks(sqlite3* database) {
-  const auto authorize = [](void* context, int action, const char* /*table_name*/,
-                            const char* /*column_name*/, const char* schema_name,
-                            const char* /*trigger_name*/) {
+  const auto authorize = [](void* context, int action, const char* name, const char* argument,
+                            const char* schema_name, const char* /*trigger_name*/) {
     StatementMonitor& monitor = *static_cast<StatementMonitor*>(context);
     const bool is_write =
         action == SQLITE_INSERT || action == SQLITE_UPDATE || action == SQLITE_DELETE;
     monitor.is_compiling_ =
         monitor.is_compiling_ || action == SQLITE_SELECT || action == SQLITE_PRAGMA;
     monitor.has_data_access_ = monitor.has_data_access_ || is_write || action == SQLITE_SELECT;
-    return is_write && is_attached_file(monitor.database_, schema_name) ? SQLITE_DENY : SQLITE_OK;
+    std::string reason;
+    if (action == SQLITE_DROP_TABLE) {
+      monitor.dropped_table_name_ = name;
+    } else if (action == SQLITE_PRAGMA) {
+      reason = monitor.check_pragma(name, argument);
+    } else if (is_write) {
+      reason = monitor.check_write(name, schema_name);
+    }
+    if (reason.empty()) {
+      return SQLITE_OK;
+    }
+    monitor.refusal_reason_ = std::move(reason);
+    return SQLITE_DENY;
   };
   const auto handle_start = [](unsigned /*kind*/, void* context, void* /*statement*/,
                                void* /*text*/) {
-    static_cast<StatementMonitor*>(context)->is_compiling_ = false;
+    StatementMonitor& monitor = *static_cast<StatementMonitor*>(context);
+    monitor.is_compiling_ = false;
+    monitor.dropped_table_name_.clear();
+    return 0;
+  };
+  const auto add_name = [](void* names, int /*count*/, char** values, char** /*column_names*/) {
+    static_cast<std::vector<std::string>*>(names)->emplace_back(values[0]);
     return 0;
   };
   database_ = database;
+  sqlite3_exec(database, "PRAGMA pragma_list", add_name, &pragma_names_, nullptr);
   sqlite3_set_authorizer(database, authorize, this);
   sqlite3_trace_v2(database, SQLITE_TRACE_STMT, handle_start, this);
+}
+
+std::string StatementMonitor::check_write(std::string_view table_name,
+                                          const char* schema_name) const {
+  if (is_attached_file(database_, schema_name)) {
+    return kAttachedWriteMessage;
+  }
+  // A migration that rebuilds a table would silently run the ON DELETE actions of all its rows.
+  if (!dropped_table_name_.empty() && table_name != dropped_table_name_ &&
+      !table_name.starts_with("sqlite_")) {
+    return "DROP TABLE " + dropped_table_name_ + " would change the rows of " +
+           std::string(table_name) +
+           " through a foreign key; drop that table first, or use a connection of your own";
+  }
+  return {};
+}
+
+std::string StatementMonitor::check_pragma(const char* name, const char* value) const {
+  // The application's statements always run in a transaction.
+  if (sqlite3_get_autocommit(database_) != 0) {
+    return {};
+  }
+  const std::string pragma = std::string("PRAGMA ") + name;
+  const auto has_name = [&](const std::string& other) {
+    return sqlite3_stricmp(name, other.c_str()) == 0;
+  };
+  if (!pragma_names_.empty() && std::ranges::none_of(pragma_names_, has_name)) {
+    return pragma + " is unknown to SQLite " + sqlite3_libversion();
+  }
+  if (value == nullptr) {
+    return {};
+  }
+  if (has_name("foreign_keys") && !contains_keyword(kTrueValues, value)) {
+    return pragma + " is always ON in a consumer; PRAGMA defer_foreign_keys postpones the checks";
+  }
+  if (has_name("journal_mode") && sqlite3_stricmp(value, "wal") != 0) {
+    return pragma + " is always WAL in a receipt store";
+  }
+  if (contains_keyword(kFileFormatPragmas, name)) {
+    return pragma + " has no effect here; create the file with it before you open the consumer";
+  }
+  if (!progress_time_ && contains_keyword(kConnectionPragmas, name)) {
+    return pragma +
+           " has no lasting effect in schema, which has its own connection; run it in apply";
+  }
+  return {};
 }
 
 void StatementMonitor::track_progress(std::shared_ptr<sql::ProgressTime> progress_time) {

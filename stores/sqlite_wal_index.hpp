@@ -22,7 +22,9 @@ inline constexpr sqlite3_int64 kPageSizeOffset = 8;
 inline constexpr sqlite3_int64 kFrameHeaderSize = 24;
 
 inline constexpr int kWriteLockIndex = 0;
-/// A reader that ignores the WAL holds the lock before these.
+inline constexpr int kCheckpointLockIndex = 1;
+/// Shared by the readers that ignore the WAL.
+inline constexpr int kFileReadLockIndex = 3;
 inline constexpr int kFirstWalReadLockIndex = 4;
 inline constexpr int kWalReadLockCount = 4;
 
@@ -62,14 +64,17 @@ inline sqlite3_file* get_open_file(sqlite3* database, int operation) {
 }
 
 /// Returns null after an error.
-inline const volatile std::uint32_t* map_index_header(sqlite3* database) {
+inline const volatile std::uint32_t* map_index_header(sqlite3_file* file) {
   constexpr int kRegionSize = 32768;
-  sqlite3_file* file = get_open_file(database, SQLITE_FCNTL_FILE_POINTER);
   volatile void* region = nullptr;
   if (file == nullptr || file->pMethods->xShmMap(file, 0, kRegionSize, 0, &region) != SQLITE_OK) {
     return nullptr;
   }
   return static_cast<const volatile std::uint32_t*>(region);
+}
+
+inline const volatile std::uint32_t* map_index_header(sqlite3* database) {
+  return map_index_header(get_open_file(database, SQLITE_FCNTL_FILE_POINTER));
 }
 
 inline std::int64_t read_wal_salt(const volatile std::uint32_t* header) {

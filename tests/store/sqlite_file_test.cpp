@@ -543,27 +543,25 @@ TEST_F(SqliteRestore, AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal) {
   require_value(sqlite::open_receipt_store(path_ + ".restored"));
 }
 
-TEST_F(SqliteRestore, AReadDuringTheUpgradeOnlyPostponesTheCheckpoint) {
+TEST_F(SqliteRestore, AReadDuringTheUpgradeFailsEachOpenUntilItEnds) {
   store_.reset();
   open_client(path_, R"(DROP TABLE pullwire_commits; DROP TABLE pullwire_markers;
                         UPDATE pullwire_store SET rowid = 1;
                         CREATE TABLE account (credit); VACUUM)");
   const std::string backup = take_backup();
-  open_client(path_, "INSERT INTO account VALUES (5)");
+  DatabaseHandle reader =
+      open_client(path_, "INSERT INTO account VALUES (5); BEGIN; SELECT * FROM account");
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_THAT(sqlite::open_receipt_store(path_, 0s),
+                fails_with(ErrorCode::storage, "end all open reads"));
+  }
+  ASSERT_EQ(sqlite3_exec(reader.get(), "ROLLBACK", nullptr, nullptr, nullptr), SQLITE_OK);
   store_ = require_value(sqlite::open_receipt_store(path_));
-  DatabaseHandle reader = open_client(path_, "BEGIN; SELECT * FROM account");
+  reader = open_client(path_, "BEGIN; SELECT * FROM account");
   connection_.attach(*store_);
-  DatabaseHandle later_reader = open_client(path_, "BEGIN; SELECT * FROM account");
-  const auto change_time = std::filesystem::last_write_time(path_);
-  const auto file_size = std::filesystem::file_size(path_);
-  reader.reset();
-  commit_receipt();
-  EXPECT_TRUE(std::filesystem::last_write_time(path_) == change_time);
-  EXPECT_EQ(std::filesystem::file_size(path_), file_size);
-  later_reader.reset();
-  wait_until([&] { return std::filesystem::file_size(wal_path_) == 0; });
   commit_receipt();
   EXPECT_FALSE(can_open_with_wal(backup, false));
+  EXPECT_THAT(sqlite::open_receipt_store(path_, 0s), IsOk());
 }
 
 TEST_F(SqliteRestore, AnOpenFileThatIsOverwrittenTakesNoCommitAndStaysIntact) {
