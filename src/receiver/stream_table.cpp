@@ -122,9 +122,10 @@ void StreamTable::mark_stored(StreamRecord& stream, SequenceRange sequences) {
 void StreamTable::take_writes(std::uint64_t completed_sequence, WriteOperation& operation) {
   for (StreamRecord* stream : changed_streams_) {
     StreamWrite& write = stream->write;
+    // A copy of the outbox may have continued the stream beyond the end that this one lists.
     operation.streams.push_back({write.stream_id, write.first_sequence, write.min_watermark,
-                                 completed_sequence, std::exchange(write.entries, {}),
-                                 std::exchange(write.lookups, {}),
+                                 std::min(completed_sequence, stream->sequences.end),
+                                 std::exchange(write.entries, {}), std::exchange(write.lookups, {}),
                                  std::exchange(write.synced_sequences, {}), write.fingerprints});
     write.fingerprints.clear();
     stream->written_watermark = stream->decided.find_absent(0);

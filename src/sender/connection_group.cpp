@@ -1,5 +1,7 @@
 #include "sender/connection_group.hpp"
 
+#include "crypto/peer_name.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -12,38 +14,65 @@ constexpr int kSlowWaitFactor = 4;
 
 }  // namespace
 
-ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, std::string name,
-                                 Membership members, std::vector<SenderConnection*> connections)
-    : context_(context),
-      name_(std::move(name)),
-      sender_hash_(hash_name(context.sender_name)),
-      members_(std::move(members)),
-      connections_(std::move(connections)),
-      is_holding_(connections_.front()->get_history().flags_resubmissions()) {
-  for (std::size_t index = 0; index < connections_.size(); ++index) {
-    SenderConnection& connection = *connections_[index];
-    connection.set_held(is_holding_);
-    const SenderCore::Progress progress = connection.get_ledger().get_progress();
-    GroupRecord record = decode_group_record(connection.get_history().get_group_record());
-    if (record.group_name != name_) {
-      record = {name_};
-    }
-    for (GroupRecord::Route& route : record.routes) {
-      route.end_sequence = route.end_sequence.value_or(progress.next_sequence);
-    }
-    std::erase_if(record.routes, [&](const GroupRecord::Route& route) {
-      return route.end_sequence <= progress.completed_sequence ||
-             std::ranges::is_permutation(route.members, members_);
-    });
-    for (const auto& [former_members, end_sequence] : record.routes) {
-      former_routes_.push_back({&connection.get_ledger(), *end_sequence,
-                                hash_name(connection.get_name()), former_members});
-    }
-    if (index < members_.size()) {
-      record.routes.push_back({members_});
-    }
-    connection.get_history().store_group_record(now, encode_group_record(record));
+Membership hash_members(const GroupConfig& config) {
+  Membership members;
+  for (const ResolvedReceiver& member : config.members) {
+    members.push_back(hash_name(member.name));
   }
+  return members;
+}
+
+ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, GroupConfig config,
+                                 const std::vector<SenderConnection*>& connections)
+    : context_(context),
+      config_(std::move(config)),
+      sender_hash_(hash_name(context.sender_name)),
+      members_(hash_members(config_)),
+      is_holding_(connections.front()->get_history().flags_resubmissions()) {
+  for (SenderConnection* connection : connections) {
+    add_connection(now, *connection);
+  }
+}
+
+void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) {
+  connection.set_held(is_holding_);
+  const SenderCore::Progress progress = connection.get_ledger().get_progress();
+  GroupRecord record = decode_group_record(connection.get_history().get_group_record());
+  if (record.group_name != config_.name) {
+    record = {config_.name};
+  }
+  for (GroupRecord::Route& route : record.routes) {
+    route.end_sequence = route.end_sequence.value_or(progress.next_sequence);
+  }
+  std::erase_if(record.routes, [&](const GroupRecord::Route& route) {
+    return route.end_sequence <= progress.completed_sequence ||
+           std::ranges::is_permutation(route.members, members_);
+  });
+  for (const auto& [former_members, end_sequence] : record.routes) {
+    former_routes_.push_back({&connection.get_ledger(), *end_sequence,
+                              hash_name(connection.get_name()), former_members});
+  }
+  if (connections_.size() < members_.size()) {
+    record.routes.push_back({members_});
+  }
+  connection.get_history().join_group(now, config_.name, encode_group_record(record));
+  connections_.push_back(&connection);
+}
+
+void ConnectionGroup::remove_connection(const SenderConnection& connection) {
+  if (std::erase(connections_, &connection) != 0) {
+    reply_count_ = 0;
+  }
+}
+
+std::vector<std::string> ConnectionGroup::take_stored_names() {
+  std::vector<std::string> names;
+  for (SenderConnection* member : std::span(connections_).first(members_.size())) {
+    std::ranges::move(member->get_history().take_group_connections(), std::back_inserter(names));
+  }
+  // Each name can become a connection, so a receiver must not be able to supply any text.
+  std::erase_if(names, [](const std::string& name) { return !validate_peer_name(name); });
+  return names;
 }
 
 std::optional<std::size_t> ConnectionGroup::find_shortest_queue(

@@ -10,13 +10,26 @@
 
 namespace pullwire {
 
+Membership hash_members(const GroupConfig& config);
+
+/// A removed member's connection stays attached through the others, because only its own attach
+/// compares its messages with the store. If the outbox holds nothing for it, it is *report-only*:
+/// it has no connection index and no statistics, and takes no messages.
 class ConnectionGroup {
  public:
-  /// `connections` are new. Those of `members` come first, and then those of removed members.
-  ConnectionGroup(Instant now, SenderContext& context, std::string name, Membership members,
-                  std::vector<SenderConnection*> connections);
+  /// `connections` are new. Those of `config.members` come first, and then those of removed
+  /// members.
+  ConnectionGroup(Instant now, SenderContext& context, GroupConfig config,
+                  const std::vector<SenderConnection*>& connections);
 
-  const std::string& get_name() const { return name_; }
+  /// Takes a new connection of a removed member.
+  void add_connection(Instant now, SenderConnection& connection);
+  void remove_connection(const SenderConnection& connection);
+  /// Returns, once, the names that the receipt store has for this group's connections.
+  std::vector<std::string> take_stored_names();
+
+  const GroupConfig& get_config() const { return config_; }
+  const std::string& get_name() const { return config_.name; }
   std::size_t count_members() const { return members_.size(); }
   /// These two return an index into `connections`.
   std::size_t find_member(std::uint64_t key) const {
@@ -55,7 +68,7 @@ class ConnectionGroup {
                       const WaitMeter& slow_meter) const;
 
   SenderContext& context_;
-  std::string name_;
+  GroupConfig config_;
   std::uint64_t sender_hash_;
   Membership members_;
   std::vector<SenderConnection*> connections_;

@@ -43,6 +43,17 @@ void OutboxScheduler::add_ledger(MessageLedger& ledger) {
   ledger.set_outbox_usage(usage_[ledger.get_name()]);
 }
 
+void OutboxScheduler::add_report_only_ledger(MessageLedger& ledger) {
+  report_only_ledgers_[ledger.get_name()] = &ledger;
+}
+
+void OutboxScheduler::remove_report_only_ledger(const MessageLedger& ledger) {
+  RecoveredConnection& connection = unconnected_[ledger.get_name()];
+  connection.attach_state = ledger.get_attach_state();
+  connection.receipt_store_id = ledger.get_store_id();
+  report_only_ledgers_.erase(ledger.get_name());
+}
+
 void OutboxScheduler::set_usage(OutboxUsage usage) {
   usage_ = std::move(usage);
   context_.outbox_space.usage = 0;
@@ -120,7 +131,12 @@ void OutboxScheduler::handle_read(Instant now, const OutboxRead& read,
 void OutboxScheduler::handle_commit(Instant now, const OutboxResponse& response) {
   if (response.status) {
     for (const auto& [record, connection_index] : context_.outbox.finish_batch()) {
-      if (connection_index != OutboxWriter::kNoConnection) {
+      if (connection_index == OutboxWriter::kReportOnlyConnection) {
+        if (const auto entry = report_only_ledgers_.find(record.connection_name);
+            entry != report_only_ledgers_.end()) {
+          entry->second->handle_committed_record(now, record);
+        }
+      } else if (connection_index != OutboxWriter::kNoConnection) {
         ledgers_[connection_index]->handle_committed_record(now, record);
       } else if (std::holds_alternative<StoredCancellation>(record.change)) {
         --unsynced_removal_count_;

@@ -14,6 +14,10 @@ class OutboxScheduler {
   RecoveredConnection take_recovered_connection(const std::string& name);
   /// Ledgers are added in the order of their connection indexes, and must stay valid.
   void add_ledger(MessageLedger& ledger);
+  /// The name of a report-only connection still counts as not connected.
+  void add_report_only_ledger(MessageLedger& ledger);
+  /// Keeps the ledger's state for `take_recovered_connection`.
+  void remove_report_only_ledger(const MessageLedger& ledger);
   MessageLedger& get_ledger(std::uint32_t connection_index) {
     return *ledgers_.at(connection_index);
   }
@@ -58,6 +62,7 @@ class OutboxScheduler {
 
   SenderContext& context_;
   std::vector<MessageLedger*> ledgers_;
+  std::map<std::string, MessageLedger*> report_only_ledgers_;
   std::map<std::string, RecoveredConnection> unconnected_;
   std::vector<std::string> recovered_names_;
   OutboxUsage usage_;

@@ -18,6 +18,8 @@ class OutboxWriter {
  public:
   /// The index of a record whose commit no connection waits for.
   static constexpr std::uint32_t kNoConnection = UINT32_MAX;
+  /// The index of every report-only connection. See ConnectionGroup.
+  static constexpr std::uint32_t kReportOnlyConnection = UINT32_MAX - 1;
 
   struct Entry {
     OutboxRecord record;

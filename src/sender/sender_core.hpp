@@ -1,6 +1,7 @@
 // The whole sending protocol, without sockets, threads, clocks or disks.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -76,6 +77,8 @@ struct ConnectionConfig {
   std::uint64_t send_buffer = 16_MiB;
   /// See ConnectOptions::diagnostic.
   bool is_diagnostic = false;
+  /// False for a group's removed member, which only gives the connection its name.
+  bool has_primary = true;
 };
 
 struct GroupConfig {
@@ -115,7 +118,8 @@ class SenderCore {
   /// Returns the connection's index.
   Result<std::uint32_t> add_connection(Instant now, const ConnectionConfig& config);
   /// Adds a connection for each member, and for each removed one that the outbox has messages or
-  /// outcomes for. After an error it has added none.
+  /// outcomes for. The other removed members get report-only connections. After an error it has
+  /// added none.
   Result<GroupLayout> add_group(Instant now, const GroupConfig& config);
   ConnectionGroup& get_group(std::uint32_t group_index) const { return *groups_.at(group_index); }
   void set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
@@ -181,12 +185,27 @@ class SenderCore {
 
  private:
   Status check_new_connection(const std::string& name, std::uint64_t send_buffer) const;
+  std::unique_ptr<SenderConnection> make_connection(Instant now, std::uint32_t index,
+                                                    const ConnectionConfig& config,
+                                                    RecoveredConnection recovered);
+  void open_report_only_connection(Instant now, ConnectionGroup& group, const std::string& name,
+                                   RecoveredConnection recovered);
+  /// Frees `name` for the application. Returns the last attach number that it has used, or 0.
+  std::uint64_t close_report_only_connection(Instant now, const std::string& name);
+  /// Opens the connections that the receipt store has for `group`, and that the outbox lacks.
+  /// Returns whether there was one.
+  bool open_stored_connections(Instant now, ConnectionGroup& group);
+  /// Calls `visit` with each connection, also with the report-only ones.
+  void visit_connections(const auto& visit);
   ReceiverEndpoint& find_or_create_endpoint(const ResolvedReceiver& receiver);
   /// Returns when it should next be called.
   Instant update_connections(Instant now);
 
   std::unique_ptr<SenderContext> context_;
   std::vector<std::unique_ptr<SenderConnection>> connections_;
+  std::map<std::string, std::unique_ptr<SenderConnection>> report_only_connections_;
+  /// The report-only connections whose names the application has connected since.
+  std::vector<std::unique_ptr<SenderConnection>> closed_connections_;
   /// Their sessions refer to the connections' queues, so they are destroyed first.
   std::vector<std::unique_ptr<ReceiverEndpoint>> endpoints_;
   std::vector<std::unique_ptr<ConnectionGroup>> groups_;

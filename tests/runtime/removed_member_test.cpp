@@ -1,0 +1,151 @@
+// Rollback reports and flags for the connection of a member that a group no longer has.
+#include "store/memory_receipts.hpp"
+#include "tests/runtime/endpoints.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace pullwire {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+
+class RemovedMemberTest : public testing::Test {
+ protected:
+  Sender open_gateway() {
+    return open_sender({.outbox = outbox_, .explicit_acknowledgement = true});
+  }
+
+  static Group connect_group(Sender& sender, const std::string& name, const Receiver& member,
+                             const std::string& group_name = "ledger") {
+    return unwrap_result(
+        sender.connect_group({.name = group_name, .members = {{name, member.get_addresses()}}}));
+  }
+
+  /// Delivers the tag 5 to a group whose only member is `removed_`.
+  MessageId deliver_to_removed_member() {
+    Sender sender = open_gateway();
+    Group group = connect_group(sender, "a.test", removed_);
+    const MessageId id = unwrap_result(group.send(make_payload(5, 100), {.tag = 5, .key = 7}));
+    receive_message(removed_).consume();
+    expect_delivered(sender, 1);
+    return id;
+  }
+
+  static void wait_for_connections(Sender& sender) {
+    wait_until([&] {
+      return std::ranges::all_of(sender.get_statistics().connections,
+                                 &ConnectionStatistics::connected);
+    });
+  }
+
+  void expect_report_and_flag_after_a_wipe() {
+    deliver_to_removed_member();
+    std::filesystem::remove_all(path_);
+    Sender sender = open_gateway();
+    Group group = connect_group(sender, "b.test", added_);
+    unwrap_result(group.send(make_payload(5, 100), {.tag = 5, .key = 7}));
+    const Event event = wait_for_event(sender, EventKind::outbox_behind);
+    EXPECT_EQ(event.peer_name, "a.test");
+    EXPECT_THAT(event.settled_tags, ElementsAre(Field(&SettledTags::through_tag, 5U)));
+    unwrap_result(group.send(make_payload(6, 100), {.tag = 6, .key = 7}));
+    for (const bool is_resubmission : {true, false}) {
+      Message message = receive_message(added_);
+      EXPECT_EQ(message.redelivered(), is_resubmission);
+      message.consume();
+    }
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.get_path() / "outbox";
+  Outbox outbox_ = Outbox::in_directory(path_, "spool");
+  std::shared_ptr<MemoryReceiptStore> store_ =
+      std::make_shared<MemoryReceiptStore>(UniqueId{{1}}, true, true);
+  Receiver removed_ =
+      open_receiver({.credentials = issue_credentials("a.test"), .receipts = store_});
+  Receiver added_ = open_receiver({.credentials = issue_credentials("b.test"), .receipts = store_});
+};
+
+TEST_F(RemovedMemberTest, LossIsReportedAtBothEndsUntilItIsAcknowledged) {
+  const MessageId id = deliver_to_removed_member();
+  store_->restore_rows({});
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    Sender sender = open_gateway();
+    EXPECT_EQ(connect_group(sender, "b.test", added_).get_connections().size(), 1U);
+    const Event event = wait_for_event(sender, EventKind::receipts_lost);
+    EXPECT_EQ(event.peer_name, "a.test");
+    EXPECT_THAT(event.ranges, ElementsAre(Field(&StreamRange::stream_id, id.stream_id)));
+  }
+  EXPECT_THAT(wait_for_event(added_, EventKind::receipts_lost).ranges,
+              ElementsAre(Field(&StreamRange::stream_id, id.stream_id)));
+}
+
+TEST_F(RemovedMemberTest, LossDuringALaterStartIsReported) {
+  deliver_to_removed_member();
+  Sender sender = open_gateway();
+  connect_group(sender, "b.test", added_);
+  wait_for_connections(sender);
+  store_->restore_rows({});
+  EXPECT_EQ(wait_for_event(sender, EventKind::receipts_lost).peer_name, "a.test");
+}
+
+TEST_F(RemovedMemberTest, UnacknowledgedOutboxBehindComesAgain) {
+  deliver_to_removed_member();
+  std::filesystem::remove_all(path_);
+  {
+    Sender sender = open_gateway();
+    connect_group(sender, "a.test", removed_);
+    wait_for_event(sender, EventKind::outbox_behind);
+    wait_for_connections(sender);
+  }
+  Sender sender = open_gateway();
+  connect_group(sender, "b.test", added_);
+  EXPECT_EQ(wait_for_event(sender, EventKind::outbox_behind).peer_name, "a.test");
+}
+
+TEST_F(RemovedMemberTest, WipedOutboxIsBehind) {
+  expect_report_and_flag_after_a_wipe();
+}
+
+TEST_F(RemovedMemberTest, WipedUnnamedOutboxIsBehind) {
+  outbox_ = Outbox::in_directory(path_);
+  expect_report_and_flag_after_a_wipe();
+}
+
+TEST_F(RemovedMemberTest, OutboxInMemoryIsBehind) {
+  outbox_ = Outbox::in_memory("spool");
+  expect_report_and_flag_after_a_wipe();
+}
+
+TEST_F(RemovedMemberTest, IntactEndsRaiseOnlyTheEventsOfTheMembers) {
+  deliver_to_removed_member();
+  Sender sender = open_gateway();
+  connect_group(sender, "b.test", added_);
+  // A member connects once every connection of the group has had its reply.
+  std::vector<Event> events;
+  wait_until([&] {
+    std::ranges::move(sender.poll_events(), std::back_inserter(events));
+    return std::ranges::count(events, EventKind::connected, &Event::kind) != 0;
+  });
+  EXPECT_THAT(events, ElementsAre(Field(&Event::peer_name, "b.test")));
+}
+
+TEST_F(RemovedMemberTest, NameCanJoinAnotherGroup) {
+  deliver_to_removed_member();
+  Sender sender = open_gateway();
+  connect_group(sender, "b.test", added_);
+  wait_for_connections(sender);
+  Group other = connect_group(sender, "a.test", removed_, "archive");
+  unwrap_result(other.send(make_payload(6, 100), {.tag = 6, .key = 7}));
+  Message message = receive_message(removed_);
+  EXPECT_EQ(message.id().sequence, 1U);
+  message.consume();
+  expect_delivered(sender, 1);
+  EXPECT_THAT(
+      sender.poll_events(),
+      testing::Each(Field(&Event::kind, testing::Not(testing::AnyOf(EventKind::outbox_behind,
+                                                                    EventKind::receipts_lost,
+                                                                    EventKind::connect_failed)))));
+}
+
+}  // namespace
+}  // namespace pullwire
