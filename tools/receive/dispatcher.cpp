@@ -129,8 +129,9 @@ void Dispatcher::run_worker() {
 }
 
 bool Dispatcher::run_batch(const std::string& sender_name, std::deque<Message>& messages) {
-  // A reload releases the queues only after its revocation list is stored.
-  if (messages.front().is_revoked()) {
+  // A reload releases the queues only after its revocation list is stored. A message may
+  // expire while it waits for a worker.
+  if (messages.front().is_revoked() || messages.front().is_expired()) {
     return false;
   }
   try {
