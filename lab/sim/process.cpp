@@ -34,7 +34,7 @@ void Process::end_suspend(bool is_counted) {
   if (--suspend_count_ == 0) {
     const Duration length = loop_.get_time() - std::exchange(suspend_time_, loop_.get_time());
     clock_offset_ -= length;
-    suspended_time_ += is_counted ? length : Duration();
+    (is_counted ? suspended_time_ : uncounted_time_) += length;
   }
   resume();
 }

@@ -40,6 +40,8 @@ class Process {
   void end_suspend(bool is_counted);
   /// Returns the total length of the counted suspends.
   Duration get_suspended_time() const { return suspended_time_; }
+  /// Returns the total length of the other suspends.
+  Duration get_uncounted_time() const { return uncounted_time_; }
 
   /// Runs `callback` after `delay`: later if the process is paused, and never if it dies first.
   void post(Duration delay, Callback callback);
@@ -53,6 +55,7 @@ class Process {
   /// When the current suspend began, or the latest one ended.
   Instant suspend_time_;
   Duration suspended_time_{};
+  Duration uncounted_time_{};
   std::uint32_t incarnation_ = 0;
   std::vector<Callback> postponed_;
 };

@@ -56,9 +56,13 @@ class SenderHost final : public Host {
   const SenderCore& get_core() const { return instance_->core; }
 
   const SenderHostConfig& get_config() const { return config_; }
-  std::chrono::system_clock::time_point read_wall_clock() const {
+  std::chrono::system_clock::time_point read_true_wall_clock() const {
     return std::chrono::system_clock::time_point(24h + environment_.get_elapsed());
   }
+  std::chrono::system_clock::time_point read_wall_clock() const {
+    return read_true_wall_clock() + wall_clock_error_;
+  }
+  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
 
   /// Whether the application is getting the first events of a start, which precede every attach.
   bool is_recovering() const { return !instance_->has_notified_application; }
@@ -97,6 +101,7 @@ class SenderHost final : public Host {
   std::unique_ptr<Instance> instance_;
   std::vector<Completion::Data> completions_;
   std::vector<Event> events_;
+  Duration wall_clock_error_{};
 };
 
 }  // namespace pullwire::sim
