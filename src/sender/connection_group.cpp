@@ -35,6 +35,7 @@ ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, GroupConfi
 }
 
 void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) {
+  connection.mark_group_member();
   connection.set_held(is_holding_);
   const SenderCore::Progress progress = connection.get_ledger().get_progress();
   GroupRecord record = decode_group_record(connection.get_history().get_group_record());
