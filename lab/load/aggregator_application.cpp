@@ -54,7 +54,8 @@ std::optional<HandOver> AggregatorApplication::record_hand_over(
   thread_local std::uint32_t rank = 0;
   ReceiveRecord& record = get_record(key);
   __builtin_prefetch(&record, 1);
-  const bool payload_ok = verify_payload(context_.get_scenario().seed, key, payload);
+  const Scenario& scenario = context_.get_scenario();
+  const bool payload_ok = verify_payload(scenario.seed, key, payload, scenario.load.payload);
   record.record_hand_over(key, now.count(), ++rank, redelivered, payload_ok);
   return HandOver{key, model_.get_decision(key, record.get_handed_count()), redelivered};
 }

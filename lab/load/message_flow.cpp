@@ -138,7 +138,9 @@ void MessageFlow::prepare_payload(Duration horizon) {
   }
   const SendRecord& record = records_[index];
   if (payloads_.size() < (record.size >= kLargePayloadSize ? kMaxLargePayloadCount : 1)) {
-    payloads_.push_back(generate_payload(context_->get_scenario().seed, record.key, record.size));
+    const Scenario& scenario = context_->get_scenario();
+    payloads_.push_back(
+        generate_payload(scenario.seed, record.key, record.size, scenario.load.payload));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <memory>
 
+#include "lab/load/payment_text.hpp"
 #include "lab/scenario/seeded_random.hpp"
 
 namespace pullwire::lab {
@@ -49,7 +50,12 @@ class BlockGenerator {
 
 }  // namespace
 
-SharedPayload generate_payload(std::uint64_t seed, MessageKey key, std::uint32_t size) {
+SharedPayload generate_payload(std::uint64_t seed, MessageKey key, std::uint32_t size,
+                               PayloadKind kind) {
+  if (kind == PayloadKind::payments) {
+    auto text = std::make_shared<const std::string>(generate_payment_text(seed, key, size));
+    return {std::as_bytes(std::span(*text)), std::move(text)};
+  }
   const std::size_t block_count = size / sizeof(Block) + 1;
   // NOLINTNEXTLINE(*-avoid-c-arrays): one uninitialised allocation for the owner and the bytes.
   auto blocks = std::make_shared_for_overwrite<Block[]>(block_count);
@@ -61,7 +67,12 @@ SharedPayload generate_payload(std::uint64_t seed, MessageKey key, std::uint32_t
   return {std::as_bytes(output).first(size), std::move(blocks)};
 }
 
-bool verify_payload(std::uint64_t seed, MessageKey key, std::span<const std::byte> payload) {
+bool verify_payload(std::uint64_t seed, MessageKey key, std::span<const std::byte> payload,
+                    PayloadKind kind) {
+  if (kind == PayloadKind::payments) {
+    return generate_payment_text(seed, key, payload.size()) ==
+           std::string_view(reinterpret_cast<const char*>(payload.data()), payload.size());
+  }
   BlockGenerator generator(seed, key, payload.size());
   Vector difference{};
   for (; payload.size() >= sizeof(Block); payload = payload.subspan(sizeof(Block))) {

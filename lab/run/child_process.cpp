@@ -8,6 +8,8 @@
 
 #include <csignal>
 #include <cstdio>
+#include <fstream>
+#include <iterator>
 #include <thread>
 
 #include "lab/emulator/cpu_affinity.hpp"
@@ -35,6 +37,11 @@ Status enter_environment(const ProcessEnvironment& environment, pid_t parent) {
 }
 
 }  // namespace
+
+std::vector<pid_t> list_children(pid_t parent) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", parent));
+  return {std::istream_iterator<pid_t>(file), std::istream_iterator<pid_t>()};
+}
 
 ChildProcess::ChildProcess(ChildProcess&& other) noexcept
     : pid_(std::exchange(other.pid_, 0)), wait_status_(other.wait_status_) {}

@@ -19,6 +19,9 @@ struct ProcessEnvironment {
   int log_descriptor = -1;
 };
 
+/// Returns the children of the main thread of `parent`; none if there is no such process.
+std::vector<pid_t> list_children(pid_t parent);
+
 /// The child has its own process group, so that Ctrl-C reaches only the parent, and is killed when
 /// this object is destroyed or the parent dies. The parent must have a single thread.
 class ChildProcess {

@@ -24,6 +24,11 @@ void DatabaseEvents::select_event(std::size_t first_index) {
   next_time_ = event_index_ < events.size() ? origin_ + events[event_index_].at : kNever;
 }
 
+bool DatabaseEvents::is_finished() const {
+  return event_index_ == scenario_.events.size() ||
+         scenario_.events[event_index_].at >= scenario_.duration;
+}
+
 Status DatabaseEvents::apply_due_actions() {
   const Instant now = read_clock();
   if (now < next_time_) {
@@ -46,7 +51,8 @@ Status DatabaseEvents::apply_due_actions() {
   }
   next_time_ = read_clock() + kProbeInterval;
   if (*is_writable) {
-    record_recovery();
+    // The probe's own duration, which is long on a busy machine, is not part of the outage.
+    record_recovery(now);
   }
   return {};
 }
@@ -60,13 +66,13 @@ Status DatabaseEvents::finish_current_event() {
                       : Status();
   status = status ? database_->wait_until_writable() : status;
   if (status) {
-    record_recovery();
+    record_recovery(read_clock());
   }
   return status;
 }
 
-void DatabaseEvents::record_recovery() {
-  outages_.push_back({event_index_, (read_clock() - begin_time_).count()});
+void DatabaseEvents::record_recovery(Instant time) {
+  outages_.push_back({event_index_, (time - begin_time_).count()});
   select_event(event_index_ + 1);
 }
 

@@ -15,6 +15,8 @@ class DatabaseEvents {
                  std::vector<DatabaseOutage>& outages);
 
   Instant get_next_time() const { return next_time_; }
+  /// Whether the database has recovered from every event that starts before `duration_s`.
+  bool is_finished() const;
   /// Does not wait for the database's recovery.
   Status apply_due_actions();
   /// Ends the event in effect at once, and waits until the database is writable.
@@ -24,7 +26,7 @@ class DatabaseEvents {
   enum class Phase : std::uint8_t { writable, faulty, recovering };
 
   void select_event(std::size_t first_index);
-  void record_recovery();
+  void record_recovery(Instant time);
 
   const Scenario& scenario_;
   Instant origin_;

@@ -214,7 +214,8 @@ Status Orchestrator::watch_load(Instant origin, DatabaseEvents& database_events)
       print_progress(time);
       next_progress += progress_interval;
     }
-    const bool is_drained = control_.count_finished_gateways() == scenario_.gateways.size();
+    const bool is_drained = control_.count_finished_gateways() == scenario_.gateways.size() &&
+                            database_events.is_finished();
     if (time >= scenario_.duration + (is_drained ? 0s : scenario_.drain_timeout)) {
       return {};
     }

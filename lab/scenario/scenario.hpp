@@ -123,11 +123,14 @@ struct SizeBand {
   std::uint32_t max_bytes = 0;
 };
 
+enum class PayloadKind : std::uint8_t { random, payments };
+
 struct LoadSpec {
   /// Into each aggregator, over all gateways.
   double messages_per_second = 0;
   double zipf = 0;
   std::vector<SizeBand> sizes;
+  PayloadKind payload = PayloadKind::random;
   Duration notice{};
   bool ordered = true;
   /// Whether each message has two headers, and gets a reply from the transactional consumer.

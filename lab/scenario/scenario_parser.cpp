@@ -105,6 +105,8 @@ LoadSpec parse_load(TableReader table) {
   read_number(table, "messages_per_s", kMessageRate, 1, load.messages_per_second);
   read_number(table, "zipf", {0, 10}, 1, load.zipf);
   read_number(table, "notice_ms", kMilliseconds, kMillisecond, load.notice);
+  constexpr std::array<std::string_view, 2> kPayloadNames = {"random", "payments"};
+  load.payload = static_cast<PayloadKind>(table.get_choice("payload", kPayloadNames).value_or(0));
   read_boolean(table, "ordered", load.ordered);
   read_boolean(table, "replies", load.replies);
   for (TableReader& band : table.get_tables("sizes", kMaxTableCount)) {

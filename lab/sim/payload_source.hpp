@@ -1,4 +1,4 @@
-// Payloads that cost no time to generate.
+// The payloads of a simulation.
 #pragma once
 
 #include <algorithm>
@@ -9,18 +9,23 @@
 
 namespace pullwire::sim {
 
-/// Each payload is a view into one random buffer, at an offset that depends on its message.
+/// A random payload costs no time to generate: it is a view into one buffer, at an offset that
+/// depends on its message.
 class PayloadSource {
  public:
-  explicit PayloadSource(std::uint32_t max_size)
-      : buffer_(lab::generate_payload(1, {}, max_size + kOffsetCount)) {}
+  explicit PayloadSource(std::uint32_t max_size, lab::PayloadKind kind = lab::PayloadKind::random)
+      : kind_(kind), buffer_(lab::generate_payload(1, {}, max_size + kOffsetCount)) {}
 
   SharedPayload get_payload(lab::MessageKey key, std::uint32_t size) const {
-    return {get_bytes(key, size), buffer_.owner};
+    return kind_ == lab::PayloadKind::random ? SharedPayload{get_bytes(key, size), buffer_.owner}
+                                             : lab::generate_payload(1, key, size, kind_);
   }
 
   bool is_payload_of(lab::MessageKey key, std::uint32_t size,
                      std::span<const std::byte> payload) const {
+    if (kind_ != lab::PayloadKind::random) {
+      return payload.size() == size && lab::verify_payload(1, key, payload, kind_);
+    }
     return payload.size() == size &&
            (size == 0 || std::memcmp(payload.data(), get_bytes(key, size).data(), size) == 0);
   }
@@ -33,6 +38,7 @@ class PayloadSource {
     return buffer_.bytes.subspan(random.draw_below(kOffsetCount), size);
   }
 
+  lab::PayloadKind kind_;
   SharedPayload buffer_;
 };
 

@@ -11,7 +11,7 @@ namespace pullwire::sim {
 
 Ledger::Ledger(const lab::Scenario& scenario)
     : aggregator_count_(scenario.aggregators.count),
-      payloads_(lab::Workload(scenario).get_max_size()),
+      payloads_(lab::Workload(scenario).get_max_size(), scenario.load.payload),
       offsets_{0} {
   const lab::Workload workload(scenario);
   for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {

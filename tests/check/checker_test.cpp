@@ -128,6 +128,15 @@ TEST_F(CheckerTest, CountsTheRowsOfOneTableOnce) {
   EXPECT_EQ(count_violations(), (Counts{{"applied_twice", 1}}));
 }
 
+TEST_F(CheckerTest, FindsADeliveredMessageThatTheTableLacks) {
+  scenario.aggregators.store = StoreKind::postgres;
+  records.receives[1].applied_count = 0;
+  for (const bool is_simulated : {false, true}) {
+    metadata.simulated = is_simulated;
+    EXPECT_EQ(count_violations(), (Counts{{"lost_after_delivery", 1}}));
+  }
+}
+
 TEST_F(CheckerTest, FindsLoss) {
   lose_message(2);
   EXPECT_EQ(count_violations(), (Counts{{"no_outcome", 1}}));

@@ -29,6 +29,31 @@ class ReportTest : public testing::Test, public RunBuilder {
   TemporaryDirectory directory_;
 };
 
+TEST_F(ReportTest, AttributesEachSecondAndHandshakeToOneFault) {
+  scenario = build_scenario({"aggregators.store='postgres'", R"(events=[
+      {at_s=2, for_s=0.5, kind="pause_database"}, {at_s=3, kind="rebind_path"},
+      {at_s=6, for_s=3, kind="kill_database"}, {at_s=9.5, kind="stop_aggregator"}])"});
+  metadata.database_outages = {{0, 510 * kMs}, {2, 3'200 * kMs}};
+  add_message({.index = 0}, 100 * kMs, 900 * kMs);
+  add_message({.index = 1}, 2'100 * kMs, 450 * kMs);
+  // It is due before the second fault, which delays it.
+  add_message({.index = 2}, 5'990 * kMs, 3'300 * kMs);
+  records.samples = {{.interval = 19, .handshakes = 100},
+                     {.interval = 20, .handshakes = 1},
+                     {.interval = 59, .handshakes = 2},
+                     {.interval = 60, .handshakes = 7}};
+  EXPECT_THAT(write_files().text,
+              HasSubstr("pause_database at 2 s: no writable database for 510 ms, worst-second p99 "
+                        "450 ms, 3 new handshakes"));
+  EXPECT_EQ(write_summary()["faults"], Json::parse(R"([
+      {"kind": "pause_database", "at_s": 2, "unwritable_ms": 510, "second_count": 1,
+       "worst_second_p99_ms": 450, "handshakes": 3},
+      {"kind": "kill_database", "at_s": 6, "unwritable_ms": 3200, "second_count": 1,
+       "worst_second_p99_ms": 3300, "handshakes": 7},
+      {"kind": "stop_aggregator", "at_s": 9.5, "unwritable_ms": null, "second_count": 0,
+       "worst_second_p99_ms": null, "handshakes": 0}])"));
+}
+
 TEST_F(ReportTest, WritesCsvInScenarioTime) {
   metadata.time_dilation = 2;
   add_message({}, 100 * kMs);

@@ -1,5 +1,6 @@
 // Runs `pullwire-lab` on real sockets. No test requires a valid run: that depends on timing.
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -7,6 +8,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <sstream>
 #include <thread>
@@ -26,6 +28,28 @@ using testing::HasSubstr;
 
 constexpr Duration kTimeout = 200s;
 constexpr const char* kScenarioFile = "tests/lab/small.toml";
+
+/// Returns `arguments` with those for a group on PostgreSQL.
+Arguments add_postgres_group(Arguments arguments) {
+  arguments.insert(arguments.end(), {"--set", "durable=true", "--set", "aggregators.group=true",
+                                     "--set", "aggregators.store='postgres'"});
+  return arguments;
+}
+
+std::vector<pid_t> list_descendants(pid_t ancestor) {
+  std::vector<pid_t> pids = list_children(ancestor);
+  for (std::size_t index = 0; index < pids.size(); ++index) {
+    std::ranges::copy(list_children(pids[index]), std::back_inserter(pids));
+  }
+  return pids;
+}
+
+/// Returns the `stat` line of the process, or an empty string if it does not exist.
+std::string read_process_status(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
+  return line;
+}
 
 class LabTest : public testing::Test {
  protected:
@@ -121,6 +145,14 @@ TEST_P(TransportTest, RecoversFromRestartsWithoutDurableState) {
   EXPECT_GT(summary["reconnects"], 0);
 }
 
+TEST_P(TransportTest, RecoversFromAStoppedAggregator) {
+  const nlohmann::json summary =
+      run_without_violation({"--transport", GetParam(), "--set",
+                             "events=[{at_s=0.5, for_s=0.2, kind='stop_aggregator'}]"});
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+  EXPECT_GT(summary["reconnects"], 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Lab, TransportTest,
                          testing::Values("pullwire", "tcp-cubic", "tcp-bbr", "mptcp",
                                          "tcp-striped"));
@@ -152,13 +184,79 @@ TEST_F(EmulatedLabTest, RestartsKilledProcessesFromTheirDisks) {
 }
 
 TEST_F(EmulatedLabTest, GroupOnPostgresOutlivesAMemberThatNeverReturns) {
-  const nlohmann::json summary =
-      run_without_violation({"--set", "durable=true", "--set", "aggregators.group=true", "--set",
-                             "aggregators.store='postgres'", "--set",
-                             "events=[{at_s=0.5, kind='kill_aggregator', aggregator=0}]"});
+  const nlohmann::json summary = run_without_violation(
+      add_postgres_group({"--set", "events=[{at_s=0.5, kind='kill_aggregator', aggregator=0}]"}));
   EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
   EXPECT_GT(summary["reconnects"], 0);
   EXPECT_THAT(get_directory().read_file("messages.csv"), HasSubstr("payload_ok,key\n"));
+}
+
+TEST_F(EmulatedLabTest, SynchronousReplicaKeepsEveryRowThroughDatabaseFaults) {
+  // Aggregator 0 restarts while the database is down, and the last pause hits the new primary.
+  const nlohmann::json summary = run_without_violation(add_postgres_group(
+      {"--set", "aggregators.replica='synchronous'", "--set", "duration_s=4", "--set", R"(events=[
+      {at_s=0.3, for_s=0.4, kind="pause_database"},
+      {at_s=0.9, for_s=0.3, kind="stop_aggregator", aggregator=0},
+      {at_s=1.0, for_s=0.4, kind="kill_database"},
+      {at_s=2.6, for_s=0.4, kind="promote_replica"},
+      {at_s=3.4, for_s=0.4, kind="pause_database"}])"}));
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+  ASSERT_EQ(summary["faults"].size(), 5);
+  for (const nlohmann::json& fault : summary["faults"]) {
+    EXPECT_TRUE(fault["kind"] == "stop_aggregator" || fault["unwritable_ms"] >= 400) << fault;
+  }
+  EXPECT_THAT(get_directory().read_file("processes.log"),
+              testing::AllOf(HasSubstr("automatic recovery in progress"),
+                             HasSubstr("selected new timeline ID: 2")));
+}
+
+TEST_F(LabTest, ReportsTheRowsThatALaggingReplicaLost) {
+  // The stopped aggregator must not count the rows of the first primary.
+  const std::string output = wait_for_output(start_run(add_postgres_group(
+      {"--direct", "--set", "aggregators.replica='asynchronous'", "--set",
+       "aggregators.replica_lag_s=2", "--set", "duration_s=2", "--set", R"(events=[
+      {at_s=1.0, kind="stop_aggregator", aggregator=0},
+      {at_s=1.5, for_s=0.1, kind="promote_replica"}])"})));
+  EXPECT_THAT(output, HasSubstr("lost_after_delivery: gateway 0 aggregator 0 index 0:"));
+  const nlohmann::json summary = read_summary();
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+  EXPECT_LT(summary["violations_by_kind"]["lost_after_delivery"], summary["messages"]["delivered"]);
+}
+
+TEST_F(LabTest, StoppedAggregatorSettlesItsMessagesBeforeItRestarts) {
+  const nlohmann::json summary = run_without_violation(
+      {"--direct", "--set", "durable=true", "--set", "aggregators.consume_delay_ms=300", "--set",
+       "events=[{at_s=0.7, for_s=0.05, kind='stop_aggregator'}]"});
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+  EXPECT_THAT(get_directory().read_file("messages.csv"), testing::Not(HasSubstr(",delivered,2,")))
+      << "handed_count is 2";
+  EXPECT_GE(summary["faults"][0]["handshakes"], 6);
+}
+
+TEST_F(LabTest, InterruptDuringADatabasePauseLeavesNoProcess) {
+  ChildProcess lab = start_run(add_postgres_group(
+      {"--direct", "--set", "duration_s=1000", "--set", "aggregators.replica='asynchronous'",
+       "--set", "aggregators.replica_lag_s=0.1", "--set",
+       "events=[{at_s=0.5, for_s=900, kind='pause_database'}]"}));
+  const auto is_stopped = [](pid_t pid) {
+    return read_process_status(pid).find("(postgres) T") != std::string::npos;
+  };
+  // The postmaster, its five background processes and at least one backend.
+  constexpr int kMinStoppedCount = 7;
+  const Instant deadline = read_clock() + kTimeout;
+  std::vector<pid_t> pids;
+  while (std::ranges::count_if(pids, is_stopped) < kMinStoppedCount) {
+    ASSERT_TRUE(lab.is_running() && read_clock() < deadline);
+    std::this_thread::sleep_for(20ms);
+    pids = list_descendants(lab.get_pid());
+  }
+  lab.send_signal(SIGINT);
+  EXPECT_FALSE(lab.wait_for_exit(read_clock() + kTimeout));
+  EXPECT_THAT(read_summary()["invalid_reasons"].get<Arguments>(), Contains("interrupted"));
+  EXPECT_EQ(read_summary()["violations_by_kind"]["lost_after_delivery"], 0);
+  for (const pid_t pid : pids) {
+    EXPECT_EQ(read_process_status(pid), "");
+  }
 }
 
 TEST_F(EmulatedLabTest, CompetingFlowIsBoundedByTheAccessLink) {
@@ -209,6 +307,10 @@ TEST_F(LabTest, RefusesBadInputBeforeStartingProcesses) {
   EXPECT_THAT(wait_for_output(start_run({"--gateways-per-process", "2", "--set",
                                          "events=[{at_s=1, kind='pause_gateways'}]"})),
               HasSubstr("needs --gateways-per-process 1"));
+  EXPECT_THAT(wait_for_output(
+                  start_run({"--transport", "tcp-cubic", "--set", "aggregators.store='postgres'",
+                             "--set", "events=[{at_s=1, for_s=1, kind='pause_database'}]"})),
+              HasSubstr("tcp-cubic does not support"));
 }
 
 }  // namespace

@@ -110,6 +110,10 @@ TEST_P(ProgramsTest, ConfirmsUnorderedMessagesFromAColdStart) {
   run_and_check(GetParam(), {"load.ordered=false", "cold_start=true", "load.notice_ms=20"});
 }
 
+TEST_P(ProgramsTest, ConfirmsPayments) {
+  run_and_check(GetParam(), {"load.payload='payments'"});
+}
+
 // BBR and MPTCP are optional parts of a kernel, so only CUBIC runs here.
 INSTANTIATE_TEST_SUITE_P(Transports, ProgramsTest,
                          testing::Values(Transport::pullwire, Transport::tcp_cubic));

@@ -1,8 +1,10 @@
 #include "lab/load/workload.hpp"
 
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "lab/load/payload.hpp"
@@ -105,6 +107,56 @@ TEST(Payload, VerificationDetectsAnotherMessageAndTruncation) {
   EXPECT_FALSE(verify_payload(1, {2, 9, 4}, payload.bytes));
   EXPECT_FALSE(verify_payload(1, {2, 3, 9}, payload.bytes));
   EXPECT_FALSE(verify_payload(1, {2, 3, 4}, payload.bytes.first(128)));
+}
+
+std::string generate_payments(MessageKey key, std::uint32_t size) {
+  const SharedPayload payload = generate_payload(1, key, size, PayloadKind::payments);
+  return {reinterpret_cast<const char*>(payload.bytes.data()), payload.bytes.size()};
+}
+
+/// Expects matching tags, and returns how often each element occurs.
+std::map<std::string, int> count_elements(const std::string& text) {
+  std::map<std::string, int> counts;
+  std::vector<std::string> open_names;
+  for (std::size_t offset = 0; offset != std::string::npos; offset = text.find('<', offset + 1)) {
+    const std::string name = text.substr(offset + 1, text.find_first_of(" >", offset) - offset - 1);
+    if (!open_names.empty() && name == "/" + open_names.back()) {
+      open_names.pop_back();
+    } else {
+      ++counts[open_names.emplace_back(name)];
+    }
+  }
+  EXPECT_THAT(open_names, testing::IsEmpty()) << text;
+  return counts;
+}
+
+TEST(Payload, PaymentsAreWellFormedAtEverySize) {
+  for (std::uint32_t size = 1024; size < 4_MiB; size += 1 + size / 4096 * size / 4) {
+    const std::string text = generate_payments({15'999, 31, 4'000'000 + size}, size);
+    ASSERT_EQ(text.size(), size);
+    ASSERT_THAT(text, testing::EndsWith("</Document>"));
+    ASSERT_THAT(text, testing::HasSubstr(
+                          fmt::format("<NbOfTxs>{}<", count_elements(text).at("CdtTrfTxInf"))));
+  }
+}
+
+TEST(Payload, VerificationOfPaymentsDetectsEveryChange) {
+  const auto verify_text = [](MessageKey key, std::string_view text) {
+    return verify_payload(1, key, std::as_bytes(std::span(text)), PayloadKind::payments);
+  };
+  for (const std::uint32_t size : {0, 1, 300, 2048}) {
+    std::string text = generate_payments({2, 3, 4}, size);
+    ASSERT_EQ(text.size(), size);
+    EXPECT_TRUE(verify_text({2, 3, 4}, text));
+    for (char& character : text) {
+      ++character;
+      EXPECT_FALSE(verify_text({2, 3, 4}, text));
+      --character;
+    }
+  }
+  const std::string text = generate_payments({2, 3, 4}, 2048);
+  EXPECT_FALSE(verify_text({2, 3, 5}, text));
+  EXPECT_FALSE(verify_text({2, 3, 4}, text.substr(0, 2047)));
 }
 
 TEST(Payload, RepeatsNoSequenceOfEightBytes) {

@@ -101,12 +101,43 @@ TEST(ScenarioTest, RefusesBadOverrides) {
       {"gateways.0.paths.0.rtt_ms=[5, 1]", "greater than high"},
       {"load.sizes.0.min_kib=9", "less than min_kib"},
       {"events=[{at_s=1, kind='explode'}]", "is not one of"},
+      {"aggregators.replica='synchronous'", "replica: needs aggregators.store"},
+      {"events=[{at_s=1, for_s=1, kind='kill_database'}]", "kill_database needs aggregators.store"},
       {"events=[{at_s=1, kind='burst'}]", "size_kib: required"},
       {"events=[{at_s=1, kind='cut_path', mbit=3}]", "mbit: unknown key"},
       {"events=[{at_s=1, kind='stall_consumer', aggregator=1}]", "outside [0, 0]"}};
   for (const auto& [assignment, expected] : cases) {
     EXPECT_THAT(get_parse_error(kMinimalScenario, {assignment}), HasSubstr(expected));
   }
+}
+
+TEST(ScenarioTest, RefusesEventsThatTheDatabaseOrAnAggregatorCannotHave) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"aggregators.replica_lag_s=1", "needs aggregators.replica = \"asynchronous\""},
+      {"aggregators.replica='none'", "promote_replica needs aggregators.replica"},
+      {"events=[{at_s=1, kind='pause_database'}]", "for_s: required"},
+      {"events.0.aggregator=0", "aggregator: unknown key"},
+      {"events.0.every_s=5", "promote_replica can occur only once"},
+      {"events.1.at_s=1.5", "pause_database at 1.5 s overlaps promote_replica at 1 s"},
+      {"events.1.every_s=0.5", "pause_database at 3.5 s overlaps pause_database at 3 s"},
+      {"events.3.aggregator=0", "kill_aggregator at 3 s overlaps stop_aggregator at 1 s"},
+      {"seed=2", "no error"}};
+  for (const auto& [assignment, expected] : cases) {
+    EXPECT_THAT(get_parse_error(kMinimalScenario,
+                                {"aggregators={count=2, store='postgres', replica='synchronous'}",
+                                 R"(events=[{at_s=1, for_s=1, kind="promote_replica"},
+                                            {at_s=3, for_s=1, kind="pause_database"},
+                                            {at_s=1, kind="stop_aggregator", aggregator=0},
+                                            {at_s=3, kind="kill_aggregator", aggregator=1}])",
+                                 assignment}),
+                HasSubstr(expected));
+  }
+}
+
+TEST(ScenarioTest, DilatesTheReplicaLag) {
+  const Scenario scenario =
+      build_scenario({"aggregators={store='postgres', replica='asynchronous', replica_lag_s=2}"});
+  EXPECT_EQ(dilate_time(scenario, 3).aggregators.replica_lag, 6s);
 }
 
 TEST(ScenarioTest, EqualSelectionNumbersSelectEqualGateways) {

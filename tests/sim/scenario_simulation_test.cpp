@@ -30,12 +30,16 @@ std::string make_event(std::string_view kind, std::string_view keys = "") {
   return fmt::format("[[events]]\nat_s = 3\nfor_s = 1\nkind = \"{}\"\n{}\n", kind, keys);
 }
 
-lab::CheckedRun simulate_and_check(const std::string& events,
-                                   const std::vector<std::string>& overrides = {}) {
+lab::CheckedRun simulate_run(const std::string& events, const std::vector<std::string>& overrides) {
   const auto scenario = lab::parse_scenario(std::string(kScenario) + events, "test", overrides);
   EXPECT_TRUE(scenario) << scenario.error().message;
   SimulationResult result = simulate_scenario(*scenario);
-  lab::CheckedRun run = *lab::check_records(*scenario, result.metadata, std::move(result.records));
+  return *lab::check_records(*scenario, result.metadata, std::move(result.records));
+}
+
+lab::CheckedRun simulate_and_check(const std::string& events,
+                                   const std::vector<std::string>& overrides = {}) {
+  lab::CheckedRun run = simulate_run(events, overrides);
   EXPECT_THAT(run.violations.examples, testing::IsEmpty());
   EXPECT_THAT(run.invalid_reasons, testing::IsEmpty());
   EXPECT_GT(run.messages.size(), 1500U);
@@ -96,6 +100,57 @@ TEST(ScenarioSimulationTest, StandbyReplacesAKilledAggregator) {
                                                  {"durable=true", "aggregators.standby=true"});
   EXPECT_LT(get_max_latency(run), 2s);
   EXPECT_EQ(run.gateway_totals.reconnects, 12U);
+}
+
+TEST(ScenarioSimulationTest, NothingCommitsDuringADatabaseFault) {
+  for (const char* kind : {"pause_database", "kill_database", "promote_replica"}) {
+    for (const char* group : {"aggregators.group=true", "aggregators.group=false"}) {
+      // An aggregator restarts during the fault.
+      const lab::CheckedRun run = simulate_and_check(
+          make_event(kind) +
+              "[[events]]\nat_s = 2.9\nfor_s = 0.5\nkind = 'stop_aggregator'\naggregator = 1",
+          {"durable=true", "aggregators.store='postgres'", "aggregators.replica='synchronous'",
+           group});
+      for (const lab::MessageRow& row : run.messages) {
+        ASSERT_TRUE(Duration(row.taken_ns) <= 3s || Duration(row.taken_ns) >= 4s) << kind;
+        ASSERT_EQ(row.applied_count, 1) << kind;
+      }
+    }
+  }
+}
+
+TEST(ScenarioSimulationTest, PromotionOfALaggingReplicaLosesTheCommitsWithinTheLag) {
+  const lab::CheckedRun run =
+      simulate_run(make_event("promote_replica"),
+                   {"durable=true", "aggregators.group=true", "aggregators.store='postgres'",
+                    "aggregators.replica='asynchronous'", "aggregators.replica_lag_s=0.5"});
+  std::uint64_t lost_count = 0;
+  for (const lab::MessageRow& row : run.messages) {
+    const bool is_within_lag = Duration(row.taken_ns) > 2500ms && Duration(row.taken_ns) <= 3s;
+    // A message that was confirmed before the fault is not sent again.
+    const bool must_be_lost = is_within_lag && Duration(row.confirmed_ns) < 3s;
+    ASSERT_TRUE(row.applied_count == 0 ? is_within_lag : !must_be_lost) << row.taken_ns;
+    lost_count += row.applied_count == 0 ? 1 : 0;
+  }
+  EXPECT_GT(lost_count, 100U);
+  EXPECT_EQ(run.violations.get_count(lab::ViolationKind::lost_after_delivery), lost_count);
+}
+
+TEST(ScenarioSimulationTest, StopSettlesTheHeldMessagesThatAKillRepeats) {
+  // The close takes longer than the event, so the restart has to wait for it.
+  const auto count_repeats = [](std::string_view kind) {
+    const lab::CheckedRun run =
+        simulate_and_check(make_event(kind), {"durable=true", "aggregators.consume_delay_ms=1200"});
+    EXPECT_THAT(run.timeline, testing::Contains(testing::Field(&lab::TimelineSample::handshakes,
+                                                               testing::Gt(0U))));
+    return std::ranges::count(run.messages, 2U, &lab::MessageRow::handed_count);
+  };
+  EXPECT_EQ(count_repeats("stop_aggregator"), 0);
+  EXPECT_GT(count_repeats("kill_aggregator"), 100);
+}
+
+TEST(ScenarioSimulationTest, PaymentsArriveIntact) {
+  simulate_and_check("", {"load.payload='payments'"});
 }
 
 TEST(ScenarioSimulationTest, RejectionsReleasesNoticeAndColdStartWorkTogether) {
