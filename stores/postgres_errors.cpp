@@ -1,0 +1,128 @@
+#include "postgres_errors.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "postgres_location.hpp"
+
+namespace pullwire::postgres {
+namespace {
+
+constexpr std::string_view kNumberOutOfRange = "22003";
+constexpr std::string_view kSequenceExhausted = "2200H";
+constexpr std::string_view kUniqueViolation = "23505";
+constexpr std::string_view kCheckViolation = "23514";
+constexpr std::string_view kInsufficientPrivilege = "42501";
+constexpr std::string_view kLimitExceeded = "54000";
+constexpr std::string_view kStackDepthExceeded = "54001";
+constexpr std::string_view kNoSequenceValue = "55000";
+
+/// PostgreSQL's SQLSTATE classes, except those of bad values, violated constraints and exceptions
+/// that routines raise. A class that it does not define is an application's own exception.
+constexpr auto kDatabaseErrorClasses = std::to_array<std::string_view>(
+    {"",   "00", "01", "02", "03", "08", "09", "0A", "0B", "0F", "0L", "0P",
+     "0Z", "24", "25", "26", "28", "2B", "2D", "34", "39", "3B", "3D", "3F",
+     "40", "42", "53", "54", "55", "57", "58", "72", "F0", "HV", "XX"});
+/// These parsers report a malformed value with the SQLSTATE of a malformed statement.
+constexpr auto kValueParserFiles = std::to_array<std::string_view>(
+    {"tsquery.c", "tsvector_parser.c", "jsonpath_scan.l", "jsonpath_gram.y", "hstore_io.c",
+     "ltree_io.c", "ltxtquery_io.c"});
+/// In these files, kLimitExceeded is about the size of one value, row or index entry. Elsewhere it
+/// may be about a resource of the server, such as its transaction ids.
+constexpr auto kValueSizeFiles = std::to_array<std::string_view>(
+    {"array_userfuncs.c", "arrayfuncs.c",  "arrayutils.c", "brin_pageops.c", "encode.c",
+     "ginentrypage.c",    "gist.c",        "gistutil.c",   "hashinsert.c",   "hio.c",
+     "indextuple.c",      "jsonb.c",       "jsonb_util.c", "nbtutils.c",     "oracle_compat.c",
+     "spgdoinsert.c",     "spgutils.c",    "stringinfo.c", "to_tsany.c",     "ts_parse.c",
+     "tsvector.c",        "tsvector_op.c", "varbit.c",     "varlena.c"});
+
+/// $1 and $2 are the schema and the name of a unique index. Reads the value that the session has
+/// drawn for one of its columns, or without the privilege for that, for any column.
+constexpr const char* kReadDrawnKey = R"(
+  SELECT CASE WHEN has_sequence_privilege(s, 'USAGE, SELECT') THEN currval(s) ELSE lastval() END
+  FROM pg_index JOIN pg_attribute
+    ON attrelid = indrelid AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1]),
+  LATERAL (
+    SELECT pg_get_serial_sequence(coalesce(pg_partition_root(indrelid), indrelid::regclass)::text,
+                                  attname)::regclass::oid
+    UNION
+    SELECT seqrelid FROM pg_attrdef AS d
+      JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+      JOIN pg_sequence ON refclassid = 'pg_class'::regclass AND seqrelid = refobjid
+    WHERE adrelid = attrelid AND adnum = attnum) AS sequences(s)
+  WHERE indexrelid = to_regclass(format('%I.%I', $1, $2)) AND s IS NOT NULL LIMIT 1)";
+
+/// Returns whether the error's class is one of the database's faults, but this error is about a
+/// value.
+bool is_value_error_in_database_class(const PGresult* result) {
+  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
+  const std::string_view file = get_error_field(result, PG_DIAG_SOURCE_FILE);
+  // Such as NaN for an integer.
+  const bool is_unsupported_number = state == "0A000" && file == "numeric.c";
+  const bool is_refused_by_policy =
+      state == kInsufficientPrivilege &&
+      get_error_field(result, PG_DIAG_SOURCE_FUNCTION) == "ExecWithCheckOptions";
+  const bool is_too_large =
+      state == kStackDepthExceeded ||
+      (state == kLimitExceeded && std::ranges::count(kValueSizeFiles, file) != 0);
+  return is_unsupported_number || is_refused_by_policy || is_too_large ||
+         std::ranges::count(kValueParserFiles, file) != 0;
+}
+
+bool is_data_error(const PGresult* result) {
+  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
+  const std::string_view table_name = get_error_field(result, PG_DIAG_TABLE_NAME);
+  const bool is_partition_missing = state == kCheckViolation && !table_name.empty() &&
+                                    get_error_field(result, PG_DIAG_CONSTRAINT_NAME).empty();
+  const bool is_about_data = std::ranges::count(kDatabaseErrorClasses, state.substr(0, 2)) == 0 ||
+                             is_value_error_in_database_class(result);
+  return is_about_data && !is_partition_missing && state != kSequenceExhausted &&
+         table_name != "pullwire_rows" && table_name != "pullwire_keys";
+}
+
+}  // namespace
+
+std::string_view get_error_field(const PGresult* result, int field) {
+  const char* text = PQresultErrorField(result, field);
+  return text != nullptr ? text : "";
+}
+
+bool is_disk_error(const PGresult* result) {
+  constexpr std::string_view kDiskFull = "53100";
+  constexpr std::string_view kIoError = "58030";
+  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
+  return state == kDiskFull || state == kIoError;
+}
+
+Error convert_error(const PGresult* result) {
+  if (get_error_field(result, PG_DIAG_SQLSTATE) == kStoreIsCopyState) {
+    return make_postgres_error(std::string(get_error_field(result, PG_DIAG_MESSAGE_PRIMARY)),
+                               ErrorCode::store_mismatch);
+  }
+  return make_postgres_error(PQresultErrorMessage(result), is_data_error(result)
+                                                               ? ErrorCode::invalid_argument
+                                                               : ErrorCode::storage);
+}
+
+bool SequenceCheck::is_sequence_at_fault(std::string_view state) const {
+  return state != kNoSequenceValue && (is_any_value_at_fault || state != kInsufficientPrivilege);
+}
+
+std::optional<SequenceCheck> make_sequence_check(const PGresult* result) {
+  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
+  if (state == kUniqueViolation) {
+    return SequenceCheck{{kReadDrawnKey,
+                          {std::string(get_error_field(result, PG_DIAG_SCHEMA_NAME)),
+                           std::string(get_error_field(result, PG_DIAG_CONSTRAINT_NAME))}},
+                         true};
+  }
+  // These two functions cast BIGINT, the type of `nextval`, to INTEGER and to SMALLINT.
+  const std::string_view function = get_error_field(result, PG_DIAG_SOURCE_FUNCTION);
+  if (state == kNumberOutOfRange && (function == "int84" || function == "int82")) {
+    const std::int64_t max_value = function == "int84" ? INT32_MAX : INT16_MAX;
+    return SequenceCheck{{"SELECT 1 WHERE lastval() NOT BETWEEN -$1 - 1 AND $1", {max_value}}};
+  }
+  return std::nullopt;
+}
+
+}  // namespace pullwire::postgres

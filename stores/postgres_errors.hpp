@@ -1,0 +1,32 @@
+// Tells which of PostgreSQL's errors a message's values can cause.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "postgres_connect.hpp"
+#include "sql_connection.hpp"
+
+namespace pullwire::postgres {
+
+/// Returns an empty text for a field that `result` lacks.
+std::string_view get_error_field(const PGresult* result, int field);
+bool is_disk_error(const PGresult* result);
+/// The code is `invalid_argument` if the values of a statement can cause the error.
+Error convert_error(const PGresult* result);
+
+/// A query that returns a row if the session has drawn a value from a sequence that explains an
+/// error. It fails if the session has drawn none, or may not read it.
+struct SequenceCheck {
+  /// `state` is the SQLSTATE with which `statement` has failed.
+  bool is_sequence_at_fault(std::string_view state) const;
+
+  sql::Statement statement;
+  /// Whether every value of the sequence would explain the error.
+  bool is_any_value_at_fault = false;
+};
+
+/// Returns nothing if no sequence can cause the error of `result`.
+std::optional<SequenceCheck> make_sequence_check(const PGresult* result);
+
+}  // namespace pullwire::postgres

@@ -1,0 +1,246 @@
+// Which failed statements count toward max_delivery_count: a bad message's, and not a database's.
+#include "tests/store/consumer_fixture.hpp"
+
+namespace pullwire {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr std::uint32_t kMaxDeliveryCount = 3;
+/// The ledger's constraint refuses this tag.
+constexpr std::uint64_t kBadTag = 1000;
+
+template <typename Backend>
+class ConsumerRefusal : public ConsumerTest<Backend> {
+ protected:
+  ConsumerRefusal() {
+    if constexpr (std::is_same_v<Backend, SqliteBackend>) {
+      sqlite3_busy_timeout(this->backend_.get_handle(), 60000);
+    }
+  }
+
+  void execute_sql(const std::string& text) {
+    ASSERT_TRUE(this->backend_.execute_sql(text.c_str())) << text;
+  }
+
+  /// Each message runs `statement`, whose parameter is its tag.
+  void open_with_statement(const std::string& statement,
+                           std::uint32_t max_delivery_count = kMaxDeliveryCount) {
+    this->open_consumer({.receiver = {.max_delivery_count = max_delivery_count},
+                         .apply = [statement](sql::Transaction& transaction, Messages messages) {
+                           for (const Message* message : messages) {
+                             transaction.execute(statement, message->tag());
+                           }
+                           return Status();
+                         }});
+  }
+
+  void send_tags(const std::vector<std::uint64_t>& tags) {
+    for (const std::uint64_t tag : tags) {
+      send_message(this->connection_, tag);
+    }
+  }
+
+  /// Returns once there were enough failures to reject each of `head_count` messages twice.
+  void expect_retries_without_outcome(int head_count = 1) {
+    wait_until([&] {
+      return this->failure_count_ >= 2 * head_count * int{kMaxDeliveryCount} ||
+             this->sender_.flush(0s);
+    });
+    EXPECT_THAT(this->sender_.poll_completions(0s), IsEmpty());
+  }
+
+  /// The insertion of a row into `entries` fails until `accounts` has the row 1.
+  void create_unfilled_reference_table(const std::string& constraint_options = "") {
+    execute_sql(
+        "CREATE TABLE accounts (id BIGINT PRIMARY KEY);"
+        "CREATE TABLE entries (tag BIGINT, account BIGINT DEFAULT 1 REFERENCES accounts " +
+        constraint_options + ")");
+  }
+};
+
+using Backends = ::testing::Types<SqliteBackend, PostgresBackend>;
+TYPED_TEST_SUITE(ConsumerRefusal, Backends, );
+
+constexpr const char* kInsertEntry = "INSERT INTO entries (tag) VALUES ($1)";
+
+TYPED_TEST(ConsumerRefusal, AConstraintThatRefusesEveryMessageRejectsNone) {
+  this->execute_sql("CREATE TABLE entries (tag BIGINT, region TEXT NOT NULL)");
+  this->send_tags({1, 2, 3});
+  this->open_with_statement(kInsertEntry);
+  this->expect_retries_without_outcome();
+  this->execute_sql("BEGIN; DROP TABLE entries; CREATE TABLE entries (tag BIGINT); COMMIT");
+  expect_delivered(this->sender_, 3);
+  EXPECT_EQ(this->query_value("SELECT sum(tag) FROM entries"), "6");
+}
+
+TYPED_TEST(ConsumerRefusal, ADeferredConstraintThatRefusesEveryMessageRejectsNone) {
+  this->create_unfilled_reference_table("DEFERRABLE INITIALLY DEFERRED");
+  this->send_tags({1, 2, 3});
+  this->open_with_statement(kInsertEntry);
+  this->expect_retries_without_outcome();
+  this->execute_sql("INSERT INTO accounts VALUES (1)");
+  expect_delivered(this->sender_, 3);
+}
+
+TYPED_TEST(ConsumerRefusal, SingleMessagesOfSeveralSendersShowThatTheDatabaseRefusesAll) {
+  constexpr int kSenderCount = 6;
+  this->create_unfilled_reference_table();
+  this->open_with_statement(kInsertEntry);
+  std::vector<Sender> senders;
+  std::vector<Connection> connections;
+  for (int index = 0; index < kSenderCount; ++index) {
+    senders.push_back(open_sender({.credentials = issue_credentials(fmt::format("gw{}", index))}));
+    connections.push_back(connect_sender(senders.back(), {get_private_address()}));
+    wait_for_event(senders.back(), EventKind::connected);
+  }
+  for (Connection& connection : connections) {
+    send_message(connection, 1);
+  }
+  const auto has_outcome = [](Sender& sender) { return static_cast<bool>(sender.flush(0s)); };
+  wait_until([&] {
+    return this->failure_count_ >= 2 * kSenderCount * int{kMaxDeliveryCount} ||
+           std::ranges::any_of(senders, has_outcome);
+  });
+  this->execute_sql("INSERT INTO accounts VALUES (1)");
+  for (Sender& sender : senders) {
+    expect_delivered(sender, 1);
+  }
+}
+
+TYPED_TEST(ConsumerRefusal, EachLoneBadMessageIsRejectedAfterMaxDeliveryCountAttempts) {
+  this->open_consumer({.receiver = {.max_delivery_count = kMaxDeliveryCount}});
+  for (int count = 1; count <= 2; ++count) {
+    this->send_tags({kBadTag});
+    EXPECT_THAT(this->collect_tags(1, Outcome::rejected), ElementsAre(kBadTag));
+    EXPECT_EQ(this->failure_count_, count * int{kMaxDeliveryCount});
+  }
+}
+
+TYPED_TEST(ConsumerRefusal, AValidMessageBehindBadOnesGetsThemRejectedAndCommitsOnceInOrder) {
+  this->send_tags({kBadTag, kBadTag, 1, kBadTag, kBadTag, 2, kBadTag});
+  this->open_consumer({.receiver = {.max_delivery_count = kMaxDeliveryCount}});
+  EXPECT_THAT(this->collect_tags(7, Outcome::delivered), ElementsAre(1, 2));
+  EXPECT_EQ(this->query_value("SELECT count(*) FROM ledger"), "2");
+  EXPECT_EQ(this->query_value("SELECT count(*) FROM ledger WHERE tag = row_index + 1"), "2");
+}
+
+TYPED_TEST(ConsumerRefusal, BadMessagesWaitUntilTheDatabaseAcceptsAnotherSendersMessages) {
+  this->send_tags({kBadTag, kBadTag});
+  this->open_consumer({.receiver = {.max_delivery_count = kMaxDeliveryCount}});
+  this->expect_retries_without_outcome();
+  Sender other = open_sender({.credentials = issue_credentials("other.test")});
+  Connection connection = connect_sender(other, {get_private_address()});
+  wait_until([&] {
+    send_message(connection, 1);
+    expect_delivered(other, 1);
+    return static_cast<bool>(this->sender_.flush(10ms));
+  });
+  EXPECT_THAT(this->collect_tags(2, Outcome::delivered), IsEmpty());
+}
+
+TYPED_TEST(ConsumerRefusal, AnErrorOfApplyItselfCountsAlthoughEveryMessageGetsIt) {
+  this->send_tags({1, 2, 3});
+  this->open_consumer({.receiver = {.max_delivery_count = kMaxDeliveryCount},
+                       .apply = [](sql::Transaction& /*transaction*/, Messages /*messages*/) {
+                         return Status(Error{ErrorCode::invalid_argument, "malformed payload"});
+                       }});
+  EXPECT_THAT(this->collect_tags(3, Outcome::rejected), ElementsAre(1, 2, 3));
+}
+
+/// The error alone must decide these cases, because each has one message at a time.
+class PostgresRefusal : public ConsumerRefusal<PostgresBackend> {
+ protected:
+  void expect_delivery_after_repair(const std::string& repair) {
+    open_with_statement(kInsertEntry, 1);
+    send_tags({1});
+    expect_retries_without_outcome();
+    execute_sql(repair);
+    expect_delivered(sender_, 1);
+  }
+
+  void expect_rejection_after_valid_message(std::uint64_t bad_tag) {
+    open_with_statement(kInsertEntry);
+    send_tags({1});
+    expect_delivered(sender_, 1);
+    send_tags({bad_tag});
+    EXPECT_THAT(collect_tags(1, Outcome::rejected), ElementsAre(bad_tag));
+  }
+};
+
+TEST_F(PostgresRefusal, ASequenceThatOverflowsItsColumnRejectsNothing) {
+  execute_sql(R"(CREATE SEQUENCE ids START 2147483648;
+                 CREATE TABLE entries (tag BIGINT, id INTEGER DEFAULT nextval('ids')))");
+  expect_delivery_after_repair("ALTER TABLE entries ALTER id TYPE BIGINT");
+}
+
+TEST_F(PostgresRefusal, AValueThatOverflowsItsColumnIsRejectedBesideALargeSequence) {
+  execute_sql(R"(CREATE SEQUENCE ids START 2147483648;
+                 CREATE TABLE entries (id BIGINT DEFAULT nextval('ids'), tag INTEGER))");
+  expect_rejection_after_valid_message(std::uint64_t{1} << 40U);
+}
+
+// Logical replication copies no sequence.
+TEST_F(PostgresRefusal, ASequenceThatRepeatsAKeyRejectsNothing) {
+  execute_sql(R"(CREATE TABLE entries (id SERIAL PRIMARY KEY, tag BIGINT);
+                 INSERT INTO entries SELECT generate_series(1, 1000))");
+  expect_delivery_after_repair("ALTER SEQUENCE entries_id_seq RESTART 2000");
+}
+
+TEST_F(PostgresRefusal, AnIdentityColumnOfAPartitionedTableThatRepeatsAKeyRejectsNothing) {
+  execute_sql(R"(
+    CREATE TABLE entries (id BIGINT GENERATED BY DEFAULT AS IDENTITY, tag BIGINT,
+                          PRIMARY KEY (id, tag)) PARTITION BY RANGE (tag);
+    CREATE TABLE all_entries PARTITION OF entries DEFAULT;
+    INSERT INTO entries SELECT generate_series(1, 1000), 1)");
+  expect_delivery_after_repair("ALTER TABLE entries ALTER id RESTART 2000");
+}
+
+TEST_F(PostgresRefusal, ARepeatedKeyOfTheMessageIsRejectedBesideASequence) {
+  execute_sql(
+      "CREATE TABLE entries (id SERIAL PRIMARY KEY, tag BIGINT, UNIQUE (tag) INCLUDE (id))");
+  expect_rejection_after_valid_message(1);
+}
+
+TEST_F(PostgresRefusal, ARepeatedKeyOfTheMessageIsRejectedInAColumnThatHasASequence) {
+  execute_sql("CREATE TABLE entries (id SERIAL, tag BIGSERIAL PRIMARY KEY)");
+  expect_rejection_after_valid_message(1);
+}
+
+TEST_F(PostgresRefusal, ALimitOfTheServerRejectsNothing) {
+  execute_sql(R"(
+    CREATE FUNCTION exceed_limit() RETURNS int LANGUAGE plpgsql
+      AS 'BEGIN RAISE program_limit_exceeded; END';
+    CREATE TABLE entries (tag BIGINT, id INTEGER DEFAULT exceed_limit()))");
+  expect_delivery_after_repair("ALTER TABLE entries DROP id");
+}
+
+TEST_F(PostgresRefusal, AValueThatIsTooLargeForAnIndexIsRejected) {
+  execute_sql(R"(
+    CREATE FUNCTION make_text(block_count BIGINT) RETURNS text IMMUTABLE
+      RETURN (SELECT string_agg(md5(n::text), '') FROM generate_series(1, block_count) AS n);
+    CREATE TABLE entries (tag BIGINT);
+    CREATE INDEX ON entries (make_text(tag)))");
+  expect_rejection_after_valid_message(200);
+}
+
+TEST_F(PostgresRefusal, ARowThatASecurityPolicyRefusesIsRejectedButNotWhileThereIsNoPolicy) {
+  execute_sql(R"(CREATE TABLE entries (tag BIGINT); ALTER TABLE entries ENABLE ROW LEVEL SECURITY;
+                 CREATE ROLE tenant; GRANT INSERT ON entries TO tenant)");
+  send_tags({1, 2, 3});
+  open_consumer({.receiver = {.max_delivery_count = kMaxDeliveryCount},
+                 .apply = [](sql::Transaction& transaction, Messages messages) {
+                   transaction.execute("SET LOCAL ROLE tenant");
+                   for (const Message* message : messages) {
+                     transaction.execute(kInsertEntry, message->tag());
+                   }
+                   return Status();
+                 }});
+  expect_retries_without_outcome();
+  execute_sql("CREATE POLICY tags ON entries WITH CHECK (tag <> 2)");
+  EXPECT_THAT(collect_tags(3, Outcome::rejected), ElementsAre(2));
+}
+
+}  // namespace
+}  // namespace pullwire
