@@ -16,9 +16,10 @@ async def main(certificate: str, private_key: str, authority: str, address: str)
     async with pullwire.AsyncReceiver(receiver) as messages:
         print("listening on", receiver.get_addresses()[0], flush=True)
         async for message in messages:
-            print(message.sender_name, bytes(message.payload))
-            sys.stdout.flush()  # Unlike `print`, this also fails if standard output is closed.
-            message.consume()
+            with message:  # An exception releases the message, so that it comes again in order.
+                print(message.sender_name, bytes(message.payload))
+                sys.stdout.flush()  # Unlike `print`, this also fails if standard output is closed.
+                message.consume()
 
 
 if __name__ == "__main__":

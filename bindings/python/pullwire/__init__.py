@@ -2,6 +2,7 @@
 
 from . import _native
 from ._asyncio import AsyncConnection, AsyncGroup, AsyncReceiver, AsyncSender
+from ._batch import MessageBatch
 from ._endpoints import Receiver, Sender
 from ._native import (
     Completion,
@@ -85,6 +86,7 @@ __all__ = [
     "LegacyReceipt",
     "Limiter",
     "Message",
+    "MessageBatch",
     "MessageId",
     "OutboxEntry",
     "Outcome",

@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Self
 
+from ._batch import MessageBatch
 from ._endpoints import Receiver, Sender, close_on_exit
 from ._native import Completion, Connection, Group, Message, PendingFlush
 from ._waiting import start_call, wait_before_cancellation
@@ -111,6 +112,7 @@ class _Adapter:
 class AsyncReceiver(_Adapter):
     """`async for message in receiver` ends when the receiver is closed.
 
+    Put the body of that loop in `with message:`, so that an exception releases the message.
     Events reach `on_event` while a task waits for messages. Cancelling a wait loses no message.
     """
 
@@ -123,7 +125,12 @@ class AsyncReceiver(_Adapter):
         self._remove_readers()
         self._notify_waiters()
 
-    async def receive_batch(self, max_count: int = 256) -> list[Message]:
+    async def _run_close(self, close: Callable[[], None]) -> None:
+        # `close` runs on another thread.
+        self.receiver._abandoned.release_messages()
+        await super()._run_close(close)
+
+    async def receive_batch(self, max_count: int = 256) -> MessageBatch:
         """Returns at least one message, or raises Closed."""
         # Other tasks run even while messages are always available.
         await asyncio.sleep(0)
