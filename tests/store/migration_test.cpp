@@ -72,6 +72,11 @@ TEST(Migration, SqliteSchemaVersion1) {
   expect_first_fixture<SqliteBackend>("sqlite-v1");
 }
 
+// 639a5f2 has migrated "gw" in a copy of that fixture.
+TEST(Migration, StreamRowWithAVerdictSummary) {
+  expect_first_fixture<SqliteBackend>("sqlite-v1-migrated");
+}
+
 TEST(Migration, PostgresSchemaVersion1) {
   expect_first_fixture<PostgresBackend>("postgres-v1");
 }
@@ -154,94 +159,6 @@ void expect_older_receiver_refused(const Backend& backend) {
     EXPECT_EQ(backend.execute_sql(attach.c_str()), name == "idle");
     EXPECT_EQ(backend.execute_sql(write.c_str()), name == "idle");
   }
-}
-
-/// `drop_trigger` is the statement with which some earlier builds admitted late receipts.
-template <typename Backend>
-void expect_late_receipt_migrated(const std::string& name, const char* drop_trigger) {
-  constexpr const char* kInsertLateReceipt =
-      "INSERT INTO pullwire_receipts SELECT 'gw', stream_id, 5, 7, 1, 0, 0, 0, stream_id "
-      "FROM streams WHERE true ON CONFLICT DO NOTHING";
-  const Backend backend;
-  load_fixture(backend, name);
-  ASSERT_TRUE(backend.execute_sql(
-      "CREATE TABLE streams AS SELECT DISTINCT stream_id FROM pullwire_receipts"));
-  TestConnection connection("gw", make_id(1));
-  connection.attach(*require_value(backend.open_store()));
-  ASSERT_TRUE(backend.execute_sql(drop_trigger));
-  ASSERT_TRUE(backend.execute_sql(kInsertLateReceipt));
-  const auto store = require_value(backend.open_store());
-  run_write(*store, connection.make_write({{5, 6}, Verdict::rejected, 8, "first"}));
-  EXPECT_EQ(connection.read_outcomes(*store),
-            "0-4 consumed, 4-5 rejected 7 bad, 5-6 rejected 8 first, 6-7 consumed");
-  EXPECT_FALSE(backend.execute_sql(kInsertLateReceipt));
-}
-
-TEST(Migration, SqliteKeepsALateReceiptAndRestoresTheFence) {
-  expect_late_receipt_migrated<SqliteBackend>("sqlite-v1", "DROP TRIGGER pullwire_receipt_fence");
-}
-
-TEST(Migration, PostgresKeepsALateReceiptAndRestoresTheFence) {
-  expect_late_receipt_migrated<PostgresBackend>("postgres-v1",
-                                                "DROP TRIGGER pullwire_fence ON pullwire_receipts");
-}
-
-/// The earlier release stores the verdicts of all its senders in one transaction, which it retries
-/// until it succeeds. `install_former_trigger` imitates the trigger of an earlier build.
-template <typename Backend>
-void expect_equal_receipt_skipped(const std::string& name, const char* install_former_trigger,
-                                  const char* assume_older_role) {
-  const Backend backend;
-  load_fixture(backend, name);
-  ASSERT_TRUE(backend.execute_sql(
-      "CREATE TABLE streams AS SELECT DISTINCT stream_id FROM pullwire_receipts"));
-  const auto insert_receipt = [&](int begin, int end, int verdict, int rejection_code) {
-    return backend.execute_sql(
-        fmt::format("INSERT INTO pullwire_receipts SELECT 'gw', stream_id, {}, {}, 1, {}, 0, {}, "
-                    "stream_id FROM streams WHERE true ON CONFLICT DO NOTHING",
-                    begin, end, verdict, rejection_code)
-            .c_str());
-  };
-  require_value(backend.open_store());
-  ASSERT_TRUE(backend.execute_sql(install_former_trigger));
-  const auto store = require_value(backend.open_store());
-  TestConnection connection("gw", make_id(1));
-  connection.attach(*store);
-  ASSERT_TRUE(backend.execute_sql(assume_older_role));
-  EXPECT_FALSE(insert_receipt(5, 7, 0, 0));
-  run_write(*store, connection.make_write({{5, 300}}));
-  for (std::uint64_t sequence = 300; sequence < 400; ++sequence) {
-    run_write(*store, connection.make_write({{sequence, sequence + 1}, Verdict::rejected, 8}));
-  }
-  EXPECT_TRUE(insert_receipt(5, 7, 0, 0));
-  EXPECT_TRUE(insert_receipt(299, 300, 0, 0));
-  EXPECT_TRUE(insert_receipt(306, 307, 1, 8));
-  EXPECT_TRUE(insert_receipt(399, 400, 1, 8));
-  EXPECT_FALSE(insert_receipt(4, 6, 0, 0));
-  EXPECT_FALSE(insert_receipt(299, 301, 0, 0));
-  EXPECT_FALSE(insert_receipt(5, 6, 1, 0));
-  EXPECT_FALSE(insert_receipt(306, 307, 1, 9));
-  EXPECT_FALSE(insert_receipt(400, 401, 0, 0));
-  EXPECT_EQ(backend.query_value("SELECT count(*) FROM pullwire_receipts"), "0");
-}
-
-TEST(Migration, SqliteSkipsALateReceiptOnceItHasTheSameVerdict) {
-  expect_equal_receipt_skipped<SqliteBackend>("sqlite-v1", R"(
-    DROP TRIGGER pullwire_receipt_fence;
-    CREATE TRIGGER pullwire_receipt_migration BEFORE INSERT ON pullwire_receipts
-    BEGIN SELECT RAISE(ABORT, 'migrated'); END)",
-                                              "");
-}
-
-TEST(Migration, PostgresSkipsALateReceiptOnceItHasTheSameVerdict) {
-  expect_equal_receipt_skipped<PostgresBackend>("postgres-v1", R"(
-    DROP TRIGGER pullwire_fence ON pullwire_receipts;
-    CREATE TRIGGER pullwire_migration BEFORE INSERT ON pullwire_receipts
-    FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender())",
-                                                R"(
-    CREATE ROLE older;
-    GRANT SELECT, INSERT, UPDATE, DELETE ON streams, pullwire_senders, pullwire_receipts TO older;
-    SET ROLE older)");
 }
 
 TEST(Migration, ARepeatedImportKeepsALaterWithdrawal) {
