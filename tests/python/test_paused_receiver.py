@@ -8,7 +8,7 @@ import threading
 import time
 from pathlib import Path
 
-from command_case import wait_until
+from command_case import TIMEOUT, wait_until
 from endpoint_case import EndpointCase
 
 PROLOGUE = """
@@ -89,9 +89,34 @@ class PausedReceiverTest(EndpointCase):
     def test_udp_path(self):
         self.check_expiry(self.address)
 
-    def test_tcp_path(self):
-        host, port = self.address.split(":")
-        listener = self.enterContext(socket.create_server((host, 7501)))
+    def start_tcp_relay(self, address):
+        """Returns an address that reaches `address` only over TCP."""
+        host, port = address.split(":")
+        listener = self.enterContext(socket.create_server((host, int(port) + 1)))
         arguments = listener, (host, int(port))
         threading.Thread(target=relay_connections, args=arguments, daemon=True).start()
-        self.check_expiry(f"{host}:7501")
+        return f"{host}:{int(port) + 1}"
+
+    def test_tcp_path(self):
+        self.check_expiry(self.start_tcp_relay(self.address))
+
+    def test_tcp_path_of_a_running_sender(self):
+        # The message races with its cancellation in each receiver, so the test pauses several.
+        receivers, connections = [], []
+        for port in range(7510, 7526, 2):
+            address = f"{self.address.split(':')[0]}:{port}"
+            receivers.append(self.start_endpoint(RECEIVER_SCRIPT, address, "agg", "listening"))
+            connections.append(self.open_sender().connect("agg", [self.start_tcp_relay(address)]))
+            for _ in range(10):
+                connections[-1].send(bytes(2000), tag=1)
+                connections[-1].flush(TIMEOUT)
+        for receiver, connection in zip(receivers, connections):
+            receiver.child.send_signal(signal.SIGSTOP)
+            wait_until_stopped(receiver)
+            connection.send(bytes(2000), tag=2, expires_at=time.time() + 2)
+        time.sleep(5)
+        for receiver, connection in zip(receivers, connections):
+            receiver.child.send_signal(signal.SIGCONT)
+            connection.send(b"x", tag=3)
+            receiver.wait_for_output(lambda: "tag 3" in receiver.read_output())
+            self.assertNotIn("tag 2", receiver.read_output())
