@@ -1,4 +1,6 @@
-# A Python loop reorders messages after a caught exception (open)
+# A Python loop reorders messages after a caught exception
+
+This is fixed: see [the messages of a failed Python loop](../python-failed-loops.md).
 
 **Found by** an independent tester (a model) who followed up other testers' leads.
 
@@ -18,5 +20,4 @@ message 1 or withholding message 2 breaks the second program, and returning mess
 after message 2 was handed over, so P4 holds as written. Reading the caller's bytecode was rejected, since it covers only some forms of
 loop, and so was exchanging the contents of handles that the program already has.
 
-**What changed.** The manual's loop releases its unsettled messages. A program with the former loop still has the fault,
-which `tests/known_issues` shows.
+**What changed at first.** The manual's loop released its unsettled messages. A program with the former loop still had the fault.

@@ -1,0 +1,48 @@
+# The messages of a failed Python loop
+
+An exception that leaves a `for` statement over a batch makes the thread's next receive release that batch, and `with` blocks cover every other form.
+
+This supersedes [the earlier page](bugs/python-failed-loop-reorders.md), whose proof covers only rules that look at the receive alone.
+
+## The problem
+
+Inside `try` and `except`, `for message in receiver.receive_batch()` committed 2, 3, 4, 5, 1. The loop variable kept the failed message
+while the next call returned the later ones. C++ has no such fault, because unwinding destroys the batch.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| At the next receive, release what seems unused by its reference count | Tried earlier. It released a retry list, and a message that a worker was committing. |
+| Document `try` and `finally` | The former state. The obvious loop stayed wrong. |
+| A native iterator releases the current and the later messages at the exception | The prototype. It fixed the loop, and had the two faults below. |
+| That iterator only marks them, and the thread's next receive or `close` releases them | Chosen. |
+
+CPython destroys a loop's iterator while the error indicator is set. That is the evidence that a receive lacks: `break`, `any` and a
+finished loop leave the indicator clear.
+
+**The prototype broke exception handlers.** `except BadBatch: message.reject(...)`, `message.release(5)` and even logging `message.tag`
+raised `ValueError`, because the message was already released. All of these follow the manual of 639a5f2. A mark leaves the message usable
+until the thread receives again, which is the first moment at which a later message could overtake it. The marks are weak references, so
+dropping the last reference still releases at once.
+
+**The prototype reordered a loop that commits at its end.** With `batch = receive_batch()`, a failure at the third message released the
+third and the later ones, while `batch` kept the first two. The loop's earlier messages are therefore marked too, unless something besides
+the batch refers to them. That exception keeps the messages that a loop has put on a worker's queue.
+
+Marks are per thread. Another thread's receive proves nothing about a running handler, and the order across threads is the application's.
+
+## What `with` covers
+
+The iterator sees nothing of a single `receive`, a slice, `async for`, or a commit that fails after the loop. In Python 3.11 the traceback
+keeps a comprehension's iterator alive. `with message:` and `with batch:` release whatever is unsettled at the end of the block, with or
+without an exception. They never consume: `delivered` needs an explicit call. The manual shows only these forms.
+
+## C and C++
+
+C frees nothing by itself, and the manual's loop consumed a batch without checking that it was stored. It now releases the rest after a
+failure. In C++ a batch variable that outlives the failed iteration has Python's former fault, which the manual now says.
+
+## Tests
+
+`tests/python/test_failed_loops.py` replaces the known issue `test_python_loop_reorders_after_exception`. It ran on CPython 3.11 only.
