@@ -44,14 +44,13 @@ void ReportTracker::add_report(Instant now, const ConnectionKey& key, EventKind 
                        .peer_name = key.sender_name,
                        .ranges = report->lost_ranges,
                        .settled_tags = report->settled_tags});
-    // A report to the receiver has no FurtherTags.
-    for (const SettledTags& tags : report->settled_tags) {
-      if (tags.later_tags.size() == kMaxLaterTags) {
-        events_.back().error = {
-            ErrorCode::limit_exceeded,
-            fmt::format("stream {} may have more settled messages than its {} later_tags",
-                        to_string(tags.stream_id), kMaxLaterTags)};
-      }
+    // A report that an earlier release stored has only the size of a list to show this.
+    const auto is_full = [](const SettledTags& tags) {
+      return tags.later_tags.size() == kMaxLaterTags;
+    };
+    if (report->has_truncated_tags || std::ranges::any_of(report->settled_tags, is_full)) {
+      events_.back().error = {ErrorCode::limit_exceeded,
+                              "a stream may have more settled messages than its later_tags"};
     }
   }
 }

@@ -59,6 +59,8 @@ struct StreamReceipts {
   /// The lowest sequence whose first verdict was `cancelled` or `forgotten`. It may never have
   /// taken effect, so `SettledTags::through_tag` ends before it.
   std::optional<std::uint64_t> withdrawn_sequence;
+  /// Covers the settled messages after `through_tag` that have no tag and a `forgotten` verdict.
+  SequenceRange untagged_sequences;
 };
 
 }  // namespace pullwire

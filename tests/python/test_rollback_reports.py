@@ -21,7 +21,9 @@ class RollbackReportTest(EndpointCase):
         wait_until(is_connected)
         return kinds
 
-    def test_loss_is_reported_after_a_copy_has_delivered_the_message_again(self) -> None:
+    def deliver_to_store_and_backup(self, is_copy_rejected: bool) -> set[EventKind]:
+        """An outbox and its copy settle one message in a store and in its earlier backup. Returns
+        the events of the outbox at that backup, whose receiver stays open."""
         receipts, backup = self.directory / "receipts", self.directory / "backup"
         outbox, copy = self.directory / "outbox", self.directory / "copy"
         self.open_receiver(receipts=receipts).close(TIMEOUT)
@@ -34,13 +36,22 @@ class RollbackReportTest(EndpointCase):
             with self.open_receiver(receipts=receipt_path) as receiver:
                 with self.open_sender(outbox=outbox_path) as sender:
                     self.assertNotIn(EventKind.RECEIPTS_LOST, self.list_attach_events(sender))
-                    self.receive_message(receiver).consume()
+                    message = self.receive_message(receiver)
+                    if is_copy_rejected and outbox_path == copy:
+                        message.reject(1, "the account is closed")
+                    else:
+                        message.consume()
                     self.take_completions(sender)
 
-        receiver = self.open_receiver(receipts=backup)
-        kinds = self.list_attach_events(self.open_sender(outbox=outbox))
-        self.assertIn(EventKind.RECEIPTS_LOST, kinds)
-        self.wait_for_event(receiver, EventKind.RECEIPTS_LOST)
+        self.receiver = self.open_receiver(receipts=backup)
+        return self.list_attach_events(self.open_sender(outbox=outbox))
+
+    def test_receipt_that_a_copy_has_stored_again_is_not_lost(self) -> None:
+        self.assertNotIn(EventKind.RECEIPTS_LOST, self.deliver_to_store_and_backup(False))
+
+    def test_loss_is_reported_after_a_copy_has_got_another_verdict(self) -> None:
+        self.assertIn(EventKind.RECEIPTS_LOST, self.deliver_to_store_and_backup(True))
+        self.wait_for_event(self.receiver, EventKind.RECEIPTS_LOST)
 
     def test_settled_tags_continue_after_a_cancelled_message(self) -> None:
         tags = list(range(2, 2001))

@@ -1,11 +1,11 @@
-// The known issue of an attach state that is too large to be restated in each commit.
+// Each commit of an outbox restates the attach state, at any size.
 #include "lab/fake_disk/fake_disk.hpp"
 #include "tests/store/outbox_helpers.hpp"
 
 namespace pullwire {
 namespace {
 
-TEST(KnownOutboxIssue, LargeAttachStateIsLostWithItsCommit) {
+TEST(AttachStateTest, LargeOneSurvivesTheLossOfItsCommit) {
   const std::vector<std::byte> attach_state(5_KiB, std::byte{2});
   lab::FakeDisk disk(1);
   SystemRandom random;
@@ -28,9 +28,7 @@ TEST(KnownOutboxIssue, LargeAttachStateIsLostWithItsCommit) {
   disk.restore_snapshot(image);
   outbox = require_value(open_directory_outbox(disk, random, "/outbox"));
   ASSERT_EQ(outbox.recovered.connections["agg"].outcomes.size(), 1U);
-  if (outbox.recovered.connections["agg"].attach_state != attach_state) {
-    GTEST_SKIP() << "expected failure: the outcome survives without the marks of its attach";
-  }
+  EXPECT_EQ(outbox.recovered.connections["agg"].attach_state, attach_state);
 }
 
 }  // namespace
