@@ -10,7 +10,7 @@ mkdir -p "$directory"
 git archive "$commit" | tar --extract --directory "$directory"
 (
   cd "$directory"
-  cmake --preset release
+  cmake --preset release -DCMAKE_COMPILE_WARNING_AS_ERROR=OFF
   cmake --build --preset release --parallel "${JOBS:-$(nproc)}" \
     --target pullwire_command durable_gateway sqlite_aggregator
 )
