@@ -162,7 +162,7 @@ SenderPacket HostileSession::plan_packet() {
       break;
     case Abuse::list_oversized:
       packet.waiting_lists = {
-          {state.next_sequence, std::vector(kListedCount, max_message_size_ + 1)}};
+          {state.next_sequence, std::vector(kListedCount, 2 * max_message_size_)}};
       state.next_sequence += kListedCount;
       break;
   }

@@ -56,6 +56,8 @@ class ReceiverHost final : public Host {
 
   /// Opens the receipt store. After an error the process stays dead.
   Status start_process();
+  /// A change applies from the next start.
+  ApplicationTraits& access_traits() { return config_.traits; }
   /// Ends the process at once. Its unsynced writes stay in the page cache.
   void kill_process() { stop_process(StopCause::kill); }
   /// Stops handing over. Once everything is settled and stored, or after `timeout`, tells the

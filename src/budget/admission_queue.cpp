@@ -113,7 +113,8 @@ AdmissionQueue::Blockage AdmissionQueue::admit_requests(double link_rate,
   while (const Entry* oldest = find_oldest_request(blockage)) {
     // The budget may have been lowered since the request.
     const auto get_bytes = [&](const Entry& entry) {
-      return std::min(entry.request.bytes, memory_.get_budget());
+      return std::min(entry.request.bytes,
+                      std::max(memory_.get_budget(), entry.request.first_message_bytes));
     };
     // The choice scans the queues, so it is made only when an admission is likely.
     const Choice choice = memory_.has_scheduled_room(get_bytes(*oldest))

@@ -37,7 +37,7 @@ bool MemoryLedger::has_spare_memory() const {
 bool MemoryLedger::try_reserve(std::uint64_t bytes, std::uint64_t headroom) {
   std::uint64_t reserved = reserved_;
   do {
-    if (is_paused_ || reserved + bytes + headroom > budget_) {
+    if (is_paused_ || !fits_budget(reserved, bytes + headroom)) {
       return false;
     }
     if (reserved + bytes > resident_limit_) {
@@ -53,7 +53,7 @@ bool MemoryLedger::try_reserve(std::uint64_t bytes, std::uint64_t headroom) {
 }
 
 bool MemoryLedger::try_reserve_unscheduled(std::uint64_t bytes) {
-  return try_reserve(bytes, max_charge_);
+  return try_reserve(bytes, get_max_reservation());
 }
 
 bool MemoryLedger::try_reserve_scheduled(std::uint64_t bytes) {

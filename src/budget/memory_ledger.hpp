@@ -9,6 +9,7 @@
 
 #include "base/time.hpp"
 #include "budget/transfer_pools.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 
@@ -43,7 +44,9 @@ class MemoryLedger {
   /// Returns the maximum of `get_reserved` since the previous call.
   std::uint64_t take_peak() { return peak_.exchange(reserved_); }
   /// Returns the bound on one sender name's incomplete messages.
-  std::uint64_t get_incomplete_limit() const { return std::max(max_charge_, budget_ / 8); }
+  std::uint64_t get_incomplete_limit() const {
+    return std::max(get_max_reservation(), budget_ / 8);
+  }
   /// Returns whether senders may send messages without waiting for admission.
   bool has_spare_memory() const;
   /// Returns whether a request for `bytes` waits for free memory, not for the application.
@@ -53,8 +56,8 @@ class MemoryLedger {
 
   /// Returns whether `try_reserve_scheduled` would succeed now.
   bool has_scheduled_room(std::uint64_t bytes) const {
-    return !is_paused_ && reserved_ < admission_limit_ &&
-           reserved_ + bytes <= std::min(budget_.load(), resident_limit_.load());
+    return !is_paused_ && reserved_ < admission_limit_ && fits_budget(reserved_, bytes) &&
+           reserved_ + bytes <= resident_limit_;
   }
 
   bool try_reserve_unscheduled(std::uint64_t bytes);
@@ -131,6 +134,12 @@ class MemoryLedger {
  private:
   /// Returns what the application has needed ahead of it in each of the latest periods.
   std::uint64_t measure_steady_need(Instant now, std::uint64_t fetched_bytes);
+  /// Returns the bound on the charge of one message with its uncounted headers.
+  std::uint64_t get_max_reservation() const { return max_charge_ + kMaxUncountedSize; }
+  /// A budget of only `max_message_size` takes one message with uncounted headers alone.
+  bool fits_budget(std::uint64_t reserved, std::uint64_t bytes) const {
+    return reserved + bytes <= budget_ || (reserved == 0 && bytes <= get_max_reservation());
+  }
   bool try_reserve(std::uint64_t bytes, std::uint64_t headroom);
   /// Slow transfers leave room for a faster sender's largest message. If that is over a quarter of
   /// the budget, they would hold each other up, so they do it only once the room has been needed.

@@ -44,6 +44,8 @@ struct MemoryRequest {
   TransferClass transfer_class = TransferClass::small;
   /// The part of its sender's turn that it uses. That is below 1 only at a weight above 1.
   double turn_fraction = 1;
+  /// The part of `bytes` that is for the first message. A smaller grant admits nothing.
+  std::uint64_t first_message_bytes = 0;
 };
 
 /// Returns the part of `budget` that the pools leave to small messages.

@@ -6,6 +6,9 @@
 
 namespace pullwire {
 
+OutcomeRun make_size_rejection(std::uint64_t sequence, std::uint64_t size,
+                               std::uint64_t max_message_size);
+
 /// The fields are those of ReceiverOptions.
 struct ApplicationTraits {
   /// Returns the verdict of a cancelled message that the application does not hold.
@@ -13,8 +16,10 @@ struct ApplicationTraits {
   Verdict judge_cancellation(bool may_be_handed_over) const {
     return is_transactional || !may_be_handed_over ? Verdict::cancelled : Verdict::forgotten;
   }
-  /// Returns the rejection of a complete message whose headers the application must not get.
-  std::optional<OutcomeRun> check_headers(std::uint64_t sequence, const Delivery& delivery) const;
+  /// Returns the rejection of a complete message that the application must not get, because of its
+  /// size or its headers.
+  std::optional<OutcomeRun> check_message(std::uint64_t sequence, const Delivery& delivery,
+                                          std::uint64_t max_message_size) const;
 
   bool is_transactional = false;
   std::vector<std::string> known_headers;

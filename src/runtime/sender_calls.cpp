@@ -116,7 +116,7 @@ Result<MessageId> SenderRuntime::submit_message(Destination destination, Payload
   const auto* bytes = std::get_if<std::span<const std::byte>>(&payload);
   SharedPayload shared = bytes != nullptr ? payload_packer_.copy_payload(*bytes)
                                           : std::get<SharedPayload>(std::move(payload));
-  const std::size_t size = shared.bytes.size();
+  const std::uint64_t size = get_counted_size(shared.bytes.size(), options.headers);
   if (const Status status = wait_for_capacity(lock, destination, size, deadline); !status) {
     return status.error();
   }

@@ -1,6 +1,7 @@
 #include "store/outbox_records.hpp"
 
 #include "store/crc32c.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
@@ -80,7 +81,7 @@ MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_off
       body.read_varint(kOrderedFlag | kDamagedFlag | kHeadersFlag | kExpiryFlag | kFingerprintFlag);
   header.is_ordered = (flags & kOrderedFlag) != 0;
   header.is_damaged = (flags & kDamagedFlag) != 0;
-  header.size = static_cast<std::uint32_t>(body.read_varint(kMessageSizeLimit));
+  header.size = static_cast<std::uint32_t>(body.read_varint(kMaxEncodedMessageSize));
   header.checksum = body.read_fixed<std::uint32_t>();
   header.has_headers = (flags & kHeadersFlag) != 0;
   header.expiry_time = (flags & kExpiryFlag) != 0 ? body.read_varint() : 0;

@@ -5,13 +5,23 @@
 #include <algorithm>
 
 #include "base/byte_io.hpp"
+#include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxNameSize = 64;
 constexpr std::uint64_t kMustUnderstandFlag = 1;
+constexpr std::string_view kReservedPrefix = "pullwire-";
 using BlockSize = std::uint16_t;
+
+std::size_t get_encoded_size(const Header& header) {
+  return 2 + header.name.size() + get_varint_size(header.value.size()) + header.value.size();
+}
+
+bool is_reserved(const Header& header) {
+  return header.name.starts_with(kReservedPrefix);
+}
 
 Status validate_headers(std::span<const Header> headers) {
   const auto make_error = [](std::string text) {
@@ -65,8 +75,7 @@ Result<SharedPayload> append_headers(std::span<const std::byte> payload,
   }
   std::size_t block_size = sizeof(BlockSize);
   for (const Header& header : headers) {
-    block_size +=
-        2 + header.name.size() + get_varint_size(header.value.size()) + header.value.size();
+    block_size += get_encoded_size(header);
   }
   const auto buffer = std::make_shared_for_overwrite<std::byte[]>(payload.size() + block_size);
   const std::span bytes(buffer.get(), payload.size() + block_size);
@@ -79,6 +88,15 @@ Result<SharedPayload> append_headers(std::span<const std::byte> payload,
   }
   writer.write_fixed(static_cast<BlockSize>(block_size));
   return SharedPayload{bytes, {buffer, bytes.data()}};
+}
+
+std::uint64_t get_counted_size(std::uint64_t size, std::span<const Header> headers) {
+  std::uint64_t reserved_size =
+      !headers.empty() && std::ranges::all_of(headers, is_reserved) ? sizeof(BlockSize) : 0;
+  for (const Header& header : headers) {
+    reserved_size += is_reserved(header) ? get_encoded_size(header) : 0;
+  }
+  return size - std::min({size, reserved_size, kMaxUncountedSize});
 }
 
 std::span<const std::byte> strip_headers(std::span<const std::byte> message) {

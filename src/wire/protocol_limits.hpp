@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/time.hpp"
+#include "pullwire/types.hpp"
 
 namespace pullwire {
 
@@ -21,6 +22,11 @@ inline constexpr std::uint64_t kMaxWaitingMessages = 1024;
 inline constexpr std::uint64_t kMaxCancelledMessages = 256;
 /// Bound on a session's connections, those included whose detach is not yet acknowledged.
 inline constexpr std::size_t kMaxSessionConnections = 256;
+/// Bound on the encoded reserved headers of one message that do not count toward
+/// `max_message_size`.
+inline constexpr std::uint64_t kMaxUncountedSize = 256;
+/// Bound on a payload with its encoded headers.
+inline constexpr std::uint64_t kMaxEncodedMessageSize = kMessageSizeLimit + kMaxUncountedSize;
 inline constexpr std::size_t kMaxAttachStreams = 1024;
 inline constexpr std::size_t kMaxErrorTextSize = 512;
 /// The text of the close frame of a receiver that will hand nothing more over.

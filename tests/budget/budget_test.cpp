@@ -129,9 +129,9 @@ TEST(BudgetTest, ConditionalCreditDoesNotStarveAQueuedSender) {
 
 TEST(MemoryLedgerTest, UnscheduledMessagesLeaveRoomForOneLargestMessage) {
   MemoryLedger memory(10_MiB, 4_MiB);
-  EXPECT_TRUE(memory.try_reserve_unscheduled(6_MiB));
-  EXPECT_FALSE(memory.try_reserve_unscheduled(1_KiB));
-  EXPECT_TRUE(memory.try_reserve_scheduled(4_MiB));
+  EXPECT_TRUE(memory.try_reserve_unscheduled(6_MiB - kMaxUncountedSize));
+  EXPECT_FALSE(memory.try_reserve_unscheduled(1));
+  EXPECT_TRUE(memory.try_reserve_scheduled(4_MiB + kMaxUncountedSize));
   EXPECT_FALSE(memory.try_reserve_scheduled(1_KiB));
   EXPECT_EQ(memory.take_peak(), 10_MiB);
 }

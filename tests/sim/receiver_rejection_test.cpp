@@ -9,9 +9,11 @@ namespace {
 class ReceiverRejectionTest : public RevertTest {
  protected:
   /// Until its first attach, a sender accepts a message above the receiver's `max_message_size`.
-  ReceiverRejectionTest() {
-    run_before_snapshot([](Deployment& deployment) {
+  /// Only a transactional receiver knows that its killed predecessor gave no message an effect.
+  explicit ReceiverRejectionTest(bool is_transactional = true) {
+    run_before_snapshot([&](Deployment& deployment) {
       deployment.receiver.kill_process();
+      deployment.receiver.access_traits().is_transactional = is_transactional;
       deployment.sender.kill_process();
       ASSERT_TRUE(deployment.sender.start_process());
     });
@@ -87,7 +89,30 @@ TEST_P(ReceiverRejectionTest, OversizedMessageWhoseFirstFragmentIsLostStoresItsT
   EXPECT_EQ(read_settled_tags().through_tag, 11U);
 }
 
+/// The killed receiver may have had a higher limit, and may have handed any message over.
+class FlaggedRefusalTest : public ReceiverRejectionTest {
+ protected:
+  FlaggedRefusalTest() : ReceiverRejectionTest(false) {}
+};
+
+TEST_P(FlaggedRefusalTest, OversizedMessageOfAWaitingListIsUnknownAndANewOneIsDelivered) {
+  run_before_snapshot([](Deployment& deployment) {
+    submit_message(deployment, 11, 4_MiB);
+    submit_message(deployment, 12, 4_MiB);
+  });
+  submit_message(original_, 13, 5_MiB);
+  deliver_with_closed_window();
+  ASSERT_EQ(original_.outcomes.at(13), Outcome::unknown);
+  restart_sender();
+  run_for(10s);
+  revert_sender();
+  sending_->send_messages(101, 1);
+  run_for(20s);
+  expect_delivered(101, 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, ReceiverRejectionTest, testing::Values(true));
+INSTANTIATE_TEST_SUITE_P(DurableOutbox, FlaggedRefusalTest, testing::Values(true));
 
 }  // namespace
 }  // namespace pullwire::sim
