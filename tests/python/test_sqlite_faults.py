@@ -1,11 +1,9 @@
 """A SQLite consumer in a process that is killed or paused."""
 
 import contextlib
-import pathlib
 import sqlite3
 import subprocess
 import sys
-from collections.abc import Callable
 
 import pullwire
 from command_case import TIMEOUT, Process, wait_until
@@ -100,8 +98,8 @@ class SqliteFaultTest(EndpointCase):
             message.consume()
         return {event.kind for event in self.receiver.poll_events()}
 
-    def restore_without_own_commit(self, before_consume: Callable[[], object]) -> pathlib.Path:
-        """Returns a backup that lacks the only row of `account`, beside the later -wal."""
+    def test_backup_lacks_only_own_commit(self) -> None:
+        """The backup lacks the only row of `account`, and is beside the later -wal."""
         path, restored_path = self.directory / "ledger.db", self.directory / "restored.db"
         self.run_query("CREATE TABLE account (credit)")
         self.open_endpoints()
@@ -112,15 +110,10 @@ class SqliteFaultTest(EndpointCase):
         subprocess.run(["cp", path, restored_path], check=True)
         self.run_query("INSERT INTO account VALUES (5)")
         self.run_query("PRAGMA wal_checkpoint(TRUNCATE)")
-        before_consume()
         message.consume()
         self.take_completions(self.sender)
         subprocess.run(["cp", f"{path}-wal", f"{restored_path}-wal"], check=True)
         self.receiver.close(0)
-        return restored_path
-
-    def test_backup_lacks_only_own_commit(self) -> None:
-        restored_path = self.restore_without_own_commit(lambda: None)
         with self.assertRaisesRegex(pullwire.Error, "delete the -wal"):
             sql.open_receipt_store(sql.Sqlite(restored_path))
 
@@ -157,7 +150,7 @@ class SqliteFaultTest(EndpointCase):
         self.connection.send(b"x")
         wait_until(lambda: EventKind.STORAGE_FAILED in self.consume_and_poll_events())
 
-    def restore_without_checkpointed_own_commit(self, padding_size: int) -> None:
+    def test_commit_fails_after_restore_of_checkpointed_own_commit(self) -> None:
         """The checkpoint copies no commit of the library that the backup lacks."""
         path, backup_path = self.directory / "ledger.db", self.directory / "backup.db"
         self.run_query("CREATE TABLE account (credit)")
@@ -170,14 +163,11 @@ class SqliteFaultTest(EndpointCase):
         self.run_query("INSERT INTO account VALUES (5)")
         reader = self.begin_read()
         self.deliver_messages(1)
-        self.run_query(f"INSERT INTO padding VALUES (zeroblob({padding_size}))")
+        self.run_query("INSERT INTO padding VALUES (zeroblob(1))")
         self.run_query("PRAGMA wal_checkpoint(PASSIVE)")
         reader.rollback()
         subprocess.run(["cp", backup_path, path], check=True)
         self.connection.send(b"x")
-
-    def test_commit_fails_after_restore_of_checkpointed_own_commit(self) -> None:
-        self.restore_without_checkpointed_own_commit(1)
         wait_until(lambda: EventKind.STORAGE_FAILED in self.consume_and_poll_events())
 
     def test_partial_checkpoints_cause_no_refusal(self) -> None:
