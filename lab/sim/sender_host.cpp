@@ -58,6 +58,7 @@ Status SenderHost::start_process() {
     core_config.max_outbox_size = config_.max_outbox_size;
     outbox = std::move(opened->store);
   }
+  core_config.has_increasing_tags = config_.has_increasing_tags;
   instance_ = std::make_unique<Instance>(std::move(core_config), random_, handshakes_);
   instance_->outbox = std::move(outbox);
   if (Status status = add_uplinks_and_connections(); !status) {
@@ -147,9 +148,21 @@ Instant SenderHost::run_iteration() {
   });
   thread_.wake_at(socket_.get_next_arrival());
   const Instant deadline = transmit_packets(now);
+  check_group_store();
   start_outbox_commit();
   notify_application();
   return deadline;
+}
+
+void SenderHost::check_group_store() {
+  std::optional<UniqueId> first_id;
+  for (std::uint32_t index = 0; config_.is_group && index < config_.connections.size(); ++index) {
+    const std::optional<UniqueId> id = instance_->core.get_receipt_store_id(index);
+    first_id = first_id ? first_id : id;
+    if (id && id != first_id) {
+      environment_.report_violation("P1: a group uses two receipt stores at once");
+    }
+  }
 }
 
 Instant SenderHost::transmit_packets(Instant now) {

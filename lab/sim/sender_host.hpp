@@ -21,6 +21,7 @@ struct SenderHostConfig {
   std::vector<ConnectionConfig> connections;
   /// Whether the primaries of `connections` are the members of one group.
   bool is_group = false;
+  bool has_increasing_tags = true;
   std::uint64_t max_message_size = 4_MiB;
   bool is_durable = false;
   std::uint64_t max_outbox_size = Outbox().max_size;
@@ -89,6 +90,8 @@ class SenderHost final : public Host {
   Instant run_iteration();
   Instant transmit_packets(Instant now);
   void start_outbox_commit();
+  /// Reports a violation if the connections of a group transmit to two receipt stores.
+  void check_group_store();
   void notify_application();
 
   SenderHostConfig config_;

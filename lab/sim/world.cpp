@@ -55,6 +55,7 @@ World::World(WorldConfig config)
     SenderHostConfig host_config =
         make_sender_config(config_.scenario, config_.deployment, gateway);
     host_config.name = make_sender_name(get_name_index(config_, gateway));
+    host_config.has_increasing_tags = config_.has_increasing_tags;
     senders_.emplace_back(environment_, std::move(host_config), oracle_, payloads_);
     if (get_name_index(config_, gateway) == gateway) {
       start_sender(gateway);
@@ -82,7 +83,10 @@ void World::create_receivers() {
   const ReceiptMode mode = config_.receipt_mode;
   for (std::uint32_t index = 0; index < count_receiver_hosts(config_.scenario); ++index) {
     const std::uint32_t aggregator = index % config_.scenario.aggregators.count;
-    const std::shared_ptr<ApplicationStore>& store = stores_[aggregator];
+    const std::shared_ptr<ApplicationStore> store =
+        index == config_.foreign_store_receiver
+            ? std::make_shared<ApplicationStore>(environment_.make_random())
+            : stores_[aggregator];
     ReceiverHostConfig host_config =
         make_receiver_config(config_.scenario, config_.deployment, index);
     host_config.shared_store = store;

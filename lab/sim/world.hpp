@@ -26,6 +26,11 @@ struct WorldConfig {
   ReceiptMode receipt_mode = ReceiptMode::memory;
   /// If true, all aggregators use the same database, if they use one.
   bool has_one_database = false;
+  /// This receiver gets a database of its own, which the oracle does not see. So any outcome from
+  /// it is a violation.
+  std::optional<std::uint32_t> foreign_store_receiver;
+  /// As in SenderOptions. Without it, the senders must resubmit nothing.
+  bool has_increasing_tags = true;
   /// If true, the last gateway has the name of gateway 0 and is not started.
   bool has_clone_host = false;
   TraceLevel trace_level = TraceLevel::none;

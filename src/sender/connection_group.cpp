@@ -37,6 +37,10 @@ ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, GroupConfi
 void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) {
   connection.mark_group_member();
   connection.set_held(is_holding_);
+  connection.set_group_store(store_);
+  if (const std::optional<UniqueId>& store_id = connection.get_ledger().get_store_id()) {
+    store_.add_recovered_id(*store_id);
+  }
   const SenderCore::Progress progress = connection.get_ledger().get_progress();
   GroupRecord record = decode_group_record(connection.get_history().get_group_record());
   if (record.group_name != config_.name) {
@@ -120,19 +124,7 @@ void ConnectionGroup::remove_finished_routes() {
 
 Instant ConnectionGroup::update_state(Instant now) {
   remove_finished_routes();
-  follow_store_change();
   return std::min(share_tag_ceiling(now), check_waits(now));
-}
-
-void ConnectionGroup::follow_store_change() {
-  const std::span connections(connections_);
-  for (SenderConnection* removed : connections.subspan(members_.size())) {
-    removed->set_accepts_new_store(
-        std::ranges::all_of(connections.first(members_.size()), [&](SenderConnection* member) {
-          return member->get_history().has_reply() &&
-                 member->get_ledger().get_store_id() != removed->get_ledger().get_store_id();
-        }));
-  }
 }
 
 bool ConnectionGroup::is_much_faster(Instant now, const ReceiverEndpoint& endpoint,

@@ -57,9 +57,6 @@ class ConnectionGroup {
   };
 
   void remove_finished_routes();
-  /// A removed member's connection has no primary that could introduce a new store. It takes one
-  /// once no member has its former store.
-  void follow_store_change();
   Instant share_tag_ceiling(Instant now);
   Instant check_waits(Instant now);
   /// Returns whether the group's connections at `endpoint` show that it is much faster than the
@@ -71,6 +68,7 @@ class ConnectionGroup {
   GroupConfig config_;
   std::uint64_t sender_hash_;
   Membership members_;
+  GroupStore store_{members_.size()};
   std::vector<SenderConnection*> connections_;
   std::vector<FormerRoute> former_routes_;
   std::size_t next_member_index_ = 0;

@@ -1,0 +1,40 @@
+// The one receipt store that all connections of a group use. See journal/group-store.md.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "pullwire/types.hpp"
+
+namespace pullwire {
+
+/// A store cannot know what another one has applied, so a group keeps its store for as long as any
+/// member may have it.
+class GroupStore {
+ public:
+  explicit GroupStore(std::size_t member_count) : member_count_(member_count) {}
+
+  /// Returns the id that every attach must require. Without one, the next reply supplies it.
+  const std::optional<UniqueId>& get_id() const { return id_; }
+
+  /// Takes the id that the outbox has for one connection. Call it before the first attach. If the
+  /// ids differ, as after a crash during a change of the store, the most frequent one counts.
+  void add_recovered_id(const UniqueId& id);
+  /// Returns whether a member that has accepted an attach with the store `id` may be used.
+  bool accept_member(const std::string& member_name, const UniqueId& id);
+  /// A member has refused an attach because it lacks the store `required_id`.
+  void record_mismatch(const std::string& member_name, const std::optional<UniqueId>& required_id);
+
+ private:
+  std::size_t member_count_;
+  std::optional<UniqueId> id_;
+  std::vector<UniqueId> recovered_ids_;
+  /// The members that have refused `id_` in this round. A round ends when all have.
+  std::set<std::string> refusing_members_;
+  /// A refusal of the first round may be old, and its member repaired since.
+  bool is_second_round_ = false;
+};
+
+}  // namespace pullwire
