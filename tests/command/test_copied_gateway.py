@@ -2,6 +2,7 @@
 
 import os
 
+from command_case import wait_until
 from transfer_case import MIB, TransferCase
 
 
@@ -37,13 +38,35 @@ class CopiedGatewayTest(TransferCase):
         script = "cp -a state/spool/a state/spool/c; rm state/spool/a"
         self.assertEqual(self.import_after(script), ["a", "b", "c"])
 
-    def test_file_with_the_same_name_content_and_time_takes_no_message_of_another(self) -> None:
+    def test_copy_in_another_directory_is_a_flagged_repeat(self) -> None:
         self.write_file("second/x", b"x")
         self.fill_outbox(1, "--remove", "second")
         self.run_program("cp", "-a", "second", "first")
-        self.start_script("echo $PULLWIRE_MESSAGE_ID >> ids", "--directory=inbox")
+        self.start_script("echo $PULLWIRE_MESSAGE_ID $PULLWIRE_REDELIVERED >> runs")
         self.send_files("--outbox=out", "--remove", "first", "second")
-        self.assertEqual(len(set(self.read_lines("ids"))), 2)
+        first_run, second_run = self.read_lines("runs")
+        self.assertEqual(second_run, first_run.split()[0] + " 1")
+        self.assertEqual(list(self.directory.glob("*/x")), [])
+
+    def test_copied_gateway_sends_a_raw_file_once(self) -> None:
+        self.write_file("spool/x", b"x")
+        self.fill_outbox(1, "--raw", "spool")
+        self.run_program("sh", "-ec", "mkdir old; mv spool out old; cp -a old/* .")
+        self.start_script("cat >> content", "--directory=inbox")
+        self.send_files("--raw", "--outbox=out", "spool")
+        self.assertEqual(self.read_lines("content"), ["x"])
+
+    def test_copied_gateway_gives_a_name_of_two_directories_two_ids(self) -> None:
+        for count, name in enumerate(("north", "south"), 1):
+            self.write_file(f"{name}/x", name.encode())
+            self.fill_outbox(count, "--remove", name)
+        self.run_program("sh", "-ec", "mkdir old; mv north south out old; cp -a old/* .")
+        self.start_script("echo $(cat) $PULLWIRE_MESSAGE_ID $PULLWIRE_REDELIVERED >> runs")
+        self.send_files("--outbox=out", "--remove", "north")
+        north_run, south_run, *repeats = self.read_lines("runs")
+        self.assertEqual((north_run.split()[0], south_run.split()[0]), ("north", "south"))
+        self.assertNotEqual(north_run.split()[1], south_run.split()[1])
+        self.assertEqual(repeats, [f"north {north_run.split()[1]} 1"])
 
 
 class RestoredVersionTest(TransferCase):
@@ -64,3 +87,27 @@ class RestoredVersionTest(TransferCase):
 
     def test_moved_version(self) -> None:
         self.check_restored_version("mv")
+
+    def check_version_behind_unacknowledged_outcomes(self, *second_options: str) -> None:
+        """Delivers two versions without printing their outcomes, and sends the first one again."""
+        path = self.write_file("spool/x", b"first")
+        self.fill_outbox(1, "--remove", "spool")
+        saved_path = path.rename(self.directory / "saved")
+        self.write_file("spool/x", b"second")
+        self.fill_outbox(2, "--remove", "spool", *second_options)
+        path.unlink()
+        self.start_receiver("--directory=inbox", "--overwrite")
+        sender = self.start_with_full_stdout("send", *self.list_sender_options(), "--outbox=out")
+        wait_until(lambda: self.count_pending_messages() == 0)
+        sender.kill()
+        sender.wait()
+        self.assertEqual((self.inbox / "x").read_bytes(), b"second")
+        saved_path.rename(path)
+        self.send_files("--outbox=out", "--remove", "spool")
+        self.assertEqual(((self.inbox / "x").read_bytes(), path.exists()), (b"first", False))
+
+    def test_version_behind_unacknowledged_outcomes(self) -> None:
+        self.check_version_behind_unacknowledged_outcomes()
+
+    def test_version_behind_the_outcome_of_a_run_with_another_header(self) -> None:
+        self.check_version_behind_unacknowledged_outcomes("--header=ledger=test")

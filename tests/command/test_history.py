@@ -1,15 +1,17 @@
-"""A file is flagged unless the history is known to be complete since the file was made."""
+"""A file is flagged unless it was made after `receive` opened its history."""
 
 import shutil
 import sqlite3
 import time
 from contextlib import closing
+from pathlib import Path
 
 from command_case import inject_faults, wait_until
 from transfer_case import MIB, TransferCase
 
 LOG_FLAG = "printf $PULLWIRE_REDELIVERED >> flags"
 DIRECTORY = ["--directory=inbox"]
+RECEIPTS_FIXTURE = Path(__file__).resolve().parents[1] / "store/fixtures/receipts-v2"
 
 
 class HistoryCase(TransferCase):
@@ -30,10 +32,52 @@ class HistoryTest(HistoryCase):
         self.assertEqual(self.deliver_files([], "a", "--raw"), "0")
         self.assertEqual(self.deliver_files([], "ab", "--raw"), "10")
 
-    def test_raw_repeat_without_room_for_its_age_is_flagged(self) -> None:
-        self.write_file("a", bytes(4 * MIB))
-        self.deliver_files([], "a", "--raw")
+    def test_raw_file_of_the_largest_size_is_flagged_only_as_a_repeat(self) -> None:
+        receiver = self.start_script(LOG_FLAG)
+        self.send_files("--raw", self.write_file("a", bytes(4 * MIB)))
+        receiver.stop()
+        self.assertEqual(self.read_lines("flags"), ["0"])
         self.assertEqual(self.deliver_files([], "a", "--raw"), "1")
+
+    def test_repeat_is_flagged_after_a_snapshot_of_the_file_system_returns(self) -> None:
+        self.deliver_files(DIRECTORY, "a")
+        # The first hand-over goes to a copy, which leaves `inbox` as a rollback would.
+        self.run_program("cp", "-a", "inbox", "discarded")
+        self.assertEqual(self.deliver_files(["--directory=discarded"], "b"), "0")
+        self.assertEqual(self.deliver_files(DIRECTORY, "bc"), "10")
+
+    def test_repeat_is_flagged_after_a_rollback_to_the_first_release(self) -> None:
+        (self.directory / "inbox/.receipts").mkdir(parents=True)
+        restore_command = "cp", *RECEIPTS_FIXTURE.iterdir(), "inbox/.receipts"
+        self.run_program(*restore_command)
+        self.start_receiver(*DIRECTORY).stop()
+        self.run_program(*restore_command)
+        # This hand-over imitates 0.1.0, which does not write `inbox/.receipts/files.db`.
+        self.assertEqual(self.deliver_files(["--directory=discarded"], "a"), "0")
+        self.assertEqual(self.deliver_files(DIRECTORY, "ab"), "10")
+
+    def test_copy_that_is_newer_than_a_lost_history_is_a_flagged_repeat(self) -> None:
+        script = "echo $PULLWIRE_MESSAGE_ID $PULLWIRE_REDELIVERED >> runs"
+        for options, time_text in (([], "now"), (["--raw"], "now"), ([], "tomorrow")):
+            receiver = self.start_script(script)
+            self.write_file("runs", b"")
+            self.run_program("touch", "-d", time_text, self.write_file("original/x", b"x"))
+            self.send_files("original", *options)
+            receiver.stop()
+            receiver = self.start_script(script)
+            self.run_program("sh", "-ec", "rm -rf copy; cp -a original copy")
+            self.send_files("copy", *options)
+            receiver.stop()
+            first_run, second_run = self.read_lines("runs")
+            self.assertEqual(second_run, first_run.split()[0] + " 1", (options, time_text))
+
+    def test_new_file_that_is_renamed_into_the_spool_is_not_flagged(self) -> None:
+        self.start_script(LOG_FLAG, *DIRECTORY)
+        path = self.write_file(".x", b"x")
+        while path.stat().st_ctime_ns == path.stat().st_mtime_ns:
+            path.chmod(0o640)
+        self.send_files(path.rename(self.directory / "x"))
+        self.assertEqual(self.read_lines("flags"), ["0"])
 
     def test_repeat_is_flagged_after_the_directory_was_deleted(self) -> None:
         self.assertEqual(self.deliver_files(DIRECTORY, "a"), "0")
@@ -94,21 +138,21 @@ class HistoryTest(HistoryCase):
         self.extract_fixture("history-6d4566f.tar.gz")
         self.assertEqual(self.deliver_files(DIRECTORY, "a"), "1")
 
-    def test_restart_and_kill_flag_no_waiting_file(self) -> None:
+    def test_restart_and_kill_flag_only_the_files_that_were_waiting(self) -> None:
         receiver = self.start_script("true", *DIRECTORY)
         self.write_file("a", b"x")
         self.write_file("b", b"x")
         self.send_files("-")
         receiver.kill()
-        for name in "ab":
-            self.assertEqual(self.deliver_files(DIRECTORY, name), "0")
+        for names in ("ac", "bd"):
+            self.assertEqual(self.deliver_files(DIRECTORY, names), "10")
 
-    def test_upgrade_flags_no_waiting_file(self) -> None:
-        self.extract_fixture("history-6d4566f.tar.gz")
-        # The time that tar has set would mark a restore.
-        self.run_program("touch", "inbox", "inbox/.receipts")
+    def test_upgrade_flags_only_the_files_that_were_waiting(self) -> None:
         self.write_file("a", b"x")
-        self.assertEqual(self.deliver_files(DIRECTORY, "a"), "0")
+        # File times advance in ticks of up to 10 ms.
+        time.sleep(0.05)
+        self.extract_fixture("history-6d4566f.tar.gz")
+        self.assertEqual(self.deliver_files(DIRECTORY, "ab"), "10")
 
     def test_delayed_repeat_from_a_clock_that_is_ahead_is_flagged(self) -> None:
         prefix = inject_faults("clock:3600:ahead", "fsync:0:print")

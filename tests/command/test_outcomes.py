@@ -47,6 +47,29 @@ class OutboxOutcomeTest(TransferCase):
         self.start_receiver("--directory=inbox")
         outcomes = list_outcomes(self.send_files("--outbox=out", status=1))
         self.assertEqual(set(outcomes), {("", "unknown")})
+        # The outcomes are reported once.
+        self.assertEqual(list_outcomes(self.send_files("--outbox=out")), [])
+
+    def test_quarantine_of_the_previous_release_gets_advice_that_works(self) -> None:
+        self.extract_fixture("quarantine-639a5f2.tar.gz")
+        self.start_receiver("--directory=inbox")
+        sender = self.start_sender(self.write_file("x", b"x"), "--outbox=out")
+        self.assertEqual((sender.wait_for_exit(), read_tree(self.inbox)), (1, {"x": b"x"}))
+        self.assertNotIn("--receiver-name agg1.example/quarantine", sender.read_errors())
+        self.assertIn("move the outbox away", sender.read_errors())
+        (self.directory / "out").rename(self.directory / "old")
+        self.send_files("x", "--outbox=out")
+        export = self.run_command("inspect", "old", "--export").stdout
+        self.assertRegex(export, '"agg1.example/quarantine",0+,2,3,pending,3')
+
+    def test_damaged_outbox_of_the_first_release_is_refused_with_advice(self) -> None:
+        self.extract_fixture("half-sent-0.1.0.tar.gz")
+        path = max(self.directory.glob("out/*.log"), key=lambda log: len(set(log.read_bytes())))
+        path.write_bytes(path.read_bytes().replace(b"0123456789", b"0123456788", 1))
+        files = read_tree(self.directory / "out")
+        sender = self.start_sender("--outbox=out")
+        self.assertEqual((sender.wait_for_exit(), read_tree(self.directory / "out")), (1, files))
+        self.assertIn("Restore it from a backup, or move out away", sender.read_errors())
 
     def test_file_in_an_outbox_of_the_first_release_is_not_sent_twice(self) -> None:
         self.extract_fixture("half-sent-0.1.0.tar.gz")
@@ -190,6 +213,29 @@ class OutcomeTest(TransferCase):
         outcomes = list_outcomes(self.send_files("--raw", "a", "b", status=1))
         self.assertEqual((len(outcomes), dict(outcomes)["a"]), (2, "delivered"))
         self.assertIn(dict(outcomes)["b"], ("not_sent", "rejected"))
+
+    def test_queued_raw_file_of_exactly_a_lowered_limit_is_delivered(self) -> None:
+        receiver = self.start_script("true")
+        first_path = self.write_file("source/a", b"a")
+        sender = self.start_sender("--raw", "--watch", "--remove", "--outbox=out", "source")
+        wait_until(lambda: not first_path.exists())
+        self.assertEqual(receiver.stop(), 0)
+        self.write_file("b", bytes(65536)).rename(self.directory / "source/b")
+        wait_until(lambda: self.count_pending_messages() == 1)
+        self.start_script("wc -c > size", "--max-message-size=64KiB")
+        [record] = sender.wait_for_output(lambda: sender.find_records("file")[1:])
+        self.assertEqual((record["outcome"], self.read_lines("size")), ("delivered", ["65536"]))
+
+    def test_handed_over_file_above_a_lowered_limit_is_unknown(self) -> None:
+        receiver = self.start_script("kill -9 $PPID", "--directory=inbox")
+        path = self.write_file("x", bytes(100_000))
+        sender = self.start_sender("--raw", "--remove", path)
+        receiver.wait_for_exit()
+        self.start_script("true", "--directory=inbox", "--max-message-size=64KiB")
+        self.assertEqual((sender.wait_for_exit(), path.exists()), (1, True))
+        [record] = sender.find_records("file")
+        self.assertEqual((record["outcome"], record["rejection_code"]), ("unknown", 2**32 - 1))
+        self.assertIn("max_message_size is 65536", record["reason"])
 
     def test_raw_file_of_the_largest_size_is_not_overtaken(self) -> None:
         for name, size in (("a", 65536), ("b", 1), ("c", 2)):
