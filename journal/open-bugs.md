@@ -1,6 +1,6 @@
 # Open bugs
 
-[README.md](../README.md#known-issues) has the symptoms. The tests are in `tests/known_issues`. Each was seen to fail its final
+[known-issues.md](../docs/known-issues.md) has the symptoms. The tests are in `tests/known_issues`. Each was seen to fail its final
 check, and, but for two seeds of the fault simulator, to pass with its trigger left out.
 "Tester" is an independent tester (a model) of the part named, and "developer" a
 model that fixed a neighbouring bug. The causes are as the finders traced them. No fix was attempted unless the row says so.

@@ -1,0 +1,121 @@
+# Journal
+
+Each page records one decision: the problem, the options with their numbers, what failed, and the choice. A page describes the code of its day;
+[docs/](../README.md#documentation) describes the present.
+
+- [measurements/](measurements/README.md) has the series of runs.
+- [bugs/](bugs/README.md) has a page for each bug that was fixed by itself.
+- [open-bugs.md](open-bugs.md) has the causes of the open bugs, and the attempts at them.
+
+## Protocol and identity
+
+| Decision | State |
+| --- | --- |
+| [The core protocol: what differs from the starting design, and why](core-protocol.md) | Current |
+| [Sessions apart from connections](sessions-and-connections.md) | Current |
+| [The header and the handshake of wire version 4](version-4-header.md) | Current |
+| [Fenced receipts in the receiver](fenced-receipts.md) | Current |
+| [Gaps in outcomes, reports and order](ownership-gaps.md) | Current |
+| [Flagging repeats without the sender's word](unflagged-repeats.md) | Current |
+| [Backups that are older than the kept streams](evicted-streams.md) | Superseded by [receipt-rows](receipt-rows.md) |
+| [Why the promises end where they do](limits-of-the-promises.md) | Current |
+| [Resubmissions, and the order of a key in a group](groups.md) | Current |
+| [Failover by two rules, and bounded control traffic](failover-rules.md) | Current |
+| [Replies](replies.md) | Current |
+| [Cancellation, expiry and headers](cancellation.md) | Current |
+| [Retries](retries.md) | Current |
+| [Priority](priority.md) | Measured, and not yet built |
+
+## Congestion control and scheduling
+
+| Decision | State |
+| --- | --- |
+| [The pull pacer: arrival calendar against even pacing](pull-pacer.md) | Current |
+| [The grant scheduler](grant-scheduler.md) | Current |
+| [The round trip for the first grant](first-grant.md) | Current, and continued by [early-rate](early-rate.md) |
+| [Sending during the wait: early rates](early-rate.md) | Current |
+| [The link controller](link-controller.md) | Current |
+| [The link estimate](link-estimate.md) | Superseded by [link-controller](link-controller.md) |
+| [Finding the ingress and its overflows](ingress-overflow.md) | Current |
+| [Unscheduled packets behind an ingress rule](ingress-rule.md) | Current |
+| [The ingress rule on Linux](linux-ingress-rule.md) | Current |
+| [The uplink model](uplink-model.md) | Current, and continued by [uplink-controller](uplink-controller.md) |
+| [One controller per uplink](uplink-controller.md) | Current |
+| [Uplinks from the routing table, and a multi-homed receiver's replies](uplink-discovery.md) | Current |
+| [Tail probes against Reed-Solomon repair](tail-repair.md) | Current |
+| [Sharing a bottleneck with TCP](tcp-fairness.md) | Current |
+| [TCP as a path](tcp-paths.md) | Current |
+| [The sender with a long backlog](bulk-sender.md) | Current |
+| [Slow, paused and killed senders and the memory budget](slow-senders.md) | Current |
+| [The order of memory admission](memory-admission.md) | Current |
+| [A receiver that is short of CPU](overload.md) | Current |
+| [Stalls after the world has healed](stalls.md) | Current |
+
+## Security
+
+| Decision | State |
+| --- | --- |
+| [Carrying TLS over datagrams](handshake-carriage.md) | Current |
+| [Packet protection: ipsec-mb, and key updates without a round trip](packet-protection.md) | Current |
+| [Chains, revocation lists and reloads](certificate-verification.md) | Current |
+| [Limits on an authenticated sender](hostile-senders.md) | Current |
+
+## Storage and SQL
+
+| Decision | State |
+| --- | --- |
+| [The log: two files that take turns](log-format.md) | Current |
+| [An outbox bounded by its disk](outbox-segments.md) | Current |
+| [A receipt store is a table of versioned rows](receipt-rows.md) | Current |
+| [Old rows of a receipt directory stay on disk](receipt-directory.md) | Current |
+| [Receipts and fencing in SQL](sql-fencing.md) | Its tables are superseded by [sql-rows](sql-rows.md) |
+| [Rows in SQL, takeovers and migration](sql-rows.md) | Current |
+| [The transactional consumer](transactional-consumer.md) | Current |
+| [The audit log](audit-log.md) | Current |
+| [SQLite's WAL-reset race](sqlite-wal-reset.md) | Current |
+| [Foreign keys and pragmas in a SQLite consumer](sqlite-foreign-keys.md) | Current |
+| [Restoring a SQLite store](sqlite-restores.md) | Current |
+
+## CPU and memory
+
+| Decision | State |
+| --- | --- |
+| [The receiver's I/O threads: ticks, output pacing and cache misses](receiver-threads.md) | Current |
+| [The sender: wake-ups per message](sender-wake-ups.md) | Current |
+| [Small messages: locks, system calls and cache lines](small-messages.md) | Current |
+| [Message buffers: one best-fit arena](message-buffers.md) | Current |
+| [Admitting only into resident memory](resident-memory.md) | Current |
+| [AF_XDP: measured, and not adopted](af-xdp.md) | Current: not adopted |
+
+## Bindings, the command and operations
+
+| Decision | State |
+| --- | --- |
+| [The C ABI and the Python package](bindings.md) | Current |
+| [`fork`, thread limits and cancellation](fork-and-cancellation.md) | Current |
+| [Files over messages](file-transfer.md) | Current |
+| [The identity of a file](file-identity.md) | Current |
+| [Metrics and the dissector](operations.md) | Current |
+| [Statistics and events that misled an operator](operator-diagnostics.md) | Current |
+| [The first ten minutes](new-user.md) | Current |
+| [The messages of a failed Python loop](python-failed-loops.md) | Current |
+
+## Testing and the lab
+
+| Decision | State |
+| --- | --- |
+| [The deterministic simulator](simulator.md) | Current |
+| [An oracle that models the disks](simulator-oracle.md) | Current |
+| [The simulator under fenced ownership](simulator-ownership.md) | Current |
+| [Bugs that the simulator found](simulator-bugs.md) | Current |
+| [The Spin model of attach, receipts and outcomes](protocol-model.md) | Current |
+| [Fuzzing the state machines through a real peer](fuzzing.md) | Current |
+| [The independent check](independent-check.md) | Current |
+| [Records, checker and floor](checker-and-floor.md) | Current |
+| [What the checkers excuse](checker-exemptions.md) | Current |
+| [The link emulator](emulator.md) | Current |
+| [The load programs](load-programs.md) | Current |
+| [The TCP peers](peers.md) | Current |
+| [Judging congestion control on random networks](random-networks.md) | Current |
+| [What CI costs](continuous-integration.md) | Current |
+| [Database events in the lab](lab-database-events.md) | Current |
