@@ -13,8 +13,10 @@ void FencedVerdicts::add_write(Instant now, const ConnectionKey& key, const Owne
   if (connection.ownership.epoch < ownership.epoch) {
     connection = {ownership, now + kRetentionTime};
   }
-  std::map<std::uint64_t, MessageFingerprint> fingerprints(write.fingerprints.begin(),
-                                                           write.fingerprints.end());
+  std::map<std::uint64_t, MessageFingerprint> fingerprints;
+  for (const auto& [sequences, fingerprint] : write.fingerprints) {
+    fingerprints[sequences.end - 1] = fingerprint;
+  }
   for (const StreamWrite::Entry& entry : write.entries) {
     // The sender repeats a cancellation.
     if (connection.ownership != ownership || entry.run.verdict >= Verdict::forgotten) {

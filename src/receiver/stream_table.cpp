@@ -44,17 +44,12 @@ bool StreamTable::has_outstanding_messages() const {
                              [](const auto& entry) { return !entry.second.outstanding.empty(); });
 }
 
-std::vector<SequenceFingerprint> StreamTable::list_fingerprints(
-    const IntervalSet& confirmed, std::vector<SequenceFingerprint> fingerprints) const {
+std::vector<FingerprintRange> StreamTable::list_fingerprints(
+    const IntervalSet& confirmed, std::vector<FingerprintRange> fingerprints) const {
   for (const StreamRecord* stream : listed_streams_) {
-    stream->fingerprints.append_unconfirmed(stream->sequences, confirmed, fingerprints);
+    stream->fingerprints.append_ranges(stream->sequences, confirmed, {}, fingerprints);
   }
-  std::ranges::sort(fingerprints);
-  fingerprints.erase(std::unique(fingerprints.begin(), fingerprints.end()), fingerprints.end());
-  // Two runs of a sender diverge in the latest stream that they share.
-  if (fingerprints.size() > kMaxReplyFingerprintCount) {
-    fingerprints.erase(fingerprints.begin(), fingerprints.end() - kMaxReplyFingerprintCount);
-  }
+  limit_fingerprint_ranges(fingerprints, kMaxFingerprintRangeCount);
   return fingerprints;
 }
 

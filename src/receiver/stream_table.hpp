@@ -45,10 +45,10 @@ struct StreamRecord {
       cancelled_with_flag.erase(range);
     }
   }
-  /// The next write stores it. Call it for each verdict, or for the last of a cancelled range.
-  void add_fingerprint(std::uint64_t sequence, MessageFingerprint fingerprint) {
-    fingerprints.add_fingerprint(sequence, fingerprint);
-    write.fingerprints.emplace_back(sequence, fingerprint);
+  /// For messages that get a verdict without having been queued. The next write stores it.
+  void add_fingerprint(SequenceRange range, MessageFingerprint fingerprint) {
+    fingerprints.add_messages(range, fingerprint);
+    write.fingerprints.emplace_back(range, fingerprint);
   }
   bool has_changes() const {
     return !write.entries.empty() || !write.lookups.empty() || !write.synced_sequences.empty();
@@ -74,8 +74,8 @@ class StreamTable {
   const std::map<StreamId, StreamRecord>& get_streams() const { return streams_; }
   bool has_outstanding_messages() const;
   /// Returns AttachReply::fingerprints, of which the store has `fingerprints`.
-  std::vector<SequenceFingerprint> list_fingerprints(
-      const IntervalSet& confirmed, std::vector<SequenceFingerprint> fingerprints) const;
+  std::vector<FingerprintRange> list_fingerprints(const IntervalSet& confirmed,
+                                                  std::vector<FingerprintRange> fingerprints) const;
 
   /// Returns false if it has extended an earlier entry.
   bool add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
