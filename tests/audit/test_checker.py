@@ -92,6 +92,20 @@ EVICTION = f"""\
 7 outcome 9 s:9 unknown 0
 7 acknowledge 9
 """
+# A backup has message 10 pending, and lacks message 11 of the same stream.
+CONTINUED_STREAM = """\
+8 started gateway other outbox1
+8 submit 10 10 1
+8 accepted 10 v:0 1
+0 copied outbox1 other.snapshot
+8 submit 11 10 1
+8 accepted 11 v:1 1
+8 ended
+0 copied other.snapshot outbox1
+9 started gateway other outbox1
+9 outcome 10 v:0 unknown 0
+9 acknowledge 10
+"""
 # The primary rejects a message after a standby has taken it over, and later gets it again.
 TAKEOVER = """\
 8 started gateway other outbox1
@@ -267,6 +281,10 @@ EDITS_BY_EXTENSION = {
         ("P5 missing_settled_tag", "6 later_tag s 3\n", ""),
         ("P5 missing_settled_tag", "6 through_tag s 2\n", ""),
         ("P5 missing_settled_tag", "6 through_tag s 2\n6 later_tag s 3\n6 settled_stream s\n", ""),
+    ),
+    CONTINUED_STREAM: (
+        ("P2 early_outcome", "11 v:1", "11 w:1"),
+        ("P2 early_outcome", "9 outcome", "9 recovered 11 v:1\n9 outcome"),
     ),
     EVICTION: (
         ("P2 early_outcome", "6 restarted\n" * 2, ""),

@@ -86,6 +86,11 @@ TEST_F(CheckerTest, FindsOutcomeThatDiffersFromDecision) {
   EXPECT_EQ(count_violations(), (Counts{{"outcome_mismatch", 3}}));
 }
 
+TEST_F(CheckerTest, FindsUnknownAsARepeatedOutcome) {
+  records.sends[0].record_outcome(900 * kMs, RecordedOutcome::unknown);
+  EXPECT_EQ(count_violations(), (Counts{{"outcome_mismatch", 1}}));
+}
+
 TEST_F(CheckerTest, FindsNotDeliveredForMessageThatWasHandedOver) {
   records.sends[0].outcome = RecordedOutcome::not_delivered;
   EXPECT_EQ(count_violations(), (Counts{{"outcome_mismatch", 1}, {"no_outcome", 1}}));
