@@ -60,7 +60,8 @@ Status OutboxReader::visit_messages(const std::string& connection_name, Sequence
                 .is_ordered = entry->second.is_ordered,
                 .size = size,
                 .expiry_time = entry->second.expiry_time,
-                .fingerprint = entry->second.fingerprint},
+                .fingerprint = entry->second.fingerprint,
+                .submit_time = entry->second.submit_time},
                nullptr)) {
       break;
     }
@@ -87,6 +88,7 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
         !(read.may_first_exceed_bound && result.messages.empty())) {
       result.end_sequence = header.sequence;
       result.next_charge = charge;
+      result.next_submit_time = header.submit_time;
       return false;
     }
     if (cancellation != Cancellation::none) {
@@ -94,7 +96,9 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
                                  .tag = header.tag,
                                  .is_ordered = header.is_ordered,
                                  .cancellation = cancellation,
-                                 .fingerprint = header.fingerprint});
+                                 .fingerprint = header.fingerprint,
+                                 .submit_time = header.submit_time,
+                                 .omitted_size = header.size});
       return true;
     }
     Result<StoredMessage> message =
@@ -220,14 +224,31 @@ Result<std::vector<std::uint64_t>> OutboxReader::read_tags(const std::string& co
   return tags;
 }
 
-Result<std::uint64_t> OutboxReader::count_pending_bytes(const std::string& connection_name) {
-  std::uint64_t size = 0;
-  const auto add_message = [&](const MessageHeader& header, const SegmentReader* /*segment*/) {
-    size += header.size;
+StoredBacklog OutboxReader::measure_backlog(const std::string& connection_name) {
+  const ConnectionState& connection = state_.get_connection(connection_name);
+  StoredBacklog backlog;
+  bool has_message = false;
+  const auto add_messages = [&](std::uint64_t size, std::uint64_t submit_time) {
+    backlog.byte_count += size;
+    backlog.first_submit_time =
+        std::exchange(has_message, true) ? backlog.first_submit_time : submit_time;
+    backlog.last_submit_time = std::max(backlog.last_submit_time, submit_time);
+  };
+  const auto add_header = [&](const MessageHeader& header, const SegmentReader* /*segment*/) {
+    add_messages(header.size, header.submit_time);
     return true;
   };
-  const Status status = visit_messages(connection_name, {0, UINT64_MAX}, add_message);
-  return status ? Result<std::uint64_t>(size) : status.error();
+  for (const auto& [end, segment] : connection.get_segments()) {
+    const bool needs_headers =
+        !has_message || !segment.payload_size || !connection.are_all_live(segment.sequences);
+    if (!needs_headers || !visit_messages(connection_name, segment.sequences, add_header)) {
+      add_messages(segment.payload_size.value_or(segment.charge), segment.last_submit_time);
+    }
+  }
+  for (const auto& [sequence, message] : connection.get_residents()) {
+    add_messages(message.payload.bytes.size() + message.omitted_size, message.submit_time);
+  }
+  return backlog;
 }
 
 void OutboxReader::close_segment(std::uint64_t id) {

@@ -24,8 +24,7 @@ class OutboxReader {
   /// Calls `visit` for each entry of the connection, oldest first.
   Status visit_entries(const std::string& connection_name,
                        const std::function<void(const OutboxEntry&)>& visit);
-  /// Returns the sum of the payload sizes of the connection's pending messages.
-  Result<std::uint64_t> count_pending_bytes(const std::string& connection_name);
+  StoredBacklog measure_backlog(const std::string& connection_name);
 
   /// Closes the segment's file, whose space is otherwise not freed by its removal.
   void close_segment(std::uint64_t id);

@@ -33,6 +33,9 @@ enum class RecordType : std::uint8_t {
   fingerprinted_segment = 23,
   /// `fingerprinted_segment` with its unordered end.
   extended_segment = 24,
+  /// `extended_segment` with its payload size and its last submit time.
+  timed_segment = 25,
+  clock = 26,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -46,6 +49,7 @@ constexpr std::uint64_t kDamagedFlag = 2;
 constexpr std::uint64_t kHeadersFlag = 4;
 constexpr std::uint64_t kExpiryFlag = 8;
 constexpr std::uint64_t kFingerprintFlag = 16;
+constexpr std::uint64_t kSubmitTimeFlag = 32;
 /// Sums of two values up to this cannot overflow.
 constexpr std::uint64_t kMaxStoredCount = UINT64_MAX / 4;
 
@@ -77,8 +81,8 @@ StoredMessage decode_legacy_message(ByteReader& body) {
 
 MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_offset) {
   MessageHeader header{.sequence = read_sequence(body), .tag = body.read_varint()};
-  const std::uint64_t flags =
-      body.read_varint(kOrderedFlag | kDamagedFlag | kHeadersFlag | kExpiryFlag | kFingerprintFlag);
+  const std::uint64_t flags = body.read_varint(kOrderedFlag | kDamagedFlag | kHeadersFlag |
+                                               kExpiryFlag | kFingerprintFlag | kSubmitTimeFlag);
   header.is_ordered = (flags & kOrderedFlag) != 0;
   header.is_damaged = (flags & kDamagedFlag) != 0;
   header.size = static_cast<std::uint32_t>(body.read_varint(kMaxEncodedMessageSize));
@@ -86,6 +90,7 @@ MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_off
   header.has_headers = (flags & kHeadersFlag) != 0;
   header.expiry_time = (flags & kExpiryFlag) != 0 ? body.read_varint() : 0;
   header.fingerprint = (flags & kFingerprintFlag) != 0 ? body.read_fixed<std::uint32_t>() : 0;
+  header.submit_time = (flags & kSubmitTimeFlag) != 0 ? body.read_varint() : 0;
   header.payload_offset = std::exchange(payload_offset, payload_offset + header.size);
   return header;
 }
@@ -96,6 +101,19 @@ StoredOutcome decode_outcome(ByteReader& body) {
           .outcome = static_cast<Outcome>(body.read_varint(static_cast<int>(Outcome::unknown))),
           .rejection_code = static_cast<std::uint32_t>(body.read_varint(UINT32_MAX)),
           .rejection_reason = read_text(body)};
+}
+
+StoredSegment decode_segment(RecordType type, ByteReader& body) {
+  StoredSegment segment{body.read_fixed<std::uint64_t>(), read_range(body),
+                        body.read_varint(kMaxStoredCount), body.read_varint()};
+  if (type >= RecordType::extended_segment) {
+    segment.unordered_end = body.read_varint();
+  }
+  if (type == RecordType::timed_segment) {
+    segment.payload_size = body.read_varint(segment.charge);
+    segment.last_submit_time = body.read_varint();
+  }
+  return segment;
 }
 
 DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& payload_offset) {
@@ -146,9 +164,10 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
     case RecordType::segment:
     case RecordType::fingerprinted_segment:
     case RecordType::extended_segment:
-      return StoredSegment{body.read_fixed<std::uint64_t>(), read_range(body),
-                           body.read_varint(kMaxStoredCount), body.read_varint(),
-                           type == RecordType::extended_segment ? body.read_varint() : 0};
+    case RecordType::timed_segment:
+      return decode_segment(type, body);
+    case RecordType::clock:
+      return StoredClock{body.read_varint(), body.read_varint(), body.read_varint()};
     case RecordType::settlement:
       return StoredSettlement{read_range(body)};
     default:
@@ -187,7 +206,9 @@ StoredMessage verify_payload(const MessageHeader& header, SharedPayload payload)
           .is_damaged = is_damaged,
           .has_headers = header.has_headers,
           .expiry_time = header.expiry_time,
-          .fingerprint = header.fingerprint};
+          .fingerprint = header.fingerprint,
+          .submit_time = header.submit_time,
+          .omitted_size = is_damaged ? header.size : 0};
 }
 
 SharedPayload copy_payload(ByteSpan bytes) {
@@ -216,7 +237,8 @@ void RecordEncoder::add_record(const StoredMessage& message) {
   records_.write_varint(
       (message.is_ordered ? kOrderedFlag : 0) | (message.is_damaged ? kDamagedFlag : 0) |
       (message.has_headers ? kHeadersFlag : 0) | (message.expiry_time != 0 ? kExpiryFlag : 0) |
-      (message.fingerprint != 0 ? kFingerprintFlag : 0));
+      (message.fingerprint != 0 ? kFingerprintFlag : 0) |
+      (message.submit_time != 0 ? kSubmitTimeFlag : 0));
   records_.write_varint(message.payload.bytes.size());
   records_.write_fixed(extend_crc32c(0, message.payload.bytes));
   if (message.expiry_time != 0) {
@@ -224,6 +246,9 @@ void RecordEncoder::add_record(const StoredMessage& message) {
   }
   if (message.fingerprint != 0) {
     records_.write_fixed(message.fingerprint);
+  }
+  if (message.submit_time != 0) {
+    records_.write_varint(message.submit_time);
   }
   payloads_.push_back(message.payload.bytes);
 }
@@ -300,13 +325,25 @@ void RecordEncoder::add_record(const StoredDamagedRanges& damaged) {
   }
 }
 
+void RecordEncoder::add_record(const StoredClock& clock) {
+  records_.write_fixed(RecordType::clock);
+  records_.write_varint(clock.time);
+  records_.write_varint(clock.wall_time);
+  records_.write_varint(clock.legacy_submit_time);
+}
+
 void RecordEncoder::add_record(const StoredSegment& segment) {
-  records_.write_fixed(RecordType::extended_segment);
+  records_.write_fixed(segment.payload_size ? RecordType::timed_segment
+                                            : RecordType::extended_segment);
   records_.write_fixed(segment.id);
   write_range(segment.sequences);
   records_.write_varint(segment.charge);
   records_.write_varint(segment.last_tag);
   records_.write_varint(segment.unordered_end);
+  if (segment.payload_size) {
+    records_.write_varint(*segment.payload_size);
+    records_.write_varint(segment.last_submit_time);
+  }
 }
 
 void RecordEncoder::add_record(const StoredSettlement& settlement) {

@@ -20,6 +20,7 @@ struct MessageHeader {
   bool has_headers = false;
   std::uint64_t expiry_time = 0;
   std::uint32_t fingerprint = 0;
+  std::uint64_t submit_time = 0;
 };
 
 /// Moves the messages below `sequences.end` from the journal to a segment file.
@@ -31,6 +32,9 @@ struct StoredSegment {
   std::uint64_t last_tag = 0;
   /// One past its last unordered message; 0 if it has none, or an earlier release wrote it.
   std::uint64_t unordered_end = 0;
+  /// The sum of its messages' sizes; empty if an earlier release wrote it.
+  std::optional<std::uint64_t> payload_size;
+  std::uint64_t last_submit_time = 0;
 };
 
 /// The sequences that have outcomes.
@@ -48,7 +52,7 @@ using DecodedRecord =
     std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement,
                  StoredCancellation, StoredLastTag, StoredReceiptStoreId, StoredAttachState,
                  OutboxNames, StoredDamageReport, MessageHeader, StoredSegment, StoredSettlement,
-                 LegacyPosition, StoredCancelRequest, StoredDamagedRanges>;
+                 LegacyPosition, StoredCancelRequest, StoredDamagedRanges, StoredClock>;
 
 /// Calls `handle` for each record up to the end of `body`, or up to a zero byte in the place of a
 /// record type. Marks `body` as invalid at a malformed record.
@@ -78,6 +82,7 @@ class RecordEncoder {
   void add_record(const OutboxNames& names);
   void add_record(const StoredDamageReport& report);
   void add_record(const StoredDamagedRanges& damaged);
+  void add_record(const StoredClock& clock);
   void add_record(const StoredSegment& segment);
   void add_record(const StoredSettlement& settlement);
 

@@ -8,9 +8,11 @@
 #include "commands/inspect_audit.hpp"
 #include "common/errors.hpp"
 #include "common/values.hpp"
+#include "runtime/system.hpp"
 #include "sender/sender_context.hpp"
 #include "store/directory_outbox.hpp"
 #include "store/directory_receipts.hpp"
+#include "store/outbox_clock.hpp"
 #include "store/outbox_reader.hpp"
 
 namespace pullwire::tool {
@@ -158,17 +160,26 @@ void print_summary(const OutboxInspection& outbox, const Output& output) {
   if (const std::string& damage = outbox.recovered.damage_report.text; !damage.empty()) {
     output.print_text("  damage: " + damage);
   }
+  const Instant now = read_clock();
+  const OutboxClock clock(outbox.recovered, now, std::chrono::system_clock::now());
   for (const auto& [name, connection] : outbox.recovered.connections) {
-    const std::uint64_t pending_bytes = get_value(outbox.reader->count_pending_bytes(name));
+    const std::uint64_t pending_bytes = connection.backlog.byte_count;
+    const double oldest_seconds =
+        connection.pending_messages.empty()
+            ? 0
+            : to_seconds(now -
+                         clock.convert_submit_time(now, connection.backlog.first_submit_time));
     record["peers"].push_back({{"peer", name},
                                {"pending_messages", connection.pending_messages.count_values()},
                                {"pending_bytes", pending_bytes},
+                               {"oldest_unconfirmed_seconds", oldest_seconds},
                                {"unacknowledged_outcomes", connection.outcomes.size()},
                                {"last_stored_tag", convert_tag(connection.last_stored_tag)}});
     output.print_text(fmt::format(
-        "  {}: {} pending ({}), {} unacknowledged outcomes, last tag {}", name,
+        "  {}: {} pending ({}), {} unacknowledged outcomes, last tag {}{}", name,
         connection.pending_messages.count_values(), format_size(static_cast<double>(pending_bytes)),
-        connection.outcomes.size(), convert_tag(connection.last_stored_tag).dump()));
+        connection.outcomes.size(), convert_tag(connection.last_stored_tag).dump(),
+        connection.pending_messages.empty() ? "" : ", oldest " + format_seconds(oldest_seconds)));
   }
   output.print_result(record, "");
 }
