@@ -21,6 +21,8 @@ struct OutboxModel {
   std::uint32_t start_count = 0;
   /// By aggregator: the latest `outbox_behind`, which need not come again.
   std::map<std::uint32_t, Duration> behind_times;
+  /// The aggregators for which it has had an `outbox_behind` for lack of proof.
+  std::set<std::uint32_t> unproven_aggregators;
   std::map<Tag, Message> messages;
 };
 
@@ -81,6 +83,9 @@ class ReportOracle {
                           std::optional<std::uint32_t> aggregator, std::set<Tag>& reported_tags);
   /// Counts the streams of the connection of `message` that have a receipt.
   std::size_t count_settled_streams(const MessageHistory& message) const;
+  /// Whether the store of `aggregator` was restored to a time whose streams the outbox of `sender`
+  /// no longer remembers. See docs/contributors/rollback.md for why it must then report.
+  bool lacks_proof_of_streams(const Sender& sender, std::uint32_t aggregator) const;
   void check_unlisted_range(const Sender& sender, const Event& event);
   void check_settled_tags(const Sender& sender, const SettledTags& settled, bool is_recovered);
 
@@ -90,6 +95,8 @@ class ReportOracle {
   std::vector<Sender> senders_;
   /// By name index.
   std::map<std::uint32_t, Duration> first_rollback_times_;
+  /// The name indexes with an `outbox_behind` for lack of proof.
+  std::set<std::uint32_t> unproven_names_;
   /// When the process that drew each stream began.
   std::map<StreamId, Duration> stream_times_;
   /// The messages that `receipts_lost` has named at each end.

@@ -1,0 +1,62 @@
+// An outbox takes a stream that it does not list for its own only with proof.
+#include "tests/sim/clone_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+/// More starts than an outbox remembers streams for.
+constexpr int kManyStartCount = 280;
+
+class OwnStreamTest : public CloneTest {
+ protected:
+  OwnStreamTest() { start_world(); }
+
+  void restart_and_deliver(int start_count, std::size_t message_count = 1) {
+    for (int index = 0; index < start_count; ++index) {
+      restart_original();
+      const std::size_t expected_count = count_delivered() + message_count;
+      send_messages(kOriginal, message_count, 100);
+      while (count_delivered() < expected_count && !world_->get_environment().get_violation()) {
+        world_->run_for(1s);
+      }
+      world_->run_for(1s);
+    }
+  }
+
+  std::uint32_t count_events(EventKind kind) { return get_sender().get_event_count(kind); }
+};
+
+TEST_F(OwnStreamTest, BackupIsBehindAfterBothEndsWereWiped) {
+  restart_and_deliver(kManyStartCount);
+  const DiskSnapshot backup = take_outbox_snapshot();
+  world_->restore_outbox(kOriginal, {});
+  world_->restore_database(0, {});
+  restart_and_deliver(1, 257);
+  world_->restore_outbox(kOriginal, backup);
+  restart_and_deliver(1);
+  EXPECT_EQ(count_events(EventKind::outbox_behind), 1U);
+}
+
+TEST_F(OwnStreamTest, StoreFromARememberedStartOnlyLacksReceipts) {
+  restart_and_deliver(30);
+  RowMap backup = get_database().take_backup();
+  restart_and_deliver(240);
+  world_->restore_database(0, std::move(backup));
+  restart_and_deliver(2);
+  EXPECT_EQ(count_events(EventKind::receipts_lost), 1U);
+  EXPECT_EQ(count_events(EventKind::outbox_behind), 0U);
+}
+
+// The outbox is in the same state as in BackupIsBehindAfterBothEndsWereWiped.
+TEST_F(OwnStreamTest, StoreFromAForgottenStartRaisesBothReportsOnce) {
+  restart_and_deliver(1);
+  RowMap backup = get_database().take_backup();
+  restart_and_deliver(kManyStartCount);
+  world_->restore_database(0, std::move(backup));
+  restart_and_deliver(2);
+  EXPECT_EQ(count_events(EventKind::receipts_lost), 1U);
+  EXPECT_EQ(count_events(EventKind::outbox_behind), 1U);
+}
+
+}  // namespace
+}  // namespace pullwire::sim
