@@ -1,0 +1,52 @@
+# `receipts_lost` compares states, not histories
+
+`receipts_lost` names the confirmed messages for which the store has no verdict, or another verdict than the sender had.
+
+This page supersedes the marks of [copy-hides-lost-receipts](bugs/copy-hides-lost-receipts.md), and closes
+[loss-reported-for-stored-receipt](bugs/loss-reported-for-stored-receipt.md).
+
+## The problem
+
+A restore of the store can be hidden if a copy of the outbox settles the lost messages again. Marks found that: at each change of owner, a stream row
+recorded which sequences had no verdict, and the outbox remembered the ids of the marks that it had seen. They erred both ways. The simulator had a false
+report in 6 of 100,000 seeds, and missed reports after repeated restores (seeds 42036704 and 42093839).
+
+The earlier page proved that these executions cannot be told apart. Its three proofs assume that a request has no verdicts. That assumption was a choice.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Keep the marks, and widen one at its bound of 16 ranges | A false report (seed 3861) |
+| Keep the marks, and cut one at its bound | Hides a loss (seed 42093839) |
+| Marks without a bound | Still missed a second restore that brings a withdrawn message's effect back |
+| Compare only the presence of a verdict | 2 of 5,000 seeds failed: the store had a verdict, but not the sender's |
+| One lineage of attaches for both reports | Not built. It needs a bound, and would err there as the marks did. |
+| **The request has the sender's verdicts** | Chosen. No failure of this report in the sweeps below. |
+
+The request has the latest 128 ranges that were not consumed, which is as many rejections as a stream row keeps. Everything else that is confirmed was
+consumed. The summary is in the attach state, and the outbox queues that ahead of the outcomes.
+
+## Costs
+
+- A lost receipt that was stored again with the same verdict is no longer reported. The ledger then has the effect once, so there is nothing to reconcile.
+  The Python test of that case now expects no report, and a second one expects the report for a rejection.
+- Verdicts before the latest 128 ranges, or from before the upgrade, are checked only for presence.
+- Each commit restates the attach state at any size. With the earlier limit of 4 KiB, damage could keep an outcome without its summary, which gives a false report.
+- Each outcomes frame with a rejection changes the attach state. The first version queued every such state, so a hung disk could collect one for each of
+  65,536 pending messages. A new state now replaces one that still waits, so a commit has one for each connection.
+
+## Considered and not built
+
+A `forgotten` verdict in the store never counts as different. So this is not reported: the store is restored, an older copy of the outbox withdraws a delivered
+message, and then the newer outbox returns. A row does not record whether `forgotten` comes from a withdrawal, from trimming or from an earlier report, and
+counting all three would repeat acknowledged reports to every backup. The copy has had `unknown` for that message, which tells the application to check it.
+
+## Found on the way
+
+- **A copy dropped the original's reply** (seed 5114237). A write took the sender's completed sequence for every stream, although a copy's sequences beyond a
+  stream's listed end are other messages. The value is now limited to that end. Test: `LostRecordTest.CopyDropsNoReplyOfAMessageThatItLacks`.
+- **`later_tags` could omit a tag before their last.** The list now ends at the first settled message without a tag. That alone was not enough: 128 later
+  rejections turn its verdict into `forgotten`, which looks like a withdrawal, and the list went on without an error. The row now keeps the range of such messages.
+  This fits the one failure of the audit (seed 9203), whose records were not kept. Test: `RandomTagsTest`.
+- **A receiver's list ended early without an error,** since only a length of 1,024 showed a cut. The report now has a flag.
