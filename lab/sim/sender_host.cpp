@@ -33,7 +33,8 @@ Status SenderHost::start_process() {
   const OutboxNames names{config_.name, config_.outbox_name};
   SenderConfig core_config{.max_message_size = config_.max_message_size,
                            .sender_name = config_.name,
-                           .outbox_identity = {.names = names}};
+                           .outbox_identity = {.names = names},
+                           .start_time = read_clock()};
   core_config.read_wall_clock = std::bind_front(&SenderHost::read_wall_clock, this);
   std::unique_ptr<OutboxStore> outbox;
   if (config_.is_durable) {

@@ -387,6 +387,15 @@ pullwire_status pullwire_connection_announce(pullwire_connection* connection, ui
   return call_guarded([&] { read_connection(connection).announce(size, Duration(delay)); });
 }
 
+pullwire_status pullwire_connection_set_input_backlog(pullwire_connection* connection,
+                                                      uint64_t message_count, uint64_t byte_count,
+                                                      int64_t oldest_age) {
+  return call_guarded([&] {
+    read_connection(connection)
+        .set_input_backlog({message_count, byte_count, Duration(oldest_age)});
+  });
+}
+
 pullwire_status pullwire_connection_flush(pullwire_connection* connection, int64_t timeout) {
   return call_guarded([&] { return read_connection(connection).flush(read_timeout(timeout)); });
 }

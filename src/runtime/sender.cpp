@@ -58,6 +58,10 @@ void Connection::announce(std::uint64_t size, Duration delay) {
   call_unless_inherited(*runtime_, [&] { runtime_->announce_message(index_, size, delay); });
 }
 
+void Connection::set_input_backlog(const InputBacklog& backlog) {
+  call_unless_inherited(*runtime_, [&] { runtime_->set_input_backlog(index_, backlog); });
+}
+
 Status Connection::flush(Duration timeout) {
   return call_unless_inherited(*runtime_, [&] { return runtime_->flush(index_, timeout); });
 }

@@ -271,6 +271,13 @@ void SenderRuntime::announce_message(std::uint32_t connection_index, std::uint64
   }));
 }
 
+void SenderRuntime::set_input_backlog(std::uint32_t connection_index, const InputBacklog& backlog) {
+  static_cast<void>(update_if_open([&](Instant now) {
+    core_.set_input_backlog(now, connection_index, backlog);
+    return Status();
+  }));
+}
+
 void SenderRuntime::acknowledge_outcomes(std::span<const Completion> completions) noexcept {
   Lock lock(mutex_);
   if (state_ == State::shut_down) {
@@ -352,7 +359,8 @@ Status SenderRuntime::finish_flush(const FlushTargets& targets, Instant deadline
 Status SenderRuntime::check_unconnected_names(ErrorCode code) {
   const std::lock_guard lock(mutex_);
   std::string list;
-  for (const ConnectionStatistics& entry : core_.get_outbox().list_unconnected_names()) {
+  for (const ConnectionStatistics& entry :
+       core_.get_outbox().list_unconnected_names(read_clock())) {
     list += fmt::format("{}{} for '{}'", list.empty() ? "" : ", ", entry.pending_messages,
                         entry.peer_name);
   }

@@ -73,7 +73,8 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
                                                 .outbox_identity = {.names = names},
                                                 .has_increasing_tags = options.increasing_tags,
                                                 .max_outbox_size = outbox.max_size,
-                                                .read_wall_clock = std::chrono::system_clock::now},
+                                                .read_wall_clock = std::chrono::system_clock::now,
+                                                .start_time = read_clock()},
                                      .poller = std::move(*poller),
                                      .signal_descriptor = std::move(*descriptor)};
   if (outbox.directory) {

@@ -56,6 +56,7 @@ class SenderRuntime : public ProcessBound {
   Status withdraw_unstored_message(const MessageId& id);
   Status cancel_message(const MessageId& id, Duration timeout);
   void announce_message(std::uint32_t connection_index, std::uint64_t size, Duration delay);
+  void set_input_backlog(std::uint32_t connection_index, const InputBacklog& backlog);
   void acknowledge_outcomes(std::span<const Completion> completions) noexcept;
   /// Covers every connection if `connection_index` is empty.
   Status flush(std::optional<std::uint32_t> connection_index, Duration timeout,

@@ -9,8 +9,12 @@ constexpr std::size_t kMaxOutcomeRunCount = 4 * kMaxPendingMessages;
 
 }  // namespace
 
-MessageBacklog::MessageBacklog(Instant now, const RecoveredConnection& recovered)
-    : sequences_(recovered.pending_messages), cancelled_(recovered.cancellations) {
+MessageBacklog::MessageBacklog(Instant now, const RecoveredConnection& recovered,
+                               Instant original_time)
+    : sequences_(recovered.pending_messages),
+      cancelled_(recovered.cancellations),
+      recovered_end_sequence_(recovered.next_sequence),
+      min_original_time_(original_time) {
   for (const Interval& sequences : cancelled_) {
     sequences_.insert(sequences);
   }

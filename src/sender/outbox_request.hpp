@@ -1,6 +1,8 @@
 // What the sender's core asks of its outbox, and the thread that owns the disk answers.
 #pragma once
 
+#include <set>
+
 #include "store/outbox_store.hpp"
 
 namespace pullwire {
@@ -10,6 +12,8 @@ struct OutboxRequest {
   std::span<const OutboxRecord> records;
   std::optional<OutboxRead> read;
   bool is_repair = false;
+  /// The connections whose backlogs are measured after the commit.
+  std::set<std::string> measured_names;
 };
 
 struct OutboxResponse {
@@ -19,6 +23,8 @@ struct OutboxResponse {
   OutboxUsage usage;
   /// After a commit that failed: whether a crash may leave it on the disk.
   bool may_be_stored = false;
+  /// For each of `OutboxRequest::measured_names`.
+  std::map<std::string, StoredBacklog> backlogs;
 };
 
 /// Blocks on the disk.
@@ -31,9 +37,13 @@ inline OutboxResponse execute_request(OutboxStore& store, const OutboxRequest& r
     return result ? OutboxResponse{.read_result = std::move(*result)}
                   : OutboxResponse{result.error()};
   }
-  return {.status = store.commit_records(request.records),
-          .usage = store.get_usage(),
-          .may_be_stored = store.may_hold_failed_commit()};
+  OutboxResponse response{.status = store.commit_records(request.records),
+                          .usage = store.get_usage(),
+                          .may_be_stored = store.may_hold_failed_commit()};
+  for (const std::string& name : request.measured_names) {
+    response.backlogs[name] = store.measure_backlog(name);
+  }
+  return response;
 }
 
 }  // namespace pullwire

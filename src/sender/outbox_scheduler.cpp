@@ -65,6 +65,15 @@ void OutboxScheduler::set_usage(OutboxUsage usage) {
   }
 }
 
+void OutboxScheduler::store_clock(Instant now) {
+  if (context_.is_closed || (context_.outbox_space.usage == 0 && !has_unstored_messages())) {
+    return;
+  }
+  if (const auto clock = context_.outbox_clock.take_record(now, context_.read_wall_clock())) {
+    context_.outbox.add_record(now, OutboxWriter::kNoConnection, {.change = *clock});
+  }
+}
+
 bool OutboxScheduler::prepare_read(Instant now) {
   for (std::size_t offset = 1; offset <= ledgers_.size() && !context_.is_closed; ++offset) {
     const std::size_t index = (read_index_ + offset) % ledgers_.size();
@@ -87,13 +96,15 @@ const OutboxRequest* OutboxScheduler::take_request(Instant now) {
   if (!context_.is_durable || request_time_) {
     return nullptr;
   }
+  store_clock(now);
   const bool is_commit_due = context_.outbox.get_due_time() <= now;
   if ((is_commit_due && request_.read) || !prepare_read(now)) {
     // A commit also repairs the journal.
     if (!std::exchange(is_repair_due_, false) && !is_commit_due) {
       return nullptr;
     }
-    request_ = is_commit_due ? OutboxRequest{.records = context_.outbox.take_batch(now)}
+    request_ = is_commit_due ? OutboxRequest{.records = context_.outbox.take_batch(now),
+                                             .measured_names = removal_names_}
                              : OutboxRequest{.is_repair = true};
   }
   request_time_ = now;
@@ -143,6 +154,14 @@ void OutboxScheduler::handle_commit(Instant now, const OutboxResponse& response)
       }
     }
     set_usage(response.usage);
+    for (const auto& [name, backlog] : response.backlogs) {
+      if (const auto entry = unconnected_.find(name); entry != unconnected_.end()) {
+        entry->second.backlog = backlog;
+      }
+    }
+    if (!has_unsynced_removal()) {
+      removal_names_.clear();
+    }
   } else {
     context_.outbox.fail_batch(now, response.may_be_stored);
   }
@@ -182,13 +201,17 @@ Instant OutboxScheduler::run_timers(Instant now) {
   return deadline;
 }
 
-std::vector<ConnectionStatistics> OutboxScheduler::list_unconnected_names() const {
+std::vector<ConnectionStatistics> OutboxScheduler::list_unconnected_names(Instant now) const {
   std::vector<ConnectionStatistics> statistics;
   for (const auto& [name, connection] : unconnected_) {
     if (!connection.pending_messages.empty()) {
-      statistics.push_back({.peer_name = name,
-                            .limiter = Limiter::no_path,
-                            .pending_messages = connection.pending_messages.count_values()});
+      statistics.push_back(
+          {.peer_name = name,
+           .limiter = Limiter::no_path,
+           .oldest_unconfirmed_age = now - context_.outbox_clock.convert_submit_time(
+                                               now, connection.backlog.first_submit_time),
+           .pending_messages = connection.pending_messages.count_values(),
+           .pending_bytes = connection.backlog.byte_count});
     }
   }
   return statistics;
@@ -219,6 +242,7 @@ Status OutboxScheduler::remove_entries(Instant now, const std::string& name,
   context_.outbox.add_record(now, OutboxWriter::kNoConnection,
                              {name, StoredCancellation{sequences}});
   ++unsynced_removal_count_;
+  removal_names_.insert(name);
   return {};
 }
 

@@ -39,7 +39,7 @@ class OutboxScheduler {
   const std::vector<std::string>& get_recovered_names() const { return recovered_names_; }
   const std::map<std::string, RecoveredConnection>& get_unconnected() const { return unconnected_; }
   /// Describes each name that is not connected and has pending messages.
-  std::vector<ConnectionStatistics> list_unconnected_names() const;
+  std::vector<ConnectionStatistics> list_unconnected_names(Instant now) const;
   /// Implements `Sender::remove_from_outbox`, up to the wait for its commit.
   Status remove_entries(Instant now, const std::string& name, std::uint64_t end_sequence);
   bool has_unsynced_removal() const { return unsynced_removal_count_ != 0; }
@@ -55,6 +55,7 @@ class OutboxScheduler {
   std::vector<Withdrawal> list_withdrawals() const;
 
  private:
+  void store_clock(Instant now);
   bool prepare_read(Instant now);
   void handle_commit(Instant now, const OutboxResponse& response);
   void handle_read(Instant now, const OutboxRead& read, const OutboxResponse& response);
@@ -76,6 +77,8 @@ class OutboxScheduler {
   /// By connection index, how many reads in a row have failed.
   std::map<std::size_t, std::int64_t> read_failure_counts_;
   std::size_t unsynced_removal_count_ = 0;
+  /// The names of those removals.
+  std::set<std::string> removal_names_;
   bool has_damage_report_ = false;
   bool is_repair_due_ = false;
 };

@@ -9,6 +9,7 @@
 #include "sender/outbox_writer.hpp"
 #include "sender/sender_core.hpp"
 #include "sender/uplink_controller.hpp"
+#include "store/outbox_clock.hpp"
 
 namespace pullwire {
 
@@ -42,6 +43,7 @@ struct SenderContext {
   std::string sender_name;
   /// The `log_id` of an outbox in memory is `instance_id`.
   OutboxIdentity outbox_identity;
+  OutboxClock outbox_clock;
   bool has_increasing_tags = true;
   /// Whether a connection of this outbox attached in an earlier start, and was never behind.
   bool had_attached = false;

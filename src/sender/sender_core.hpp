@@ -40,6 +40,8 @@ struct SenderConfig {
   AuditSink* audit = nullptr;
   /// The clock of `SendOptions::expires_at`.
   WallClock read_wall_clock = [] { return std::chrono::system_clock::time_point(); };
+  /// The `now` of the construction.
+  Instant start_time;
 };
 
 struct UplinkConfig {
@@ -140,6 +142,7 @@ class SenderCore {
   Result<std::uint32_t> cancel_message(Instant now, const MessageId& id);
   void announce_message(Instant now, std::uint32_t connection_index, std::uint64_t size,
                         Duration delay);
+  void set_input_backlog(Instant now, std::uint32_t connection_index, const InputBacklog& backlog);
   void acknowledge_outcome(Instant now, std::uint32_t connection_index, std::uint64_t sequence);
 
   void handle_datagram(Instant now, const Datagram& datagram);

@@ -2,6 +2,7 @@
 #include "sender/outbox_scheduler.hpp"
 
 #include <numeric>
+#include <source_location>
 
 #include "lab/fake_disk/fake_disk.hpp"
 #include "tests/store/outbox_helpers.hpp"
@@ -26,11 +27,13 @@ class OutboxSchedulerTest : public ::testing::Test, private ClientHandshakeFacto
         disk_, random_, "/outbox", {.min_checkpoint_offset = 64_KiB, .retained_file_size = 128_KiB},
         32_KiB));
     store_ = std::move(outbox.store);
-    core_ = std::make_unique<SenderCore>(SenderConfig{.max_message_size = kSendBuffer,
-                                                      .recovered_outbox = outbox.recovered,
-                                                      .max_outbox_size = max_outbox_size_,
-                                                      .read_wall_clock = [] { return kWallTime; }},
-                                         random_, static_cast<ClientHandshakeFactory&>(*this));
+    core_ =
+        std::make_unique<SenderCore>(SenderConfig{.max_message_size = kSendBuffer,
+                                                  .recovered_outbox = outbox.recovered,
+                                                  .max_outbox_size = max_outbox_size_,
+                                                  .read_wall_clock = [this] { return wall_time_; },
+                                                  .start_time = now_},
+                                     random_, static_cast<ClientHandshakeFactory&>(*this));
     for (std::size_t index = 0; index < connection_count; ++index) {
       require_value(core_->add_connection(
           now_, {.receivers = {{fmt::format("agg{}", index)}}, .send_buffer = kSendBuffer}));
@@ -120,6 +123,7 @@ class OutboxSchedulerTest : public ::testing::Test, private ClientHandshakeFacto
   lab::FakeDisk disk_{1};
   SystemRandom random_;
   Instant now_{1000s};
+  WallTime wall_time_ = kWallTime;
   std::uint64_t max_outbox_size_ = 1024_MiB;
   std::unique_ptr<OutboxStore> store_;
   std::unique_ptr<SenderCore> core_;
@@ -518,6 +522,137 @@ TEST_F(OutboxSchedulerTest, KeepsItsAttachStateAndTellsWhenItIsSynced) {
   store_messages(100, 3000);
   start_sender();
   EXPECT_EQ(get_ledger().get_attach_state(), state);
+}
+
+class BacklogStatisticsTest : public OutboxSchedulerTest {
+ protected:
+  void advance_clocks(Duration interval) {
+    wall_time_ += interval;
+    execute_requests(interval);
+  }
+
+  void step_wall_clock(Duration step) {
+    wall_time_ += step;
+    execute_requests();
+  }
+
+  /// The monotonic clock of the next run has another origin.
+  void restart_sender(Duration wall_interval, std::size_t connection_count = 1) {
+    wall_time_ += wall_interval;
+    now_ = Instant(5s);
+    start_sender(connection_count);
+  }
+
+  void expect_backlog(std::uint64_t message_count, std::uint64_t byte_count, Duration age,
+                      const std::source_location& location = std::source_location::current()) {
+    const ConnectionStatistics statistics = core_->get_statistics(now_).connections.at(0);
+    EXPECT_EQ(std::tuple(statistics.pending_messages, statistics.pending_bytes,
+                         to_seconds(statistics.oldest_unconfirmed_age)),
+              std::tuple(message_count, byte_count, to_seconds(age)))
+        << "line " << location.line();
+  }
+
+  void consume_messages(SequenceRange sequences) {
+    get_ledger().apply_outcomes(now_, {sequences});
+    execute_requests();
+  }
+};
+
+TEST_F(BacklogStatisticsTest, CoverSegmentsThatArePartlySettledAtARestart) {
+  for (int count = 0; count < 10; ++count) {
+    store_messages(100, 100);
+    advance_clocks(10s);
+  }
+  consume_messages({0, 150});
+  consume_messages({160, 170});
+  take_completions();
+  advance_clocks(1s);
+  expect_backlog(840, 84'000, 91s);
+  restart_sender(9s);
+  expect_backlog(840, 84'000, 100s);
+  advance_clocks(1s);
+  consume_messages({150, 200});
+  expect_backlog(800, 80'000, 91s);
+  drain_outbox();
+  expect_backlog(0, 0, 0s);
+}
+
+TEST_F(BacklogStatisticsTest, AgeIsThatOfTheNextMessageWhileOutcomesFillTheWindow) {
+  store_messages(2, 30_KiB);
+  advance_clocks(50s);
+  store_messages(1, kSendBuffer);
+  restart_sender(10s);
+  execute_requests();
+  consume_messages({0, 2});
+  expect_backlog(1, kSendBuffer, 10s);
+}
+
+TEST_F(BacklogStatisticsTest, CancelledMessagesCountUntilTheirOutcomesAndWithdrawnOnesDoNot) {
+  const MessageId withdrawn_id = require_value(submit_message(1000));
+  get_ledger().withdraw_message(withdrawn_id.sequence);
+  advance_clocks(7s);
+  store_messages(8, 16_KiB);
+  const MessageId late_id = require_value(submit_message(500));
+  get_ledger().withdraw_message(late_id.sequence);
+  get_ledger().cancel_message(now_, 8);
+  advance_clocks(1s);
+  expect_backlog(8, 128_KiB, 1s);
+  restart_sender(1s);
+  execute_requests();
+  expect_backlog(8, 128_KiB, 2s);
+  store_messages(1, 300);
+  for (std::uint64_t sequence = 0; sequence < 10; ++sequence) {
+    consume_messages({sequence, sequence + 1});
+    take_completions();
+    execute_requests();
+  }
+  expect_backlog(1, 300, 0s);
+}
+
+TEST_F(BacklogStatisticsTest, CoverANameThatIsNotConnected) {
+  store_messages(10, 10_KiB);
+  advance_clocks(20s);
+  store_messages(10, 10_KiB);
+  restart_sender(5s, 0);
+  expect_backlog(20, 200_KiB, 25s);
+  ASSERT_TRUE(core_->get_outbox().remove_entries(now_, "agg0", 12));
+  execute_requests();
+  expect_backlog(8, 80_KiB, 5s);
+}
+
+TEST_F(BacklogStatisticsTest, StepsOfTheWallClockDuringARunChangeNoAge) {
+  store_messages(1, 100);
+  Duration age{};
+  for (const Duration step : {Duration(std::chrono::years(57)), Duration(-48h), Duration(2h)}) {
+    advance_clocks(10s);
+    step_wall_clock(step);
+    expect_backlog(1, 100, age += 10s);
+    restart_sender(3s);
+    expect_backlog(1, 100, age += 3s);
+  }
+}
+
+TEST_F(BacklogStatisticsTest, ImplausibleDowntimeCountsAsNone) {
+  store_messages(1, 100);
+  advance_clocks(30s);
+  store_messages(1, 100);
+  for (const Duration downtime : {Duration(-900s), Duration(std::chrono::years(57))}) {
+    restart_sender(downtime);
+    expect_backlog(2, 200, 30s);
+    execute_requests();
+  }
+  restart_sender(4s);
+  expect_backlog(2, 200, 34s);
+}
+
+TEST_F(BacklogStatisticsTest, MessagesWithoutASubmitTimeAgeFromTheirFirstOpening) {
+  const Records records = {{"agg0", StreamStart{{1}, 0}}, {"agg0", make_message(0, 100)}};
+  ASSERT_TRUE(store_->commit_records(records));
+  restart_sender(1h);
+  advance_clocks(0s);
+  expect_backlog(1, 100, 0s);
+  restart_sender(1min);
+  expect_backlog(1, 100, 1min);
 }
 
 }  // namespace

@@ -121,6 +121,15 @@ void InputQueue::defer_file(const InputFile& input, Duration delay) {
   }
 }
 
+bool InputQueue::will_retry(const InputFile& input) const {
+  if (const auto entry = watched_files_.find(input.path); entry != watched_files_.end()) {
+    return entry->second.retry_time.value_or(kNever) != kNever &&
+           !entry->second.input.delivered_state;
+  }
+  const auto retries_end = std::ranges::find(waiting_files_, 0U, &InputFile::attempt_count);
+  return std::ranges::count(waiting_files_.begin(), retries_end, input.path, &InputFile::path) != 0;
+}
+
 bool InputQueue::has_name_collision(const InputFile& input) const {
   const auto owner = name_owners_.find(input.name);
   return owner != name_owners_.end() &&

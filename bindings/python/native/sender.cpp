@@ -260,6 +260,13 @@ void bind_connection(py::module_& module) {
             self.announce(size, convert_timeout(delay));
           },
           "size"_a, "delay"_a)
+      .def(
+          "set_input_backlog",
+          [](Connection& self, std::uint64_t message_count, std::uint64_t byte_count,
+             double oldest_age) {
+            self.set_input_backlog({message_count, byte_count, convert_timeout(oldest_age)});
+          },
+          "message_count"_a, "byte_count"_a, "oldest_age"_a)
       .def("flush", flush_target<Connection>, "timeout"_a = py::none())
       .def("get_recovered_state", [](const Connection& self) {
         const RecoveredState state = call_without_gil([&] { return self.get_recovered_state(); });
