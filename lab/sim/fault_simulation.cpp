@@ -41,8 +41,9 @@ void draw_message_options(SeededSource& random, double withdrawn_fraction,
   }
   if (withdrawn_fraction > 0 && message.size >= kHeadersSize && random.draw_chance(0.3)) {
     message.size -= kHeadersSize;
-    message.headers = {{"known", "", true},
-                       {"trace-id", std::to_string(random.draw_value<std::uint32_t>())}};
+    const auto trace_id = random.draw_value<std::uint32_t>();
+    message.headers = {{trace_id % 2 == 0 ? "known" : kNewerHeader, "", true},
+                       {"trace-id", std::to_string(trace_id)}};
   }
 }
 

@@ -23,6 +23,9 @@ struct SenderDescription {
   bool has_outbox_name = false;
 };
 
+/// A `must_understand` header that only every second start of a receiver knows.
+inline constexpr const char* kNewerHeader = "newer";
+
 /// Times are since t=0.
 struct MessageHistory {
   std::uint32_t sender = 0;
@@ -74,6 +77,10 @@ struct MessageHistory {
   std::optional<std::uint32_t> outcome_sender;
   Cancellation cancellation = Cancellation::none;
 
+  /// Whether a receiver may refuse it without a hand-over.
+  bool is_refusable() const {
+    return std::ranges::count(headers, kNewerHeader, &Header::name) != 0;
+  }
   bool is_withdrawn(Duration now) const {
     return was_cancelled || now >= expiry_time.value_or(Duration::max());
   }

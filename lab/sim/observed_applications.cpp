@@ -209,7 +209,7 @@ ObservedReceiver::ObservedReceiver(Environment& environment, ReceiverHostConfig 
       host_(environment, add_store_observer(std::move(config)), *this) {}
 
 ReceiverHostConfig ObservedReceiver::add_store_observer(ReceiverHostConfig config) {
-  config.traits = {.is_transactional = store_ != nullptr, .known_headers = {"known"}};
+  config.traits = {.is_transactional = store_ != nullptr, .known_headers = {"known", kNewerHeader}};
   if (store_ != nullptr) {
     oracle_.set_transactional();
   }
@@ -355,6 +355,9 @@ void ObservedReceiver::handle_stop(StopCause cause) {
   environment_.trace("R{} stops drained={}", get_index(), cause == StopCause::drain);
   if (!host_.get_config().shared_store && !host_.get_config().is_durable) {
     oracle_.get_store(aggregator_).record_rollback();
+  }
+  if (auto& names = host_.access_traits().known_headers; std::erase(names, kNewerHeader) == 0) {
+    names.emplace_back(kNewerHeader);
   }
   held_.clear();
   held_bytes_ = 0;

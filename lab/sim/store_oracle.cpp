@@ -129,8 +129,9 @@ void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
       !is_rollback_due_ && message.stored_verdict && verdict == Verdict::forgotten;
   message.stored_verdict = verdict;
   // A cancellation may give `forgotten` again, which a second store's rows then do not change.
-  const bool is_loss_mark =
-      verdict == Verdict::forgotten && !message.is_withdrawn(environment_.get_elapsed());
+  const bool is_loss_mark = verdict == Verdict::forgotten &&
+                            !message.is_withdrawn(environment_.get_elapsed()) &&
+                            !message.is_refusable();
   message.is_receipt_lost &= !verdict || is_loss_mark;
   message.was_receipt_lost |= has_second_store_ && verdict == Verdict::forgotten && !is_loss_mark;
   message.stored_time = environment_.get_elapsed();
@@ -146,6 +147,10 @@ const char* StoreOracle::find_invalid_change(const MessageHistory& message,
   }
   if (!message.stored_verdict && verdict >= Verdict::forgotten &&
       message.is_withdrawn(environment_.get_elapsed())) {
+    return nullptr;
+  }
+  if (!message.stored_verdict && message.is_refusable() &&
+      (verdict == Verdict::rejected || verdict == Verdict::forgotten)) {
     return nullptr;
   }
   if (verdict != Verdict::forgotten) {
