@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::array<std::byte, 1000> kPayload{};
 constexpr std::uint64_t kClaimedRate = 800_gbit;
-constexpr std::size_t kListedCount = 200;
+constexpr std::size_t kListedCount = 100;
 
 }  // namespace
 
@@ -163,6 +163,9 @@ SenderPacket HostileSession::plan_packet() {
     case Abuse::list_oversized:
       packet.waiting_lists = {
           {state.next_sequence, std::vector(kListedCount, 2 * max_message_size_)}};
+      for (std::uint64_t index = 0; index < kListedCount; ++index) {
+        packet.waiting_lists.front().oversized_messages.push_back({.index = index});
+      }
       state.next_sequence += kListedCount;
       break;
   }

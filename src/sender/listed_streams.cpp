@@ -9,7 +9,7 @@
 
 namespace pullwire {
 
-void ListedStreams::extend_request(AttachRequest& request, bool accepts_gaps) const {
+void ListedStreams::extend_request(AttachRequest& request) const {
   std::vector<StreamRange>& listed = request.streams;
   request.loss_horizon = listed.front().sequences.begin;
   if (listed.size() > kMaxAttachStreams) {
@@ -24,7 +24,7 @@ void ListedStreams::extend_request(AttachRequest& request, bool accepts_gaps) co
   const auto oldest = std::find_if(streams_.begin(), next, [&](const Stream& stream) {
     return stream.settlement_sequence >= request.loss_horizon;
   });
-  while (next != oldest && (accepts_gaps || listed.size() < kMaxAttachStreams)) {
+  while (next != oldest) {
     --next;
     listed.insert(listed.begin(),
                   {next->stream_id, {next->first_sequence, listed.front().sequences.begin}});

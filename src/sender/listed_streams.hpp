@@ -12,7 +12,7 @@ class ListedStreams {
   /// Prepends to `request.streams`, which are the outbox's, the earlier ones that finished during
   /// one of them. Sets `request.loss_horizon`. Beyond kMaxAttachStreams, it removes those that
   /// finished first.
-  void extend_request(AttachRequest& request, bool accepts_gaps) const;
+  void extend_request(AttachRequest& request) const;
   /// Takes a request that was accepted.
   void record_request(const AttachRequest& request);
 

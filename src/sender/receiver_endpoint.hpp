@@ -32,9 +32,6 @@ class ReceiverEndpoint {
   SenderSession* get_session() const { return session_.get(); }
   /// Returns when the session's latest protected packet arrived; Instant::min() before the first.
   Instant get_receive_time() const { return receive_time_; }
-  bool has_capability(Capability capability) const {
-    return parameters_.capabilities.contains(capability);
-  }
   /// Tells the receiver, and ends every attachment that has been requested.
   void close_session(Instant now, const Error& error);
   /// Ends the session without a further packet, since its keys may have sealed that number before.

@@ -9,10 +9,9 @@
 
 namespace pullwire {
 
-/// Each end states the optional features that it has. Unknown bits are ignored.
+/// Each end states the optional features that it has. Unknown bits are ignored, so a later
+/// feature needs no new wire version.
 enum class Capability : std::uint64_t {
-  /// The receiver honours ConnectionStatusFrame::requests_drain.
-  drain_on_request = 1,
   /// Always stated, and never given a meaning.
   grease = 64,
 };
