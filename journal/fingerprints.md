@@ -1,0 +1,63 @@
+# Fingerprints decide whose verdict a sender hears
+
+A sender takes a verdict only if a fingerprint proves that it is for the sender's own message, gives a message a new id only if a fingerprint proves the
+opposite, and reports `unknown` between the two.
+
+This page supersedes [the reverted sender](bugs/reverted-sender.md), [the killed one](bugs/killed-reverted-sender.md),
+[the touched outbox](bugs/touch-hides-revert.md) and [the extended receipt](bugs/extended-receipt-hides-revert.md).
+
+## The problem
+
+A gateway that is reverted with its memory gives the ids of its discarded run to new messages. At 639a5f2 six detectors decided when a verdict could be believed
+without a matching fingerprint: acks that followed the message, the modification time of `outbox.stamp`, stream ends that a close had stored, a fingerprint inside the
+attach number, the position that the process had announced, and a stored set of unverified sequences. Each had been added for one failure, and each had its own.
+An ack of one path verified messages that had taken another, and a copy of the outbox looked like a backup. In 3,000 random histories with one revert and two paths
+(28,012 messages), that build gave 1,230 false `delivered`, 466 repeats under a new id, 205 messages without an outcome, and 243 `unknown`.
+
+## The rule
+
+A fingerprint is a CRC of its predecessor's, the time, the tag, the size and the first 4 KiB of the payload. Equal values at one sequence therefore mean equal histories
+up to there, as equal terms do in Raft's log.
+
+1. The receiver and its store keep *runs*: consecutive messages of one history, with the fingerprints of both ends and a geometric sample. An attach reply lists
+   them as ranges, and each outcome run carries one fingerprint.
+2. A consumed or rejected verdict counts only if a fingerprint at or after its message, in its run, matches. The absence of a fingerprint proves nothing.
+   A cancelled verdict needs no proof, because no message with that id took effect.
+3. A message moves to a new stream only if a fingerprint at or before it differs, and the receiver can have no later message of this sender in that stream.
+4. Within one attach, the receiver ends the session when two adjacent messages are of different histories. That is why the receipt of a batch's last message can prove the
+   whole batch. `claim_receipts` refuses the receipt of any other.
+5. The sender syncs the sequences for which a receiver may have other messages, before it transmits. A later attach takes a confirmed message as proof of the earlier
+   ones of its run, and must not do so for one that ended as `unknown`.
+
+One exception remains. A message that a release before 639a5f2 stored has no fingerprint, so no proof can exist. It takes its verdict unless its stream continues
+beyond the outbox. Answering `unknown` there would affect every upgrade with a missed outcome, and only a revert of the earlier release can make the verdict false.
+
+## What failed
+
+**The first version of the rule trusted a verdict unless the receiver marked it.** It gave no false outcome in the 3,000 histories, with 4,109 `unknown`. Reading it showed
+five holes, which those histories could not reach:
+
+| Hole | Effect | Now |
+| --- | --- | --- |
+| A chain dropped its oldest entries above 32, and a reply above 1,024. | The next entry proved the dropped messages. | What a bound removes has no proof. |
+| A row without any fingerprint had no mark. | A receipt that lost its fingerprint hid a revert. | The same |
+| An unordered message of the reverted run passed a gap, so one stream had both histories. | It moved to the new stream, and was repeated under a new id. | Rule 3 |
+| The predecessor was checked only among queued messages, and not the successor. | A batch could cover both histories. | Rule 4 |
+| A message that was dropped without a verdict stayed in its run. | Its replacement was taken for the discarded message. | Dropping it splits the run. |
+
+**Marking what the old bounds drop was not enough.** An application that settles out of order makes one run for each gap, and so did each extended receipt and each cancel frame. After
+33 of them, a missed ack and a restart of the receiver would have given `unknown` without any revert. Extended receipts and cancel frames now join their neighbours, a chain drops completed
+runs first, and the bounds are 16,384 runs. A row already grows with each gap, for its verdicts.
+
+**Checking new messages against everything that the receiver has** can loop: after an attach has found two histories in a stream, a message in a gap still names a predecessor that the receiver
+lacks. The check therefore covers one attach, and the sender compares all that came before.
+
+**A fingerprint for every message** would turn these `unknown` into exact outcomes. It takes 14 GB a day at 40,000 messages/s, for as long as backups live. It can be added later under the same rule.
+
+## Costs and limits
+
+- A backup of a running sender hears `unknown` for its pending messages after the last sample, if its stream continued. That backup and a killed, reverted sender can differ only in their last
+  message, at any sequence, so no smaller record tells them apart. `outbox.stamp` guessed from file times, and is gone. An opening ignores a leftover file. `PartialRestoreLooksLikeARevert` tests the safe answer.
+- A message in a batch receipt relies on rule 4, which covers one attach. If a batch joins a held message of the discarded run to one that a later attach brought, rule 5 protects that sender.
+  A second revert, to a snapshot without that record, is not protected. No test has produced this case.
+- `Receipt` has a field for the fingerprint. It used to be XORed into the owner token, which left 56 of its 128 bits to fence a claim.
