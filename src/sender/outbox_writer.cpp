@@ -49,6 +49,19 @@ void OutboxWriter::release_charge(const Entry& entry) {
   }
 }
 
+bool OutboxWriter::remove_attach_state(const std::string& connection_name) {
+  std::deque<Entry>& entries = queues_[other_queue].entries;
+  const auto found = std::find_if(entries.rbegin(), entries.rend(), [&](const Entry& entry) {
+    return std::holds_alternative<StoredAttachState>(entry.record.change) &&
+           entry.record.connection_name == connection_name;
+  });
+  if (found == entries.rend()) {
+    return false;
+  }
+  entries.erase(std::prev(found.base()));
+  return true;
+}
+
 bool OutboxWriter::cancel_message(std::uint32_t connection_index, std::uint64_t sequence) {
   for (Entry& entry : std::views::reverse(queues_[message_queue].entries)) {
     const StoredMessage* message = find_message(entry.record);

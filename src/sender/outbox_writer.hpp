@@ -31,6 +31,9 @@ class OutboxWriter {
   void add_record(Instant now, std::uint32_t connection_index, OutboxRecord record);
   /// Adds a StreamStart that applies to stored messages, ahead of the messages that wait.
   void add_stream_restart(Instant now, std::uint32_t connection_index, OutboxRecord record);
+  /// Removes the connection's attach state that waits for a batch, and returns whether there was
+  /// one. The caller then adds a newer one.
+  bool remove_attach_state(const std::string& connection_name);
   /// Puts a cancellation in the place of a waiting message. Returns false if that is in a batch.
   bool cancel_message(std::uint32_t connection_index, std::uint64_t sequence);
 

@@ -42,5 +42,38 @@ TEST_F(RestartOrderTest, HeldMessageOfAnUnnamedOutboxCommitsLateAndGetsNoOutcome
   EXPECT_EQ(get_messages()[0].outcome, std::nullopt);
 }
 
+// The two messages are in different histories of the outbox.
+TEST_F(RestartOrderTest, BackupSendsAMessageThatACrashHadLostFlaggedAndWithAReport) {
+  std::size_t late_count = 0;
+  // Each attempt crashes at another step of the message's commit, and keeps other unsynced writes.
+  for (std::uint64_t attempt = 0; attempt < 64 && late_count < 2; ++attempt) {
+    config_.scenario.seed = attempt;
+    start_world();
+    lab::FakeDisk& disk = get_sender().get_host().get_disk();
+    disk.set_faults({.operations_until_crash = attempt % 4});
+    send_messages(kOriginal, 1, 100);
+    const DiskSnapshot backup = take_outbox_snapshot();
+    world_->kill_sender(kOriginal);
+    disk.lose_power();
+    disk.set_faults({});
+    world_->start_sender(kOriginal);
+    send_messages(kOriginal, 1, 100);
+    world_->run_for(3s);
+    ASSERT_EQ(get_messages().at(1).handed_count, 1U);
+    const bool was_lost = get_messages()[0].handed_count == 0;
+    world_->restore_outbox(kOriginal, backup);
+    world_->start_sender(kOriginal);
+    world_->run_for(3s);
+    if (was_lost && get_messages()[0].handed_count != 0) {
+      ++late_count;
+      EXPECT_EQ(get_messages()[0].flagged_count, 1U);
+      EXPECT_EQ(get_messages()[0].outcome, Outcome::delivered);
+      EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+    }
+    ASSERT_EQ(world_->get_environment().get_violation(), std::nullopt);
+  }
+  EXPECT_NE(late_count, 0U);
+}
+
 }  // namespace
 }  // namespace pullwire::sim
