@@ -48,12 +48,16 @@ class Checker {
       const SendRecord& send = merged.sends[position];
       const ReceiveRecord& receive = merged.receives[position];
       check_message(run_.messages.emplace_back(make_row(send, receive)), send, receive);
+      if (scenario_.aggregators.has_sql_store()) {
+        check_ledger_rows(run_.messages.back(), send, merged);
+      }
     }
     for (const MessageKey& key : merged.unoffered_keys) {
       add_violations(
           ViolationKind::bad_payload, 1,
-          fmt::format("gateway {} aggregator {} index {} was handed over but not offered",
-                      key.gateway, key.aggregator, key.index));
+          fmt::format(
+              "gateway {} aggregator {} index {} was handed over or applied, but not offered",
+              key.gateway, key.aggregator, key.index));
     }
     if (scenario_.load.ordered) {
       check_order(merged.receives);
@@ -98,6 +102,10 @@ class Checker {
     run_.invalid_reasons = metadata_.invalid_reasons;
     if (run_.messages.empty()) {
       run_.invalid_reasons.emplace_back("no message was recorded as offered");
+    }
+    if (unread_count_ > 0) {
+      run_.invalid_reasons.push_back(fmt::format(
+          "no process read the SQL ledger after the delivery of {} messages", unread_count_));
     }
     if (metadata_.accidental_drops > 0) {
       run_.invalid_reasons.push_back(
@@ -149,13 +157,11 @@ class Checker {
         (!is_taken || send.confirmed_ns + metadata_.clock_uncertainty_ns < receive.taken_ns)) {
       add_violation(ViolationKind::confirmed_before_taken, row);
     }
-    if (scenario_.aggregators.has_sql_store() && send.outcome == RecordedOutcome::delivered &&
-        row.applied_count == 0) {
-      add_violation(ViolationKind::lost_after_delivery, row);
-    }
     if (send.conflicting_outcome ||
         (is_confirmed && is_taken && send.outcome != receive.decision) ||
-        (send.outcome == RecordedOutcome::not_delivered && row.handed_count > 0)) {
+        (send.outcome == RecordedOutcome::not_delivered && row.handed_count > 0) ||
+        (row.applied_count > 0 && (send.outcome == RecordedOutcome::rejected ||
+                                   send.outcome == RecordedOutcome::not_delivered))) {
       add_violation(ViolationKind::outcome_mismatch, row);
     }
     // A SQL consumer records a hand-over after its claim, so a paused one records it late.
@@ -171,6 +177,23 @@ class Checker {
     if (row.confirmed_ns > (scenario_.duration + scenario_.drain_timeout).count() &&
         !row.copy_destroyed) {
       add_violation(ViolationKind::no_outcome, row);
+    }
+  }
+
+  /// A missing row is a loss only if the ledger was read after the gateway heard `delivered`.
+  void check_ledger_rows(const MessageRow& row, const SendRecord& send,
+                         const MergedMessages& merged) {
+    if (send.outcome != RecordedOutcome::delivered || row.applied_count > 0) {
+      return;
+    }
+    const auto read =
+        merged.ledger_read_ns.find(scenario_.aggregators.group ? 0 : row.key.aggregator);
+    if (metadata_.simulated ||
+        (read != merged.ledger_read_ns.end() &&
+         read->second >= send.confirmed_ns + metadata_.clock_uncertainty_ns)) {
+      add_violation(ViolationKind::lost_after_delivery, row);
+    } else {
+      ++unread_count_;
     }
   }
 
@@ -250,6 +273,7 @@ class Checker {
   const RunMetadata& metadata_;
   CheckedRun& run_;
   std::multimap<std::uint32_t, CopyLoss> copy_losses_;
+  std::uint64_t unread_count_ = 0;
 };
 
 }  // namespace
@@ -283,6 +307,7 @@ Result<CheckedRun> check_records(const Scenario& scenario, const RunMetadata& me
   // Frees the unmerged copies before the rows are allocated.
   records.sends = std::vector<SendRecord>();
   records.receives = std::vector<ReceiveRecord>();
+  records.ledger_counts = std::vector<LedgerCount>();
   auto timeline = merge_samples(scenario, records.samples);
   if (!timeline) {
     return timeline.error();

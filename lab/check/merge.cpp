@@ -72,8 +72,7 @@ void merge_send(SendRecord& merged, const SendRecord& other) {
   }
 }
 
-/// With `has_shared_table`, every aggregator has counted the rows of the same table.
-void merge_receive(ReceiveRecord& merged, ReceiveRecord other, bool has_shared_table) {
+void merge_receive(ReceiveRecord& merged, ReceiveRecord other) {
   if (merged.get_handed_count() == 0) {
     merged = other;
     return;
@@ -85,12 +84,31 @@ void merge_receive(ReceiveRecord& merged, ReceiveRecord other, bool has_shared_t
   merged.bad_payload |= other.bad_payload;
   merged.unflagged_count += other.unflagged_count;
   merged.redelivered_count += other.redelivered_count;
-  merged.applied_count = has_shared_table ? std::max(merged.applied_count, other.applied_count)
-                                          : merged.applied_count + other.applied_count;
+  merged.applied_count += other.applied_count;
   if (other.decision != RecordedOutcome::none &&
       (merged.decision == RecordedOutcome::none || other.taken_ns < merged.taken_ns)) {
     merged.decision = other.decision;
     merged.taken_ns = other.taken_ns;
+  }
+}
+
+/// An earlier read may have rows that the ledger has since lost, so only the latest one counts.
+void merge_ledger_counts(MergedMessages& merged, const MessageIndex& index,
+                         const std::vector<LedgerCount>& counts) {
+  for (const LedgerCount& count : counts) {
+    std::int64_t& latest_ns =
+        merged.ledger_read_ns.try_emplace(count.ledger, count.read_ns).first->second;
+    latest_ns = std::max(latest_ns, count.read_ns);
+  }
+  for (const LedgerCount& count : counts) {
+    if (count.row_count == 0 || count.read_ns != merged.ledger_read_ns[count.ledger]) {
+      continue;
+    }
+    if (index.contains(count.key)) {
+      merged.receives[index.get_position(count.key)].applied_count = count.row_count;
+    } else {
+      merged.unoffered_keys.push_back(count.key);
+    }
   }
 }
 
@@ -134,12 +152,12 @@ Result<MergedMessages> merge_messages(const Scenario& scenario, const Records& r
       continue;
     }
     if (index->contains(receive.key)) {
-      merge_receive(merged.receives[index->get_position(receive.key)], receive,
-                    scenario.aggregators.has_sql_store());
+      merge_receive(merged.receives[index->get_position(receive.key)], receive);
     } else {
       merged.unoffered_keys.push_back(receive.key);
     }
   }
+  merge_ledger_counts(merged, *index, records.ledger_counts);
   return merged;
 }
 

@@ -1,6 +1,7 @@
 // Combines the records of all processes into one record per subject.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "lab/record/records.hpp"
@@ -13,8 +14,10 @@ struct MergedMessages {
   std::vector<SendRecord> sends;
   /// Parallel to `sends`.
   std::vector<ReceiveRecord> receives;
-  /// Handed over, but offered by no gateway.
+  /// Handed over or in a SQL ledger, but offered by no gateway.
   std::vector<MessageKey> unoffered_keys;
+  /// By SQL ledger: the start of its latest read, which gives `applied_count`.
+  std::map<std::uint32_t, std::int64_t> ledger_read_ns;
 };
 
 /// Takes linear time. Fails if a send record is outside the scenario or an index is missing.

@@ -67,12 +67,6 @@ void AggregatorApplication::record_decision(const HandOver& hand_over) {
                                                         : RecordedOutcome::delivered);
 }
 
-void AggregatorApplication::record_row_count(MessageKey key, std::uint16_t row_count) {
-  if (has_record(key)) {
-    std::atomic_ref(get_record(key).applied_count).store(row_count);
-  }
-}
-
 void AggregatorApplication::record_settlement(const HandOver& hand_over) {
   record_decision(hand_over);
   if (hand_over.decision == Decision::reject) {

@@ -37,10 +37,8 @@ class AggregatorApplication {
   /// A consumed message is applied to the ledger, unless it is a flagged repeat that is there.
   void record_settlement(const HandOver& hand_over);
 
-  /// For a ledger in a database: records only the decision, and later what the database has.
+  /// For a ledger in a database: records only the decision.
   void record_decision(const HandOver& hand_over);
-  /// Does nothing for a message whose record this process does not have.
-  void record_row_count(MessageKey key, std::uint16_t row_count);
 
   /// Returns how long a thread that holds `queue` may wait for more messages.
   template <typename Handle>

@@ -98,7 +98,7 @@ Result<std::unique_ptr<AggregatorTransport>> open_pullwire_aggregator(
   ReceiverOptions options{.credentials = *std::move(credentials),
                           .listen = {launch.listen},
                           .memory_budget = spec.memory_budget_bytes,
-                          .max_message_size = context.get_workload().get_max_size(),
+                          .max_message_size = get_max_message_size(context),
                           .standing_credit = launch.standing_credit,
                           .io_threads = launch.io_threads,
                           .log = context.make_logger(name)};

@@ -13,6 +13,13 @@ namespace pullwire::lab {
 inline constexpr std::uint32_t kRejectionCode = 1;
 inline constexpr std::string_view kRejectionReason = "selected by reject_fraction";
 
+/// The limit on a message's size also counts the two headers of `load.replies`.
+inline std::uint32_t get_max_message_size(const RunContext& context) {
+  constexpr std::uint32_t kMaxHeaderSize = 128;
+  return context.get_workload().get_max_size() +
+         (context.get_scenario().load.replies ? kMaxHeaderSize : 0);
+}
+
 inline AggregatorSample make_sample(const ReceiverStatistics& statistics) {
   return {statistics.peak_unconsumed_bytes, statistics.socket_drops, statistics.handshakes};
 }

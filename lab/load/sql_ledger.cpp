@@ -4,7 +4,7 @@
 #include <libpq-fe.h>
 #include <sqlite3.h>
 
-#include "lab/load/aggregator_application.hpp"
+#include "lab/record/record_file.hpp"
 
 namespace pullwire::lab {
 namespace {
@@ -51,6 +51,20 @@ Status count_sqlite_rows(const std::string& path, const RowCallback& callback) {
   return {};
 }
 
+/// The file gets its name last, so that a killed process leaves no partial read.
+Status write_ledger_counts(const std::filesystem::path& path, std::span<const LedgerCount> counts) {
+  const std::filesystem::path partial_path = path.string() + ".partial";
+  const auto file = RecordFile<LedgerCount>::open(partial_path, counts.size());
+  if (!file) {
+    return file.error();
+  }
+  std::ranges::copy(counts, file->get_records().begin());
+  std::error_code error;
+  std::filesystem::rename(partial_path, path, error);
+  return error ? Error{ErrorCode::storage, fmt::format("{}: {}", path.native(), error.message())}
+               : Status();
+}
+
 }  // namespace
 
 std::filesystem::path get_sqlite_path(const RunContext& context, std::uint32_t aggregator) {
@@ -60,16 +74,22 @@ std::filesystem::path get_sqlite_path(const RunContext& context, std::uint32_t a
 }
 
 Status record_ledger_rows(const RunContext& context, std::uint32_t aggregator) {
-  const auto application = AggregatorApplication::open(context, aggregator);
-  if (!application) {
-    return application.error();
-  }
+  const AggregatorSpec& spec = context.get_scenario().aggregators;
+  const std::uint32_t ledger = spec.group ? 0 : aggregator;
+  const std::int64_t read_ns = context.get_time().count();
+  std::vector<LedgerCount> counts{{.ledger = ledger, .read_ns = read_ns}};
   const RowCallback record_row = [&](const std::array<std::uint32_t, 4>& row) {
-    (*application)->record_row_count({row[0], row[1], row[2]}, static_cast<std::uint16_t>(row[3]));
+    const MessageKey key{row[0], row[1], row[2]};
+    // Aggregators that are no group may still share a PostgreSQL table.
+    if (spec.group || key.aggregator == aggregator || key.aggregator >= spec.count) {
+      counts.push_back({ledger, key, read_ns, static_cast<std::uint16_t>(row[3])});
+    }
   };
-  return context.get_scenario().aggregators.store == StoreKind::postgres
-             ? count_postgres_rows(context.get_launch().database, record_row)
-             : count_sqlite_rows(get_sqlite_path(context, aggregator), record_row);
+  const Status status = spec.store == StoreKind::postgres
+                            ? count_postgres_rows(context.get_launch().database, record_row)
+                            : count_sqlite_rows(get_sqlite_path(context, aggregator), record_row);
+  const std::string name = fmt::format("rows-{}-{}", aggregator, read_ns);
+  return status ? write_ledger_counts(context.get_record_path(name), counts) : status;
 }
 
 Status record_all_ledger_rows(const CommonLaunch& launch) {

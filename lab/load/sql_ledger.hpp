@@ -14,8 +14,8 @@ inline constexpr const char* kInsertLedgerRow = "INSERT INTO ledger VALUES ($1, 
 /// Returns the database file of `aggregator` for `store = "sqlite"`.
 std::filesystem::path get_sqlite_path(const RunContext& context, std::uint32_t aggregator);
 
-/// Sets `applied_count` to the number of rows in the table, in the records of the messages that
-/// can reach `aggregator`. With PostgreSQL, it reads the first writable server.
+/// Reads the ledger of `aggregator` into a new file of `LedgerCount` records. With PostgreSQL, it
+/// reads the first writable server.
 Status record_ledger_rows(const RunContext& context, std::uint32_t aggregator);
 
 /// Calls `record_ledger_rows` for every ledger of the run that `launch` describes.

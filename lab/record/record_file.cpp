@@ -22,6 +22,7 @@ constexpr std::uint64_t get_type_tag() {
   constexpr std::uint64_t kKind = std::is_same_v<Record, SendRecord>       ? 1
                                   : std::is_same_v<Record, ReceiveRecord>  ? 2
                                   : std::is_same_v<Record, TimelineSample> ? 3
+                                  : std::is_same_v<Record, LedgerCount>    ? 5
                                                                            : 4;
   return kMagic | kKind << 24U | sizeof(Record);
 }
@@ -129,6 +130,7 @@ Result<RecordFile<Record>> RecordFile<Record>::open(const std::filesystem::path&
 
 template class RecordFile<SendRecord>;
 template class RecordFile<ReceiveRecord>;
+template class RecordFile<LedgerCount>;
 template class RecordFile<TimelineSample>;
 template class RecordFile<GatewayTotals>;
 template class RecordFile<ControlSlot>;
@@ -147,6 +149,7 @@ Result<Records> read_records(const std::filesystem::path& directory) {
     }
     if (!append_used_records(*mapping, records.sends) &&
         !append_used_records(*mapping, records.receives) &&
+        !append_used_records(*mapping, records.ledger_counts) &&
         !append_used_records(*mapping, records.samples) &&
         !append_used_records(*mapping, records.gateways)) {
       return make_format_error(entry->path(), "is truncated or has an unknown format");

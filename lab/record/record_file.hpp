@@ -13,7 +13,7 @@ namespace pullwire::lab {
 /// read_records() reads the files whose name ends in this.
 inline constexpr std::string_view kRecordFileExtension = ".records";
 
-/// `Record` is SendRecord, ReceiveRecord, TimelineSample or GatewayTotals.
+/// `Record` is SendRecord, ReceiveRecord, LedgerCount, TimelineSample or GatewayTotals.
 /// Copies share the mapping.
 template <typename Record>
 class RecordFile {

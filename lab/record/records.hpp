@@ -83,6 +83,16 @@ struct ReceiveRecord {
   bool record_application_once();
 };
 
+/// The rows of one message that one read of a SQL ledger found. Each read also has a record with
+/// `row_count` 0, so that the read of an empty table is known.
+struct LedgerCount {
+  /// The aggregator, or 0 for a group.
+  std::uint32_t ledger = 0;
+  MessageKey key;
+  std::int64_t read_ns = 0;  ///< When the read began.
+  std::uint16_t row_count = 0;
+};
+
 /// Measurements of one aggregator during one interval. Each writer fills in only what it knows;
 /// the counts of samples with equal `interval` and `aggregator` are added, and the maximum is
 /// taken of `ingress_queue_max_ns`, `unconsumed_bytes` and `rss_bytes`.
@@ -139,6 +149,7 @@ struct Records {
   std::vector<ReceiveRecord> receives;
   std::vector<TimelineSample> samples;
   std::vector<GatewayTotals> gateways;
+  std::vector<LedgerCount> ledger_counts;
 };
 
 }  // namespace pullwire::lab

@@ -80,6 +80,9 @@ Result<Verdict> check_directory(const CheckOptions& options) {
   };
   std::erase_if(records->sends, is_excluded);
   std::erase_if(records->receives, is_excluded);
+  std::erase_if(records->ledger_counts, [&](const LedgerCount& count) {
+    return count.row_count > 0 && is_excluded(count);
+  });
   RunMetadata metadata = make_metadata(options);
   auto incomplete = find_incomplete_gateways(*scenario, *records);
   std::erase_if(incomplete,

@@ -22,8 +22,11 @@ Status enter_environment(const ProcessEnvironment& environment, pid_t parent) {
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) {
     return Error{ErrorCode::closed, "the parent process has ended"};
   }
-  const sigset_t no_signals{};
-  ::pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
+  sigset_t blocked_signals{};
+  if (environment.blocks_sigterm) {
+    ::sigaddset(&blocked_signals, SIGTERM);
+  }
+  ::pthread_sigmask(SIG_SETMASK, &blocked_signals, nullptr);
   set_cpu_affinity(environment.cpus);
   if (environment.log_descriptor >= 0) {
     ::dup2(environment.log_descriptor, STDOUT_FILENO);

@@ -17,6 +17,8 @@ struct ProcessEnvironment {
   std::vector<unsigned> cpus;
   /// Receives standard output and standard error.
   int log_descriptor = -1;
+  /// For a program that waits for SIGTERM: one that arrives during its start stays pending.
+  bool blocks_sigterm = false;
 };
 
 /// Returns the children of the main thread of `parent`; none if there is no such process.

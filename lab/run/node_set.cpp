@@ -61,6 +61,7 @@ Error make_node_error(const Node& node, const Status& exit) {
 }  // namespace
 
 Status Node::start_process() {
+  environment.blocks_sigterm = true;
   // Unlike its path, this link names the running program even after a rebuild.
   Result<ChildProcess> child =
       ChildProcess::start_program(environment, "/proc/self/exe", arguments);

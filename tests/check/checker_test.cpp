@@ -124,22 +124,65 @@ TEST_F(CheckerTest, AcceptsFlaggedRepeatUnlessAppliedTwice) {
   EXPECT_EQ(count_violations(), (Counts{{"applied_twice", 1}}));
 }
 
-TEST_F(CheckerTest, CountsTheRowsOfOneTableOnce) {
-  scenario.aggregators.store = StoreKind::postgres;
-  ReceiveRecord& repeat = add_second_hand_over(0, true);
-  repeat.applied_count = 1;
+class SqlCheckerTest : public CheckerTest {
+ protected:
+  SqlCheckerTest() {
+    scenario.aggregators.store = StoreKind::postgres;
+    for (ReceiveRecord& receive : records.receives) {
+      receive.applied_count = 0;
+    }
+  }
+
+  /// `row_counts` is parallel to `records.sends`.
+  void add_ledger_read(std::int64_t read_ns, const std::vector<std::uint16_t>& row_counts) {
+    records.ledger_counts.push_back({.read_ns = read_ns});
+    for (std::size_t position = 0; position < row_counts.size(); ++position) {
+      if (row_counts[position] > 0) {
+        records.ledger_counts.push_back(
+            {0, records.sends[position].key, read_ns, row_counts[position]});
+      }
+    }
+  }
+};
+
+TEST_F(SqlCheckerTest, CountsTheRowsOfOneTableOnce) {
+  add_second_hand_over(0, true);
+  add_ledger_read(1000 * kMs, {1, 1, 1, 1, 1, 1});
+  add_ledger_read(1001 * kMs, {1, 1, 1, 1, 1, 1});
   EXPECT_THAT(count_violations(), IsEmpty());
-  repeat.applied_count = 2;
+  EXPECT_THAT(check_run().invalid_reasons, IsEmpty());
+  add_ledger_read(1002 * kMs, {2, 1, 1, 1, 1, 1});
   EXPECT_EQ(count_violations(), (Counts{{"applied_twice", 1}}));
 }
 
-TEST_F(CheckerTest, FindsADeliveredMessageThatTheTableLacks) {
+TEST_F(SqlCheckerTest, FindsARowThatOnlyAnEarlierReadHas) {
+  add_ledger_read(2000 * kMs, {1, 0, 1, 1, 1, 1});
+  add_ledger_read(1000 * kMs, {1, 1, 1, 1, 1, 1});
+  EXPECT_EQ(count_violations(), (Counts{{"lost_after_delivery", 1}}));
+  add_ledger_read(3000 * kMs, {});
+  EXPECT_EQ(count_violations(), (Counts{{"lost_after_delivery", 6}}));
+}
+
+TEST_F(SqlCheckerTest, RunIsInvalidWithoutAReadAfterTheDeliveries) {
+  EXPECT_THAT(check_run().invalid_reasons, ElementsAre(HasSubstr("delivery of 6 messages")));
+  EXPECT_THAT(count_violations(), IsEmpty());
+  add_ledger_read(199 * kMs, {1, 1, 0, 1, 1, 0});
+  EXPECT_THAT(check_run().invalid_reasons, ElementsAre(HasSubstr("delivery of 2 messages")));
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(SqlCheckerTest, FindsRowsOfRejectedAndUnofferedMessages) {
+  records.sends[1].outcome = records.receives[1].decision = RecordedOutcome::rejected;
+  add_ledger_read(1000 * kMs, {1, 1, 1, 1, 1, 1});
+  records.ledger_counts.push_back({0, {.index = 99}, 1000 * kMs, 1});
+  EXPECT_EQ(count_violations(), (Counts{{"outcome_mismatch", 1}, {"bad_payload", 1}}));
+}
+
+TEST_F(CheckerTest, FindsADeliveredMessageThatTheSimulatedTableLacks) {
   scenario.aggregators.store = StoreKind::postgres;
+  metadata.simulated = true;
   records.receives[1].applied_count = 0;
-  for (const bool is_simulated : {false, true}) {
-    metadata.simulated = is_simulated;
-    EXPECT_EQ(count_violations(), (Counts{{"lost_after_delivery", 1}}));
-  }
+  EXPECT_EQ(count_violations(), (Counts{{"lost_after_delivery", 1}}));
 }
 
 TEST_F(CheckerTest, FindsLoss) {

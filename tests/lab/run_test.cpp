@@ -233,6 +233,14 @@ TEST_F(LabTest, StoppedAggregatorSettlesItsMessagesBeforeItRestarts) {
   EXPECT_GE(summary["faults"][0]["handshakes"], 6);
 }
 
+TEST_F(LabTest, StopsAnAggregatorThatIsStillStarting) {
+  const nlohmann::json summary =
+      run_without_violation({"--direct", "--set", "durable=true", "--set", R"(events=[
+      {at_s=0.5, for_s=0.1, kind="kill_aggregator"},
+      {at_s=0.6001, for_s=0.1, kind="stop_aggregator"}])"});
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+}
+
 TEST_F(LabTest, InterruptDuringADatabasePauseLeavesNoProcess) {
   ChildProcess lab = start_run(add_postgres_group(
       {"--direct", "--set", "duration_s=1000", "--set", "aggregators.replica='asynchronous'",

@@ -49,6 +49,7 @@ class ProgramsTest : public testing::TestWithParam<Transport> {
     const auto run = check_records(scenario, {.direct = true}, *records);
     ASSERT_TRUE(run) << run.error().message;
     EXPECT_THAT(run->violations.examples, testing::IsEmpty());
+    EXPECT_THAT(run->invalid_reasons, testing::Each(HasSubstr("lateness")));
     EXPECT_GT(run->messages.size(), 400);
     EXPECT_THAT(run->messages,
                 testing::Contains(testing::Field(&MessageRow::outcome, RecordedOutcome::rejected)));
@@ -125,6 +126,10 @@ TEST_F(ProgramsTest, ConfirmsWithDirectoryStores) {
 
 TEST_F(ProgramsTest, ConfirmsWithAStoreSharedWithAStandby) {
   run_and_check(Transport::pullwire, {"aggregators.standby=true"});
+}
+
+TEST_F(ProgramsTest, RepliesToMessagesOfTheLargestSize) {
+  run_and_check(Transport::pullwire, {"aggregators.store='sqlite'", "load.replies=true"});
 }
 
 TEST_F(ProgramsTest, RefusesDurableStateForATcpPeer) {
