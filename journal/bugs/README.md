@@ -360,6 +360,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Six audit runs shared one timeout](audit-cases-share-one-timeout.md) | See the page |
 | [The command's audit could hang a process in its leak check](audit-sigcont-hangs-leak-check.md) | `NodeTest` |
 | [The command's audit sometimes drew no full disk](command-audit-omits-a-fault.md) | See the page |
+| [The lab's checker missed wrong SQL ledgers, and reported false losses](lab-misjudges-sql-ledger.md) | `SqlCheckerTest` |
 | [No test of the simulator noticed an ignored incarnation](incarnation-test-cannot-fail.md) | See the page |
 | [The simulator's oracle took a clone's outcome for the original's](oracle-counts-outcome-of-clone.md) | `RegressionSeedTest` |
 | [The test of a stalled transmit queue failed on busy CPUs](stalled-queue-test-depends-on-cpu.md) | See the page |
