@@ -1,6 +1,7 @@
 // A connection as its session sees it: what the receiver has admitted, and what it was told.
 #pragma once
 
+#include "sender/backlog_meter.hpp"
 #include "sender/outcome_sync_tracker.hpp"
 #include "sender/repair_queue.hpp"
 
@@ -34,10 +35,13 @@ class AttachedConnection {
   /// These set the fields of ConnectionStatusFrame.
   void acknowledge_loss() { is_acknowledgement_due_ |= !std::exchange(acknowledges_loss_, true); }
   void set_lease_extension(Duration extension) { lease_extension_ = extension; }
+  void set_backlog_meter(const BacklogMeter& meter) { meter_ = &meter; }
   Duration get_lease_extension() const { return lease_extension_; }
-  /// Returns whether a flag has changed since its last status.
+  /// Returns whether a flag has changed since its last status, or the reported input has ended,
+  /// which no outcome tells the receiver.
   bool is_status_due() const {
-    return is_draining() != has_requested_drain_ || is_acknowledgement_due_;
+    return is_draining() != has_requested_drain_ || is_acknowledgement_due_ ||
+           (has_reported_input_ && !meter_->has_unsent_input());
   }
   /// Returns the wire bytes that it could send if the session had credit.
   std::uint64_t get_backlog() const;
@@ -95,6 +99,8 @@ class AttachedConnection {
   bool can_send() const { return mode_ == Mode::active && !detach_; }
 
   SendQueue& queue_;
+  const BacklogMeter* meter_ = nullptr;
+  bool has_reported_input_ = false;
   ConnectionWindowFrame window_;
   RepairQueue repairs_;
   OutcomeSyncTracker sync_tracker_;

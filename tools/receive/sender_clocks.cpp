@@ -28,7 +28,7 @@ std::int64_t SenderClocks::convert_version_time(const Message& message,
   Duration age{};
   for (const ConnectionStatistics& connection : receiver_.get_statistics(true).connections) {
     if (connection.peer_name == message.sender_name()) {
-      age = std::max(age, connection.oldest_unconfirmed_age);
+      age = std::max(age, connection.oldest_queued_age);
     }
   }
   if (offsets_.size() >= kMaxStreamCount) {

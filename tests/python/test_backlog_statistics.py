@@ -1,0 +1,132 @@
+"""The backlog and the connection state in statistics, events, `top` and `inspect`."""
+
+import time
+
+import pullwire
+from command_case import Process, Record, parse_records, wait_until
+from endpoint_case import EndpointCase
+
+MIB = 1024 * 1024
+METRICS = "--metrics=127.0.0.1:0"
+
+
+def wait_for_backlog(
+    receiver: pullwire.Receiver, message_count: int
+) -> pullwire.ConnectionStatistics:
+    def list_connections() -> list[pullwire.ConnectionStatistics]:
+        connections = receiver.get_statistics(True).connections
+        return [entry for entry in connections if entry.pending_messages == message_count]
+
+    return wait_until(list_connections)[0]
+
+
+class LibraryTest(EndpointCase):
+    def test_backlog_behind_the_send_buffer_keeps_its_age_across_a_restart(self) -> None:
+        start_time = time.monotonic()
+        sender = self.open_sender(outbox=self.directory / "outbox", max_message_size=MIB)
+        connection = sender.connect("agg", [self.address], send_buffer=MIB)
+        for _ in range(40):
+            connection.send(bytes(MIB // 2))
+        wait_until(lambda: sender.get_statistics().connections[0].oldest_unconfirmed_age > 1)
+        self.close_endpoint(sender)
+
+        [record] = parse_records(self.run_command("inspect", "outbox", "--json").stdout)
+        self.assertGreater(record["peers"][0]["oldest_unconfirmed_seconds"], 1)
+        receiver = self.open_receiver()
+        sender = self.open_sender(outbox=self.directory / "outbox", max_message_size=MIB)
+        sender.connect("agg", [self.address], send_buffer=MIB)
+        for view in (sender.get_statistics().connections[0], wait_for_backlog(receiver, 40)):
+            self.assertEqual((view.pending_messages, view.pending_bytes), (40, 20 * MIB))
+            self.assertGreater(view.oldest_unconfirmed_age, 1 + view.oldest_queued_age)
+            self.assertLess(view.oldest_unconfirmed_age, time.monotonic() - start_time + 0.1)
+
+    def test_input_backlog_reaches_the_receiver(self) -> None:
+        receiver = self.open_receiver()
+        connection = self.open_sender().connect("agg", [self.address])
+        connection.set_input_backlog(message_count=9, byte_count=900, oldest_age=60)
+        connection.send(bytes(100))
+        view = wait_for_backlog(receiver, 10)
+        self.assertEqual(view.pending_bytes, 1000)
+        self.assertGreaterEqual(view.oldest_unconfirmed_age, 60)
+
+    def test_member_that_returns_with_another_store_is_reported(self) -> None:
+        def open_member(address: str) -> pullwire.Receiver:
+            credentials = self.load_credentials("gw2")
+            member = pullwire.Receiver(credentials, listen=[address], receipts=pullwire.IN_MEMORY)
+            self.addCleanup(self.close_endpoint, member)
+            return member
+
+        self.open_receiver()
+        member = open_member("127.0.0.1:0")
+        [address] = member.get_addresses()
+        self.close_endpoint(member)
+        sender = self.open_sender(outbox_name="spool")
+        addresses = {"agg": self.address, "gw2": address}
+        sender.connect_group(
+            "ledger", [pullwire.ReceiverAddress(name, [text]) for name, text in addresses.items()]
+        )
+        event = self.wait_for_event(sender, pullwire.EventKind.FAILED_OVER)
+        self.assertEqual((event.peer_name, event.receiver_name), ("gw2", "agg"))
+
+        open_member(address)
+        [event] = wait_until(
+            lambda: [
+                e for e in sender.poll_events() if e.error and e.error.code == "store_mismatch"
+            ]
+        )
+        self.assertIs(event.kind, pullwire.EventKind.CONNECT_FAILED)
+        self.assertEqual(event.receiver_name, "gw2")
+        view = sender.get_statistics().connections[1]
+        self.assertEqual((view.connected, view.receiver_name), (False, "agg"))
+
+
+class SpoolTest(EndpointCase):
+    def wait_for_peer(self, process: Process, message_count: int) -> Record:
+        address = f"127.0.0.1:{process.wait_for_record('metrics')['port']}"
+
+        def list_peers() -> list[Record]:
+            result = self.run_command("top", address, "--once", "--interval=100ms", "--json")
+            peers = parse_records(result.stdout)[0]["peers"]
+            return [peer for peer in peers if peer["pending_messages"] == message_count]
+
+        return wait_until(list_peers)[0]
+
+    def write_files(self, indexes: range) -> None:
+        for index in indexes:
+            self.write_file("temporary", bytes(MIB // 2))
+            (self.directory / "spool").mkdir(exist_ok=True)
+            (self.directory / "temporary").rename(self.directory / f"spool/{index:02}")
+
+    def start_gateway(self, *arguments: str) -> Process:
+        return self.start_sender(METRICS, "--raw", "--send-buffer=4MiB", "spool", *arguments)
+
+    def test_input_list_counts_at_both_ends(self) -> None:
+        receiver = self.open_receiver()
+        self.write_files(range(20))
+        gateway = self.start_gateway()
+        self.assertAlmostEqual(
+            self.wait_for_peer(gateway, 20)["pending_bytes"], 10 * MIB, delta=2000
+        )
+        self.assertAlmostEqual(wait_for_backlog(receiver, 20).pending_bytes, 10 * MIB, delta=2000)
+
+    def test_watched_files_count_from_their_arrival_until_their_outcome(self) -> None:
+        receiver = self.open_receiver()
+        self.write_files(range(20))
+        gateway = self.start_gateway("--watch", "--remove")
+        wait_until(lambda: self.wait_for_peer(gateway, 20)["oldest_unconfirmed_seconds"] > 1)
+        # These come while the queue of the earlier scan is not empty.
+        self.write_files(range(20, 25))
+        wait_for_backlog(receiver, 25)
+        gateway.kill()
+        self.close_endpoint(receiver)
+
+        receiver = self.open_receiver()
+        gateway = self.start_gateway("--watch", "--remove")
+        view = wait_for_backlog(receiver, 25)
+        self.assertGreater(view.oldest_unconfirmed_age, 1 + view.oldest_queued_age)
+        self.receive_message(receiver).reject(7, "malformed")
+        for _ in range(24):
+            self.receive_message(receiver).consume()
+        self.assertEqual(self.wait_for_peer(gateway, 0)["oldest_unconfirmed_seconds"], 0)
+        self.assertEqual(wait_for_backlog(receiver, 0).oldest_unconfirmed_age, 0)
+        self.assertEqual([path.name for path in (self.directory / "spool").iterdir()], ["00"])
