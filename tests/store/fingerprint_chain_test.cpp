@@ -88,6 +88,15 @@ TEST(FingerprintChain, ProvesExactlyTheMessagesThatItHasOfEachHistory) {
   }
 }
 
+TEST(FingerprintChain, RemovingAMessageWithAnUnknownPredecessorKeepsTheEarlierProofs) {
+  FingerprintChain chain;
+  for (std::uint64_t sequence = 0; sequence < 1000; ++sequence) {
+    add_message(chain, sequence);
+  }
+  chain.remove_message(10, {get_value(10), 0});
+  EXPECT_GE(list_proven(chain).find_absent(0), 10U);
+}
+
 TEST(FingerprintChain, LinksExtendedReceiptsInAnyOrder) {
   FingerprintChain chain;
   for (std::uint64_t index = 0; index < 1024; ++index) {
