@@ -19,6 +19,10 @@ FaultInjector::FaultInjector(World& world, SeededSource& random,
       database_backups_(world.get_config().scenario.aggregators.count, {RowMap()}) {
   world.get_environment().get_fabric().set_filter(
       [this](const Flow& flow) -> std::optional<Duration> {
+        if (flow.gateway == 0 &&
+            std::ranges::any_of(path_cuts_, [&](PathFilter is_cut) { return is_cut(flow.path); })) {
+          return std::nullopt;
+        }
         const auto found = extra_delays_.find({flow.gateway, flow.receiver});
         if (found == extra_delays_.end()) {
           return Duration();

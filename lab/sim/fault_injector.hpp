@@ -1,6 +1,7 @@
 // Random faults of processes, disks and applications.
 #pragma once
 
+#include <list>
 #include <map>
 #include <string>
 
@@ -16,6 +17,10 @@ class FaultInjector {
   /// Draws a subset of the fault kinds, and then faults of those kinds. Few kinds at a time reach
   /// states that a mix of all would keep resetting.
   void schedule_faults();
+  /// Returns the injector of an equal world that has run until the given time since t=0.
+  using ReplayFunction = std::function<FaultInjector&(Duration)>;
+  /// Reverts gateway 0 up to three times, each time to its state in such a world.
+  void schedule_reverts(SeededSource random, const ReplayFunction& replay_until);
   /// Undoes every fault. Afterwards one sender may stay paused or greedy or have messages that
   /// always fail, and one receiver of a standby pair may stay paused.
   void heal_world();
@@ -29,6 +34,8 @@ class FaultInjector {
     bool (FaultInjector::*inject)();
   };
   static std::vector<FaultKind> list_fault_kinds();
+  /// Returns whether the path of gateway 0 with this index is cut.
+  using PathFilter = bool (*)(std::uint32_t);
 
   /// Runs `undo` after a random time, or when the world heals.
   void schedule_undo(Callback undo);
@@ -65,6 +72,10 @@ class FaultInjector {
   void leave_lasting_faults();
   /// May leave a rate cap or a memory quota on the first sender name, which a clone shares.
   void leave_lasting_policy();
+  /// These three concern gateway 0.
+  void schedule_burst(Duration time, std::uint32_t message_count, bool is_ordered);
+  void schedule_path_cut(DurationRange period, PathFilter is_cut);
+  void revert_sender(FaultInjector& snapshot, Duration snapshot_time, Duration clock_skew);
 
   bool kill_sender();
   bool close_sender();
@@ -124,6 +135,7 @@ class FaultInjector {
   /// By (sender, receiver). Nothing means that the two cannot reach each other.
   std::multimap<std::pair<std::uint32_t, std::uint32_t>, std::optional<DurationRange>>
       extra_delays_;
+  std::list<PathFilter> path_cuts_;
   /// The sender processes, by host and incarnation, that lack an uplink.
   std::set<std::pair<std::uint32_t, std::uint32_t>> reduced_senders_;
 };

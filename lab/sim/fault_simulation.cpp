@@ -47,6 +47,10 @@ void draw_message_options(SeededSource& random, double withdrawn_fraction,
   }
 }
 
+bool has_reverts(std::uint64_t seed) {
+  return seed >= kFirstRevertSeed || (seed % 1000 >= 720 && seed % 1000 < 800);
+}
+
 void schedule_load(SeededSource& random, SeededSource& feature_random, World& world,
                    ObservedSender& sender) {
   const double withdrawn_fraction = feature_random.draw_choice({0.0, 0.0, 0.0, 0.2, 0.8});
@@ -54,7 +58,9 @@ void schedule_load(SeededSource& random, SeededSource& feature_random, World& wo
   sender.set_acknowledgement_delay(random.draw_choice<Duration>({0ms, 0ms, 20ms, 1s}));
   sender.set_report_delay(random.draw_choice<Duration>({0ms, 20ms, 1s}));
   // Drawing it would change the other choices of the seeds that are kept as tests.
-  sender.set_resubmission_count(world.get_config().scenario.seed % 3 == 0 ? 20 : 0);
+  // After a revert, only the tag identifies a message.
+  const std::uint64_t seed = world.get_config().scenario.seed;
+  sender.set_resubmission_count(seed % 3 == 0 && !has_reverts(seed) ? 20 : 0);
   std::uint64_t byte_count = 0;
   Duration time{};
   for (std::uint32_t count = random.draw_choice({3U, 3U, 30U, 30U, 100U, 300U, 1000U});
@@ -141,6 +147,9 @@ void count_observations(World& world, std::map<std::string, std::uint64_t>& coun
   }
   for (const MessageHistory& message : world.get_messages()) {
     ++counts[fmt::format("outcome.{}", message.outcome ? to_string(*message.outcome) : "none")];
+    if (message.outcome && message.sender == 0 && counts.contains("fault.revert_sender")) {
+      ++counts[fmt::format("reverted_sender.{}", to_string(*message.outcome))];
+    }
     if (message.outcome && message.is_withdrawn(*message.outcome_time)) {
       ++counts[fmt::format("withdrawn.{}", to_string(*message.outcome))];
     }
@@ -162,14 +171,28 @@ void count_observations(World& world, std::map<std::string, std::uint64_t>& coun
   counts["simulator_events"] += world.get_environment().get_loop().get_event_count();
 }
 
-}  // namespace
-
-FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
+WorldConfig draw_traced_config(std::uint64_t seed, TraceLevel trace_level) {
   WorldConfig config = draw_world_config(seed);
   config.trace_level = trace_level;
-  World world(config);
+  return config;
+}
+
+/// A world with its load and its faults scheduled. Two runs of one seed pass through equal states,
+/// so a run that has stopped early is a snapshot of the other's memory.
+struct FaultRun {
+  FaultRun(std::uint64_t seed, TraceLevel trace_level);
+
+  /// A reverted sender uses the objects of its snapshot, so these outlive `world`.
+  std::vector<std::unique_ptr<FaultRun>> snapshots;
+  World world;
+  SeededSource random;
+  FaultResult result;
+  FaultInjector injector{world, random, result.counts};
+};
+
+FaultRun::FaultRun(std::uint64_t seed, TraceLevel trace_level)
+    : world(draw_traced_config(seed, trace_level)), random(seed, {kRandomStream}) {
   trace_world(world);
-  SeededSource random(seed, {kRandomStream});
   ConsumerBehavior behavior = draw_behavior(random);
   // A stream of its own keeps the faults of each seed.
   SeededSource feature_random(seed, {kRandomStream, 1});
@@ -186,9 +209,24 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
     schedule_load(random, feature_random, world, sender);
   }
   schedule_variant(feature_random, world, get_world_variant(seed));
-  FaultResult result;
-  FaultInjector injector(world, random, result.counts);
   injector.schedule_faults();
+  if (has_reverts(seed)) {
+    injector.schedule_reverts(
+        {seed, {kRandomStream, 2}}, [this, seed](Duration time) -> FaultInjector& {
+          FaultRun& snapshot =
+              *snapshots.emplace_back(std::make_unique<FaultRun>(seed, TraceLevel::none));
+          snapshot.world.run_for(time);
+          return snapshot.injector;
+        });
+  }
+}
+
+}  // namespace
+
+FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
+  FaultRun run(seed, trace_level);
+  auto& [snapshots, world, random, result, injector] = run;
+  const WorldConfig& config = world.get_config();
   world.run_for(config.scenario.duration);
 
   injector.heal_world();

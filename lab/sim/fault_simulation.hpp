@@ -17,6 +17,10 @@ struct FaultResult {
   Duration max_stall{};
 };
 
+/// In the seeds from this one on, gateway 0 is reverted with its memory. So it is in 8 of each 100
+/// lower seeds.
+inline constexpr std::uint64_t kFirstRevertSeed = 1'000'000'000'000;
+
 /// Draws a world, injects faults, heals it and requires all work to finish. The result depends
 /// only on `seed`.
 FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level = TraceLevel::none);

@@ -13,7 +13,7 @@ class Host : public Endpoint {
   Process& get_process() { return process_; }
   const Process& get_process() const { return process_; }
   Instant read_clock() const { return process_.read_clock(); }
-  lab::FakeDisk& get_disk() { return disk_; }
+  lab::FakeDisk& get_disk() { return *active_disk_; }
 
  protected:
   /// `name` is the name in the host's certificate.
@@ -27,6 +27,8 @@ class Host : public Endpoint {
   Environment& environment_;
   SeededSource random_;
   lab::FakeDisk disk_;
+  /// After a revert, the disk of the snapshot.
+  lab::FakeDisk* active_disk_ = &disk_;
   FakeTlsEngine tls_engine_;
   Process process_;
 };

@@ -88,7 +88,10 @@ struct MessageHistory {
 
 struct MessageLog {
   std::vector<MessageHistory> messages;
+  /// Of two messages with one id, which only a reverted sender has, the first.
   std::map<MessageId, Tag> tags;
+  /// The senders that have the name of one whose memory was reverted.
+  std::set<std::uint32_t> reverted_senders;
 
   std::vector<Tag> list_tags(const StreamRange& range) const {
     std::vector<Tag> result;

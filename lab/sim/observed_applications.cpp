@@ -85,6 +85,7 @@ void ObservedSender::schedule_cancellation(Tag tag, Duration delay) {
   environment_.schedule_at(environment_.get_elapsed() + delay, [this, tag] {
     host_.get_process().post({}, [this, tag] {
       if (!host_.is_closing() && !oracle_.get_messages()[tag].outcome &&
+          !oracle_.is_discarded(get_index(), tag) &&
           host_.access_core().cancel_message(host_.read_clock(), oracle_.get_messages()[tag].id)) {
         environment_.trace("S{} cancels tag {}", get_index(), tag);
         oracle_.record_cancellation(tag);
@@ -153,16 +154,39 @@ void ObservedSender::handle_completion(const Completion::Data& reported) {
                      completion.tag);
   outcome_time_ = environment_.get_elapsed();
   oracle_.record_completion(get_index(), completion);
-  host_.get_process().post(
-      random_.draw_duration({}, max_acknowledgement_delay_), [this, completion] {
-        oracle_.record_acknowledgement(get_index(), completion.tag);
-        host_.access_core().acknowledge_outcome(host_.read_clock(), completion.connection_index,
-                                                completion.id.sequence);
-      });
+  schedule_acknowledgement(completion.tag);
+}
+
+void ObservedSender::schedule_acknowledgement(Tag tag) {
+  host_.get_process().post(random_.draw_duration({}, max_acknowledgement_delay_), [this, tag] {
+    const MessageHistory& message = oracle_.get_messages().at(tag);
+    oracle_.record_acknowledgement(get_index(), tag);
+    host_.access_core().acknowledge_outcome(host_.read_clock(), message.aggregator,
+                                            message.id.sequence);
+  });
+}
+
+void ObservedSender::schedule_submission(Connection& connection) {
+  host_.get_process().post({}, [this, &connection] {
+    connection.is_blocked = false;
+    submit_backlog(connection);
+  });
+}
+
+void ObservedSender::handle_revert(const std::vector<Tag>& answered_tags) {
+  for (const Tag tag : answered_tags) {
+    schedule_acknowledgement(tag);
+  }
+  host_.get_process().post({},
+                           [this] { host_.access_core().acknowledge_reports(host_.read_clock()); });
+  for (Connection& connection : connections_) {
+    schedule_submission(connection);
+  }
 }
 
 void ObservedSender::handle_event(const Event& event) {
-  if (event.error && event.error->message.find("memory was reverted") != std::string::npos) {
+  if (event.error && event.error->message.find("memory was reverted") != std::string::npos &&
+      !oracle_.is_reverted(get_index())) {
     environment_.report_violation("no fault reverts memory, but: " + event.error->message);
   }
   environment_.trace("S{} {}", get_index(), describe_event(event));
@@ -189,10 +213,7 @@ void ObservedSender::handle_event(const Event& event) {
     }
     if (event.kind == EventKind::writable) {
       // The completions of the same iteration come first.
-      host_.get_process().post({}, [this, &connection = connections_[index]] {
-        connection.is_blocked = false;
-        submit_backlog(connection);
-      });
+      schedule_submission(connections_[index]);
     }
   }
 }
@@ -339,7 +360,7 @@ void ObservedReceiver::handle_event(const Event& event) {
   if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
     // An application that is killed before this has not had the report.
     host_.get_process().post(behavior_.report_delay, [this, event, time = host_.read_clock()] {
-      oracle_.get_reports().record_receiver_event(event);
+      oracle_.record_receiver_event(event);
       host_.acknowledge_report(event, time);
     });
   }

@@ -50,6 +50,9 @@ class ObservedSender final : public SenderApplication {
   /// Describes what the application still waits for.
   std::optional<std::string> find_unfinished_work() const;
 
+  /// Does what the snapshot's application was about to do. It had the outcomes of `answered_tags`.
+  void handle_revert(const std::vector<Tag>& answered_tags);
+
   void handle_start() override;
   void handle_completion(const Completion::Data& reported) override;
   void handle_event(const Event& event) override;
@@ -65,6 +68,8 @@ class ObservedSender final : public SenderApplication {
   void submit_backlog(Connection& connection);
   void plan_resubmissions(std::uint32_t aggregator);
   void schedule_cancellation(Tag tag, Duration delay);
+  void schedule_acknowledgement(Tag tag);
+  void schedule_submission(Connection& connection);
 
   Environment& environment_;
   Oracle& oracle_;

@@ -32,6 +32,7 @@ class Process {
 
   void start();
   void kill();
+  void set_clock(Instant time) { clock_offset_ += time - read_clock(); }
   /// Pauses nest, and last across a restart.
   void pause() { ++pause_count_; }
   void resume();

@@ -25,7 +25,9 @@ SenderHost::SenderHost(Environment& environment, SenderHostConfig config,
               environment.get_host_model().sender_socket_buffer) {
   environment.get_fabric().add_gateway(*this);
   for (std::uint32_t path = 0; config_.uses_tcp && path < config_.uplinks.size(); ++path) {
-    config_.uplinks[path].get_tcp_state = std::bind_front(&SenderHost::get_tcp_state, this, path);
+    config_.uplinks[path].get_tcp_state = [this, path](const Address& remote) {
+      return find_current_host().get_tcp_state(path, remote);
+    };
   }
 }
 
@@ -35,12 +37,12 @@ Status SenderHost::start_process() {
                            .sender_name = config_.name,
                            .outbox_identity = {.names = names},
                            .start_time = read_clock()};
-  core_config.read_wall_clock = std::bind_front(&SenderHost::read_wall_clock, this);
+  core_config.read_wall_clock = [this] { return find_current_host().read_wall_clock(); };
   std::unique_ptr<OutboxStore> outbox;
   if (config_.is_durable) {
-    Result<OpenedOutbox> opened =
-        open_directory_outbox(disk_, random_, "outbox", environment_.get_host_model().log_options,
-                              choose_segment_charge(config_.max_outbox_size));
+    Result<OpenedOutbox> opened = open_directory_outbox(
+        get_disk(), random_, "outbox", environment_.get_host_model().log_options,
+        choose_segment_charge(config_.max_outbox_size));
     if (!opened) {
       return opened.error();
     }
@@ -67,6 +69,7 @@ Status SenderHost::start_process() {
     return status;
   }
   process_.start();
+  instance_->port_index = process_.get_incarnation() % kPortCount;
   process_.post({}, [this] {
     instance_->has_application_started = true;
     application_.handle_start();
@@ -76,8 +79,8 @@ Status SenderHost::start_process() {
 }
 
 SendState SenderHost::get_tcp_state(std::uint32_t path, const Address& remote) {
-  SendState state =
-      environment_.get_fabric().get_tcp_state(config_.gateway, get_port_index(), {path, remote});
+  SendState state = environment_.get_fabric().get_tcp_state(config_.gateway, instance_->port_index,
+                                                            {path, remote});
   if (!state.is_writable) {
     thread_.wake_at(state.drain_time);
   }
@@ -109,9 +112,28 @@ Status SenderHost::add_uplinks_and_connections() {
 
 void SenderHost::kill_process() {
   process_.kill();
-  disk_.kill_process();
+  get_disk().kill_process();
   instance_.reset();
   socket_.clear();
+}
+
+bool SenderHost::can_resume() const {
+  return process_.is_running() && instance_->has_notified_application && !instance_->is_closing &&
+         !greed_.ignores_link_credit && !greed_.ignores_admission && !active_disk_->has_crashed();
+}
+
+void SenderHost::resume_snapshot(SenderHost& snapshot, Duration clock_skew) {
+  kill_process();
+  snapshot.successor_ = this;
+  instance_ = std::move(snapshot.instance_);
+  active_disk_ = snapshot.active_disk_;
+  active_disk_->set_faults({});
+  process_.start();
+  process_.set_clock(snapshot.read_clock() + clock_skew);
+  if (instance_->request != nullptr) {
+    schedule_outbox_request();
+  }
+  thread_.wake();
 }
 
 void SenderHost::begin_close() {
@@ -129,16 +151,12 @@ SenderCore& SenderHost::access_core() {
 }
 
 void SenderHost::accept_packet(Packet* packet) {
-  if (!process_.is_alive() || packet->flow.port_index != get_port_index()) {
+  if (!process_.is_alive() || packet->flow.port_index != instance_->port_index) {
     environment_.get_fabric().get_pool().recycle_packet(packet);
     return;
   }
   socket_.push_packet(packet);
   thread_.wake_at(packet->arrival);
-}
-
-std::uint32_t SenderHost::get_port_index() const {
-  return process_.get_incarnation() % kPortCount;
 }
 
 Instant SenderHost::run_iteration() {
@@ -176,21 +194,29 @@ Instant SenderHost::transmit_packets(Instant now) {
   Instant deadline = now;
   for (int count = 0; deadline <= now && count < kMaxFlushCount; ++count) {
     deadline = instance_->core.poll_transmit(now, queue);
-    fabric.send_from_gateway(config_.gateway, get_port_index(), queue);
+    fabric.send_from_gateway(config_.gateway, instance_->port_index, queue);
   }
   return deadline;
 }
 
 void SenderHost::start_outbox_commit() {
-  const OutboxRequest* request = instance_->core.take_outbox_request(read_clock());
-  if (request == nullptr) {
-    return;
+  if (const OutboxRequest* request = instance_->core.take_outbox_request(read_clock())) {
+    instance_->request = request;
+    schedule_outbox_request();
   }
+}
+
+void SenderHost::schedule_outbox_request() {
   const auto [low, high] = environment_.get_host_model().disk_delay;
   const Duration return_delay = random_.draw_duration(low, high);
-  process_.post(random_.draw_duration(low, high), [this, request, return_delay] {
-    process_.post(return_delay, [this, response = execute_request(*instance_->outbox, *request)] {
-      access_core().handle_outbox_response(read_clock(), response);
+  process_.post(random_.draw_duration(low, high), [this, return_delay] {
+    if (!instance_->response) {
+      instance_->response = execute_request(*instance_->outbox, *instance_->request);
+    }
+    process_.post(return_delay, [this] {
+      instance_->request = nullptr;
+      access_core().handle_outbox_response(read_clock(), instance_->response.value());
+      instance_->response.reset();
       notify_application();
     });
   });

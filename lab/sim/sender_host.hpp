@@ -45,6 +45,11 @@ class SenderHost final : public Host {
   Status start_process();
   /// Ends the process at once. Its unsynced writes stay in the page cache.
   void kill_process();
+  /// Whether the process is in a state that `resume_snapshot` can continue.
+  bool can_resume() const;
+  /// Replaces the process and the disk with those of `snapshot`, a host of another world that must
+  /// outlive this one. The clock continues `clock_skew` after that of `snapshot`.
+  void resume_snapshot(SenderHost& snapshot, Duration clock_skew);
   /// Calls SenderCore::close in the next iteration.
   void begin_close();
   bool is_closing() const { return instance_->is_closing; }
@@ -78,6 +83,10 @@ class SenderHost final : public Host {
 
     SenderCore core;
     std::unique_ptr<OutboxStore> outbox;
+    /// The request in flight, and its response once the outbox has executed it.
+    const OutboxRequest* request = nullptr;
+    std::optional<OutboxResponse> response;
+    std::uint32_t port_index = 0;
     bool has_application_started = false;
     bool has_notified_application = false;
     bool is_closing = false;
@@ -86,10 +95,14 @@ class SenderHost final : public Host {
 
   Status add_uplinks_and_connections();
   SendState get_tcp_state(std::uint32_t path, const Address& remote);
-  std::uint32_t get_port_index() const;
+  /// Returns the host that now runs this one's process.
+  SenderHost& find_current_host() {
+    return successor_ != nullptr ? successor_->find_current_host() : *this;
+  }
   Instant run_iteration();
   Instant transmit_packets(Instant now);
   void start_outbox_commit();
+  void schedule_outbox_request();
   /// Reports a violation if the connections of a group transmit to two receipt stores.
   void check_group_store();
   void notify_application();
@@ -102,6 +115,7 @@ class SenderHost final : public Host {
   Thread thread_;
   Socket socket_;
   std::unique_ptr<Instance> instance_;
+  SenderHost* successor_ = nullptr;
   std::vector<Completion::Data> completions_;
   std::vector<Event> events_;
   Duration wall_clock_error_{};

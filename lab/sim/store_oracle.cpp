@@ -59,7 +59,10 @@ void StoreOracle::record_rows(std::uint32_t receiver, std::span<const StoredRow>
 
 void StoreOracle::record_replies(const StreamId& stream_id, const ReplyPageRow& page) {
   for (const auto& [sequence, bytes] : page.replies) {
-    log_.messages[log_.tags.at({stream_id, sequence})].stored_replies.insert(bytes);
+    // A message that a revert has moved to a new stream has no entry.
+    if (const auto tag = log_.tags.find({stream_id, sequence}); tag != log_.tags.end()) {
+      log_.messages[tag->second].stored_replies.insert(bytes);
+    }
   }
 }
 
@@ -76,6 +79,16 @@ bool StoreOracle::is_receipt_lost(const MessageHistory& message, Outcome outcome
              ? outcome != Outcome::unknown && !message.stored_verdicts.empty() &&
                    std::ranges::none_of(std::views::values(decided_sequences_), has_verdict)
              : message.is_receipt_lost;
+}
+
+std::optional<Verdict> StoreOracle::find_verdict(const MessageId& id) const {
+  const auto stream = streams_.find(id.stream_id);
+  for (std::size_t index = 0; stream != streams_.end() && index < stream->second.size(); ++index) {
+    if (stream->second[index].contains(id.sequence)) {
+      return static_cast<Verdict>(index);
+    }
+  }
+  return std::nullopt;
 }
 
 bool StoreOracle::is_current_token(const UniqueId& owner_token) const {
@@ -109,7 +122,8 @@ void StoreOracle::update_stream(const StreamId& stream_id, VerdictSets sets) {
   previous = std::move(sets);
   // Later messages first, because their rejections let an earlier verdict be forgotten.
   for (const auto& [tag, verdict] : std::views::reverse(changes)) {
-    if (aggregators_.contains(log_.messages[tag].aggregator)) {
+    if (aggregators_.contains(log_.messages[tag].aggregator) &&
+        !log_.reverted_senders.contains(log_.messages[tag].sender)) {
       change_verdict(tag, verdict);
     }
   }

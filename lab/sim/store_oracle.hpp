@@ -32,6 +32,7 @@ class StoreOracle {
   /// Returns whether a rollback has taken the verdict of `message`, from both stores if there are
   /// two.
   bool is_receipt_lost(const MessageHistory& message, Outcome outcome) const;
+  std::optional<Verdict> find_verdict(const MessageId& id) const;
   bool is_current_token(const UniqueId& owner_token) const;
   bool is_over_delivery_limit(const MessageHistory& message) const {
     return max_delivery_count_ && message.handed_count >= *max_delivery_count_;

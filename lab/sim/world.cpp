@@ -232,6 +232,14 @@ void World::restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot) {
   oracle_.record_outbox_rollback(sender, snapshot.outbox);
 }
 
+void World::revert_sender(std::uint32_t sender, World& snapshot, Duration clock_skew) {
+  enabled_senders_.insert(sender);
+  // It spends credit that its discarded run has spent.
+  environment_.record_greedy_sender();
+  senders_[sender].get_host().resume_snapshot(snapshot.senders_[sender].get_host(), clock_skew);
+  senders_[sender].handle_revert(oracle_.record_revert(sender, snapshot.oracle_));
+}
+
 void World::restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot) {
   kill_receiver(receiver);
   receivers_[receiver].get_host().get_disk().restore_snapshot(snapshot.image);

@@ -81,6 +81,9 @@ class World {
   /// Each kills the process first.
   void restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot);
   void restore_receipts(std::uint32_t receiver, const DiskSnapshot& snapshot);
+  /// Continues the process and the disk that `sender` has in `snapshot`, which must outlive this
+  /// world. See SenderHost::resume_snapshot.
+  void revert_sender(std::uint32_t sender, World& snapshot, Duration clock_skew);
   /// The receivers keep running. An empty `backup` wipes the database.
   void restore_database(std::uint32_t aggregator, RowMap backup, bool ends_incarnation = true);
   /// Gives the last gateway a snapshot of gateway 0.

@@ -20,6 +20,11 @@ INSTANTIATE_TEST_SUITE_P(Ranges, QuickSeedsTest,
                          testing::Range<std::uint64_t>(1, 30 * kSeedsPerTest, kSeedsPerTest),
                          testing::PrintToStringParamName());
 
+INSTANTIATE_TEST_SUITE_P(Reverts, QuickSeedsTest,
+                         testing::Range(kFirstRevertSeed, kFirstRevertSeed + 6 * kSeedsPerTest,
+                                        kSeedsPerTest),
+                         testing::PrintToStringParamName());
+
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RegressionSeedTest, KeepsEveryGuarantee) {

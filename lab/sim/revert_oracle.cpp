@@ -1,0 +1,95 @@
+#include "lab/sim/revert_oracle.hpp"
+
+#include "lab/sim/oracle.hpp"
+
+namespace pullwire::sim {
+
+void RevertOracle::report_violation(Tag tag, std::string_view problem) {
+  environment_.report_violation(fmt::format("after a revert: {} (tag {})", problem, tag));
+}
+
+bool RevertOracle::has_receipt(const MessageHistory& message, const HandOver& hand_over) const {
+  const std::optional<Verdict> verdict = stores_[message.aggregator]->find_verdict(hand_over.id);
+  return verdict && message.given_verdicts.contains(*verdict);
+}
+
+void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token,
+                                    bool is_flagged) {
+  const MessageHistory& message = log_.messages[tag];
+  std::vector<HandOver>& hand_overs = hand_overs_[tag];
+  for (const HandOver& earlier : hand_overs) {
+    // A sender that was rolled back to before a move cannot know the id that the move gave.
+    const bool is_id_known = earlier.id == message.id || earlier.time > rollback_time_;
+    if (earlier.id == id || !log_.reverted_senders.contains(message.sender)) {
+      continue;
+    }
+    const bool is_held = message.given_verdicts.empty() &&
+                         message.is_taken.at(earlier.owner_token) &&
+                         earlier.owner_token == owner_token;
+    if (is_id_known && (is_held || has_receipt(message, earlier))) {
+      report_violation(tag, "a message was repeated under a new id");
+    } else if (!is_flagged && id != message.id) {
+      report_violation(tag, "a repeat under a new id is not flagged");
+    }
+  }
+  hand_overs.push_back({id, owner_token, environment_.get_elapsed()});
+}
+
+bool RevertOracle::has_other_history(Tag tag) const {
+  const MessageHistory& message = log_.messages[tag];
+  return std::ranges::any_of(log_.messages, [&](const MessageHistory& other) {
+    // A later message of the same history is lost in each rollback that follows it.
+    return other.id.stream_id == message.id.stream_id && other.id.sequence >= message.id.sequence &&
+           &other != &message && other.accept_time <= rollback_time_;
+  });
+}
+
+void RevertOracle::check_no_effect(Tag tag, bool is_ended_by_close, bool is_transactional) {
+  const MessageHistory& message = log_.messages[tag];
+  for (const HandOver& hand_over : hand_overs_[tag]) {
+    // Only a receipt tells the sender of what its discarded run has transmitted, and a close reads
+    // none.
+    const bool is_discarded = message.accept_time <= rollback_time_;
+    if (has_receipt(message, hand_over) ? !(is_discarded && is_ended_by_close)
+                                        : !is_transactional && !is_discarded) {
+      report_violation(tag, "not_delivered or refused, but the message took effect");
+    }
+  }
+}
+
+void RevertOracle::check_outcome(const Completion::Data& completion, bool is_ended_by_close,
+                                 bool is_transactional) {
+  const Tag tag = completion.tag;
+  const MessageHistory& message = log_.messages[tag];
+  const StoreOracle& store = *stores_[message.aggregator];
+  switch (completion.outcome) {
+    case Outcome::delivered:
+      if (!message.given_verdicts.contains(Verdict::consumed) ||
+          !(completion.reply_dropped || message.given_replies.contains(completion.reply))) {
+        report_violation(tag, "delivered, but no application consumed it with this reply");
+      }
+      break;
+    case Outcome::rejected:
+      if (completion.rejection_code == kRejectedUnknownHeader && message.is_refusable()) {
+        check_no_effect(tag, is_ended_by_close, is_transactional);
+      } else if (completion.rejection_code == kRejectedTooManyDeliveries
+                     ? !store.is_over_delivery_limit(message)
+                     : !message.given_verdicts.contains(Verdict::rejected) ||
+                           completion.rejection_code != get_rejection_code(tag)) {
+        report_violation(tag, "rejected, but no application rejected it with this code");
+      }
+      break;
+    case Outcome::not_delivered:
+      check_no_effect(tag, is_ended_by_close, is_transactional);
+      break;
+    case Outcome::unknown:
+      if (!is_ended_by_close && !message.is_withdrawn(environment_.get_elapsed()) &&
+          !store.get_rollback_time() && !has_other_history(tag) &&
+          store.find_verdict(completion.id) != Verdict::forgotten) {
+        report_violation(tag, "unknown, but no other history has used its stream from there on");
+      }
+      break;
+  }
+}
+
+}  // namespace pullwire::sim

@@ -1,0 +1,45 @@
+// The promises that hold for a sender whose memory was reverted to a snapshot. Such a sender gives
+// one id to several messages, so these checks identify a message by its tag alone.
+#pragma once
+
+#include "lab/sim/store_oracle.hpp"
+
+namespace pullwire::sim {
+
+class RevertOracle {
+ public:
+  /// `stores` has an entry for each aggregator.
+  RevertOracle(Environment& environment, const MessageLog& log,
+               std::vector<const StoreOracle*> stores)
+      : environment_(environment), log_(log), stores_(std::move(stores)) {}
+
+  /// The memory or the outbox of a reverted sender has returned to an earlier state.
+  void record_rollback() { rollback_time_ = environment_.get_elapsed(); }
+  /// Takes the hand-overs of all senders, and checks those of the reverted ones.
+  void record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token, bool is_flagged);
+  void check_outcome(const Completion::Data& completion, bool is_ended_by_close,
+                     bool is_transactional);
+
+ private:
+  struct HandOver {
+    MessageId id;
+    UniqueId owner_token;
+    Duration time{};
+  };
+
+  /// Returns whether the store has the verdict that an application gave after `hand_over`.
+  bool has_receipt(const MessageHistory& message, const HandOver& hand_over) const;
+  /// Returns whether another history has used the stream of `tag` at or after its sequence.
+  bool has_other_history(Tag tag) const;
+  void check_no_effect(Tag tag, bool is_ended_by_close, bool is_transactional);
+  void report_violation(Tag tag, std::string_view problem);
+
+  Environment& environment_;
+  const MessageLog& log_;
+  std::vector<const StoreOracle*> stores_;
+  std::map<Tag, std::vector<HandOver>> hand_overs_;
+  /// The latest rollback of a reverted sender.
+  Duration rollback_time_{};
+};
+
+}  // namespace pullwire::sim
