@@ -78,6 +78,21 @@ TEST_P(SmallBudgetTest, SlowTransfersYieldASmallBudgetToAFastSender) {
   world_->finish_work(200s);
 }
 
+TEST_F(NarrowLinkTest, SlowSenderThatFillsASmallBudgetOnlyDelaysAnother) {
+  add_gateways(1, {make_path(20ms, 0.4)});
+  add_gateways(1, {make_path(20ms, 100)});
+  config_.deployment.max_message_size = 1_MiB;
+  config_.scenario.aggregators.memory_budget_bytes = 1536_KiB;
+  start_world();
+  send_messages(0, 1, 1_MiB);
+  world_->run_for(3s);
+  send_messages(1, 1, 1_MiB);
+  // The slow transfer takes 21 s without its packet headers, and must not start again.
+  world_->run_for(27s);
+  EXPECT_EQ(count_delivered(0), 1U);
+  EXPECT_EQ(count_delivered(1), 1U);
+}
+
 TEST_F(NarrowLinkTest, RetriesOfAFleetLeaveTheLinkToLargeUnorderedMessages) {
   constexpr std::size_t kSenderCount = 16;
   add_gateways(kSenderCount, {make_path(1ms, 1000)});

@@ -1,0 +1,32 @@
+# A file is its name, size, modification time and content
+
+The inode and the birth time leave the identity of a file, so a copy with its times has the tag and the id of its original.
+
+This supersedes the formula in [file-identity.md](file-identity.md).
+
+## The problem
+
+A gateway that was copied with its outbox gave each file a new inode, and so a new id. Matching by content had closed the common case. It could not cover a raw file, which has no
+name in its message, or a message of which only the outcome is left. Three tests showed two unflagged repeats and one lost version.
+
+## The decision
+
+The transfer id hashes the name, the size and the modification time. The id that a program sees adds the SHA-256. The former formula stays only to match the tags in old outboxes. The
+receiver no longer recognises its own copy by the inode; the probe, which was already needed for mounts, protects it.
+
+An outcome has no name, so one that matches no input may have replaced any earlier file. An input therefore adopts nothing that precedes such an outcome, and is sent again under its id.
+Asking the receiver before `--remove` was not built: a file that had been moved out of the inbox would be sent twice.
+
+## What the review of the prototype found
+
+- **An unflagged repeat.** The age of a file still came from its birth time. A copy has the id of its original but a later birth time, so after a lost history it was unflagged. The age now comes from the
+  earlier of the birth time and the modification time, and a modification time in the future proves nothing. `test_copy_that_is_newer_than_a_lost_history_is_a_flagged_repeat`
+- **A lost version.** An outcome of a run with another `--header` was skipped before the rule saw it, so the older version was adopted and deleted.
+  `test_version_behind_the_outcome_of_a_run_with_another_header`
+
+Flagging every file that is born after its modification time would need no trust in that time. It would also flag all that `rsync -t` or `tar` puts in a spool, so it was not chosen.
+
+## Costs
+
+- A `cp -a` copy in another directory is a flagged repeat. `test_copy_in_another_directory_is_a_flagged_repeat` replaces `test_file_with_the_same_name_content_and_time_takes_no_message_of_another`.
+- A file that is sent before and after the upgrade gets two ids. The second hand-over is flagged if the file is older than the start of `receive`, so that must restart after the last gateway's upgrade.
