@@ -84,8 +84,8 @@ struct SendOptions {
   std::optional<std::uint64_t> key;
   /// At this time of the sender's clock, the message is cancelled as by `Sender::cancel`.
   std::optional<std::chrono::system_clock::time_point> expires_at;
-  /// They count toward `max_message_size`, with up to 6 more bytes each. A message with headers is
-  /// always copied.
+  /// They count toward `max_message_size`, with up to 6 more bytes each, except for up to 256 bytes
+  /// of those named "pullwire-*". A message with headers is always copied.
   std::vector<Header> headers;
 };
 
@@ -131,6 +131,8 @@ class PULLWIRE_API Completion {
   const MessageId& id() const { return data_.id; }
   std::uint64_t tag() const { return data_.tag; }
   Outcome outcome() const { return data_.outcome; }
+  /// These two are set for `rejected`, and for an `unknown` message that the receiver has refused
+  /// for its size or its headers.
   std::uint32_t rejection_code() const { return data_.rejection_code; }
   const std::string& rejection_reason() const { return data_.rejection_reason; }
   /// What the receiving application gave to `consume_with_reply`; empty unless `delivered`.
