@@ -133,12 +133,13 @@ void print_receiver_frames(PacketPrinter& printer) {
                                .range_count = 2});
   printer.print_frame(
       AckFrame{.ranges = {{{7, 8}}}, .range_count = 1, .digest = {300, 4'000'000'001}});
-  printer.print_frame(OutcomesFrame{.first_index = 10,
-                                    .end_index = 13,
-                                    .runs = {{{20, 25}, Verdict::consumed},
-                                             {.sequences = {25, 26}, .reply = "ok"},
-                                             {{30, 31}, Verdict::rejected, 77, "bad!"}},
-                                    .connection_id = 4});
+  printer.print_frame(
+      OutcomesFrame{.first_index = 10,
+                    .end_index = 13,
+                    .runs = {{.sequences = {20, 25}, .proof = {.sequence = 26, .value = 88}},
+                             {.sequences = {25, 26}, .reply = "ok"},
+                             {{30, 31}, Verdict::rejected, 77, "bad!"}},
+                    .connection_id = 4});
   printer.print_frame(TrimmedFrame{.path_index = 1, .truncated_number = 70000});
   printer.print_frame(FrameType::path_challenge, std::uint64_t{9});
 }
