@@ -1,6 +1,7 @@
 // The streams of one ownership, and their verdicts on the way to the store.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 #include <vector>
@@ -22,8 +23,8 @@ struct StreamRecord {
   /// Those of `outstanding` that the sender has cancelled, and which of them it has flagged.
   IntervalSet cancelled;
   IntervalSet cancelled_with_flag;
-  /// Those of `outstanding` that have got a verdict without a hand-over.
-  IntervalSet skipped;
+  /// One past the highest sequence that was handed over. The queue writes it under its mutex.
+  std::atomic<std::uint64_t> handed_end = 0;
   /// The highest tag of the messages that were queued.
   std::uint64_t max_tag = 0;
   /// The sequences whose verdicts were stored under this ownership.
@@ -39,7 +40,6 @@ struct StreamRecord {
 
   void remove_outstanding(SequenceRange range) {
     outstanding.erase(range);
-    skipped.erase(range);
     if (!cancelled.empty()) {
       cancelled.erase(range);
       cancelled_with_flag.erase(range);

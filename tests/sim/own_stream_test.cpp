@@ -23,6 +23,14 @@ class OwnStreamTest : public CloneTest {
     }
   }
 
+  void restart_and_cancel(int start_count) {
+    for (int index = 0; index < start_count; ++index) {
+      restart_original();
+      get_sender().send_message({.size = 100, .lifetime = 0s});
+      world_->run_for(2s);
+    }
+  }
+
   std::uint32_t count_events(EventKind kind) { return get_sender().get_event_count(kind); }
 };
 
@@ -56,6 +64,25 @@ TEST_F(OwnStreamTest, StoreFromAForgottenStartRaisesBothReportsOnce) {
   restart_and_deliver(2);
   EXPECT_EQ(count_events(EventKind::receipts_lost), 1U);
   EXPECT_EQ(count_events(EventKind::outbox_behind), 1U);
+}
+
+TEST_F(OwnStreamTest, ManyStartsWithOnlyCancellationsRaiseNoReport) {
+  restart_and_deliver(2);
+  restart_and_cancel(kManyStartCount);
+  restart_and_deliver(1);
+  EXPECT_EQ(count_events(EventKind::outbox_behind), 0U);
+}
+
+TEST_F(OwnStreamTest, StartsWithOnlyCancellationsHideNoReplacement) {
+  restart_and_deliver(2);
+  restart_and_cancel(kFinishedStreamCount + 1);
+  const DiskSnapshot backup = take_outbox_snapshot();
+  world_->restore_outbox(kOriginal, {});
+  restart_and_deliver(1);
+  ASSERT_EQ(count_events(EventKind::outbox_behind), 1U);
+  world_->restore_outbox(kOriginal, backup);
+  restart_and_deliver(1);
+  EXPECT_EQ(count_events(EventKind::outbox_behind), 2U);
 }
 
 }  // namespace
