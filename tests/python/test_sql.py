@@ -88,6 +88,11 @@ class SqlTest(EndpointCase):
             rows = database.execute("SELECT tag FROM ledger").fetchall()
         self.assertEqual(rows, [(values[0],), (values[1],)])
 
+    def test_promote_store_needs_a_reachable_postgres_database(self) -> None:
+        self.assertRaisesRegex(TypeError, "Postgres", sql.promote_store, self.database)
+        absent = sql.Postgres(f"host={self.directory}")
+        self.assertRaisesRegex(pullwire.Error, "PostgreSQL", sql.promote_store, absent)
+
     def test_consumer_refuses_bad_options(self) -> None:
         async def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
             pass

@@ -52,6 +52,13 @@ def open_receipt_store(database: Sqlite | Postgres) -> _native.BuiltInReceiptSto
     return _native.open_sql_receipt_store(database)
 
 
+def promote_store(database: Postgres) -> None:
+    """Makes a copy of a store usable in place of its original, which must be unreachable."""
+    if not isinstance(database, Postgres):
+        raise TypeError(f"database must be a Postgres, not {type(database).__name__}")
+    _native.promote_postgres_store(database)
+
+
 class Consumer(_native.Consumer):
     """A receiver whose threads apply each message to `database` exactly once, until `close`.
 
