@@ -54,3 +54,4 @@ In each of these cases the copy fences the original's ownerships, and reports `r
 **Tests.** `PostgresCopy.*` and `SqliteCopy.*`. The external script `stores/missing_functions_not_created` opens a dump beside its original without a command, which
 the rule refuses. `ADumpInAnotherDatabaseIsRefusedUntilTheCommandPromotesIt` restores the same dump without functions, promotes it, and requires its receipts.
 The simulator has no SQL, so this rule has no planted bug; `incarnation_is_ignored` covers the fence.
+A real `pg_upgrade` from 15 to 15 and a logical subscriber were each refused, and opened after a promotion (one run, not in the test suite).
