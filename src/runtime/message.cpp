@@ -81,7 +81,7 @@ bool Message::is_revoked() const {
 
 bool Message::is_expired() const {
   const Instant drop_time = get_delivery().drop_time;
-  return drop_time != kNever && read_clock() >= drop_time;
+  return drop_time != kNever && read_clock() + read_suspended_time() >= drop_time;
 }
 
 std::uint64_t Message::epoch() const {

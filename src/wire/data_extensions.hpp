@@ -16,9 +16,9 @@ inline constexpr std::size_t kMaxFingerprintValueSize =
 
 using ExtensionBuffer = std::array<std::byte, 4 + kMaxVarintSize + kMaxFingerprintValueSize>;
 
-/// Returns the extensions, in `buffer`, of a message that expires in `lifetime_us` microseconds or
-/// never. `checksum`, the CRC-32C of the payload, is omitted unless there is a `fingerprint`.
-std::span<const std::byte> encode_extensions(std::optional<std::uint64_t> lifetime_us,
+/// Returns the extensions, in `buffer`, of a message that expires at `deadline_us` on the sender's
+/// session clock, or never. `checksum`, the CRC-32C of the payload, needs a `fingerprint`.
+std::span<const std::byte> encode_extensions(std::optional<std::uint64_t> deadline_us,
                                              MessageFingerprint fingerprint,
                                              std::optional<std::uint32_t> checksum,
                                              ExtensionBuffer& buffer);
@@ -26,7 +26,7 @@ std::span<const std::byte> encode_extensions(std::optional<std::uint64_t> lifeti
 MessageFingerprint parse_fingerprint(std::span<const std::byte> extensions);
 /// Returns nothing unless `extensions` has a payload checksum.
 std::optional<std::uint32_t> parse_checksum(std::span<const std::byte> extensions);
-/// Returns nothing unless `extensions` has a valid lifetime.
-std::optional<Duration> parse_lifetime(std::span<const std::byte> extensions);
+/// Returns nothing unless `extensions` has a valid deadline.
+std::optional<Duration> parse_deadline(std::span<const std::byte> extensions);
 
 }  // namespace pullwire
