@@ -25,7 +25,7 @@ def read_anchors(path: Path) -> set[str]:
 def read_links(path: Path) -> list[tuple[Path, str]]:
     """Returns the target file and the anchor, possibly empty, of each relative link."""
     text = re.sub(r"`[^`]*`", "", read_prose(path))
-    links = re.findall(r"\]\((?!\w+:)([^)#\s]*)#?([^)\s]*)\)", text)
+    links = re.findall(r"\](?:\(|: )(?!\w+:)([^)#\s]*)#?([^)\s]*)", text)
     return [((path.parent / name if name else path).resolve(), anchor) for name, anchor in links]
 
 

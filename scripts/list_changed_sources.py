@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Prints the C and C++ sources that differ from a commit, or that include a file that does."""
+"""Prints the C and C++ sources that differ from a commit, or that include a file that does.
+
+A change of .clang-tidy affects all sources.
+"""
 
 import argparse
 import subprocess
@@ -28,12 +31,15 @@ def main() -> None:
     untracked_paths = list_git_paths("ls-files", "-z", "--others", "--exclude-standard")
     changed_paths = list_git_paths("diff", "-z", "--name-only", options.base_commit, "--")
     changed_paths |= untracked_paths
-    affected_sources = {
-        inputs[0]
-        for inputs in read_dependencies(options.build_directory)
-        if not changed_paths.isdisjoint(inputs)
-    }
-    print(*sorted(affected_sources & (list_git_paths("ls-files", "-z") | untracked_paths)))
+    project_paths = list_git_paths("ls-files", "-z") | untracked_paths
+    sources = {path for path in project_paths if path.suffix in (".c", ".cpp") and path.exists()}
+    if all(path.name != ".clang-tidy" for path in changed_paths):
+        sources &= changed_paths | {
+            inputs[0]
+            for inputs in read_dependencies(options.build_directory)
+            if not changed_paths.isdisjoint(inputs)
+        }
+    print(*sorted(sources))
 
 
 if __name__ == "__main__":
