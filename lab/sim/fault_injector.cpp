@@ -309,7 +309,7 @@ bool FaultInjector::clone_outbox() {
 
 bool FaultInjector::announce_falsely() {
   SenderHost& host = get_sender_host();
-  if (!host.get_process().is_running()) {
+  if (!host.get_process().is_running() || get_aggregator() >= host.count_members()) {
     return false;
   }
   for (std::uint32_t count = random_.draw_between(1, 100); count > 0; --count) {
@@ -365,7 +365,8 @@ bool FaultInjector::remove_uplink() {
 
 bool FaultInjector::change_addresses() {
   SenderHost& host = get_sender_host();
-  if (!host.get_process().is_running() || world_.get_config().deployment.hides_standbys) {
+  if (!host.get_process().is_running() || get_aggregator() >= host.count_members() ||
+      world_.get_config().deployment.hides_standbys) {
     return false;
   }
   const Address ipv4 = make_receiver_address(receiver_, false);

@@ -97,6 +97,25 @@ void schedule_variant(SeededSource& random, World& world, WorldVariant variant) 
   }
 }
 
+/// Restarts some gateways of a group without its last member.
+void schedule_member_removals(SeededSource random, World& world) {
+  const lab::Scenario& scenario = world.get_config().scenario;
+  for (std::uint32_t index = 0; index < world.get_senders().size(); ++index) {
+    if (scenario.aggregators.group && random.draw_chance(0.5)) {
+      world.get_environment().schedule_at(
+          random.draw_duration({}, scenario.duration), [&world, index] {
+            SenderHost& host = world.get_senders()[index].get_host();
+            world.get_environment().trace("S{} removes the last member", index);
+            host.remove_last_member();
+            if (host.get_process().is_alive() && !host.is_closing()) {
+              world.kill_sender(index);
+              world.start_sender(index);
+            }
+          });
+    }
+  }
+}
+
 void trace_world(World& world) {
   const WorldConfig& config = world.get_config();
   const lab::AggregatorSpec& spec = config.scenario.aggregators;
@@ -218,6 +237,8 @@ FaultRun::FaultRun(std::uint64_t seed, TraceLevel trace_level)
           snapshot.world.run_for(time);
           return snapshot.injector;
         });
+  } else {
+    schedule_member_removals({seed, {kRandomStream, 3}}, world);
   }
 }
 

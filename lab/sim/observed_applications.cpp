@@ -38,6 +38,9 @@ void ObservedSender::send_message(const PlannedMessage& message) {
 }
 
 void ObservedSender::submit_backlog(Connection& connection) {
+  if (&connection >= connections_.data() + host_.count_members()) {
+    connection.backlog.clear();
+  }
   while (!connection.is_blocked && !connection.backlog.empty()) {
     const PlannedMessage message = connection.backlog.front();
     const Tag tag = oracle_.get_next_tag();
@@ -107,7 +110,7 @@ std::optional<std::string> ObservedSender::find_unfinished_work() const {
 
 void ObservedSender::handle_start() {
   std::vector<Tag> pending_tags;
-  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+  for (std::uint32_t index = 0; index < host_.count_connections(); ++index) {
     const std::map<std::uint64_t, Tag> batches = oracle_.get_reports().list_batches(get_index());
     for (const std::uint64_t batch_number :
          host_.get_core().get_recovered_state(index).pending_tags) {

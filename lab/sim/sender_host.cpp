@@ -94,12 +94,16 @@ Status SenderHost::add_uplinks_and_connections() {
       return index.error();
     }
   }
+  instance_->connection_count = config_.connections.size();
+  instance_->member_count = config_.connections.size() - (has_removed_member_ ? 1 : 0);
   if (config_.is_group) {
     GroupConfig group{.name = "aggregators", .send_buffer = config_.connections[0].send_buffer};
     for (const ConnectionConfig& connection : config_.connections) {
       group.members.push_back(connection.receivers[0]);
     }
+    group.members.resize(instance_->member_count);
     const auto layout = instance_->core.add_group(read_clock(), group);
+    instance_->connection_count = layout ? layout->connections.size() : 0;
     return layout ? Status() : layout.error();
   }
   for (const ConnectionConfig& connection : config_.connections) {
@@ -175,7 +179,7 @@ Instant SenderHost::run_iteration() {
 
 void SenderHost::check_group_store() {
   std::optional<UniqueId> first_id;
-  for (std::uint32_t index = 0; config_.is_group && index < config_.connections.size(); ++index) {
+  for (std::uint32_t index = 0; config_.is_group && index < count_connections(); ++index) {
     const std::optional<UniqueId> id = instance_->core.get_receipt_store_id(index);
     first_id = first_id ? first_id : id;
     if (id && id != first_id) {

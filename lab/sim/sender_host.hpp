@@ -54,6 +54,12 @@ class SenderHost final : public Host {
   void begin_close();
   bool is_closing() const { return instance_->is_closing; }
   void set_greed(const Greed& greed) { greed_ = greed; }
+  /// From the next start on, the group lacks its last member.
+  void remove_last_member() { has_removed_member_ = true; }
+  /// These two describe the running process. A removed member's connection takes no messages, and
+  /// has an index only while the outbox holds something for it.
+  std::size_t count_members() const { return instance_->member_count; }
+  std::size_t count_connections() const { return instance_->connection_count; }
   /// Whether the core is closed and its last outbox records are stored.
   bool is_closed() const;
 
@@ -87,6 +93,8 @@ class SenderHost final : public Host {
     const OutboxRequest* request = nullptr;
     std::optional<OutboxResponse> response;
     std::uint32_t port_index = 0;
+    std::size_t member_count = 0;
+    std::size_t connection_count = 0;
     bool has_application_started = false;
     bool has_notified_application = false;
     bool is_closing = false;
@@ -111,6 +119,7 @@ class SenderHost final : public Host {
   SenderApplication& application_;
   TlsClientHandshakeFactory tls_handshakes_;
   Greed greed_;
+  bool has_removed_member_ = false;
   GreedyHandshakeFactory handshakes_;
   Thread thread_;
   Socket socket_;
