@@ -44,6 +44,8 @@ The status already had an age, and the first plan was to correct it. That would 
 `OutgoingMessage::submit_time` also drives the priority of young data and repair. Both keep their meaning, and the statistics have fields of their own.
 The old figure remains as `oldest_queued_age`.
 
+With a report in every status, the overhead on a line of 1 Mbit/s rose from under 9% to 9.8%. So an unchanged report is repeated only every 0.2 s.
+
 A sender does not send a status after its last outcome, and one more packet for each burst would be paid for on metered links. So the report says how many sequences
 end the backlog, and the receiver shows none once it has settled them. An empty backlog adds no byte to a status. Only the end of a declared input, which no
 outcome shows, sends a status of its own.

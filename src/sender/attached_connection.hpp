@@ -96,11 +96,16 @@ class AttachedConnection {
   std::uint64_t get_sendable_end() const;
   /// Returns ConnectionStatusFrame::later_outcomes.
   Interval find_later_outcomes() const;
+  /// Returns zeros if the receiver can keep the previous report. `limiter` is that of the status.
+  BacklogReport take_backlog_report(Instant now, Limiter limiter);
   bool can_send() const { return mode_ == Mode::active && !detach_; }
 
   SendQueue& queue_;
   const BacklogMeter* meter_ = nullptr;
   bool has_reported_input_ = false;
+  /// Of the latest report.
+  std::array<std::uint64_t, 3> reported_counts_{};
+  Instant report_repeat_time_ = Instant::min();
   ConnectionWindowFrame window_;
   RepairQueue repairs_;
   OutcomeSyncTracker sync_tracker_;
