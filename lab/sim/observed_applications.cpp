@@ -53,7 +53,7 @@ void ObservedSender::submit_backlog(Connection& connection) {
                         .headers = message.headers};
     std::optional<Duration> expiry_time;
     if (message.lifetime) {
-      options.expires_at = host_.read_wall_clock() + *message.lifetime;
+      options.expires_at = host_.read_true_wall_clock() + *message.lifetime;
       expiry_time = environment_.get_elapsed() + *message.lifetime - 1us;
     }
     const Result<MessageId> id = host_.access_core().submit_message(
@@ -281,6 +281,12 @@ void ObservedReceiver::receive_batch() {
                                    source.ownership.owner_token, delivery->is_redelivered,
                                    begin_index})) {
       return;
+    }
+    // docs/message-options.md allows one second. No host can know of time that it has not counted.
+    if (const std::optional<Duration> expiry_time = oracle_.get_messages()[tag].expiry_time;
+        expiry_time && now > *expiry_time + 1001ms + host_.get_process().get_uncounted_time()) {
+      environment_.report_violation(
+          fmt::format("P2: handed over more than a second after its expiry (tag {})", tag));
     }
     if (!payloads_.is_payload_of(make_payload_key(tag), oracle_.get_messages()[tag].size,
                                  delivery->get_payload()) ||
