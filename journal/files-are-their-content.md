@@ -29,4 +29,5 @@ Flagging every file that is born after its modification time would need no trust
 ## Costs
 
 - A `cp -a` copy in another directory is a flagged repeat. `test_copy_in_another_directory_is_a_flagged_repeat` replaces `test_file_with_the_same_name_content_and_time_takes_no_message_of_another`.
-- A file that is sent before and after the upgrade gets two ids. The second hand-over is flagged if the file is older than the start of `receive`, so that must restart after the last gateway's upgrade.
+- A file that is sent before and after the upgrade gets two ids. The prototype left the second hand-over unflagged if the first came out of an old outbox after `receive` had started, and asked for a restart.
+  The source header now marks the current formula. A file without that mark restarts its sender's history, so the files that wait at that gateway are flagged once.

@@ -154,6 +154,18 @@ class HistoryTest(HistoryCase):
         self.extract_fixture("history-6d4566f.tar.gz")
         self.assertEqual(self.deliver_files(DIRECTORY, "ab"), "10")
 
+    def test_repeat_of_a_file_from_the_outbox_of_an_earlier_release_is_flagged(self) -> None:
+        self.extract_fixture("half-sent-0.1.0.tar.gz")
+        self.start_script(LOG_FLAG, *DIRECTORY)
+        path = self.write_file("x", b"0123456789" * 250)
+        self.send_files("--outbox=out")
+        self.write_file("flags", b"")
+        self.send_files(path)
+        # File times advance in ticks of up to 10 ms.
+        time.sleep(0.05)
+        self.send_files(self.write_file("new", b"x"))
+        self.assertEqual(self.read_lines("flags"), ["10"])
+
     def test_delayed_repeat_from_a_clock_that_is_ahead_is_flagged(self) -> None:
         prefix = inject_faults("clock:3600:ahead", "fsync:0:print")
         receiver = self.start_script(LOG_FLAG)

@@ -13,8 +13,9 @@ constexpr const char* kSourceHeader = "pullwire-source";
 }  // namespace
 
 Header make_source_header(const SourceAttributes& attributes) {
-  return {kSourceHeader, fmt::format("{:020} {:020} {:020}", attributes.modification_time,
-                                     attributes.version_time, attributes.send_time)};
+  return {kSourceHeader,
+          fmt::format("{:020} {:020} {:020} {:d}", attributes.modification_time,
+                      attributes.version_time, attributes.send_time, attributes.has_current_id)};
 }
 
 std::optional<SourceAttributes> parse_source_header(const std::vector<Header>& headers) {
@@ -26,6 +27,8 @@ std::optional<SourceAttributes> parse_source_header(const std::vector<Header>& h
   std::istringstream fields(header->value);
   fields >> attributes.modification_time >> attributes.version_time >> attributes.send_time;
   const bool is_valid = fields && attributes.version_time >= 0 && attributes.send_time >= 0;
+  int id_version = 0;
+  attributes.has_current_id = fields >> id_version && id_version == 1;
   return is_valid ? std::optional(attributes) : std::nullopt;
 }
 

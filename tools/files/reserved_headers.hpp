@@ -28,6 +28,8 @@ struct SourceAttributes {
   std::int64_t version_time = 0;
   /// The sender's clock when it made the header.
   std::int64_t send_time = 0;
+  /// Whether the file has the id of `make_transfer_id`. Releases before 0.3.0 gave it another.
+  bool has_current_id = true;
 };
 
 /// The size of the result does not depend on `attributes`.

@@ -151,9 +151,13 @@ class Batch {
     const auto version_time =
         part.source ? std::optional(context_.clocks.convert_version_time(message, *part.source))
                     : std::nullopt;
-    entry.is_repeat =
-        message.redelivered() || part.has_repeat_header || entry.record ||
-        (part.is_last && part.history_key && context_.history.may_lack_record(version_time));
+    entry.is_repeat = message.redelivered() || part.has_repeat_header || entry.record ||
+                      (part.is_last && part.history_key &&
+                       context_.history.may_lack_record(message.sender_name(), version_time));
+    if (part.is_last && part.history_key && !(part.source && part.source->has_current_id)) {
+      // An earlier release may have stored this message in its outbox.
+      context_.history.restart_sender_history(message.sender_name());
+    }
     if (const auto verdict = find_verdict(entry)) {
       entry.rejection = verdict->rejection;
       entry.reply = verdict->reply;
