@@ -21,7 +21,8 @@ next ownership check, but not a message that the application already held (`Held
 
 The store cannot tell an unnamed outbox's next start from another program with the same certificate, so no order exists between them. No outcome is false: the
 dead program's messages have none. What its queue still hands over is flagged. A group promises order by key while its members change, so it refuses such an outbox.
-Three scripts that opened a group without a name needed one; the command and the examples use no group.
+The command and the examples use no group. The scripts `group_returns_to_hung_member`, `group_stays_on_hung_member` and `keyless_send_waits_for_member` open one without
+a name, and hold once they have one. `SlowMemberTest` and `FullGroupTest` cover their subjects.
 
 ## Concurrent fences
 

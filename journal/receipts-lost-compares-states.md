@@ -22,7 +22,7 @@ The earlier page proved that these executions cannot be told apart. Its three pr
 | Marks without a bound | Still missed a second restore that brings a withdrawn message's effect back |
 | Compare only the presence of a verdict | 2 of 5,000 seeds failed: the store had a verdict, but not the sender's |
 | One lineage of attaches for both reports | Not built. It needs a bound, and would err there as the marks did. |
-| **The request has the sender's verdicts** | Chosen. No failure of this report in the sweeps below. |
+| **The request has the sender's verdicts** | Chosen. No failure of this report in 70,000 fresh seeds. |
 
 The request has the latest 128 ranges that were not consumed, which is as many rejections as a stream row keeps. Everything else that is confirmed was
 consumed. The summary is in the attach state, and the outbox queues that ahead of the outcomes.
@@ -30,7 +30,8 @@ consumed. The summary is in the attach state, and the outbox queues that ahead o
 ## Costs
 
 - A lost receipt that was stored again with the same verdict is no longer reported. The ledger then has the effect once, so there is nothing to reconcile.
-  The Python test of that case now expects no report, and a second one expects the report for a rejection.
+  The Python test of that case now expects no report, and a second one expects the report for a rejection. They are
+  `test_receipt_that_a_copy_has_stored_again_is_not_lost` and `test_loss_is_reported_after_a_copy_has_got_another_verdict`, and replace the script `copy_hides_lost_receipts`.
 - Verdicts before the latest 128 ranges, or from before the upgrade, are checked only for presence.
 - Each commit restates the attach state at any size. With the earlier limit of 4 KiB, damage could keep an outcome without its summary, which gives a false report.
 - Each outcomes frame with a rejection changes the attach state. The first version queued every such state, so a hung disk could collect one for each of
@@ -45,7 +46,8 @@ counting all three would repeat acknowledged reports to every backup. The copy h
 ## Found on the way
 
 - **A copy dropped the original's reply** (seed 5114237). A write took the sender's completed sequence for every stream, although a copy's sequences beyond a
-  stream's listed end are other messages. The value is now limited to that end. Test: `LostRecordTest.CopyDropsNoReplyOfAMessageThatItLacks`.
+  stream's listed end are other messages. The value is now limited to that end. Test: `LostRecordTest.CopyDropsNoReplyOfAMessageThatItLacks`. Its first version passed
+  with the bug planted, because the write that drops replies needs the copy to close.
 - **`later_tags` could omit a tag before their last.** The list now ends at the first settled message without a tag. That alone was not enough: 128 later
   rejections turn its verdict into `forgotten`, which looks like a withdrawal, and the list went on without an error. The row now keeps the range of such messages.
   This fits the one failure of the audit (seed 9203), whose records were not kept. Test: `RandomTagsTest`.

@@ -15,8 +15,8 @@ struct GroupOptions {
 };
 
 /// One connection per member, named after it, with up to 8 other members as its standbys. Events
-/// and completions name those connections. Copyable; returns `closed` once its Sender is.
-///
+/// and completions name those connections; a rollback report can also name a removed member's.
+/// Needs a directory or named outbox. Copyable; returns `closed` once its Sender is.
 /// The ordered messages of one `SendOptions::key` are first handed over in send order. A message
 /// without a key is unordered, and takes the connection with the fewest pending messages.
 class PULLWIRE_API Group {

@@ -1,6 +1,6 @@
 # `receipts_lost` names a message that the store has
 
-- **Found by** the simulator, in 6 of 100,000 seeds and in three others. It is open.
+- **Found by** the simulator, in 6 of 100,000 seeds and in three others. [Comparing states](../receipts-lost-compares-states.md) has closed it.
 - **Symptom.** The report lists a message for which the store has a receipt, though not the one that gave its outcome.
 - **Cause.** An outbox had the outcome after an attach whose [mark](copy-hides-lost-receipts.md) the store lacks, and the store has the message in an earlier mark.
   That rule finds a loss behind a paused owner. With it switched off, the first seven seeds below pass, and `CheckGapTest.CopyHearsOfItsLostReceipt` fails.
