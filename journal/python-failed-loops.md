@@ -1,6 +1,6 @@
 # The messages of a failed Python loop
 
-An exception that leaves a `for` statement over a batch makes the thread's next receive release that batch, and `with` blocks cover every other form.
+An exception that leaves a `for` statement over a batch makes the next receive of its thread or task release that batch, and `with` blocks cover every other form.
 
 This supersedes [the earlier page](bugs/python-failed-loop-reorders.md), whose proof covers only rules that look at the receive alone.
 
@@ -30,7 +30,12 @@ dropping the last reference still releases at once.
 third and the later ones, while `batch` kept the first two. The loop's earlier messages are therefore marked too, unless something besides
 the batch refers to them. That exception keeps the messages that a loop has put on a worker's queue.
 
-Marks are per thread. Another thread's receive proves nothing about a running handler, and the order across threads is the application's.
+Marks are per thread and per asyncio task, and only for the latest batch. Another receiver of messages proves nothing about a running
+handler, and a program that holds several batches orders them itself. The first version had one list per thread, which
+[reordered such programs](bugs/python-failed-loop-releases-kept-batch.md).
+
+The current message is marked even if a worker has it, because its reference count cannot tell a worker from a frame of the traceback.
+The `finally` block of the former manual released it too.
 
 ## What `with` covers
 

@@ -2,7 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
+import sys
 import threading
+from collections.abc import Callable
+from types import FrameType
 
 import pullwire
 from command_case import TIMEOUT, wait_until
@@ -18,11 +22,14 @@ class FailedLoopTest(EndpointCase):
         self.receiver, self.sender = self.open_receiver(), self.open_sender()
         self.committed_tags: list[int] = []
         self.has_failed = False
-        connection = self.sender.connect("agg", [self.address])
-        connection.send(b"x", tag=TAGS[0])
+        self.connection = self.sender.connect("agg", [self.address])
+        self.send_messages()
+
+    def send_messages(self) -> None:
+        self.connection.send(b"x", tag=TAGS[0])
         message_size = wait_until(self.get_unconsumed_bytes)
         for tag in TAGS[1:]:
-            connection.send(b"x", tag=tag)
+            self.connection.send(b"x", tag=tag)
         wait_until(lambda: self.get_unconsumed_bytes() == len(TAGS) * message_size)
 
     def get_unconsumed_bytes(self) -> int:
@@ -170,3 +177,100 @@ class FailedLoopTest(EndpointCase):
 
         asyncio.run(run_loop())
         self.check_order()
+
+    def commit_unsettled(self, batch: pullwire.MessageBatch) -> None:
+        for message in batch:
+            if not message.settled:
+                self.commit_message(message)
+
+    def test_batch_is_kept_once_a_later_one_was_received(self) -> None:
+        batches = [self.receive_batch(), self.receive_batch()]
+        self.assertRaises(OSError, self.commit_unsettled, batches[0])
+        batches.append(self.receiver.receive_batch(0))
+        for batch in batches:
+            self.commit_unsettled(batch)
+        self.check_order()
+
+    def test_receive_of_another_task_releases_nothing(self) -> None:
+        async def run_tasks() -> None:
+            messages = pullwire.AsyncReceiver(self.receiver)
+            has_failed = asyncio.Event()
+
+            async def receive_after_failure() -> pullwire.MessageBatch:
+                await has_failed.wait()
+                return await messages.receive_batch(3)
+
+            other_task = asyncio.create_task(receive_after_failure())
+            batch = await messages.receive_batch(3)
+            self.assertRaises(OSError, self.commit_unsettled, batch)
+            has_failed.set()
+            later_batch = await other_task
+            self.assertEqual([message.settled for message in batch], [True, False, False])
+            self.commit_unsettled(batch)
+            self.commit_unsettled(later_batch)
+
+        asyncio.run(run_tasks())
+        self.check_order()
+
+    def test_receive_on_a_child_task_or_its_thread(self) -> None:
+        async def run_loop() -> None:
+            while self.is_running():
+                with contextlib.suppress(OSError):
+                    batch = await asyncio.wait_for(asyncio.to_thread(self.receive_batch), TIMEOUT)
+                    self.commit_unsettled(batch)
+
+        asyncio.run(run_loop())
+        self.check_order()
+
+    def test_loop_on_a_child_task(self) -> None:
+        async def commit_batch(batch: pullwire.MessageBatch) -> None:
+            self.commit_unsettled(batch)
+
+        async def run_loop() -> None:
+            messages = pullwire.AsyncReceiver(self.receiver)
+            while self.is_running():
+                with contextlib.suppress(OSError):
+                    batch = await messages.receive_batch(3)
+                    await asyncio.create_task(commit_batch(batch))
+
+        asyncio.run(run_loop())
+        self.check_order()
+
+    def check_each_interrupt(self, run_loop: Callable[[], None]) -> None:
+        """Raises at each point of the package where Python could run a signal handler."""
+
+        def interrupt_package(frame: FrameType, event: str, _: object) -> None:
+            is_in_package = frame.f_globals["__name__"].startswith("pullwire.")
+            if is_in_package and event in ("call", "c_return") and next(points) == point_index:
+                raise KeyboardInterrupt
+
+        self.has_failed = True
+        for point_index in itertools.count():
+            points = itertools.count()
+            sys.setprofile(interrupt_package)
+            try:
+                run_loop()
+                break
+            except KeyboardInterrupt:
+                # The traceback keeps the interrupted frames until this handler ends.
+                run_loop()
+            finally:
+                sys.setprofile(None)
+            while self.is_running():
+                run_loop()
+            self.check_order()
+            self.take_completions(self.sender)
+            wait_until(lambda: self.get_unconsumed_bytes() == 0)
+            self.committed_tags.clear()
+            self.send_messages()
+        self.assertGreater(point_index, 0)
+
+    def test_interrupts_of_a_plain_loop(self) -> None:
+        self.check_each_interrupt(lambda: self.commit_unsettled(self.receive_batch()))
+
+    def test_interrupts_of_a_with_block(self) -> None:
+        def run_loop() -> None:
+            with self.receive_batch() as batch:
+                self.commit_unsettled(batch)
+
+        self.check_each_interrupt(run_loop)

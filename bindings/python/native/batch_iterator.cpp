@@ -62,6 +62,39 @@ py::object take_new_reference(PyObject* object) {
   return py::reinterpret_steal<py::object>(object);
 }
 
+/// Returns the list for the abandoned messages of `batch`, or None if no receive may release them.
+/// It runs no Python code, and so no signal handler.
+py::object find_abandoned_references(const py::list& batch) {
+  const py::object abandoned = batch.attr("_abandoned");
+  if (abandoned.is_none()) {
+    return py::none();
+  }
+  const py::object token = batch.attr("_token");
+  const py::object variable = abandoned.attr("scope");
+  py::object references = variable.attr("get")(py::dict()).attr("get")(token);
+  // A child task may have received the batch, as in `asyncio.wait_for`.
+  if (references.is_none() && token.is(abandoned.attr("latest_token"))) {
+    references = py::list();
+    const py::dict scope;
+    scope[token] = references;
+    variable.attr("set")(scope);
+  }
+  return references;
+}
+
+py::object iterate_batch(const py::object& iterator_type, const py::list& batch) {
+  const py::object references = find_abandoned_references(batch);
+  if (references.is_none()) {
+    return take_new_reference(PyList_Type.tp_iter(batch.ptr()));
+  }
+  py::object object = take_new_reference(
+      PyType_GenericAlloc(reinterpret_cast<PyTypeObject*>(iterator_type.ptr()), 0));
+  auto* iterator = reinterpret_cast<BatchIterator*>(object.ptr());
+  iterator->messages = Py_NewRef(batch.ptr());
+  iterator->abandoned_references = Py_NewRef(references.ptr());
+  return object;
+}
+
 }  // namespace
 
 void bind_batch_iterator(py::module_& module) {
@@ -72,16 +105,21 @@ void bind_batch_iterator(py::module_& module) {
                             Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION, slots.data()};
   const py::object type = take_new_reference(PyType_FromSpec(&specification));
   module.def(
-      "iterate_batch",
-      [type](const py::list& messages, const py::list& abandoned_references) {
-        py::object object =
-            take_new_reference(PyType_GenericAlloc(reinterpret_cast<PyTypeObject*>(type.ptr()), 0));
-        auto* iterator = reinterpret_cast<BatchIterator*>(object.ptr());
-        iterator->messages = Py_NewRef(messages.ptr());
-        iterator->abandoned_references = Py_NewRef(abandoned_references.ptr());
-        return object;
+      "add_batch_methods",
+      [type, module = py::handle(module)](const py::type& batch_type) {
+        const py::object release_unsettled = module.attr("release_unsettled");
+        const auto add_method = [&](const char* name, auto function) {
+          batch_type.attr(name) =
+              py::cpp_function(std::move(function), py::name(name), py::is_method(batch_type));
+        };
+        add_method("__iter__", [type](const py::list& self) { return iterate_batch(type, self); });
+        add_method("__enter__", [](const py::list& self) { return self; });
+        add_method("__exit__",
+                   [release_unsettled](const py::list& self, const py::args& /*exception*/) {
+                     release_unsettled(self);
+                   });
       },
-      "messages"_a, "abandoned_references"_a);
+      "batch_type"_a);
 }
 
 }  // namespace pullwire::python

@@ -3,45 +3,65 @@
 Later messages would overtake them. See journal/python-failed-loops.md.
 """
 
-import threading
+import contextvars
 import weakref
-from collections.abc import Iterable, Iterator
-from typing import Self
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Self
 
 from . import _native
 
-
-class AbandonedMessages(threading.local):
-    """One receiver's messages whose loop an exception has left, separately for each thread."""
-
-    def __init__(self) -> None:
-        self.references: list[weakref.ref[_native.Message]] = []
-
-    def release_messages(self) -> None:
-        if self.references:
-            _native.release_unsettled([reference() for reference in self.references])
-            self.references.clear()
+# Maps the token of at most one batch to its abandoned messages. A child task shares its parent's.
+Scope = dict[object, list[weakref.ref[_native.Message]]]
 
 
 class MessageBatch(list[_native.Message]):
     """The result of `receive_batch`. Leaving a `with` block releases its unsettled messages.
 
-    If an exception leaves a `for` statement over it, the thread's next `receive`, `receive_batch`
-    or `close` releases them, except for earlier ones that the loop has stored elsewhere.
+    If an exception leaves a `for` statement over the latest batch of a thread or task, its next
+    `receive`, `receive_batch` or `close` releases them, except for earlier ones that the loop has
+    stored elsewhere.
     """
 
-    def __init__(self, messages: Iterable[_native.Message], abandoned: AbandonedMessages) -> None:
-        super().__init__(messages)
-        self._abandoned = abandoned
+    _abandoned: "AbandonedMessages | None" = None
+    _token: object = None
 
-    def __iter__(self) -> Iterator[_native.Message]:
-        references = self._abandoned.references
-        # A thread that only processes batches never calls `release_messages`.
-        references[:] = [reference for reference in references if reference() is not None]
-        return _native.iterate_batch(self, references)
+    if TYPE_CHECKING:
 
-    def __enter__(self) -> Self:
-        return self
+        def __enter__(self) -> Self:
+            ...
 
-    def __exit__(self, *_: object) -> None:
-        _native.release_unsettled(self)
+        def __exit__(self, *_: object) -> None:
+            ...
+
+
+# A signal handler could raise at the start of a Python method, whose frame would keep the batch.
+_native.add_batch_methods(MessageBatch)
+
+
+class AbandonedMessages:
+    """One receiver's messages whose loop an exception has left, for each thread and each task."""
+
+    def __init__(self) -> None:
+        self.scope: contextvars.ContextVar[Scope] = contextvars.ContextVar("pullwire_batch")
+        # Identifies the batch of the receiver's latest hand-over, if that was a batch.
+        self.latest_token: object = None
+
+    def release_messages(self) -> None:
+        if scope := self.scope.get(None):
+            for references in list(scope.values()):
+                _native.release_unsettled([reference() for reference in references])
+            scope.clear()
+
+    def receive_batch(self, receive: Callable[[], list[_native.Message]]) -> MessageBatch:
+        self.release_messages()
+        batch = MessageBatch()
+        try:
+            batch += receive()
+            if batch:
+                batch._abandoned = self
+                batch._token = self.latest_token = object()
+                self.scope.set({batch._token: []})
+        except BaseException:
+            _native.release_unsettled(batch)
+            raise
+        return batch
