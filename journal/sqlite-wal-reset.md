@@ -30,7 +30,7 @@ index until its end.
 | Writer | Checkpointer | What protects the commit |
 | --- | --- | --- |
 | Guarded | Any version | The writer resets only if it gets the checkpoint lock, and otherwise appends. It never waits. |
-| Any | Guarded | The checkpoint stops if the salt has changed since it took its lock. |
+| Any | Guarded | The checkpoint stops if the salt has changed since it took its lock, [unless it holds the write lock](bugs/sqlite-guarded-checkpoint-keeps-write-lock.md). |
 | Other | Other | The library commits to a WAL that it did not begin only after the checkpoint lock was free once, and only if no unwritten frame counts as copied. |
 
 The command's `files.db` has one connection in exclusive locking mode, so it has no concurrent checkpoint.

@@ -41,7 +41,21 @@ bool contains_keyword(std::span<const char* const> keywords, const char* word) {
       keywords, [&](const char* keyword) { return sqlite3_stricmp(keyword, word) == 0; });
 }
 
+/// Turning defer_foreign_keys off resets SQLite's count of the violations that it has postponed.
+/// `value` may be null.
+bool would_forget_violations(sqlite3* database, const char* pragma_name, const char* value) {
+  return sqlite3_stricmp(pragma_name, "defer_foreign_keys") == 0 && value != nullptr &&
+         !contains_keyword(kTrueValues, value) && has_deferred_violations(database);
+}
+
 }  // namespace
+
+bool has_deferred_violations(sqlite3* database) {
+  int violation_count = 0;
+  int unused_maximum = 0;
+  sqlite3_db_status(database, SQLITE_DBSTATUS_DEFERRED_FKS, &violation_count, &unused_maximum, 0);
+  return violation_count != 0;
+}
 
 bool is_attached_file(sqlite3* database, const char* schema_name) {
   const char* path = sqlite3_db_filename(database, schema_name);
@@ -61,6 +75,9 @@ void StatementMonitor::install_hooks(sqlite3* database) {
     if (action == SQLITE_DROP_TABLE) {
       monitor.dropped_table_name_ = name;
     } else if (action == SQLITE_PRAGMA) {
+      if (would_forget_violations(monitor.database_, name, argument)) {
+        return SQLITE_IGNORE;
+      }
       reason = monitor.check_pragma(name, argument);
     } else if (is_write) {
       reason = monitor.check_write(name, schema_name);

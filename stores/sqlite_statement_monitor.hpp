@@ -14,6 +14,9 @@ inline constexpr const char* kAttachedWriteMessage =
     "an attached database file must be read-only, because it does not commit atomically with the "
     "receipts";
 
+/// Returns whether a foreign key would fail the COMMIT of the current transaction.
+bool has_deferred_violations(sqlite3* database);
+
 /// Temporary and in-memory databases have no file name.
 bool is_attached_file(sqlite3* database, const char* schema_name);
 

@@ -75,13 +75,15 @@ class WalGuard : public sqlite3_io_methods {
       return code;
     }
     if (first_index == kWriteLockIndex) {
+      is_writing_ = true;
       is_wal_verified_ = verified_salt_ && verified_salt_ == read_salt();
     } else if (first_index == kCheckpointLockIndex) {
       is_checkpointing_ = true;
       checkpoint_salt_ = read_salt();
-    } else if (first_index == kFileReadLockIndex && is_checkpointing_ &&
+    } else if (first_index == kFileReadLockIndex && is_checkpointing_ && !is_writing_ &&
                checkpoint_salt_ != read_salt()) {
-      // A checkpoint takes this lock before it copies. A writer shares it during a reset.
+      // A checkpoint takes this lock before it copies. A writer shares it during a reset. One that
+      // has the write lock has read the index under it, and would retry with that lock held.
       set_locks(first_index, count, kUnlockFlags);
       return SQLITE_BUSY;
     }
@@ -101,6 +103,7 @@ class WalGuard : public sqlite3_io_methods {
 
   int release_locks(int first_index, int count) {
     if (first_index == kWriteLockIndex) {
+      is_writing_ = false;
       // Only this connection can have changed the salt since it took the write lock.
       verified_salt_ = std::exchange(is_wal_verified_, false) ? read_salt() : std::nullopt;
     }
@@ -128,6 +131,8 @@ class WalGuard : public sqlite3_io_methods {
   /// Whether SQLite holds the checkpoint lock, and the salt when it took that lock.
   bool is_checkpointing_ = false;
   std::optional<std::int64_t> checkpoint_salt_;
+  /// Whether SQLite holds the write lock.
+  bool is_writing_ = false;
   /// The result of `verify_wal` during a write transaction.
   bool is_wal_verified_ = false;
   /// The salt at the end of the previous write transaction, if its WAL was verified.

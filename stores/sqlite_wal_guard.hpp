@@ -7,7 +7,8 @@
 //
 // 1. A guarded connection resets the WAL only while it holds the checkpoint lock. Otherwise it
 //    appends, as it does beside a reader.
-// 2. A guarded connection's checkpoint copies nothing if the WAL was reset after it took that lock.
+// 2. A guarded connection's checkpoint without the write lock copies nothing if the WAL was reset
+//    after it took the checkpoint lock.
 // 3. After another client's reset, a guarded connection commits only once that lock was free.
 //
 // See journal/sqlite-wal-reset.md.

@@ -46,8 +46,10 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [The example gateway repeated all batches at its second start after a wipe](ledger-gateway-forgets-report.md) | `LedgerExample.NoStartAfterAWipedOutboxRepeatsABatch` |
 | [Python aborted at a normal exit while `authorize` ran](python-aborts-at-exit-during-callback.md) | `test_exit_during_a_callback` |
 | [`claim_receipts` swallowed Ctrl-C and `sys.exit()`](python-claim-swallows-interrupt.md) | `test_an_interrupt_in_a_store_method_reaches_the_caller` |
+| [A failed Python loop released a batch that the program was retrying](python-failed-loop-releases-kept-batch.md) | `test_batch_is_kept_once_a_later_one_was_received` |
 | [A Python loop reorders messages after a caught exception](python-failed-loop-reorders.md) | See the page |
 | [Ctrl-C during Python's `poll_completions` discarded outcomes](python-interrupt-discards-outcomes.md) | `test_an_interrupted_poll_*` |
+| [Ctrl-C inside `MessageBatch` let later messages overtake the batch](python-interrupt-keeps-batch.md) | `test_interrupts_of_a_*` |
 | [After an interrupted `close`, Python's `poll_completions` never raised `Closed`](python-interrupted-close-never-ends-polling.md) | `test_polling_ends_*` |
 | [An interrupted Python `send` hid that it had accepted the message](python-interrupted-send-hides-acceptance.md) | `test_an_interrupted_send_names_the_message_that_it_accepted` |
 | [After `socket.setdefaulttimeout`, Python's log thread died](python-log-thread-times-out.md) | `tests/python/test_callback_threads.py` |
@@ -346,7 +348,9 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A relative SQLite path followed the working directory](relative-sqlite-path.md) | `SqliteFiles.ARelativePathOutlastsAChangeOfTheWorkingDirectory` |
 | [Receipts committed without the rows in an attached SQLite file](sqlite-attached-ledger.md) | `SqliteConsumer.ReadsAnAttachedFileButDoesNotWriteToIt` |
 | [SQLite commits were appended to one whose sync had failed](sqlite-commit-behind-failed-sync.md) | `SqliteFiles.ACommitAfterAFailedSyncIsDurable` |
+| [`PRAGMA defer_foreign_keys = OFF` let a dangling row commit](sqlite-deferral-forgets-violations.md) | `test_ending_the_deferral_forgets_no_violation` |
 | [SQLite confirmed messages into a deleted file](sqlite-file-replaced-while-open.md) | `SqliteConsumer.ContinuesInAFileThatIsRestoredWhileItRuns` |
+| [A checkpoint of the application kept SQLite's write lock for its whole busy timeout](sqlite-guarded-checkpoint-keeps-write-lock.md) | `SqliteWalReset.ACheckpointOfTheApplicationCompletesAfterTheResetThatItWaitedFor` |
 | [A UTF-16 SQLite database could not be opened](sqlite-utf16-text.md) | `SqliteConsumer.TextKeepsItsCharactersInAUtf16Database` |
 | [A restored SQLite file got the WAL of the file that it replaced](sqlite-wal-of-replaced-file.md) | `SqliteFiles.TheWalOfAReplacedFileIsRefusedUnlessItIsCopiedToo` |
 | [A busy SQLite consumer starved the store's other writers](sqlite-writer-starved.md) | `SqliteFiles.ConsecutiveTransactionsLetAWaitingWriterPass` |

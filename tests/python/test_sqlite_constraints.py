@@ -37,7 +37,9 @@ class SqliteConstraintTest(EndpointCase):
         with contextlib.closing(sqlite3.connect(self.directory / "ledger.db", TIMEOUT)) as database:
             return [row[0] for row in database.execute(query)]
 
-    def check_missing_account(self, constraint: str, *statements: str) -> None:
+    def check_missing_account(
+        self, constraint: str, *statements: str, last_statement: str = "SELECT 1"
+    ) -> None:
         """Tag 3 names no account, and first comes in a batch with others."""
         batches: list[list[int]] = []
         has_backlog = threading.Event()
@@ -48,6 +50,7 @@ class SqliteConstraintTest(EndpointCase):
             for statement in statements:
                 transaction.execute(statement)
             insert_tags(transaction, messages)
+            transaction.execute(last_statement)
 
         schema = [*statements, *ACCOUNT_SCHEMA, f"CREATE TABLE ledger (account {constraint})"]
         consumer = self.open_consumer(schema, apply=apply)
@@ -75,6 +78,13 @@ class SqliteConstraintTest(EndpointCase):
     def test_pragmas_that_hold_are_accepted(self) -> None:
         pragmas = ["foreign_keys = ON", "defer_foreign_keys = 1", "journal_mode = WAL"]
         self.check_missing_account("REFERENCES accounts", *(f"PRAGMA {p}" for p in pragmas))
+
+    def test_ending_the_deferral_forgets_no_violation(self) -> None:
+        self.check_missing_account(
+            "REFERENCES accounts",
+            "PRAGMA defer_foreign_keys = ON",
+            last_statement="PRAGMA defer_foreign_keys = OFF",
+        )
 
     def test_schema_enforces_foreign_keys(self) -> None:
         statements = [

@@ -218,6 +218,20 @@ TEST_F(SqliteWalReset, AnotherClientCommitsDuringACheckpointOfTheApplication) {
   verify_rows();
 }
 
+TEST_F(SqliteWalReset, ACheckpointOfTheApplicationCompletesAfterTheResetThatItWaitedFor) {
+  ASSERT_THAT(commit_claim(), IsOk());
+  checkpoint_long_wal();
+  execute_sql(writer_, "BEGIN IMMEDIATE; INSERT INTO padding VALUES (1)");
+  const auto commit_once = [](void* writer, int /*count*/) {
+    const int code =
+        sqlite3_exec(static_cast<sqlite3*>(writer), "COMMIT", nullptr, nullptr, nullptr);
+    return code == SQLITE_OK ? 1 : 0;
+  };
+  sqlite3_busy_handler(application_.get(), commit_once, writer_.get());
+  EXPECT_EQ(query_value(application_, "PRAGMA wal_checkpoint(TRUNCATE)"), "0");
+  verify_rows();
+}
+
 TEST_F(SqliteWalReset, NothingIsConfirmedIntoTheRaceOfTwoOtherClients) {
   interrupt_checkpoint(checkpointer_, [this] {
     execute_sql(writer_, "PRAGMA user_version = 1");
