@@ -35,12 +35,12 @@ void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId
   hand_overs.push_back({id, owner_token, environment_.get_elapsed()});
 }
 
-bool RevertOracle::has_other_history(Tag tag) const {
+bool RevertOracle::has_other_history(std::uint32_t sender, Tag tag) const {
   const MessageHistory& message = log_.messages[tag];
   return std::ranges::any_of(log_.messages, [&](const MessageHistory& other) {
-    // A later message of the same history is lost in each rollback that follows it.
+    // A later message is lost in each rollback that follows it, and a clone never has it.
     return other.id.stream_id == message.id.stream_id && other.id.sequence >= message.id.sequence &&
-           &other != &message && other.accept_time <= rollback_time_;
+           &other != &message && (other.accept_time <= rollback_time_ || other.sender != sender);
   });
 }
 
@@ -57,8 +57,8 @@ void RevertOracle::check_no_effect(Tag tag, bool is_ended_by_close, bool is_tran
   }
 }
 
-void RevertOracle::check_outcome(const Completion::Data& completion, bool is_ended_by_close,
-                                 bool is_transactional) {
+void RevertOracle::check_outcome(std::uint32_t sender, const Completion::Data& completion,
+                                 bool is_ended_by_close, bool is_transactional) {
   const Tag tag = completion.tag;
   const MessageHistory& message = log_.messages[tag];
   const StoreOracle& store = *stores_[message.aggregator];
@@ -84,7 +84,8 @@ void RevertOracle::check_outcome(const Completion::Data& completion, bool is_end
       break;
     case Outcome::unknown:
       if (!is_ended_by_close && !message.is_withdrawn(environment_.get_elapsed()) &&
-          !store.get_rollback_time() && !has_other_history(tag) &&
+          !message.is_refusable() && !store.get_rollback_time() &&
+          !has_other_history(sender, tag) &&
           store.find_verdict(completion.id) != Verdict::forgotten) {
         report_violation(tag, "unknown, but no other history has used its stream from there on");
       }

@@ -17,8 +17,8 @@ class RevertOracle {
   void record_rollback() { rollback_time_ = environment_.get_elapsed(); }
   /// Takes the hand-overs of all senders, and checks those of the reverted ones.
   void record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token, bool is_flagged);
-  void check_outcome(const Completion::Data& completion, bool is_ended_by_close,
-                     bool is_transactional);
+  void check_outcome(std::uint32_t sender, const Completion::Data& completion,
+                     bool is_ended_by_close, bool is_transactional);
 
  private:
   struct HandOver {
@@ -30,7 +30,7 @@ class RevertOracle {
   /// Returns whether the store has the verdict that an application gave after `hand_over`.
   bool has_receipt(const MessageHistory& message, const HandOver& hand_over) const;
   /// Returns whether another history has used the stream of `tag` at or after its sequence.
-  bool has_other_history(Tag tag) const;
+  bool has_other_history(std::uint32_t sender, Tag tag) const;
   void check_no_effect(Tag tag, bool is_ended_by_close, bool is_transactional);
   void report_violation(Tag tag, std::string_view problem);
 
