@@ -66,7 +66,7 @@ def build_program(build_directory: Path, bug: Bug, output_directory: Path) -> Pa
     command[command.index(original)] = str(source)
     patched_object = output_directory / "patched.o"
     run_in_build = partial(subprocess.run, cwd=build_directory, check=True, text=True)
-    run_in_build([*replace_output(command, patched_object), "-w"])
+    run_in_build([*replace_output(command, patched_object), "-w", f"-I{Path(original).parent}"])
 
     query = ["ninja", "-t", "commands", "-s", f"bin/{bug.get_program()}"]
     link_step = run_in_build(query, stdout=subprocess.PIPE).stdout.split("&&")[1]
