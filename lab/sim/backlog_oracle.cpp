@@ -29,9 +29,9 @@ BacklogOracle::BacklogOracle(World& world) : world_(world) {
 ConnectionStatistics BacklogOracle::compute_backlog(std::uint32_t sender,
                                                     std::optional<std::uint32_t> aggregator) const {
   ConnectionStatistics backlog;
-  for (const MessageHistory& message : world_.get_messages()) {
-    if (message.sender != sender || message.outcome ||
-        message.aggregator != aggregator.value_or(message.aggregator)) {
+  for (const Tag tag : world_.get_oracle().list_pending_tags(sender)) {
+    const MessageHistory& message = world_.get_messages()[tag];
+    if (message.aggregator != aggregator.value_or(message.aggregator)) {
       continue;
     }
     ++backlog.pending_messages;
@@ -75,7 +75,12 @@ void BacklogOracle::check_senders() {
     }
     const SenderStatistics statistics = host.get_core().get_statistics(host.read_clock());
     for (std::uint32_t index = 0; index < host.get_config().connections.size(); ++index) {
-      compare_backlogs(fmt::format("S{} for A{}", sender, index), statistics.connections[index],
+      // A removed member without messages is not listed.
+      const auto entry = std::ranges::find(statistics.connections,
+                                           host.get_config().connections[index].receivers[0].name,
+                                           &ConnectionStatistics::peer_name);
+      compare_backlogs(fmt::format("S{} for A{}", sender, index),
+                       entry == statistics.connections.end() ? ConnectionStatistics() : *entry,
                        compute_backlog(sender, index));
     }
   }

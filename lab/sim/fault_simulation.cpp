@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "lab/sim/backlog_oracle.hpp"
 #include "lab/sim/fault_injector.hpp"
 #include "lab/sim/random_world.hpp"
 
@@ -248,6 +249,11 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
   FaultRun run(seed, trace_level);
   auto& [snapshots, world, random, result, injector] = run;
   const WorldConfig& config = world.get_config();
+  // A reverted sender has the clocks of its snapshot, by which its messages are younger.
+  std::optional<BacklogOracle> backlog_oracle;
+  if (!has_reverts(seed)) {
+    backlog_oracle.emplace(world);
+  }
   world.run_for(config.scenario.duration);
 
   injector.heal_world();

@@ -51,6 +51,7 @@ class World {
   const WorldConfig& get_config() const { return config_; }
   Environment& get_environment() { return environment_; }
   const std::vector<MessageHistory>& get_messages() const { return oracle_.get_messages(); }
+  const Oracle& get_oracle() const { return oracle_; }
   std::deque<ObservedSender>& get_senders() { return senders_; }
   std::deque<ObservedReceiver>& get_receivers() { return receivers_; }
   /// Null unless the receipts are in the application's database.
