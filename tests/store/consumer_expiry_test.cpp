@@ -29,8 +29,6 @@ TEST_F(ConsumerExpiry, NoMessageIsAppliedAfterTwoLockWaitsOfItsBatch) {
     return consumer_->get_receiver().get_statistics().unconsumed_bytes;
   };
   queue_batch({.apply = insert_messages}, {});
-  std::optional<TableLock> first_lock(backend_.server);
-  wait_until([&] { return has_waiter("mode = 'ExclusiveLock'"); });
 
   const std::uint64_t message_bytes = get_held_bytes();
   const auto first_expiry = std::chrono::system_clock::now() + 1s;
@@ -45,7 +43,9 @@ TEST_F(ConsumerExpiry, NoMessageIsAppliedAfterTwoLockWaitsOfItsBatch) {
   };
   wait_unless_expired([&] { return get_held_bytes() >= 3 * message_bytes; });
   // Nothing shows the step to the worker's queue.
-  std::this_thread::sleep_for(100ms);
+  std::this_thread::sleep_for(300ms);
+  std::optional<TableLock> first_lock(backend_.server);
+  wait_until([&] { return has_waiter("mode = 'ExclusiveLock'"); });
   is_blocked_ = false;
   wait_unless_expired([&] { return has_waiter("mode <> 'ExclusiveLock'"); });
   std::optional<TableLock> second_lock(backend_.server);
