@@ -21,6 +21,7 @@ streams, and an exception to that after a report. A backup that returned after b
 | A listed stream with only cancellations is a proof too | Wrong. Such a stream has no index row, so a replacement registers *below* it. A directed test missed the report; 30,000 random seeds had not shown it. |
 | Only a stream with a receipt is a proof, and the outbox also remembers the streams that it has seen proven | Chosen. Without the second half, 256 starts with only cancellations would raise a false report with no rollback at all. |
 | The outbox remembers each stream's end too | Chosen. An id alone does not show that a copy has continued the stream. |
+| An attach reads one more index row for each listed stream that was ever moved | Chosen. A copy had moved and settled 8 or more listed streams, which filled the rows that the original read (seed 5325053). |
 | A stream in a gap between two listed ones needs the same proof | Chosen. Such gaps exist only beyond 1,024 streams. |
 
 Stream ids that name their outbox were not built: the discarded future of a restored outbox would have that name too.

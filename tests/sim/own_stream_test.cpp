@@ -1,5 +1,6 @@
 // An outbox takes a stream that it does not list for its own only with proof.
 #include "tests/sim/clone_fixture.hpp"
+#include "wire/attach.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -63,6 +64,26 @@ TEST_F(OwnStreamTest, StoreFromAForgottenStartRaisesBothReportsOnce) {
   world_->restore_database(0, std::move(backup));
   restart_and_deliver(2);
   EXPECT_EQ(count_events(EventKind::receipts_lost), 1U);
+  EXPECT_EQ(count_events(EventKind::outbox_behind), 1U);
+}
+
+TEST_F(OwnStreamTest, StreamsThatACopyHasMovedHideNoOther) {
+  restart_and_deliver(1);
+  isolate_pairs({{kOriginal, kPrimary}});
+  for (std::size_t count = 0; count <= kLatestStreamCount + 1; ++count) {
+    send_and_wait();
+    restart_original();
+  }
+  world_->clone_outbox({});
+  world_->start_sender(kClone);
+  send_messages(kClone, 1, 100);
+  run_until([&] { return count_delivered(kClone) == 1; });
+  // The copy has the report, and settles the original's pending messages.
+  start_clone();
+  run_until([&] { return count_delivered() == get_messages().size(); });
+  world_->kill_sender(kClone);
+  isolate_pairs({});
+  world_->run_for(20s);
   EXPECT_EQ(count_events(EventKind::outbox_behind), 1U);
 }
 
