@@ -90,6 +90,24 @@ TEST_F(BacklogReportTest, ReceiverShowsTheBacklogOfAPausedSender) {
   set_policy(0, {});
 }
 
+TEST_F(BacklogReportTest, BacklogStaysWhenEveryAdmittedMessageIsSettled) {
+  start_checked_world();
+  set_settling(false);
+  send_messages(0, 1, 2_KiB);
+  world_->run_for(1s);
+  set_policy(0, {.paused = true});
+  world_->run_for(1s);
+  send_messages(0, 20, 256_KiB);
+  run_and_check(1s);
+  set_settling(true);
+  for (int step = 0; step < 500; ++step) {
+    world_->run_for(1ms);
+    ASSERT_GE(get_receiver_view().pending_messages, 20U);
+  }
+  EXPECT_EQ(count_delivered(), 1U);
+  set_policy(0, {});
+}
+
 TEST_F(BacklogReportTest, AgeNeverFallsToZeroDuringADrain) {
   start_checked_world();
   set_policy(0, {.rate_cap = 4_MiB});
