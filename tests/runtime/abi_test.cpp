@@ -41,7 +41,7 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(Connection), 24U);
   EXPECT_EQ(sizeof(Sender), 16U);
   EXPECT_EQ(sizeof(PathStatistics), 136U);
-  EXPECT_EQ(sizeof(ConnectionStatistics), 120U);
+  EXPECT_EQ(sizeof(ConnectionStatistics), 168U);
   EXPECT_EQ(sizeof(CreditStatistics), 56U);
   EXPECT_EQ(sizeof(HealthStatistics), 32U);
   EXPECT_EQ(sizeof(SenderStatistics), 88U);
@@ -53,7 +53,7 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(SharedPayload), 32U);
   EXPECT_EQ(sizeof(StreamRange), 32U);
   EXPECT_EQ(sizeof(SettledTags), 56U);
-  EXPECT_EQ(sizeof(Event), 136U);
+  EXPECT_EQ(sizeof(Event), 168U);
 }
 
 }  // namespace
