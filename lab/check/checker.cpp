@@ -129,6 +129,14 @@ class Checker {
            });
   }
 
+  /// Returns whether a stale disk may have had the message pending, with its stream cut short.
+  bool may_be_restored(const SendRecord& send) const {
+    const auto [first, last] = copy_losses_.equal_range(send.key.gateway);
+    return std::any_of(first, last, [&](const auto& entry) {
+      return entry.second.accepted_from_ns > 0 && send.accepted_ns <= entry.second.killed_ns;
+    });
+  }
+
   MessageRow make_row(const SendRecord& send, const ReceiveRecord& receive) const {
     const auto convert = [this](bool is_set, std::int64_t time_ns) {
       return is_set ? to_scenario_time(time_ns) : kNoTime;
@@ -157,7 +165,7 @@ class Checker {
         (!is_taken || send.confirmed_ns + metadata_.clock_uncertainty_ns < receive.taken_ns)) {
       add_violation(ViolationKind::confirmed_before_taken, row);
     }
-    if (send.conflicting_outcome ||
+    if (send.conflicting_outcome || (send.has_unknown_repeat && !may_be_restored(send)) ||
         (is_confirmed && is_taken && send.outcome != receive.decision) ||
         (send.outcome == RecordedOutcome::not_delivered && row.handed_count > 0) ||
         (row.applied_count > 0 && (send.outcome == RecordedOutcome::rejected ||

@@ -66,6 +66,7 @@ void merge_send(SendRecord& merged, const SendRecord& other) {
     merged.record_acceptance(other.accepted_ns);
   }
   merged.conflicting_outcome |= other.conflicting_outcome;
+  merged.has_unknown_repeat |= other.has_unknown_repeat;
   if (other.outcome != RecordedOutcome::none) {
     merged.record_outcome(other.confirmed_ns, other.outcome);
     merged.confirmed_ns = std::min(merged.confirmed_ns, other.confirmed_ns);

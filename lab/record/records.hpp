@@ -45,6 +45,8 @@ struct SendRecord {
   /// the transport's copy and the gateway does not resubmit it.
   bool stored = false;
   bool abandoned = false;
+  /// Whether the message was reported as `unknown` and with `outcome`, as a stale disk can cause.
+  bool has_unknown_repeat = false;
 
   static SendRecord create(MessageKey key, std::uint32_t size, std::int64_t due_ns) {
     return {.key = key, .size = size, .due_ns = due_ns, .used = true};

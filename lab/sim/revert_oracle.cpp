@@ -18,8 +18,8 @@ void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId
   const MessageHistory& message = log_.messages[tag];
   std::vector<HandOver>& hand_overs = hand_overs_[tag];
   for (const HandOver& earlier : hand_overs) {
-    // A sender that was rolled back to before a move cannot know the id that the move gave.
-    const bool is_id_known = earlier.id == message.id || earlier.time > rollback_time_;
+    // A sender that was rolled back to before a move may choose another id than that move did.
+    const bool is_id_known = earlier.id == message.id || message.accept_time >= rollback_time_;
     if (earlier.id == id || !log_.reverted_senders.contains(message.sender)) {
       continue;
     }
@@ -32,7 +32,7 @@ void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId
       report_violation(tag, "a repeat under a new id is not flagged");
     }
   }
-  hand_overs.push_back({id, owner_token, environment_.get_elapsed()});
+  hand_overs.push_back({id, owner_token});
 }
 
 bool RevertOracle::has_other_history(std::uint32_t sender, Tag tag) const {

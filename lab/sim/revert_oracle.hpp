@@ -24,7 +24,6 @@ class RevertOracle {
   struct HandOver {
     MessageId id;
     UniqueId owner_token;
-    Duration time{};
   };
 
   /// Returns whether the store has the verdict that an application gave after `hand_over`.
