@@ -54,8 +54,25 @@ lacks. The check therefore covers one attach, and the sender compares all that c
 
 **A fingerprint for every message** would turn these `unknown` into exact outcomes. It takes 14 GB a day at 40,000 messages/s, for as long as backups live. It can be added later under the same rule.
 
+## What the fault simulator found
+
+Reverts now meet the other faults in `pullwire-lab faults`. The first 16,000 such histories and the ordinary seeds found five faults of the library:
+
+| Fault | Fix |
+| --- | --- |
+| An outcome carried the fingerprint of a confirmed message that was still in the backlog, which was taken for a revert. | Confirmed messages count as compared. |
+| So was that of a verdict that the receiver had kept through a restart of its database. | The sender attaches again to compare it. |
+| Dropping a message whose predecessor was unknown left the earlier ones without a proof: `unknown` after a mere restart. | Such a message stays in its run. |
+| A reverted sender took an ack of its discarded run for its own, because a lossy path made the ack's digest incomparable. The message never completed. | After 5 s in which the sender waits for the outcome of an incomplete message, the receiver revokes its window. |
+| Two copies of a reverted outbox each moved a message to a random stream, so it arrived under two new ids. | The new stream's id is derived from the old one, the sequence and the fingerprint. |
+
+The script `old_outcomes_become_unknown` required exact outcomes for the backup of a running sender. `BackupOfAStoppedSenderHearsItsOriginalOutcomes` and `PartialRestoreLooksLikeARevert` replace it.
+
 ## Costs and limits
 
+- Two copies of a reverted outbox can still begin their new streams at different messages, if the receiver's samples have changed between their attaches. A message then arrives under two new ids,
+  flagged. The oracle permits that only for a message that was rolled back a second time.
+- A confirmed message proves the earlier ones of its run even if another store gave its outcome. A revert and a move between two separate stores could therefore give a false outcome. No test has produced this case.
 - A backup of a running sender hears `unknown` for its pending messages after the last sample, if its stream continued. That backup and a killed, reverted sender can differ only in their last
   message, at any sequence, so no smaller record tells them apart. `outbox.stamp` guessed from file times, and is gone. An opening ignores a leftover file. `PartialRestoreLooksLikeARevert` tests the safe answer.
 - A message in a batch receipt relies on rule 4, which covers one attach. If a batch joins a held message of the discarded run to one that a later attach brought, rule 5 protects that sender.

@@ -46,6 +46,9 @@ bool RevertOracle::has_other_history(std::uint32_t sender, Tag tag) const {
 
 void RevertOracle::check_no_effect(Tag tag, bool is_ended_by_close, bool is_transactional) {
   const MessageHistory& message = log_.messages[tag];
+  if (is_transactional && !message.given_verdicts.contains(Verdict::consumed)) {
+    return;
+  }
   for (const HandOver& hand_over : hand_overs_[tag]) {
     // Only a receipt tells the sender of what its discarded run has transmitted, and a close reads
     // none.
