@@ -13,7 +13,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | --- | --- |
 | [The core protocol: what differs from the starting design, and why](core-protocol.md) | Current |
 | [Sessions apart from connections](sessions-and-connections.md) | Current |
-| [The header and the handshake of wire version 4](version-4-header.md) | Current |
+| [The header and the handshake of wire version 4](version-4-header.md) | Current, and continued by [wire-version-5](wire-version-5.md) |
 | [Fenced receipts in the receiver](fenced-receipts.md) | Current |
 | [Gaps in outcomes, reports and order](ownership-gaps.md) | Current |
 | [Flagging repeats without the sender's word](unflagged-repeats.md) | Current |
@@ -22,9 +22,18 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Resubmissions, and the order of a key in a group](groups.md) | Current |
 | [Failover by two rules, and bounded control traffic](failover-rules.md) | Current |
 | [Replies](replies.md) | Current |
-| [Cancellation, expiry and headers](cancellation.md) | Current |
+| [Cancellation, expiry and headers](cancellation.md) | Its rule for expiry is superseded by [expiry](expiry.md) |
 | [Retries](retries.md) | Current |
 | [Priority](priority.md) | Measured, and not yet built |
+| [Wire version 5 and soname 0.3](wire-version-5.md) | Current |
+| [Fingerprints decide whose verdict a sender hears](fingerprints.md) | Current |
+| [`receipts_lost` compares states, not histories](receipts-lost-compares-states.md) | Current |
+| [An unlisted stream is the outbox's own only with proof](proof-of-own-streams.md) | Current |
+| [A named outbox in memory fences its earlier starts](named-outboxes-fence.md) | Current |
+| [A group keeps comparing the connections of removed members](removed-members.md) | Current |
+| [One receipt store for a group](group-store.md) | Current |
+| [Expiry: only the sender withdraws](expiry.md) | Current |
+| [Reserved headers and the library's own refusals](size-limit-and-refusals.md) | Current |
 
 ## Congestion control and scheduling
 
@@ -71,10 +80,14 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Receipts and fencing in SQL](sql-fencing.md) | Its tables are superseded by [sql-rows](sql-rows.md) |
 | [Rows in SQL, takeovers and migration](sql-rows.md) | Current |
 | [The transactional consumer](transactional-consumer.md) | Current |
-| [The audit log](audit-log.md) | Current |
+| [The audit log](audit-log.md) | Its rule for gaps is superseded by [audit-closed-gaps](audit-closed-gaps.md) |
 | [SQLite's WAL-reset race](sqlite-wal-reset.md) | Current |
 | [Foreign keys and pragmas in a SQLite consumer](sqlite-foreign-keys.md) | Current |
 | [Restoring a SQLite store](sqlite-restores.md) | Current |
+| [A copy of a PostgreSQL store](store-location.md) | Current |
+| [Which failed statements reject a message](failure-attribution.md) | Current |
+| [An earlier log format is imported whole or refused](earlier-log-formats.md) | Current |
+| [An audit log is complete only while it is open](audit-closed-gaps.md) | Current |
 
 ## CPU and memory
 
@@ -94,11 +107,14 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The C ABI and the Python package](bindings.md) | Current |
 | [`fork`, thread limits and cancellation](fork-and-cancellation.md) | Current |
 | [Files over messages](file-transfer.md) | Current |
-| [The identity of a file](file-identity.md) | Current |
+| [The identity of a file](file-identity.md) | Its formula is superseded by [files-are-their-content](files-are-their-content.md) |
 | [Metrics and the dissector](operations.md) | Current |
 | [Statistics and events that misled an operator](operator-diagnostics.md) | Current |
 | [The first ten minutes](new-user.md) | Current |
 | [The messages of a failed Python loop](python-failed-loops.md) | Current |
+| [A file is its name, size, modification time and content](files-are-their-content.md) | Current |
+| [The file history is complete only since it was opened](file-history.md) | Current |
+| [Statistics of a whole backlog](backlog-statistics.md) | Current |
 
 ## Testing and the lab
 

@@ -22,7 +22,7 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(OutboxEntry), 192U);
   EXPECT_EQ(sizeof(ConnectionKey), 96U);
   EXPECT_EQ(sizeof(Ownership), 32U);
-  EXPECT_EQ(sizeof(Receipt), 280U);
+  EXPECT_EQ(sizeof(Receipt), 296U);
   EXPECT_EQ(sizeof(LegacyReceipt), 136U);
   EXPECT_EQ(sizeof(StoredRow), 72U);
   EXPECT_EQ(sizeof(RowRange), 72U);
