@@ -52,6 +52,29 @@ constexpr const char* kReadDrawnKey = R"(
     WHERE adrelid = attrelid AND adnum = attnum) AS sequences(s)
   WHERE indexrelid = to_regclass(format('%I.%I', $1, $2)) AND s IS NOT NULL LIMIT 1)";
 
+/// $1 is the maximum of the type that has overflowed. The value is NULL if each sequence beyond it
+/// fills only BIGINT columns, to which only BIGINT columns refer.
+constexpr const char* kReadOverflowingValue = R"(
+  SELECT (
+    SELECT 1 FROM pg_sequence JOIN pg_class AS s ON s.oid = seqrelid
+    WHERE CASE WHEN relpersistence <> 't' AND has_sequence_privilege(seqrelid, 'USAGE, SELECT')
+               THEN pg_sequence_last_value(seqrelid) NOT BETWEEN -$1 - 1 AND $1 END
+      AND (WITH filled(table_id, number) AS (
+             SELECT refobjid, refobjsubid FROM pg_depend
+             WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND deptype = 'i'
+             UNION
+             SELECT adrelid, adnum FROM pg_attrdef AS d
+               JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
+             WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid)
+           SELECT bool_and(atttypid = 'int8'::regtype) FROM pg_attribute
+           WHERE (attrelid, attnum) IN (
+             TABLE filled
+             UNION
+             SELECT conrelid, conkey[array_position(confkey, number::int2)]
+             FROM filled JOIN pg_constraint ON confrelid = table_id)) IS NOT TRUE
+    LIMIT 1)
+  WHERE lastval() NOT BETWEEN -$1 - 1 AND $1)";
+
 /// Returns whether the error's class is one of the database's faults, but this error is about a
 /// value.
 bool is_value_error_in_database_class(const PGresult* result) {
@@ -104,8 +127,18 @@ Error convert_error(const PGresult* result) {
                                                                : ErrorCode::storage);
 }
 
-bool SequenceCheck::is_sequence_at_fault(std::string_view state) const {
-  return state != kNoSequenceValue && (is_any_value_at_fault || state != kInsufficientPrivilege);
+sql::SequenceFault SequenceCheck::interpret_result(const Result<std::vector<sql::Row>>& rows,
+                                                   std::string_view state) const {
+  using enum sql::SequenceFault;
+  if (!rows) {
+    const bool is_at_fault =
+        state != kNoSequenceValue && (is_any_value_at_fault || state != kInsufficientPrivilege);
+    return is_at_fault ? likely : none;
+  }
+  if (rows->empty()) {
+    return none;
+  }
+  return std::holds_alternative<std::int64_t>(rows->front().at(0)) ? likely : possible;
 }
 
 std::optional<SequenceCheck> make_sequence_check(const PGresult* result) {
@@ -120,7 +153,7 @@ std::optional<SequenceCheck> make_sequence_check(const PGresult* result) {
   const std::string_view function = get_error_field(result, PG_DIAG_SOURCE_FUNCTION);
   if (state == kNumberOutOfRange && (function == "int84" || function == "int82")) {
     const std::int64_t max_value = function == "int84" ? INT32_MAX : INT16_MAX;
-    return SequenceCheck{{"SELECT 1 WHERE lastval() NOT BETWEEN -$1 - 1 AND $1", {max_value}}};
+    return SequenceCheck{{kReadOverflowingValue, {max_value}}};
   }
   return std::nullopt;
 }

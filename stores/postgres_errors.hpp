@@ -16,10 +16,12 @@ bool is_disk_error(const PGresult* result);
 Error convert_error(const PGresult* result);
 
 /// A query that returns a row if the session has drawn a value from a sequence that explains an
-/// error. It fails if the session has drawn none, or may not read it.
+/// error. The row has NULL if that cause is only possible. The query fails if the session has drawn
+/// no value, or may not read it.
 struct SequenceCheck {
-  /// `state` is the SQLSTATE with which `statement` has failed.
-  bool is_sequence_at_fault(std::string_view state) const;
+  /// `state` is the SQLSTATE if `statement` has failed.
+  sql::SequenceFault interpret_result(const Result<std::vector<sql::Row>>& rows,
+                                      std::string_view state) const;
 
   sql::Statement statement;
   /// Whether every value of the sequence would explain the error.

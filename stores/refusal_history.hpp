@@ -24,14 +24,20 @@ class RefusalHistory {
     /// Of its latest attempt, whatever the result.
     Clock::time_point attempt_time = Clock::time_point::min();
     std::uint32_t counted_refusal_count = 0;
+    /// Whether the database has accepted another message between two refusals of this one.
+    bool is_proved_bad = false;
+    /// Of the first line of its latest refusal, without digits.
+    std::size_t error_hash = 0;
   };
 
   /// Returns the latest start of a transaction in which the database has accepted a message.
   Clock::time_point get_success_time() const { return success_time_; }
   void record_success(Clock::time_point start_time);
 
-  /// `retry_delay` is the longest time until the message's next attempt.
-  void record_refusal(const MessageId& id, Duration retry_delay);
+  /// `retry_delay` is the longest time until the message's next attempt, and `success_time` is
+  /// `get_success_time` before this one. Returns whether that success followed its last refusal.
+  bool record_refusal(const MessageId& id, const Error& error, Duration retry_delay,
+                      Clock::time_point success_time);
   /// For an attempt that was neither refused nor accepted.
   void record_attempt(const MessageId& id);
   /// Removes the message at the `max_count`-th call, since the receiver then rejects it.
@@ -40,15 +46,25 @@ class RefusalHistory {
 
   /// Returns a default entry for an unknown message.
   Entry get_entry(const MessageId& id) const;
-  bool is_other_message_refused(const MessageId& id) const;
+  /// Returns whether a fault of the database may explain the refusal of `id`, because it refuses
+  /// another message that is not proved bad, or has just given its error to a rejected one.
+  bool is_database_suspected(const MessageId& id) const;
 
  private:
+  /// The rejections of messages that were not proved bad.
+  struct UnprovedRejections {
+    Clock::duration suspicion_time{};
+    Clock::time_point latest_time;
+  };
+
   /// The caller holds `mutex_`.
   Entry& find_or_add_entry(const MessageId& id);
 
   std::atomic<Clock::time_point> success_time_ = Clock::time_point::min();
   mutable std::mutex mutex_;
   std::map<MessageId, Entry> entries_;
+  /// By `Entry::error_hash`, since the latest success.
+  std::map<std::size_t, UnprovedRejections> unproved_rejections_;
 };
 
 }  // namespace pullwire::sql

@@ -115,7 +115,34 @@ TYPED_TEST(ConsumerRefusal, EachLoneBadMessageIsRejectedAfterMaxDeliveryCountAtt
     this->send_tags({kBadTag});
     EXPECT_THAT(this->collect_tags(1, Outcome::rejected), ElementsAre(kBadTag));
     EXPECT_EQ(this->failure_count_, count * int{kMaxDeliveryCount});
+    this->send_tags({1});
+    expect_delivered(this->sender_, 1);
   }
+}
+
+TYPED_TEST(ConsumerRefusal, ALoneBadMessageIsRejectedAfterAnotherOne) {
+  this->open_consumer({.receiver = {.max_delivery_count = kMaxDeliveryCount}});
+  for (int count = 1; count <= 2; ++count) {
+    this->send_tags({kBadTag});
+    EXPECT_THAT(this->collect_tags(1, Outcome::rejected), ElementsAre(kBadTag));
+  }
+}
+
+TYPED_TEST(ConsumerRefusal, AFaultStopsRejectingMessagesThatArriveOneAtATime) {
+  constexpr std::uint64_t kMaxRejectionCount = 5;
+  this->create_unfilled_reference_table();
+  this->open_with_statement(kInsertEntry);
+  std::uint64_t tag = 0;
+  // Each message is rejected, until one has more failures than could count.
+  do {
+    ASSERT_LE(++tag, kMaxRejectionCount);
+    const int failure_limit = this->failure_count_ + int{kMaxDeliveryCount};
+    this->send_tags({tag});
+    wait_until([&] { return this->failure_count_ > failure_limit || this->sender_.flush(0s); });
+  } while (this->sender_.flush(0s) && !this->collect_tags(1, Outcome::rejected).empty());
+  this->send_tags({tag + 1});
+  this->execute_sql("INSERT INTO accounts VALUES (1)");
+  EXPECT_THAT(this->collect_tags(2, Outcome::delivered), ElementsAre(tag, tag + 1));
 }
 
 TYPED_TEST(ConsumerRefusal, AValidMessageBehindBadOnesGetsThemRejectedAndCommitsOnceInOrder) {
@@ -126,17 +153,14 @@ TYPED_TEST(ConsumerRefusal, AValidMessageBehindBadOnesGetsThemRejectedAndCommits
   EXPECT_EQ(this->query_value("SELECT count(*) FROM ledger WHERE tag = row_index + 1"), "2");
 }
 
-TYPED_TEST(ConsumerRefusal, BadMessagesWaitUntilTheDatabaseAcceptsAnotherSendersMessages) {
+TYPED_TEST(ConsumerRefusal, BadMessagesWaitUntilTheDatabaseAcceptsOneMessageOfAnotherSender) {
   this->send_tags({kBadTag, kBadTag});
   this->open_consumer({.receiver = {.max_delivery_count = kMaxDeliveryCount}});
   this->expect_retries_without_outcome();
   Sender other = open_sender({.credentials = issue_credentials("other.test")});
   Connection connection = connect_sender(other, {get_private_address()});
-  wait_until([&] {
-    send_message(connection, 1);
-    expect_delivered(other, 1);
-    return static_cast<bool>(this->sender_.flush(10ms));
-  });
+  send_message(connection, 1);
+  expect_delivered(other, 1);
   EXPECT_THAT(this->collect_tags(2, Outcome::delivered), IsEmpty());
 }
 
@@ -179,6 +203,34 @@ TEST_F(PostgresRefusal, AValueThatOverflowsItsColumnIsRejectedBesideALargeSequen
   execute_sql(R"(CREATE SEQUENCE ids START 2147483648;
                  CREATE TABLE entries (id BIGINT DEFAULT nextval('ids'), tag INTEGER))");
   expect_rejection_after_valid_message(std::uint64_t{1} << 40U);
+}
+
+TEST_F(PostgresRefusal, AValueThatOverflowsItsColumnIsRejectedAfterALargeKeyWasDrawn) {
+  execute_sql(R"(
+    CREATE TABLE entries (id BIGINT GENERATED ALWAYS AS IDENTITY (START 2147483648), tag BIGINT);
+    CREATE TABLE amounts (amount INTEGER);
+    CREATE FUNCTION copy_tag() RETURNS trigger LANGUAGE plpgsql
+      AS 'BEGIN INSERT INTO amounts VALUES (NEW.tag); RETURN NULL; END';
+    CREATE TRIGGER copy_tag AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION copy_tag())");
+  open_with_statement(kInsertEntry);
+  send_tags({std::uint64_t{1} << 40U});
+  expect_retries_without_outcome();
+  send_tags({1});
+  EXPECT_THAT(collect_tags(2, Outcome::delivered), ElementsAre(1));
+}
+
+TEST_F(PostgresRefusal, AKeyThatOverflowsAReferringColumnRejectsNothingWhileOthersCommit) {
+  execute_sql(R"(
+    CREATE TABLE entries (id BIGSERIAL PRIMARY KEY, tag BIGINT);
+    ALTER SEQUENCE entries_id_seq RESTART 2147483648;
+    CREATE TABLE notes (entry_id INTEGER REFERENCES entries))");
+  open_with_statement(R"(
+    WITH entry AS (INSERT INTO entries (tag) VALUES ($1) RETURNING *)
+    INSERT INTO notes SELECT id FROM entry WHERE tag = 1)");
+  send_tags({1, 2});
+  expect_retries_without_outcome();
+  execute_sql("ALTER TABLE notes ALTER entry_id TYPE BIGINT");
+  expect_delivered(sender_, 2);
 }
 
 // Logical replication copies no sequence.
