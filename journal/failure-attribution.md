@@ -35,11 +35,29 @@ These were compared on the cases below by reasoning; only the last was built.
 - **Counting every refusal after one success** rejects valid messages when a fault returns. Each success allows one count for each message.
 - **A time limit for the comparison** rejects valid messages in a longer fault.
 
+## Light traffic
+
+Runs with two members, four gateways and `max_delivery_count = 5` showed three gaps in that rule.
+
+| Case | Before | Change | After |
+| --- | --- | --- | --- |
+| A fault of 3 s that refuses everything, with a message each 0.6 s | All 5 rejected, each as a lone one | After a rejection without proof, the same error does not count for 1 s, then 2 s, 4 s and so on, until a success. | 1 rejected at each member |
+| Two bad messages, then 20 valid ones | No outcome: each needed five separate successes | A success between two refusals proves a message bad, and it no longer keeps others from counting. | Both rejected |
+| An amount that overflows INTEGER, after a BIGINT key above 2^31 was drawn | No outcome, and 99 messages blocked | A sequence that fills only BIGINT columns is only a possible cause. Such a refusal counts once the message is proved bad. | Rejected |
+
+A proved message still does not count while an unproved one is refused, so a fault that returns is noticed from the messages that arrive during it.
+
+- **Suspecting the database after any error** delayed the sixth of six different bad messages by 31 s, and failed `OnlyAnErrorThatAValueCausesCountsTowardTheDeliveryLimit`.
+  Errors are therefore compared by their first line without digits. A text that quotes other values of the row defeats this protection, and no other.
+- **Suspecting it until the next success** would stop a sender for good that waits for each outcome and has two bad messages in a row.
+- **Dropping the rule for a lone message** would reject no valid message in a total fault, but never a lone bad one either.
+
 ## Limits
 
 - If a constraint or a trigger refuses the only message that a consumer has, or refuses some and accepts others, a wrong constraint and a bad message give the
   same observations. The message is rejected, as documented. Members do not share their observations.
-- If a consumer has only bad messages, two or more, they look like a constraint that refuses all. They are retried until it gets valid ones.
+- If a consumer has only bad messages, two or more, they look like a constraint that refuses all. They are retried until it gets a valid one.
+- If the role may not read the sequences, a repeated key in a column that has one is blamed on any sequence that the transaction has used. That message is never rejected.
 - `UndecryptableValueIsNeverRejected` stays open: a key may be missing for only some messages, so the success of others proves nothing.
 
 **Tests.** `ConsumerRefusal.*` for both databases, and `PostgresRefusal.*`. The simulator has no consumer; its receiver counts releases as before.

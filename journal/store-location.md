@@ -1,4 +1,4 @@
-# A copy of a PostgreSQL store
+# A copy of a SQL store
 
 A PostgreSQL store records its cluster, database and schema, and a copy refuses all work until `pullwire store promote`.
 
@@ -40,14 +40,24 @@ to give the reason. No round trip was added to a commit or an attach.
 **Wrong guess.** The first version read the location at the session's isolation level. Its predicate lock failed a serializable `apply`
 (`TheStoresReadsDoNotFailAnApplyWhoseInputWasUpdated`). The check now runs at READ COMMITTED.
 
+## SQLite
+
+With one member on a `VACUUM INTO` copy beside the original, 46 of 5,080 batches were booked in both files. Each open now records the file's path, inode
+and time of birth, and refuses a file while the recorded path has another one. A renamed original keeps its inode, and is accepted. The same run then refused the member.
+
+- **A strict path with a `promote` command** would refuse every moved file, and containers that mount one volume under different paths. Moving the original away is the promotion.
+- **Opening the other file to compare store ids** could apply a leftover WAL to a file that is being restored.
+
+The check runs only at the open. Two copies whose original is gone are both accepted, and so is a copy that takes the path of a renamed original.
+Tests that model a disk by a copy beside the original now hide the original while they open it.
+
 ## Limits
 
 - A physical copy (base backup, volume snapshot) has the same bytes and identity as a replica whose primary has died, which must be accepted.
-- Two copies of a store without a location are each identical to an only original, so both record their own.
+- A copy of a store without a location is identical to an only original, so it records its own, however late it is opened. One such dump booked 23 batches twice.
 - A receipt directory or a SQLite file that is copied to the same path of another host is identical to a backup that is restored on a replacement host,
   which must be accepted. No cluster orders the two, and a host's identity changes with each container.
-- A SQLite file that is copied beside its original could be refused by recording its path. That was not built: it needs a write at the first open, covers
-  no other host, and would refuse a backup that is restored beside a damaged file.
+- A dump that is restored under its name in a physical copy of the cluster equals a restore after a failover.
 
 In each of these cases the copy fences the original's ownerships, and reports `receipts_lost` for what the sender has heard from the original.
 

@@ -51,6 +51,7 @@ class SqliteRestoreTest(EndpointCase):
             subprocess.run(["cp", f"{self.path}{suffix}", f"{copy_path}{suffix}"], check=True)
         self.assertGreater(pathlib.Path(f"{copy_path}-wal").stat().st_size, 0)
         self.receiver.close(0)
+        self.path.rename(self.directory / "retired.db")
         return copy_path
 
     def restore_backup(self) -> None:

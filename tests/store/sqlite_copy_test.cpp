@@ -1,4 +1,4 @@
-// SQLite: a copy of the file cannot be told from a restored backup, and so counts as one.
+// SQLite: a copy beside its original is refused. Any other counts as a restored backup.
 #include "tests/runtime/endpoints.hpp"
 #include "tests/store/store_backends.hpp"
 
@@ -7,12 +7,57 @@ namespace {
 
 using SqliteCopy = StoreTest<SqliteBackend>;
 
+std::filesystem::path add_suffix(std::filesystem::path path, const char* suffix) {
+  return path += suffix;
+}
+
+void expect_refusal(const std::filesystem::path& path) {
+  const auto store = sqlite::open_receipt_store(path);
+  ASSERT_FALSE(store) << path;
+  EXPECT_EQ(store.error().code, ErrorCode::store_mismatch);
+}
+
+/// Returns the path of a store that no connection has open.
+std::filesystem::path create_closed_store(const SqliteBackend& backend) {
+  std::filesystem::path path = add_suffix(backend.get_path(), ".original");
+  require_value(sqlite::open_receipt_store(path));
+  return path;
+}
+
+TEST_F(SqliteCopy, IsRefusedWhileItsOriginalRuns) {
+  const auto copy_path = add_suffix(backend_.get_path(), ".copy");
+  ASSERT_TRUE(backend_.execute_sql(("VACUUM INTO '" + copy_path.string() + "'").c_str()));
+  expect_refusal(copy_path);
+  EXPECT_TRUE(backend_.open_store());
+}
+
+TEST_F(SqliteCopy, BecomesTheOriginalOnceThatIsMovedAway) {
+  const auto path = create_closed_store(backend_);
+  const auto copy_path = add_suffix(path, ".copy");
+  std::filesystem::copy_file(path, copy_path);
+  expect_refusal(copy_path);
+  std::filesystem::rename(path, add_suffix(path, ".retired"));
+  EXPECT_TRUE(sqlite::open_receipt_store(copy_path));
+  std::filesystem::copy_file(copy_path, path);
+  expect_refusal(path);
+}
+
+TEST_F(SqliteCopy, ALinkAndARenamedFileAreNoCopies) {
+  const auto path = create_closed_store(backend_);
+  std::filesystem::create_symlink(path, add_suffix(path, ".link"));
+  EXPECT_TRUE(sqlite::open_receipt_store(add_suffix(path, ".link")));
+  std::filesystem::rename(path, add_suffix(path, ".archive"));
+  EXPECT_TRUE(sqlite::open_receipt_store(path));
+  EXPECT_TRUE(sqlite::open_receipt_store(add_suffix(path, ".archive")));
+}
+
 TEST_F(SqliteCopy, FencesTheOriginalsOwnerAndReportsWhatOnlyTheOriginalHas) {
   TestConnection connection;
   connection.attach(*store_);
   const SqliteBackend copy;
   ASSERT_TRUE(backend_.execute_sql(("VACUUM INTO '" + copy.get_path().string() + "'").c_str()));
-  const auto copied_store = require_value(copy.open_store());
+  const auto copied_store =
+      require_value(open_copy_without_original(copy.get_path(), backend_.get_path()));
   EXPECT_EQ(run_write(*copied_store, connection.make_write({{0, 1}})), "fenced");
 
   Sender sender = open_sender();

@@ -109,7 +109,8 @@ class SqliteFiles : public ::testing::Test {
   std::string read_outcomes_after_power_loss() {
     std::filesystem::copy(path_, path_ + ".disk");
     UnsyncedByte::copy_from_disk(path_ + ".disk-wal");
-    return connection_.read_outcomes(*require_value(sqlite::open_receipt_store(path_ + ".disk")));
+    return connection_.read_outcomes(
+        *require_value(open_copy_without_original(path_ + ".disk", path_)));
   }
 
   Result<std::vector<ClaimResult>> claim_receipt(const DatabaseHandle& client) const {
@@ -409,7 +410,7 @@ class SqliteRestore : public SqliteFiles {
     if (has_other_client) {
       open_client(path, "PRAGMA synchronous = OFF; PRAGMA wal_checkpoint(TRUNCATE)");
     }
-    const auto store = sqlite::open_receipt_store(path);
+    const auto store = open_copy_without_original(path, path_);
     EXPECT_TRUE(store || store.error().code == ErrorCode::corrupt_storage);
     return static_cast<bool>(store);
   }
@@ -540,7 +541,7 @@ TEST_F(SqliteRestore, AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal) {
     open_client(path_, "PRAGMA schema_version; " + checkpoint);
   }
   std::ofstream(path_ + ".restored") << backup;
-  require_value(sqlite::open_receipt_store(path_ + ".restored"));
+  require_value(open_copy_without_original(path_ + ".restored", path_));
 }
 
 TEST_F(SqliteRestore, AReadDuringTheUpgradeFailsEachOpenUntilItEnds) {
@@ -621,7 +622,7 @@ TEST_P(SqlitePartialCheckpoint, ARestoreIsRefusedAfterACompleteCheckpoint) {
 
 TEST_P(SqlitePartialCheckpoint, TheBackupAloneAndTheUnchangedFileAreAccepted) {
   std::ofstream(path_ + ".restored") << run_partial_checkpoint();
-  EXPECT_THAT(sqlite::open_receipt_store(path_ + ".restored"), IsOk());
+  EXPECT_THAT(open_copy_without_original(path_ + ".restored", path_), IsOk());
   complete_checkpoint();
   EXPECT_THAT(write_receipt(), IsOk());
   EXPECT_THAT(sqlite::open_receipt_store(path_), IsOk());

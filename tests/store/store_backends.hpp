@@ -29,6 +29,16 @@ struct DirectoryBackend {
   TemporaryDirectory directory;
 };
 
+/// Opens a copy of a SQLite store as another host would, where `original_path` has no file.
+inline Result<std::shared_ptr<ReceiptStore>> open_copy_without_original(
+    const std::filesystem::path& copy_path, const std::filesystem::path& original_path) {
+  const std::string hidden_path = original_path.string() + ".hidden";
+  std::filesystem::rename(original_path, hidden_path);
+  auto store = sqlite::open_receipt_store(copy_path);
+  std::filesystem::rename(hidden_path, original_path);
+  return store;
+}
+
 /// Has one connection in the role of the application's.
 class SqliteBackend {
  public:
