@@ -1,10 +1,12 @@
 """The order of commits when the application catches an exception and goes on receiving."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import itertools
 import sys
 import threading
+import weakref
 from collections.abc import Callable
 from types import FrameType
 
@@ -119,12 +121,81 @@ class FailedLoopTest(EndpointCase):
         self.assertIsInstance(batch, list)
         self.assertEqual([message.tag for message in batch + []], [1, 2, 3])
 
-    def test_close_does_not_wait_for_a_failed_loop(self) -> None:
+    def test_close_waits_for_the_message_of_a_failed_loop(self) -> None:
         with self.assertRaises(OSError):
             for message in self.receive_batch():
                 self.commit_message(message)
-        self.receiver.close(TIMEOUT)
-        self.assertTrue(message.settled)
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            pool.submit(self.consume_during_close, [message])
+            self.receiver.close(TIMEOUT)
+        completions: list[pullwire.Completion] = []
+
+        def poll_tags() -> list[int]:
+            completions.extend(self.sender.poll_completions(0))
+            return [c.tag for c in completions if c.outcome is Outcome.DELIVERED]
+
+        wait_until(lambda: poll_tags() == [1, 2])
+
+    def consume_during_close(self, messages: list[pullwire.Message]) -> None:
+        wait_until(self.receiver._closed_flag.is_set)
+        pullwire.consume_all(messages)
+
+    def test_message_that_a_worker_is_committing_is_kept(self) -> None:
+        has_started, may_commit = threading.Event(), threading.Event()
+
+        def commit_when_allowed(message: pullwire.Message) -> None:
+            has_started.set()
+            may_commit.wait(TIMEOUT)
+            self.commit_message(message)
+
+        self.has_failed = True
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            batch = self.receive_batch()
+            with self.assertRaises(TimeoutError):
+                for message in batch:
+                    future = pool.submit(commit_when_allowed, message)
+                    has_started.wait(TIMEOUT)
+                    future.result(0)
+            later_batch = self.receive_batch()
+            may_commit.set()
+            future.result(TIMEOUT)
+        self.commit_unsettled(later_batch)
+        while self.is_running():
+            self.commit_unsettled(self.receive_batch())
+        self.check_order()
+
+    def test_message_whose_worker_has_failed_is_released(self) -> None:
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            while self.is_running():
+                with contextlib.suppress(OSError):
+                    for message in self.receive_batch():
+                        pool.submit(self.commit_message, message).result(TIMEOUT)
+        self.check_order()
+
+    def test_search_for_workers_keeps_no_reference(self) -> None:
+        steps = threading.Barrier(2, timeout=TIMEOUT)
+
+        def drop_message(messages: list[pullwire.Message]) -> None:
+            message = messages.pop()
+            steps.wait()
+            steps.wait()
+            del message
+            steps.wait()
+            steps.wait()
+
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            messages = [self.receive_message(self.receiver)]
+            reference = weakref.ref(messages[0])
+            pool.submit(drop_message, messages)
+            steps.wait()
+            batch = self.receive_batch()
+            self.assertRaises(OSError, self.commit_unsettled, batch)
+            self.receiver.receive_batch(0)
+            steps.wait()
+            steps.wait()
+            is_dropped = reference() is None
+            steps.wait()
+        self.assertTrue(is_dropped)
 
     def test_with_batch_covers_comprehensions_and_slices(self) -> None:
         while self.is_running():

@@ -125,11 +125,6 @@ class AsyncReceiver(_Adapter):
         self._remove_readers()
         self._notify_waiters()
 
-    async def _run_close(self, close: Callable[[], None]) -> None:
-        # `close` runs on another thread.
-        self.receiver._abandoned.release_messages()
-        await super()._run_close(close)
-
     async def receive_batch(self, max_count: int = 256) -> MessageBatch:
         """Returns at least one message, or raises Closed."""
         # Other tasks run even while messages are always available.
