@@ -1,16 +1,25 @@
 #include "sqlite_wal_guard.hpp"
 
+#include <array>
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <utility>
-
-#include "sqlite_wal_index.hpp"
 
 namespace pullwire::sqlite {
 namespace {
 
 constexpr int kLockFlags = SQLITE_SHM_LOCK | SQLITE_SHM_EXCLUSIVE;
 constexpr int kUnlockFlags = SQLITE_SHM_UNLOCK | SQLITE_SHM_EXCLUSIVE;
+
+/// Holds the salt of a WAL that a guard of this process has verified, or 0. A salt is random, and
+/// so identifies its WAL among those of all files. A replaced entry only costs another
+/// verification.
+std::atomic<std::int64_t>& get_verified_salt(std::int64_t salt) {
+  constexpr std::size_t kEntryCount = 251;
+  static std::array<std::atomic<std::int64_t>, kEntryCount> salts{};
+  return salts[static_cast<std::uint64_t>(salt) % kEntryCount];
+}
 
 /// Replaces the method table of one open database file. A VFS could not do this, because the
 /// application opens its connections itself.
@@ -28,8 +37,10 @@ class WalGuard : public sqlite3_io_methods {
   }
 
   /// Returns whether each checkpoint from before the WAL's last reset has ended.
-  bool verify_wal() {
-    is_wal_verified_ = is_wal_verified_ || IndexLock(file_, kCheckpointLockIndex, 1).is_held();
+  bool verify_wal(bool is_wal_empty) {
+    // Only a checkpoint empties the WAL's file, and it holds the checkpoint lock for that reset.
+    is_wal_verified_ = is_wal_verified_ || is_wal_empty || has_verified_salt() ||
+                       IndexLock(file_, kCheckpointLockIndex, 1).is_held();
     return is_wal_verified_;
   }
 
@@ -76,7 +87,7 @@ class WalGuard : public sqlite3_io_methods {
     }
     if (first_index == kWriteLockIndex) {
       is_writing_ = true;
-      is_wal_verified_ = verified_salt_ && verified_salt_ == read_salt();
+      is_wal_verified_ = has_verified_salt();
     } else if (first_index == kCheckpointLockIndex) {
       is_checkpointing_ = true;
       checkpoint_salt_ = read_salt();
@@ -93,6 +104,7 @@ class WalGuard : public sqlite3_io_methods {
   int acquire_reset_locks() {
     int code = set_locks(kCheckpointLockIndex, 1, kLockFlags);
     if (code == SQLITE_OK) {
+      is_wal_verified_ = true;
       code = set_locks(kFirstWalReadLockIndex, kWalReadLockCount, kLockFlags);
       if (code != SQLITE_OK) {
         set_locks(kCheckpointLockIndex, 1, kUnlockFlags);
@@ -105,7 +117,9 @@ class WalGuard : public sqlite3_io_methods {
     if (first_index == kWriteLockIndex) {
       is_writing_ = false;
       // Only this connection can have changed the salt since it took the write lock.
-      verified_salt_ = std::exchange(is_wal_verified_, false) ? read_salt() : std::nullopt;
+      if (const auto salt = std::exchange(is_wal_verified_, false) ? read_salt() : std::nullopt) {
+        get_verified_salt(*salt) = *salt;
+      }
     }
     const int code = set_locks(first_index, count, kUnlockFlags);
     if (is_writer_reset(first_index, count)) {
@@ -126,6 +140,11 @@ class WalGuard : public sqlite3_io_methods {
     return header != nullptr ? std::optional(read_wal_salt(header)) : std::nullopt;
   }
 
+  bool has_verified_salt() const {
+    const std::int64_t salt = read_salt().value_or(0);
+    return salt != 0 && get_verified_salt(salt) == salt;
+  }
+
   sqlite3_file* file_;
   const sqlite3_io_methods* original_methods_;
   /// Whether SQLite holds the checkpoint lock, and the salt when it took that lock.
@@ -135,15 +154,12 @@ class WalGuard : public sqlite3_io_methods {
   bool is_writing_ = false;
   /// The result of `verify_wal` during a write transaction.
   bool is_wal_verified_ = false;
-  /// The salt at the end of the previous write transaction, if its WAL was verified.
-  std::optional<std::int64_t> verified_salt_;
 };
 
 }  // namespace
 
-void install_wal_guard(sqlite3* database) {
+void install_wal_guard(sqlite3_file* file) {
   constexpr int kFirstVersionWithWal = 2;
-  sqlite3_file* file = get_open_file(database, SQLITE_FCNTL_FILE_POINTER);
   if (file != nullptr && file->pMethods != nullptr &&
       file->pMethods->iVersion >= kFirstVersionWithWal && WalGuard::find_guard(file) == nullptr) {
     // Closing the file deletes it.
@@ -151,12 +167,14 @@ void install_wal_guard(sqlite3* database) {
   }
 }
 
-WalState check_wal_state(sqlite3* database) {
-  const volatile std::uint32_t* header = map_index_header(database);
-  WalGuard* guard = header != nullptr
-                        ? WalGuard::find_guard(get_open_file(database, SQLITE_FCNTL_FILE_POINTER))
-                        : nullptr;
-  if (guard == nullptr || !guard->verify_wal()) {
+WalState check_wal_state(sqlite3_file* file, sqlite3_file* wal) {
+  const volatile std::uint32_t* header = map_index_header(file);
+  WalGuard* guard = header != nullptr ? WalGuard::find_guard(file) : nullptr;
+  sqlite3_int64 wal_size = 0;
+  const bool is_wal_empty = guard != nullptr && header[kFrameCountIndex] == 0 && wal != nullptr &&
+                            wal->pMethods != nullptr &&
+                            wal->pMethods->xFileSize(wal, &wal_size) == SQLITE_OK && wal_size == 0;
+  if (guard == nullptr || !guard->verify_wal(is_wal_empty)) {
     return WalState::unverified;
   }
   return header[kCheckpointedCountIndex] > header[kFrameCountIndex] ? WalState::damaged

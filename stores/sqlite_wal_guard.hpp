@@ -11,17 +11,25 @@
 //    after it took the checkpoint lock.
 // 3. After another client's reset, a guarded connection commits only once that lock was free.
 //
-// See journal/sqlite-wal-reset.md.
+// The functions that take a `sqlite3_file` need no symbol of SQLite, so that the Python binding can
+// use them without linking it. See journal/sqlite-wal-reset.md.
 #pragma once
 
 #include <sqlite3.h>
 
 #include <cstdint>
 
+#include "sqlite_wal_index.hpp"
+
 namespace pullwire::sqlite {
 
-/// Enforces the first two rules on `database` until it is closed. Further calls do nothing.
-void install_wal_guard(sqlite3* database);
+/// Enforces the first two rules on `file`, which may be null, until it is closed. Further calls do
+/// nothing.
+void install_wal_guard(sqlite3_file* file);
+
+inline void install_wal_guard(sqlite3* database) {
+  install_wal_guard(get_open_file(database, SQLITE_FCNTL_FILE_POINTER));
+}
 
 enum class WalState : std::uint8_t {
   safe,
@@ -31,7 +39,12 @@ enum class WalState : std::uint8_t {
   damaged,
 };
 
-/// Checks the third rule without waiting. `database` has a guard, and holds the write lock.
-WalState check_wal_state(sqlite3* database);
+/// Checks the third rule without waiting. `file` has a guard, and holds the write lock.
+WalState check_wal_state(sqlite3_file* file, sqlite3_file* wal);
+
+inline WalState check_wal_state(sqlite3* database) {
+  return check_wal_state(get_open_file(database, SQLITE_FCNTL_FILE_POINTER),
+                         get_open_file(database, SQLITE_FCNTL_JOURNAL_POINTER));
+}
 
 }  // namespace pullwire::sqlite

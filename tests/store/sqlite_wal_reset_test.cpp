@@ -145,6 +145,26 @@ class SqliteWalReset : public ::testing::Test {
 
   Status commit_claim() {
     execute_sql(application_, "BEGIN IMMEDIATE");
+    return finish_claim();
+  }
+
+  /// The checkpoint holds its lock while it waits for the write lock of the claim.
+  void claim_during_full_checkpoint() {
+    execute_sql(application_, "BEGIN IMMEDIATE");
+    const auto finish_transaction = [](void* test, int count) {
+      if (count == 0) {
+        EXPECT_THAT(static_cast<SqliteWalReset*>(test)->finish_claim(), IsOk());
+      }
+      return count == 0 ? 1 : 0;
+    };
+    const std::size_t expected_row_count = ledger_row_count_ + 1;
+    sqlite3_busy_handler(checkpointer_.get(), finish_transaction, this);
+    EXPECT_EQ(query_value(checkpointer_, "PRAGMA wal_checkpoint(FULL)"), "0");
+    EXPECT_EQ(ledger_row_count_, expected_row_count);
+    verify_rows();
+  }
+
+  Status finish_claim() {
     const auto results = sqlite::claim_receipts(
         application_.get(), std::vector{make_claim(connection_, ledger_row_count_)});
     execute_sql(application_,
@@ -230,6 +250,18 @@ TEST_F(SqliteWalReset, ACheckpointOfTheApplicationCompletesAfterTheResetThatItWa
   sqlite3_busy_handler(application_.get(), commit_once, writer_.get());
   EXPECT_EQ(query_value(application_, "PRAGMA wal_checkpoint(TRUNCATE)"), "0");
   verify_rows();
+}
+
+TEST_F(SqliteWalReset, AClaimDoesNotWaitInAWalThatAnotherGuardedConnectionBegan) {
+  checkpoint_long_wal();
+  ASSERT_THAT(commit_claim(), IsOk());
+  application_ = open_client();
+  claim_during_full_checkpoint();
+}
+
+TEST_F(SqliteWalReset, AClaimDoesNotWaitInAWalThatACheckpointTruncated) {
+  execute_sql(checkpointer_, "PRAGMA wal_checkpoint(TRUNCATE)");
+  claim_during_full_checkpoint();
 }
 
 TEST_F(SqliteWalReset, NothingIsConfirmedIntoTheRaceOfTwoOtherClients) {

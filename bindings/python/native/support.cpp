@@ -175,6 +175,7 @@ PYBIND11_MODULE(_native, module) {
   bind_sender(module);
   bind_receipts(module);
   bind_receiver(module);
+  guard_sqlite_module();
 #ifdef PULLWIRE_HAS_SQL
   bind_sql(module);
 #endif

@@ -24,6 +24,7 @@ using py::literals::operator""_a;
 using Timeout = std::optional<double>;
 
 void bind_audit(py::module_& module);
+void guard_sqlite_module();
 void bind_batch_iterator(py::module_& module);
 void bind_pollable_flag(py::module_& module);
 void bind_sender(py::module_& module);
