@@ -88,11 +88,18 @@ void StatementMonitor::install_hooks(sqlite3* database) {
     monitor.refusal_reason_ = std::move(reason);
     return SQLITE_DENY;
   };
-  const auto handle_start = [](unsigned /*kind*/, void* context, void* /*statement*/,
-                               void* /*text*/) {
+  const auto handle_trace = [](unsigned kind, void* context, void* statement, void* text) {
     StatementMonitor& monitor = *static_cast<StatementMonitor*>(context);
-    monitor.is_compiling_ = false;
-    monitor.dropped_table_name_.clear();
+    if (kind == SQLITE_TRACE_STMT) {
+      monitor.is_compiling_ = false;
+      monitor.dropped_table_name_.clear();
+      // For a statement that a virtual table runs, `text` is a comment.
+      if (text == sqlite3_sql(static_cast<sqlite3_stmt*>(statement))) {
+        monitor.outermost_statement_ = statement;
+      }
+    } else if (statement == monitor.outermost_statement_) {
+      monitor.replace_monitor_.end_statement();
+    }
     return 0;
   };
   const auto add_name = [](void* names, int /*count*/, char** values, char** /*column_names*/) {
@@ -102,7 +109,7 @@ void StatementMonitor::install_hooks(sqlite3* database) {
   database_ = database;
   sqlite3_exec(database, "PRAGMA pragma_list", add_name, &pragma_names_, nullptr);
   sqlite3_set_authorizer(database, authorize, this);
-  sqlite3_trace_v2(database, SQLITE_TRACE_STMT, handle_start, this);
+  sqlite3_trace_v2(database, SQLITE_TRACE_STMT | SQLITE_TRACE_PROFILE, handle_trace, this);
 }
 
 std::string StatementMonitor::check_write(std::string_view table_name,
@@ -115,7 +122,7 @@ std::string StatementMonitor::check_write(std::string_view table_name,
       !table_name.starts_with("sqlite_")) {
     return "DROP TABLE " + dropped_table_name_ + " would change the rows of " +
            std::string(table_name) +
-           " through a foreign key; drop that table first, or use a connection of your own";
+           " through a foreign key; drop that table first, or do it in schema";
   }
   return {};
 }
@@ -135,8 +142,8 @@ std::string StatementMonitor::check_pragma(const char* name, const char* value) 
   if (value == nullptr) {
     return {};
   }
-  if (has_name("foreign_keys") && !contains_keyword(kTrueValues, value)) {
-    return pragma + " is always ON in a consumer; PRAGMA defer_foreign_keys postpones the checks";
+  if (progress_time_ && has_name("foreign_keys") && !contains_keyword(kTrueValues, value)) {
+    return pragma + " is always ON in apply; PRAGMA defer_foreign_keys postpones the checks";
   }
   if (has_name("journal_mode") && sqlite3_stricmp(value, "wal") != 0) {
     return pragma + " is always WAL in a receipt store";
@@ -154,6 +161,9 @@ std::string StatementMonitor::check_pragma(const char* name, const char* value) 
 void StatementMonitor::track_progress(std::shared_ptr<sql::ProgressTime> progress_time) {
   constexpr int kInstructionsPerCall = 1000;
   progress_time_ = std::move(progress_time);
+  if (progress_time_) {
+    replace_monitor_.install_hook(database_);
+  }
   const auto handle_progress = [](void* context) {
     static_cast<StatementMonitor*>(context)->record_progress();
     return 0;

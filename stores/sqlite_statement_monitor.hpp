@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql_connection.hpp"
+#include "sqlite_foreign_keys.hpp"
 
 namespace pullwire::sqlite {
 
@@ -20,8 +21,8 @@ bool has_deferred_violations(sqlite3* database);
 /// Temporary and in-memory databases have no file name.
 bool is_attached_file(sqlite3* database, const char* schema_name);
 
-/// Refuses writes to attached files, pragmas that would have no effect, and a DROP TABLE that would
-/// change other tables. It also tells what caused an SQLITE_ERROR. That code stands both
+/// Refuses writes to attached files, pragmas that would have no effect, and a DROP TABLE or REPLACE
+/// that would change other tables. It also tells what caused an SQLITE_ERROR. That code stands both
 /// for a value that a function refuses and for a wrong schema. A wrong schema fails a compilation:
 /// of the statement itself, or of a query that a virtual table prepares while it runs.
 class StatementMonitor {
@@ -33,6 +34,11 @@ class StatementMonitor {
   void track_progress(std::shared_ptr<sql::ProgressTime> progress_time);
   /// Call it before `sqlite3_prepare_v2`.
   void begin_compilation() { dropped_table_name_.clear(); }
+  /// See `ReplaceMonitor`.
+  Status check_replacements(const StatementRunner& run_statement) {
+    return database_ != nullptr ? replace_monitor_.check_replacements(database_, run_statement)
+                                : Status();
+  }
   /// Explains the latest SQLITE_AUTH.
   const std::string& get_refusal_reason() const { return refusal_reason_; }
   /// Calls `sqlite3_step`.
@@ -51,6 +57,8 @@ class StatementMonitor {
   std::vector<std::string> pragma_names_;
   /// Empty unless a DROP TABLE is being compiled.
   std::string dropped_table_name_;
+  ReplaceMonitor replace_monitor_;
+  const void* outermost_statement_ = nullptr;
   std::string refusal_reason_;
   /// Whether the compilation of a query has begun, and no statement has started since.
   bool is_compiling_ = false;

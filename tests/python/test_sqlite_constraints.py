@@ -94,28 +94,101 @@ class SqliteConstraintTest(EndpointCase):
         with self.assertRaisesRegex(pullwire.Error, "FOREIGN KEY"):
             self.open_consumer(ACCOUNT_SCHEMA + statements)
 
-    def test_dropping_a_table_deletes_no_row_of_another(self) -> None:
-        statements = [
-            "CREATE TABLE ledger (account REFERENCES accounts ON DELETE CASCADE)",
-            "INSERT INTO ledger VALUES (1)",
-        ]
-        self.open_consumer(ACCOUNT_SCHEMA + statements).close(TIMEOUT)
-        with self.assertRaisesRegex(pullwire.Error, "would change the rows of ledger"):
-            self.open_consumer(["DROP TABLE accounts"])
-        self.assertEqual(self.read_column("SELECT account FROM ledger"), [1])
-        self.open_consumer(
-            [
-                "CREATE VIRTUAL TABLE names USING fts5(name)",
-                "DROP TABLE names",
-                "DROP TABLE ledger",
-                "DROP TABLE accounts",
-                *ACCOUNT_SCHEMA,
-            ]
+    def create_ledger(self, constraint: str, *statements: str) -> None:
+        """Like earlier releases, it enforces no foreign key. Account 3 does not exist."""
+        with contextlib.closing(sqlite3.connect(self.directory / "ledger.db")) as database:
+            table = f"CREATE TABLE ledger (account REFERENCES accounts {constraint})"
+            rows = "INSERT INTO ledger VALUES (1), (2), (3)"
+            database.executescript(";".join([*ACCOUNT_SCHEMA, table, rows, *statements]))
+
+    def test_schema_runs_no_action_and_adds_no_violation(self) -> None:
+        self.create_ledger(
+            "ON DELETE CASCADE", "CREATE TABLE unkeyed (a REFERENCES ledger (account))"
         )
+        rebuild = [
+            "PRAGMA foreign_keys = OFF",
+            "CREATE TABLE new_accounts (id INTEGER PRIMARY KEY)",
+            "INSERT INTO new_accounts SELECT id FROM accounts",
+            "DROP TABLE accounts",
+            "ALTER TABLE new_accounts RENAME TO accounts",
+        ]
+        for schema in [
+            ["INSERT OR REPLACE INTO accounts VALUES (1)"],
+            ["DELETE FROM accounts", ACCOUNT_SCHEMA[1]],
+            ["CREATE VIRTUAL TABLE names USING fts5(name)"],
+            rebuild,
+        ]:
+            self.open_consumer(schema).close(TIMEOUT)
+            self.assertEqual(self.read_column("SELECT account FROM ledger"), [1, 2, 3])
+        for statement in ["DROP TABLE accounts", "DELETE FROM accounts WHERE id = 1"]:
+            with self.assertRaisesRegex(pullwire.Error, "violations from 1 to"):
+                self.open_consumer([statement])
+        self.assertEqual(self.read_column("SELECT account FROM ledger"), [1, 2, 3])
+        self.assertEqual(self.read_column("SELECT id FROM accounts"), [0, 1, 2, 4, 5])
+
+    def run_in_apply(self, *statements: str) -> list[str]:
+        """Returns the errors. After the first one, `apply` does nothing."""
+        errors: list[str] = []
+
+        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            for statement in () if errors else statements:
+                transaction.execute(statement)
+
+        consumer = self.open_consumer(
+            [], apply=apply, max_delivery_count=1, on_failure=lambda _, e: errors.append(str(e))
+        )
+        sender = self.open_sender()
+        sender.connect("agg", [self.address]).send(b"x")
+        self.assertEqual(self.take_completions(sender)[0].outcome, Outcome.DELIVERED)
+        self.close_endpoint(sender)
+        consumer.close(TIMEOUT)
+        return errors
+
+    def check_implicit_deletions(self, action: str) -> None:
+        self.create_ledger(
+            f"ON DELETE {action}",
+            "CREATE TABLE requests (id)",
+            "CREATE TRIGGER seed AFTER INSERT ON requests BEGIN"
+            " REPLACE INTO accounts VALUES (NEW.id); END",
+            "CREATE VIRTUAL TABLE history USING fts5(account)",
+            "CREATE TRIGGER archive AFTER DELETE ON ledger BEGIN"
+            " INSERT INTO history VALUES (OLD.account); END",
+        )
+        for statement in [
+            "INSERT OR REPLACE INTO accounts VALUES (5), (1), (9)",
+            "UPDATE OR REPLACE accounts SET id = 1 WHERE id = 5",
+            "INSERT INTO requests VALUES (1)",
+            "DROP TABLE accounts",
+        ]:
+            with self.subTest(statement):
+                self.assertRegex("".join(self.run_in_apply(statement)), "would change the rows of")
+                self.assertEqual(self.read_column("SELECT account FROM ledger"), [1, 2, 3])
+
+    def test_only_a_delete_cascades_in_apply(self) -> None:
+        self.check_implicit_deletions("CASCADE")
+
+    def test_only_a_delete_sets_null_in_apply(self) -> None:
+        self.check_implicit_deletions("SET NULL")
+
+    def test_apply_runs_the_actions_that_it_asks_for(self) -> None:
+        self.create_ledger(
+            "ON DELETE CASCADE ON UPDATE CASCADE",
+            "CREATE TABLE totals (count); INSERT INTO totals VALUES (0)",
+            "CREATE TRIGGER count_deletion AFTER DELETE ON accounts BEGIN"
+            " UPDATE totals SET count = count + 1; END",
+        )
+        errors = self.run_in_apply(
+            "PRAGMA recursive_triggers = ON",
+            "INSERT OR REPLACE INTO accounts VALUES (4), (5)",
+            "DELETE FROM accounts WHERE id = 1",
+            "INSERT INTO accounts VALUES (2) ON CONFLICT DO UPDATE SET id = 7",
+        )
+        self.assertEqual(errors, [])
+        self.assertEqual(self.read_column("SELECT account FROM ledger"), [7, 3])
+        self.assertEqual(self.read_column("SELECT count FROM totals"), [3])
 
     def test_schema_refuses_pragmas_without_an_effect(self) -> None:
         for name, value in [
-            ("foreign_keys", "OFF"),
             ("foreign_key", "ON"),
             ("journal_mode", "DELETE"),
             ("page_size", "8192"),

@@ -1,0 +1,131 @@
+// sqlite3.h declares the pre-update hook only with this macro.
+#define SQLITE_ENABLE_PREUPDATE_HOOK
+
+#include "sqlite_foreign_keys.hpp"
+
+#include "sqlite_file.hpp"
+
+namespace pullwire::sqlite {
+namespace {
+
+constexpr const char* kListTables =
+    "SELECT name FROM main.sqlite_master WHERE type = 'table' AND rootpage <> 0";
+constexpr const char* kCountViolations =
+    "SELECT count(*) FROM pragma_foreign_key_check($1, 'main')";
+constexpr const char* kFindDeleteAction = R"(
+  SELECT 1 FROM pragma_foreign_key_list($2)
+  WHERE "table" = $1 COLLATE NOCASE AND on_delete NOT IN ('NO ACTION', 'RESTRICT'))";
+
+/// Reads each table that has a foreign key.
+Result<std::int64_t> count_violations(const StatementRunner& run_statement) {
+  const auto tables = run_statement({kListTables});
+  if (!tables) {
+    return tables.error();
+  }
+  std::int64_t violation_count = 0;
+  for (const sql::Row& table : *tables) {
+    const auto rows = run_statement({kCountViolations, table});
+    // SQLite cannot check a reference to columns that are no key, and refuses writes to its table.
+    if (!rows && rows.error().message.find("foreign key mismatch") == std::string::npos) {
+      return rows.error();
+    }
+    violation_count += rows ? get_integer(rows->at(0), 0) : 0;
+  }
+  return violation_count;
+}
+
+/// Returns the number of violations after `schema`, or 0 if it has changed nothing.
+Result<std::int64_t> run_schema(sqlite3* database, const StatementRunner& run_statement,
+                                std::span<const std::string> schema) {
+  const sql::Statement read_version{"PRAGMA main.schema_version"};
+  const int change_count = sqlite3_total_changes(database);
+  const auto former_version = run_statement(read_version);
+  auto rows = former_version;
+  for (const std::string& text : schema) {
+    rows = rows ? run_statement({text}) : rows;
+  }
+  rows = rows ? run_statement(read_version) : rows;
+  if (!rows) {
+    return rows.error();
+  }
+  const bool has_changed = sqlite3_total_changes(database) != change_count ||
+                           get_integer(rows->at(0), 0) != get_integer(former_version->at(0), 0);
+  return has_changed ? count_violations(run_statement) : Result(std::int64_t{0});
+}
+
+}  // namespace
+
+Status run_checked_schema(sqlite3* database, const StatementRunner& run_statement,
+                          std::span<const std::string> schema) {
+  auto rows = run_statement({"SAVEPOINT pullwire_schema"});
+  Result<std::int64_t> count = rows ? run_schema(database, run_statement, schema) : rows.error();
+  if (!count || *count == 0) {
+    return count ? Status() : count.error();
+  }
+  // Earlier releases did not enforce foreign keys, so the violations may be older than `schema`.
+  rows = run_statement({"ROLLBACK TO pullwire_schema"});
+  const Result<std::int64_t> former_count = rows ? count_violations(run_statement) : rows.error();
+  count = former_count ? run_schema(database, run_statement, schema) : former_count;
+  if (!count || *count <= *former_count) {
+    return count ? Status() : count.error();
+  }
+  return make_sqlite_error(database,
+                           "FOREIGN KEY constraint failed: schema would raise the number of "
+                           "violations from " +
+                               std::to_string(*former_count) + " to " + std::to_string(*count) +
+                               "; it runs no ON DELETE or ON UPDATE action",
+                           ErrorCode::invalid_argument);
+}
+
+void ReplaceMonitor::install_hook(sqlite3* database) {
+  const auto handle_change = [](void* monitor, sqlite3* changed_database, int operation,
+                                const char* /*schema_name*/, const char* table_name,
+                                sqlite3_int64 /*old_rowid*/, sqlite3_int64 /*new_rowid*/) {
+    static_cast<ReplaceMonitor*>(monitor)->record_change(operation, table_name,
+                                                         sqlite3_preupdate_depth(changed_database));
+  };
+  sqlite3_preupdate_hook(database, handle_change, this);
+}
+
+void ReplaceMonitor::record_change(int operation, const char* table_name, int depth) {
+  bool may_be_action = false;
+  for (auto& [deletion, changed_tables] : deletions_) {
+    if (operation != SQLITE_INSERT && deletion.first == depth - 1) {
+      changed_tables.emplace(table_name);
+      may_be_action = true;
+    }
+  }
+  if (operation == SQLITE_DELETE) {
+    deletions_.try_emplace({depth, table_name});
+  } else if (!may_be_action) {
+    // One table may have both a CASCADE and a SET NULL, whose update replaces no row.
+    if (const auto deletion = deletions_.extract({depth, table_name})) {
+      for (const std::string& changed_table : deletion.mapped()) {
+        replacements_.emplace(table_name, changed_table);
+      }
+    }
+  }
+}
+
+Status ReplaceMonitor::check_replacements(sqlite3* database, const StatementRunner& run_statement) {
+  if (sqlite3_get_autocommit(database) != 0) {
+    replacements_.clear();
+  }
+  while (!replacements_.empty()) {
+    const auto& [parent, child] = *replacements_.begin();
+    const auto actions = run_statement({kFindDeleteAction, {parent, child}});
+    if (!actions) {
+      return actions.error();
+    }
+    if (!actions->empty()) {
+      return make_sqlite_error(database, "replacing a row of " + parent +
+                                             " would change the rows of " + child +
+                                             " through an ON DELETE action; use INSERT ... ON "
+                                             "CONFLICT DO UPDATE");
+    }
+    replacements_.erase(replacements_.begin());
+  }
+  return {};
+}
+
+}  // namespace pullwire::sqlite
