@@ -42,6 +42,7 @@ Runs with two members, four gateways and `max_delivery_count = 5` showed three g
 | Case | Before | Change | After |
 | --- | --- | --- | --- |
 | A fault of 3 s that refuses everything, with a message each 0.6 s | All 5 rejected, each as a lone one | After a rejection without proof, the same error does not count for 1 s, then 2 s, 4 s and so on, until a success. | 1 rejected at each member |
+| The same | 1 rejected at each member | Before a rejection without proof, the worker waits up to 1 s for another message's result. | 0 or 1 rejected in all. A member whose next message is over about 1.4 s away still rejects one. |
 | Two bad messages, then 20 valid ones | No outcome: each needed five separate successes | A success between two refusals proves a message bad, and it no longer keeps others from counting. | Both rejected |
 | An amount that overflows INTEGER, after a BIGINT key above 2^31 was drawn | No outcome, and 99 messages blocked | A sequence that fills only BIGINT columns is only a possible cause. Such a refusal counts once the message is proved bad. | Rejected |
 

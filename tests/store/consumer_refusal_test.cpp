@@ -128,6 +128,19 @@ TYPED_TEST(ConsumerRefusal, ALoneBadMessageIsRejectedAfterAnotherOne) {
   }
 }
 
+TYPED_TEST(ConsumerRefusal, AMessageThatArrivesAfterTheLastAttemptOfALoneOneRevealsAFault) {
+  this->create_unfilled_reference_table();
+  this->open_with_statement(kInsertEntry);
+  this->send_tags({1});
+  wait_until([&] { return this->failure_count_ >= int{kMaxDeliveryCount}; });
+  // This exceeds the wait after each earlier attempt.
+  EXPECT_THAT(this->sender_.poll_completions(200ms), IsEmpty());
+  this->send_tags({2});
+  this->expect_retries_without_outcome();
+  this->execute_sql("INSERT INTO accounts VALUES (1)");
+  expect_delivered(this->sender_, 2);
+}
+
 TYPED_TEST(ConsumerRefusal, AFaultStopsRejectingMessagesThatArriveOneAtATime) {
   constexpr std::uint64_t kMaxRejectionCount = 5;
   this->create_unfilled_reference_table();
