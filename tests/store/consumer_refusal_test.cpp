@@ -134,7 +134,7 @@ TYPED_TEST(ConsumerRefusal, AMessageThatArrivesAfterTheLastAttemptOfALoneOneReve
   this->send_tags({1});
   wait_until([&] { return this->failure_count_ >= int{kMaxDeliveryCount}; });
   // This exceeds the wait after each earlier attempt.
-  EXPECT_THAT(this->sender_.poll_completions(200ms), IsEmpty());
+  ASSERT_FALSE(this->sender_.flush(300ms));
   this->send_tags({2});
   this->expect_retries_without_outcome();
   this->execute_sql("INSERT INTO accounts VALUES (1)");
