@@ -16,7 +16,7 @@ while the next call returned the later ones. C++ has no such fault, because unwi
 | At the next receive, release what seems unused by its reference count | Tried earlier. It released a retry list, and a message that a worker was committing. |
 | Document `try` and `finally` | The former state. The obvious loop stayed wrong. |
 | A native iterator releases the current and the later messages at the exception | The prototype. It fixed the loop, and had the two faults below. |
-| That iterator only marks them, and the thread's next receive or `close` releases them | Chosen. |
+| That iterator only marks them, and the thread's next receive releases them | Chosen. |
 
 CPython destroys a loop's iterator while the error indicator is set. That is the evidence that a receive lacks: `break`, `any` and a
 finished loop leave the indicator clear.
@@ -34,8 +34,21 @@ Marks are per thread and per asyncio task, and only for the latest batch. Anothe
 handler, and a program that holds several batches orders them itself. The first version had one list per thread, which
 [reordered such programs](bugs/python-failed-loop-releases-kept-batch.md).
 
-The current message is marked even if a worker has it, because its reference count cannot tell a worker from a frame of the traceback.
-The `finally` block of the former manual released it too.
+## A worker that has the current message
+
+After a timeout or Ctrl-C in `pool.submit(commit, message).result()`, the release made the worker's `consume` fail, and the message committed
+twice. `close` now releases nothing, since it hands over nothing that could overtake. For a receive, these rules were considered:
+
+| Rule | Result |
+| --- | --- |
+| Keep the current message, and hand over no later one until it is settled | Argued only. In the plain loop only the loop variable has it, and that changes only when a later message comes, so the connection would stall. |
+| Keep it if its reference count is high | The count cannot tell a worker from a frame of the traceback. |
+| Keep it if another thread has read it | Argued only. A worker whose own exception ends the loop has read it too, and that loop would reorder. |
+| Keep it while it is a named argument of a running call on another thread | Chosen. A call that has failed is no longer running, and one that is still queued fails at its first use, before any commit. |
+
+Later messages may overtake a kept one, as they did before any release existed. A worker that has the message only in a local variable or a
+container, or that is another asyncio task, still loses it; the repeat is flagged. Reading `f_locals` leaves a copy in the other thread's
+frame, which would keep its messages alive, so the search clears that copy. It runs only after a failed loop.
 
 ## What `with` covers
 

@@ -1,6 +1,6 @@
 # Foreign keys and pragmas in a SQLite consumer
 
-A SQLite consumer always enforces foreign keys, and refuses each pragma that would have no effect.
+A SQLite consumer always enforces foreign keys, runs their actions only for a `DELETE` or an `UPDATE` in `apply`, and refuses each pragma that would have no effect.
 
 ## The problem
 
@@ -25,16 +25,34 @@ count toward `max_delivery_count`, since it is no fault of the message.
 
 | Statement | Why it had no effect |
 | --- | --- |
-| `foreign_keys = OFF`; a `journal_mode` other than `WAL` | SQLite does not change them inside a write transaction. |
+| `foreign_keys = OFF` in `apply`; a `journal_mode` other than `WAL` | SQLite does not change them inside a write transaction. |
 | `page_size`, `auto_vacuum`, `encoding` | The store has already created tables. |
 | A name that `PRAGMA pragma_list` lacks | SQLite ignores unknown pragmas, such as the typo `foreign_key`. |
 | In `schema`, a setting of the connection, such as `recursive_triggers` | That connection is closed before the first `apply`. |
 
 ## A hazard of the new default
 
-With foreign keys on, `DROP TABLE` first deletes the table's rows, and so runs `ON DELETE CASCADE`. A `schema` that rebuilds a parent table
-was harmless before, and would now empty the child tables. The authorizer therefore refuses a `DROP TABLE` that writes to another table, as
-PostgreSQL does without `CASCADE`. Running `schema` with foreign keys off and checking afterwards was rejected: `foreign_key_check` would
-read the whole ledger under the write lock at each start.
+With foreign keys on, `DROP TABLE` and `REPLACE` delete rows implicitly, and so run `ON DELETE CASCADE`. The first version refused only
+`DROP TABLE`. A tester then seeded a parent table with `INSERT OR REPLACE` in `schema`, and the first start deleted all 5 delivered rows.
+
+**`schema` runs with foreign keys off,** as it did before and as SQLite advises for migrations. No statement in it can run an action, so it
+needs no detector, and a rebuild of a parent table works again. `foreign_key_check` then counts the violations. Only if there are any does
+the schema run a second time, after a count of the older ones. The check took 0.11 s for a million rows, under the write lock. That cost had
+first ruled this design out; it is now paid only when the schema has changed something. A schema that removes one old violation and adds
+another passes, because a rebuild changes the row ids that could tell them apart.
+
+**In `apply`, a `REPLACE` whose action changed a row fails its transaction,** without counting toward `max_delivery_count`.
+
+| Option | Result |
+| --- | --- |
+| Refuse it in the authorizer, like `DROP TABLE` | Argued only. The authorizer sees no conflict resolution, cannot tell `ON DELETE SET NULL` from `ON UPDATE CASCADE`, and would refuse parents without children. |
+| Refuse every action | Argued only. `ON DELETE CASCADE` would be unusable, unlike with PostgreSQL. |
+| The pre-update hook | Chosen. It shows the deletion, the action one level deeper, and the new row, also inside a trigger. SQLite must be built with it. |
+
+The first attempt detected nothing. It forgot the deletion at each traced start of a statement, and SQLite traces the start of an action
+with the statement's own text. The state now ends with the statement.
+
+An explicit `DELETE` runs its actions, also when a later statement inserts the same key. Earlier releases kept the child rows then. That
+pair is the usual way to replace a parent together with its children, so the upgrade step asks for a review of it.
 
 `tests/python/test_sqlite_constraints.py` has the tests.

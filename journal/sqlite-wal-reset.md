@@ -51,6 +51,29 @@ On real processes, with 20 gateways for 20 s and the paused 3.40.1 checkpointer:
 | Guarded, on 3.40.1 | None | All intact, with 18,860 to 19,640 delivered rows each. |
 | Guarded, on 3.40.1 | Unguarded, 50 commits/s | No delivered row was missing, but each file failed `integrity_check`. The store stopped with `corrupt_storage` in two runs, and saw nothing in the third. |
 
+## Python's `sqlite3` module
+
+A receipt store that is written in Python never shows its connection to the library. Beside the paused checkpointer, 2 of 3 runs of 15 s
+ended with a malformed file. Importing the package now registers an automatic extension that guards each later connection of the process,
+and 3 of 3 runs were intact. The default wheel does not link SQLite, so it takes the two functions from the module's own library with
+`dlsym`. A module with a private copy of SQLite cannot be reached. Only the first two rules apply, since the library does not see the commits.
+
+## Claims beside blocking checkpoints
+
+A `FULL`, `RESTART` or `TRUNCATE` checkpoint holds its lock while it waits for the claim's write lock, so the third rule's wait always
+lasted 1 s and failed. Each guard knew only the WALs that it had verified itself. The guards of a process now share the verified salts, and
+an empty WAL file counts as verified, because only a checkpoint truncates it. With such checkpoints every 25 ms, three runs of 20 s had 2
+failed claims before, and none after. The wait remains for a WAL that another process has begun, until the library's first commit to it.
+
+One pair of runs had suggested a worse p99 latency beside `TRUNCATE` checkpoints and a reader: 1.71 s against 0.99 s. Five simultaneous
+runs of each version on a loaded machine did not confirm that:
+
+| Version | p99 in seconds |
+| --- | --- |
+| No guard | 1.10, 0.46, 0.85, 0.72, 0.80 |
+| A salt for each guard | 0.63, 0.77, 0.73, 1.17, 0.58 |
+| Shared salts | 0.65, 0.95, 0.50, 0.79, 0.73 |
+
 ## What failed
 
 - The first version of the third rule resumed once the other writer's commits had hidden the wrong count. In two of three runs it reported
