@@ -249,6 +249,24 @@ TEST_F(GroupTest, KeyOfARemovedMemberWaitsForItsRecoveredMessages) {
   finish_sender(sender, 72);
 }
 
+TEST_F(GroupTest, RemovedMemberLeavesTheStatisticsOnceItHasDrained) {
+  {
+    Sender sender = open_durable_sender();
+    std::vector<Connection> connections = connect_group(sender).get_connections();
+    send_message(connections[2], 1);
+    receivers_.pop_back();
+  }
+  Sender sender = open_durable_sender();
+  const Group group = connect_group(sender, 2);
+  EXPECT_EQ(sender.get_statistics().connections.at(2).pending_messages, 1U);
+  consume_tags(1);
+  flush_sender(sender);
+  EXPECT_THAT(
+      sender.get_statistics().connections,
+      testing::ElementsAre(testing::Field(&ConnectionStatistics::peer_name, members_[0].name),
+                           testing::Field(&ConnectionStatistics::peer_name, members_[1].name)));
+}
+
 TEST_F(GroupTest, LastStoredTagIncludesARemovedMemberThatIsEmpty) {
   {
     Sender sender = open_durable_sender();
