@@ -130,3 +130,23 @@ class SpoolTest(EndpointCase):
         self.assertEqual(self.wait_for_peer(gateway, 0)["oldest_unconfirmed_seconds"], 0)
         self.assertEqual(wait_for_backlog(receiver, 0).oldest_unconfirmed_age, 0)
         self.assertEqual([path.name for path in (self.directory / "spool").iterdir()], ["00"])
+
+    def test_files_of_a_moved_directory_count_from_the_move(self) -> None:
+        receiver = self.open_receiver()
+        (self.directory / "staged").mkdir()
+        self.write_file("staged/file", b"x")
+        self.write_files(range(1))
+        gateway = self.start_gateway("--watch", "--remove")
+        wait_until(lambda: self.wait_for_peer(gateway, 1)["oldest_unconfirmed_seconds"] > 1)
+        # Once both files are counted, a scan has started after `scan_time`.
+        scan_time = time.monotonic()
+        for index in (1, 2):
+            self.write_files(range(index, index + 1))
+            self.wait_for_peer(gateway, index + 1)
+        (self.directory / "staged").rename(self.directory / "spool/staged")
+        for _ in range(3):
+            self.receive_message(receiver).consume()
+        last_message = self.receive_message(receiver)
+        age = self.wait_for_peer(gateway, 1)["oldest_unconfirmed_seconds"]
+        self.assertLess(age, time.monotonic() - scan_time)
+        last_message.consume()

@@ -44,11 +44,16 @@ void InputMeter::start_file(const std::filesystem::path& path) {
   if (path == "-" || !version || !version->is_regular) {
     return;
   }
-  File& file = files_[path];
+  const auto [entry, is_new] = files_.try_emplace(path);
+  File& file = entry->second;
   const bool is_known =
       file.state != State::finished && version->has_same_modification(file.version);
-  const Instant arrival_time =
+  Instant arrival_time =
       is_known ? file.arrival_time : read_clock() - (is_watching_ ? compute_age(*version) : 0s);
+  if (is_new) {
+    // Moving a directory into the spool sets no time of its files.
+    arrival_time = std::max(arrival_time, complete_scan_time_);
+  }
   replace_file(file, {State::unsent, *version, version->size, arrival_time});
 }
 
@@ -77,9 +82,11 @@ void InputMeter::scan_directories(const std::vector<std::filesystem::path>& dire
     return;
   }
   std::set<std::filesystem::path> found_paths;
+  bool is_complete = true;
   for (const std::filesystem::path& directory : directories) {
     for (const InputFile& input : list_input_files(directory, {.skips_hidden = true})) {
       found_paths.insert(input.path);
+      is_complete = is_complete && input.is_listed && input.listing_error.empty();
       const auto entry = files_.find(input.path);
       const auto version = FileVersion::read_version(AT_FDCWD, input.path);
       if (entry == files_.end() || (entry->second.state != State::submitted && version &&
@@ -96,6 +103,7 @@ void InputMeter::scan_directories(const std::vector<std::filesystem::path>& dire
       entry = files_.erase(entry);
     }
   }
+  complete_scan_time_ = is_complete ? start_time : Instant::min();
   next_scan_time_ =
       start_time + std::max(kMinScanInterval, kScanPauseFactor * (read_clock() - start_time));
 }

@@ -9,7 +9,7 @@ namespace pullwire::tool {
 /// A file counts as one message until its last part is submitted. Its age counts until its outcome.
 class InputMeter {
  public:
-  /// The age of a watched file counts from its last change, and that of another from `start_file`.
+  /// The age of a watched file counts from its arrival, and that of another from `start_file`.
   explicit InputMeter(bool is_watching) : is_watching_(is_watching) {}
 
   /// Counts all of the file as unsent. Call it for each argument, and before each attempt.
@@ -43,6 +43,8 @@ class InputMeter {
   std::uint64_t unsent_size_ = 0;
   bool has_changed_ = false;
   Instant next_scan_time_;
+  /// The start of the latest scan, if it listed every directory. Unknown files have arrived since.
+  Instant complete_scan_time_ = Instant::min();
 };
 
 }  // namespace pullwire::tool
