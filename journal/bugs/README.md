@@ -122,6 +122,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Retries and expiries transmitted a whole evicted backlog again](evicted-backlog-pulled-again.md) | `EvictedBacklogTest` |
 | [One expired message dropped the whole queue of its connection](expired-message-drops-queue.md) | `QueuedExpiryTest.ExpiredMessageDelaysOnlyWhatIsOrderedBehindIt` |
 | [A queued message was handed over long after its expiry](expired-message-handed-over.md) | `QueuedExpiryTest` |
+| [`receive` stored an expired file that was not first in its batch](expired-file-in-a-batch.md) | `tests/command/test_expiry.py` |
 | [A send that expired and then timed out stopped its connection](expired-send-refunded-twice.md) | `OutboxSchedulerTest.MessageThatExpiresAndIsThenWithdrawnLeavesTheWindowOpen` |
 | [Retries of evicted messages kept a connection's new messages out](pulls-keep-new-messages-out.md) | `SiblingTest.RetriesOfEvictedMessagesLeaveTimeForNewOnes` |
 | [One sender's rejected messages delayed the others](rejected-backlog-delays-other-senders.md) | `ConsumerProgress.ABacklogOfRejectedMessagesDoesNotDelayAnotherSender` |

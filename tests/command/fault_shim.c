@@ -5,6 +5,7 @@
 // or "print", which writes FUNCTION and the path of its first argument, a descriptor, to standard
 // output. The rule "statx:0:remap" shows other inode numbers and whole seconds, as sshfs does.
 // The ACTION "disk_full" is ENOSPC until the process has truncated a file to size 0.
+// The ACTION "wait" delays the call until the file "ready" exists in the working directory.
 // The rule "clock:SECONDS:ahead" adds SECONDS to the real-time clock and to the times of `statx`.
 // The rule "SO_SNDBUF:0:ignore" leaves each socket the default send buffer of the kernel.
 // The FUNCTION "end_of_file" is a read at the end of a file whose mode has the sticky bit,
@@ -80,6 +81,10 @@ static bool apply_rules(const char* function, int file, bool* kills_after) {
       raise(SIGSTOP);
     } else if (strcmp(rule->action, "block") == 0) {
       pause();
+    } else if (strcmp(rule->action, "wait") == 0) {
+      while (access("ready", F_OK) != 0) {
+        usleep(10000);
+      }
     } else if (strcmp(rule->action, "disk_full") == 0) {
       errno = ENOSPC;
       return !has_freed_blocks;

@@ -89,6 +89,9 @@ class Batch {
     std::set<std::string> ended_files;
     while (entries_.size() < std::min(messages_.size(), context_.max_message_count)) {
       const Message& message = messages_[entries_.size()];
+      if (message.is_expired()) {
+        return;
+      }
       Entry entry;
       try {
         entry.part = read_incoming_part(message);
@@ -193,13 +196,18 @@ class Batch {
     }
   }
 
-  /// Returns the error that ended the batch early, if any; `entries_` then ends before that file.
+  /// Cuts `entries_` before a file that has expired or failed, and returns the latter's error.
   std::exception_ptr take_files() {
     context_.history.store_records(list_records(false));
     std::exception_ptr failure;
     std::vector<IncomingFile> taken_files;
     for (std::size_t index = 0; index < entries_.size(); ++index) {
       Entry& entry = entries_[index];
+      // The write, the digest and the sync may have taken long.
+      if (entry.action == Action::take_file && messages_[index].is_expired()) {
+        entries_.resize(index);
+        break;
+      }
       const IncomingFile file{root_,           partial_files_, messages_[index], entry.part,
                               entry.is_repeat, entry.reply,    entry.is_shared};
       try {

@@ -24,8 +24,9 @@ struct BatchContext {
   const Output& output;
 };
 
-/// Settles and removes at least one message from the front of `messages`, which are from one
-/// sender, or throws std::runtime_error because the first of those that are left has failed.
+/// Settles and removes messages from the front of `messages`, which are from one sender: at least
+/// one, unless the first has expired. Throws std::runtime_error if the first that is left has
+/// failed.
 void take_batch(const BatchContext& context, std::deque<Message>& messages);
 
 }  // namespace pullwire::tool
