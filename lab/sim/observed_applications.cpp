@@ -283,8 +283,10 @@ void ObservedReceiver::receive_batch() {
       return;
     }
     // docs/message-options.md allows one second. No host can know of time that it has not counted.
-    if (const std::optional<Duration> expiry_time = oracle_.get_messages()[tag].expiry_time;
-        expiry_time && now > *expiry_time + 1001ms + host_.get_process().get_uncounted_time()) {
+    if (const MessageHistory& message = oracle_.get_messages()[tag];
+        message.expiry_time &&
+        now > *message.expiry_time + 1001ms +
+                  host_.get_process().compute_uncounted_time(now - message.accept_time)) {
       environment_.report_violation(
           fmt::format("P2: handed over more than a second after its expiry (tag {})", tag));
     }
