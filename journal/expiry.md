@@ -19,13 +19,33 @@ An estimate that is too early is harmless. The message is dropped and pulled aga
 suspended sender, a slow clock and a late handshake reply with one rule.
 
 `pullwire receive` keeps messages in a queue of its own, and ran the program for a file that had expired there. It now checks `is_expired`
-first, as a consumer does. Such a file ends as `unknown`, because the library has handed it over.
+first, as a consumer does. Such a file ends as `unknown`, because the library has handed it over. That check covered only the first message of a batch,
+which [an independent test found](bugs/expired-file-in-a-batch.md).
 
 **Cost.** Ordered messages behind an expired one wait for their own sender, however long it is silent.
 
-**Limit.** The receiver has no evidence of a forward step of a silent sender's wall clock, or of a pause that stops all its own clocks.
+**Limit, and its proof.** A receiver decides from its packets and its own clocks. Take a message with an hour to live that waits in the queue, and a network that
+delivers nothing more. The application asks for it two seconds later, by the receiver's clocks. Three histories give the receiver the same packets and the same readings:
 
-**Checks.** The simulator's oracle bounds every hand-over by the expiry plus one second, plus only the time for which all clocks of that receiver stood still.
+| History | The message |
+| --- | --- |
+| Nothing else happens. | Has almost an hour left. |
+| The sender's wall clock is set forward by two hours just after the transmission. | Expired two seconds ago. |
+| All clocks of the receiver's host stop for two hours. | Expired an hour ago. |
+
+Every receiver therefore acts alike in all three. It hands the message over late in the last two, or it withholds it in the first. Withholding amounts to this rule: hand
+over an expiring message only on a statement that its sender made within the last second. That rule is no fix:
+
+- It does not cover the third history. The clocks can stop after the statement has arrived, and it then still looks recent. The same holds for a pause of the process
+  between the last check and the application's first instruction, which no check can follow. One of 210 random pauses of a busy Python consumer gave a late `apply`.
+- For the second history, a statement is provably recent only if it answers a question of the last second. With a round trip above one second there is none, so no message with
+  an expiry would ever be delivered. On other paths, an outage, or the kill of a sender with an outbox in memory, would lose unexpired messages that had already arrived.
+
+So the receiver hands the message over. The outcome stays true, and a sender that can be heard withdraws the message: `SteppedClockTest` checks both on real processes.
+
+A sender's clock that runs fast makes the estimate follow the upper bounds, which include the shortest one-way delay. That delay then adds to the second. This is argued only; the simulator has no drift.
+
+**Checks.** The simulator's oracle bounds every hand-over by the expiry plus one second, plus only the time for which all clocks of that receiver stood still since the message was accepted.
 `ConsumerExpiry` queues two table locks in PostgreSQL, which grants them in order, so the worker's claim succeeds exactly between them. A random
 race had shown that fault in only 1 of 20 trials.
 

@@ -223,6 +223,10 @@ void pullwire_receiver_free(pullwire_receiver* receiver) {
   delete receiver;
 }
 
+bool pullwire_message_is_expired(const pullwire_message* message) {
+  return message != nullptr && static_cast<const MessageHandle*>(message)->message.is_expired();
+}
+
 pullwire_status pullwire_message_consume(pullwire_message* message) {
   return settle_message(message, [](Message& inner) { inner.consume(); });
 }

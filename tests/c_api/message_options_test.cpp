@@ -1,4 +1,7 @@
 // Replies, cancellation, expiry and headers through the C ABI.
+#include <chrono>
+#include <thread>
+
 #include "tests/c_api/c_api_fixture.hpp"
 
 namespace pullwire {
@@ -35,6 +38,25 @@ TEST_F(CApi, CarriesHeadersRepliesAndCancellations) {
   };
   ASSERT_OK(pullwire_sender_poll_completions(sender, 0, record_completion, &outcomes));
   EXPECT_EQ(outcomes, (Outcomes{{1, "0rr"}, {2, "2"}, {3, "1"}}));
+}
+
+TEST_F(CApi, ReportsTheExpiryOfAHeldMessage) {
+  open_receiver();
+  open_sender();
+  send_text("a", 1, nullptr);
+  pullwire_message* permanent = receive_message();
+  const auto expiry_time = std::chrono::system_clock::now() + std::chrono::seconds(2);
+  const pullwire_send_options options{
+      .struct_size = sizeof options,
+      .tag = 2,
+      .expires_at = std::chrono::nanoseconds(expiry_time.time_since_epoch()).count()};
+  ASSERT_OK(pullwire_connection_try_send(connection, "b", 1, &options, nullptr));
+  pullwire_message* expiring = receive_message();
+  std::this_thread::sleep_until(expiry_time + std::chrono::milliseconds(1100));
+  EXPECT_TRUE(pullwire_message_is_expired(expiring));
+  EXPECT_FALSE(pullwire_message_is_expired(permanent));
+  ASSERT_OK(pullwire_message_consume(permanent));
+  ASSERT_OK(pullwire_message_release(expiring));
 }
 
 }  // namespace

@@ -1,23 +1,25 @@
-"""A sender corrects its wall clock after it has transmitted a message with an expiry."""
+"""A sender's wall clock is stepped after it has transmitted a message with an expiry."""
 
 import os
 import signal
 import sys
 import time
 
-from command_case import BIN_DIRECTORY, TIMEOUT
+from command_case import BIN_DIRECTORY, TIMEOUT, Process, wait_until
 from endpoint_case import EndpointCase
 from test_paused_receiver import PROLOGUE, wait_until_stopped
 
-# The lifetime of the first message is 3 s by the shifted clock, and an hour by the corrected one.
-SENDER_SCRIPT = """
+CONNECT_SCRIPT = """
 import ctypes
 set_offset = ctypes.CDLL(os.environ["LD_PRELOAD"].split(":")[-1]).set_wall_clock_offset
-set_offset(ctypes.c_long(3600))
 sender = pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY)
 connection = sender.connect("agg", [address])
 while not any(item.connected for item in sender.get_statistics().connections):
     time.sleep(0.01)
+"""
+# The lifetime of the first message is 3 s by the shifted clock, and an hour by the corrected one.
+BACKWARD_STEP_SCRIPT = """
+set_offset(ctypes.c_long(3600))
 connection.send(b"x", tag=1, expires_at=time.time() + 3)
 connection.send(b"x", tag=2)
 time.sleep(0.5)
@@ -25,15 +27,50 @@ set_offset(ctypes.c_long(0))
 signal.raise_signal(signal.SIGSTOP)
 sys.stdin.read()
 """
+# The step follows the end of the standard input.
+FORWARD_STEP_SCRIPT = """
+connection.send(b"x", tag=1, expires_at=time.time() + 3600)
+sys.stdin.read()
+set_offset(ctypes.c_long(7200))
+sender.flush(60)
+print(sender.poll_completions(0)[0].outcome, flush=True)
+"""
 
 
-class CorrectedClockTest(EndpointCase):
-    def test_unexpired_message_is_not_withdrawn(self) -> None:
-        receiver = self.open_receiver()
+class SteppedClockTest(EndpointCase):
+    def start_script(self, script: str) -> Process:
         # A sanitizer's runtime must stay the first library.
         libraries = f"{os.environ.get('LD_PRELOAD', '')}:{BIN_DIRECTORY / 'libwall_clock_shim.so'}"
-        command = "env", f"LD_PRELOAD={libraries}", sys.executable, "-c", PROLOGUE + SENDER_SCRIPT
-        sender = self.start_program(*command, self.address, *self.list_pem_files("gw1"))
+        source = PROLOGUE + CONNECT_SCRIPT + script
+        command = "env", f"LD_PRELOAD={libraries}", sys.executable, "-c", source
+        return self.start_program(*command, self.address, *self.list_pem_files("gw1"))
+
+    def test_forward_step_withdraws_a_queued_message(self) -> None:
+        receiver = self.open_receiver()
+        sender = self.start_script(FORWARD_STEP_SCRIPT)
+        wait_until(lambda: receiver.get_statistics().unconsumed_bytes)
+        sender.child.stdin.close()
+        self.assertEqual(wait_until(sender.read_output).strip(), "not_delivered")
+        self.assertIsNone(receiver.receive(0))
+
+    def test_forward_step_of_a_silent_sender_keeps_the_outcome_true(self) -> None:
+        receiver = self.open_receiver()
+        sender = self.start_script(FORWARD_STEP_SCRIPT)
+        wait_until(lambda: receiver.get_statistics().unconsumed_bytes)
+        sender.child.send_signal(signal.SIGSTOP)
+        wait_until_stopped(sender)
+        sender.child.stdin.close()
+        message = self.receive_message(receiver)
+        sender.child.send_signal(signal.SIGCONT)
+        # The sender has a second to ask for the withdrawal of the held message.
+        time.sleep(1)
+        self.assertFalse(message.expired)
+        message.consume()
+        self.assertEqual(wait_until(sender.read_output).strip(), "delivered")
+
+    def test_unexpired_message_is_not_withdrawn(self) -> None:
+        receiver = self.open_receiver()
+        sender = self.start_script(BACKWARD_STEP_SCRIPT)
         wait_until_stopped(sender)
         time.sleep(4)
         # The receiver drops the message, and its successor waits for the sender.
@@ -43,3 +80,10 @@ class CorrectedClockTest(EndpointCase):
             message = receiver.receive(TIMEOUT)
             self.assertEqual((message.tag, message.redelivered), (tag, False))
             message.consume()
+
+    def test_held_message_reports_its_expiry(self) -> None:
+        receiver = self.open_receiver()
+        self.start_script(BACKWARD_STEP_SCRIPT)
+        expiring, permanent = self.receive_message(receiver), self.receive_message(receiver)
+        wait_until(lambda: expiring.expired)
+        self.assertFalse(permanent.expired)

@@ -104,6 +104,9 @@ pullwire_status pullwire_receiver_close(pullwire_receiver* receiver, int64_t tim
 /* Closes with no time to drain. No other call on the receiver may be in progress. */
 void pullwire_receiver_free(pullwire_receiver* receiver);
 
+/* See Message::is_expired in receiver.hpp. `message` is from pullwire_receiver_receive_batch. */
+bool pullwire_message_is_expired(const pullwire_message* message);
+
 /* Each of these settles and frees its messages. If it fails, they are released and freed. */
 pullwire_status pullwire_message_consume(pullwire_message* message);
 pullwire_status pullwire_message_consume_all(pullwire_message* const* messages, size_t count);
