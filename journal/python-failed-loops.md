@@ -50,6 +50,12 @@ Later messages may overtake a kept one, as they did before any release existed. 
 container, or that is another asyncio task, still loses it; the repeat is flagged. Reading `f_locals` leaves a copy in the other thread's
 frame, which would keep its messages alive, so the search clears that copy. It runs only after a failed loop.
 
+## A batch that another thread drops
+
+With `await asyncio.to_thread(receiver.receive_batch)`, 15 of 100 runs committed 1, 2, 4, 5, 3. The event loop dropped the failed batch just
+after it had started the next receive. Message 3 had lost its last reference, so its mark was dead, but its release was still running without
+the GIL. A receive that finds a dead mark now waits for such releases, and 100 of 100 runs keep the order.
+
 ## What `with` covers
 
 The iterator sees nothing of a single `receive`, a slice, `async for`, or a commit that fails after the loop. In Python 3.11 the traceback

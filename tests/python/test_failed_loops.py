@@ -293,6 +293,27 @@ class FailedLoopTest(EndpointCase):
         asyncio.run(run_loop())
         self.check_order()
 
+    def test_batch_that_is_dropped_while_another_thread_receives(self) -> None:
+        """The event loop drops the batch just after it has started the next receive."""
+
+        async def run_loop() -> None:
+            while self.is_running():
+                with contextlib.suppress(OSError):
+                    for message in await asyncio.to_thread(self.receive_batch):
+                        self.commit_message(message)
+
+        for _ in range(60):
+            self.has_failed = False
+            asyncio.run(run_loop())
+            self.check_order()
+            self.send_messages_again()
+
+    def send_messages_again(self) -> None:
+        self.take_completions(self.sender)
+        wait_until(lambda: self.get_unconsumed_bytes() == 0)
+        self.committed_tags.clear()
+        self.send_messages()
+
     def test_loop_on_a_child_task(self) -> None:
         async def commit_batch(batch: pullwire.MessageBatch) -> None:
             self.commit_unsettled(batch)
@@ -330,10 +351,7 @@ class FailedLoopTest(EndpointCase):
             while self.is_running():
                 run_loop()
             self.check_order()
-            self.take_completions(self.sender)
-            wait_until(lambda: self.get_unconsumed_bytes() == 0)
-            self.committed_tags.clear()
-            self.send_messages()
+            self.send_messages_again()
         self.assertGreater(point_index, 0)
 
     def test_interrupts_of_a_plain_loop(self) -> None:

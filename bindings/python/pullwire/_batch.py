@@ -81,7 +81,7 @@ class AbandonedMessages:
         if scope := self.scope.get(None):
             for references in filter(None, list(scope.values())):
                 # A worker may be committing its message, which a release would repeat.
-                worker_ids = _find_worker_argument_ids()
+                worker_ids = _find_worker_argument_ids() - {id(None)}
                 messages = [reference() for reference in references]
                 _native.release_unsettled([m for m in messages if id(m) not in worker_ids])
             scope.clear()
