@@ -132,6 +132,16 @@ class OutboxOutcomeTest(TransferCase):
         self.send_files("x", "--outbox=out")
         self.assertEqual(read_tree(self.inbox), {"x": b"x"})
 
+    def test_expired_file_is_a_failure_beside_another_with_its_name_size_and_time(self) -> None:
+        for directory in ("a", "b"):
+            os.utime(self.write_file(f"{directory}/x", directory.encode()), (1, 1))
+        self.fill_outbox(1, "a", "--expire-after=1s")
+        time.sleep(1)
+        self.start_receiver("--directory=inbox")
+        summary = self.send_files("b", "--outbox=out", status=1)[-1]
+        self.assertEqual((summary["delivered_files"], summary["undelivered_files"]), (1, 1))
+        self.assertEqual(read_tree(self.inbox), {"x": b"b"})
+
     def store_unknown_file(self, *options: str) -> list[str]:
         """Returns the arguments of a run that adopts the file."""
         arguments = [str(self.write_file("x", b"x")), *options, "--outbox=out"]
