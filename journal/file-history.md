@@ -18,7 +18,7 @@ commit counter in a second file, the receipt store's incarnation, the change tim
 | Trust the history only since its opening | Chosen. It deletes 145 lines. A restart flags the files that were waiting. |
 | The same, but raw files without `pullwire-source` | The first prototype, which dropped the header to keep a raw file within the size limit. It flagged every raw file for 90 days, and failed three tests that expect a new raw file to be unflagged. [size-limit-and-refusals.md](size-limit-and-refusals.md) removed the need. |
 
-The time since the opening comes from `CLOCK_BOOTTIME`. With a stored wall time, a receiver that started before its clock was set would have taken every file for newer than its start. No test steps the clock of a running receiver.
+The time since the opening comes from `CLOCK_BOOTTIME`. With a stored wall time, a receiver that started before its clock was set would have taken every file for newer than its start. `tests/command/test_clock_steps.py` steps the clock of a running receiver.
 
 ## A first start cannot be proved
 

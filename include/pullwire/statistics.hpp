@@ -66,6 +66,8 @@ struct ConnectionStatistics {
   Duration oldest_queued_age{};
   /// Sender: the primary, standby or member that serves the connection. Empty if none answers.
   std::string receiver_name;
+  /// Receiver: the `MessageId::stream_id` of the sender's new messages.
+  StreamId stream_id;
 };
 
 /// Link credit in wire bytes:

@@ -14,6 +14,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [The sender's audit log omitted removed messages](audit-omits-removed-messages.md) | `AuditRemoval.SenderRecordsEachRemovedMessageOnce` |
 | [The receiver's audit log omitted messages that it never queued](audit-omits-unqueued-messages.md) | `RecordedOutcomes.ReceiverRecordsMessagesThatItNeverQueued` |
 | [The audit log said `delivered` for messages that were never handed over](audit-records-fenced-messages.md) | `RecordedOutcomes.FencedMessageThatWasNeverHandedOverHasNoRecord` |
+| [The audit log listed no gap after a restore into a running endpoint](audit-restore-with-equal-numbers.md) | `AuditPathChange.RestoredLogWithEqualBlockNumbersHasAGap` |
 | [Renaming the audit directory deleted the log and blocked the exit](moved-audit-directory.md) | `AuditPathChange.*` |
 
 ## Bindings and examples
@@ -387,6 +388,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A drain that delivered its only file exited with 1](drained-file-exits-one.md) | `test_drain_that_delivers_a_cut_off_file_succeeds` |
 | [A held message of an ended program was retried after its successor's](ended-program-retried-after-successor.md) | `ReleaseOrderTest.HeldMessageOfAnEndedProgramIsNotRetriedAfterItsSuccessorStarts` |
 | [`send` reported a file as delivered without a verdict on its last part](file-delivered-by-default.md) | `test_file_whose_last_part_has_expired_is_sent_again` |
+| [`receive` misjudged the age of a file, and so its flag](flags-follow-wrong-clock.md) | `tests/command/test_clock_steps.py` |
 | [`send` gave another application's rejection codes the meaning of `receive`'s](foreign-rejection-codes.md) | `test_rejection_codes_of_another_application_have_no_meaning` |
 | [A full spool blocked the copy that would free it](full-spool-blocks-copy.md) | `test_file_that_fills_the_spool_is_copied_to_its_file_system` |
 | [`send --remove` freed nothing on a full disk](full-spool-never-drains.md) | `test_file_is_removed_from_a_disk_without_room_for_another_name` |
@@ -401,6 +403,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A repeat was unflagged after the file history was lost](lost-history-unflagged.md) | `test_file_older_than_a_replaced_history_is_flagged` |
 | [`send` missed writes through a memory mapping](mapped-write-unnoticed.md) | `test_write_through_a_mapping_during_the_read_is_noticed` |
 | [Files that `send` had not opened got no line](missing-outcome-lines.md) | `test_file_that_was_never_opened_gets_a_line` |
+| [`send` exited with 0 for an expired file, after it had delivered another with its name, size and time](namesake-hides-undelivered-file.md) | `test_expired_file_is_a_failure_beside_another_with_its_name_size_and_time` |
 | [`send --outbox` replaced another user's identical copy](outbox-replaces-identical-copy.md) | `test_copy_of_another_user_is_not_replaced_without_remove` |
 | [Overlapping runs deleted each other's partial file](overlapping-runs-rejected.md) | `test_overlapping_runs_each_reach_the_program` |
 | [Marking a possible own copy by its time changed files and missed cases](own-copy-marked-by-time.md) | `tests/command/test_own_copy.py` |

@@ -70,6 +70,10 @@ class StreamTable {
   [[nodiscard]] bool list_streams(std::span<const StreamRange> listed, const IntervalSet& stored);
   /// Returns the listed stream with `sequence`.
   StreamRecord& find_stream(std::uint64_t sequence) const;
+  /// Returns the id of the last listed stream, or zeros before the first attach.
+  StreamId get_newest_stream_id() const {
+    return listed_streams_.empty() ? StreamId() : listed_streams_.back()->write.stream_id;
+  }
   StreamRecord& get_stream(const StreamId& id) { return streams_.at(id); }
   const std::map<StreamId, StreamRecord>& get_streams() const { return streams_; }
   bool has_outstanding_messages() const;

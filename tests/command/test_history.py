@@ -1,5 +1,6 @@
 """A file is flagged unless it was made after `receive` opened its history."""
 
+import os
 import shutil
 import sqlite3
 import time
@@ -77,6 +78,23 @@ class HistoryTest(HistoryCase):
         while path.stat().st_ctime_ns == path.stat().st_mtime_ns:
             path.chmod(0o640)
         self.send_files(path.rename(self.directory / "x"))
+        self.assertEqual(self.read_lines("flags"), ["0"])
+
+    def test_new_file_whose_writer_sets_the_current_time_is_not_flagged(self) -> None:
+        self.start_script(LOG_FLAG, *DIRECTORY)
+        for lead in (0, 1):
+            path = self.write_file(f"spool/{lead}", b"x")
+            os.utime(path, (time.time() + lead,) * 2)
+        self.send_files("spool")
+        self.assertEqual(self.read_lines("flags"), ["00"])
+
+    def test_new_file_is_not_flagged_for_the_backlog_of_another_run(self) -> None:
+        self.start_sender(self.write_file("old", bytes(16 * MIB)))
+        # The backlog must be older than the history.
+        time.sleep(1)
+        receiver = self.start_script(LOG_FLAG, *DIRECTORY, "--link-rate=8Mbit")
+        wait_until(lambda: self.list_partial_files(receiver))
+        self.send_files(self.write_file("new", b"x"))
         self.assertEqual(self.read_lines("flags"), ["0"])
 
     def test_repeat_is_flagged_after_the_directory_was_deleted(self) -> None:

@@ -41,7 +41,7 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(Connection), 24U);
   EXPECT_EQ(sizeof(Sender), 16U);
   EXPECT_EQ(sizeof(PathStatistics), 136U);
-  EXPECT_EQ(sizeof(ConnectionStatistics), 168U);
+  EXPECT_EQ(sizeof(ConnectionStatistics), 184U);
   EXPECT_EQ(sizeof(CreditStatistics), 56U);
   EXPECT_EQ(sizeof(HealthStatistics), 32U);
   EXPECT_EQ(sizeof(SenderStatistics), 88U);

@@ -1,40 +1,76 @@
 #include "receive/sender_clocks.hpp"
 
 #include <algorithm>
+#include <thread>
 
-#include "base/time.hpp"
+#include "runtime/system.hpp"
 
 namespace pullwire::tool {
 namespace {
 
 constexpr std::size_t kMaxStreamCount = 65'536;
+constexpr Duration kReportTimeout = 1s;
+constexpr Duration kReportPollInterval = 10ms;
 
-/// Returns how far the sender's clock is ahead, or 0, if `source` was made `age` ago.
-std::int64_t compute_offset(const SourceAttributes& source, Duration age) {
+Instant read_boot_time() {
+  return read_clock() + read_suspended_time();
+}
+
+/// Returns how far the sender's clock is ahead, or 0, if it showed `send_time` `age` ago.
+std::int64_t compute_offset(std::int64_t send_time, Duration age) {
   const std::int64_t time = (std::chrono::system_clock::now().time_since_epoch() - age) / 1ns;
-  return source.send_time - std::clamp<std::int64_t>(time, 0, source.send_time);
+  return send_time - std::clamp<std::int64_t>(time, 0, send_time);
 }
 
 }  // namespace
 
 std::int64_t SenderClocks::convert_version_time(const Message& message,
                                                 const SourceAttributes& source) {
-  const std::lock_guard lock(mutex_);
+  const std::optional<ClockSample> sample = obtain_sample(message, source);
+  if (!sample) {
+    return 0;
+  }
+  return source.version_time -
+         std::max(compute_offset(sample->send_time, read_boot_time() - sample->boot_time),
+                  compute_offset(source.send_time, 0s));
+}
+
+std::optional<SenderClocks::ClockSample> SenderClocks::obtain_sample(
+    const Message& message, const SourceAttributes& source) {
   const std::pair key(message.sender_name(), message.id().stream_id);
-  if (const auto entry = offsets_.find(key); entry != offsets_.end()) {
-    return source.version_time - std::max(entry->second, compute_offset(source, 0s));
+  std::unique_lock lock(mutex_);
+  if (const auto entry = samples_.find(key); entry != samples_.end()) {
+    return entry->second;
   }
-  // The message is unconfirmed, so it has waited at most as long as the oldest such one.
-  Duration age{};
-  for (const ConnectionStatistics& connection : receiver_.get_statistics(true).connections) {
-    if (connection.peer_name == message.sender_name()) {
-      age = std::max(age, connection.oldest_queued_age);
+  lock.unlock();
+  const Duration age = measure_max_age(message);
+  if (age == 0s) {
+    return std::nullopt;
+  }
+  const ClockSample sample{source.send_time, read_boot_time() - age};
+  lock.lock();
+  if (samples_.size() >= kMaxStreamCount) {
+    samples_.clear();
+  }
+  return samples_[key] = sample;
+}
+
+Duration SenderClocks::measure_max_age(const Message& message) const {
+  // The message is unconfirmed, so it has waited at most as long as the oldest such one of its
+  // connection. It can arrive before the first report of that age.
+  for (const Instant deadline = make_deadline(kReportTimeout);;) {
+    const auto connections = receiver_.get_statistics(true).connections;
+    const auto connection = std::ranges::find_if(connections, [&](const auto& item) {
+      return item.peer_name == message.sender_name() && item.stream_id == message.id().stream_id;
+    });
+    if (connection == connections.end()) {
+      return 0s;
     }
+    if (connection->oldest_queued_age > 0s || read_clock() >= deadline) {
+      return connection->oldest_queued_age;
+    }
+    std::this_thread::sleep_for(kReportPollInterval);
   }
-  if (offsets_.size() >= kMaxStreamCount) {
-    offsets_.clear();
-  }
-  return source.version_time - (offsets_[key] = compute_offset(source, age));
 }
 
 }  // namespace pullwire::tool
