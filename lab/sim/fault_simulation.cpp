@@ -238,9 +238,8 @@ FaultRun::FaultRun(std::uint64_t seed, TraceLevel trace_level)
           snapshot.world.run_for(time);
           return snapshot.injector;
         });
-  } else {
-    schedule_member_removals({seed, {kRandomStream, 3}}, world);
   }
+  schedule_member_removals({seed, {kRandomStream, 3}}, world);
 }
 
 }  // namespace

@@ -18,15 +18,17 @@ void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId
   const MessageHistory& message = log_.messages[tag];
   std::vector<HandOver>& hand_overs = hand_overs_[tag];
   for (const HandOver& earlier : hand_overs) {
-    // A sender that was rolled back to before a move may choose another id than that move did.
-    const bool is_id_known = earlier.id == message.id || message.accept_time >= rollback_time_;
     if (earlier.id == id || !log_.reverted_senders.contains(message.sender)) {
       continue;
     }
     const bool is_held = message.given_verdicts.empty() &&
                          message.is_taken.at(earlier.owner_token) &&
                          earlier.owner_token == owner_token;
-    if (is_id_known && (is_held || has_receipt(message, earlier))) {
+    // Neither end has a record of what another copy of the sender gave to another store.
+    const bool is_unrecorded =
+        may_have_copy(message) &&
+        stores_[message.aggregator]->are_of_two_stores(earlier.owner_token, owner_token);
+    if (!is_unrecorded && (is_held || has_receipt(message, earlier))) {
       report_violation(tag, "a message was repeated under a new id");
     } else if (!is_flagged && id != message.id) {
       report_violation(tag, "a repeat under a new id is not flagged");
@@ -39,8 +41,9 @@ bool RevertOracle::has_other_history(std::uint32_t sender, Tag tag) const {
   const MessageHistory& message = log_.messages[tag];
   return std::ranges::any_of(log_.messages, [&](const MessageHistory& other) {
     // A later message is lost in each rollback that follows it, and a clone never has it.
-    return other.id.stream_id == message.id.stream_id && other.id.sequence >= message.id.sequence &&
-           &other != &message && (other.accept_time <= rollback_time_ || other.sender != sender);
+    return have_same_origin(other.id.stream_id, message.id.stream_id) &&
+           other.id.sequence >= message.id.sequence && &other != &message &&
+           (other.accept_time <= rollback_time_ || other.sender != sender);
   });
 }
 
@@ -50,11 +53,14 @@ void RevertOracle::check_no_effect(Tag tag, bool is_ended_by_close, bool is_tran
     return;
   }
   for (const HandOver& hand_over : hand_overs_[tag]) {
-    // Only a receipt tells the sender of what its discarded run has transmitted, and a close reads
-    // none.
-    const bool is_discarded = message.accept_time <= rollback_time_;
-    if (has_receipt(message, hand_over) ? !(is_discarded && is_ended_by_close)
-                                        : !is_transactional && !is_discarded) {
+    // Only a receipt or the same owner tells the sender of what its discarded run has transmitted,
+    // and a close waits for neither. See journal/stream-moves.md.
+    const bool is_stored = has_receipt(message, hand_over);
+    const bool has_record =
+        is_stored || stores_[message.aggregator]->is_current_token(hand_over.owner_token);
+    const bool is_unrecorded =
+        message.accept_time <= rollback_time_ && (is_ended_by_close || !has_record);
+    if ((is_stored || !is_transactional) && !is_unrecorded) {
       report_violation(tag, "not_delivered or refused, but the message took effect");
     }
   }
@@ -89,7 +95,8 @@ void RevertOracle::check_outcome(std::uint32_t sender, const Completion::Data& c
       if (!is_ended_by_close && !message.is_withdrawn(environment_.get_elapsed()) &&
           !message.is_refusable() && !store.get_rollback_time() &&
           !has_other_history(sender, tag) &&
-          store.find_verdict(completion.id) != Verdict::forgotten) {
+          store.find_verdict(completion.id) != Verdict::forgotten &&
+          !(may_have_copy(message) && store.is_forgotten_after_move(completion.id))) {
         report_violation(tag, "unknown, but no other history has used its stream from there on");
       }
       break;

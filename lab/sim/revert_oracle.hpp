@@ -28,6 +28,10 @@ class RevertOracle {
 
   /// Returns whether the store has the verdict that an application gave after `hand_over`.
   bool has_receipt(const MessageHistory& message, const HandOver& hand_over) const;
+  /// Returns whether a discarded run or a clone may also have sent `message`.
+  bool may_have_copy(const MessageHistory& message) const {
+    return message.accept_time <= rollback_time_ || log_.reverted_senders.size() > 1;
+  }
   /// Returns whether another history has used the stream of `tag` at or after its sequence.
   bool has_other_history(std::uint32_t sender, Tag tag) const;
   void check_no_effect(Tag tag, bool is_ended_by_close, bool is_transactional);

@@ -35,6 +35,9 @@ void StoreOracle::record_rows(std::uint32_t receiver, std::span<const StoredRow>
     const RowContent content = decode_row(row.key, row).value_or(RowContent());
     if (const auto* connection = std::get_if<ConnectionRow>(&content)) {
       owner_tokens_[row.key] = connection->ownership.owner_token;
+      if (has_second_store_) {
+        receivers_by_token_.try_emplace(connection->ownership.owner_token, receiver);
+      }
     } else if (const auto* stream = std::get_if<StreamRow>(&content)) {
       record_replies(get_key_stream_id(row.key), stream->replies.recent);
       VerdictSets& sets = streams[get_key_stream_id(row.key)];
@@ -89,6 +92,19 @@ std::optional<Verdict> StoreOracle::find_verdict(const MessageId& id) const {
     }
   }
   return std::nullopt;
+}
+
+bool StoreOracle::is_forgotten_after_move(const MessageId& id) const {
+  return std::ranges::any_of(std::views::keys(streams_), [&](const StreamId& stream_id) {
+    return have_same_origin(stream_id, id.stream_id) &&
+           find_verdict({stream_id, id.sequence}) == Verdict::forgotten;
+  });
+}
+
+bool StoreOracle::are_of_two_stores(const UniqueId& owner_token,
+                                    const UniqueId& other_token) const {
+  return has_second_store_ &&
+         receivers_by_token_.at(owner_token) != receivers_by_token_.at(other_token);
 }
 
 bool StoreOracle::is_current_token(const UniqueId& owner_token) const {

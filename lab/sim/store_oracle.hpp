@@ -10,6 +10,11 @@
 
 namespace pullwire::sim {
 
+/// Returns whether the streams are equal, or moves have derived them from one stream.
+inline bool have_same_origin(const StreamId& id, const StreamId& other_id) {
+  return std::ranges::equal(std::span(id.bytes).last<8>(), std::span(other_id.bytes).last<8>());
+}
+
 class StoreOracle {
  public:
   /// Keeps the `stored_` fields in `log` for the messages of `aggregators`.
@@ -33,6 +38,10 @@ class StoreOracle {
   /// two.
   bool is_receipt_lost(const MessageHistory& message, Outcome outcome) const;
   std::optional<Verdict> find_verdict(const MessageId& id) const;
+  /// Returns whether a stream to which a revert may have moved the message has forgotten it.
+  bool is_forgotten_after_move(const MessageId& id) const;
+  /// Returns whether two separate stores have granted these ownerships.
+  bool are_of_two_stores(const UniqueId& owner_token, const UniqueId& other_token) const;
   bool is_current_token(const UniqueId& owner_token) const;
   bool is_over_delivery_limit(const MessageHistory& message) const {
     return max_delivery_count_ && message.handed_count >= *max_delivery_count_;
@@ -57,6 +66,8 @@ class StoreOracle {
   /// By the key of the connection's row.
   std::map<std::string, UniqueId> owner_tokens_;
   bool has_second_store_ = false;
+  /// With two stores, the receiver that has granted each ownership.
+  std::map<UniqueId, std::uint32_t> receivers_by_token_;
   /// With two stores, by receiver: the sequences that have had a verdict other than `forgotten`
   /// since its start.
   std::map<std::uint32_t, std::map<StreamId, IntervalSet>> decided_sequences_;

@@ -13,9 +13,26 @@ constexpr std::uint64_t kTruncatedFlag = 2;
 /// The range's first sequence counts from 0, and not from the end of the previous range.
 constexpr std::uint64_t kAbsoluteFlag = 4;
 
+/// Leaves one range for each run. Its last fingerprint proves all of it.
+void join_linked_ranges(std::vector<FingerprintRange>& ranges) {
+  std::vector<FingerprintRange> joined;
+  for (const FingerprintRange& range : ranges) {
+    if (range.is_linked && range.value != 0 && !joined.empty() && joined.back().value != 0) {
+      joined.back().sequences.end = range.sequences.end;
+      joined.back().value = range.value;
+    } else {
+      joined.push_back(range);
+    }
+  }
+  ranges = std::move(joined);
+}
+
 }  // namespace
 
 void limit_fingerprint_ranges(std::vector<FingerprintRange>& ranges, std::size_t max_count) {
+  if (ranges.size() > max_count) {
+    join_linked_ranges(ranges);
+  }
   if (ranges.size() <= max_count) {
     return;
   }

@@ -23,8 +23,8 @@ struct FingerprintRange {
   bool operator==(const FingerprintRange&) const = default;
 };
 
-/// If there are more than `max_count` ranges, replaces the lowest with one that is truncated.
-/// `max_count` must be at least 1.
+/// If there are more than `max_count` ranges, joins the linked ones, and then replaces the lowest
+/// with one that is truncated. `max_count` must be at least 1.
 void limit_fingerprint_ranges(std::vector<FingerprintRange>& ranges, std::size_t max_count);
 
 std::vector<std::byte> encode_fingerprint_ranges(std::span<const FingerprintRange> ranges);

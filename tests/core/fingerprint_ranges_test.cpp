@@ -9,10 +9,17 @@ namespace {
 
 TEST(FingerprintRanges, TheLimitReplacesTheLowestWithATruncatedRange) {
   std::vector<FingerprintRange> ranges = {
-      {{2, 4}, 11}, {{4, 9}, 12, true}, {{20, 21}, 13}, {{1, 3}, 14}};
+      {{2, 4}, 11}, {{4, 9}, 0, true, true}, {{20, 21}, 13}, {{1, 3}, 14}};
   limit_fingerprint_ranges(ranges, 3);
   EXPECT_EQ(ranges, (std::vector<FingerprintRange>{
-                        {{1, 4}, 0, false, true}, {{4, 9}, 12}, {{20, 21}, 13}}));
+                        {{1, 4}, 0, false, true}, {{4, 9}, 0, false, true}, {{20, 21}, 13}}));
+}
+
+TEST(FingerprintRanges, TheLimitFirstJoinsTheRangesOfEachRun) {
+  std::vector<FingerprintRange> ranges = {
+      {{2, 4}, 11}, {{4, 9}, 12, true}, {{20, 21}, 13}, {{21, 23}, 14, true}};
+  limit_fingerprint_ranges(ranges, 3);
+  EXPECT_EQ(ranges, (std::vector<FingerprintRange>{{{2, 9}, 12}, {{20, 23}, 14}}));
 }
 
 TEST(FingerprintRanges, SurviveAReplyInAnyOrder) {

@@ -8,9 +8,9 @@ class FingerprintBoundTest : public RevertTest {
  protected:
   static constexpr std::uint64_t kFirstTag = 1000;
 
-  /// The application settles every second of `count` messages while the sender hears nothing. The
-  /// receiver then restarts, so only its store has the fingerprints.
-  void settle_with_gaps(std::uint64_t count) {
+  /// The application settles runs of `run_length` of `count` messages while the sender hears
+  /// nothing. The receiver then restarts, so only its store has the fingerprints.
+  void settle_with_gaps(std::uint64_t count, std::uint64_t run_length = 1) {
     original_.is_holding = true;
     original_.payload_size = 10;
     original_.send_messages(kFirstTag, count);
@@ -20,7 +20,7 @@ class FingerprintBoundTest : public RevertTest {
     Fabric& fabric = original_.environment.get_fabric();
     fabric.set_filter([](const Flow& /*flow*/) { return std::nullopt; });
     for (auto& delivery : original_.held) {
-      if (delivery->tag % 2 == 0) {
+      if ((delivery->tag - kFirstTag) % (run_length + 1) != run_length) {
         delivery->settle(Settlement::needs_receipt, Verdict::consumed);
         original_.receiver.settle_message(std::move(delivery));
       }
@@ -39,6 +39,14 @@ TEST_P(FingerprintBoundTest, ThousandsOfGapsGiveNoUnknown) {
   for (std::uint64_t tag = kFirstTag; tag < kFirstTag + 6000; ++tag) {
     ASSERT_EQ(original_.outcomes.at(tag), Outcome::delivered) << "tag " << tag;
     ASSERT_EQ(original_.flags[tag].size(), 1 + tag % 2) << "tag " << tag;
+  }
+}
+
+TEST_P(FingerprintBoundTest, LongerRunsCountOnceTowardTheBound) {
+  constexpr std::uint64_t kCount = 3 * (kMaxFingerprintRangeCount - 1);
+  settle_with_gaps(kCount, 2);
+  for (std::uint64_t tag = kFirstTag; tag < kFirstTag + kCount; ++tag) {
+    ASSERT_EQ(original_.outcomes.at(tag), Outcome::delivered) << "tag " << tag;
   }
 }
 

@@ -1,0 +1,279 @@
+// Several copies of a reverted sender, or several stores, give no message two ids and no false
+// outcome.
+#include "sender/outbox_scheduler.hpp"
+#include "store/directory_receipts.hpp"
+#include "tests/sim/revert_fixture.hpp"
+#include "tests/store/store_helpers.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+MessageLedger& get_ledger(Deployment& deployment) {
+  return deployment.sender.access_core().get_outbox().get_ledger(0);
+}
+
+void settle_held_messages(Deployment& deployment,
+                          const std::function<bool(std::uint64_t tag)>& is_settled) {
+  for (auto& delivery : deployment.held) {
+    if (is_settled(delivery->tag)) {
+      delivery->settle(Settlement::needs_receipt, Verdict::consumed);
+      deployment.receiver.settle_message(std::move(delivery));
+    }
+  }
+  std::erase(deployment.held, nullptr);
+}
+
+void restore_outbox(Deployment& deployment, const lab::DiskImage& backup) {
+  deployment.sender.kill_process();
+  deployment.sender.get_disk().restore_snapshot(backup);
+  deployment.outcomes.clear();
+  ASSERT_TRUE(deployment.sender.start_process());
+}
+
+/// Restarts the receiver on `image`, and returns its former disk.
+lab::DiskImage replace_store(Deployment& deployment, const lab::DiskImage& image) {
+  deployment.receiver.kill_process();
+  lab::DiskImage former_image = deployment.receiver.get_disk().take_snapshot();
+  deployment.receiver.get_disk().restore_snapshot(image);
+  PW_CHECK(deployment.receiver.start_process());
+  return former_image;
+}
+
+/// The receiver holds three messages of the discarded run, and forgets them when it restarts.
+/// The reverted sender has stored messages 101 to 103 under their ids.
+class StreamMoveTest : public RevertTest {
+ protected:
+  StreamMoveTest() {
+    original_.is_holding = true;
+    send_one_by_one(11, 3);
+    revert_sender();
+    is_link_up_ = false;
+    send_one_by_one(101, 3);
+    unmoved_backup_ = sending_->sender.get_disk().take_snapshot();
+    is_link_up_ = true;
+  }
+
+  /// Cuts the link before the receiver hears of the move. Returns the new stream.
+  StreamId run_until_move() {
+    const std::uint64_t sequence = sending_->ids[101].sequence;
+    const auto get_stream_id = [&] { return get_ledger(*sending_).get_stream(sequence).stream_id; };
+    for (int step = 0; step < 10'000 && get_stream_id() == sending_->ids[101].stream_id; ++step) {
+      run_for(1ms);
+    }
+    is_link_up_ = false;
+    run_for(100ms);
+    EXPECT_NE(get_stream_id(), sending_->ids[101].stream_id);
+    return get_stream_id();
+  }
+
+  /// A restarted sender reports the ids that its outbox has.
+  void expect_stream(const StreamId& stream_id) {
+    for (const std::uint64_t tag : {101, 102, 103}) {
+      sending_->ids[tag].stream_id = stream_id;
+    }
+  }
+
+  void drop_discarded_messages() {
+    restart_receiver();
+    original_.is_holding = false;
+    is_link_up_ = true;
+    run_for(10s);
+  }
+
+  lab::DiskImage unmoved_backup_;
+};
+
+TEST_P(StreamMoveTest, BackupRepeatsAMoveWhoseCauseTheReceiverHasLost) {
+  run_until_move();
+  drop_discarded_messages();
+  expect_delivered(101, 3);
+  restore_outbox(*sending_, unmoved_backup_);
+  expect_delivered(101, 3);
+}
+
+TEST_P(StreamMoveTest, MoveIsRecordedAfterARestartOfTheSender) {
+  const StreamId former_id = sending_->ids[101].stream_id;
+  expect_stream(run_until_move());
+  restart_sender();
+  drop_discarded_messages();
+  expect_delivered(101, 3);
+  expect_stream(former_id);
+  restore_outbox(*sending_, unmoved_backup_);
+  expect_delivered(101, 3);
+}
+
+TEST_P(StreamMoveTest, MoveIsAbandonedIfACopyHasAttachedBeforeItsRecord) {
+  const StreamId stream_id = run_until_move();
+  const lab::DiskImage moved_backup = sending_->sender.get_disk().take_snapshot();
+  restore_outbox(*sending_, unmoved_backup_);
+  drop_discarded_messages();
+  expect_delivered(101, 3);
+  expect_stream(stream_id);
+  restore_outbox(*sending_, moved_backup);
+  expect_true_outcomes(101, 3);
+  sending_->send_messages(104, 1);
+  expect_delivered(104, 1);
+}
+
+TEST_P(StreamMoveTest, BackupThatCannotRepeatAMoveAbandonsItsMessages) {
+  run_until_move();
+  drop_discarded_messages();
+  expect_delivered(101, 3);
+  // The backup gives the messages to another store under their former ids.
+  const lab::DiskImage first_store = replace_store(original_, {});
+  original_.is_holding = true;
+  restore_outbox(*sending_, unmoved_backup_);
+  run_for(10s);
+  ASSERT_EQ(original_.held.size(), 3U);
+  replace_store(original_, first_store);
+  original_.is_holding = false;
+  run_for(10s);
+  for (const std::uint64_t tag : {101, 102, 103}) {
+    EXPECT_EQ(sending_->outcomes.at(tag), Outcome::unknown);
+    EXPECT_EQ(receiving_->flags[tag].size(), 2U);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(DurableOutbox, StreamMoveTest, testing::Values(true));
+
+/// Message 103 passes the gap at 102, so one stream has it and message 1000 of the discarded run.
+class MixedStreamTest : public TwoPathRevertTest {
+ protected:
+  MixedStreamTest() {
+    revert_behind_held_messages(1, 2);
+    sending_->send_messages(103, 1);
+    run_for(8ms);
+    backup_ = sending_->sender.get_disk().take_snapshot();
+    run_for(5s);
+  }
+
+  /// From before the reverted sender attached.
+  lab::DiskImage backup_;
+};
+
+TEST_P(MixedStreamTest, BatchReceiptProvesNoOtherHistoryToABackup) {
+  // The application extends a receipt over each series of consecutive messages that it holds.
+  std::ranges::sort(original_.held, {}, [](const auto& delivery) { return delivery->id; });
+  std::vector<Receipt> receipts;
+  for (const auto& delivery : original_.held) {
+    Receipt receipt = delivery->make_receipt(Verdict::consumed);
+    if (!receipts.empty() && receipts.back().sequences.end == receipt.sequences.begin) {
+      receipt.sequences.begin = receipts.back().sequences.begin;
+      receipts.pop_back();
+    }
+    receipts.push_back(receipt);
+  }
+  original_.receiver.kill_process();
+  {
+    SystemRandom random;
+    const auto store =
+        require_value(open_directory_receipts(original_.receiver.get_disk(), random, "receipts"));
+    const auto transaction = require_value(store->begin_transaction(TransactionKind::write));
+    ASSERT_THAT(require_value(claim_receipts(*transaction, receipts)),
+                testing::Contains(ClaimResult::granted));
+    require_success(transaction->commit());
+  }
+  ASSERT_TRUE(original_.receiver.start_process());
+  original_.is_holding = false;
+  restore_outbox(*sending_, backup_);
+  run_for(10s);
+  expect_true_outcomes(101, 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(DurableOutbox, MixedStreamTest, testing::Values(true));
+
+/// The discarded run has sent 500 messages to a second store. The reverted one reaches the first.
+class TwoStoreRevertTest : public RevertTest {
+ protected:
+  static constexpr std::uint64_t kCount = 500;
+
+  TwoStoreRevertTest() {
+    const lab::DiskImage first_store = replace_store(original_, {});
+    original_.send_messages(1000, kCount);
+    run_for(10s);
+    expect_delivered(1000, kCount);
+    second_store_ = replace_store(original_, first_store);
+    revert_sender();
+    run_for(10s);
+    original_.is_holding = true;
+    sending_->send_messages(101, kCount);
+    run_for(3s);
+    EXPECT_EQ(original_.held.size(), kCount);
+  }
+
+  void move_to_second_store() {
+    run_for(1s);
+    replace_store(original_, second_store_);
+    original_.is_holding = false;
+    is_link_up_ = true;
+    run_for(20s);
+  }
+
+  lab::DiskImage second_store_;
+};
+
+TEST_P(TwoStoreRevertTest, MessageThatTheFormerStoreMayHaveKeepsItsId) {
+  is_link_up_ = false;
+  original_.is_holding = false;
+  move_to_second_store();
+  expect_true_outcomes(101, kCount);
+  sending_->send_messages(2000, 1);
+  expect_delivered(2000, 1);
+}
+
+TEST_P(TwoStoreRevertTest, OutcomeOfTheFormerStoreProvesNoEarlierMessage) {
+  settle_held_messages(original_, [](std::uint64_t tag) { return tag != 102; });
+  move_to_second_store();
+  EXPECT_EQ(sending_->outcomes.at(102), Outcome::unknown);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outboxes, TwoStoreRevertTest, testing::Bool());
+
+/// Message 11 is untransmitted in the snapshot, and the discarded run has had it handed over.
+class UntransmittedRevertTest : public RevertTest {
+ protected:
+  UntransmittedRevertTest() {
+    run_before_snapshot([](Deployment& deployment) {
+      deployment.receiver.begin_drain();
+      deployment.run_for(1s);
+      deployment.send_messages(11, 1);
+      deployment.run_for(6s);
+    });
+    PW_CHECK(original_.receiver.start_process());
+    original_.is_holding = true;
+    run_for(10s);
+    EXPECT_EQ(original_.held.size(), 1U);
+  }
+
+  void revert_and_cancel() {
+    revert_sender();
+    get_ledger(*sending_).cancel_message(sending_->sender.read_clock(), sending_->ids[11].sequence);
+  }
+};
+
+TEST_P(UntransmittedRevertTest, CancellationIsUnknownAfterTheReceiverHasLostItsHandOver) {
+  restart_receiver();
+  run_for(10s);
+  restart_receiver();
+  revert_and_cancel();
+  run_for(10s);
+  EXPECT_EQ(sending_->outcomes.at(11), Outcome::unknown);
+}
+
+TEST_P(UntransmittedRevertTest, CloseIsUnknownIfTheReplyHadTheMessage) {
+  revert_and_cancel();
+  // The unanswered attaches use up the numbers of the discarded run, which would show the revert.
+  is_link_up_ = false;
+  run_for(30s);
+  is_link_up_ = true;
+  run_for(10s);
+  TransmitQueue output;
+  sending_->sender.access_core().close(sending_->sender.read_clock(), output);
+  run_for(100ms);
+  EXPECT_EQ(sending_->outcomes.at(11), Outcome::unknown);
+}
+
+INSTANTIATE_TEST_SUITE_P(MemoryOutbox, UntransmittedRevertTest, testing::Values(false));
+
+}  // namespace
+}  // namespace pullwire::sim
