@@ -45,6 +45,7 @@ Runs with two members, four gateways and `max_delivery_count = 5` showed three g
 | The same | 1 rejected at each member | Before a rejection without proof, the worker waits up to 1 s for another message's result. | 0 or 1 rejected in all. A member whose next message is over about 1.4 s away still rejects one. |
 | Two bad messages, then 20 valid ones | No outcome: each needed five separate successes | A success between two refusals proves a message bad, and it no longer keeps others from counting. | Both rejected |
 | An amount that overflows INTEGER, after a BIGINT key above 2^31 was drawn | No outcome, and 99 messages blocked | A sequence that fills only BIGINT columns is only a possible cause. Such a refusal counts once the message is proved bad. | Rejected |
+| A repeated explicit key in an identity column, after a value was drawn, with a role that may not read the sequences | No outcome, and 99 messages blocked | A sequence gives each attempt another value. So if two attempts of a message in one session repeat the same key, no sequence is at fault. | Rejected |
 
 A proved message still does not count while an unproved one is refused, so a fault that returns is noticed from the messages that arrive during it.
 
@@ -58,7 +59,8 @@ A proved message still does not count while an unproved one is refused, so a fau
 - If a constraint or a trigger refuses the only message that a consumer has, or refuses some and accepts others, a wrong constraint and a bad message give the
   same observations. The message is rejected, as documented. Members do not share their observations.
 - If a consumer has only bad messages, two or more, they look like a constraint that refuses all. They are retried until it gets a valid one.
-- If the role may not read the sequences, a repeated key in a column that has one is blamed on any sequence that the transaction has used. That message is never rejected.
+- If the role may read neither the sequences nor the key's columns, a repeated key in a column that has a sequence is blamed on any sequence that the transaction has used.
+  That message is never rejected. Letting the success of other messages decide would reject valid ones when a lagging sequence repeats only some keys.
 - `UndecryptableValueIsNeverRejected` stays open: a key may be missing for only some messages, so the success of others proves nothing.
 
 **Tests.** `ConsumerRefusal.*` for both databases, and `PostgresRefusal.*`. The simulator has no consumer; its receiver counts releases as before.

@@ -144,10 +144,13 @@ sql::SequenceFault SequenceCheck::interpret_result(const Result<std::vector<sql:
 std::optional<SequenceCheck> make_sequence_check(const PGresult* result) {
   const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
   if (state == kUniqueViolation) {
-    return SequenceCheck{{kReadDrawnKey,
-                          {std::string(get_error_field(result, PG_DIAG_SCHEMA_NAME)),
-                           std::string(get_error_field(result, PG_DIAG_CONSTRAINT_NAME))}},
-                         true};
+    const std::string_view detail = get_error_field(result, PG_DIAG_MESSAGE_DETAIL);
+    return SequenceCheck{
+        {kReadDrawnKey,
+         {std::string(get_error_field(result, PG_DIAG_SCHEMA_NAME)),
+          std::string(get_error_field(result, PG_DIAG_CONSTRAINT_NAME))}},
+        true,
+        detail.empty() ? std::nullopt : std::optional(std::hash<std::string_view>()(detail))};
   }
   // These two functions cast BIGINT, the type of `nextval`, to INTEGER and to SMALLINT.
   const std::string_view function = get_error_field(result, PG_DIAG_SOURCE_FUNCTION);

@@ -26,6 +26,8 @@ struct SequenceCheck {
   sql::Statement statement;
   /// Whether every value of the sequence would explain the error.
   bool is_any_value_at_fault = false;
+  /// Of the repeated key. The server names it only to a role that may read its columns.
+  std::optional<std::size_t> key_hash;
 };
 
 /// Returns nothing if no sequence can cause the error of `result`.
