@@ -3,7 +3,7 @@
 import contextlib
 import sqlite3
 
-from command_case import read_tree
+from command_case import parse_records, read_tree
 from transfer_case import TransferCase
 
 
@@ -28,6 +28,11 @@ class ReleasedDirectoriesTest(TransferCase):
         self.assertNotRegex(receiver.read_errors(), "receipts_lost|outbox_behind|storage_damaged")
         self.assertEqual(len(old_keys), 1)
         self.assertLess(old_keys, self.read_history_keys())
+
+    def test_inspect_reports_the_age_of_pending_files_as_unknown(self) -> None:
+        [record] = parse_records(self.run_command("inspect", "out", "--json").stdout)
+        self.assertIsNone(record["peers"][0]["oldest_unconfirmed_seconds"])
+        self.assertIn(", age unknown\n", self.run_command("inspect", "out").stdout)
 
     def test_pending_files_arrive_once(self) -> None:
         self.check_pending_files_arrive_once()

@@ -164,22 +164,29 @@ void print_summary(const OutboxInspection& outbox, const Output& output) {
   const OutboxClock clock(outbox.recovered, now, std::chrono::system_clock::now());
   for (const auto& [name, connection] : outbox.recovered.connections) {
     const std::uint64_t pending_bytes = connection.backlog.byte_count;
+    // Earlier releases stored no submit times, and the first opening stores a substitute.
+    const bool is_age_unknown = !connection.pending_messages.empty() &&
+                                connection.backlog.first_submit_time == 0 &&
+                                outbox.recovered.clock.legacy_submit_time == 0;
     const double oldest_seconds =
         connection.pending_messages.empty()
             ? 0
             : to_seconds(now -
                          clock.convert_submit_time(now, connection.backlog.first_submit_time));
-    record["peers"].push_back({{"peer", name},
-                               {"pending_messages", connection.pending_messages.count_values()},
-                               {"pending_bytes", pending_bytes},
-                               {"oldest_unconfirmed_seconds", oldest_seconds},
-                               {"unacknowledged_outcomes", connection.outcomes.size()},
-                               {"last_stored_tag", convert_tag(connection.last_stored_tag)}});
+    const std::string age_text =
+        is_age_unknown ? ", age unknown" : ", oldest " + format_seconds(oldest_seconds);
+    record["peers"].push_back(
+        {{"peer", name},
+         {"pending_messages", connection.pending_messages.count_values()},
+         {"pending_bytes", pending_bytes},
+         {"oldest_unconfirmed_seconds", is_age_unknown ? Json() : Json(oldest_seconds)},
+         {"unacknowledged_outcomes", connection.outcomes.size()},
+         {"last_stored_tag", convert_tag(connection.last_stored_tag)}});
     output.print_text(fmt::format(
         "  {}: {} pending ({}), {} unacknowledged outcomes, last tag {}{}", name,
         connection.pending_messages.count_values(), format_size(static_cast<double>(pending_bytes)),
         connection.outcomes.size(), convert_tag(connection.last_stored_tag).dump(),
-        connection.pending_messages.empty() ? "" : ", oldest " + format_seconds(oldest_seconds)));
+        connection.pending_messages.empty() ? "" : age_text));
   }
   output.print_result(record, "");
 }
