@@ -7,6 +7,8 @@ namespace {
 
 /// A block that stays unreadable through this much time of retries counts as damaged.
 constexpr Duration kReadErrorTimeout = 30s;
+/// How often `store_clock` runs at least, as it does anyway with an idle connection.
+constexpr Duration kClockCheckInterval = kKeepAliveInterval;
 
 }  // namespace
 
@@ -197,6 +199,9 @@ Instant OutboxScheduler::run_timers(Instant now) {
   Instant deadline = get_next_time(context_.outbox.get_due_time());
   for (const auto& [index, retry_time] : read_retry_times_) {
     deadline = std::min(deadline, get_next_time(retry_time));
+  }
+  if (context_.is_durable && !context_.is_closed && context_.outbox_space.usage != 0) {
+    deadline = std::min(deadline, now + kClockCheckInterval);
   }
   return deadline;
 }

@@ -1,17 +1,19 @@
-"""A sender's wall clock is stepped after it has transmitted a message with an expiry."""
+"""A sender's wall clock is stepped while it has pending messages."""
 
 import os
 import signal
 import sys
 import time
 
-from command_case import BIN_DIRECTORY, TIMEOUT, Process, wait_until
+from command_case import BIN_DIRECTORY, TIMEOUT, Process, parse_records, wait_until
 from endpoint_case import EndpointCase
 from test_paused_receiver import PROLOGUE, wait_until_stopped
 
-CONNECT_SCRIPT = """
+SHIM_SCRIPT = """
 import ctypes
 set_offset = ctypes.CDLL(os.environ["LD_PRELOAD"].split(":")[-1]).set_wall_clock_offset
+"""
+CONNECT_SCRIPT = """
 sender = pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY)
 connection = sender.connect("agg", [address])
 while not any(item.connected for item in sender.get_statistics().connections):
@@ -35,13 +37,26 @@ set_offset(ctypes.c_long(7200))
 sender.flush(60)
 print(sender.poll_completions(0)[0].outcome, flush=True)
 """
+# The step back to the true time follows the end of the standard input.
+UNCONNECTED_STEP_SCRIPT = """
+set_offset(ctypes.c_long(-86400))
+sender = pullwire.Sender(credentials, outbox="outbox")
+sender.connect("agg", [address]).send(b"x")
+with contextlib.suppress(pullwire.Error):
+    sender.close(0)
+sender = pullwire.Sender(credentials, outbox="outbox")
+print("opened", flush=True)
+sys.stdin.read()
+set_offset(ctypes.c_long(0))
+signal.pause()
+"""
 
 
 class SteppedClockTest(EndpointCase):
-    def start_script(self, script: str) -> Process:
+    def start_script(self, script: str, setup: str = CONNECT_SCRIPT) -> Process:
         # A sanitizer's runtime must stay the first library.
         libraries = f"{os.environ.get('LD_PRELOAD', '')}:{BIN_DIRECTORY / 'libwall_clock_shim.so'}"
-        source = PROLOGUE + CONNECT_SCRIPT + script
+        source = PROLOGUE + SHIM_SCRIPT + setup + script
         command = "env", f"LD_PRELOAD={libraries}", sys.executable, "-c", source
         return self.start_program(*command, self.address, *self.list_pem_files("gw1"))
 
@@ -87,3 +102,18 @@ class SteppedClockTest(EndpointCase):
         expiring, permanent = self.receive_message(receiver), self.receive_message(receiver)
         wait_until(lambda: expiring.expired)
         self.assertFalse(permanent.expired)
+
+    def test_step_without_a_connection_does_not_count_as_age_after_a_kill(self) -> None:
+        def inspect_age() -> float:
+            [record] = parse_records(self.run_command("inspect", "outbox", "--json").stdout)
+            return float(record["peers"][0]["oldest_unconfirmed_seconds"])
+
+        start_time = time.monotonic()
+        sender = self.start_script(UNCONNECTED_STEP_SCRIPT, setup="import contextlib")
+        wait_until(sender.read_output)
+        wait_until(lambda: inspect_age() > 86401)
+        sender.child.stdin.close()
+        wait_until(lambda: inspect_age() < 86400)
+        sender.kill()
+        [view] = self.open_sender(outbox=self.directory / "outbox").get_statistics().connections
+        self.assertLess(view.oldest_unconfirmed_age, time.monotonic() - start_time + 0.5)
