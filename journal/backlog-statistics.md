@@ -28,9 +28,10 @@ Reading the code showed more of the same kind:
 The outbox clock follows the monotonic clock while a sender runs. One record relates it to the wall clock, and is written only after a step of more than 0.5 s,
 so a host with a good clock never writes it. An opening takes the downtime from the wall clock. If that is negative or above a year, it counts as none, and the ages are
 lower bounds. A smaller step while the sender is down cannot be told from downtime. The time of a suspend looks like a step, and is left out.
+A sender with a backlog compares the two clocks at least every 5 s. Without that timer, one without connections missed a step of a day.
 
 Messages of earlier releases count from the first opening by this one, which the same record keeps. A segment's modification time would be a closer bound, but a
-restore from a backup changes it, and messages in the journal have none.
+restore from a backup changes it, and messages in the journal have none. Before that opening, `inspect` reports the age as unknown.
 
 ## Sizes without a scan
 
@@ -51,6 +52,11 @@ end the backlog, and the receiver shows none once it has settled them. An empty 
 outcome shows, sends a status of its own.
 
 A member of a group shows only the connections that it serves. If each showed the gateway's total, a sum over the members would count it several times.
+
+Each start with an unnamed outbox in memory is a connection of its own, so a receiver showed 3,200 files for a restarted gateway's 1,600. It already asks such a connection
+for a status when a possible successor attaches, to keep the order. While that request has no answer and the connection is silent, its backlog is now left out.
+A connection that has answered since, one without a successor, and one with a directory outbox keep theirs. Leaving out every silent connection beside a live one
+of the same name would hide the second program of a gateway when it is cut off.
 
 ## The spool
 

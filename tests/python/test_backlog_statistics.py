@@ -1,5 +1,6 @@
 """The backlog and the connection state in statistics, events, `top` and `inspect`."""
 
+import signal
 import time
 
 import pullwire
@@ -130,6 +131,62 @@ class SpoolTest(EndpointCase):
         self.assertEqual(self.wait_for_peer(gateway, 0)["oldest_unconfirmed_seconds"], 0)
         self.assertEqual(wait_for_backlog(receiver, 0).oldest_unconfirmed_age, 0)
         self.assertEqual([path.name for path in (self.directory / "spool").iterdir()], ["00"])
+
+    def wait_for_backlogs(
+        self, receiver: pullwire.Receiver, connection_count: int, silent_count: int
+    ) -> list[pullwire.ConnectionStatistics]:
+        """Waits until `connection_count` connections have 20 messages, and the others none."""
+
+        def list_backlogs() -> list[pullwire.ConnectionStatistics] | None:
+            views = receiver.get_statistics(True).connections
+            views = [view for view in views if view.pending_messages]
+            limiters = [view.limiter for view in views if view.pending_messages == 20]
+            is_expected = len(views) == len(limiters) == connection_count
+            is_expected &= limiters.count(pullwire.Limiter.NO_PATH) == silent_count
+            return views if is_expected else None
+
+        return wait_until(list_backlogs)
+
+    def test_restarted_gateway_counts_once_while_its_earlier_session_lasts(self) -> None:
+        receiver = self.open_receiver()
+        self.write_files(range(20))
+        gateway = self.start_gateway("--watch", "--remove")
+        self.wait_for_backlogs(receiver, 1, silent_count=0)
+        gateway.kill()
+        self.wait_for_backlogs(receiver, 1, silent_count=1)
+        gateway = self.start_gateway("--watch", "--remove")
+        [view] = self.wait_for_backlogs(receiver, 1, silent_count=0)
+        self.assertAlmostEqual(view.pending_bytes, 10 * MIB, delta=2000)
+        self.assertEqual(len(receiver.get_statistics(True).connections), 2)
+        # The latest start keeps its backlog when it falls silent.
+        gateway.child.send_signal(signal.SIGSTOP)
+        [silent_view] = self.wait_for_backlogs(receiver, 1, silent_count=1)
+        self.assertGreater(silent_view.oldest_unconfirmed_age, view.oldest_unconfirmed_age)
+
+    def test_silent_program_keeps_its_backlog_beside_another_of_its_name(self) -> None:
+        receiver = self.open_receiver()
+        self.write_files(range(20))
+        gateway = self.start_gateway()
+        self.wait_for_backlogs(receiver, 1, silent_count=0)
+        self.start_gateway()
+        self.wait_for_backlogs(receiver, 2, silent_count=0)
+
+        def count_packets() -> list[int]:
+            return [view.paths[0].packets for view in receiver.get_statistics(True).connections]
+
+        counts = count_packets()
+        wait_until(lambda: all(new > old for new, old in zip(count_packets(), counts)))
+        gateway.child.send_signal(signal.SIGSTOP)
+        self.wait_for_backlogs(receiver, 2, silent_count=1)
+
+    def test_directory_outbox_keeps_its_backlog_after_the_start_of_another_program(self) -> None:
+        receiver = self.open_receiver()
+        self.write_files(range(20))
+        gateway = self.start_gateway("--outbox=outbox")
+        self.wait_for_backlogs(receiver, 1, silent_count=0)
+        gateway.kill()
+        self.start_gateway()
+        self.wait_for_backlogs(receiver, 2, silent_count=1)
 
     def test_files_of_a_moved_directory_count_from_the_move(self) -> None:
         receiver = self.open_receiver()
