@@ -18,6 +18,7 @@
   fell to a tenth of their rate for 15 s or more, which is the likelier case.
 - **Regression,** found by the same tester. Four senders with 14 to 16% of random loss stayed at a tenth of their rate: each lighter interval restarted the
   count after which loss is taken for random. During a backoff, only a loss below half the threshold restarts it now (`RandomLossNearTheThresholdIsTolerated`).
+- **Later.** [A second fix](pacing-backoff-ended-during-overflow.md) changed the steps, the lowest factor and the test for random loss.
 - **Open.** About one network in 2,000 still drops over 20%. The others that were read recover within eight seconds, from one burst of all senders or from 2,400
   handshakes on 10 Mbit/s, which alone need the link for about five seconds. Among the 44 lossiest of 14,000 seeds, 9 collapsed. These attempts were not kept:
 

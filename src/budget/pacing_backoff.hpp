@@ -29,6 +29,8 @@ class PacingBackoff {
  private:
   bool is_loss_common() const;
   void handle_heavy_loss(double loss);
+  void handle_light_loss(double loss, Duration interval_length);
+  void decrease_factor(double excess_loss);
 
   /// Of the interval since `start_time_`.
   double arrived_bytes_ = 0;
@@ -43,6 +45,15 @@ class PacingBackoff {
   double initial_loss_ = 0;
   /// The loss that slower pacing has not reduced.
   double random_loss_ = 0;
+
+  /// The state before a loss was classified as random. If the full rate then raises the loss, it
+  /// does depend on the pacing, and this state is restored.
+  struct SuspendedBackoff {
+    double factor = 1;
+    double random_loss = 0;
+    std::uint32_t remaining_interval_count = 0;
+  };
+  std::optional<SuspendedBackoff> suspended_backoff_;
 };
 
 }  // namespace pullwire

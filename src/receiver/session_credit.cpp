@@ -18,8 +18,9 @@ constexpr double kFlightLinkShare = 0.0625;
 /// before the cap, or under a larger share of it, and must not delay the next session.
 constexpr Duration kMaxRateCapLead = 500ms;
 /// A session with less loss than this, among at least this many bytes, has no PacingLimits.
+/// A shorter history often has no loss by chance, even if a tenth of all packets is dropped.
 constexpr double kMaxExemptLoss = 0.02;
-constexpr double kMinLossHistoryBytes = 16_KiB;
+constexpr double kMinLossHistoryBytes = 64_KiB;
 constexpr double kMaxLossHistoryBytes = 1_MiB;
 
 }  // namespace

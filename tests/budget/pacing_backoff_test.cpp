@@ -43,6 +43,36 @@ TEST_F(PacingBackoffTest, LastingCommonLossSlowsSendersUntilItEnds) {
   EXPECT_EQ(get_max_rate(), kMaxRate);
 }
 
+TEST_F(PacingBackoffTest, SevereLossReachesTheLowestRateWithinASecond) {
+  run_intervals(5, 0.5);
+  EXPECT_EQ(get_max_rate(), kMaxRate / 64);
+}
+
+TEST_F(PacingBackoffTest, IsolatedLossyIntervalsDoNotReachTheLowestRate) {
+  run_intervals(3, 0.5);
+  for (int round = 0; round < 20; ++round) {
+    run_intervals(1, 0.05);
+    run_intervals(1, 0.2);
+  }
+  EXPECT_EQ(get_max_rate(), kMaxRate / 32);
+}
+
+TEST_F(PacingBackoffTest, BackoffResumesIfTheFullRateRaisesTheLoss) {
+  run_intervals(9, 0.35);
+  ASSERT_EQ(get_max_rate(), kMaxRate);
+  run_intervals(1, 0.65);
+  EXPECT_EQ(get_max_rate(), kMaxRate / 64);
+  // The former loss no longer counts as random.
+  run_intervals(7, 0.35);
+  EXPECT_EQ(get_max_rate(), kMaxRate / 64);
+}
+
+TEST_F(PacingBackoffTest, RandomLossAfterAnOutlierIsTolerated) {
+  run_intervals(1, 0.9);
+  run_intervals(40, 0.2);
+  EXPECT_EQ(get_max_rate(), kMaxRate);
+}
+
 TEST_F(PacingBackoffTest, OneLossyIntervalSlowsNoSender) {
   run_intervals(1, 0.9);
   EXPECT_EQ(get_max_rate(), kMaxRate);

@@ -47,6 +47,19 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SharedLinkTest, testing::Values(201912, 7301174,
 INSTANTIATE_TEST_SUITE_P(LargeSeeds, SharedLinkTest, testing::Values(202197, 202341));
 #endif
 
+/// Network 7400072 with other arrivals and losses. The parameter is the seed of the run.
+using SharedLinkRunTest = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(SharedLinkRunTest, DoesNotCollapse) {
+  lab::Scenario scenario = *parse_network(draw_network(7400072, 60'000));
+  scenario.seed = GetParam();
+  const Judgement judgement = simulate_and_judge(scenario);
+  EXPECT_FALSE(judgement[Criterion::collapse].has_failed()) << judgement.format_scores(false);
+}
+
+// Each of these once dropped over 35%.
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedLinkRunTest, testing::Values(1, 5, 6));
+
 TEST(QuickNetworksTest, BrownoutStaysWithinItsLimits) {
   const Judgement judgement =
       simulate_and_judge(*lab::load_scenario(get_source_path("scenarios/brownout.toml")));
