@@ -65,7 +65,7 @@ Times are in ms. "Never" means not within 30 s after the load.
 So the order of work is: make the database's cost per commit and per member; stop moving connections for a delay that all members share; then the gateway's syncs.
 
 **A stall that the overload found.** Three of the eight members did not finish `close` within 200 s of the start, and one was still in it a minute and a half later. Its I/O thread was in
-`RetrySchedule::take_delayed`, which visits the delayed messages of all connections to take those of one.
+`RetrySchedule::take_delayed`, which visited the delayed messages of all connections to take those of one. They are [indexed by connection](../bugs/retry-schedule-index.md) now.
 
 ## What the checker saw
 
