@@ -166,6 +166,8 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A memory request that became small was never admitted](reclassified-request-starves.md) | `AdmissionQueueTest.RequestThatBecomesSmallStaysAheadOfLaterSmallOnes` |
 | [The receiver revoked the senders to which it had given no credit](senders-without-credit-revoked.md) | `NarrowLinkTest` |
 | [A dead sender with a long round trip kept its reservation](silent-distant-sender-keeps-memory.md) | `LongDelayTest.DeadSenderLosesItsMemoryOnceItIsSilent` |
+| [Small messages of a slow application delayed another sender for a minute](turns-counted-in-messages.md) | `SlowApplicationTest` |
+| [Removing one connection's delayed messages visited those of all connections](retry-schedule-index.md) | `RetryQueueTest` |
 | [A slow application got 82 s of one sender's work ahead of all others](slow-application-long-queue.md) | `SlowApplicationTest` |
 | [Slow transfers left no room for a largest message](slow-transfers-fill-budget.md) | `NarrowLinkTest.SlowTransfersLeaveRoomForALargestMessage` |
 | [Each start of a program restarted the transfers of its certificate's other programs](start-restarts-other-programs.md) | `SiblingStartTest` |
@@ -227,6 +229,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A provider whose router was down once was not used again](recovered-provider-unused.md) | `test_recovered_provider_is_used` |
 | [Replies stalled under loss and reordering, and flooded a slow downlink](resent-replies-collapse.md) | `ReplyBacklogTest` |
 | [Another host's resets restarted a slow message](resets-restart-slow-message.md) | `ResetRecoveryTest.ResetsFromAnotherHostDoNotRestartASlowMessage` |
+| [The pacing backoff took an overflow for random loss](pacing-backoff-ended-during-overflow.md) | `SharedLinkRunTest`, `PacingBackoffTest` |
 | [Several receivers kept overflowing a shallow buffer that they shared](shared-buffer-overflows.md) | `SharedLinkTest` |
 | [A small MTU on the way back blocked long replies for good](small-return-mtu.md) | `ReturnPathTest.RepliesTakeTcpIfUdpReturnsOnlySmallPackets` |
 | [One stalled transmit queue stopped all of a receiver's replies](stalled-provider-blocks-replies.md) | `test_stalled_provider_does_not_block_other_replies` |

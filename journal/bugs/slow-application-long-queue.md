@@ -18,8 +18,5 @@ since the other sender would still wait for admission.
 **Cost.** The dropped messages are transmitted again. An application that moves messages into a queue of its own is not
 seen as slow.
 
-**Open.** In seed 13056517 of the simulator, a distant sender had no outcome for a minute, while the application settled about
-five messages per second throughout. The sender waited 22 s for admission, and then 36 s in the queue. The queue's target is at least
-`kMaxSmallTransferSize`, and each connection keeps `kTurnBytes`. Each is 64 KiB, or 128 messages at the minimum charge, so the cut removes
-none of them. `SmallMessagesOfASlowApplicationDelayAnotherSender` shows it on a clean path, and passes with messages of 30 kB. Untried: floors that count
-messages. They would also limit an application that takes large batches.
+**Later.** The floors of 64 KiB still delayed a sender for a minute if the messages were small. See
+[turns counted in messages](turns-counted-in-messages.md).

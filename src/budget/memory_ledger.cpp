@@ -9,6 +9,8 @@ constexpr Duration kRateTimeConstant = 300ms;
 constexpr Duration kLagTime = 100ms;
 /// How much work a lagging application is given ahead; it covers admission and transfer.
 constexpr Duration kTargetBacklog = 250ms;
+/// Up to kMaxSmallTransferSize, it is given this much, which covers a distant sender's round trips.
+constexpr Duration kSmallTargetBacklog = 1500ms;
 constexpr Duration kMinFetchPeriod = 1s;
 /// The queue of an application that takes large batches rarely holds this many of them.
 constexpr std::uint64_t kMinQueuedBatchCount = 3;
@@ -72,7 +74,8 @@ void MemoryLedger::count_queued(std::uint64_t bytes, bool is_repeat) {
   }
 }
 
-void MemoryLedger::count_fetched(std::uint64_t bytes) {
+void MemoryLedger::count_fetched(std::uint64_t bytes, std::uint64_t handed_count) {
+  handed_count_ += handed_count;
   fetched_bytes_ += bytes;
   count_dropped(bytes);
 }
@@ -86,22 +89,28 @@ void MemoryLedger::count_dropped(std::uint64_t bytes) {
   }
 }
 
-std::uint64_t MemoryLedger::measure_steady_need(Instant now, std::uint64_t fetched_bytes) {
-  period_.bytes += fetched_bytes;
-  period_.max_update_bytes = std::max(period_.max_update_bytes, fetched_bytes);
-  if (empty_time_ == now) {
+void MemoryLedger::ConsumptionMeter::add_sample(Instant now, double elapsed_seconds,
+                                                std::uint64_t amount, bool was_queue_empty) {
+  rate_ += (static_cast<double>(amount) / elapsed_seconds - rate_) *
+           std::min(1.0, elapsed_seconds / to_seconds(kRateTimeConstant));
+  period_.amount += amount;
+  period_.max_sample = std::max(period_.max_sample, amount);
+  if (was_queue_empty) {
     period_ = {now};
     period_needs_.fill(kUnmeasuredBytes);
-  } else if (period_.bytes != 0 && now >= period_.start_time + kMinFetchPeriod) {
-    const double rate = static_cast<double>(period_.bytes) / to_seconds(now - period_.start_time);
+  } else if (period_.amount != 0 && now >= period_.start_time + kMinFetchPeriod) {
+    const double rate = static_cast<double>(period_.amount) / to_seconds(now - period_.start_time);
     std::shift_left(period_rates_.begin(), period_rates_.end(), 1);
     period_rates_.back() = rate;
     std::shift_left(period_needs_.begin(), period_needs_.end(), 1);
-    period_needs_.back() = std::max(kMinQueuedBatchCount * period_.max_update_bytes,
+    period_needs_.back() = std::max(kMinQueuedBatchCount * period_.max_sample,
                                     static_cast<std::uint64_t>(rate * to_seconds(kTargetBacklog)));
     period_ = {now};
   }
-  return std::max(kMaxSmallTransferSize, std::ranges::max(period_needs_));
+}
+
+std::uint64_t MemoryLedger::ConsumptionMeter::get_recent_need() const {
+  return static_cast<std::uint64_t>(rate_ * to_seconds(kTargetBacklog));
 }
 
 void MemoryLedger::update_consumption(Instant now) {
@@ -110,19 +119,21 @@ void MemoryLedger::update_consumption(Instant now) {
   }
   const double elapsed_seconds = to_seconds(now - update_time_);
   update_time_ = now;
-  const std::uint64_t fetched_bytes = fetched_bytes_.exchange(0);
-  const double rate = static_cast<double>(fetched_bytes) / elapsed_seconds;
-  fetch_rate_ +=
-      (rate - fetch_rate_) * std::min(1.0, elapsed_seconds / to_seconds(kRateTimeConstant));
   if (was_queue_empty_.exchange(false) || queued_bytes_ == 0) {
     empty_time_ = now;
   }
-  const auto recent_need = static_cast<std::uint64_t>(fetch_rate_ * to_seconds(kTargetBacklog));
-  queue_target_ = std::max(recent_need, measure_steady_need(now, fetched_bytes));
-  steady_rate_ = std::max(fetch_rate_, std::ranges::max(period_rates_));
+  byte_meter_.add_sample(now, elapsed_seconds, fetched_bytes_.exchange(0), empty_time_ == now);
+  message_meter_.add_sample(now, elapsed_seconds, handed_count_.exchange(0), empty_time_ == now);
+  steady_rate_ = byte_meter_.get_steady_rate();
+  const auto small_target =
+      static_cast<std::uint64_t>(steady_rate_ * to_seconds(kSmallTargetBacklog));
+  queue_target_ =
+      std::max(byte_meter_.get_steady_need(), std::min(kMaxSmallTransferSize, small_target));
+  min_turn_cost_ = kTurnBytes / message_meter_.get_steady_need();
   // The floor keeps admission going for an application whose rate is zero or not yet known.
-  const std::uint64_t work_ahead = std::max(
-      recent_need, std::min(budget_ / 16, queue_target_ + pools_.get_long_transfer_bytes()));
+  const std::uint64_t work_ahead =
+      std::max(byte_meter_.get_recent_need(),
+               std::min(budget_ / 16, queue_target_ + pools_.get_long_transfer_bytes()));
   is_lagging_ = now > empty_time_ + kLagTime && (is_lagging_ || queued_bytes_ > work_ahead / 2);
   if (has_settled_.exchange(false)) {
     settle_time_ = now;

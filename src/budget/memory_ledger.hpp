@@ -13,6 +13,9 @@
 
 namespace pullwire {
 
+/// What one turn of the round robin admits per unit of weight; always at least one message.
+inline constexpr std::uint64_t kTurnBytes = 64_KiB;
+
 /// Returns what a message of `size` bytes counts against the budget.
 constexpr std::uint64_t get_memory_charge(std::uint64_t size) {
   return std::max<std::uint64_t>(size, 512);
@@ -113,7 +116,8 @@ class MemoryLedger {
 
   /// These follow the delivery queue.
   void count_queued(std::uint64_t bytes, bool is_repeat);
-  void count_fetched(std::uint64_t bytes);
+  /// The application got `handed_count` of the messages.
+  void count_fetched(std::uint64_t bytes, std::uint64_t handed_count = 0);
   /// Like `count_fetched`, but does not count in the application's rate.
   void count_dropped(std::uint64_t bytes);
   std::uint64_t get_queued_bytes() const { return queued_bytes_; }
@@ -125,6 +129,11 @@ class MemoryLedger {
   std::uint64_t get_queue_limit(Duration duration) const {
     return queue_target_ + static_cast<std::uint64_t>(steady_rate_ * to_seconds(duration));
   }
+  /// Returns how much of a turn a message with `charge` uses. Other senders wait for that turn, so
+  /// kTurnBytes covers at most the number of messages that the application needs ahead of it.
+  std::uint64_t get_turn_cost(std::uint64_t charge) const {
+    return std::max(charge, min_turn_cost_.load(std::memory_order_relaxed));
+  }
   /// Notes a sender name that holds no memory and waits for some.
   void report_excluded_sender(Instant now) { exclusion_time_ = now; }
   Instant get_exclusion_time() const { return exclusion_time_; }
@@ -132,8 +141,36 @@ class MemoryLedger {
   static constexpr std::uint64_t kUnmeasuredBytes = UINT64_MAX / 1024;
 
  private:
-  /// Returns what the application has needed ahead of it in each of the latest periods.
-  std::uint64_t measure_steady_need(Instant now, std::uint64_t fetched_bytes);
+  /// Measures the application's consumption in one unit: bytes or messages.
+  class ConsumptionMeter {
+   public:
+    /// `amount` was fetched in the `elapsed_seconds` before `now`.
+    void add_sample(Instant now, double elapsed_seconds, std::uint64_t amount,
+                    bool was_queue_empty);
+    /// Returns what the application needs ahead of it at its current rate.
+    std::uint64_t get_recent_need() const;
+    /// Returns the maximum of that and the needs of the latest periods, which are kUnmeasuredBytes
+    /// if the queue was empty. It is never 0.
+    std::uint64_t get_steady_need() const {
+      return std::max(get_recent_need(), std::ranges::max(period_needs_));
+    }
+    double get_steady_rate() const { return std::max(rate_, std::ranges::max(period_rates_)); }
+
+   private:
+    /// A period lasts a second, and until the application has fetched something. A pause of the
+    /// application makes at most two of them look slow.
+    struct Period {
+      Instant start_time;
+      std::uint64_t amount = 0;
+      std::uint64_t max_sample = 0;
+    };
+    Period period_;
+    std::array<std::uint64_t, 3> period_needs_{kUnmeasuredBytes, kUnmeasuredBytes,
+                                               kUnmeasuredBytes};
+    std::array<double, 3> period_rates_{};
+    double rate_ = 0;
+  };
+
   /// Returns the bound on the charge of one message with its uncounted headers.
   std::uint64_t get_max_reservation() const { return max_charge_ + kMaxUncountedSize; }
   /// A budget of only `max_message_size` takes one message with uncounted headers alone.
@@ -167,21 +204,14 @@ class MemoryLedger {
   std::atomic<std::uint64_t> queued_bytes_ = 0;
   /// Since the last update.
   std::atomic<std::uint64_t> fetched_bytes_ = 0;
+  std::atomic<std::uint64_t> handed_count_ = 0;
   std::atomic<bool> was_queue_empty_ = true;
   std::atomic<std::uint64_t> queue_target_ = kUnmeasuredBytes;
+  std::atomic<std::uint64_t> min_turn_cost_ = 0;
   std::atomic<double> steady_rate_ = 0;
   std::atomic<Instant> exclusion_time_ = Instant::min();
-  /// A period lasts a second, and until the application has fetched something. A pause of the
-  /// application makes at most two of them look slow.
-  struct FetchPeriod {
-    Instant start_time;
-    std::uint64_t bytes = 0;
-    std::uint64_t max_update_bytes = 0;
-  };
-  FetchPeriod period_;
-  std::array<std::uint64_t, 3> period_needs_{kUnmeasuredBytes, kUnmeasuredBytes, kUnmeasuredBytes};
-  std::array<double, 3> period_rates_{};
-  double fetch_rate_ = 0;
+  ConsumptionMeter byte_meter_;
+  ConsumptionMeter message_meter_;
   Instant update_time_;
   Instant empty_time_;
   Instant settle_time_;

@@ -16,6 +16,17 @@ class SlowApplicationTest : public WorldTest {
     send_messages(0, kBacklogCount, 2_KiB);
   }
 
+  /// Each gateway but the last has `message_count` small messages. The application takes five a
+  /// second.
+  void start_small_backlogs(std::uint32_t backlog_count, std::size_t message_count) {
+    add_gateways(backlog_count + 1, {make_path(20ms, 100)});
+    start_world();
+    get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 200ms};
+    for (std::uint32_t index = 0; index < backlog_count; ++index) {
+      send_messages(index, message_count, 100);
+    }
+  }
+
   void TearDown() override {
     expect_all_delivered_once(60s);
     WorldTest::TearDown();
@@ -52,6 +63,54 @@ TEST_F(SlowApplicationTest, QueueOfLargeMessagesIsCutToAFew) {
   send_messages(1, 1, 100'000);
   world_->run_for(22s);
   EXPECT_EQ(count_delivered(1), 1U);
+}
+
+TEST_F(SlowApplicationTest, SmallMessagesDelayAnotherSenderOnlyBriefly) {
+  start_small_backlogs(3, 128);
+  world_->run_for(5s);
+  for (std::size_t count = 1; count <= 5; ++count) {
+    send_messages(3, 1, 100);
+    world_->run_for(6s);
+    EXPECT_EQ(count_delivered(3), count);
+  }
+  // The application was never idle.
+  EXPECT_GT(count_delivered(), 170U);
+  get_receiver().access_behavior() = {};
+}
+
+TEST_F(SlowApplicationTest, EveryBacklogOfSmallMessagesAdvances) {
+  constexpr std::uint32_t kSenderCount = 8;
+  start_small_backlogs(kSenderCount, 500);
+  world_->run_for(30s);
+  for (std::uint32_t index = 0; index < kSenderCount; ++index) {
+    EXPECT_GE(count_delivered(index), 9U) << index;
+  }
+  get_receiver().access_behavior() = {};
+}
+
+TEST_F(SlowApplicationTest, OccasionalLargerMessagesDoNotLengthenTheTurns) {
+  start_small_backlogs(4, 0);
+  for (std::uint32_t round = 0; round < 80; ++round) {
+    send_messages(round % 4, 7, 100);
+    send_messages(round % 4, 1, 6_KiB);
+  }
+  world_->run_for(5s);
+  send_messages(4, 1, 100);
+  world_->run_for(12s);
+  EXPECT_EQ(count_delivered(4), 1U);
+  get_receiver().access_behavior() = {};
+}
+
+TEST_F(SlowApplicationTest, DistantSenderOfSmallMessagesKeepsTheApplicationBusy) {
+  add_gateways(1, {make_path(600ms, 100)});
+  start_world();
+  get_receiver().access_behavior() = {.batch_size = 1, .batch_interval = 200ms};
+  for (int second = 0; second < 60; ++second) {
+    send_messages(0, 20, 100);
+    world_->run_for(1s);
+  }
+  EXPECT_GT(count_delivered(), 285U);
+  get_receiver().access_behavior() = {};
 }
 
 TEST_F(SlowApplicationTest, OnlySenderKeepsItsQueue) {
