@@ -20,6 +20,14 @@ In the prototype, 3,399 of 3,692 bit flips in five fixtures were refused without
 disk operation of the import, fails its writes and syncs, and fills the disk. It replaces the five known issues and `ALostMessageOfFormat2CostsNoOutcomeOfAnother`.
 `LostFramesOfFormat2AreRefusedWithoutAChange`, `DamageIsRefusedUntilTheBackupIsRestored` and `OutboxWithDamageToItsLastCommitIsRefused` replace the tests of the salvage.
 
+## Truncation
+
+A cut that removed the seal of format 2 opened as an empty outbox. That release preallocated 1.25 MiB in both files, so a file that ends before its seal, below that size and
+below the other file's, is now refused. `TruncationIsRefusedOrHarmless` failed on three of five fixtures before. Only a failed preallocation together with a power loss just after a checkpoint can make an intact log look so.
+
+A larger checkpoint extends its file, and the seal behind it is not synced, so a power loss leaves the same bytes as a cut there. Format 1 preallocates nothing, appends each commit over
+its unsynced seal, and writes the other file only at an opening or a checkpoint, without an offset. A cut behind its checkpoint is therefore byte for byte what a crash during that commit leaves, and cannot be refused.
+
 ## Costs
 
 A damaged old outbox needs its backup. On a full disk the opening fails until there is room for one checkpoint. Both errors say what to do.

@@ -1,4 +1,5 @@
 // An outbox of log format 1 or 2 is imported whole, or refused without a change.
+#include "store/log_frame.hpp"
 #include "tests/outbox/fixture_image.hpp"
 #include "tests/store/outbox_helpers.hpp"
 
@@ -71,6 +72,33 @@ TEST_P(EarlierOutboxFormat, ZeroedBlockIsRefusedOrHarmless) {
     }
   }
   EXPECT_GT(refused_count, 1);
+}
+
+TEST_P(EarlierOutboxFormat, TruncationIsRefusedOrHarmless) {
+  const FrameHeader first_header = parse_frame_header(intact_image_.begin()->second, 0).value();
+  lab::DiskImage full_image = intact_image_;
+  for (auto& [path, bytes] : full_image) {
+    // The fixtures lack the zeros that the writer of format 2 preallocated.
+    bytes.resize(first_header.version == 2 ? 1280_KiB : bytes.size());
+  }
+  EXPECT_FALSE(check_damaged_image(full_image));
+  int refused_count = 0;
+  for (const auto& [path, bytes] : intact_image_) {
+    // Behind its checkpoint, a truncated file of format 1 equals that of a crash in a commit.
+    const std::size_t end =
+        first_header.version == 2
+            ? bytes.size()
+            : sizeof(FrameHeader) + parse_frame_header(bytes, 0).value().body_size;
+    for (std::size_t size = 0; size < end; ++size) {
+      if (size % kFileBlockSize <= 64 && size % 4 == 0) {
+        SCOPED_TRACE(fmt::format("{} with size {}", path.native(), size));
+        lab::DiskImage image = full_image;
+        image[path].resize(size);
+        refused_count += check_damaged_image(image) ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(refused_count, 10);
 }
 
 TEST_P(EarlierOutboxFormat, CrashDuringTheImportLosesNothing) {
