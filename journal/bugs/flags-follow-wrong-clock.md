@@ -13,7 +13,7 @@
 | 20 of 20 new files were flagged if their writer set the current time | The change time comes from the coarse clock, so that time counted as future | Allow a lead of 2 s |
 
 **Tests.** `tests/command/test_clock_steps.py`, `test_new_file_is_not_flagged_for_the_backlog_of_another_run`, `test_new_file_whose_writer_sets_the_current_time_is_not_flagged`.
-The first row is a race that `test_delayed_repeat_from_a_clock_that_is_ahead_is_flagged` meets only sometimes.
+The first row is a race that `test_delayed_repeat_from_a_clock_that_is_ahead_is_flagged` meets only sometimes; `SenderClocksTest` forces it.
 
 **Cost and limits.** A file is flagged if its run has disconnected before `receive` reads that run's first message. A copy is trusted with its modification time, so it can lack the flag if its
 original was dated in the future, the history was lost before that date, and the copy was made at most 2 s before it or later.

@@ -1,6 +1,7 @@
 """An abort ends only its own attempt at a file."""
 
 import errno
+import shutil
 import signal
 import time
 
@@ -28,6 +29,27 @@ class AbortTest(TransferCase):
         sender.child.send_signal(signal.SIGCONT)
         self.assertEqual(sender.wait_for_exit(), 0)
         self.assertNotIn("sending x again", sender.read_errors())
+
+    def test_other_content_with_the_same_name_size_and_time_has_its_own_partial_file(self) -> None:
+        receiver = self.start_script("cat >> taken", "--directory=inbox")
+        other_content = bytes([1]) * 10_000
+        other_path = self.write_file("other/x", other_content)
+        shutil.copystat(self.directory / "x", other_path)
+        slow = self.start_stopped_run()
+        wait_until(lambda: self.list_partial_files(receiver))
+        self.send_files(other_path, *ARGUMENTS[1:])
+        self.check_first_attempt_succeeds(slow)
+        self.assertEqual((self.directory / "taken").read_bytes(), other_content + bytes(10_000))
+
+    def test_cut_off_file_is_a_failure_beside_another_with_its_name_size_and_time(self) -> None:
+        shutil.copystat(self.directory / "x", self.write_file("other/x", bytes([1]) * 10_000))
+        receiver = self.start_receiver("--directory=inbox")
+        prefix = inject_faults("end_of_file:1:block")
+        killed = self.start_sender(*ARGUMENTS, "--outbox=out", prefix=prefix)
+        wait_until(lambda: self.list_partial_files(receiver))
+        killed.kill()
+        summary = self.send_files("other/x", "--outbox=out", status=1)[-1]
+        self.assertEqual((summary["delivered_files"], summary["undelivered_files"]), (1, 1))
 
     def test_abort_for_an_earlier_run_leaves_the_file_to_another(self) -> None:
         receiver = self.start_receiver("--directory=inbox")

@@ -1,4 +1,4 @@
-"""Files that expire while `receive` is busy."""
+"""Files that expire, or whose sender is refused, while `receive` is busy."""
 
 import time
 
@@ -42,4 +42,20 @@ class ExpiryTest(TransferCase):
         time.sleep(3.5)
         self.write_file("ready", b"")
         self.assertEqual(sender.wait_for_exit(), 1)
+        self.assertFalse((self.inbox / "late").exists())
+
+    def test_file_whose_sender_is_refused_during_a_slow_write_is_not_stored(self) -> None:
+        self.write_file("ready", b"")
+        self.write_file("a.toml", b"")
+        receiver = self.start_receiver(
+            "--directory=inbox", "--config=a.toml", prefix=inject_faults("fsync:0:wait")
+        )
+        self.send_files(self.write_file("first", b"x"))
+        (self.directory / "ready").unlink()
+        self.start_sender(self.write_file("late", b"x"))
+        wait_until(lambda: list(self.directory.glob("inbox/.partial/gw1/*")))
+        self.write_file("a.toml", b'[receive]\nallow = ["gw2"]\n')
+        self.run_command("reload", str(receiver.child.pid))
+        self.write_file("ready", b"")
+        self.assertEqual(receiver.stop(), 0)
         self.assertFalse((self.inbox / "late").exists())

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "files/file_identity.hpp"
+
 namespace pullwire::tool {
 namespace {
 
@@ -13,9 +15,9 @@ constexpr const char* kSourceHeader = "pullwire-source";
 }  // namespace
 
 Header make_source_header(const SourceAttributes& attributes) {
-  return {kSourceHeader,
-          fmt::format("{:020} {:020} {:020} {:d}", attributes.modification_time,
-                      attributes.version_time, attributes.send_time, attributes.has_current_id)};
+  return {kSourceHeader, fmt::format("{:020} {:020} {:020} {}", attributes.modification_time,
+                                     attributes.version_time, attributes.send_time,
+                                     to_string(attributes.legacy_id.value()))};
 }
 
 std::optional<SourceAttributes> parse_source_header(const std::vector<Header>& headers) {
@@ -27,8 +29,9 @@ std::optional<SourceAttributes> parse_source_header(const std::vector<Header>& h
   std::istringstream fields(header->value);
   fields >> attributes.modification_time >> attributes.version_time >> attributes.send_time;
   const bool is_valid = fields && attributes.version_time >= 0 && attributes.send_time >= 0;
-  int id_version = 0;
-  attributes.has_current_id = fields >> id_version && id_version == 1;
+  std::string legacy_id;
+  fields >> legacy_id;
+  attributes.legacy_id = parse_transfer_id(legacy_id);
   return is_valid ? std::optional(attributes) : std::nullopt;
 }
 

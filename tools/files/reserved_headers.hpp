@@ -28,11 +28,12 @@ struct SourceAttributes {
   std::int64_t version_time = 0;
   /// The sender's clock when it made the header.
   std::int64_t send_time = 0;
-  /// Whether the file has the id of `make_transfer_id`. Releases before 0.3.0 gave it another.
-  bool has_current_id = true;
+  /// The result of `make_legacy_transfer_id`. Releases before 0.3.0 set none, and used it as the
+  /// transfer identifier.
+  std::optional<UniqueId> legacy_id;
 };
 
-/// The size of the result does not depend on `attributes`.
+/// Requires `attributes.legacy_id`. The size of the result does not depend on `attributes`.
 Header make_source_header(const SourceAttributes& attributes);
 /// Returns nothing unless `headers` has a valid source header.
 std::optional<SourceAttributes> parse_source_header(const std::vector<Header>& headers);

@@ -131,7 +131,7 @@ void Dispatcher::run_worker() {
 bool Dispatcher::run_batch(const std::string& sender_name, std::deque<Message>& messages) {
   // A reload releases the queues only after its revocation list is stored. A message may
   // expire while it waits for a worker.
-  if (messages.front().is_revoked() || messages.front().is_expired()) {
+  if (!may_take_message(messages.front())) {
     return false;
   }
   try {

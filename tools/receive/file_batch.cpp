@@ -78,6 +78,8 @@ class Batch {
     bool is_shared = false;
     /// The file's record before this hand-over.
     std::optional<HistoryRecord> record;
+    /// Its record under `IncomingPart::legacy_keys`.
+    std::optional<HistoryRecord> legacy_record;
     std::optional<Rejection> rejection;
     std::string reply;
 
@@ -89,7 +91,7 @@ class Batch {
     std::set<std::string> ended_files;
     while (entries_.size() < std::min(messages_.size(), context_.max_message_count)) {
       const Message& message = messages_[entries_.size()];
-      if (message.is_expired()) {
+      if (!may_take_message(message)) {
         return;
       }
       Entry entry;
@@ -128,7 +130,8 @@ class Batch {
     return part.is_last && std::ranges::any_of(entries_, [&](const Entry& entry) {
              return entry.part.is_last &&
                     (entry.part.name == part.name ||
-                     (part.history_key && entry.part.history_key == part.history_key));
+                     (part.history_key && entry.part.history_key == part.history_key) ||
+                     (part.legacy_keys && entry.part.history_key == part.legacy_keys->history_key));
            });
   }
 
@@ -151,13 +154,19 @@ class Batch {
     if (part.history_key) {
       entry.record = context_.history.find_record(*part.history_key);
     }
+    if (part.legacy_keys) {
+      entry.legacy_record = context_.history.find_record(part.legacy_keys->history_key);
+      entry.part.file_id = entry.legacy_record ? part.legacy_keys->file_id : part.file_id;
+    }
     const auto version_time =
-        part.source ? std::optional(context_.clocks.convert_version_time(message, *part.source))
+        part.source ? std::optional(context_.clocks.convert_version_time(
+                          {message.sender_name(), message.id().stream_id}, *part.source))
                     : std::nullopt;
     entry.is_repeat = message.redelivered() || part.has_repeat_header || entry.record ||
+                      entry.legacy_record ||
                       (part.is_last && part.history_key &&
                        context_.history.may_lack_record(message.sender_name(), version_time));
-    if (part.is_last && part.history_key && !(part.source && part.source->has_current_id)) {
+    if (part.is_last && part.history_key && !(part.source && part.source->legacy_id)) {
       // An earlier release may have stored this message in its outbox.
       context_.history.restart_sender_history(message.sender_name());
     }
@@ -196,7 +205,8 @@ class Batch {
     }
   }
 
-  /// Cuts `entries_` before a file that has expired or failed, and returns the latter's error.
+  /// Cuts `entries_` before a file that may not be taken or has failed, and returns the latter's
+  /// error.
   std::exception_ptr take_files() {
     context_.history.store_records(list_records(false));
     std::exception_ptr failure;
@@ -204,7 +214,7 @@ class Batch {
     for (std::size_t index = 0; index < entries_.size(); ++index) {
       Entry& entry = entries_[index];
       // The write, the digest and the sync may have taken long.
-      if (entry.action == Action::take_file && messages_[index].is_expired()) {
+      if (entry.action == Action::take_file && !may_take_message(messages_[index])) {
         entries_.resize(index);
         break;
       }
@@ -251,6 +261,10 @@ class Batch {
     for (const Entry& entry : entries_) {
       if (entry.action != Action::take_file || !entry.part.history_key) {
         continue;
+      }
+      if (!is_settled && entry.legacy_record) {
+        // It must not expire before the record below, or the file would change its id.
+        records.push_back(*entry.legacy_record);
       }
       if (!is_settled && entry.record && !entry.record->settled_message.empty()) {
         records.push_back(*entry.record);
@@ -323,6 +337,10 @@ class Batch {
 };
 
 }  // namespace
+
+bool may_take_message(const Message& message) {
+  return !message.is_revoked() && !message.is_expired();
+}
 
 void take_batch(const BatchContext& context, std::deque<Message>& messages) {
   if (context.history.is_displaced()) {

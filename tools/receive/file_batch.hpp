@@ -24,8 +24,11 @@ struct BatchContext {
   const Output& output;
 };
 
+/// Whether `message` has not expired, and its sender is still authorized.
+bool may_take_message(const Message& message);
+
 /// Settles and removes messages from the front of `messages`, which are from one sender: at least
-/// one, unless the first has expired. Throws std::runtime_error if the first that is left has
+/// one, unless the first may not be taken. Throws std::runtime_error if the first that is left has
 /// failed.
 void take_batch(const BatchContext& context, std::deque<Message>& messages);
 

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "common/errors.hpp"
 #include "crypto/peer_name.hpp"
@@ -74,6 +73,12 @@ IncomingPart wrap_raw_message(const Message& message) {
       name};
 }
 
+/// `identity` is the transfer identifier and the name, or the tag of a raw file.
+FileKeys make_file_keys(const Message& message, std::string_view identity, const Digest& digest) {
+  return {hash_fields({message.sender_name(), identity}),
+          to_string(hash_fields({identity, view_bytes(digest)})) + "-0"};
+}
+
 }  // namespace
 
 IncomingPart read_incoming_part(const Message& message) {
@@ -94,12 +99,21 @@ IncomingPart read_incoming_part(const Message& message) {
   part.is_retry = message.delivery_count() > 1;
   const bool is_from_send = PartTag::parse_value(message.tag()).has_value();
   if (header || is_from_send) {
-    const std::string identity =
-        header ? part.partial_name + part.name : std::to_string(message.tag());
-    part.history_key = hash_fields({message.sender_name(), identity});
+    const FileKeys keys = make_file_keys(
+        message, header ? part.partial_name + part.name : std::to_string(message.tag()),
+        part.digest);
+    part.history_key = keys.history_key;
     if (is_from_send) {
-      part.file_id = to_string(hash_fields({identity, view_bytes(part.digest)})) + "-0";
+      part.file_id = keys.file_id;
     }
+  }
+  if (is_from_send && part.is_last && part.source && part.source->legacy_id) {
+    const UniqueId& id = *part.source->legacy_id;
+    const PartTag raw_tag =
+        PartTag::from_part({.transfer_id = id, .is_last = true, .digest = part.digest});
+    part.legacy_keys = make_file_keys(
+        message, header ? to_string(id) + part.name : std::to_string(raw_tag.get_value()),
+        part.digest);
   }
   return part;
 }
@@ -173,15 +187,8 @@ std::string PartialFiles::record_copy(const IncomingPart& part) const {
 
 std::string PartialFiles::find_file(std::uint64_t tag) const {
   for (const std::string& name : list_entry_names(directory_)) {
-    FilePart part{.is_abort = true};
-    auto& bytes = part.transfer_id.bytes;
-    if (name.size() != 2 * bytes.size()) {
-      continue;
-    }
-    for (std::size_t index = 0; index < bytes.size(); ++index) {
-      std::from_chars(&name[2 * index], &name[2 * index + 2], bytes[index], 16);
-    }
-    if (PartTag::from_part(part).get_value() == tag) {
+    const std::optional<UniqueId> id = parse_transfer_id(name);
+    if (id && PartTag::from_part({.transfer_id = *id, .is_abort = true}).get_value() == tag) {
       return name;
     }
   }

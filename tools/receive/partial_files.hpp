@@ -10,6 +10,12 @@
 
 namespace pullwire::tool {
 
+/// How the file history and a program know a file.
+struct FileKeys {
+  UniqueId history_key;
+  std::string file_id;
+};
+
 /// A message without a header is a whole file, named by its identifier.
 struct IncomingPart : FilePart {
   std::uint64_t get_end() const { return offset + data.size(); }
@@ -22,6 +28,8 @@ struct IncomingPart : FilePart {
   std::optional<UniqueId> history_key;
   /// In a last part: the same text at every hand-over of this file.
   std::string file_id;
+  /// In a last part: the keys that the file had if a release before 0.3.0 has sent it.
+  std::optional<FileKeys> legacy_keys;
   std::optional<SourceAttributes> source;
   /// Whether it has kKeepExistingHeader.
   bool keeps_existing = false;

@@ -24,9 +24,9 @@ std::int64_t compute_offset(std::int64_t send_time, Duration age) {
 
 }  // namespace
 
-std::int64_t SenderClocks::convert_version_time(const Message& message,
+std::int64_t SenderClocks::convert_version_time(const StreamKey& stream,
                                                 const SourceAttributes& source) {
-  const std::optional<ClockSample> sample = obtain_sample(message, source);
+  const std::optional<ClockSample> sample = obtain_sample(stream, source);
   if (!sample) {
     return 0;
   }
@@ -36,14 +36,13 @@ std::int64_t SenderClocks::convert_version_time(const Message& message,
 }
 
 std::optional<SenderClocks::ClockSample> SenderClocks::obtain_sample(
-    const Message& message, const SourceAttributes& source) {
-  const std::pair key(message.sender_name(), message.id().stream_id);
+    const StreamKey& stream, const SourceAttributes& source) {
   std::unique_lock lock(mutex_);
-  if (const auto entry = samples_.find(key); entry != samples_.end()) {
+  if (const auto entry = samples_.find(stream); entry != samples_.end()) {
     return entry->second;
   }
   lock.unlock();
-  const Duration age = measure_max_age(message);
+  const Duration age = measure_max_age(stream);
   if (age == 0s) {
     return std::nullopt;
   }
@@ -52,16 +51,16 @@ std::optional<SenderClocks::ClockSample> SenderClocks::obtain_sample(
   if (samples_.size() >= kMaxStreamCount) {
     samples_.clear();
   }
-  return samples_[key] = sample;
+  return samples_[stream] = sample;
 }
 
-Duration SenderClocks::measure_max_age(const Message& message) const {
+Duration SenderClocks::measure_max_age(const StreamKey& stream) const {
   // The message is unconfirmed, so it has waited at most as long as the oldest such one of its
   // connection. It can arrive before the first report of that age.
   for (const Instant deadline = make_deadline(kReportTimeout);;) {
-    const auto connections = receiver_.get_statistics(true).connections;
+    const auto connections = list_connections_();
     const auto connection = std::ranges::find_if(connections, [&](const auto& item) {
-      return item.peer_name == message.sender_name() && item.stream_id == message.id().stream_id;
+      return item.peer_name == stream.first && item.stream_id == stream.second;
     });
     if (connection == connections.end()) {
       return 0s;

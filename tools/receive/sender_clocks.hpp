@@ -1,25 +1,31 @@
 // Converts the times that a sender states to this host's clock.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
 
 #include "base/time.hpp"
 #include "files/reserved_headers.hpp"
-#include "pullwire/receiver.hpp"
+#include "pullwire/statistics.hpp"
 
 namespace pullwire::tool {
 
 /// Thread-safe.
 class SenderClocks {
  public:
-  explicit SenderClocks(const Receiver& receiver) : receiver_(receiver) {}
+  using ConnectionLister = std::function<std::vector<ConnectionStatistics>()>;
+  /// A sender name and a stream.
+  using StreamKey = std::pair<std::string, StreamId>;
+
+  explicit SenderClocks(ConnectionLister list_connections)
+      : list_connections_(std::move(list_connections)) {}
 
   /// Returns `source.version_time` less the time by which the sender's clock may be ahead, or 0 if
   /// nothing bounds that. Call it for every message with a source header: a stream's first one
   /// gives the closest bound.
-  std::int64_t convert_version_time(const Message& message, const SourceAttributes& source);
+  std::int64_t convert_version_time(const StreamKey& stream, const SourceAttributes& source);
 
  private:
   /// The sender's clock showed `send_time` at `boot_time` or later. A step of this host's wall
@@ -29,16 +35,15 @@ class SenderClocks {
     Instant boot_time;
   };
 
-  /// Returns the sample of the stream of `message`, which it takes first if there is none.
-  std::optional<ClockSample> obtain_sample(const Message& message, const SourceAttributes& source);
-  /// Returns an upper bound on the time since the sender has accepted `message`. Returns 0 if no
-  /// connected run has its stream, or that run reports no age in time.
-  Duration measure_max_age(const Message& message) const;
+  /// Returns the sample of `stream`, which it takes first if there is none.
+  std::optional<ClockSample> obtain_sample(const StreamKey& stream, const SourceAttributes& source);
+  /// Returns an upper bound on the time since the sender has accepted any unconfirmed message
+  /// of `stream`. Returns 0 if no connected run has it, or that run reports no age in time.
+  Duration measure_max_age(const StreamKey& stream) const;
 
-  const Receiver& receiver_;
+  ConnectionLister list_connections_;
   std::mutex mutex_;
-  /// By sender name and stream.
-  std::map<std::pair<std::string, StreamId>, ClockSample> samples_;
+  std::map<StreamKey, ClockSample> samples_;
 };
 
 }  // namespace pullwire::tool

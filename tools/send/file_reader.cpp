@@ -15,7 +15,7 @@
 namespace pullwire::tool {
 namespace {
 
-constexpr std::uint64_t kVerificationBlockSize = 16_MiB;
+constexpr std::uint64_t kHashBlockSize = 16_MiB;
 constexpr const char* kChangedReason = "the file changed while it was being read";
 
 UniqueDescriptor open_input_directory(const InputFile& input) {
@@ -80,7 +80,6 @@ FileReader::FileReader(const InputFile& input, const ReadOptions& options)
     check_closed(file_);
     state_ = read_source_state(file_);
   }
-  part_.transfer_id = make_transfer_id(input.name, state_.version);
   // The size of a file in /proc is 0 whatever it holds.
   if (state_.version.size > 0) {
     capacity_ = std::min(capacity_, header_size_ + state_.version.size + 1);
@@ -116,30 +115,34 @@ void FileReader::check_unchanged() const {
   }
 }
 
-bool FileReader::verify_next_block() {
-  const std::uint64_t end = state_.start_offset + part_.offset + size_ - header_size_;
-  // The size of a file in /proc or /sys is unrelated to its content, which each read generates.
-  if (!state_.version.is_regular || end != state_.version.size) {
-    return true;
-  }
-  const std::uint64_t offset = state_.start_offset + verified_size_.value();
-  const std::uint64_t block_size = std::min(kVerificationBlockSize, end - offset);
-  verification_digest_.add_file(file_, offset, offset + block_size);
-  *verified_size_ += block_size;
-  if (offset + block_size < end) {
+bool FileReader::hash_next_block() {
+  const std::uint64_t offset = state_.start_offset + hashed_size_;
+  const std::uint64_t remaining_size = std::max(state_.version.size, offset) - offset;
+  const std::uint64_t block_size = std::min(kHashBlockSize, remaining_size);
+  first_read_.add_file(file_, offset, offset + block_size);
+  hashed_size_ += block_size;
+  check_unchanged();
+  // A raw file that exceeds its message is refused without a digest.
+  if (block_size < remaining_size && !(is_raw_ && hashed_size_ >= capacity_)) {
     return false;
   }
-  if (verification_digest_.finish_digest() != state_.digest) {
+  expected_digest_ = first_read_.finish_digest();
+  part_.transfer_id = make_transfer_id(part_.name, state_.version, *expected_digest_);
+  return true;
+}
+
+void FileReader::check_digest(std::uint64_t end_offset) const {
+  // The size of a file in /proc or /sys is unrelated to its content, which each read generates.
+  if (expected_digest_ && end_offset == state_.version.size && expected_digest_ != state_.digest) {
     throw std::runtime_error(kChangedReason);
   }
-  return true;
 }
 
 std::optional<OutgoingPart> FileReader::read_part() {
   if (directory_ && state_.version.is_regular) {
     sync_source(std::exchange(directory_, {}), file_);
   }
-  if (!fill_buffer()) {
+  if ((state_.version.is_regular && !expected_digest_ && !hash_next_block()) || !fill_buffer()) {
     return std::nullopt;
   }
   if (is_raw_ && !part_.is_last) {
@@ -148,15 +151,10 @@ std::optional<OutgoingPart> FileReader::read_part() {
   }
   const std::span message(buffer_.get(), size_);
   const auto data = message.subspan(header_size_);
-  if (!verified_size_) {
-    digest_.add_bytes(data);
-    if (part_.is_last) {
-      part_.digest = state_.digest = digest_.finish_digest();
-      verified_size_ = 0;
-    }
-  }
-  if (part_.is_last && !verify_next_block()) {
-    return std::nullopt;
+  digest_.add_bytes(data);
+  if (part_.is_last) {
+    part_.digest = state_.digest = digest_.finish_digest();
+    check_digest(state_.start_offset + part_.offset + data.size());
   }
   check_unchanged();
   if (!is_raw_) {

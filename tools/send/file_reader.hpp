@@ -32,11 +32,12 @@ class FileReader {
 
   /// Returns nothing if a pipe has too little input yet; wait for `get_descriptor` then.
   /// It also does so once at the end of a pipe, after which the caller must check for signals:
-  /// the one that ended the writer would make the input incomplete. Before the last part of a
-  /// regular file, it does so after each step of a second read.
+  /// the one that ended the writer would make the input incomplete. Before the first part of a
+  /// regular file, it does so after each step of the read that determines the identifier.
   std::optional<OutgoingPart> read_part();
   int get_descriptor() const { return file_.get(); }
 
+  /// Valid once the first part has been read, as is `get_first_tag`.
   const UniqueId& get_transfer_id() const { return part_.transfer_id; }
   /// The tag of the first of several parts.
   PartTag get_first_tag() const { return PartTag::from_part({.transfer_id = part_.transfer_id}); }
@@ -47,9 +48,12 @@ class FileReader {
   /// Returns false if it would block.
   bool fill_buffer();
   void check_unchanged() const;
-  /// Reads the next block of a regular file again, because a write through a memory mapping may
-  /// change no time. Returns whether the whole content has been verified.
-  bool verify_next_block();
+  /// Adds the next block of a regular file to the digest of its identifier. Returns whether the
+  /// identifier is set.
+  bool hash_next_block();
+  /// Compares the digests of the two reads, because a write through a memory mapping may change no
+  /// time.
+  void check_digest(std::uint64_t end_offset) const;
 
   /// Open until the file has been synced. Standard input has none.
   UniqueDescriptor directory_;
@@ -58,9 +62,10 @@ class FileReader {
   SourceState state_;
   FilePart part_;
   DigestBuilder digest_;
-  DigestBuilder verification_digest_;
-  /// How much has been read again. Set once `part_.digest` is.
-  std::optional<std::uint64_t> verified_size_;
+  /// The first read of a regular file: its digest so far, its size so far, and its result.
+  DigestBuilder first_read_;
+  std::uint64_t hashed_size_ = 0;
+  std::optional<Digest> expected_digest_;
   std::size_t header_size_;
   std::size_t capacity_;
   std::shared_ptr<std::byte[]> buffer_;
