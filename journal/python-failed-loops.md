@@ -44,11 +44,10 @@ twice. `close` now releases nothing, since it hands over nothing that could over
 | Keep the current message, and hand over no later one until it is settled | Argued only. In the plain loop only the loop variable has it, and that changes only when a later message comes, so the connection would stall. |
 | Keep it if its reference count is high | The count cannot tell a worker from a frame of the traceback. |
 | Keep it if another thread has read it | Argued only. A worker whose own exception ends the loop has read it too, and that loop would reorder. |
-| Keep it while it is a named argument of a running call on another thread | Chosen. A call that has failed is no longer running, and one that is still queued fails at its first use, before any commit. |
+| Keep it while it is a named argument of a running call on another thread | Built in `171ecac`, and removed. Reading `f_locals` leaves a copy in the other thread's frame, which keeps its messages alive, and clearing that copy emptied the `locals()` of an unrelated thread. |
 
-Later messages may overtake a kept one, as they did before any release existed. A worker that has the message only in a local variable or a
-container, or that is another asyncio task, still loses it; the repeat is flagged. Reading `f_locals` leaves a copy in the other thread's
-frame, which would keep its messages alive, so the search clears that copy. It runs only after a failed loop.
+So the current message is released, as the `finally` block in the earlier manual did too, and its repeat is flagged. A loop that lends it to a worker
+iterates over `list(batch)`.
 
 ## A batch that another thread drops
 
