@@ -84,7 +84,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [SQLite's WAL-reset race](sqlite-wal-reset.md) | Current |
 | [Foreign keys and pragmas in a SQLite consumer](sqlite-foreign-keys.md) | Current |
 | [Restoring a SQLite store](sqlite-restores.md) | Current |
-| [A copy of a PostgreSQL store](store-location.md) | Current |
+| [A copy of a SQL store](store-location.md) | Current |
 | [Which failed statements reject a message](failure-attribution.md) | Current |
 | [An earlier log format is imported whole or refused](earlier-log-formats.md) | Current |
 | [An audit log is complete only while it is open](audit-closed-gaps.md) | Current |

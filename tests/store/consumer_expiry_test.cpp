@@ -44,11 +44,11 @@ TEST_F(ConsumerExpiry, NoMessageIsAppliedAfterTwoLockWaitsOfItsBatch) {
   wait_unless_expired([&] { return get_held_bytes() >= 3 * message_bytes; });
   // Nothing shows the step to the worker's queue.
   std::this_thread::sleep_for(300ms);
-  std::optional<TableLock> first_lock(backend_.server);
+  auto first_lock = std::make_unique<TableLock>(backend_.server);
   wait_until([&] { return has_waiter("mode = 'ExclusiveLock'"); });
   is_blocked_ = false;
   wait_unless_expired([&] { return has_waiter("mode <> 'ExclusiveLock'"); });
-  std::optional<TableLock> second_lock(backend_.server);
+  auto second_lock = std::make_unique<TableLock>(backend_.server);
   wait_until([&] { return has_waiter("mode = 'ExclusiveLock'"); });
 
   // The worker gets its claims between the two locks, and rolls back for the first message.
