@@ -46,7 +46,9 @@ With one member on a `VACUUM INTO` copy beside the original, 46 of 5,080 batches
 and time of birth, and refuses a file while the recorded path has another one. A renamed original keeps its inode, and is accepted. The same run then refused the member.
 
 - **A strict path with a `promote` command** would refuse every moved file, and containers that mount one volume under different paths. Moving the original away is the promotion.
-- **Opening the other file to compare store ids** could apply a leftover WAL to a file that is being restored.
+- **An ordinary open of the other file, to compare store ids,** could apply a leftover WAL to a file that is being restored.
+- **Refusing for any file at the recorded path** refused a store that was moved to another file system, once an empty file or another store had its former path.
+  The other file is therefore read as immutable, which ignores its WAL. It counts as the original unless that shows another store id, or no store and no WAL.
 
 The check runs only at the open. Two copies whose original is gone are both accepted, and so is a copy that takes the path of a renamed original.
 Tests that model a disk by a copy beside the original now hide the original while they open it.

@@ -1,4 +1,6 @@
 // SQLite: a copy beside its original is refused. Any other counts as a restored backup.
+#include <fstream>
+
 #include "tests/runtime/endpoints.hpp"
 #include "tests/store/store_backends.hpp"
 
@@ -49,6 +51,24 @@ TEST_F(SqliteCopy, ALinkAndARenamedFileAreNoCopies) {
   std::filesystem::rename(path, add_suffix(path, ".archive"));
   EXPECT_TRUE(sqlite::open_receipt_store(path));
   EXPECT_TRUE(sqlite::open_receipt_store(add_suffix(path, ".archive")));
+}
+
+TEST_F(SqliteCopy, AMovedStoreOpensWhileItsFormerPathHasNoStoreOrAnotherOne) {
+  // These characters have a meaning in a URI.
+  auto path = add_suffix(backend_.get_path(), " ?#%41");
+  require_value(sqlite::open_receipt_store(path));
+  for (const bool has_other_store : {false, true}) {
+    // A move to another file system copies the file.
+    const auto former_path = std::exchange(path, add_suffix(path, ".moved"));
+    std::filesystem::copy_file(former_path, path);
+    expect_refusal(path);
+    std::filesystem::remove(former_path);
+    std::ofstream(former_path).close();
+    if (has_other_store) {
+      require_value(sqlite::open_receipt_store(former_path));
+    }
+    EXPECT_TRUE(sqlite::open_receipt_store(path)) << has_other_store;
+  }
 }
 
 TEST_F(SqliteCopy, FencesTheOriginalsOwnerAndReportsWhatOnlyTheOriginalHas) {
