@@ -50,7 +50,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A failed Python loop released a batch that the program was retrying](python-failed-loop-releases-kept-batch.md) | `test_batch_is_kept_once_a_later_one_was_received` |
 | [A Python loop reorders messages after a caught exception](python-failed-loop-reorders.md) | See the page |
 | [Ctrl-C during Python's `poll_completions` discarded outcomes](python-interrupt-discards-outcomes.md) | `test_an_interrupted_poll_*` |
-| [Ctrl-C inside `MessageBatch` let later messages overtake the batch](python-interrupt-keeps-batch.md) | `test_interrupts_of_a_*` |
+| [Ctrl-C inside `MessageBatch` let later messages overtake the batch](python-interrupt-keeps-batch.md) | `test_interrupts_of_a_plain_loop` |
 | [After an interrupted `close`, Python's `poll_completions` never raised `Closed`](python-interrupted-close-never-ends-polling.md) | `test_polling_ends_*` |
 | [An interrupted Python `send` hid that it had accepted the message](python-interrupted-send-hides-acceptance.md) | `test_an_interrupted_send_names_the_message_that_it_accepted` |
 | [After `socket.setdefaulttimeout`, Python's log thread died](python-log-thread-times-out.md) | `tests/python/test_callback_threads.py` |
@@ -123,12 +123,12 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Retries and expiries transmitted a whole evicted backlog again](evicted-backlog-pulled-again.md) | `EvictedBacklogTest` |
 | [One expired message dropped the whole queue of its connection](expired-message-drops-queue.md) | `QueuedExpiryTest.ExpiredMessageDelaysOnlyWhatIsOrderedBehindIt` |
 | [A queued message was handed over long after its expiry](expired-message-handed-over.md) | `QueuedExpiryTest` |
-| [`receive` stored an expired file that was not first in its batch](expired-file-in-a-batch.md) | `tests/command/test_expiry.py` |
 | [A send that expired and then timed out stopped its connection](expired-send-refunded-twice.md) | `OutboxSchedulerTest.MessageThatExpiresAndIsThenWithdrawnLeavesTheWindowOpen` |
 | [Retries of evicted messages kept a connection's new messages out](pulls-keep-new-messages-out.md) | `SiblingTest.RetriesOfEvictedMessagesLeaveTimeForNewOnes` |
 | [One sender's rejected messages delayed the others](rejected-backlog-delays-other-senders.md) | `ConsumerProgress.ABacklogOfRejectedMessagesDoesNotDelayAnotherSender` |
 | [Retries of an evicted ordered backlog stopped an unordered message](retries-stop-unordered-message.md) | `SiblingTest.RetriesOfAnEvictedOrderedBacklogLeaveTimeForALargeUnorderedMessage` |
 | [One retry pulled every deferred message again](retry-pulls-deferred-messages.md) | `SiblingTest.DueMessageIsPulledWithoutTheOtherEvictedOnes` |
+| [Removing one connection's delayed messages visited those of all connections](retry-schedule-index.md) | `RetryQueueTest.SelectionFromOneSourceVisitsNoOtherMessage` |
 | [A cancelled deferral kept a group on a hung member](retry-time-never-falls.md) | `DeliveryQueueTest.RemovedMessageNoLongerCountsInTheRetryTime` |
 | [A short series of retries repeated a long transfer](short-retries-repeat-long-transfer.md) | `RetryTest.ShortSeriesOfRetriesDoesNotRepeatALongTransfer` |
 | [Statuses on a slow path made every grant expire before it arrived](slow-path-expires-grants.md) | `RegressionSeedTest` |
@@ -152,6 +152,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A sender never returned to a primary with a new address](primary-not-resolved-again.md) | `test_primary_address_is_resolved_again` |
 | [A removed member's messages never drained after a change of store](removed-member-after-store-change.md) | `GroupTest.RemovedMemberDrainsIntoTheNewStoreOfTheOthers` |
 | [A removed member handed a key's older messages over after a newer one](removed-member-reorders-key.md) | `GroupRestartTest` |
+| [A removed member stayed down in the statistics](removed-member-stays-down.md) | `GroupTest.RemovedMemberLeavesTheStatisticsOnceItHasDrained` |
 
 ## Memory and scheduling
 
@@ -159,19 +160,21 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | --- | --- |
 | [An attach with many gaps occupied the receiver for quadratic time](attach-with-many-gaps-stalls-thread.md) | `IntervalSetTest.SubtractsMillionsOfRanges` |
 | [A slow transfer waited for a second round of equal ones](equal-slow-transfers-pass.md) | `SmallBudgetTest.SlowTransfersYieldASmallBudgetToAFastSender` |
+| [The lab's checker missed wrong SQL ledgers, and reported false losses](lab-misjudges-sql-ledger.md) | `SqlCheckerTest` |
 | [Small messages waited for a large one while long transfers held the rest of the budget](large-message-takes-small-reserve.md) | See the page |
 | [Small messages took all space that a large `send` waited for](large-send-starves.md) | `SendWaitTest.SmallMessagesDoNotTakeTheSpaceThatALargeOneWaitsFor` |
+| [A directory that was moved into a spool had the age of its files](moved-directory-is-too-old.md) | `test_files_of_a_moved_directory_count_from_the_move` |
 | [Smaller messages kept a larger one out of their name's limits](name-limits-have-no-queue.md) | `SiblingTest` |
+| [The pacing backoff took an overflow for random loss](pacing-backoff-ended-during-overflow.md) | `SharedLinkRunTest` |
 | [A waiter behind a held message stopped all messages of its name](quota-waiter-stops-its-name.md) | `QuotaWaiterTest` |
 | [A memory request that became small was never admitted](reclassified-request-starves.md) | `AdmissionQueueTest.RequestThatBecomesSmallStaysAheadOfLaterSmallOnes` |
 | [The receiver revoked the senders to which it had given no credit](senders-without-credit-revoked.md) | `NarrowLinkTest` |
 | [A dead sender with a long round trip kept its reservation](silent-distant-sender-keeps-memory.md) | `LongDelayTest.DeadSenderLosesItsMemoryOnceItIsSilent` |
-| [Small messages of a slow application delayed another sender for a minute](turns-counted-in-messages.md) | `SlowApplicationTest` |
-| [Removing one connection's delayed messages visited those of all connections](retry-schedule-index.md) | `RetryQueueTest` |
 | [A slow application got 82 s of one sender's work ahead of all others](slow-application-long-queue.md) | `SlowApplicationTest` |
 | [Slow transfers left no room for a largest message](slow-transfers-fill-budget.md) | `NarrowLinkTest.SlowTransfersLeaveRoomForALargestMessage` |
 | [Each start of a program restarted the transfers of its certificate's other programs](start-restarts-other-programs.md) | `SiblingStartTest` |
 | [A job's starts slowed another program at another receiver](starts-slow-other-receiver.md) | `StartCountTest.UnnamedOutboxCountsNoStartOfAnotherConnectionName` |
+| [Small messages of a slow application delayed another sender for a minute](turns-counted-in-messages.md) | `SlowApplicationTest` |
 | [Repeated waiting lists displaced the data on a narrow uplink](waiting-list-livelock.md) | `WaitingListTest.RepeatedListsDoNotDisplaceTheData` |
 | [`weight` did not divide memory among large messages](weight-ignored-for-large-messages.md) | `ShapingTest.WeightsDivideMemoryAmongLargeMessages` |
 | [`outbox_behind` covered an expired batch](withdrawn-batch-reported-settled.md) | `ResubmissionTest.SettledTagsDoNotCoverAnExpiredBatch` |
@@ -229,7 +232,6 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A provider whose router was down once was not used again](recovered-provider-unused.md) | `test_recovered_provider_is_used` |
 | [Replies stalled under loss and reordering, and flooded a slow downlink](resent-replies-collapse.md) | `ReplyBacklogTest` |
 | [Another host's resets restarted a slow message](resets-restart-slow-message.md) | `ResetRecoveryTest.ResetsFromAnotherHostDoNotRestartASlowMessage` |
-| [The pacing backoff took an overflow for random loss](pacing-backoff-ended-during-overflow.md) | `SharedLinkRunTest`, `PacingBackoffTest` |
 | [Several receivers kept overflowing a shallow buffer that they shared](shared-buffer-overflows.md) | `SharedLinkTest` |
 | [A small MTU on the way back blocked long replies for good](small-return-mtu.md) | `ReturnPathTest.RepliesTakeTcpIfUdpReturnsOnlySmallPackets` |
 | [One stalled transmit queue stopped all of a receiver's replies](stalled-provider-blocks-replies.md) | `test_stalled_provider_does_not_block_other_replies` |
@@ -296,6 +298,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [`outbox_behind` listed only 1,024 batches after an expired one](expiry-truncates-settled-tags.md) | `SettledTagsTest` |
 | [A receipt that was extended over later messages hid a memory revert](extended-receipt-hides-revert.md) | `ExtendedReceiptTest` |
 | [Each new connection of an upgraded sender was reported as behind](false-outbox-behind-after-upgrade.md) | `KeptReceipts.MigratedStreamsBelongToTheConnectionThatListsThem` |
+| [`receive` misjudged the age of a file, and so its flag](flags-follow-wrong-clock.md) | `test_new_file_is_not_flagged_for_the_backlog_of_another_run` |
 | [Messages were flagged long after a pause of their receiver](flags-outlast-check-gap.md) | `CheckGapTest.PendingMessageKeepsNoLaterOneFlagged` |
 | [Messages that were always released without a delay filled the budget](immediate-releases-fill-budget.md) | `ReleaseOrderTest.MessageThatIsAlwaysReleasedWithoutADelayIsEvictedToo` |
 | [The kept ranges of a connection window had no bound](kept-ranges-unbounded.md) | `KeptRangesBeyondTheLargestSequenceAreMalformed` |
@@ -369,7 +372,6 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Six audit runs shared one timeout](audit-cases-share-one-timeout.md) | See the page |
 | [The command's audit could hang a process in its leak check](audit-sigcont-hangs-leak-check.md) | `NodeTest` |
 | [The command's audit sometimes drew no full disk](command-audit-omits-a-fault.md) | See the page |
-| [The lab's checker missed wrong SQL ledgers, and reported false losses](lab-misjudges-sql-ledger.md) | `SqlCheckerTest` |
 | [No test of the simulator noticed an ignored incarnation](incarnation-test-cannot-fail.md) | See the page |
 | [The simulator's oracle took a clone's outcome for the original's](oracle-counts-outcome-of-clone.md) | `RegressionSeedTest` |
 | [The test of a stalled transmit queue failed on busy CPUs](stalled-queue-test-depends-on-cpu.md) | See the page |
@@ -390,8 +392,8 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A drain exited with 0 after a rejection](drain-hides-rejection.md) | `test_delivery_does_not_hide_a_rejection_of_the_same_file` |
 | [A drain that delivered its only file exited with 1](drained-file-exits-one.md) | `test_drain_that_delivers_a_cut_off_file_succeeds` |
 | [A held message of an ended program was retried after its successor's](ended-program-retried-after-successor.md) | `ReleaseOrderTest.HeldMessageOfAnEndedProgramIsNotRetriedAfterItsSuccessorStarts` |
+| [`receive` stored an expired file that was not first in its batch](expired-file-in-a-batch.md) | `test_file_that_expires_behind_an_unexpired_one_is_not_stored` |
 | [`send` reported a file as delivered without a verdict on its last part](file-delivered-by-default.md) | `test_file_whose_last_part_has_expired_is_sent_again` |
-| [`receive` misjudged the age of a file, and so its flag](flags-follow-wrong-clock.md) | `tests/command/test_clock_steps.py` |
 | [`send` gave another application's rejection codes the meaning of `receive`'s](foreign-rejection-codes.md) | `test_rejection_codes_of_another_application_have_no_meaning` |
 | [A full spool blocked the copy that would free it](full-spool-blocks-copy.md) | `test_file_that_fills_the_spool_is_copied_to_its_file_system` |
 | [`send --remove` freed nothing on a full disk](full-spool-never-drains.md) | `test_file_is_removed_from_a_disk_without_room_for_another_name` |
