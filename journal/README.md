@@ -27,6 +27,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Priority](priority.md) | Measured, and not yet built |
 | [Wire version 5 and soname 0.3](wire-version-5.md) | Current |
 | [Fingerprints decide whose verdict a sender hears](fingerprints.md) | Current |
+| [The receipt store records each move to a new stream](stream-moves.md) | Current |
 | [`receipts_lost` compares states, not histories](receipts-lost-compares-states.md) | Current |
 | [An unlisted stream is the outbox's own only with proof](proof-of-own-streams.md) | Current |
 | [A named outbox in memory fences its earlier starts](named-outboxes-fence.md) | Current |

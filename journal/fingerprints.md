@@ -49,6 +49,9 @@ five holes, which those histories could not reach:
 33 of them, a missed ack and a restart of the receiver would have given `unknown` without any revert. Extended receipts and cancel frames now join their neighbours, a chain drops completed
 runs first, and the bounds are 16,384 runs. A row already grows with each gap, for its verdicts.
 
+**Those bounds were still too low.** On real processes, 15,000 runs of two or more messages gave 15,900 `unknown`, since each run took two ranges of the reply. A reply that is too long now joins
+the ranges of each run first. A chain of 32,768 entries was also less than the gaps of 65,536 pending messages need, and it now has 196,608.
+
 **Checking new messages against everything that the receiver has** can loop: after an attach has found two histories in a stream, a message in a gap still names a predecessor that the receiver
 lacks. The check therefore covers one attach, and the sender compares all that came before.
 
@@ -70,11 +73,7 @@ The script `old_outcomes_become_unknown` required exact outcomes for the backup 
 
 ## Costs and limits
 
-- Two copies of a reverted outbox can still begin their new streams at different messages, if the receiver's samples have changed between their attaches. A message then arrives under two new ids,
-  flagged. The oracle permits that only for a message that was rolled back a second time.
-- A confirmed message proves the earlier ones of its run even if another store gave its outcome. A revert and a move between two separate stores could therefore give a false outcome. No test has produced this case.
+- The first version left repeats under a new id after a second rollback, and two false outcomes that were only argued. [The store records each move](stream-moves.md) closes them.
 - A backup of a running sender hears `unknown` for its pending messages after the last sample, if its stream continued. That backup and a killed, reverted sender can differ only in their last
   message, at any sequence, so no smaller record tells them apart. `outbox.stamp` guessed from file times, and is gone. An opening ignores a leftover file. `PartialRestoreLooksLikeARevert` tests the safe answer.
-- A message in a batch receipt relies on rule 4, which covers one attach. If a batch joins a held message of the discarded run to one that a later attach brought, rule 5 protects that sender.
-  A second revert, to a snapshot without that record, is not protected. No test has produced this case.
 - `Receipt` has a field for the fingerprint. It used to be XORed into the owner token, which left 56 of its 128 bits to fence a claim.

@@ -32,13 +32,16 @@ If the store is restored to a time before the remembered streams, an intact outb
 tags. [rollback.md](../docs/contributors/rollback.md#outbox_behind) has the proof that a bounded state must either do this or miss a report. The oracle accepts
 exactly that case: the store was rolled back, has a receipt from before the outbox's latest 256 streams, and has none from its latest 8.
 
+The same holds once after an upgrade. An earlier release remembered its first 256 streams and listed its last 8. If none of those 8 has a receipt and the store's latest are not among the first 256,
+request and reply equal those of a backup that returns after both ends were wiped, which must be reported. Test: `OutboxBehindTest.UpgradedOutboxKnowsOnlyItsEarliestStreams`.
+
 A store from the time of a wiped predecessor also raises the report again. That one is true, since the outbox lacks those messages.
 
 ## The latest 8 are a sample
 
 A reply shows only the latest 8 unlisted streams. A rollback is still reported, because a stream that gets a receipt is above all that its outbox lacks, and
 so is everything after it. What can stay hidden is further progress of a second running copy, after its report: a late receipt in a stream behind 8 that were
-already reported. This is argued, and no seed has shown it. The store's tag row still flags a resubmission of that message. Showing it would take a write
+already reported. No seed has shown it. `LateReceiptTest` builds the case, and checks that a resubmission of that message is flagged. Showing it would take a write
 counter for each connection, which a restore rewinds, or an unbounded list at the sender.
 
 ## A false report without a rollback

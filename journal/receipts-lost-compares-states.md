@@ -37,11 +37,11 @@ consumed. The summary is in the attach state, and the outbox queues that ahead o
 - Each outcomes frame with a rejection changes the attach state. The first version queued every such state, so a hung disk could collect one for each of
   65,536 pending messages. A new state now replaces one that still waits, so a commit has one for each connection.
 
-## Considered and not built
+## A `forgotten` verdict
 
-A `forgotten` verdict in the store never counts as different. So this is not reported: the store is restored, an older copy of the outbox withdraws a delivered
-message, and then the newer outbox returns. A row does not record whether `forgotten` comes from a withdrawal, from trimming or from an earlier report, and
-counting all three would repeat acknowledged reports to every backup. The copy has had `unknown` for that message, which tells the application to check it.
+At first a `forgotten` verdict in the store never counted as different, because counting every one would repeat acknowledged reports to each backup. That missed a loss: the store is restored,
+an older copy of the outbox withdraws a delivered message, and the newer outbox returns. A row now keeps its latest 128 ranges that became `forgotten` while they were pending, and an attach reports
+each once if the sender had a true verdict for it. Test: `ReceiptIsLostIfAnOlderCopyHasWithdrawnItsMessageSince`.
 
 ## Found on the way
 

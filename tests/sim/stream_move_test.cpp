@@ -182,6 +182,39 @@ TEST_P(MixedStreamTest, BatchReceiptProvesNoOtherHistoryToABackup) {
 
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, MixedStreamTest, testing::Values(true));
 
+using LateReceiptTest = RevertTest;
+
+TEST_P(LateReceiptTest, CopyThatHasHadItsReportFlagsAResubmission) {
+  lab::FakeDisk& disk = original_.sender.get_disk();
+  const lab::DiskImage backup = disk.take_snapshot();
+  // Message 11 stays pending behind more streams than a reply shows.
+  original_.is_holding = true;
+  original_.is_ordered = false;
+  for (std::uint64_t tag = 11; tag <= 12 + kLatestStreamCount; ++tag) {
+    restart_sender();
+    original_.send_messages(tag, 1);
+    run_for(2s);
+    settle_held_messages(original_, [](std::uint64_t held_tag) { return held_tag != 11; });
+    run_for(1s);
+  }
+  const lab::DiskImage original_image = disk.take_snapshot();
+  restore_outbox(original_, backup);
+  run_for(3s);
+  ASSERT_EQ(original_.sender_events[EventKind::outbox_behind], 1U);
+  const lab::DiskImage reported_image = disk.take_snapshot();
+  restore_outbox(original_, original_image);
+  original_.is_holding = false;
+  run_for(5s);
+  ASSERT_EQ(original_.outcomes.at(11), Outcome::delivered);
+  restore_outbox(original_, reported_image);
+  original_.flags.clear();
+  original_.send_messages(11, 1);
+  run_for(5s);
+  EXPECT_THAT(original_.flags[11], testing::ElementsAre(true));
+}
+
+INSTANTIATE_TEST_SUITE_P(DurableOutbox, LateReceiptTest, testing::Values(true));
+
 /// The discarded run has sent 500 messages to a second store. The reverted one reaches the first.
 class TwoStoreRevertTest : public RevertTest {
  protected:

@@ -1,0 +1,64 @@
+# The receipt store records each move to a new stream
+
+A reverted sender gives messages new ids only through a move that the store has recorded, and every other copy of its outbox repeats that move or reports `unknown`.
+
+This page supersedes three limits of [fingerprints](fingerprints.md).
+
+## The problem
+
+A reverted sender *moves* the messages that provably never arrived to a new stream. A second rollback returns it to a state from before the move. It then decided again, from
+what the receiver showed by then, and a message took effect under two ids. The oracle exempted that case, and 2 of 4,000 revert histories failed even so.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The new id depends on the message alone | Not built. The evidence can vanish: if the receiver only held the discarded messages and restarts, the second copy sees no revert and uses the *old* id. |
+| No message moves | Not built. Every message between a revert and the next attach would be `unknown`. |
+| The reply shows the fingerprints of related streams | Not built. Once a moved message is confirmed, the sender cannot show that the former stream's later messages are foreign. |
+| The store accepts a move in an attach of its own, before the sender makes it | Not built. A restore of the store loses the record, so the sender must repeat it anyway. |
+| **The sender moves at once, and each attach repeats the move while it has a pending message** | Chosen. It needs no further round trip. |
+
+## The rule
+
+1. A move is a stream, a sequence and that message's fingerprint. These determine the new stream's id.
+2. The connection's row takes a move only if its last attach is still the one whose reply caused the move. Otherwise a copy may have sent the messages since, and the store *abandons* them: they get
+   the verdict `forgotten`. A store without that row has had no attach of any copy, and takes the move.
+3. A reply has the recorded moves. A sender with the same fingerprint repeats the move before it transmits, unless the former stream may have one of its messages from there on. In that case, or
+   if it cannot compare the fingerprint, it abandons its messages.
+
+Before the record, the former stream had no message of that history from that sequence on. After it, no copy transmits one there. So one store has each message under one id.
+
+A wrong guess: the two seeds that still failed looked like races of this rule. Both had two separate stores, of which the first had the message and the second had the discarded run. The sender now stores how far
+it had transmitted when its store changed, and moves nothing below that. The first version of rule 2 also required the owner token, which the fence of a named outbox in memory clears. That abandoned 58 messages
+after a single revert.
+
+## Two false outcomes that had only been argued
+
+A directed test produced each.
+
+- **An outcome from another store counted as a proof** for the earlier messages of a run. The sequences that are confirmed at a change of the store are now ambiguous.
+- **One extended receipt covered two histories.** The receiver checks adjacent messages within one attach only. After a further rollback, the receipt proved the discarded message to a sender that had another with that id.
+  The store cannot check a batch's inner messages, and holding a message back until its neighbor is settled could stall it for ever. So the sender abandons a message that would adjoin another history's. That takes an unordered
+  message and a gap. The share of `unknown` among a reverted sender's outcomes was 1.10% before (6,000 histories) and 1.13% after (3,000 others).
+
+## `not_delivered` for what the discarded run transmitted
+
+A snapshot can have a message that it has not yet transmitted. Its flag was clear, so a withdrawal or a close gave `not_delivered`. Any evidence of a revert now flags every pending message: an ack of an unused packet number,
+or an attach number that the store has already had. A reply that shows an untransmitted message flags that one.
+
+## What no design avoids
+
+Each case has two executions that leave both ends in the same state, and only one of them has a revert.
+
+- **A close before the sender hears from the receiver.** The sender's state is that of the snapshot, in which `not_delivered` is true. Answering `unknown` there would remove `not_delivered` from every close.
+- **A withdrawal after the receiver has crashed without a receipt.** The discarded run transmitted in the snapshot's session, so the store has no write from it, and the crash removed the hand-over. A receiver
+  that crashed before any transmission leaves the same. A message that was stored in a directory outbox is flagged at such a change of owner, and is not affected.
+- **Two separate stores.** One copy gives a message to the first store under its old id. Another copy, from before that, finds the discarded run in the second store. It has seen what a sender without a copy sees, which must
+  move the message or give `unknown` for every message after every revert.
+
+The oracle exempts a repeat only in the last case: two stores granted the two ownerships, and the message has had a copy. The row keeps 64 moves, because every write reads it, and the simulator makes at most a few.
+
+## Cost
+
+If a running clone attaches between a comparison and its record, the moved messages end as `unknown`, although the clone may lack them. That happened in 3 of 4,000 histories.
