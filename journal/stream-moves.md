@@ -59,6 +59,10 @@ Each case has two executions that leave both ends in the same state, and only on
 
 The oracle exempts a repeat only in the last case: two stores granted the two ownerships, and the message has had a copy. The row keeps 64 moves, because every write reads it, and the simulator makes at most a few.
 
+Two of the next 10,000 histories repeated a message whose receipt a fence or a restore had removed, after which the store gave its id to another history's message. The oracle had taken that message's
+receipt for the first one's, and now does not count a receipt that two handed messages could own. Such a repeat is flagged and needs a new id. A sender that remembered its transmission could answer `unknown`
+instead, which was not built: a copy from before the transmission cannot.
+
 ## Cost
 
 If a running clone attaches between a comparison and its record, the moved messages end as `unknown`, although the clone may lack them. That happened in 3 of 4,000 histories.

@@ -10,7 +10,15 @@ void RevertOracle::report_violation(Tag tag, std::string_view problem) {
 
 bool RevertOracle::has_receipt(const MessageHistory& message, const HandOver& hand_over) const {
   const std::optional<Verdict> verdict = stores_[message.aggregator]->find_verdict(hand_over.id);
-  return verdict && message.given_verdicts.contains(*verdict);
+  // If another history's message has had the same id and verdict, one of the two has lost its
+  // receipt to a fence, a crash or a restore.
+  const auto may_own_receipt = [&](const auto& entry) {
+    const MessageHistory& other = log_.messages[entry.first];
+    return &other != &message && other.given_verdicts.contains(*verdict) &&
+           std::ranges::count(entry.second, hand_over.id, &HandOver::id) != 0;
+  };
+  return verdict && message.given_verdicts.contains(*verdict) &&
+         std::ranges::none_of(hand_overs_, may_own_receipt);
 }
 
 void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token,
