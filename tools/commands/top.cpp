@@ -84,8 +84,9 @@ std::vector<std::string> format_table(const Json& peers) {
         format_size(peer["buffered_bytes"]),
         fmt::format("{:.0f}", peer["messages_per_second"].get<double>()),
         format_size(peer["bytes_per_second"]) + "/s"));
-    if (peer["receiver"] != "" && peer["receiver"] != peer["peer"]) {
-      lines.push_back("  served by " + peer["receiver"].get<std::string>());
+    if (const std::string receiver_name = peer["receiver"];
+        !receiver_name.empty() && peer["peer"] != receiver_name) {
+      lines.push_back("  served by " + receiver_name);
     }
     for (const Json& path : peer["paths"]) {
       const std::string uplink = path["uplink"];
