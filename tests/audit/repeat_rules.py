@@ -56,6 +56,10 @@ class RepeatRules(DiskRules):
             self.latest_owners[name] = process
             self.owner_change_times[name].append(record.time)
 
+    def handle_failed_over(self, record: Record) -> None:
+        """A group raises this instead of `connected` when another member serves the connection."""
+        self.handle_connected(record)
+
     def may_have_copy(self, message: Message, aggregator: Process) -> bool:
         """Whether a copy of the outbox can have delivered `message` before a restore of the store,
         for all that either end knows. journal/limits-of-the-promises.md has the proof."""

@@ -314,6 +314,10 @@ EDITS_BY_EXTENSION = {
         ("P3 false_flag", "drained\n8 connected agg\n", "drained\n"),
         ("P3 false_flag", "outbox1", "memory"),
     ),
+    DRAINED_GROUP.replace("drained\n8 connected", "drained\n8 failed_over"): (
+        ("P3 false_flag", "8 failed_over agg\n", ""),
+        ("P3 false_flag", "outbox1", "memory"),
+    ),
     OTHER_OUTBOX: (
         ("P5 missing_settled_tag", "6 ended", "6 stayed_offline"),
         ("P5 missing_settled_tag", "6 ended", "6 flag ignores_reports 1\n6 outbox_behind agg"),
