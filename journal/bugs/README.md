@@ -151,6 +151,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A message without a key waited for a full member](keyless-send-waits-for-member.md) | `FullGroupTest` |
 | [A sender never returned to a primary with a new address](primary-not-resolved-again.md) | `test_primary_address_is_resolved_again` |
 | [A removed member's messages never drained after a change of store](removed-member-after-store-change.md) | `GroupTest.RemovedMemberDrainsIntoTheNewStoreOfTheOthers` |
+| [A former member stayed in its group after a direct `connect`](former-member-stays-in-group.md) | `GroupStoreTest.MemberThatWasConnectedByItselfHasLeftTheGroup` |
 | [A removed member handed a key's older messages over after a newer one](removed-member-reorders-key.md) | `GroupRestartTest` |
 | [A removed member stayed down in the statistics](removed-member-stays-down.md) | `GroupTest.RemovedMemberLeavesTheStatisticsOnceItHasDrained` |
 

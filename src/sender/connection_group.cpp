@@ -39,7 +39,7 @@ void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) 
   connection.set_held(is_holding_);
   connection.set_group_store(store_);
   if (const std::optional<UniqueId>& store_id = connection.get_ledger().get_store_id()) {
-    store_.add_recovered_id(*store_id);
+    store_.add_recovered_id(*store_id, connection.is_report_only());
   }
   const SenderCore::Progress progress = connection.get_ledger().get_progress();
   GroupRecord record = decode_group_record(connection.get_history().get_group_record());

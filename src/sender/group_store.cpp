@@ -5,7 +5,11 @@
 
 namespace pullwire {
 
-void GroupStore::add_recovered_id(const UniqueId& id) {
+void GroupStore::add_recovered_id(const UniqueId& id, bool is_report_only) {
+  if (is_report_only && ignores_report_only_ids_) {
+    return;
+  }
+  ignores_report_only_ids_ = !is_report_only;
   recovered_ids_.push_back(id);
   id_ = std::ranges::max(recovered_ids_, {}, [this](const UniqueId& candidate) {
     return std::ranges::count(recovered_ids_, candidate);

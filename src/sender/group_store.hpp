@@ -20,8 +20,10 @@ class GroupStore {
   const std::optional<UniqueId>& get_id() const { return id_; }
 
   /// Takes the id that the outbox has for one connection. Call it before the first attach. If the
-  /// ids differ, as after a crash during a change of the store, the most frequent one counts.
-  void add_recovered_id(const UniqueId& id);
+  /// ids differ, as after a crash during a change of the store, the most frequent one counts. The
+  /// ids of report-only connections come last, and count only if there is no other: release 0.2.0
+  /// did not update them when the store changed.
+  void add_recovered_id(const UniqueId& id, bool is_report_only);
   /// Returns whether a member that has accepted an attach with the store `id` may be used.
   bool accept_member(const std::string& member_name, const UniqueId& id);
   /// A member has refused an attach because it lacks the store `required_id`.
@@ -31,6 +33,7 @@ class GroupStore {
   std::size_t member_count_;
   std::optional<UniqueId> id_;
   std::vector<UniqueId> recovered_ids_;
+  bool ignores_report_only_ids_ = false;
   /// The members that have refused `id_` in this round. A round ends when all have.
   std::set<std::string> refusing_members_;
   /// A refusal of the first round may be old, and its member repaired since.

@@ -188,6 +188,7 @@ class SenderCore {
 
  private:
   Status check_new_connection(const std::string& name, std::uint64_t send_buffer) const;
+  SenderConnection& open_connection(Instant now, const ConnectionConfig& config);
   std::unique_ptr<SenderConnection> make_connection(Instant now, std::uint32_t index,
                                                     const ConnectionConfig& config,
                                                     RecoveredConnection recovered);

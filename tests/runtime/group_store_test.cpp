@@ -28,11 +28,11 @@ class GroupStoreTest : public testing::Test {
     members_[index] = {name, receiver.get_addresses()};
   }
 
-  void open_group() {
+  void open_group(const std::string& name = "ledger") {
     group_.reset();
     sender_.reset();
     sender_ = open_sender({.outbox = Outbox::in_directory(directory_.get_path() / "outbox")});
-    GroupOptions options{.name = "ledger"};
+    GroupOptions options{.name = name};
     for (const auto& [index, member] : members_) {
       options.members.push_back(member);
     }
@@ -103,6 +103,42 @@ TEST_F(GroupStoreTest, RemovedMemberSuppliesTheStoreWhenAllMembersAreNew) {
   open_member(2, 0);
   open_group();
   EXPECT_THAT(deliver_on_every_connection(), ElementsAre(2));
+}
+
+TEST_F(GroupStoreTest, DrainedMembersDoNotOutvoteTheStoreOfACurrentOne) {
+  open_member(0, 0);
+  open_member(1, 0);
+  open_group();
+  deliver_on_every_connection();
+  members_.clear();
+  receivers_.clear();
+  // Like release 0.2.0, a group with another name leaves the drained connections unchanged.
+  open_member(2, 1);
+  open_group("other");
+  deliver_on_every_connection();
+  // A silent member never refuses the former store.
+  open_member(3, 1);
+  receivers_.erase(3);
+  open_group();
+  EXPECT_THAT(deliver_on_every_connection(), ElementsAre(2));
+}
+
+TEST_F(GroupStoreTest, MemberThatWasConnectedByItselfHasLeftTheGroup) {
+  open_member(0, 0);
+  open_member(1, 0);
+  open_group();
+  deliver_on_every_connection();
+  const ReceiverAddress former = members_.extract(1).mapped();
+  receivers_.erase(1);
+  open_group();
+  {
+    Connection connection = unwrap_result(sender_->connect({former.name, former.addresses}));
+    send_message(connection, ++last_tag_);
+    wait_for_event(*sender_, EventKind::stored);
+  }
+  open_group();
+  EXPECT_EQ(group_->get_connections().size(), 1U);
+  EXPECT_TRUE(sender_->connect({former.name, former.addresses}));
 }
 
 TEST_F(GroupStoreTest, PreferredMemberNeedsTheGroupsStoreAndIsUsedAgainWithIt) {
