@@ -26,8 +26,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Retries](retries.md) | Current |
 | [Priority](priority.md) | Measured, and not yet built |
 | [Wire version 5 and soname 0.3](wire-version-5.md) | Current |
-| [Fingerprints decide whose verdict a sender hears](fingerprints.md) | Current |
-| [The receipt store records each move to a new stream](stream-moves.md) | Current |
+| [Fingerprints decide whose verdict a sender hears](fingerprints.md) | Current, and continued by [stream-moves](stream-moves.md) |
 | [`receipts_lost` compares states, not histories](receipts-lost-compares-states.md) | Current |
 | [An unlisted stream is the outbox's own only with proof](proof-of-own-streams.md) | Current |
 | [A named outbox in memory fences its earlier starts](named-outboxes-fence.md) | Current |
@@ -35,6 +34,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [One receipt store for a group](group-store.md) | Current |
 | [Expiry: only the sender withdraws](expiry.md) | Current |
 | [Reserved headers and the library's own refusals](size-limit-and-refusals.md) | Current |
+| [The receipt store records each move to a new stream](stream-moves.md) | Current |
 
 ## Congestion control and scheduling
 

@@ -1,9 +1,38 @@
 # Open bugs
 
 [known-issues.md](../docs/known-issues.md) has the symptoms. The tests are in `tests/known_issues`. Each was seen to fail its final
-check, and, but for two seeds of the fault simulator, to pass with its trigger left out.
+check, and to pass with its trigger left out.
 "Tester" is an independent tester (a model) of the part named, and "developer" a
 model that fixed a neighbouring bug. The causes are as the finders traced them. No fix was attempted unless the row says so.
+
+| Test | Found by | Cause, and any attempt |
+| --- | --- | --- |
+| `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bugs/full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
+| `test_slow_consumer_pulls_whole_backlog` | Tester, clients | The dispatcher empties the receiver's queue, so the application never counts as slow. [The fix](bugs/consumer-backlogs-delay-light-sender.md) covers only senders with few messages. |
+| `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bugs/consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
+| `VerdictWriteFailsOwnRepeatableReadClaim` | Tester, clients | The receiver's write changes the stream's row after the snapshot. [The fix](bugs/serializable-receipts-conflict.md) covers only a consumer's workers. The test shows one conflict. |
+| `test_callback_takes_interrupt_from_main_thread` | Tester, clients | [The fix](bugs/consumer-threads-take-signals.md) leaves a race between two system calls, and blocking signals in callbacks was undone. The test imitates the race. |
+| `ConsecutiveSlowAppliesDelayOtherExpiry` | Developer, SQL stores | A shard has one write out at a time. [The fix](bugs/slow-apply-stops-other-writes.md) covers one slow `apply`. |
+| `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bugs/unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
+| `UnorderedMessageWaitsBehindOneThatFillsTheBuffer` | Tester, operations | Each unloaded message keeps 256 bytes of `send_buffer`, so the large one is never loaded. No fix was tried. |
+| `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bugs/long-round-trip.md). The test covers UDP. |
+| `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bugs/outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
+| `network_collapse` | Developer, random networks | [The backoffs](bugs/shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
+| `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bugs/group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
+| `SlowFailurePullsBacklog` | Tester, network fixes | [The successors](bugs/evicted-backlog-pulled-again.md) follow a message that is held for 2 s, since the application may wait for them. A hold time that grows with each failure was not built: that page shows how it could stop such an application. |
+| `ReconnectsKeepUnorderedMessageBehindBacklog` | Developer, attaches | Admission goes by sequence, and [each attach](bugs/unordered-waits-in-backlog.md) starts at the first evicted message. |
+| `CappedSenderOverflowsBufferOfOnePacket` | The simulator, seed 31007925 | Each grant leaves as [one burst](stalls.md#a-search-of-97000-seeds), of which one packet passes, so no sample lowers the uplink's rate. |
+
+Developers found those without a test, as the limits of their fixes:
+
+| Bug | Cause, and any attempt |
+| --- | --- |
+| A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
+| A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
+
+## Closed by the rules of wire version 5
+
+These were open at `639a5f2`. Each is now fixed or is a documented limit; the [decisions](README.md) name the tests that took over. The rows are kept for their failed attempts.
 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
@@ -31,24 +60,15 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `UnnamedOutboxReordersAKeyAtAFormerMember` | Developer, attaches | A start without that member raises no count that it reads. A count over all members [was undone](bugs/starts-slow-other-receiver.md); one for groups alone is untried. |
 | `test_restored_version_is_lost_after_unacknowledged_outcomes` | Tester, command fixes | A file with an outcome has no name or content in the outbox, so [the rule for later versions](bugs/restored-version-is-overwritten.md) omits it. |
 | `test_copied_gateway_repeats_a_name_of_two_directories` | Tester, command fixes | A regression of that rule, which cannot know that a program replaces nothing. Undoing it would lose a file without any fault. |
-| `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bugs/full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
 | `test_read_hides_missing_own_commit`, `test_read_since_upgrade_hides_restore` | Developer and tester, SQL stores | Checkpointing an empty commit fixed the case without a read, and fails beside one. [The proof](bugs/sqlite-wal-of-replaced-file.md) shows that the rest needs a read of the whole file after each checkpoint, or a stall. |
 | `test_late_verdict_stops_old_aggregator` | Tester, operations | The fence fails a transaction that 0.1.0 retries without end. [The fix](bugs/upgrade-stalls-old-aggregator.md) covers equal verdicts; dropping the fence was undone. The test runs that release's statement. |
-| `test_slow_consumer_pulls_whole_backlog` | Tester, clients | The dispatcher empties the receiver's queue, so the application never counts as slow. [The fix](bugs/consumer-backlogs-delay-light-sender.md) covers only senders with few messages. |
 | `test_wal_of_own_commits_hides_restore` | Tester, SQL fixes | [The empty commit](bugs/sqlite-wal-of-replaced-file.md) precedes the store's next write, and none has come yet. No fix was tried for this case. |
 | `test_large_wal_hides_missing_own_commit` | Tester, SQL fixes | Comparing a WAL of over 2,000 frames at each commit was [undone](bugs/sqlite-wal-of-replaced-file.md): one reader then stopped deliveries. |
-| `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bugs/consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
-| `VerdictWriteFailsOwnRepeatableReadClaim` | Tester, clients | The receiver's write changes the stream's row after the snapshot. [The fix](bugs/serializable-receipts-conflict.md) covers only a consumer's workers. The test shows one conflict. |
-| `test_callback_takes_interrupt_from_main_thread` | Tester, clients | [The fix](bugs/consumer-threads-take-signals.md) leaves a race between two system calls, and blocking signals in callbacks was undone. The test imitates the race. |
-| `ConsecutiveSlowAppliesDelayOtherExpiry` | Developer, SQL stores | A shard has one write out at a time. [The fix](bugs/slow-apply-stops-other-writes.md) covers one slow `apply`. |
 | `test_paused_primary_blocks_standby` | Tester, documented limits | The primary holds the file's write lock; [no safe takeover exists](bugs/paused-sqlite-primary.md). |
 | `test_unread_output_blocks_program` | Tester, command | The output may be the only copy of a confirmed file, so [it cannot be dropped](bugs/unread-output-stops-program.md). |
 | `test_python_loop_reorders_after_exception` | Tester, other testers' leads | The loop variable holds the failed message. [One attempt](bugs/python-failed-loop-reorders.md) was undone. |
-| `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bugs/unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
-| `UnorderedMessageWaitsBehindOneThatFillsTheBuffer` | Tester, operations | Each unloaded message keeps 256 bytes of `send_buffer`, so the large one is never loaded. No fix was tried. |
 | `EarlierFormatConfirmsInWrongStream` | Developer, outbox | Such a journal has no second record of a stream start. [Discarding those outcomes](bugs/outbox-lost-commits.md) was undone. |
 | `EarlierFormatWithholdsIntactMessages` | Developer, outbox | The lost frame may have started a stream. [The proof](bugs/old-outbox-changes-ids.md) shows that the files cannot tell. |
-| `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bugs/long-round-trip.md). The test covers UDP. |
 | `ExtendedReceiptGivesUnknownAfterAKill` | Developer, outcomes | The cost of [a fix](bugs/extended-receipt-hides-revert.md) for a false `delivered`; that page has the proof. For a recovered backlog, which the test does not cover, no fix was tried. |
 | `LaterTagsContinueAfterAnOmittedTag` | Developer, outbox; tester, revert fixes | The receiver's own rejections [now store their tags](bugs/later-tags-omitted.md), but these verdicts have none. Ending the list at an unknown tag was not tried: it would hide settled tags, at a receiver without an error. The test has no control. |
 | `EarlierFormatLosesDamagedCheckpoint` | Tester, outbox fixes | Such a frame has one checksum, so the damaged record is unknown, and none is salvaged. Quarantining all of them is untried. |
@@ -56,19 +76,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `test_quarantine_fails_every_send` | Tester, outbox fixes | A regression of [the quarantine](bugs/old-outbox-changes-ids.md), which `send` counts as another receiver. No fix was tried; undoing it would repeat effects under other ids. The test checks only the advice. |
 | `LargeAttachStateIsLostWithItsCommit` | Developer, outbox | [The fix](bugs/lost-attach-state.md) restates up to 4 KiB in each commit. A separate record for the marks is untried. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bugs/outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
-| `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bugs/outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
-| `network_collapse` | Developer, random networks | [The backoffs](bugs/shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
 | `SmallMessagesOfASlowApplicationDelayAnotherSender` | The simulator, seed 13056517, which now takes another course | [The floors](bugs/slow-application-long-queue.md) of the queue's length are in bytes, whatever a message costs the application. |
-| `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bugs/group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
-| `SlowFailurePullsBacklog` | Tester, network fixes | [The successors](bugs/evicted-backlog-pulled-again.md) follow a message that is held for 2 s, since the application may wait for them. A hold time that grows with each failure was not built: that page shows how it could stop such an application. |
-| `ReconnectsKeepUnorderedMessageBehindBacklog` | Developer, attaches | Admission goes by sequence, and [each attach](bugs/unordered-waits-in-backlog.md) starts at the first evicted message. |
-| `CappedSenderOverflowsBufferOfOnePacket` | The simulator, seed 31007925 | Each grant leaves as [one burst](stalls.md#a-search-of-97000-seeds), of which one packet passes, so no sample lowers the uplink's rate. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The proof](bugs/slow-transfers-fill-budget.md) shows that in such a budget one of the two must wait. |
-
-Developers found those without a test, as the limits of their fixes:
-
-| Bug | Cause, and any attempt |
-| --- | --- |
-| Omitted `later_tags` | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bugs/later-tags-omitted.md). Eight further runs of the seed passed. No fix was tried. |
-| A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
-| A late `apply` after two lock waits | Found by a tester of the consumer's fixes, in 5 of 10 trials. A batch is checked for expiries after only its first wait. |
+| Omitted `later_tags` | A tester | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bugs/later-tags-omitted.md). Eight further runs of the seed passed. No fix was tried. |
+| A late `apply` after two lock waits | A tester | Found by a tester of the consumer's fixes, in 5 of 10 trials. A batch is checked for expiries after only its first wait. |
