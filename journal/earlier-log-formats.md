@@ -23,7 +23,9 @@ disk operation of the import, fails its writes and syncs, and fills the disk. It
 ## Truncation
 
 A cut that removed the seal of format 2 opened as an empty outbox. That release preallocated 1.25 MiB in both files, so a file that ends before its seal, below that size and
-below the other file's, is now refused. `TruncationIsRefusedOrHarmless` failed on three of five fixtures before. Only a failed preallocation together with a power loss just after a checkpoint can make an intact log look so.
+below the other file's, is now refused. `TruncationIsRefusedOrHarmless` failed on three of five fixtures before. An intact log looks so only after a failed preallocation, together with a power loss just after a checkpoint or a disk that has no block left for the seal.
+An independent tester (a model) ran 87a8676 on a tmpfs of ten sizes. The two that ended with the checkpoint, 1280 and 1284 KiB, were refused, and opened whole once the file was extended.
+The refusal stays, because it loses nothing and a cut has the same bytes. Its message names the remedy.
 
 A larger checkpoint extends its file, and the seal behind it is not synced, so a power loss leaves the same bytes as a cut there. Format 1 preallocates nothing, appends each commit over
 its unsynced seal, and writes the other file only at an opening or a checkpoint, without an offset. A cut behind its checkpoint is therefore byte for byte what a crash during that commit leaves, and cannot be refused.
