@@ -3,6 +3,9 @@
 
 #include "sqlite_foreign_keys.hpp"
 
+#include <algorithm>
+#include <array>
+
 #include "sqlite_file.hpp"
 
 namespace pullwire::sqlite {
@@ -16,6 +19,14 @@ constexpr const char* kFindDeleteAction = R"(
   SELECT 1 FROM pragma_foreign_key_list($2)
   WHERE "table" = $1 COLLATE NOCASE AND on_delete NOT IN ('NO ACTION', 'RESTRICT'))";
 
+/// SQLite cannot check a reference to columns that are no key, nor a key that needs a collation or
+/// a function of the application's own connections. It refuses writes to such a key too.
+bool is_uncheckable_key(const Error& error) {
+  constexpr std::array kMessages{"foreign key mismatch", "no such collation", "unknown function"};
+  return std::ranges::any_of(
+      kMessages, [&](const char* text) { return error.message.find(text) != std::string::npos; });
+}
+
 /// Reads each table that has a foreign key.
 Result<std::int64_t> count_violations(const StatementRunner& run_statement) {
   const auto tables = run_statement({kListTables});
@@ -25,8 +36,7 @@ Result<std::int64_t> count_violations(const StatementRunner& run_statement) {
   std::int64_t violation_count = 0;
   for (const sql::Row& table : *tables) {
     const auto rows = run_statement({kCountViolations, table});
-    // SQLite cannot check a reference to columns that are no key, and refuses writes to its table.
-    if (!rows && rows.error().message.find("foreign key mismatch") == std::string::npos) {
+    if (!rows && !is_uncheckable_key(rows.error())) {
       return rows.error();
     }
     violation_count += rows ? get_integer(rows->at(0), 0) : 0;

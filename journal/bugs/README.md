@@ -356,6 +356,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A paused SQLite primary blocked its standby, and no `connect_failed` said why](paused-sqlite-primary.md) | `test_paused_sqlite_primary` |
 | [A relative SQLite path followed the working directory](relative-sqlite-path.md) | `SqliteFiles.ARelativePathOutlastsAChangeOfTheWorkingDirectory` |
 | [Receipts committed without the rows in an attached SQLite file](sqlite-attached-ledger.md) | `SqliteConsumer.ReadsAnAttachedFileButDoesNotWriteToIt` |
+| [A consumer did not open beside a table with a custom collation](sqlite-schema-check-needs-collation.md) | `test_schema_runs_beside_tables_with_custom_collations_and_functions` |
 | [SQLite commits were appended to one whose sync had failed](sqlite-commit-behind-failed-sync.md) | `SqliteFiles.ACommitAfterAFailedSyncIsDurable` |
 | [`PRAGMA defer_foreign_keys = OFF` let a dangling row commit](sqlite-deferral-forgets-violations.md) | `test_ending_the_deferral_forgets_no_violation` |
 | [SQLite confirmed messages into a deleted file](sqlite-file-replaced-while-open.md) | `SqliteConsumer.ContinuesInAFileThatIsRestoredWhileItRuns` |

@@ -126,6 +126,21 @@ class SqliteConstraintTest(EndpointCase):
         self.assertEqual(self.read_column("SELECT account FROM ledger"), [1, 2, 3])
         self.assertEqual(self.read_column("SELECT id FROM accounts"), [0, 1, 2, 4, 5])
 
+    def test_schema_runs_beside_tables_with_custom_collations_and_functions(self) -> None:
+        self.create_ledger("")
+        with contextlib.closing(sqlite3.connect(self.directory / "ledger.db")) as database:
+            database.create_collation("by_length", lambda left, right: len(left) - len(right))
+            database.create_function("fold_case", 1, str.casefold, deterministic=True)
+            database.executescript(
+                "CREATE TABLE users (name COLLATE by_length UNIQUE, login UNIQUE);"
+                "CREATE TABLE notes (name REFERENCES users (name));"
+                "CREATE TABLE sessions (text, login AS (fold_case(text)) REFERENCES users (login))"
+            )
+        self.open_consumer(["INSERT INTO accounts VALUES (6)"]).close(TIMEOUT)
+        with self.assertRaisesRegex(pullwire.Error, "violations from 1 to 2"):
+            self.open_consumer(["DELETE FROM accounts WHERE id = 1"])
+        self.assertEqual(self.read_column("SELECT id FROM accounts"), [0, 1, 2, 4, 5, 6])
+
     def run_in_apply(self, *statements: str) -> list[str]:
         """Returns the errors. After the first one, `apply` does nothing."""
         errors: list[str] = []
