@@ -42,6 +42,12 @@ A directed test produced each.
   The store cannot check a batch's inner messages, and holding a message back until its neighbor is settled could stall it for ever. So the sender abandons a message that would adjoin another history's. That takes an unordered
   message and a gap. The share of `unknown` among a reverted sender's outcomes was 1.10% before (6,000 histories) and 1.13% after (3,000 others).
 
+## A batch that two histories share
+
+A fingerprint that differs proves only that the *last* message of its range is foreign. The sender took the lowest such sequence, and treated every later foreign range as wholly foreign. But an extended receipt
+above a gap can begin with messages of a snapshot and end after it. Once a third history had filled the gap, a revert to that snapshot moved those messages, and a PostgreSQL ledger had them twice.
+Now no message moves below the end of the first foreign range of any run (`SharedBatchTest`). The random histories missed it, because the simulator's application claims one message at a time.
+
 ## `not_delivered` for what the discarded run transmitted
 
 A snapshot can have a message that it has not yet transmitted. Its flag was clear, so a withdrawal or a close gave `not_delivered`. Any evidence of a revert now flags every pending message: an ack of an unused packet number,
@@ -58,10 +64,12 @@ Each case has two executions that leave both ends in the same state, and only on
   move the message or give `unknown` for every message after every revert.
 
 The oracle exempts a repeat only in the last case: two stores granted the two ownerships, and the message has had a copy. The row keeps 64 moves, because every write reads it, and the simulator makes at most a few.
+On real processes, a snapshot whose move was followed by 66 others had three messages applied twice in PostgreSQL. After 10 others, it had none.
 
 Two of the next 10,000 histories repeated a message whose receipt a fence or a restore had removed, after which the store gave its id to another history's message. The oracle had taken that message's
 receipt for the first one's, and now does not count a receipt that two handed messages could own. Such a repeat is flagged and needs a new id. A sender that remembered its transmission could answer `unknown`
-instead, which was not built: a copy from before the transmission cannot.
+instead, which was not built: a copy from before the transmission cannot. A transactional receiver applies such a repeat once, since the first effect was lost with its receipt.
+The exemption covers both messages although one of them owns the receipt. So it applies to no `not_delivered`, and the simulator's database refuses a second effect of a message under any id.
 
 ## Cost
 

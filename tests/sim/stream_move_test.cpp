@@ -39,6 +39,32 @@ lab::DiskImage replace_store(Deployment& deployment, const lab::DiskImage& image
   return former_image;
 }
 
+/// Claims one extended receipt for each series of consecutive held messages, and restarts the
+/// receiver.
+void claim_held_messages(Deployment& deployment) {
+  std::ranges::sort(deployment.held, {}, [](const auto& delivery) { return delivery->id; });
+  std::vector<Receipt> receipts;
+  for (const auto& delivery : deployment.held) {
+    Receipt receipt = delivery->make_receipt(Verdict::consumed);
+    if (!receipts.empty() && receipts.back().sequences.end == receipt.sequences.begin) {
+      receipt.sequences.begin = receipts.back().sequences.begin;
+      receipts.pop_back();
+    }
+    receipts.push_back(receipt);
+  }
+  deployment.receiver.kill_process();
+  {
+    SystemRandom random;
+    const auto store =
+        require_value(open_directory_receipts(deployment.receiver.get_disk(), random, "receipts"));
+    const auto transaction = require_value(store->begin_transaction(TransactionKind::write));
+    ASSERT_THAT(require_value(claim_receipts(*transaction, receipts)),
+                testing::Contains(ClaimResult::granted));
+    require_success(transaction->commit());
+  }
+  ASSERT_TRUE(deployment.receiver.start_process());
+}
+
 /// The receiver holds three messages of the discarded run, and forgets them when it restarts.
 /// The reverted sender has stored messages 101 to 103 under their ids.
 class StreamMoveTest : public RevertTest {
@@ -152,28 +178,7 @@ class MixedStreamTest : public TwoPathRevertTest {
 };
 
 TEST_P(MixedStreamTest, BatchReceiptProvesNoOtherHistoryToABackup) {
-  // The application extends a receipt over each series of consecutive messages that it holds.
-  std::ranges::sort(original_.held, {}, [](const auto& delivery) { return delivery->id; });
-  std::vector<Receipt> receipts;
-  for (const auto& delivery : original_.held) {
-    Receipt receipt = delivery->make_receipt(Verdict::consumed);
-    if (!receipts.empty() && receipts.back().sequences.end == receipt.sequences.begin) {
-      receipt.sequences.begin = receipts.back().sequences.begin;
-      receipts.pop_back();
-    }
-    receipts.push_back(receipt);
-  }
-  original_.receiver.kill_process();
-  {
-    SystemRandom random;
-    const auto store =
-        require_value(open_directory_receipts(original_.receiver.get_disk(), random, "receipts"));
-    const auto transaction = require_value(store->begin_transaction(TransactionKind::write));
-    ASSERT_THAT(require_value(claim_receipts(*transaction, receipts)),
-                testing::Contains(ClaimResult::granted));
-    require_success(transaction->commit());
-  }
-  ASSERT_TRUE(original_.receiver.start_process());
+  claim_held_messages(original_);
   original_.is_holding = false;
   restore_outbox(*sending_, backup_);
   run_for(10s);
@@ -181,6 +186,36 @@ TEST_P(MixedStreamTest, BatchReceiptProvesNoOtherHistoryToABackup) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, MixedStreamTest, testing::Values(true));
+
+using SharedBatchTest = RevertTest;
+
+TEST_P(SharedBatchTest, MessageInAnotherHistorysBatchKeepsItsId) {
+  for (Deployment* deployment : {&original_, &snapshots_[1]}) {
+    deployment->is_holding = true;
+    deployment->is_ordered = false;
+    deployment->send_messages(11, 7);
+    deployment->run_for(1s);
+  }
+  send_one_by_one(18, 3);
+  // One receipt covers tags 16 to 20, of which snapshot 1 has the first two.
+  std::erase_if(original_.held, [](const auto& delivery) { return delivery->tag < 16; });
+  ASSERT_EQ(original_.held.size(), 5U);
+  claim_held_messages(original_);
+  original_.is_holding = false;
+  // A third history uses the ids of tags 11 to 13.
+  revert_sender();
+  sending_->send_messages(101, 3);
+  run_for(10s);
+  expect_delivered(101, 3);
+  ASSERT_THAT(original_.handed_ids[103], testing::ElementsAre(original_.ids[13]));
+  revert_sender(1);
+  run_for(10s);
+  expect_true_outcomes(16, 2);
+  sending_->send_messages(200, 1);
+  expect_delivered(200, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outboxes, SharedBatchTest, testing::Bool());
 
 using LateReceiptTest = RevertTest;
 
