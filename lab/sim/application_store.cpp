@@ -36,10 +36,16 @@ Result<ClaimResult> ApplicationStore::commit_transaction(const Receipt& receipt)
     return claims ? Result(claims->front()) : claims.error();
   }
   // The effect is a row beside the receipts, so that a backup has both or neither.
-  const std::string key =
-      fmt::format("effect {}:{}", to_string(receipt.stream_id), receipt.sequences.begin);
-  if (!(*transaction)->write_rows({{key, 1, "applied"}})) {
-    return Error{ErrorCode::invalid_argument, "the database already has the " + key};
+  // A move to a new stream keeps the sequence, the tag and the second half of the stream's id, so
+  // the second key finds a message that takes effect under two ids.
+  const std::string stream_id = to_string(receipt.stream_id);
+  for (const std::string& key :
+       {fmt::format("effect {}:{}", stream_id, receipt.sequences.begin),
+        fmt::format("effect of tag {} at {}:{}", receipt.tag.value_or(0),
+                    stream_id.substr(stream_id.size() / 2), receipt.sequences.begin)}) {
+    if (!(*transaction)->write_rows({{key, 1, "applied"}})) {
+      return Error{ErrorCode::invalid_argument, "the database already has the " + key};
+    }
   }
   const Status status = (*transaction)->commit();
   return status ? Result(ClaimResult::granted) : status.error();

@@ -10,15 +10,7 @@ void RevertOracle::report_violation(Tag tag, std::string_view problem) {
 
 bool RevertOracle::has_receipt(const MessageHistory& message, const HandOver& hand_over) const {
   const std::optional<Verdict> verdict = stores_[message.aggregator]->find_verdict(hand_over.id);
-  // If another history's message has had the same id and verdict, one of the two has lost its
-  // receipt to a fence, a crash or a restore.
-  const auto may_own_receipt = [&](const auto& entry) {
-    const MessageHistory& other = log_.messages[entry.first];
-    return &other != &message && other.given_verdicts.contains(*verdict) &&
-           std::ranges::count(entry.second, hand_over.id, &HandOver::id) != 0;
-  };
-  return verdict && message.given_verdicts.contains(*verdict) &&
-         std::ranges::none_of(hand_overs_, may_own_receipt);
+  return verdict && message.given_verdicts.contains(*verdict);
 }
 
 void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token,
@@ -36,7 +28,15 @@ void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId
     const bool is_unrecorded =
         may_have_copy(message) &&
         stores_[message.aggregator]->are_of_two_stores(earlier.owner_token, owner_token);
-    if (!is_unrecorded && (is_held || has_receipt(message, earlier))) {
+    // If another history's message has had the same id and verdict, one of the two has lost its
+    // receipt to a fence, a crash or a restore. ApplicationStore finds a double effect even then.
+    const auto may_own_receipt = [&](const auto& entry) {
+      return entry.first != tag && has_receipt(log_.messages[entry.first], earlier) &&
+             std::ranges::count(entry.second, earlier.id, &HandOver::id) != 0;
+    };
+    const bool is_settled =
+        has_receipt(message, earlier) && std::ranges::none_of(hand_overs_, may_own_receipt);
+    if (!is_unrecorded && (is_held || is_settled)) {
       report_violation(tag, "a message was repeated under a new id");
     } else if (!is_flagged && id != message.id) {
       report_violation(tag, "a repeat under a new id is not flagged");

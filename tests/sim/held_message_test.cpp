@@ -35,7 +35,7 @@ TEST_P(HeldMessageTest, LaterRepliesAreDropped) {
   hold_first_message({.reply_fraction = 1});
   send_later_messages(3000);
   EXPECT_EQ(count_delivered(), 3000U);
-  const std::size_t effect_row_count = GetParam() == ReceiptMode::transaction ? 3000 : 0;
+  const std::size_t effect_row_count = GetParam() == ReceiptMode::transaction ? 2 * 3000 : 0;
   EXPECT_LT(get_database().take_backup().size() - effect_row_count, 30U);
 }
 
