@@ -47,3 +47,15 @@ each.
 | `RelayTest.MtuBlackHoleIsDetected` under TSan: the MTU never reached 1,500 | The search ignored the ack of any probe but its latest, so a pause of a few probe timeouts left a smaller MTU for 120 s. Found by reading, and reproduced in a unit test. | The library accepts a late ack. |
 | `RelayTest.EitherPathCarriesEverything` under TSan: first hand-overs were flagged | A sender with two addresses that is not heard for 400 ms is flagged, as documented. | That test and one standby test no longer assert an unflagged hand-over; they still assert each tag once and in order. |
 | `OptionsTest.PortIsExclusiveUntilClose`, once: the port could not be bound again | Probably a concurrent test had been given that ephemeral port; not confirmed. | It and `RestartTest` use a fixed port on a loopback address derived from the process id. |
+
+## A shorter cycle
+
+At `639a5f2`, a cold release build took 63 CPU-minutes, its tests 24, and clang-tidy about 150.
+
+| Change | What it gains by itself |
+| --- | --- |
+| ccache in the presets | At first no test object was shared between checkouts, because each was compiled with the checkout's path. With that path in one object, a second checkout built in under a minute. Over 45 minutes of changes in nine checkouts, 69% of 22,000 compilations were hits. |
+| `make test-fast` | It builds 11 suites, and runs about 1,450 of the 2,700 tests, without PostgreSQL, Python or namespaces. |
+| One test for each Python case | The longest test had been a module of 57 s. A regular expression for `def test_` had served two suites; it would miss inherited and `async` cases, so `unittest` now lists them when CTest starts. That costs 1 to 2 s for each run of CTest. |
+| No single-threaded suites under ThreadSanitizer | About 1,100 fewer tests to build and run there. `strace` showed that the nine C++ suites start no thread. |
+| `make lint-changed` | clang-tidy runs on the sources whose dependency lists have a changed file. That answers the objection above about headers. CI still checks every source. |

@@ -27,6 +27,9 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
+| A repeat after over 64 moves | `record_moves` drops the oldest [move](stream-moves.md) and leaves no trace of it. 66 further reverts booked 3 messages twice on real processes, and 10 booked none. Untried: keep a stream's moves in a row of that stream that only an attach reads, and delete it with the stream. |
+| A removed member that only 0.2.0 has attached | Its connection row has no group name, so the attach reply does not list it. Untried: list such rows for any group of that outbox name, which would also open its direct connections. |
+| A backlog that counts twice | Found by reading. The rule that omits a silent connection's report needs a successor with an outbox in memory. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 
