@@ -1,6 +1,7 @@
 # What the delivery rules cost
 
 These runs compare `639a5f2` (before) with `e870427` (after), which adds the rules for reverted senders, rollbacks and store identity.
+They show no regression in `peak` or `crashes`. The latency of `peak-ledger` could not be compared.
 
 ## Method
 
@@ -43,3 +44,33 @@ No run had a violation or an `unknown` outcome. Ten of the 18 runs are invalid, 
 The latencies follow the steal time, and are far above [the earlier runs](cost-of-the-fixes.md) with both builds, so this series cannot
 compare them. Apart from the first round before, the CPU times of the two builds overlap. In `crashes`, two runs after have a higher p99 and
 more flags than rounds 2 and 3 before, which this series cannot tell from noise.
+
+## Second series: a mostly quiet host
+
+`peak` and `crashes` ran again on a fresh machine, without the 8 s run of `peak-ledger` that warmed up each build in the first series.
+No run had a violation or an `unknown` outcome. The host withheld CPU time in the first three runs, which are invalid.
+
+| Scenario | Build | Round | Valid | Steal, s | p50 | p99 | Worst-second p99 | Aggregator CPU | Gateway CPU | Flagged first, % | Repeated, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak` | Before | 1 | no | 70 | 208 | 13,503 | 15,423 | 71.5 | 171 | 0 | 0 |
+| | | 2 | yes | 0.1 | 41.0 | 617 | 1,163 | 64.7 | 176 | 0 | 0 |
+| | | 3 | yes | 0.2 | 39.4 | 131 | 696 | 65.6 | 188 | 0 | 0 |
+| | After | 1 | no | 58 | 537 | 13,071 | 14,559 | 65.0 | 154 | 0 | 0 |
+| | | 2 | yes | 0.1 | 42.6 | 124 | 279 | 68.0 | 188 | 0 | 0 |
+| | | 3 | yes | 0.1 | 38.7 | 580 | 1,072 | 63.8 | 192 | 0 | 0 |
+| `crashes` | Before | 1 | no | 128 | 453 | 5,026 | 5,687 | 143 | 598 | 11.20 | 0.63 |
+| | | 2 | yes | 0.2 | 55.6 | 2,849 | 3,390 | 142 | 570 | 9.15 | 0.24 |
+| | | 3 | yes | 0.2 | 56.5 | 2,789 | 3,306 | 140 | 558 | 9.17 | 0.24 |
+| | After | 1 | yes | 0.2 | 56.2 | 2,801 | 3,323 | 136 | 558 | 9.13 | 0.24 |
+| | | 2 | yes | 0.9 | 62.0 | 2,852 | 3,415 | 146 | 574 | 9.23 | 0.24 |
+| | | 3 | yes | 0.5 | 56.3 | 2,794 | 3,325 | 142 | 574 | 9.15 | 0.24 |
+
+## What the runs show
+
+- In the valid runs of the second series, `crashes` has the same latency, CPU times and shares with both builds. The difference of the
+  first series did not recur.
+- `peak` has only two such runs of each build. Their ranges overlap, except that the gateway's CPU time is 188 and 192 µs against 176 and
+  188 µs, which is too few runs to show a change.
+- Even without steal time, the p99 of `peak` is 124 to 617 ms with both builds, against 67 to 133 ms in the earlier runs at `3ff874e`.
+  The cause is not traced, and the spread would hide a moderate regression of the tail.
+- `peak-ledger` ran only on the contended host, where both builds fell seconds behind and still delivered every message.
