@@ -1,4 +1,5 @@
 // A sender that has missed the outcomes of many messages with gaps between them.
+#include "sender/outbox_scheduler.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {
@@ -62,6 +63,52 @@ TEST_P(FingerprintBoundTest, VerdictsBeyondTheBoundOfAReplyAreUnknown) {
 }
 
 INSTANTIATE_TEST_SUITE_P(MemoryOutbox, FingerprintBoundTest, testing::Values(false));
+
+/// The parameter is whether the next message is accepted before the withdrawal.
+class WithdrawnFingerprintTest : public testing::TestWithParam<bool> {
+ protected:
+  /// Sends `earlier_count` messages, one that is withdrawn as by a timeout of `send`, one that
+  /// stays unsettled and 20 more. Both ends restart before the sender has heard the verdicts.
+  static void check_outcomes(std::uint64_t earlier_count) {
+    Deployment deployment({.durable = true, .gateways = {{.paths = {make_path(20ms, 100)}}}});
+    deployment.run_for(1s);
+    deployment.is_holding = true;
+    deployment.is_ordered = false;
+    deployment.payload_size = 10;
+    deployment.send_messages(0, earlier_count);
+    deployment.run_for(1s);
+    deployment.send_messages(earlier_count, GetParam() ? 2 : 1);
+    deployment.sender.access_core().get_outbox().get_ledger(0).withdraw_message(earlier_count);
+    deployment.send_messages(deployment.ids.size(), GetParam() ? 20 : 21);
+    while (deployment.held.size() < earlier_count + 21) {
+      deployment.run_for(1ms);
+    }
+    deployment.sender.kill_process();
+    for (auto& delivery : std::exchange(deployment.held, {})) {
+      if (delivery->tag == earlier_count + 1) {
+        deployment.held.push_back(std::move(delivery));
+      } else {
+        delivery->settle(Settlement::needs_receipt, Verdict::consumed);
+        deployment.receiver.settle_message(std::move(delivery));
+      }
+    }
+    deployment.run_for(1s);
+    deployment.receiver.kill_process();
+    ASSERT_TRUE(deployment.receiver.start_process() && deployment.sender.start_process());
+    deployment.run_for(3s);
+    for (std::uint64_t tag = 0; tag < earlier_count; ++tag) {
+      ASSERT_EQ(deployment.outcomes.at(tag), Outcome::delivered) << tag << " of " << earlier_count;
+    }
+  }
+};
+
+TEST_P(WithdrawnFingerprintTest, EarlierMessagesKeepTheirProofAfterARestart) {
+  for (std::uint64_t earlier_count = 30; earlier_count < 50; ++earlier_count) {
+    check_outcomes(earlier_count);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(BothOrders, WithdrawnFingerprintTest, testing::Bool());
 
 }  // namespace
 }  // namespace pullwire::sim

@@ -151,5 +151,15 @@ TEST(FingerprintChain, AnEntryOfAnOlderRowProvesTheSettledMessagesBeforeIt) {
               ElementsAre(FingerprintRange{{4, 6}, 0, false, true}));
 }
 
+TEST(FingerprintChain, WithdrawnMessageJoinsNoTwoHistories) {
+  FingerprintChain chain;
+  add_message(chain, 0);
+  chain.add_messages({1, 2}, {0, get_value(0)});
+  add_message(chain, 2, true);
+  EXPECT_FALSE(list_ranges(chain).back().is_linked);
+  EXPECT_TRUE(list_proven(chain).contains(0));
+  EXPECT_FALSE(list_proven(chain, true).contains(1));
+}
+
 }  // namespace
 }  // namespace pullwire
