@@ -3,8 +3,8 @@
 #include "lab/fake_crypto/checksum_protector.hpp"
 #include "lab/fake_disk/fake_disk.hpp"
 #include "path/packet_builder.hpp"
-#include "store/directory_outbox.hpp"
-#include "store/memory_receipts.hpp"
+#include "store/backends/memory_receipts.hpp"
+#include "store/outbox/directory_outbox.hpp"
 
 namespace pullwire {
 namespace {

@@ -3,11 +3,11 @@
 #include "fuzz/fuzz_input.hpp"
 #include "lab/fake_crypto/fake_random.hpp"
 #include "lab/fake_disk/fake_disk.hpp"
-#include "store/directory_outbox.hpp"
-#include "store/directory_receipts.hpp"
-#include "store/log_frame.hpp"
-#include "store/outbox_records.hpp"
-#include "store/store_requests.hpp"
+#include "store/backends/directory_receipts.hpp"
+#include "store/log/log_frame.hpp"
+#include "store/outbox/directory_outbox.hpp"
+#include "store/outbox/outbox_records.hpp"
+#include "store/receipts/store_requests.hpp"
 
 namespace pullwire {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "base/buffer_pool.hpp"
 #include "base/interval_set.hpp"
-#include "runtime/datagram_reader.hpp"
-#include "runtime/datagram_writer.hpp"
+#include "runtime/net/datagram_reader.hpp"
+#include "runtime/net/datagram_writer.hpp"
 #include "tests/runtime/endpoints.hpp"
 
 namespace pullwire {

@@ -8,7 +8,7 @@
 #include "crypto/system_random.hpp"
 #include "lab/load/workload.hpp"
 #include "lab/record/histogram.hpp"
-#include "store/directory_outbox.hpp"
+#include "store/outbox/directory_outbox.hpp"
 
 namespace pullwire::lab {
 namespace {

@@ -14,7 +14,7 @@
 #include "pullwire/postgres.hpp"
 #include "pullwire/pullwire.hpp"
 #include "pullwire/sqlite.hpp"
-#include "store/store_requests.hpp"
+#include "store/receipts/store_requests.hpp"
 #include "wire/protocol_limits.hpp"
 #include "wire/stream_id.hpp"
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::lab {
 

@@ -4,7 +4,7 @@
 
 #include "base/check.hpp"
 #include "lab/load/names.hpp"
-#include "sender/group_routing.hpp"
+#include "sender/connection/group_routing.hpp"
 
 namespace pullwire::lab {
 

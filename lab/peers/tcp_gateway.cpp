@@ -5,7 +5,7 @@
 #include "lab/load/identities.hpp"
 #include "lab/peers/chunk_scheduler.hpp"
 #include "lab/peers/tcp_transport.hpp"
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
 
 namespace pullwire::lab {
 namespace {

@@ -7,7 +7,7 @@
 #include <cerrno>
 #include <climits>
 
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
 
 namespace pullwire::lab {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/address.hpp"
 #include "lab/load/launch.hpp"
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::lab {
 

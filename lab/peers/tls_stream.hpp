@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "crypto/tls_context.hpp"
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::lab {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::lab {
 

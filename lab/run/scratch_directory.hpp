@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::lab {
 

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::lab {
 

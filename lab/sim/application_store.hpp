@@ -3,7 +3,7 @@
 
 #include "lab/sim/observed_store.hpp"
 #include "lab/sim/random_source.hpp"
-#include "store/memory_receipts.hpp"
+#include "store/backends/memory_receipts.hpp"
 
 namespace pullwire::sim {
 

@@ -9,7 +9,7 @@
 #include "lab/sim/event_loop.hpp"
 #include "lab/sim/fabric.hpp"
 #include "lab/sim/random_source.hpp"
-#include "store/log_types.hpp"
+#include "store/log/log_types.hpp"
 
 namespace pullwire::sim {
 

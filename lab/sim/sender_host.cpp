@@ -1,6 +1,6 @@
 #include "lab/sim/sender_host.hpp"
 
-#include "store/directory_outbox.hpp"
+#include "store/outbox/directory_outbox.hpp"
 
 namespace pullwire::sim {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "store/receipt_rows.hpp"
+#include "store/receipts/receipt_rows.hpp"
 
 namespace pullwire::sim {
 namespace {

@@ -6,7 +6,7 @@
 #include "base/interval_set.hpp"
 #include "lab/sim/environment.hpp"
 #include "lab/sim/message_history.hpp"
-#include "store/receipt_rows.hpp"
+#include "store/receipts/receipt_rows.hpp"
 
 namespace pullwire::sim {
 

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "base/byte_io.hpp"
-#include "store/crc32c.hpp"
+#include "store/log/crc32c.hpp"
 
 namespace pullwire {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "pullwire/audit.hpp"
-#include "store/file_system.hpp"
+#include "store/log/file_system.hpp"
 
 namespace pullwire {
 

@@ -4,8 +4,8 @@
 
 #include "base/containers.hpp"
 #include "base/prefetch.hpp"
-#include "receiver/connection_acceptor.hpp"
-#include "receiver/ownership_watcher.hpp"
+#include "receiver/ownership/connection_acceptor.hpp"
+#include "receiver/ownership/ownership_watcher.hpp"
 
 namespace pullwire {
 namespace {

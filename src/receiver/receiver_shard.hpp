@@ -9,7 +9,7 @@
 #include "base/random.hpp"
 #include "handshake/handshake.hpp"
 #include "pullwire/receiver.hpp"
-#include "receiver/delivery.hpp"
+#include "receiver/delivery/delivery.hpp"
 #include "receiver/handshake_reply.hpp"
 #include "receiver/store_request.hpp"
 

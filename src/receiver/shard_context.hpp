@@ -7,13 +7,13 @@
 #include "base/random.hpp"
 #include "budget/budget.hpp"
 #include "handshake/session_reset.hpp"
-#include "receiver/connection_record.hpp"
-#include "receiver/delivery_queue.hpp"
-#include "receiver/fenced_verdicts.hpp"
-#include "receiver/receipt_writer.hpp"
-#include "receiver/report_tracker.hpp"
+#include "receiver/delivery/delivery_queue.hpp"
+#include "receiver/ownership/connection_record.hpp"
+#include "receiver/ownership/report_tracker.hpp"
+#include "receiver/receipts/fenced_verdicts.hpp"
+#include "receiver/receipts/receipt_writer.hpp"
+#include "receiver/receipts/tag_writer.hpp"
 #include "receiver/sender_record.hpp"
-#include "receiver/tag_writer.hpp"
 
 namespace pullwire {
 

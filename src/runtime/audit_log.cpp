@@ -1,6 +1,6 @@
 #include "runtime/audit_log.hpp"
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire {
 namespace {

@@ -7,7 +7,7 @@
 #include "audit/audit_writer.hpp"
 #include "base/audit_sink.hpp"
 #include "runtime/logger.hpp"
-#include "runtime/worker.hpp"
+#include "runtime/os/worker.hpp"
 
 namespace pullwire {
 

@@ -4,10 +4,10 @@
 
 #include "crypto/certificate_authority.hpp"
 #include "pullwire/testing.hpp"
-#include "runtime/datagram_reader.hpp"
-#include "runtime/datagram_writer.hpp"
 #include "runtime/forced_settlement.hpp"
-#include "runtime/socket_address.hpp"
+#include "runtime/net/datagram_reader.hpp"
+#include "runtime/net/datagram_writer.hpp"
+#include "runtime/net/socket_address.hpp"
 
 namespace pullwire {
 namespace {

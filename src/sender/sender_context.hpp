@@ -6,10 +6,10 @@
 #include <set>
 
 #include "base/storage_health.hpp"
-#include "sender/outbox_writer.hpp"
+#include "sender/congestion/uplink_controller.hpp"
+#include "sender/messages/outbox_writer.hpp"
 #include "sender/sender_core.hpp"
-#include "sender/uplink_controller.hpp"
-#include "store/outbox_clock.hpp"
+#include "store/outbox/outbox_clock.hpp"
 
 namespace pullwire {
 

@@ -9,7 +9,7 @@
 #include "base/random.hpp"
 #include "handshake/handshake.hpp"
 #include "pullwire/sender.hpp"
-#include "sender/outbox_request.hpp"
+#include "sender/messages/outbox_request.hpp"
 
 namespace pullwire {
 

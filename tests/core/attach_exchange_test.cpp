@@ -5,7 +5,7 @@
 #include <random>
 
 #include "handshake/handshake.hpp"
-#include "receiver/attach_responder.hpp"
+#include "receiver/session/attach_responder.hpp"
 
 namespace pullwire {
 namespace {

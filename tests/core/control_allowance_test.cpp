@@ -1,4 +1,4 @@
-#include "sender/control_allowance.hpp"
+#include "sender/session/control_allowance.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/fake_crypto/fake_random.hpp"
-#include "receiver/partial_message.hpp"
+#include "receiver/session/partial_message.hpp"
 
 namespace pullwire {
 namespace {

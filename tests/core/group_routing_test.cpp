@@ -1,4 +1,4 @@
-#include "sender/group_routing.hpp"
+#include "sender/connection/group_routing.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "sender/outbox_writer.hpp"
+#include "sender/messages/outbox_writer.hpp"
 
 #include <gtest/gtest.h>
 

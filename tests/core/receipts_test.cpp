@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "receiver/outcome_log.hpp"
-#include "store/stream_receipts.hpp"
+#include "receiver/session/outcome_log.hpp"
+#include "store/receipts/stream_receipts.hpp"
 
 namespace pullwire {
 namespace {

@@ -1,5 +1,5 @@
 // The safeguards around a sender's change of address.
-#include "receiver/receiver_path.hpp"
+#include "receiver/session/receiver_path.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "sender/sender_credit.hpp"
+#include "sender/session/sender_credit.hpp"
 
 #include <gtest/gtest.h>
 

@@ -9,8 +9,8 @@
 #include "lab/fake_crypto/fake_tls_engine.hpp"
 #include "lab/sim/hostile_session.hpp"
 #include "receiver/receiver_core.hpp"
-#include "store/memory_receipts.hpp"
-#include "store/receipt_rows.hpp"
+#include "store/backends/memory_receipts.hpp"
+#include "store/receipts/receipt_rows.hpp"
 #include "wire/session_parameters.hpp"
 
 namespace pullwire::sim {

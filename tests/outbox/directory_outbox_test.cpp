@@ -1,11 +1,11 @@
-#include "store/directory_outbox.hpp"
+#include "store/outbox/directory_outbox.hpp"
 
 #include <atomic>
 #include <thread>
 
 #include "lab/fake_disk/fake_disk.hpp"
-#include "store/crc32c.hpp"
-#include "store/log_frame.hpp"
+#include "store/log/crc32c.hpp"
+#include "store/log/log_frame.hpp"
 #include "tests/store/outbox_helpers.hpp"
 #include "tests/support/temporary_directory.hpp"
 

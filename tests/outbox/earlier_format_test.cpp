@@ -1,5 +1,5 @@
 // An outbox of log format 1 or 2 is imported whole, or refused without a change.
-#include "store/log_frame.hpp"
+#include "store/log/log_frame.hpp"
 #include "tests/outbox/fixture_image.hpp"
 #include "tests/store/outbox_helpers.hpp"
 

@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "lab/fake_disk/fake_disk.hpp"
-#include "store/outbox_reader.hpp"
+#include "store/outbox/outbox_reader.hpp"
 #include "tests/outbox/fixture_image.hpp"
 #include "tests/store/outbox_helpers.hpp"
 #include "tests/support/temporary_directory.hpp"

@@ -1,5 +1,5 @@
 // A sender's core with a directory outbox on a fake disk, and outcomes from no receiver.
-#include "sender/outbox_scheduler.hpp"
+#include "sender/messages/outbox_scheduler.hpp"
 
 #include <numeric>
 #include <source_location>

@@ -1,5 +1,5 @@
 // The send queue's bookkeeping with very many messages.
-#include "sender/send_queue.hpp"
+#include "sender/messages/send_queue.hpp"
 
 #include <gtest/gtest.h>
 

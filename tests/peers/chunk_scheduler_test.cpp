@@ -10,7 +10,7 @@
 
 #include "crypto/certificate_authority.hpp"
 #include "lab/load/payload.hpp"
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
 #include "tests/support/private_network.hpp"
 
 namespace pullwire::lab {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "lab/link/access_link.hpp"
-#include "sender/uplink_model.hpp"
+#include "sender/congestion/uplink_model.hpp"
 #include "tests/rate_control/tcp_models.hpp"
 #include "tests/scenario/scenario_builder.hpp"
 #include "wire/protocol_limits.hpp"

@@ -1,4 +1,4 @@
-#include "sender/rate_sampler.hpp"
+#include "sender/congestion/rate_sampler.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "sender/uplink_loss_classifier.hpp"
+#include "sender/congestion/uplink_loss_classifier.hpp"
 
 #include <gtest/gtest.h>
 
-#include "sender/pacing_gain.hpp"
+#include "sender/congestion/pacing_gain.hpp"
 
 namespace pullwire {
 namespace {

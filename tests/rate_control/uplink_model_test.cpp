@@ -1,5 +1,5 @@
 // Drives UplinkModel and RateSampler with a bulk transfer over the lab's link model.
-#include "sender/uplink_model.hpp"
+#include "sender/congestion/uplink_model.hpp"
 
 #include <gtest/gtest.h>
 

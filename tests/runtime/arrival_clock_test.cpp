@@ -1,4 +1,4 @@
-#include "runtime/arrival_clock.hpp"
+#include "runtime/net/arrival_clock.hpp"
 
 #include <gtest/gtest.h>
 

@@ -11,8 +11,8 @@
 #include "base/check.hpp"
 #include "crypto/certificate_authority.hpp"
 #include "pullwire/pullwire.hpp"
-#include "runtime/socket_address.hpp"
-#include "runtime/system.hpp"
+#include "runtime/net/socket_address.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire {
 

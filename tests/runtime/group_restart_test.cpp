@@ -1,5 +1,5 @@
 // The order of a key when a group with an outbox in memory is opened again with other members.
-#include "store/memory_receipts.hpp"
+#include "store/backends/memory_receipts.hpp"
 #include "tests/runtime/endpoints.hpp"
 
 namespace pullwire {

@@ -1,5 +1,5 @@
 // One sender never delivers a group's messages into two receipt stores.
-#include "store/memory_receipts.hpp"
+#include "store/backends/memory_receipts.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
 

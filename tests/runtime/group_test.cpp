@@ -1,7 +1,7 @@
 // Groups of receivers on one receipt store.
 #include <map>
 
-#include "store/memory_receipts.hpp"
+#include "store/backends/memory_receipts.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
 

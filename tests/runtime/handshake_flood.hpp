@@ -6,8 +6,8 @@
 #include "crypto/system_random.hpp"
 #include "handshake/handshake_packet.hpp"
 #include "handshake/openssl_engine.hpp"
-#include "runtime/datagram_reader.hpp"
-#include "runtime/datagram_writer.hpp"
+#include "runtime/net/datagram_reader.hpp"
+#include "runtime/net/datagram_writer.hpp"
 #include "tests/runtime/endpoints.hpp"
 
 namespace pullwire {

@@ -1,5 +1,5 @@
 // The lookups here are stand-ins; no query leaves the process.
-#include "runtime/name_resolver.hpp"
+#include "runtime/sender/name_resolver.hpp"
 
 #include <future>
 

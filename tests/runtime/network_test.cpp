@@ -4,7 +4,7 @@
 
 #include <future>
 
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/runtime/udp_relay.hpp"
 

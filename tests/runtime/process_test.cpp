@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/unique_descriptor.hpp"
-#include "runtime/cpu_quota.hpp"
+#include "runtime/os/cpu_quota.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/forked_child.hpp"
 #include "tests/support/temporary_directory.hpp"

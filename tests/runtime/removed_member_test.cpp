@@ -1,5 +1,5 @@
 // Rollback reports and flags for the connection of a member that a group no longer has.
-#include "store/memory_receipts.hpp"
+#include "store/backends/memory_receipts.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
 

@@ -1,4 +1,4 @@
-#include "runtime/resident_memory.hpp"
+#include "runtime/os/resident_memory.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,9 +2,9 @@
 #include <numeric>
 
 #include "crypto/system_random.hpp"
-#include "store/directory_outbox.hpp"
-#include "store/store_requests.hpp"
-#include "store/verdict_pages.hpp"
+#include "store/outbox/directory_outbox.hpp"
+#include "store/receipts/store_requests.hpp"
+#include "store/receipts/verdict_pages.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
 

@@ -1,4 +1,4 @@
-#include "runtime/datagram_writer.hpp"
+#include "runtime/net/datagram_writer.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/runtime/udp_relay.hpp"
 

@@ -1,4 +1,4 @@
-#include "runtime/send_batcher.hpp"
+#include "runtime/sender/send_batcher.hpp"
 
 #include "tests/runtime/endpoints.hpp"
 

@@ -3,8 +3,8 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
-#include "runtime/tcp_stream.hpp"
-#include "runtime/udp_socket.hpp"
+#include "runtime/net/tcp_stream.hpp"
+#include "runtime/net/udp_socket.hpp"
 #include "tests/runtime/endpoints.hpp"
 
 namespace pullwire {

@@ -1,5 +1,5 @@
-#include "runtime/datagram_reader.hpp"
-#include "runtime/datagram_writer.hpp"
+#include "runtime/net/datagram_reader.hpp"
+#include "runtime/net/datagram_writer.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "wire/packet_header.hpp"
 

@@ -1,4 +1,4 @@
-#include "runtime/tcp_admission.hpp"
+#include "runtime/receiver/tcp_admission.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 // TCP on loopback. tests/command/test_tcp.py has the firewalls.
-#include "runtime/tcp_stream.hpp"
+#include "runtime/net/tcp_stream.hpp"
 #include "tests/runtime/endpoints.hpp"
 
 namespace pullwire {

@@ -1,8 +1,8 @@
 #include "tests/runtime/udp_relay.hpp"
 
 #include "handshake/session_reset.hpp"
-#include "runtime/datagram_reader.hpp"
-#include "runtime/datagram_writer.hpp"
+#include "runtime/net/datagram_reader.hpp"
+#include "runtime/net/datagram_writer.hpp"
 #include "tests/runtime/endpoints.hpp"
 
 namespace pullwire {

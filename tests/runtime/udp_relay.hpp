@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "runtime/udp_socket.hpp"
+#include "runtime/net/udp_socket.hpp"
 
 namespace pullwire {
 

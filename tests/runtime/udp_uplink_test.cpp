@@ -1,5 +1,5 @@
 // The source port of an uplink whose receiver has been silent.
-#include "runtime/udp_uplink.hpp"
+#include "runtime/sender/udp_uplink.hpp"
 
 #include "tests/runtime/endpoints.hpp"
 

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "store/store_requests.hpp"
+#include "store/receipts/store_requests.hpp"
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire::sim {

@@ -1,5 +1,5 @@
 // A sender that has missed the outcomes of many messages with gaps between them.
-#include "sender/outbox_scheduler.hpp"
+#include "sender/messages/outbox_scheduler.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {

@@ -1,5 +1,5 @@
 // A pending message keeps more streams in its outbox than an attach can list.
-#include "sender/outbox_scheduler.hpp"
+#include "sender/messages/outbox_scheduler.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {

@@ -1,5 +1,5 @@
 // A rejection by the receiver itself stores the message's tag and fingerprint.
-#include "sender/outbox_scheduler.hpp"
+#include "sender/messages/outbox_scheduler.hpp"
 #include "tests/sim/revert_fixture.hpp"
 #include "tests/store/store_helpers.hpp"
 

@@ -1,4 +1,4 @@
-#include "receiver/retry_queue.hpp"
+#include "receiver/delivery/retry_queue.hpp"
 
 #include <gtest/gtest.h>
 

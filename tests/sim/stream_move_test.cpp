@@ -1,7 +1,7 @@
 // Several copies of a reverted sender, or several stores, give no message two ids and no false
 // outcome.
-#include "sender/outbox_scheduler.hpp"
-#include "store/directory_receipts.hpp"
+#include "sender/messages/outbox_scheduler.hpp"
+#include "store/backends/directory_receipts.hpp"
 #include "tests/sim/revert_fixture.hpp"
 #include "tests/store/store_helpers.hpp"
 

@@ -1,5 +1,5 @@
 // How often a receiver writes tag rows to the application's database.
-#include "store/receipt_rows.hpp"
+#include "store/receipts/receipt_rows.hpp"
 #include "tests/sim/world_fixture.hpp"
 
 namespace pullwire::sim {

@@ -5,7 +5,7 @@
 
 #include "lab/fake_disk/fake_disk.hpp"
 #include "lab/scenario/seeded_random.hpp"
-#include "store/log_types.hpp"
+#include "store/log/log_types.hpp"
 #include "tests/store/store_helpers.hpp"
 
 namespace pullwire {

@@ -5,7 +5,7 @@
 
 #include "lab/fake_disk/fake_disk.hpp"
 #include "lab/scenario/seeded_random.hpp"
-#include "store/directory_outbox.hpp"
+#include "store/outbox/directory_outbox.hpp"
 #include "tests/store/crash_schedule.hpp"
 #include "tests/store/outbox_helpers.hpp"
 

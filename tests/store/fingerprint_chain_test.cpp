@@ -1,4 +1,4 @@
-#include "store/fingerprint_chain.hpp"
+#include "store/receipts/fingerprint_chain.hpp"
 
 #include <gmock/gmock.h>
 

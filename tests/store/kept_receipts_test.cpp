@@ -1,5 +1,5 @@
 // What trimming, a purge, damage and an upgrade must leave of the receipts.
-#include "store/memory_receipts.hpp"
+#include "store/backends/memory_receipts.hpp"
 #include "tests/store/store_backends.hpp"
 
 namespace pullwire {

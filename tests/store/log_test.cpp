@@ -1,5 +1,5 @@
 // What the log does when its files change under it, or its disk fills.
-#include "store/log.hpp"
+#include "store/log/log.hpp"
 
 #include "lab/fake_disk/fake_disk.hpp"
 #include "tests/store/store_helpers.hpp"

@@ -2,7 +2,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "store/directory_receipts.hpp"
+#include "store/backends/directory_receipts.hpp"
 #include "tests/store/store_backends.hpp"
 
 namespace pullwire {

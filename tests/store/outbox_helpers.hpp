@@ -1,7 +1,7 @@
 // Builds messages, and reads a whole outbox for comparison.
 #pragma once
 
-#include "store/directory_outbox.hpp"
+#include "store/outbox/directory_outbox.hpp"
 #include "tests/store/store_helpers.hpp"
 
 namespace pullwire {

@@ -1,5 +1,5 @@
 // PostgreSQL: which transactions of the kind `takeover` check the schema.
-#include "store/receipt_rows.hpp"
+#include "store/receipts/receipt_rows.hpp"
 #include "tests/store/store_backends.hpp"
 
 namespace pullwire {

@@ -1,8 +1,8 @@
 // Operations on a receipt store, as a receiver makes them.
 #pragma once
 
-#include "store/receipt_rows.hpp"
-#include "store/store_requests.hpp"
+#include "store/receipts/receipt_rows.hpp"
+#include "store/receipts/store_requests.hpp"
 #include "tests/store/store_helpers.hpp"
 #include "wire/stream_id.hpp"
 

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <future>
 
-#include "store/receipt_rows.hpp"
+#include "store/receipts/receipt_rows.hpp"
 #include "tests/store/consumer_fixture.hpp"
 #include "tests/support/forked_child.hpp"
 

@@ -2,7 +2,7 @@
 #include <barrier>
 #include <thread>
 
-#include "store/memory_receipts.hpp"
+#include "store/backends/memory_receipts.hpp"
 #include "tests/store/store_backends.hpp"
 
 namespace pullwire {

@@ -9,7 +9,7 @@
 #include "common/signals.hpp"
 #include "common/values.hpp"
 #include "crypto/certificate_authority.hpp"
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 namespace {

@@ -6,8 +6,8 @@
 #include "common/values.hpp"
 #include "doctor/checks.hpp"
 #include "files/file_io.hpp"
-#include "runtime/revocation_file.hpp"
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
+#include "runtime/sender/revocation_file.hpp"
 
 namespace pullwire::tool {
 namespace {

@@ -5,7 +5,7 @@
 #include "common/errors.hpp"
 #include "common/values.hpp"
 #include "ingress/ingress_rule.hpp"
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
 
 namespace pullwire::tool {
 namespace {

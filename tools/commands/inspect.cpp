@@ -8,12 +8,12 @@
 #include "commands/inspect_audit.hpp"
 #include "common/errors.hpp"
 #include "common/values.hpp"
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 #include "sender/sender_context.hpp"
-#include "store/directory_outbox.hpp"
-#include "store/directory_receipts.hpp"
-#include "store/outbox_clock.hpp"
-#include "store/outbox_reader.hpp"
+#include "store/backends/directory_receipts.hpp"
+#include "store/outbox/directory_outbox.hpp"
+#include "store/outbox/outbox_clock.hpp"
+#include "store/outbox/outbox_reader.hpp"
 
 namespace pullwire::tool {
 namespace {

@@ -10,7 +10,7 @@
 #include "common/errors.hpp"
 #include "common/signals.hpp"
 #include "common/values.hpp"
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 #include "top/scrape.hpp"
 
 namespace pullwire::tool {

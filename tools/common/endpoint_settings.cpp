@@ -7,7 +7,7 @@
 #include "common/errors.hpp"
 #include "common/values.hpp"
 #include "files/file_io.hpp"
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
 
 namespace pullwire::tool {
 

@@ -15,7 +15,7 @@
 #include <thread>
 
 #include "common/errors.hpp"
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 namespace {

@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 

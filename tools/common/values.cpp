@@ -9,7 +9,7 @@
 
 #include "common/errors.hpp"
 #include "crypto/peer_name.hpp"
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
 
 namespace pullwire::tool {
 namespace {

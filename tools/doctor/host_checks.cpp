@@ -9,9 +9,9 @@
 #include "common/errors.hpp"
 #include "common/values.hpp"
 #include "doctor/checks.hpp"
-#include "runtime/routing_table.hpp"
-#include "runtime/socket_address.hpp"
-#include "runtime/udp_socket.hpp"
+#include "runtime/net/routing_table.hpp"
+#include "runtime/net/socket_address.hpp"
+#include "runtime/net/udp_socket.hpp"
 
 namespace pullwire::tool {
 namespace {

@@ -11,8 +11,8 @@
 #include "crypto/tls_context.hpp"
 #include "doctor/checks.hpp"
 #include "files/file_io.hpp"
-#include "runtime/sender_runtime.hpp"
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
+#include "runtime/sender/sender_runtime.hpp"
 
 namespace pullwire::tool {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 

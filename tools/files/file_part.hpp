@@ -8,7 +8,7 @@
 #include <string>
 
 #include "crypto/openssl_support.hpp"
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 

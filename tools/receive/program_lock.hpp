@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 namespace {

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "common/errors.hpp"
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 namespace {

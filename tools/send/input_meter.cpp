@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 namespace {

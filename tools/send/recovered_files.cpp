@@ -2,8 +2,8 @@
 
 #include "common/errors.hpp"
 #include "files/reserved_headers.hpp"
-#include "store/directory_outbox.hpp"
-#include "store/outbox_reader.hpp"
+#include "store/outbox/directory_outbox.hpp"
+#include "store/outbox/outbox_reader.hpp"
 
 namespace pullwire::tool {
 namespace {

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "common/errors.hpp"
-#include "runtime/socket_address.hpp"
+#include "runtime/net/socket_address.hpp"
 
 namespace pullwire::tool {
 namespace {

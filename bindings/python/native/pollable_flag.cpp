@@ -2,7 +2,7 @@
 
 #include <sys/epoll.h>
 
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 #include "support.hpp"
 
 namespace pullwire::python {

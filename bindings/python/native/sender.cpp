@@ -1,7 +1,7 @@
 // Sender, Connection and Completion.
 #include "pollable_flag.hpp"
-#include "runtime/pending_flush.hpp"
-#include "runtime/send_turns.hpp"
+#include "runtime/sender/pending_flush.hpp"
+#include "runtime/sender/send_turns.hpp"
 #include "support.hpp"
 
 namespace pullwire::python {

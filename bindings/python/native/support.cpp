@@ -9,7 +9,7 @@
 
 #include "pullwire/pullwire.h"
 #include "pullwire/testing.hpp"
-#include "runtime/system.hpp"
+#include "runtime/os/system.hpp"
 
 namespace pullwire::python {
 namespace {

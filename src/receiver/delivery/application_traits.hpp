@@ -1,0 +1,28 @@
+// What the receiving application has declared about itself, and the verdicts that follow from it.
+#pragma once
+
+#include "receiver/delivery/delivery.hpp"
+#include "wire/frames.hpp"
+
+namespace pullwire {
+
+OutcomeRun make_size_rejection(std::uint64_t sequence, std::uint64_t size,
+                               std::uint64_t max_message_size);
+
+/// The fields are those of ReceiverOptions.
+struct ApplicationTraits {
+  /// Returns the verdict of a cancelled message that the application does not hold.
+  /// `may_be_handed_over` is whether any receiver may have handed it over.
+  Verdict judge_cancellation(bool may_be_handed_over) const {
+    return is_transactional || !may_be_handed_over ? Verdict::cancelled : Verdict::forgotten;
+  }
+  /// Returns the rejection of a complete message that the application must not get, because of its
+  /// size or its headers.
+  std::optional<OutcomeRun> check_message(std::uint64_t sequence, const Delivery& delivery,
+                                          std::uint64_t max_message_size) const;
+
+  bool is_transactional = false;
+  std::vector<std::string> known_headers;
+};
+
+}  // namespace pullwire

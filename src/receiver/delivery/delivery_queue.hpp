@@ -1,0 +1,175 @@
+// Complete messages in the order in which the application gets them.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <optional>
+
+#include "base/storage_health.hpp"
+#include "receiver/delivery/application_traits.hpp"
+#include "receiver/delivery/retry_schedule.hpp"
+#include "receiver/store_request.hpp"
+#include "store/receipts/store_requests.hpp"
+
+namespace pullwire {
+
+class ApplicationLocks;
+
+class MemoryLedger;
+
+/// One attempt of a `receive` call.
+struct PopRequest {
+  /// The result of `begin_receive`.
+  std::uint64_t check_round = 0;
+  std::size_t max_count = 0;
+  /// Set when the call's timeout has expired. It then takes what an earlier call's check covered.
+  bool is_last_attempt = false;
+};
+
+/// If other receivers can use the store, a message is handed over only after an ownership check
+/// that began during the `receive` call. Thread-safe.
+class DeliveryQueue {
+ public:
+  /// A `max_delivery_count` of 0 is unlimited.
+  DeliveryQueue(MemoryLedger& memory, bool is_store_shared, std::uint32_t max_delivery_count,
+                ApplicationTraits traits = {})
+      : memory_(memory),
+        traits_(std::move(traits)),
+        max_delivery_count_(max_delivery_count),
+        is_store_shared_(is_store_shared) {}
+
+  const ApplicationTraits& get_traits() const { return traits_; }
+  bool is_store_shared() const { return is_store_shared_; }
+  /// Call it before a second receiver of this process uses the store.
+  void mark_store_shared() { is_store_shared_ = true; }
+  /// Call it before any other thread uses the queue. See ApplicationWaitSource.
+  void set_application_wait_time(std::shared_ptr<const std::atomic<Instant>> time) {
+    application_wait_time_ = std::move(time);
+  }
+  /// The same.
+  void set_application_locks(std::shared_ptr<const ApplicationLocks> locks) {
+    application_locks_ = std::move(locks);
+  }
+  /// May return null.
+  const ApplicationLocks* get_application_locks() const { return application_locks_.get(); }
+  /// Reports a write that has hung, unless writes have recently waited for the application.
+  void check_write_stall(Instant now, StorageHealth& health, std::vector<Event>& events) const {
+    if (!application_wait_time_ || now >= application_wait_time_->load() + kStorageStallTime) {
+      health.check_stall(now, events);
+    }
+  }
+  /// The total time for which the host was suspended, which `Instant` does not count.
+  Duration get_suspended_time() const { return suspended_time_; }
+  /// Converts `time` to the clock that also counts the suspensions so far.
+  Instant to_boot_time(Instant time) const { return time + get_suspended_time(); }
+  /// A value below an earlier one is ignored.
+  void set_suspended_time(Duration suspended_time);
+  /// Returns whether `source` has a lease that a suspension has ended.
+  bool was_suspended(const DeliverySource& source) const;
+
+  // For the application's side. Call `take_output` after a release and after a check.
+
+  std::uint64_t begin_receive() const { return check_round_ + 1; }
+  void pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed);
+  /// Returns the ownership check that a `pop_deliveries` needed, or null.
+  std::unique_ptr<StoreRequest> take_check(Instant now);
+  /// Without a `delay`, it counts as a failure and waits for `get_retry_delay`.
+  void release_delivery(Instant now, std::unique_ptr<Delivery> delivery,
+                        std::optional<Duration> delay);
+  /// Appends the deliveries to pass to their shards, and the events.
+  void take_output(DeliveryList& returned, std::vector<Event>& events);
+  bool has_failed_check() const;
+  /// Ends the failure of a check after another one has succeeded. Appends the events to `events`.
+  void clear_failed_check(std::vector<Event>& events);
+  struct Readiness {
+    /// Whether a last attempt would get a message or start a check.
+    bool has_deliveries = false;
+    /// When that can next change by itself.
+    Instant deadline = kNever;
+  };
+  Readiness get_readiness(Instant now) const;
+
+  // For the shards.
+
+  /// Appends and empties `deliveries`.
+  void push_deliveries(DeliveryList& deliveries);
+  /// From now on, flags the messages of `source` whose tags `row` has for another stream than
+  /// `stream_id`.
+  void add_foreign_tags(DeliverySource& source, const StreamId& stream_id, const TagRow& row);
+  /// A delivery that went to its shard as released either comes again, or stops blocking.
+  void resume_delivery(std::unique_ptr<Delivery> delivery);
+  void remove_blocker(const DeliverySource& source, std::uint64_t ticket);
+  /// Returns whether the message with `ticket` is released, and blocks its successors.
+  bool is_blocker(const DeliverySource& source, std::uint64_t ticket) const;
+  /// Appends one shard's deliveries of `take_output`, such as the expired ones that a `receive`
+  /// call has skipped.
+  void take_returned(std::uint32_t shard_index, DeliveryList& returned);
+  /// These set and clear `source.successor_time`.
+  void block_source(Instant now, DeliverySource& source);
+  void unblock_source(DeliverySource& source);
+  /// If a sender waits behind seconds of the application's work, appends the end of the queue. Each
+  /// source keeps messages whose turn costs reach what `get_kept_bytes` returns for its first one.
+  void remove_excess(Instant now,
+                     const std::function<std::uint64_t(const Delivery&)>& get_kept_bytes,
+                     DeliveryList& removed);
+  /// Appends every message of `sources` to `removed`.
+  void remove_deliveries(const SourceSet& sources, DeliveryList& removed);
+  /// Does so for those of one source that `is_selected`. The others keep their order and delays.
+  void remove_selected(DeliverySource& source, const DeliveryFilter& is_selected,
+                       DeliveryList& removed);
+  /// Returns whether delayed messages hold more than their part of the memory budget.
+  bool needs_eviction() const;
+  /// See RetrySchedule::evict_deliveries.
+  void evict_deliveries(Instant now, const DeliveryFilter& is_selected, DeliveryList& removed);
+  /// Appends the messages that are ordered behind the first evicted one, which has `ticket` and
+  /// then stops blocking.
+  void remove_behind_evicted(const DeliverySource& source, std::uint64_t ticket,
+                             DeliveryList& removed);
+
+ private:
+  using CheckedSources = std::vector<std::shared_ptr<DeliverySource>>;
+
+  // These require `mutex_`.
+  void merge_ready(DeliveryList& deliveries);
+  void pop_ready(Instant now, const PopRequest& request, DeliveryList& handed);
+  void remove_sources(const SourceSet& sources, DeliveryList& removed);
+  void take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
+                     DeliveryList& removed);
+  void return_released(std::unique_ptr<Delivery> delivery);
+  void finish_check(Instant now, const CheckedSources& sources, std::uint64_t last_ticket,
+                    const Result<std::vector<CheckResult>>& results);
+
+  MemoryLedger& memory_;
+  const ApplicationTraits traits_;
+  const std::uint32_t max_delivery_count_;
+  std::atomic<bool> is_store_shared_;
+  std::shared_ptr<const std::atomic<Instant>> application_wait_time_;
+  std::shared_ptr<const ApplicationLocks> application_locks_;
+  std::atomic<Duration> suspended_time_{};
+  /// Counts the checks that have begun.
+  std::atomic<std::uint64_t> check_round_ = 0;
+  /// A copy of `retries_.get_bytes()`.
+  std::atomic<std::uint64_t> delayed_bytes_ = 0;
+
+  mutable std::mutex mutex_;
+  /// Sorted by ticket.
+  std::deque<std::unique_ptr<Delivery>> ready_;
+  RetrySchedule retries_;
+  /// Whether another batch has been handed over since a message got one of its own.
+  bool is_retry_turn_ = true;
+  std::uint64_t last_ticket_ = 0;
+  /// How many messages the next check should cover.
+  std::size_t check_demand_ = 0;
+  /// A check up to this one began before a hand-over, so it is of no use to a later call.
+  std::uint64_t used_check_round_ = 0;
+  bool is_check_out_ = false;
+  /// When the latest check began; after a failure, when the next one may.
+  Instant check_time_ = Instant::min();
+  Duration check_suspended_time_{};
+  StorageHealth storage_health_;
+  DeliveryList returned_;
+  std::vector<Event> events_;
+};
+
+}  // namespace pullwire

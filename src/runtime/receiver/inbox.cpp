@@ -1,0 +1,227 @@
+#include "runtime/receiver/inbox.hpp"
+
+#include <algorithm>
+
+namespace pullwire {
+namespace {
+
+// Polling ends after this many intervals without deliveries.
+constexpr int kMaxEmptyPollCount = 4;
+
+}  // namespace
+
+Result<std::shared_ptr<Inbox>> Inbox::open(DeliveryQueue& queue, StoreExecutor& executor,
+                                           const Logger& logger, std::uint32_t shard_count) {
+  std::shared_ptr<Inbox> inbox;
+  while (!inbox || inbox->get_shard_count() < shard_count) {
+    auto descriptor = open_event_descriptor();
+    if (!descriptor) {
+      return descriptor.error();
+    }
+    if (inbox) {
+      inbox->mailboxes_.push_back(std::make_unique<ShardMailbox>(std::move(*descriptor)));
+    } else {
+      inbox = std::make_shared<Inbox>(queue, executor, logger, std::move(*descriptor));
+    }
+  }
+  inbox->timer_.start();
+  return inbox;
+}
+
+Inbox::Inbox(DeliveryQueue& queue, StoreExecutor& executor, const Logger& logger,
+             UniqueDescriptor descriptor)
+    : queue_(queue), executor_(executor), logger_(logger), signal_(std::move(descriptor)) {}
+
+void Inbox::publish_events(std::vector<Event>& events, Instant raise_time) {
+  if (events.empty()) {
+    return;
+  }
+  for (const Event& event : events) {
+    logger_.write_event(event);
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    for (Event& event : events) {
+      if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
+        queued_report_times_[{event.peer_name, event.kind}] = raise_time;
+      }
+      events_.push_event(std::move(event));
+    }
+    update_signal();
+  }
+  events.clear();
+  condition_.notify_all();
+}
+
+DeliveryList Inbox::wait_for_deliveries(Instant deadline, std::size_t max_count,
+                                        bool stops_at_event) {
+  const auto has_event = [&] { return stops_at_event && events_.has_unseen_event(); };
+  DeliveryList handed;
+  std::unique_lock lock(mutex_);
+  PopRequest request{is_stopped_ ? 0 : queue_.begin_receive(), max_count};
+  while (max_count > 0 && !is_stopped_) {
+    request.is_last_attempt = read_clock() >= deadline;
+    const std::uint64_t notification_count = notification_count_;
+    lock.unlock();
+    pop_deliveries(request, handed);
+    lock.lock();
+    if (!handed.empty() || is_stopped_ || has_event() || request.is_last_attempt) {
+      break;
+    }
+    update_signal();
+    if (notification_count == notification_count_) {
+      wait_for_change(lock, deadline);
+    }
+  }
+  if (stops_at_event) {
+    events_.mark_seen();
+  }
+  if (update_signal()) {
+    condition_.notify_one();
+  }
+  return handed;
+}
+
+HealthStatistics Inbox::get_health() {
+  const std::lock_guard lock(mutex_);
+  return events_.get_health();
+}
+
+std::vector<Event> Inbox::take_events() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Event> events = events_.take_events();
+  for (const auto& [key, time] : std::exchange(queued_report_times_, {})) {
+    polled_report_times_[key] = time;
+  }
+  update_signal();
+  return events;
+}
+
+Instant Inbox::get_polled_report_time(const std::string& sender_name, EventKind kind) {
+  const std::lock_guard lock(mutex_);
+  const auto found = polled_report_times_.find({sender_name, kind});
+  return found == polled_report_times_.end() ? Instant::min() : found->second;
+}
+
+int Inbox::observe_descriptor() {
+  const std::lock_guard lock(mutex_);
+  return signal_.observe_descriptor();
+}
+
+void Inbox::return_deliveries(std::span<std::unique_ptr<Delivery>> deliveries) {
+  while (!deliveries.empty()) {
+    const std::uint32_t shard_index = deliveries.front()->source->shard_index;
+    // Keeping the order lets a shard extend one receipt range per sender.
+    const auto others = std::ranges::stable_partition(deliveries, [&](const auto& delivery) {
+      return delivery->source->shard_index == shard_index;
+    });
+    mailboxes_[shard_index]->post_settlements({deliveries.begin(), others.begin()});
+    deliveries = others;
+  }
+}
+
+void Inbox::release_delivery(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay) {
+  const std::shared_lock lifetime_lock(queue_lifetime_mutex_);
+  if (!is_closed_) {
+    queue_.release_delivery(read_clock(), std::move(delivery), delay);
+    forward_queue_output();
+  }
+}
+
+void Inbox::stop_deliveries() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+    update_signal();
+  }
+  condition_.notify_all();
+}
+
+void Inbox::close() {
+  const std::lock_guard lifetime_lock(queue_lifetime_mutex_);
+  is_closed_ = true;
+  timer_.stop();
+  for (const auto& mailbox : mailboxes_) {
+    mailbox->close();
+  }
+}
+
+void Inbox::pop_deliveries(const PopRequest& request, DeliveryList& handed) {
+  const std::shared_lock lifetime_lock(queue_lifetime_mutex_);
+  if (is_closed_) {
+    return;
+  }
+  const auto finish_check = [this](StoreRequest& check) {
+    check.complete(read_clock());
+    forward_queue_output();
+  };
+  while (true) {
+    queue_.set_suspended_time(read_suspended_time());
+    queue_.pop_deliveries(read_clock(), request, handed);
+    std::unique_ptr<StoreRequest> check =
+        handed.empty() && queue_.is_store_shared() ? queue_.take_check(read_clock()) : nullptr;
+    if (check) {
+      check = executor_.execute_request(std::move(check), finish_check);
+    }
+    if (!check) {
+      return;
+    }
+    finish_check(*check);
+  }
+}
+
+void Inbox::forward_queue_output() {
+  DeliveryList returned;
+  std::vector<Event> events;
+  queue_.take_output(returned, events);
+  return_deliveries(returned);
+  publish_events(events);
+  notify_application();
+}
+
+bool Inbox::update_signal() {
+  const Instant now = read_clock();
+  const DeliveryQueue::Readiness readiness =
+      is_stopped_ ? DeliveryQueue::Readiness() : queue_.get_readiness(now);
+  signal_.set_level(readiness.has_deliveries || !events_.empty());
+  if (readiness.deadline < timer_time_) {
+    timer_time_ = readiness.deadline;
+    const auto handle_timer = [this] {
+      {
+        const std::lock_guard lock(mutex_);
+        timer_time_ = timer_time_ <= read_clock() ? kNever : timer_time_;
+      }
+      notify_application();
+    };
+    timer_.post_task(handle_timer, timer_time_);
+  }
+  return readiness.has_deliveries;
+}
+
+void Inbox::notify_application(Duration poll_interval) {
+  std::unique_lock lock(mutex_);
+  ++notification_count_;
+  update_signal();
+  if (poll_interval > 0s) {
+    poll_interval_ = poll_interval;
+    poll_end_time_ = read_clock() + kMaxEmptyPollCount * poll_interval;
+  }
+  const bool needs_wake_up = poll_interval == 0s || polling_count_ == 0;
+  lock.unlock();
+  if (needs_wake_up) {
+    condition_.notify_one();
+  }
+}
+
+void Inbox::wait_for_change(std::unique_lock<std::mutex>& lock, Instant deadline) {
+  const Instant now = read_clock();
+  if (now >= poll_end_time_) {
+    condition_.wait_until(lock, deadline);
+    return;
+  }
+  ++polling_count_;
+  condition_.wait_until(lock, std::min(deadline, now + poll_interval_));
+  --polling_count_;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,93 @@
+// The part of a receiver that application threads touch for every message.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <shared_mutex>
+
+#include "base/process_bound.hpp"
+#include "receiver/delivery/delivery_queue.hpp"
+#include "runtime/event_queue.hpp"
+#include "runtime/logger.hpp"
+#include "runtime/os/level_signal.hpp"
+#include "runtime/os/worker.hpp"
+#include "runtime/receiver/shard_mailbox.hpp"
+#include "runtime/receiver/store_executor.hpp"
+
+namespace pullwire {
+
+/// Passes messages and events to the application, and settlements back to the I/O threads.
+/// Messages share its ownership, so it may outlive the receiver. Thread-safe.
+class Inbox : public ProcessBound {
+ public:
+  /// `queue`, `executor` and `logger` are not used after `close`.
+  static Result<std::shared_ptr<Inbox>> open(DeliveryQueue& queue, StoreExecutor& executor,
+                                             const Logger& logger, std::uint32_t shard_count);
+  Inbox(DeliveryQueue& queue, StoreExecutor& executor, const Logger& logger,
+        UniqueDescriptor descriptor);
+
+  ShardMailbox& get_mailbox(std::uint32_t shard_index) { return *mailboxes_[shard_index]; }
+  std::uint32_t get_shard_count() const { return static_cast<std::uint32_t>(mailboxes_.size()); }
+
+  /// Call it after a change of the queue that may end a wait. With a `poll_interval` above 0, more
+  /// deliveries are expected soon, and waiting threads collect them at that interval instead of
+  /// being woken for each batch.
+  void notify_application(Duration poll_interval = {});
+  /// Empties `events`.
+  /// `events` has all reports that their shard has raised until `raise_time`.
+  void publish_events(std::vector<Event>& events, Instant raise_time = {});
+
+  /// Returns nothing at `deadline`, after `stop_deliveries` and, with `stops_at_event`, once for
+  /// each arrival of events.
+  DeliveryList wait_for_deliveries(Instant deadline, std::size_t max_count, bool stops_at_event);
+  std::vector<Event> take_events();
+  /// Returns until when `take_events` has returned all of the sender's reports of `kind`.
+  Instant get_polled_report_time(const std::string& sender_name, EventKind kind);
+  HealthStatistics get_health();
+  int observe_descriptor();
+
+  /// Moves settled deliveries to their shards, reordering `deliveries`.
+  void return_deliveries(std::span<std::unique_ptr<Delivery>> deliveries);
+  void release_delivery(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay);
+
+  /// Hands over nothing more.
+  void stop_deliveries();
+  /// Call it after `stop_deliveries`, once the I/O threads have ended.
+  void close();
+
+ private:
+  void pop_deliveries(const PopRequest& request, DeliveryList& handed);
+  /// Passes on what the queue has for the shards and the application.
+  void forward_queue_output();
+  /// Requires `mutex_`. Returns whether deliveries are available.
+  bool update_signal();
+  /// Returns at `deadline`, after a notification, or after `poll_interval_` while polling lasts.
+  void wait_for_change(std::unique_lock<std::mutex>& lock, Instant deadline);
+
+  DeliveryQueue& queue_;
+  StoreExecutor& executor_;
+  const Logger& logger_;
+  std::vector<std::unique_ptr<ShardMailbox>> mailboxes_;
+
+  /// Held shared while an application thread uses `queue_` outside `mutex_`.
+  std::shared_mutex queue_lifetime_mutex_;
+  bool is_closed_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  EventQueue events_;
+  std::map<std::pair<std::string, EventKind>, Instant> queued_report_times_;
+  std::map<std::pair<std::string, EventKind>, Instant> polled_report_times_;
+  LevelSignal signal_;
+  Duration poll_interval_{};
+  Instant poll_end_time_;
+  /// The waiting threads whose timeout is at most `poll_interval_`.
+  std::uint32_t polling_count_ = 0;
+  std::uint64_t notification_count_ = 0;
+  bool is_stopped_ = false;
+  /// When `timer_` next notifies the application.
+  Instant timer_time_ = kNever;
+  Worker timer_{"pullwire-retry"};
+};
+
+}  // namespace pullwire

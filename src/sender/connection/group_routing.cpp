@@ -1,0 +1,83 @@
+#include "sender/connection/group_routing.hpp"
+
+#include <algorithm>
+
+#include "wire/parameters.hpp"
+
+namespace pullwire {
+namespace {
+
+/// An `end_sequence` follows its `membership`.
+enum class RecordType : std::uint64_t { group_name = 1, membership = 2, end_sequence = 3 };
+
+/// The finalizer of SplitMix64.
+constexpr std::uint64_t mix_bits(std::uint64_t value) {
+  value = (value ^ (value >> 30U)) * 0xbf58476d1ce4e5b9U;
+  value = (value ^ (value >> 27U)) * 0x94d049bb133111ebU;
+  return value ^ (value >> 31U);
+}
+
+constexpr std::uint64_t compute_score(std::uint64_t member_hash, std::uint64_t sender_hash,
+                                      std::uint64_t key) {
+  return mix_bits(mix_bits(sender_hash ^ key) + member_hash);
+}
+
+}  // namespace
+
+std::uint64_t hash_name(std::string_view name) {
+  std::uint64_t hash = name.size();
+  for (const char character : name) {
+    hash = mix_bits(hash + static_cast<std::uint8_t>(character));
+  }
+  return hash;
+}
+
+std::size_t choose_member(const Membership& members, std::uint64_t sender_hash, std::uint64_t key) {
+  const auto best = std::ranges::max_element(
+      members, {}, [&](std::uint64_t member) { return compute_score(member, sender_hash, key); });
+  return static_cast<std::size_t>(best - members.begin());
+}
+
+std::vector<std::size_t> rank_standbys(const Membership& members, std::uint64_t sender_hash,
+                                       std::uint64_t primary_hash) {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    if (members[index] != primary_hash) {
+      indexes.push_back(index);
+    }
+  }
+  std::ranges::sort(indexes, {}, [&](std::size_t index) {
+    return compute_score(members[index], sender_hash, primary_hash);
+  });
+  return indexes;
+}
+
+std::vector<std::byte> encode_group_record(const GroupRecord& record) {
+  ParameterWriter<RecordType> writer;
+  writer.add_parameter(RecordType::group_name, record.group_name);
+  for (const auto& [members, end_sequence] : record.routes) {
+    writer.add_parameter(RecordType::membership, std::as_bytes(std::span(members)));
+    writer.add_parameter(RecordType::end_sequence, end_sequence);
+  }
+  return writer.take_bytes();
+}
+
+GroupRecord decode_group_record(std::span<const std::byte> bytes) {
+  GroupRecord record;
+  ByteReader reader(bytes);
+  read_parameters<RecordType>(reader, [&](RecordType type, ByteReader& value) {
+    if (type == RecordType::group_name) {
+      record.group_name = read_remaining_text(value, SIZE_MAX);
+    } else if (type == RecordType::membership && value.get_remaining() != 0) {
+      for (Membership& members = record.routes.emplace_back().members;
+           value.get_remaining() != 0;) {
+        members.push_back(value.read_fixed<std::uint64_t>());
+      }
+    } else if (type == RecordType::end_sequence && !record.routes.empty()) {
+      record.routes.back().end_sequence = value.read_varint();
+    }
+  });
+  return record;
+}
+
+}  // namespace pullwire

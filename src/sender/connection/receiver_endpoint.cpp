@@ -1,0 +1,399 @@
+#include "sender/connection/receiver_endpoint.hpp"
+
+#include <fmt/core.h>
+
+#include "handshake/session_reset.hpp"
+#include "sender/messages/message_ledger.hpp"
+#include "sender/rollback/attach_history.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Silence after which a session ends. Connections with a standby have left it by then.
+constexpr Duration kDisconnectSilence = 15s;
+/// How long an attach may take at a receiver that answers.
+constexpr Duration kAttachTimeout = 20s;
+/// The first resolution of a name may take this long before the lack of an address is an error.
+constexpr Duration kResolutionTimeout = 500ms;
+/// Covers the time between a connection's detach and its next attach.
+constexpr Duration kUnusedSessionTimeout = 5s;
+
+}  // namespace
+
+Error make_silence_error(Duration silence) {
+  return {ErrorCode::timeout, fmt::format("no path answered for {:.2f} s", to_seconds(silence))};
+}
+
+ReceiverEndpoint::ReceiverEndpoint(SenderContext& context, const ResolvedReceiver& receiver)
+    : context_(context), receiver_(receiver), addresses_(receiver.addresses) {}
+
+bool ReceiverEndpoint::has_several_hosts() const {
+  // One address of each family is taken for one dual-stack host.
+  const std::ptrdiff_t ipv4_count = std::ranges::count_if(addresses_, &Address::is_ipv4);
+  return ipv4_count > 1 || std::ssize(addresses_) - ipv4_count > 1;
+}
+
+std::vector<Route> ReceiverEndpoint::list_routes(std::size_t max_count) const {
+  std::vector<Address> addresses = addresses_;
+  std::ranges::stable_partition(
+      addresses, [&](const Address& address) { return session_ && address == session_address_; });
+  // Every uplink gets one address before any gets a second, and backup uplinks come last.
+  std::vector<Route> routes;
+  for (const Address& address : addresses) {
+    for (std::uint32_t index = 0; index < kMaxPathCount; ++index) {
+      const auto& uplink = context_.uplinks[index];
+      const Route route{.socket_index = index, .remote = address};
+      if (uplink && routes.size() < max_count &&
+          (address.is_ipv4() ? uplink->config.supports_ipv4 : uplink->config.supports_ipv6) &&
+          uplink->config.find_name(address) && std::ranges::find(routes, route) == routes.end()) {
+        routes.push_back(route);
+      }
+    }
+  }
+  std::ranges::stable_partition(routes, [&](const Route& route) {
+    return !context_.uplinks[route.socket_index]->config.is_backup_for(route.remote);
+  });
+  return routes;
+}
+
+bool ReceiverEndpoint::has_tcp_uplinks() const {
+  return std::ranges::any_of(
+      context_.uplinks, [](const auto& uplink) { return uplink && uplink->config.get_tcp_state; });
+}
+
+void ReceiverEndpoint::set_addresses(const std::vector<Address>& addresses) {
+  have_addresses_changed_ |= std::exchange(addresses_, addresses) != addresses;
+}
+
+void ReceiverEndpoint::update_routes(Instant now) {
+  have_addresses_changed_ = false;
+  if (session_) {
+    const std::vector<Route> routes = list_routes(kMaxPathCount);
+    session_->set_routes(now, tcp_fallback_ ? tcp_fallback_->select_routes(routes) : routes);
+  }
+  if (handshake_) {
+    handshake_->attachment->id.reset();
+    handshake_->attachment->start_time = now;
+    handshake_.reset();
+  }
+}
+
+void ReceiverEndpoint::add_attachment(Attachment& attachment) {
+  attachments_.push_back(&attachment);
+}
+
+void ReceiverEndpoint::remove_attachment(Instant now, Attachment& attachment, const Error& error) {
+  if (!attachment.error) {
+    end_attachment(now, attachment, error);
+  }
+}
+
+void ReceiverEndpoint::end_attachment(Instant now, Attachment& attachment, const Error& error) {
+  if (handshake_ && handshake_->attachment == &attachment) {
+    handshake_.reset();
+  } else if (session_ && attachment.id) {
+    session_->get_connections().remove_connection(*attachment.id, error);
+  }
+  attachment.connection = nullptr;
+  attachment.error = error;
+  has_failed_attach_ |= !attachment.reply;
+  std::erase(attachments_, &attachment);
+  detach_time_ = now;
+  has_change_ = true;
+}
+
+bool ReceiverEndpoint::has_attached_connection() const {
+  return std::ranges::any_of(attachments_,
+                             [](const Attachment* attachment) { return attachment->connection; });
+}
+
+void ReceiverEndpoint::end_session(Instant now, const Error& error) {
+  session_.reset();
+  receive_time_ = Instant::min();
+  for (Attachment* attachment : std::vector(attachments_)) {
+    if (attachment->id) {
+      attachment->was_unanswered = error.code == ErrorCode::timeout;
+      end_attachment(now, *attachment, error);
+    }
+  }
+}
+
+void ReceiverEndpoint::close_session(Instant now, const Error& error) {
+  if (session_) {
+    session_->send_close(now, error, close_packets_);
+    end_session(now, error);
+  }
+}
+
+void ReceiverEndpoint::end_reverted_session(Instant now, RevertedEnd end) {
+  for (Attachment* attachment : attachments_) {
+    attachment->reverted_end = attachment->id ? end : RevertedEnd::none;
+  }
+  end_session(now,
+              {ErrorCode::closed, fmt::format("the {}'s memory was reverted to an earlier state",
+                                              end == RevertedEnd::sender ? "sender" : "receiver")});
+}
+
+bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
+  const PacketKind kind = get_packet_kind(datagram.bytes);
+  if (kind == PacketKind::handshake) {
+    return (handshake_ && handshake_->client->handle_datagram(now, datagram)) ||
+           response_timeout_.handle_late_answer(now, datagram);
+  }
+  if (kind == PacketKind::invalid || !session_) {
+    return false;
+  }
+  const PacketHeader header = read_packet_header(datagram.bytes);
+  if (header.session_id != session_->get_id()) {
+    return false;
+  }
+  if (kind != PacketKind::protected_packet) {
+    const std::optional<ResetToken>& token = parameters_.reset_token;
+    reset_detector_.handle_reset(now, *session_, header.path_index,
+                                 token && has_reset_token(datagram.bytes, *token));
+    return true;
+  }
+  const ReceiverPacket* packet = session_->handle_datagram(now, datagram);
+  if (session_->get_reverted_end() != RevertedEnd::none) {
+    end_reverted_session(now, session_->get_reverted_end());
+    return true;
+  }
+  if (packet != nullptr) {
+    receive_time_ = now;
+    reset_detector_.handle_valid_packet();
+    black_hole_detector_.handle_valid_packet(now, *session_);
+    handle_packet(now, *packet);
+  }
+  return packet != nullptr;
+}
+
+void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) {
+  // Each attach has a new id, so the outcomes of an earlier one find no attachment.
+  for (const OutcomesFrame& frame : packet.outcomes) {
+    const auto found = std::ranges::find(attachments_, frame.connection_id, &Attachment::id);
+    if (found != attachments_.end() && (*found)->connection != nullptr &&
+        (*found)->revert_detector != nullptr) {
+      if (std::ranges::any_of(frame.runs, std::bind_front(&RevertDetector::proves_revert,
+                                                          (*found)->revert_detector))) {
+        end_reverted_session(now, RevertedEnd::sender);
+        return;
+      }
+      if (std::ranges::any_of(frame.runs, std::bind_front(&RevertDetector::needs_attach,
+                                                          (*found)->revert_detector))) {
+        remove_attachment(now, **found,
+                          {ErrorCode::closed, "the sender attaches again to compare fingerprints"});
+        return;
+      }
+      (*found)->history->record_verdicts(now, frame.runs);
+      bool is_retained = true;
+      for (const OutcomeRun& run : frame.runs) {
+        (*found)->revert_detector->mark_unproven_messages(run);
+        is_retained &= (*found)->ledger->apply_outcomes(now, run);
+        (*found)->wait_meter.record_outcome(now, run.sequences.end);
+      }
+      session_->count_outcomes(now, *(*found)->connection, frame, is_retained);
+    }
+  }
+  if (packet.attach) {
+    const ConnectionId id = packet.attach->connection_id;
+    if (const auto reply = session_->get_connections().take_attach_reply(id)) {
+      handle_reply(now, **std::ranges::find(attachments_, id, &Attachment::id),
+                   decode_attach_reply(*reply));
+    }
+  }
+  for (std::size_t index = attachments_.size(); index-- != 0 && session_;) {
+    Attachment& attachment = *attachments_[index];
+    if (const DetachFrame* detach =
+            attachment.connection ? attachment.connection->find_final_detach() : nullptr) {
+      const Error error = detach->error;
+      handle_refusal(now, attachment, error, error.code == ErrorCode::store_unavailable);
+    }
+  }
+  if (packet.close && session_) {
+    end_session(now, packet.close->error);
+  }
+}
+
+void ReceiverEndpoint::handle_reply(Instant now, Attachment& attachment,
+                                    Result<AttachReply> reply) {
+  if (!reply) {
+    handle_refusal(now, attachment, reply.error(), true);
+    return;
+  }
+  ConnectionSet& connections = session_->get_connections();
+  if (attachment.ledger != nullptr) {
+    attachment.connection =
+        &connections.add_connection(*attachment.id, attachment.ledger->get_queue(), reply->is_open);
+    attachment.connection->set_mode(AttachedConnection::Mode::paused);
+    attachment.connection->set_backlog_meter(attachment.ledger->get_backlog_meter());
+    attachment.ledger->get_queue().set_session_start_time(session_->get_start_time());
+  } else {
+    connections.remove_connection(*attachment.id, {ErrorCode::closed, "the diagnostic has ended"});
+  }
+  attachment.reply = std::move(*reply);
+  has_change_ = true;
+}
+
+void ReceiverEndpoint::handle_refusal(Instant now, Attachment& attachment, const Error& error,
+                                      bool needs_other_host) {
+  end_attachment(now, attachment, error);
+  if (needs_other_host && !has_attached_connection()) {
+    close_session(now, error);
+  }
+}
+
+void ReceiverEndpoint::start_handshake(Instant now) {
+  Attachment& attachment = *attachments_.front();
+  std::vector<Route> routes = list_routes(SIZE_MAX);
+  if (routes.empty()) {
+    return;
+  }
+  if (has_tcp_uplinks()) {
+    for (const Route& route : std::vector(routes)) {
+      routes.push_back(select_transport(route, true));
+    }
+  }
+  attachment.id = 0;
+  handshake_ = {
+      context_.handshakes.start_handshake(now, receiver_.name, std::move(routes),
+                                          encode_handshake_request({attachment.make_request()})),
+      &attachment};
+}
+
+void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> result) {
+  Attachment& attachment = *handshake_->attachment;
+  const Result<HandshakeReplyBody> reply =
+      result ? decode_handshake_reply(result->reply) : result.error();
+  Result<AttachReply> attach_reply =
+      reply ? decode_attach_reply(reply->attach_reply) : reply.error();
+  if (attach_reply && !reply->session) {
+    attach_reply = Error{ErrorCode::protocol, "the handshake reply has no session id"};
+  }
+  if (!attach_reply) {
+    if (result) {
+      handshake_->client->report_refusal();
+    }
+    end_attachment(now, attachment, attach_reply.error());
+    return;
+  }
+  handshake_.reset();
+  session_address_ = result->peer.route.remote;
+  parameters_ = *reply->session;
+  expiry_time_ = now + result->peer.valid_for;
+  reset_detector_ = {};
+  black_hole_detector_ = {};
+  response_timeout_.set_round_trip_time(now, result->round_trip_time);
+  if (has_tcp_uplinks()) {
+    tcp_fallback_.emplace(result->peer.route);
+  }
+  session_ = std::make_unique<SenderSession>(now, context_, std::move(*result), *reply->session);
+  handle_reply(now, attachment, std::move(attach_reply));
+  update_routes(now);
+}
+
+Instant ReceiverEndpoint::check_session(Instant now) {
+  const Instant silence_start = session_->get_silence_start();
+  has_change_ |= std::exchange(is_silent_, silence_start != kNever) != (silence_start != kNever);
+  // A handshake finds a receiver that has restarted, which frames of a silent session cannot.
+  const bool prefers_handshake = !has_attached_connection() || reset_detector_.has_other_receiver();
+  const Instant silence_deadline =
+      silence_start == kNever
+          ? kNever
+          : silence_start + (prefers_handshake ? kFailoverSilence : kDisconnectSilence);
+  const Instant unused_deadline =
+      attachments_.empty() ? detach_time_ + kUnusedSessionTimeout : kNever;
+  if (reset_detector_.is_session_reset(*session_)) {
+    end_session(now, {ErrorCode::closed, "the receiver no longer knows the session"});
+  } else if (now >= silence_deadline) {
+    end_session(now, make_silence_error(now - silence_start));
+  } else if (black_hole_detector_.is_session_blocked(tcp_fallback_.has_value())) {
+    close_session(now,
+                  {ErrorCode::network, fmt::format("no path to {} carries datagrams of {} bytes",
+                                                   receiver_.name, kBaseDatagramSize)});
+  } else if (session_->is_exhausted()) {
+    end_session(now, {ErrorCode::limit_exceeded, "the session keys reached their usage limit"});
+  } else if (now >= expiry_time_) {
+    close_session(now, make_session_expiry_error());
+  } else if (now >= unused_deadline) {
+    close_session(now, {ErrorCode::closed, "the sender no longer uses the session"});
+  }
+  return session_ ? std::min({silence_deadline, unused_deadline, expiry_time_}) : now;
+}
+
+Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
+  const bool has_route = session_ || handshake_;
+  const bool has_response = session_ || (handshake_ && handshake_->client->has_response());
+  Instant deadline = kNever;
+  for (Attachment* attachment : attachments_) {
+    const Duration min_timeout = response_timeout_.get_minimum(attachment->start_time);
+    const Duration timeout = has_response ? std::max(kAttachTimeout, 4 * min_timeout)
+                             : has_route  ? std::max(attachment->response_timeout, min_timeout)
+                                          : kResolutionTimeout;
+    if (attachment->reply) {
+      continue;
+    }
+    if (now < attachment->start_time + timeout) {
+      deadline = std::min(deadline, attachment->start_time + timeout);
+      continue;
+    }
+    if (handshake_ && handshake_->attachment == attachment && !has_response) {
+      response_timeout_.add_expired_handshake(attachment->start_time,
+                                              handshake_->client->get_client_id());
+    }
+    attachment->was_unanswered = has_route;
+    end_attachment(
+        now, *attachment,
+        has_route ? Error{ErrorCode::timeout,
+                          fmt::format("the {} with {} {} within {:.1f} s",
+                                      session_ ? "attach" : "handshake", receiver_.name,
+                                      has_response ? "did not finish" : "got no answer",
+                                      to_seconds(timeout))}
+                  : Error{ErrorCode::network,
+                          fmt::format("no uplink can reach an address of {}", receiver_.name)});
+    return now;
+  }
+  return deadline;
+}
+
+Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
+  if (have_addresses_changed_) {
+    update_routes(now);
+  }
+  Instant deadline = kNever;
+  if (session_) {
+    for (Attachment* attachment : attachments_) {
+      if (!attachment->id) {
+        attachment->id = session_->get_connections().start_attach(attachment->make_request());
+      }
+    }
+    if (tcp_fallback_ && tcp_fallback_->update_state(now, *session_)) {
+      update_routes(now);
+    }
+    deadline = session_->poll_transmit(now, output);
+    deadline = std::min(deadline, check_session(now));
+  } else if (!handshake_ && !attachments_.empty()) {
+    start_handshake(now);
+  }
+  if (handshake_) {
+    deadline = std::min(deadline, handshake_->client->poll_transmit(now, output));
+    if (auto result = handshake_->client->take_result()) {
+      finish_handshake(now, std::move(*result));
+      return now;
+    }
+  }
+  if (close_packets_.get_byte_count() != 0) {
+    output.move_datagrams(close_packets_);
+  }
+  return deadline == now ? now : std::min(deadline, check_attach_timeouts(now));
+}
+
+void ReceiverEndpoint::close(Instant now, TransmitQueue& output) {
+  const Error error{ErrorCode::closed, "the sender closed"};
+  close_session(now, error);
+  while (!attachments_.empty()) {
+    end_attachment(now, *attachments_.back(), error);
+  }
+  output.move_datagrams(close_packets_);
+}
+
+}  // namespace pullwire

@@ -1,0 +1,106 @@
+// The session to one receiver, which all connections that use that receiver share.
+#pragma once
+
+#include "sender/connection/attachment.hpp"
+#include "sender/connection/reset_detector.hpp"
+#include "sender/connection/response_timeout.hpp"
+#include "sender/connection/tcp_fallback.hpp"
+#include "sender/session/black_hole_detector.hpp"
+
+namespace pullwire {
+
+/// Silence after which a connection that has a standby leaves its receiver.
+inline constexpr Duration kFailoverSilence = 500ms;
+
+Error make_silence_error(Duration silence);
+
+/// Opens a session when an attachment needs one, and closes it when none has for a while. The
+/// handshake carries the first attach, and frames carry the others.
+class ReceiverEndpoint {
+ public:
+  ReceiverEndpoint(SenderContext& context, const ResolvedReceiver& receiver);
+
+  /// Returns the configuration by which connections find it.
+  const ResolvedReceiver& get_receiver() const { return receiver_; }
+  /// Returns whether the addresses may lead to more than one running receiver.
+  bool has_several_hosts() const;
+  void set_addresses(const std::vector<Address>& addresses);
+  /// Follows a change of the uplinks, addresses or credentials.
+  void update_routes(Instant now);
+
+  /// Null while there is none.
+  SenderSession* get_session() const { return session_.get(); }
+  /// Returns when the session's latest protected packet arrived; Instant::min() before the first.
+  Instant get_receive_time() const { return receive_time_; }
+  /// Tells the receiver, and ends every attachment that has been requested.
+  void close_session(Instant now, const Error& error);
+  /// Ends the session without a further packet, since its keys may have sealed that number before.
+  void end_reverted_session(Instant now, RevertedEnd end);
+
+  /// `attachment` must outlive `remove_attachment`, or its own end.
+  void add_attachment(Attachment& attachment);
+  /// Detaches it with `error`, unless it has ended.
+  void remove_attachment(Instant now, Attachment& attachment, const Error& error);
+  /// Returns, once, whether an attachment has got a reply or has ended, or the session has fallen
+  /// silent.
+  bool take_change_flag() { return std::exchange(has_change_, false); }
+  /// Returns, once, whether an attachment has ended without a reply.
+  bool take_failure_flag() { return std::exchange(has_failed_attach_, false); }
+
+  /// Returns false if `datagram` is not a valid one of this receiver.
+  bool handle_datagram(Instant now, const Datagram& datagram);
+  Instant poll_transmit(Instant now, TransmitQueue& output);
+  void close(Instant now, TransmitQueue& output);
+
+ private:
+  struct Handshake {
+    std::unique_ptr<ClientHandshake> client;
+    Attachment* attachment;
+  };
+
+  /// Returns up to `max_count` UDP routes, those to the session's address first.
+  std::vector<Route> list_routes(std::size_t max_count) const;
+  bool has_tcp_uplinks() const;
+  void handle_packet(Instant now, const ReceiverPacket& packet);
+  void handle_reply(Instant now, Attachment& attachment, Result<AttachReply> reply);
+  /// The receiver has refused or detached `attachment`. With `needs_other_host`, a session that
+  /// no other connection uses ends, so that a handshake can find another address.
+  void handle_refusal(Instant now, Attachment& attachment, const Error& error,
+                      bool needs_other_host);
+  void end_attachment(Instant now, Attachment& attachment, const Error& error);
+  void end_session(Instant now, const Error& error);
+  bool has_attached_connection() const;
+
+  void start_handshake(Instant now);
+  void finish_handshake(Instant now, Result<CompletedHandshake> result);
+  /// These return when they should next be called.
+  Instant check_session(Instant now);
+  Instant check_attach_timeouts(Instant now);
+
+  SenderContext& context_;
+  ResolvedReceiver receiver_;
+  std::vector<Address> addresses_;
+  bool have_addresses_changed_ = false;
+  std::vector<Attachment*> attachments_;
+  bool has_change_ = false;
+  bool has_failed_attach_ = false;
+  ResponseTimeout response_timeout_;
+
+  /// At most one of the two exists.
+  std::optional<Handshake> handshake_;
+  std::unique_ptr<SenderSession> session_;
+  /// These describe `session_`.
+  Address session_address_;
+  SessionParameters parameters_;
+  Instant expiry_time_;
+  Instant receive_time_ = Instant::min();
+  Instant detach_time_;
+  bool is_silent_ = false;
+  ResetDetector reset_detector_;
+  BlackHoleDetector black_hole_detector_;
+  std::optional<TcpFallback> tcp_fallback_;
+  /// Close frames that wait for the next `poll_transmit`.
+  TransmitQueue close_packets_;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,536 @@
+#include "sender/connection/sender_connection.hpp"
+
+namespace pullwire {
+namespace {
+
+/// How long a handshake may stay unanswered if there is no other receiver to try.
+constexpr Duration kResponseTimeout = 5s;
+constexpr Duration kReconnectJitter = 50ms;
+constexpr Duration kRefusalBackoff = 100ms;
+constexpr std::uint32_t kMaxBackoffExponent = 5;
+constexpr std::uint32_t kMaxFencedExponent = 7;
+constexpr std::uint32_t kMaxSilenceExponent = 4;
+/// An attachment that ends sooner raises the backoff after a fence, or before the next return.
+constexpr Duration kStableAttachmentTime = 15s;
+constexpr Duration kReturnBackoff = 1s;
+/// Nothing of the connection is handed over during a drain.
+constexpr Duration kDrainTimeout = 1s;
+constexpr Duration kForcedDrainTimeout = 150ms;
+/// A primary cannot show that it is fast again, so a return to a slow one starts at this backoff.
+constexpr std::uint32_t kSlowReturnExponent = 3;
+/// A message that has caused a move may cause the next after this time, which doubles with each.
+constexpr Duration kRepeatedMoveDelay = 45s;
+/// A reverted sender skips past the attach numbers of its discarded run.
+constexpr std::uint64_t kSupersededAttachNumberStep = 1U << 11U;
+
+bool has_incomplete_message(SendQueue& queue) {
+  std::uint64_t sequence = 0;
+  while (const OutgoingMessage* message =
+             queue.find_pending_message({sequence, queue.get_stored_sequence()})) {
+    if (!queue.is_acked(message->sequence)) {
+      return true;
+    }
+    sequence = message->sequence + 1;
+  }
+  return false;
+}
+
+}  // namespace
+
+SenderConnection::SenderConnection(Instant now, SenderContext& context, std::uint32_t index,
+                                   const ConnectionConfig& config, RecoveredConnection recovered,
+                                   std::vector<ReceiverEndpoint*> endpoints)
+    : context_(context),
+      endpoints_(std::move(endpoints)),
+      is_diagnostic_(config.is_diagnostic),
+      has_primary_(config.has_primary),
+      is_report_only_(index == OutboxWriter::kReportOnlyConnection),
+      ledger_(now, context, index, config, std::move(recovered)),
+      history_(now, context, ledger_, get_name()),
+      attach_time_(now),
+      // An earlier run of this sender may have been talking to a receiver until a moment ago.
+      failover_time_(now + kFailoverQuietTime),
+      extension_use_time_(now) {
+  context.is_diagnostic |= is_diagnostic_;
+  if (ledger_.count_pending_messages() != 0) {
+    address_move_time_ =
+        failover_time_ + kSingleAddressLeaseMargin + history_.get_lease_extension();
+  }
+}
+
+Duration SenderConnection::draw_jitter(Duration maximum) {
+  return from_seconds(to_seconds(maximum) * context_.random.draw_fraction());
+}
+
+bool SenderConnection::has_alternatives() const {
+  return endpoints_.size() > 1 || endpoints_[0]->has_several_hosts();
+}
+
+std::optional<std::size_t> SenderConnection::find_open_alternative() const {
+  for (std::size_t index = 0; index < endpoints_.size(); ++index) {
+    const SenderSession* session = endpoints_[index]->get_session();
+    if (index != receiver_index_ && session != nullptr && is_answering(*session)) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+void SenderConnection::select_next_receiver() {
+  receiver_index_ =
+      std::max<std::size_t>((receiver_index_ + 1) % endpoints_.size(), has_primary_ ? 0 : 1);
+}
+
+void SenderConnection::stop_attaching(Instant now) {
+  if (attachment_) {
+    detach_from_receiver(now, {ErrorCode::closed, "the sender opens the connection again"});
+  }
+}
+
+void SenderConnection::start_attachment(Instant now, std::optional<Attachment>& attachment,
+                                        std::size_t index, bool is_diagnostic) {
+  const bool is_return = index != receiver_index_;
+  const auto make_request = [this, index, is_diagnostic, is_return] {
+    AttachRequest request = history_.make_request(is_diagnostic);
+    request.has_alternatives = has_alternatives();
+    request.instance_id = instance_id_;
+    // Outside a group, only the primary may come back with a new store, which is then reported as
+    // lost receipts.
+    if (group_store_ != nullptr) {
+      request.required_store_id = group_store_->get_id();
+    } else if (index != 0 || is_return) {
+      request.required_store_id = ledger_.get_store_id();
+    }
+    if (!is_return) {
+      required_store_id_ = request.required_store_id;
+    }
+    return encode_attach_request(request);
+  };
+  // The time allowed for each of several receivers grows with every round, to reach distant ones.
+  const auto round = static_cast<std::int64_t>(failure_count_ / endpoints_.size());
+  const Duration rotation_timeout = std::min(
+      kResponseTimeout, std::max(kFailoverSilence, 3 * last_round_trip_time_) * (1 + round));
+  attachment = {.make_request = make_request,
+                .ledger = is_diagnostic ? nullptr : &ledger_,
+                .history = &history_,
+                .start_time = now,
+                .response_timeout =
+                    endpoints_.size() > 1 && !is_return ? rotation_timeout : kResponseTimeout};
+  endpoints_[index]->add_attachment(*attachment);
+}
+
+Instant SenderConnection::update_state(Instant now) {
+  // A reply counts even if the attachment has ended since.
+  if (attachment_ && attachment_->reply && verify_group_store(now) && state_ == State::attaching) {
+    handle_reply(now);
+  }
+  Instant deadline = kNever;
+  if (attachment_ && !attachment_->error) {
+    if (state_ == State::paused) {
+      deadline = resume_transmission(now);
+    }
+    update_lease_extension(now);
+    deadline = std::min(deadline, check_silence(now));
+  }
+  if (attachment_ && !attachment_->error && state_ == State::connected &&
+      history_.has_omitted_ranges()) {
+    detach_from_receiver(now, {ErrorCode::closed, "the sender attaches again with more ranges"});
+  }
+  if (attachment_ && !attachment_->error && state_ == State::draining) {
+    deadline = std::min(deadline, check_drain(now));
+  }
+  if (attachment_ && attachment_->error) {
+    const Error error = *attachment_->error;
+    if (state_ == State::attaching) {
+      handle_failed_attach(now, error, attachment_->was_unanswered);
+    } else {
+      handle_detach(now, error);
+    }
+    handle_revert(attachment_->reverted_end);
+    attachment_.reset();
+    state_ = State::attaching;
+    failover_detector_ = {};
+  }
+  if (!attachment_ && !ledger_.is_stream_synced()) {
+    return kNever;
+  }
+  if (!attachment_ && now >= attach_time_) {
+    start_attachment(now, attachment_, receiver_index_, is_diagnostic_);
+  }
+  return attachment_ ? std::min(deadline, check_return(now)) : attach_time_;
+}
+
+void SenderConnection::report_event(EventKind kind, std::size_t index, std::optional<Error> error) {
+  if (index == 0) {
+    primary_error_code_ = error ? std::optional(error->code) : std::nullopt;
+  }
+  context_.events.push_back({.kind = kind,
+                             .peer_name = get_name(),
+                             .error = std::move(error),
+                             .receiver_name = endpoints_[index]->get_receiver().name});
+}
+
+void SenderConnection::report_refused_return(const Error& error) {
+  // These mean that the primary is still absent, which the failover has reported.
+  const bool is_absent = error.code == ErrorCode::timeout || error.code == ErrorCode::network ||
+                         error.code == ErrorCode::closed;
+  if (!is_absent && error.code != primary_error_code_) {
+    report_event(EventKind::connect_failed, 0, error);
+  }
+}
+
+bool SenderConnection::verify_group_store(Instant now) {
+  const UniqueId& store_id = attachment_->reply->store_id;
+  if (group_store_ == nullptr ||
+      (state_ == State::attaching
+           ? group_store_->accept_member(endpoints_[receiver_index_]->get_receiver().name, store_id)
+           : group_store_->get_id() == store_id)) {
+    return true;
+  }
+  detach_from_receiver(
+      now, {ErrorCode::store_mismatch, "this member has receipt store " + to_string(store_id) +
+                                           ", but the group uses another"});
+  return false;
+}
+
+void SenderConnection::handle_reply(Instant now) {
+  const AttachReply& reply = *attachment_->reply;
+  state_ = State::paused;
+  failure_count_ = 0;
+  // The previous receiver may still be running, and cannot learn of this one from its store.
+  const bool has_other_store = ledger_.get_store_id().value_or(reply.store_id) != reply.store_id;
+  if (has_other_store) {
+    resume_time_ = has_alternatives() ? failover_time_ : address_move_time_;
+  }
+  is_store_id_unsynced_ |= group_store_ != nullptr && ledger_.get_store_id() != reply.store_id;
+  if (!is_diagnostic_) {
+    history_.apply_reply(now, reply);
+    send_loss_acknowledgement();
+    if (reply.receipts_lost) {
+      handle_revert(RevertedEnd::receiver);
+    }
+  }
+  postpone_return(now);
+}
+
+bool SenderConnection::acknowledge_reports(Instant now) {
+  const bool has_acknowledged = history_.acknowledge_reports(now);
+  send_loss_acknowledgement();
+  return has_acknowledged;
+}
+
+void SenderConnection::send_loss_acknowledgement() {
+  AttachedConnection* connection = find_attachment();
+  if (connection != nullptr && history_.is_loss_acknowledged(*attachment_->reply)) {
+    connection->acknowledge_loss();
+  }
+}
+
+void SenderConnection::update_lease_extension(Instant now) {
+  AttachedConnection* connection = find_attachment();
+  if (connection == nullptr) {
+    return;
+  }
+  const Duration silence = 2 * endpoints_[receiver_index_]->get_session()->get_control_interval();
+  const Duration needed = silence > kSingleAddressLeaseMargin && !has_alternatives()
+                              ? std::chrono::ceil<std::chrono::seconds>(silence)
+                              : Duration();
+  const Duration stored = history_.get_lease_extension();
+  if (needed >= stored || now >= extension_use_time_ + stored) {
+    extension_use_time_ = now;
+    if (needed != stored) {
+      history_.store_lease_extension(now, needed);
+    }
+  }
+  // The next start of the outbox must wait as long, so an increase counts once it is synced.
+  connection->set_lease_extension(ledger_.is_attach_state_synced()
+                                      ? needed
+                                      : std::min(needed, connection->get_lease_extension()));
+}
+
+bool SenderConnection::verify_attachment(Instant now) {
+  if (attachment_->revert_detector != nullptr) {
+    return true;
+  }
+  const auto comparison = revert_detector_.compare_fingerprints(now, *attachment_->reply);
+  if (comparison == RevertDetector::Comparison::consistent) {
+    attachment_->revert_detector = &revert_detector_;
+  } else if (comparison == RevertDetector::Comparison::needs_attach) {
+    detach_from_receiver(now, {ErrorCode::closed,
+                               "another history of the outbox conflicts with pending messages; "
+                               "the sender attaches again to end them as unknown"});
+  } else if (comparison == RevertDetector::Comparison::reverted) {
+    instance_id_ = revert_detector_.restart_stream(now, instance_id_);
+    detach_from_receiver(now, {ErrorCode::closed,
+                               "the receiver has messages that the sender has no record of; the "
+                               "sender's memory was reverted"});
+  }
+  return attachment_->revert_detector != nullptr;
+}
+
+void SenderConnection::handle_revert(RevertedEnd end) {
+  IntervalSet sequences;
+  if (end == RevertedEnd::sender) {
+    history_.skip_attach_numbers(kSupersededAttachNumberStep);
+    // The discarded run may have transmitted any message of the snapshot.
+    sequences.insert({0, ledger_.get_progress().next_sequence});
+  } else if (end == RevertedEnd::receiver) {
+    // It may keep its owner token, although it has forgotten its hand-overs.
+    sequences.insert({0, ledger_.get_queue().get_announced_sequence()});
+  }
+  ledger_.flag_sequences(sequences);
+}
+
+Instant SenderConnection::resume_transmission(Instant now) {
+  // The attach state follows the store id in the outbox.
+  is_store_id_unsynced_ = is_store_id_unsynced_ && !ledger_.is_attach_state_synced();
+  if (is_diagnostic_) {
+    // A firewall may let only handshakes through.
+    if (endpoints_[receiver_index_]->get_receive_time() < attachment_->start_time) {
+      return kNever;
+    }
+  } else if (!verify_attachment(now) || !history_.check_report_synced() || is_store_id_unsynced_) {
+    return kNever;
+  } else if (history_.has_unstored_report()) {
+    detach_from_receiver(now, {ErrorCode::closed, "the sender attaches again with a report"});
+    return kNever;
+  } else if (is_held_ || now < resume_time_) {
+    return is_held_ ? kNever : resume_time_;
+  } else {
+    attachment_->connection->set_mode(AttachedConnection::Mode::active);
+  }
+  state_ = State::connected;
+  ++connect_count_;
+  if (!is_report_only_) {
+    report_event(is_at_other_member() ? EventKind::failed_over : EventKind::connected,
+                 receiver_index_);
+  }
+  return kNever;
+}
+
+void SenderConnection::detach_from_receiver(Instant now, const Error& error) {
+  endpoints_[receiver_index_]->remove_attachment(now, *attachment_, error);
+}
+
+Instant SenderConnection::check_silence(Instant now) {
+  SenderSession* session = endpoints_[receiver_index_]->get_session();
+  if (session == nullptr) {
+    failover_detector_ = {};
+    return kNever;
+  }
+  last_round_trip_time_ = session->get_round_trip_time();
+  if (endpoints_.size() == 1) {
+    return kNever;
+  }
+  const std::optional<std::size_t> index = find_open_alternative();
+  const Instant deadline = failover_detector_.update_state(now, *endpoints_[receiver_index_],
+                                                           index ? endpoints_[*index] : nullptr);
+  const bool has_failed = failover_detector_.has_failed();
+  const Instant silence_start =
+      has_failed ? failover_detector_.get_start_time() : session->get_silence_start();
+  if (silence_start == kNever) {
+    return deadline;
+  }
+  // On a path that stalls, the member that has just answered is the next to seem silent.
+  if (const Instant stable_time = attachment_->start_time + kStableAttachmentTime;
+      silence_count_ != 0 && now < stable_time && ledger_.count_pending_messages() == 0) {
+    return stable_time;
+  }
+  if (silence_count_ != 0 && (get_wait_meter().get_outcome_time() != Instant::min() ||
+                              !has_incomplete_message(ledger_.get_queue()))) {
+    silence_count_ = 0;
+  }
+  // A move discards incomplete messages, so on a path with frequent outages a large one would start
+  // again for ever.
+  const std::uint32_t exponent = std::min(std::max(silence_count_, 1U) - 1, kMaxSilenceExponent);
+  const Instant failover_time = silence_start + kFailoverSilence * (1U << exponent);
+  if ((has_failed && exponent == 0) || now >= failover_time) {
+    ++silence_count_;
+    attachment_->was_unanswered = true;
+    detach_from_receiver(now, make_silence_error(now - silence_start));
+  }
+  return has_failed ? failover_time : std::min(deadline, failover_time);
+}
+
+void SenderConnection::handle_failed_attach(Instant now, const Error& error, bool was_unanswered) {
+  report_event(EventKind::connect_failed, receiver_index_, error);
+  if (error.code == ErrorCode::superseded && error.message.ends_with(kNewerAttachText)) {
+    handle_revert(RevertedEnd::sender);
+  } else if (error.code == ErrorCode::superseded) {
+    history_.skip_attach_numbers(kSupersededAttachNumberStep);
+  } else if (error.code == ErrorCode::store_mismatch && group_store_ != nullptr) {
+    group_store_->record_mismatch(endpoints_[receiver_index_]->get_receiver().name,
+                                  required_store_id_);
+  }
+  const std::size_t round = failure_count_++ / endpoints_.size();
+  select_next_receiver();
+  // Only a whole round of failures backs off, so that a bad receiver does not delay a healthy one.
+  const Duration backoff =
+      !was_unanswered && failure_count_ % endpoints_.size() == 0
+          ? kRefusalBackoff * (1U << std::min<std::size_t>(round, kMaxBackoffExponent))
+          : 0s;
+  attach_time_ = now + backoff / 2 + draw_jitter(backoff / 2 + 1ms);
+}
+
+void SenderConnection::handle_detach(Instant now, const Error& error) {
+  SendQueue& queue = ledger_.get_queue();
+  queue.rewind_to(queue.get_first_sequence());
+  if (return_probe_) {
+    endpoints_[0]->remove_attachment(now, *return_probe_, error);
+    return_probe_.reset();
+  }
+  attach_time_ = now;
+  if (state_ == State::paused && history_.has_unstored_report() &&
+      error.code == ErrorCode::closed) {
+    return;
+  }
+  if (state_ == State::paused) {
+    report_event(EventKind::connect_failed, receiver_index_, error);
+  } else if (!is_report_only_) {
+    report_event(EventKind::disconnected, receiver_index_, error);
+  }
+  failover_time_ = now + kFailoverQuietTime;
+  const bool is_receiver_closed = error.code == ErrorCode::closed &&
+                                  error.message.find(kReceiverClosedText) != std::string::npos;
+  if (state_ != State::paused && !is_receiver_closed && ledger_.count_pending_messages() != 0) {
+    address_move_time_ =
+        failover_time_ + kSingleAddressLeaseMargin + history_.get_lease_extension();
+  }
+  const bool was_stable = now >= attachment_->start_time + kStableAttachmentTime;
+  if (receiver_index_ == 0 && was_stable) {
+    return_failure_count_ = 0;
+  }
+  // Two senders with one outbox name at two receivers fence each other.
+  const bool is_fenced = error.code == ErrorCode::fenced || error.code == ErrorCode::superseded;
+  fenced_count_ = is_fenced && !was_stable ? std::min(fenced_count_ + 1, kMaxFencedExponent) : 0;
+  if (state_ != State::draining || is_fenced) {
+    // A failover may lead back to the slow receiver, which undoes the move.
+    slow_move_.reset();
+  }
+  if (state_ == State::draining && !is_fenced) {
+    receiver_index_ = target_index_;
+    return_failure_count_ =
+        std::max(return_failure_count_ + 1, is_drain_forced_ ? kSlowReturnExponent : 0);
+    return;
+  }
+  if (const auto index = find_open_alternative(); index && !is_fenced) {
+    receiver_index_ = *index;
+    return;
+  }
+  if (attachment_->was_unanswered || error.code == ErrorCode::store_unavailable) {
+    select_next_receiver();
+  }
+  attach_time_ = now + draw_jitter(kReconnectJitter * (1U << fenced_count_));
+}
+
+void SenderConnection::postpone_return(Instant now) {
+  const Duration backoff =
+      kReturnBackoff * (1U << std::min(return_failure_count_, kMaxBackoffExponent));
+  return_time_ = now + backoff + draw_jitter(backoff);
+}
+
+bool SenderConnection::has_moved_message() {
+  return slow_move_ && ledger_.get_queue().find_pending_message(
+                           {slow_move_->sequence, slow_move_->sequence + 1}) != nullptr;
+}
+
+bool SenderConnection::may_leave_slow_receiver(Instant now, std::size_t index) {
+  // A message that is slow everywhere cannot be told from one whose next receiver hangs too. The
+  // doubling delay lets the first finish, and the second leave. A message that hangs every
+  // application must not reach a third one.
+  return !has_moved_message() || (now >= slow_move_->time + slow_move_->delay &&
+                                  std::ranges::count(slow_move_->receiver_indexes, index) != 0);
+}
+
+void SenderConnection::move_from_slow_receiver(Instant now, std::size_t index) {
+  SlowMove move{
+      get_wait_meter().get_waiting_sequence(), {receiver_index_, index}, now, kRepeatedMoveDelay};
+  if (has_moved_message()) {
+    move.receiver_indexes = slow_move_->receiver_indexes;
+    move.delay = 2 * slow_move_->delay;
+  }
+  slow_move_ = move;
+  begin_drain(now, index, true);
+}
+
+void SenderConnection::begin_drain(Instant now, std::size_t target_index, bool is_forced) {
+  state_ = State::draining;
+  attachment_->connection->set_mode(AttachedConnection::Mode::draining);
+  target_index_ = target_index;
+  is_drain_forced_ = is_forced;
+  drain_deadline_ =
+      now + (is_forced ? kForcedDrainTimeout : kDrainTimeout) + 4 * last_round_trip_time_;
+}
+
+Instant SenderConnection::check_drain(Instant now) {
+  if (now < drain_deadline_) {
+    return drain_deadline_;
+  }
+  if (is_drain_forced_) {
+    detach_from_receiver(now, {ErrorCode::timeout, "the receiver is much slower than the others"});
+  } else {
+    state_ = State::connected;
+    attachment_->connection->set_mode(AttachedConnection::Mode::active);
+    ++return_failure_count_;
+    postpone_return(now);
+  }
+  return kNever;
+}
+
+Instant SenderConnection::check_return(Instant now) {
+  if (receiver_index_ == 0 || !has_primary_ || state_ != State::connected || is_diagnostic_) {
+    return kNever;
+  }
+  // A hung member never drains. If it has all connections of the group, there is no wait to compare
+  // with its own.
+  const bool is_stalled = get_wait_meter().get_wait(now) >= kMinWaitForIdleMember;
+  if (is_stalled && may_leave_slow_receiver(now, 0)) {
+    return_time_ = std::min(return_time_, now + kReturnBackoff);
+  } else if (!is_stalled && has_moved_message()) {
+    // A return would undo the move that the pending message has caused.
+    return std::max(return_time_, now + kReturnBackoff);
+  }
+  if (return_probe_ && return_probe_->error) {
+    report_refused_return(*return_probe_->error);
+    // Probes of a silent receiver are small, and it may be back at any time.
+    return_failure_count_ += return_probe_->was_unanswered ? 0 : 1;
+    postpone_return(now);
+    return_probe_.reset();
+  } else if (return_probe_ && return_probe_->reply) {
+    endpoints_[0]->remove_attachment(now, *return_probe_, {ErrorCode::closed});
+    return_probe_.reset();
+    if (is_stalled && may_leave_slow_receiver(now, 0)) {
+      move_from_slow_receiver(now, 0);
+    } else {
+      begin_drain(now, 0, false);
+    }
+    return drain_deadline_;
+  } else if (!return_probe_ && now >= return_time_) {
+    start_attachment(now, return_probe_, 0, true);
+  }
+  return return_probe_ ? kNever : return_time_;
+}
+
+ConnectionStatistics SenderConnection::get_statistics(Instant now) const {
+  ConnectionStatistics statistics = ledger_.get_statistics(now);
+  const SenderSession* session = endpoints_[receiver_index_]->get_session();
+  statistics.reconnects = std::max<std::uint64_t>(connect_count_, 1) - 1;
+  if (is_connected()) {
+    session->add_statistics(statistics);
+  }
+  // A session outlasts the failure of its last path by many seconds.
+  if (is_connected() && session->get_silence_start() == kNever) {
+    statistics.connected = !is_at_other_member();
+    statistics.receiver_name = endpoints_[receiver_index_]->get_receiver().name;
+  }
+  if (const AttachedConnection* connection = find_attachment()) {
+    statistics.limiter = state_ == State::paused && !ledger_.is_attach_state_synced()
+                             ? Limiter::storage
+                             : connection->get_limiter(session->get_limiter());
+  } else if (statistics.pending_messages != 0) {
+    statistics.limiter = Limiter::no_path;
+  }
+  return statistics;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,176 @@
+// Keeps one connection attached: at its primary receiver if possible, and otherwise at a standby.
+#pragma once
+
+#include "sender/connection/failover_detector.hpp"
+#include "sender/connection/group_store.hpp"
+#include "sender/rollback/attach_history.hpp"
+
+namespace pullwire {
+
+class SenderConnection {
+ public:
+  /// `endpoints` are those of `config.receivers`, and outlive the connection.
+  SenderConnection(Instant now, SenderContext& context, std::uint32_t index,
+                   const ConnectionConfig& config, RecoveredConnection recovered,
+                   std::vector<ReceiverEndpoint*> endpoints);
+
+  const std::string& get_name() const { return endpoints_[0]->get_receiver().name; }
+  MessageLedger& get_ledger() { return ledger_; }
+  AttachHistory& get_history() { return history_; }
+  ReceiverEndpoint& get_endpoint(std::size_t index) const { return *endpoints_.at(index); }
+  bool is_diagnostic() const { return is_diagnostic_; }
+  bool is_report_only() const { return is_report_only_; }
+  /// False for the connection of a group's removed member.
+  bool has_primary() const { return has_primary_; }
+  /// While it is held, it attaches but does not begin to transmit.
+  void set_held(bool is_held) { is_held_ = is_held; }
+  /// From now on it counts as connected only at the receiver whose name it has.
+  void mark_group_member() { is_group_member_ = true; }
+  /// Null while it is not attached.
+  AttachedConnection* find_attachment() const {
+    return attachment_ ? attachment_->connection : nullptr;
+  }
+
+  std::size_t count_receivers() const { return endpoints_.size(); }
+  /// Returns the receiver at which it is transmitting, or null. The next two require one.
+  const ReceiverEndpoint* find_active_endpoint() const {
+    return state_ == State::connected && find_attachment() ? endpoints_[receiver_index_] : nullptr;
+  }
+  WaitMeter& get_wait_meter() { return attachment_->wait_meter; }
+  /// Leaves a slow receiver for the one at `index`: by a drain if that is quick, else by a
+  /// takeover. Requires `may_leave_slow_receiver`.
+  void move_from_slow_receiver(Instant now, std::size_t index);
+  bool may_leave_slow_receiver(Instant now, std::size_t index);
+  /// From then on it uses only receivers with the group's store. Call it before `update_state`.
+  void set_group_store(GroupStore& store) { group_store_ = &store; }
+
+  /// Like `AttachHistory::acknowledge_reports`, and tells the receiver of an acknowledged loss.
+  bool acknowledge_reports(Instant now);
+
+  /// Ends its attachment. Afterwards `update_state` must not be called.
+  void stop_attaching(Instant now);
+
+  /// Follows what has happened to its attachments, and runs its timers. Returns when it should next
+  /// be called.
+  Instant update_state(Instant now);
+  ConnectionStatistics get_statistics(Instant now) const;
+  bool is_connected() const { return state_ >= State::connected && !attachment_->error; }
+  std::optional<UniqueId> get_receipt_store_id() const {
+    return is_connected() ? std::optional(attachment_->reply->store_id) : std::nullopt;
+  }
+
+ private:
+  enum class State : std::uint8_t {
+    attaching,
+    /// It has the reply, but may not transmit yet.
+    paused,
+    connected,
+    /// The receiver has been asked to drain, for a move to `target_index_`.
+    draining,
+  };
+  /// The latest move that a message's wait has caused.
+  struct SlowMove {
+    std::uint64_t sequence;
+    /// The source and the target of the first move that the message has caused.
+    std::array<std::size_t, 2> receiver_indexes;
+    Instant time;
+    /// How long after `time` the same message may cause the next move.
+    Duration delay;
+  };
+
+  /// Returns whether the standbys or addresses may lead to more than one running receiver.
+  bool has_alternatives() const;
+  void start_attachment(Instant now, std::optional<Attachment>& attachment, std::size_t index,
+                        bool is_diagnostic);
+  bool is_at_other_member() const { return is_group_member_ && receiver_index_ != 0; }
+  /// `index` is that of the receiver that the event concerns.
+  void report_event(EventKind kind, std::size_t index, std::optional<Error> error = {});
+  /// Reports why the primary does not take the connection back, unless that is known.
+  void report_refused_return(const Error& error);
+  /// Returns whether the attachment's reply has the group's store, and otherwise detaches.
+  bool verify_group_store(Instant now);
+  void handle_reply(Instant now);
+  void send_loss_acknowledgement();
+  void select_next_receiver();
+  /// Lets the receiver's lease outlast two of its control intervals.
+  void update_lease_extension(Instant now);
+  /// Returns whether the outcomes of the attachment count. Detaches if it shows a revert.
+  bool verify_attachment(Instant now);
+  void handle_revert(RevertedEnd end);
+  void handle_failed_attach(Instant now, const Error& error, bool was_unanswered);
+  void handle_detach(Instant now, const Error& error);
+  /// Returns the index of the first other receiver whose session is open and answers.
+  std::optional<std::size_t> find_open_alternative() const;
+  void detach_from_receiver(Instant now, const Error& error);
+  /// Returns whether the message of `slow_move_` is pending.
+  bool has_moved_message();
+  void begin_drain(Instant now, std::size_t target_index, bool is_forced);
+  void postpone_return(Instant now);
+  Duration draw_jitter(Duration maximum);
+
+  /// These return when they should next be called.
+  Instant resume_transmission(Instant now);
+  Instant check_silence(Instant now);
+  Instant check_return(Instant now);
+  Instant check_drain(Instant now);
+
+  SenderContext& context_;
+  std::vector<ReceiverEndpoint*> endpoints_;
+  bool is_diagnostic_;
+  bool is_group_member_ = false;
+  /// Of the primary's latest reported failure, until the connection is there again.
+  std::optional<ErrorCode> primary_error_code_;
+  bool has_primary_;
+  /// Such a connection raises no `connected` or `disconnected` event.
+  bool is_report_only_;
+  bool is_held_ = false;
+  /// Null outside a group.
+  GroupStore* group_store_ = nullptr;
+  /// As in the latest request of `attachment_`.
+  std::optional<UniqueId> required_store_id_;
+  /// Whether the outbox may lack the group's store id, so that a restart could choose another.
+  bool is_store_id_unsynced_ = false;
+  MessageLedger ledger_;
+  AttachHistory history_;
+  RevertDetector revert_detector_{ledger_, history_};
+  /// After a revert, the connection attaches as a new start of the sender would.
+  UniqueId instance_id_ = context_.instance_id;
+
+  /// The receiver of the attachment, or of the next one.
+  std::size_t receiver_index_ = has_primary_ ? 0 : 1;
+  std::optional<Attachment> attachment_;
+  State state_ = State::attaching;
+  /// When to attach next, while there is no attachment.
+  Instant attach_time_;
+  /// No receiver with another store may get a message before this.
+  Instant failover_time_;
+  /// The same without alternatives, while the previous receiver may have messages in its queue.
+  Instant address_move_time_;
+  /// When a status may last have had the lease extension that `history_` has stored.
+  Instant extension_use_time_;
+  /// The end of the pause that `failover_time_` imposes on this attachment.
+  Instant resume_time_;
+  FailoverDetector failover_detector_;
+  Duration last_round_trip_time_{};
+  std::uint64_t connect_count_ = 0;
+  std::uint32_t failure_count_ = 0;
+  /// Counts the short attachments in a row that another receiver has fenced.
+  std::uint32_t fenced_count_ = 0;
+  /// Counts the attachments that silence has ended since the last outcome.
+  std::uint32_t silence_count_ = 0;
+
+  /// At a standby: the diagnostic attach that asks whether the primary can take the connection.
+  std::optional<Attachment> return_probe_;
+  /// When to start that probe.
+  Instant return_time_;
+  /// Counts the returns in a row that have failed or have not lasted.
+  std::uint32_t return_failure_count_ = 0;
+
+  std::size_t target_index_ = 0;
+  /// When a drain is abandoned or, if it is forced, becomes a takeover.
+  Instant drain_deadline_;
+  bool is_drain_forced_ = false;
+  std::optional<SlowMove> slow_move_;
+};
+
+}  // namespace pullwire

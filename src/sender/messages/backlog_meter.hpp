@@ -1,0 +1,39 @@
+// The number, size and age of one connection's messages without an outcome, for statistics.
+#pragma once
+
+#include "pullwire/sender.hpp"
+#include "sender/messages/message_backlog.hpp"
+#include "wire/backlog_report.hpp"
+
+namespace pullwire {
+
+/// Each method takes constant amortized time.
+class BacklogMeter {
+ public:
+  BacklogMeter(const SendQueue& queue, const MessageBacklog& backlog,
+               const RecoveredConnection& recovered);
+
+  std::uint64_t get_message_count() const { return message_count_; }
+  bool has_unsent_input() const { return input_.message_count != 0; }
+  /// Includes the input.
+  BacklogReport make_report(Instant now) const;
+
+  void add_message(std::uint64_t size);
+  /// `size` is 0 if damage has destroyed it. The sum is then too high until no message is left.
+  void remove_message(std::uint64_t size);
+  void set_input(Instant now, const InputBacklog& input);
+
+ private:
+  Instant find_oldest_time() const;
+
+  const SendQueue& queue_;
+  const MessageBacklog& backlog_;
+  std::uint64_t message_count_;
+  std::uint64_t byte_count_;
+  std::uint64_t next_sequence_;
+  InputBacklog input_;
+  /// kNever without an `InputBacklog::oldest_age`.
+  Instant input_time_ = kNever;
+};
+
+}  // namespace pullwire

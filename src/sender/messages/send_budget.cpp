@@ -1,0 +1,108 @@
+#include "sender/messages/send_budget.hpp"
+
+#include <fmt/core.h>
+
+#include "wire/protocol_limits.hpp"
+
+namespace pullwire {
+
+void SendBudget::add_message(std::uint64_t size) {
+  ++message_count_;
+  window_charge_ += get_message_charge(size);
+}
+
+void SendBudget::remove_message(std::uint64_t size) {
+  --message_count_;
+  window_charge_ -= get_message_charge(size);
+}
+
+void SendBudget::add_outcome(std::uint64_t sequence, std::uint64_t reply_size) {
+  outcome_charge_ += get_message_charge(reply_size);
+  if (reply_size > kMinMessageCharge) {
+    large_outcome_charges_[sequence] = reply_size;
+  }
+}
+
+void SendBudget::remove_outcome(std::uint64_t sequence) {
+  const auto large = large_outcome_charges_.extract(sequence);
+  outcome_charge_ -= large ? large.mapped() : kMinMessageCharge;
+}
+
+std::uint64_t SendBudget::get_free_count() const {
+  return kMaxPendingMessages - message_count_;
+}
+
+bool SendBudget::has_window_room(std::uint64_t size, Scope scope) const {
+  // A recovered message may be larger than `send_buffer`.
+  return (get_message_charge(size) <= get_free_charge(scope) || get_used_charge(scope) == 0) &&
+         get_free_count() != 0;
+}
+
+std::uint64_t SendBudget::get_unstored_charge() const {
+  return context_.outbox.get_progress(connection_index_).unstored_charge;
+}
+
+std::uint64_t SendBudget::get_outbox_size() const {
+  return context_.outbox_space.usage + context_.outbox.get_unstored_charge();
+}
+
+std::uint64_t SendBudget::get_outbox_share() const {
+  const OutboxSpace& space = context_.outbox_space;
+  return std::min(send_buffer_, space.max_size / space.connection_count);
+}
+
+SendBudget::Limit SendBudget::find_exceeded_limit(std::uint64_t size) const {
+  if (!context_.is_durable) {
+    return has_window_room(size)   ? Limit::none
+           : get_free_count() == 0 ? Limit::message_count
+                                   : Limit::send_buffer;
+  }
+  const std::uint64_t charge = get_message_charge(size);
+  if (unstored_count_ >= std::max(kMaxPendingMessages, send_buffer_ / kMinMessageCharge)) {
+    return Limit::message_count;
+  }
+  if (get_unstored_charge() + outcome_charge_ + charge > send_buffer_) {
+    return Limit::send_buffer;
+  }
+  // The backlog of one connection leaves a share to each of the others.
+  const OutboxSpace& space = context_.outbox_space;
+  const std::uint64_t share = get_outbox_share();
+  const std::uint64_t own_usage = outbox_usage_ + get_unstored_charge();
+  const std::uint64_t reserved_size =
+      own_usage == 0 || own_usage + charge <= share ? 0 : space.total_share - share;
+  return get_outbox_size() + charge + reserved_size <= std::max(space.max_size, kMinMessageCharge)
+             ? Limit::none
+             : Limit::outbox_size;
+}
+
+Status SendBudget::check_acceptance(std::uint64_t size) {
+  const Limit limit = find_exceeded_limit(size);
+  if (limit == Limit::none) {
+    return {};
+  }
+  blocked_size_ = std::min(size, blocked_size_.value_or(size));
+  if (limit == Limit::message_count) {
+    return Error{
+        ErrorCode::would_block,
+        fmt::format("the connection has reached its limit of {} messages without an outcome",
+                    kMaxPendingMessages)};
+  }
+  if (limit == Limit::outbox_size) {
+    return Error{ErrorCode::would_block,
+                 fmt::format("the outbox holds {} bytes, and its max_size is {}", get_outbox_size(),
+                             context_.outbox_space.max_size)};
+  }
+  const std::uint64_t message_charge = context_.is_durable ? get_unstored_charge() : window_charge_;
+  return Error{ErrorCode::would_block, fmt::format("the send buffer holds {} of {} bytes",
+                                                   message_charge + outcome_charge_, send_buffer_)};
+}
+
+bool SendBudget::take_writable_flag() {
+  if (!blocked_size_ || find_exceeded_limit(*blocked_size_) != Limit::none) {
+    return false;
+  }
+  blocked_size_.reset();
+  return true;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,179 @@
+// What one connection carries from attach to attach: its owner's token, and its rollback reports.
+#pragma once
+
+#include <map>
+
+#include "sender/messages/message_ledger.hpp"
+#include "sender/rollback/listed_streams.hpp"
+#include "sender/rollback/own_streams.hpp"
+#include "wire/attach.hpp"
+
+namespace pullwire {
+
+/// Returns whether `reply`, to an attach that listed `streams`, shows messages that the outbox
+/// has no record of. An unlisted stream is the outbox's own only if `own_streams` has it, or a
+/// listed stream follows it in the store: the attach of that one has compared all before it.
+bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply& reply,
+                      const OwnStreams& own_streams = {});
+
+/// Writes the attach requests, and decides from each reply which messages may be repeats. A durable
+/// outbox keeps its state.
+class AttachHistory {
+ public:
+  /// Reports a stored `outbox_behind` again unless it was acknowledged.
+  AttachHistory(Instant now, SenderContext& context, MessageLedger& ledger,
+                std::string connection_name);
+
+  /// The caller sets the fields that depend on the receiver.
+  AttachRequest make_request(bool is_diagnostic);
+  /// Takes the reply to the latest request that was not a diagnostic.
+  void apply_reply(Instant now, const AttachReply& reply);
+  /// Call it before the ledger gets `runs`, so that no outcome is synced without its verdict.
+  void record_verdicts(Instant now, std::span<const OutcomeRun> runs);
+  /// Returns whether a further attach must take an `outbox_behind` to the receipt store.
+  bool has_unstored_report() const { return state_.outbox_behind && !state_.is_report_stored; }
+
+  /// Returns whether the outbox has synced every `outbox_behind`. Until then nothing may be
+  /// transmitted, because a receipt would remove the evidence from the store.
+  bool check_report_synced() {
+    has_unsynced_report_ &= !ledger_.is_attach_state_synced();
+    return !has_unsynced_report_;
+  }
+  /// Returns whether the latest request had no room for confirmed ranges that a further attach
+  /// must now bring to the receiver.
+  bool has_omitted_ranges() const {
+    return ledger_.get_progress().completed_sequence >= omitted_sequence_;
+  }
+  /// Adds to the ledger's ambiguous sequences, and stores them: a later attach must not take the
+  /// outcome of one for a proof. `check_report_synced` also waits for that record.
+  void add_ambiguous_sequences(Instant now, const IntervalSet& sequences);
+  /// Stores a move that follows from the latest reply. Call it before the ledger makes the move.
+  /// Each request has it until its messages are completed.
+  void add_move(Instant now, const StreamMove& move, std::uint64_t end_sequence,
+                const UniqueId& instance_id);
+  /// Has the next requests ask for the verdict `forgotten` for `sequences`. Returns whether the
+  /// latest one has already done so.
+  bool abandon_sequences(const IntervalSet& sequences);
+  bool is_abandoned(std::uint64_t sequence) const {
+    return abandoned_sequences_.contains(sequence);
+  }
+  /// Returns one past the last message that a receiver with an earlier store may have had.
+  std::uint64_t get_former_store_end() const { return state_.former_store_end; }
+  bool has_reply() const { return has_reply_; }
+  /// Makes the next attach a first one, whose reply is checked for `outbox_behind`. Requires that
+  /// the outbox has synced every outcome by then.
+  void restart_attaches() { has_reply_ = false; }
+  std::uint64_t get_attach_number() const { return attach_number_; }
+  void skip_attach_numbers(std::uint64_t count) { attach_number_ += count; }
+
+  /// Returns whether tags tell the messages that may be resubmissions.
+  bool flags_resubmissions() const;
+  const std::optional<std::uint64_t>& get_tag_ceiling() const { return state_.tag_ceiling; }
+  /// From now on, the ledger flags the messages whose tags are at most the highest ceiling so far.
+  void raise_tag_ceiling(Instant now, std::optional<std::uint64_t> ceiling);
+
+  /// The highest ConnectionStatusFrame::lease_extension that a receiver may still rely on.
+  Duration get_lease_extension() const { return state_.lease_extension; }
+  void store_lease_extension(Instant now, Duration extension);
+
+  /// The record is opaque here, and empty for a connection outside a group.
+  const std::vector<std::byte>& get_group_record() const { return state_.group_record; }
+  void join_group(Instant now, std::string group_name, std::vector<std::byte> record);
+  /// No later start takes the connection for that of a removed member.
+  void leave_group(Instant now);
+  /// Returns, once, the `AttachReply::group_connections` of the latest first reply.
+  std::vector<std::string> take_group_connections() {
+    return std::exchange(group_connections_, {});
+  }
+  /// Returns the record in the attach state of a connection that is not open.
+  static std::vector<std::byte> read_group_record(std::span<const std::byte> attach_state) {
+    return decode_state(attach_state).group_record;
+  }
+
+  /// Returns whether that connection has ever reported `outbox_behind`.
+  static bool was_behind(std::span<const std::byte> attach_state) {
+    return decode_state(attach_state).outbox_behind.has_value();
+  }
+
+  /// The application has taken every event so far.
+  void mark_reports_seen();
+  /// Acknowledges the reports that were seen. Returns whether there was one.
+  bool acknowledge_reports(Instant now);
+  bool is_loss_acknowledged(const AttachReply& reply) const {
+    return reply.receipts_lost && reply.receipts_lost->id == state_.acknowledged_loss_id;
+  }
+
+ private:
+  struct State {
+    std::optional<UniqueId> owner_token;
+    std::optional<UniqueId> acknowledged_loss_id;
+    /// The latest one, whether the receipt store has it, and whether it was acknowledged.
+    std::optional<RollbackReport> outbox_behind;
+    bool is_report_stored = false;
+    bool is_report_acknowledged = false;
+    /// Whether it was raised without an outbox name, and no attach has had a name since.
+    bool has_unnamed_report = false;
+    /// The highest tag that may have taken effect without the outbox knowing.
+    std::optional<std::uint64_t> tag_ceiling;
+    std::vector<std::byte> group_record;
+    /// The settled ends that an `outbox_behind` has reported and the outbox lacks, the latest last.
+    std::vector<MessageId> reported_ends;
+    ListedStreams listed_streams;
+    OwnStreams own_streams;
+    /// Of the streams in `outbox_behind`, until it is acknowledged.
+    std::map<StreamId, FurtherTags> further_tags;
+    VerdictSummary verdicts{.first_sequence = kMaxCounter};
+    Duration lease_extension{};
+    IntervalSet ambiguous_sequences;
+    std::vector<PendingMove> moves;
+    std::uint64_t former_store_end = 0;
+  };
+
+  static State decode_state(std::span<const std::byte> bytes);
+  std::vector<std::byte> encode_state() const;
+  void store_state(Instant now) { ledger_.store_attach_state(now, encode_state()); }
+  /// Returns whether it has changed the summary.
+  bool add_verdict(SequenceRange sequences, Verdict verdict);
+  /// Drops the ambiguous sequences of finished streams, and joins the other completed ones.
+  void compact_ambiguous_sequences();
+  /// The new store may have other messages with the ids that the former one has had.
+  void record_store_change(Instant now);
+  void flag_possible_repeats(Instant now, const AttachReply& reply);
+  bool is_reported(const StreamPosition& position) const;
+  /// A name separates the outbox's streams from other outboxes', so `reply` may show some that
+  /// preceded those of a full report. They belong to the same restore, and count as reported.
+  void record_earlier_streams(const AttachReply& reply);
+  /// Raises `outbox_behind` if `reply` shows that the outbox lacks more than was reported.
+  void compare_positions(Instant now, AttachReply reply);
+  void record_outbox_behind(const AttachReply& reply);
+  void report_outbox_behind();
+
+  SenderContext& context_;
+  MessageLedger& ledger_;
+  std::string connection_name_;
+  std::string group_name_;
+  std::vector<std::string> group_connections_;
+  State state_;
+  /// Whether the connection's last attach was made by a release without owner tokens.
+  bool is_migrated_;
+  /// One past the last message of the earlier starts.
+  std::uint64_t recovered_end_;
+  /// Both clocks at the construction.
+  Instant start_time_;
+  std::chrono::system_clock::time_point wall_start_time_;
+  std::uint64_t attach_number_ = 0;
+  bool has_reply_ = false;
+  bool has_unsynced_report_ = false;
+  IntervalSet abandoned_sequences_;
+  /// The latest request that was not a diagnostic.
+  AttachRequest request_;
+  /// The end of its last confirmed range, if it had no room for further ones.
+  std::uint64_t omitted_sequence_ = UINT64_MAX;
+  /// The latest `receipts_lost` that became an event, and the reports that the application has
+  /// seen.
+  std::optional<UniqueId> reported_loss_id_;
+  std::optional<UniqueId> seen_loss_id_;
+  std::optional<UniqueId> seen_outbox_behind_id_;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,175 @@
+#include "sender/session/connection_set.hpp"
+
+namespace pullwire {
+namespace {
+
+/// These take at most half of a packet.
+constexpr std::size_t kMaxStatusesPerPacket = 8;
+
+}  // namespace
+
+AttachedConnection* ConnectionSet::find_connection(ConnectionId id) const {
+  const auto found = std::ranges::find(connections_, id, &AttachedConnection::get_id);
+  return found == connections_.end() ? nullptr : found->get();
+}
+
+AttachExchange* ConnectionSet::find_attach(ConnectionId id) {
+  const auto found = std::ranges::find(attaches_, id, &AttachExchange::get_connection_id);
+  return found == attaches_.end() ? nullptr : &*found;
+}
+
+ConnectionId ConnectionSet::start_attach(std::vector<std::byte> request) {
+  attaches_.emplace_back(++last_id_).set_outgoing_payload(std::move(request));
+  return last_id_;
+}
+
+std::optional<std::vector<std::byte>> ConnectionSet::take_attach_reply(ConnectionId id) {
+  AttachExchange* attach = find_attach(id);
+  return attach == nullptr ? std::nullopt : attach->take_incoming_payload();
+}
+
+AttachedConnection& ConnectionSet::add_connection(ConnectionId id, SendQueue& queue, bool is_open) {
+  std::erase_if(attaches_, [&](const auto& attach) { return attach.get_connection_id() == id; });
+  connections_.push_back(std::make_unique<AttachedConnection>(id, queue, is_open));
+  // The first status tells the receiver that its reply has arrived.
+  unreported_count_ = connections_.size();
+  return *connections_.back();
+}
+
+void ConnectionSet::remove_connection(ConnectionId id, const Error& error) {
+  std::erase_if(attaches_, [&](const auto& attach) { return attach.get_connection_id() == id; });
+  std::erase_if(connections_, [&](const auto& connection) { return connection->get_id() == id; });
+  unreported_count_ = std::min(unreported_count_, connections_.size());
+  queue_detach(id, error);
+}
+
+void ConnectionSet::queue_detach(ConnectionId id, const Error& error) {
+  if (due_detaches_.size() < kMaxSessionConnections &&
+      std::ranges::count(due_detaches_, id, &DetachFrame::connection_id) == 0) {
+    due_detaches_.push_back({id, error});
+  }
+}
+
+void ConnectionSet::detach_if_unknown(ConnectionId id) {
+  if (find_connection(id) == nullptr && find_attach(id) == nullptr) {
+    queue_detach(id, {ErrorCode::closed, "the sender has detached the connection"});
+  }
+}
+
+ConnectionSet::Effects ConnectionSet::handle_frames(const ReceiverPacket& packet) {
+  Effects effects;
+  for (const ConnectionWindowFrame& window : packet.connection_windows) {
+    detach_if_unknown(window.connection_id);
+  }
+  if (packet.attach) {
+    AttachExchange* attach = find_attach(packet.attach->connection_id);
+    effects.has_progress |= attach != nullptr && attach->handle_frame(*packet.attach);
+  }
+  for (const DetachFrame& frame : packet.detaches) {
+    if (AttachedConnection* connection = find_connection(frame.connection_id)) {
+      connection->handle_detach(frame);
+    }
+    detach_if_unknown(frame.connection_id);
+  }
+  return effects;
+}
+
+void ConnectionSet::handle_packet_acked(const SentPacket& packet) {
+  if (const AttachedConnection* connection = find_connection(packet.connection_id)) {
+    connection->get_queue().mark_acked(packet.positions);
+  }
+}
+
+void ConnectionSet::handle_packet_lost(const SentPacket& packet) {
+  if (const AttachedConnection* connection = find_connection(packet.connection_id)) {
+    statistics_.retransmitted_bytes += connection->get_queue().mark_lost(packet.positions);
+  }
+}
+
+bool ConnectionSet::is_waiting() const {
+  return !attaches_.empty() || std::ranges::any_of(connections_, [](const auto& connection) {
+    return connection->get_queue().has_stored_messages() || connection->is_draining();
+  });
+}
+
+std::uint64_t ConnectionSet::get_backlog() const {
+  std::uint64_t backlog = 0;
+  for (const auto& connection : connections_) {
+    backlog += connection->get_backlog();
+  }
+  return backlog;
+}
+
+Duration ConnectionSet::get_unsent_age(Instant now) const {
+  Instant oldest_time = now;
+  for (const auto& connection : connections_) {
+    oldest_time = std::min(oldest_time, connection->find_oldest_unsent_time());
+  }
+  return now - oldest_time;
+}
+
+AttachedConnection* ConnectionSet::find_backlogged_connection() {
+  for (std::size_t count = 0; count < connections_.size(); ++count, ++next_data_index_) {
+    if (next_data_index_ >= connections_.size()) {
+      next_data_index_ = 0;
+    }
+    if (connections_[next_data_index_]->get_backlog() != 0) {
+      return connections_[next_data_index_].get();
+    }
+  }
+  return nullptr;
+}
+
+void ConnectionSet::write_statuses(Instant now, ByteWriter& writer, Limiter session_limiter,
+                                   bool starts_round) {
+  const std::size_t count = std::min(connections_.size(), kMaxStatusesPerPacket);
+  for (std::size_t index = 0; index < count; ++index) {
+    const auto& connection = connections_[next_status_index_++ % connections_.size()];
+    write_frame(writer, connection->make_status(now, session_limiter));
+  }
+  unreported_count_ = starts_round ? connections_.size() : unreported_count_;
+  unreported_count_ -= std::min(unreported_count_, count);
+}
+
+bool ConnectionSet::has_due_frames() const {
+  return unreported_count_ != 0 || !due_detaches_.empty() ||
+         std::ranges::any_of(attaches_, &AttachExchange::is_frame_due) ||
+         std::ranges::any_of(connections_, [](const auto& connection) {
+           return connection->is_waiting_list_due() || connection->are_cancellations_due() ||
+                  connection->is_status_due();
+         });
+}
+
+void ConnectionSet::write_due_frames(ByteWriter& writer) {
+  for (; !due_detaches_.empty() && get_max_size(due_detaches_.back()) <= writer.get_remaining();
+       due_detaches_.pop_back()) {
+    write_frame(writer, due_detaches_.back());
+  }
+  if (const auto due = std::ranges::find_if(attaches_, &AttachExchange::is_frame_due);
+      due != attaches_.end()) {
+    due->write_fragment(writer);
+  }
+  // The receiver ignores a list until a status has echoed the window epoch.
+  for (const auto& connection : connections_) {
+    if (connection->are_cancellations_due()) {
+      connection->write_cancellations(writer);
+    }
+    if (unreported_count_ == 0 && connection->is_waiting_list_due()) {
+      connection->write_waiting_list(writer);
+    }
+  }
+}
+
+void ConnectionSet::repeat_requests() {
+  for (const auto& connection : connections_) {
+    connection->restart_waiting_list();
+    connection->get_queue().repeat_cancellations();
+  }
+  repeat_attaches();
+}
+
+void ConnectionSet::repeat_attaches() {
+  std::ranges::for_each(attaches_, &AttachExchange::mark_frame_due);
+}
+
+}  // namespace pullwire

@@ -1,0 +1,86 @@
+// One session at the sender: applies the receiver's packets and runs the transmitters.
+#pragma once
+
+#include "path/received_packets.hpp"
+#include "sender/session/control_transmitter.hpp"
+#include "sender/session/data_transmitter.hpp"
+#include "sender/session/reverted_end.hpp"
+#include "wire/session_parameters.hpp"
+
+namespace pullwire {
+
+class SenderSession {
+ public:
+  SenderSession(Instant now, SenderContext& context, CompletedHandshake handshake,
+                const SessionParameters& parameters);
+
+  SessionId get_id() const { return id_; }
+  const PeerIdentity& get_peer_identity() const { return *peer_.identity; }
+  bool is_exhausted() const { return peer_.protector->is_exhausted(); }
+  Duration get_control_interval() const { return state_.window.control_interval; }
+  Duration get_round_trip_time() const { return state_.paths.get_round_trip_time(); }
+  /// Includes the delay that an overloaded receiver has announced.
+  Duration get_ack_delay() const { return state_.get_ack_delay(); }
+  Instant get_start_time() const { return start_time_; }
+  ConnectionSet& get_connections() { return state_.connections; }
+  /// Returns since when no path has answered its probes, or kNever.
+  Instant get_silence_start() const;
+  /// Returns whether data waited for an uplink or credit at the end of the last poll.
+  bool is_backlogged() const { return data_.is_backlogged(); }
+  /// Returns what limits the data that may be sent: no_path, link_budget or uplink.
+  Limiter get_limiter() const { return state_.get_limiter(); }
+  void set_routes(Instant now, std::span<const Route> routes) {
+    state_.paths.set_routes(now, routes);
+  }
+
+  /// Returns the packet, for its outcomes and close frame, or null if it is not valid.
+  const ReceiverPacket* handle_datagram(Instant now, const Datagram& datagram);
+  /// Once a packet has shown a revert, the session must end without sealing a further packet.
+  RevertedEnd get_reverted_end() const { return reverted_end_; }
+  /// See AttachedConnection::count_outcomes.
+  void count_outcomes(Instant now, AttachedConnection& connection, const OutcomesFrame& frame,
+                      bool is_retained);
+  /// Until the next valid packet, the paths are probed as those of an idle session.
+  void handle_reset_hint() { control_.set_presumed_reset(true); }
+  /// Asks for an answer on every path.
+  void probe_paths() { control_.request_probes(); }
+  const PathSet& get_paths() const { return state_.paths; }
+  Instant poll_transmit(Instant now, TransmitQueue& output);
+  void send_close(Instant now, const Error& error, TransmitQueue& output) {
+    control_.send_close(now, error, output);
+  }
+
+  void add_statistics(ConnectionStatistics& statistics) const;
+
+ private:
+  void handle_duplicate(const Datagram& datagram, const PacketHeader& header);
+  bool proves_own_revert(const ReceiverPacket& packet);
+  /// Returns the time of the next call.
+  Instant count_silent_intervals(Instant now);
+  /// `is_in_order` is whether no earlier packet of the receiver is missing.
+  void apply_acks(Instant now, const ReceiverPacket& packet, Instant receiver_time,
+                  bool is_in_order);
+  void apply_window(Instant now, const WindowFrame& window);
+  void apply_window(Instant now, const ConnectionWindowFrame& window);
+
+  SenderContext& context_;
+  SessionId id_;
+  AuthenticatedPeer peer_;
+  /// The zero of the session clock.
+  Instant start_time_;
+  Instant receive_time_;
+  /// The intervals without an answer, of which a pause of the sender adds one, and the last one's
+  /// end.
+  std::int64_t silent_interval_count_ = 0;
+  Instant silence_count_time_ = Instant::min();
+  ReceivedPackets received_packets_;
+  /// By path index, the next packet number when the latest valid packet arrived.
+  std::array<std::uint64_t, kMaxPathCount> sent_ends_{};
+  RevertedEnd reverted_end_ = RevertedEnd::none;
+  SessionState state_;
+  SessionWriter writer_;
+  DataTransmitter data_;
+  ControlTransmitter control_;
+};
+
+}  // namespace pullwire

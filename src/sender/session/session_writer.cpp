@@ -1,0 +1,61 @@
+#include "sender/session/session_writer.hpp"
+
+#include <cmath>
+
+namespace pullwire {
+
+PacketBuilder SessionWriter::start_packet(const SenderPath& path, std::size_t max_size,
+                                          TransmitQueue& output) const {
+  return {output, max_size, id_, path.get_index(), path.get_next_packet_number()};
+}
+
+void SessionWriter::finish_packet(Instant now, SenderPath& path, PacketBuilder& builder,
+                                  SentPacket packet) {
+  if (packet.is_unscheduled) {
+    builder.mark_unscheduled();
+  }
+  ack_verifiers_[path.get_index()].add_packet(
+      builder.commit_packet(protector_, path.get_route(), packet.is_mtu_probe));
+  packet.send_time = now;
+  packet.wire_size =
+      static_cast<std::uint32_t>(builder.get_size() + path.get_route().get_header_size());
+  path.add_packet(packet,
+                  path.get_ack_timeout(state_.paths.get_reply_path(), state_.get_ack_delay()));
+  if (path.is_usable() && !packet.is_mtu_probe) {
+    send_time_ = now;
+  }
+  unanswered_time_ = std::min(unanswered_time_, now);
+}
+
+void SessionWriter::write_status(Instant now, ByteWriter& writer, bool is_probe) {
+  const PathSet& paths = state_.paths;
+  status_ = {.number = status_.number + 1,
+             .timestamp = now - start_time_,
+             .spent = state_.credit.get_spent(),
+             .forfeited = state_.credit.get_forfeited(),
+             .backlog = state_.get_demand(),
+             .rate = static_cast<std::uint64_t>(std::ceil(paths.get_offered_rate())),
+             .round_trip_time = paths.get_round_trip_time(),
+             .reply_path = paths.get_reply_path().get_index(),
+             .unsent_age = state_.connections.get_unsent_age(now),
+             .unscheduled_target = state_.unscheduled.get_target()};
+  for (const auto& path : paths) {
+    status_.burst_counts.exposed += path->get_exposure().get_counts().exposed;
+    status_.burst_counts.displaced += path->get_exposure().get_counts().displaced;
+  }
+  if (status_.number == 1) {
+    write_grease_frame(writer, state_.context.random.draw_value<std::uint32_t>());
+  }
+  write_frame(writer, status_);
+  state_.connections.write_statuses(now, writer, state_.get_limiter(),
+                                    is_status_due_ || is_repeat_due_);
+  for (const auto& path : paths) {
+    if (const std::optional<WriteOffFrame> write_off = path->take_write_off()) {
+      write_frame(writer, *write_off);
+    }
+  }
+  is_status_due_ &= is_probe;
+  is_repeat_due_ &= is_probe;
+}
+
+}  // namespace pullwire

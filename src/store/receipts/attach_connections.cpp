@@ -1,0 +1,860 @@
+// Attaches: who owns a connection, and what the store has of its streams.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "store/receipts/identity_invariants.hpp"
+#include "store/receipts/legacy_receipts.hpp"
+#include "store/receipts/rollback_reports.hpp"
+#include "store/receipts/stream_replies.hpp"
+#include "store/receipts/verdict_pages.hpp"
+
+namespace pullwire {
+namespace {
+
+/// A missing tag row is created from this many of the latest streams.
+constexpr std::size_t kTagSeedStreamCount = 1024;
+
+struct CachedStream {
+  StreamId id;
+  CachedRow* cached;
+
+  const StreamRow* find_row() const { return cached->find_content<StreamRow>(); }
+  std::uint64_t get_index() const { return find_row() != nullptr ? find_row()->index : 0; }
+};
+
+/// A connection from before its outbox was named. A copy may still be using it.
+struct FormerConnection {
+  ConnectionKey key;
+  CachedRow* connection;
+  CachedRow* reports;
+};
+
+/// By key, whether an index row is to exist.
+using IndexChanges = std::map<std::string, bool>;
+
+/// The rows that one operation uses.
+struct AttachRows {
+  RowCache* cache;
+  CachedRow* connection;
+  CachedRow* reports;
+  CachedRow* horizon;
+  /// At the start of a named outbox in memory, the rows of all its connections.
+  std::vector<CachedRow*> outbox_connections;
+  /// See AttachReply::group_connections.
+  std::vector<std::string> group_connections;
+  bool has_damaged_index = false;
+  std::vector<CachedStream> listed_streams;
+  /// The latest streams that the request does not list.
+  std::vector<CachedStream> other_streams;
+  std::vector<FormerConnection> former_connections;
+  /// Null unless the request has increasing tags.
+  CachedRow* tags = nullptr;
+  /// Null unless the store keeps trimmed verdicts.
+  RowCache* page_cache = nullptr;
+  /// For each listed stream, the trimmed verdicts of its unconfirmed sequences.
+  std::vector<PagedVerdicts> trimmed_verdicts;
+  /// The tags of purged streams of no known connection. Null unless `tags` is missing.
+  CachedRow* migrated_tags = nullptr;
+};
+
+/// The names under which streams are stored that have not been migrated yet.
+using LegacyNames = std::map<StreamId, std::string>;
+
+Result<LegacyNames> migrate_senders(ReceiptTransaction& transaction, RowCache& cache,
+                                    std::span<const AttachOperation> operations) {
+  std::set<std::string> names;
+  std::vector<StreamId> stream_ids;
+  for (const AttachOperation& operation : operations) {
+    if (!operation.request.is_diagnostic) {
+      names.insert(operation.key.sender_name);
+      std::ranges::copy_if(
+          operation.request.streams | std::views::transform(&StreamRange::stream_id),
+          std::back_inserter(stream_ids), is_legacy_stream_id);
+    }
+  }
+  auto receipts =
+      transaction.take_legacy_receipts(std::vector(names.begin(), names.end()), stream_ids);
+  if (!receipts) {
+    return receipts.error();
+  }
+  LegacyNames legacy_names;
+  std::erase_if(*receipts, [&](const LegacyReceipt& receipt) {
+    if (names.contains(receipt.sender_name)) {
+      return false;
+    }
+    legacy_names[receipt.stream_id] = receipt.sender_name;
+    return true;
+  });
+  // These rows are written at once, so that the ranges of the latest streams contain them.
+  Status status = migrate_receipts(cache, *receipts);
+  status = status ? cache.write_changes() : status;
+  return status ? Result(std::move(legacy_names)) : status.error();
+}
+
+/// An outbox that had no name may get one, once.
+bool gains_name(const StreamRow& row, const ConnectionKey& key) {
+  return row.outbox_name.starts_with(kUnnamedOutboxPrefix) &&
+         !key.outbox_name.starts_with(kUnnamedOutboxPrefix);
+}
+
+void request_former_connections(RowCache& cache, const AttachOperation& operation,
+                                AttachRows& rows) {
+  for (const CachedStream& stream : rows.listed_streams) {
+    const StreamRow* row = stream.find_row();
+    if (row != nullptr && row->sender_name == operation.key.sender_name &&
+        gains_name(*row, operation.key) && !operation.request.is_diagnostic) {
+      ConnectionKey key = operation.key;
+      key.outbox_name = row->outbox_name;
+      if (std::ranges::count(rows.former_connections, key, &FormerConnection::key) == 0) {
+        rows.former_connections.push_back(
+            {key, &cache.request_locked_row(make_row_key(RowKind::connection, key)),
+             &cache.request_locked_row(make_row_key(RowKind::report, key))});
+      }
+    }
+  }
+}
+
+/// Requests the reply pages, and reads the verdict pages, of the unconfirmed sequences.
+Status request_pages(ReceiptTransaction& transaction, const AttachRequest& request,
+                     AttachRows& rows) {
+  IntervalSet sequences;
+  sequences.insert({0, request.is_diagnostic ? 0 : kMaxCounter});
+  sequences = sequences.subtract(request.confirmed);
+  std::size_t run_count = kMaxPagedRunCount;
+  for (const CachedStream& stream : rows.listed_streams) {
+    Result<PagedVerdicts> verdicts = PagedVerdicts();
+    if (const StreamRow* row = stream.find_row()) {
+      StreamReplies(*rows.cache, stream.id, *stream.cached).request_pages(sequences);
+      verdicts = read_verdict_pages(transaction, stream.id, row->receipts, sequences, run_count);
+    }
+    if (!verdicts) {
+      return verdicts.error();
+    }
+    run_count -= std::min(run_count, verdicts->verdicts.runs.size());
+    rows.trimmed_verdicts.push_back(std::move(*verdicts));
+  }
+  return {};
+}
+
+/// Whether the store may have receipts that this instance's previous reply did not show.
+bool needs_positions(const AttachRequest& request, const AttachRows& rows) {
+  const auto* stored = rows.connection->find_content<ConnectionRow>();
+  return request.is_first_attach || stored == nullptr ||
+         stored->instance_id != request.instance_id ||
+         stored->ownership.owner_token != request.owner_token;
+}
+
+bool lacks_tag_row(const AttachRows& rows) {
+  return rows.tags != nullptr && rows.tags->find_content<TagRow>() == nullptr;
+}
+
+bool has_damaged_unlisted_stream(const AttachRows& rows) {
+  return rows.has_damaged_index ||
+         !std::ranges::all_of(rows.other_streams, &CachedStream::find_row);
+}
+
+/// The migrated streams of a sender name belong to the connection that has listed the latest one.
+/// `index_rows` are those of this connection, which then include that stream.
+void remove_adopted_streams(std::span<const StoredRow> index_rows,
+                            std::span<const StoredRow> migrated_rows, AttachRows& rows) {
+  if (migrated_rows.empty()) {
+    return;
+  }
+  const auto get_id = [](const StoredRow& row) { return get_key_stream_id(row.key); };
+  const auto* latest =
+      rows.cache->request_row(make_stream_key(get_id(migrated_rows[0]))).find_content<StreamRow>();
+  if (latest != nullptr && !latest->outbox_name.empty()) {
+    std::erase_if(rows.other_streams, [&](const CachedStream& stream) {
+      return std::ranges::count(index_rows, stream.id, get_id) == 0;
+    });
+  }
+}
+
+/// Adds the unlisted streams that an outbox which is getting a name had without one.
+Status load_former_streams(ReceiptTransaction& transaction, AttachRows& rows) {
+  if (rows.former_connections.empty()) {
+    return {};
+  }
+  const ConnectionKey& key = rows.former_connections.front().key;
+  const RowRange range = make_prefix_range(make_index_prefix(key), kTagSeedStreamCount);
+  const auto index_rows = list_ranges(transaction, {&range, 1});
+  if (!index_rows) {
+    return index_rows.error();
+  }
+  std::vector<CachedStream> streams;
+  for (const StoredRow& row : index_rows->front()) {
+    const StreamId id = get_key_stream_id(row.key);
+    streams.push_back({id, &rows.cache->request_row(make_stream_key(id))});
+  }
+  Status status = rows.cache->load_rows();
+  std::ranges::copy_if(streams, std::back_inserter(rows.other_streams), [&](const auto& stream) {
+    return stream.find_row() != nullptr && stream.find_row()->outbox_name == key.outbox_name &&
+           std::ranges::count(rows.listed_streams, stream.id, &CachedStream::id) == 0;
+  });
+  return status;
+}
+
+/// Returns how many of the latest index rows an attach reads.
+std::size_t count_index_rows(const AttachRequest& request, const AttachRows& rows) {
+  if (lacks_tag_row(rows)) {
+    return kTagSeedStreamCount;
+  }
+  // Listed streams that a copy of the outbox has settled or moved must not hide an earlier one that
+  // the outbox lacks. A full list omits own streams, which would then seem to be missing.
+  std::size_t count = 1;
+  for (std::size_t index = 0; index < request.streams.size(); ++index) {
+    const StreamRow* row = rows.listed_streams[index].find_row();
+    if (row != nullptr && row->receipts.settled_end != 0 &&
+        (row->former_position || !request.confirmed.find_first(request.streams[index].sequences))) {
+      ++count;
+    }
+  }
+  return std::max(kLatestStreamCount, request.streams.size() < kMaxAttachStreams ? count : 0);
+}
+
+/// Reads the latest streams for the positions, a new tag row, or the index of a new stream.
+Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
+                           std::span<const AttachOperation> operations,
+                           std::span<AttachRows> rows) {
+  std::vector<RowRange> ranges;
+  std::vector<AttachRows*> readers;
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    const AttachOperation& operation = operations[index];
+    const std::vector<CachedStream>& listed = rows[index].listed_streams;
+    request_former_connections(cache, operation, rows[index]);
+    if (lacks_tag_row(rows[index])) {
+      rows[index].migrated_tags = &cache.request_row(make_tag_key({operation.key.sender_name}));
+    }
+    if (Status status = request_pages(transaction, operation.request, rows[index]); !status) {
+      return status;
+    }
+    if (needs_positions(operation.request, rows[index]) || lacks_tag_row(rows[index]) ||
+        !std::ranges::all_of(listed, &CachedStream::find_row)) {
+      for (const ConnectionKey& key : {operation.key, ConnectionKey{operation.key.sender_name}}) {
+        ranges.push_back(make_prefix_range(make_index_prefix(key),
+                                           count_index_rows(operation.request, rows[index])));
+        readers.push_back(&rows[index]);
+      }
+    }
+  }
+  const auto index_rows = list_ranges(transaction, ranges);
+  if (!index_rows) {
+    return index_rows.error();
+  }
+  for (std::size_t index = 0; index < readers.size(); ++index) {
+    AttachRows& reader = *readers[index];
+    for (const StoredRow& row : (*index_rows)[index]) {
+      const StreamId id = get_key_stream_id(row.key);
+      reader.has_damaged_index |= !decode_row(row.key, row);
+      if (std::ranges::count(reader.listed_streams, id, &CachedStream::id) == 0 &&
+          std::ranges::count(reader.other_streams, id, &CachedStream::id) == 0) {
+        reader.other_streams.push_back({id, &cache.request_row(make_stream_key(id))});
+      }
+    }
+  }
+  Status status = cache.load_rows();
+  for (std::size_t index = 0; status && index < readers.size(); index += 2) {
+    remove_adopted_streams((*index_rows)[index], (*index_rows)[index + 1], *readers[index]);
+    status = load_former_streams(transaction, *readers[index]);
+  }
+  return status;
+}
+
+/// Whether the damaged row of a listed stream may have had verdicts that are still needed. A purge
+/// has given them up, and every key in a damaged page of a receipt directory reads as damaged.
+bool may_hide_verdicts(const AttachRequest& request, const AttachRows& rows, const StreamId& id) {
+  const auto* stored = rows.connection->find_content<ConnectionRow>();
+  if (stored == nullptr) {
+    return !rows.former_connections.empty() && id != request.streams.back().stream_id;
+  }
+  // The request lists the stream of this start, unless there are too many.
+  return !request.is_first_attach || stored->instance_id == request.instance_id ||
+         request.streams.size() == kMaxAttachStreams || id != request.streams.back().stream_id;
+}
+
+Status verify_rows(const AttachOperation& operation, const AttachRows& rows,
+                   const LegacyNames& legacy_names) {
+  const std::string& name = operation.key.sender_name;
+  const auto make_damage_error = [&](std::string_view row_name) {
+    return Error{ErrorCode::corrupt_storage,
+                 fmt::format("the receipt store has a damaged {} of sender {}", row_name, name)};
+  };
+  if (rows.connection->is_damaged || rows.reports->is_damaged || rows.horizon->is_damaged) {
+    return make_damage_error("connection, report or horizon row");
+  }
+  // These may be the only evidence that the outbox is behind. Those that an unnamed outbox reads
+  // may belong to another program, so it goes on if a tag row flags its resubmissions.
+  if (has_damaged_unlisted_stream(rows) &&
+      (!operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix) || lacks_tag_row(rows))) {
+    return make_damage_error("row for one of the latest streams");
+  }
+  for (const CachedStream& stream : rows.listed_streams) {
+    if (stream.cached->is_damaged && may_hide_verdicts(operation.request, rows, stream.id)) {
+      return make_damage_error("row for stream " + to_string(stream.id));
+    }
+    const StreamRow* row = stream.find_row();
+    if (row != nullptr ? !row->sender_name.empty() && row->sender_name != name
+                       : legacy_names.contains(stream.id)) {
+      return Error{ErrorCode::unauthorized,
+                   fmt::format("stream {} of this outbox belongs to a sender other than {}",
+                               to_string(stream.id), name)};
+    }
+    if (row != nullptr && !row->outbox_name.empty() &&
+        row->outbox_name != operation.key.outbox_name && !gains_name(*row, operation.key)) {
+      return Error{ErrorCode::superseded,
+                   fmt::format("stream {} belongs to the outbox named '{}', not '{}'",
+                               to_string(stream.id), row->outbox_name, operation.key.outbox_name)};
+    }
+  }
+  return {};
+}
+
+/// Whether `row` is owned by another instance that may still be running.
+bool needs_contest(const AttachOperation& operation, const ConnectionRow& row,
+                   std::uint64_t incarnation) {
+  return row.instance_id != operation.request.instance_id && !row.drained_sequences &&
+         operation.own_ownership != row.ownership && !operation.is_only_receiver &&
+         row.ownership.incarnation == incarnation &&
+         (!row.contest_mark || row.contest_mark != operation.expired_contest_mark);
+}
+
+UniqueId mark_contest(const AttachOperation& operation, CachedRow& cached) {
+  if (const auto& mark = std::get<ConnectionRow>(cached.content).contest_mark) {
+    return *mark;
+  }
+  // With the row's version in it, a mark that was refuted differs from the next one.
+  UniqueId mark = operation.random_id;
+  for (std::size_t index = 0; index < sizeof(cached.version); ++index) {
+    mark.bytes[index] ^= static_cast<std::uint8_t>(cached.version >> (8 * index));
+  }
+  cached.change_content<ConnectionRow>().contest_mark = mark;
+  return mark;
+}
+
+void take_ownership(const AttachOperation& operation, std::uint64_t incarnation, ConnectionRow& row,
+                    AttachResult& result) {
+  const bool is_current = row.ownership.epoch != 0 && row.ownership.incarnation == incarnation;
+  if (is_current && operation.request.owner_token == row.ownership.owner_token) {
+    result.drained_sequences = row.drained_sequences;
+  }
+  result.previous_ownership = row.ownership;
+  const bool is_repeated =
+      row.attach_id == operation.random_id && row.ownership.owner_token == operation.random_id;
+  const bool is_kept = operation.keeps_ownership && operation.own_ownership == row.ownership;
+  if (!is_current || row.drained_sequences || !(is_repeated || is_kept)) {
+    row.ownership = {row.ownership.epoch + 1, operation.random_id, incarnation};
+  }
+  row.instance_id = operation.request.instance_id;
+  row.attach_number = operation.request.attach_number;
+  row.attach_id = operation.random_id;
+  row.group_name = operation.request.group_name;
+  row.contest_mark.reset();
+  row.drained_sequences.reset();
+  result.ownership = row.ownership;
+}
+
+/// Returns `AttachReply::unlisted_tag`. Call it before `take_ownership`.
+std::optional<std::uint64_t> update_unlisted_message(const AttachOperation& operation,
+                                                     ConnectionRow& row) {
+  const AttachRequest& request = operation.request;
+  std::optional<UnlistedMessage>& message = row.unlisted_message;
+  // An outbox syncs a reply's token together with its report.
+  const bool is_reported =
+      request.is_first_attach && request.owner_token == row.ownership.owner_token;
+  // A message before the first listed stream may have had its outcome from another store.
+  const auto is_known = [&](const UnlistedMessage& other) {
+    return other.id.sequence < std::max(request.streams.front().sequences.begin,
+                                        request.get_listed_end(other.id.stream_id));
+  };
+  if (message && (is_reported || is_known(*message))) {
+    message.reset();
+  }
+  if (const auto& added = operation.unlisted_message; added && !is_known(*added)) {
+    message = {added->id, std::max(added->max_tag, message.value_or(*added).max_tag)};
+  }
+  return message ? std::optional(message->max_tag) : std::nullopt;
+}
+
+/// Adds the request's moves to `row`, whose other fields are still those of the previous attach.
+/// Returns the sequences that a copy of the outbox may deliver under other ids.
+IntervalSet record_moves(const AttachRequest& request, const AttachRows& rows, ConnectionRow& row) {
+  const ConnectionRow* previous = &row;
+  for (const FormerConnection& former : rows.former_connections) {
+    if (const auto* former_row = former.connection->find_content<ConnectionRow>()) {
+      row.moves.insert(row.moves.begin(), former_row->moves.begin(), former_row->moves.end());
+      previous = row.ownership.epoch == 0 ? former_row : previous;
+    }
+  }
+  // The fence of a start clears the token.
+  const UniqueId& token = previous->ownership.owner_token;
+  const bool is_latest_owner = token == request.owner_token || token == UniqueId();
+  IntervalSet abandoned = request.abandoned_sequences;
+  for (const auto& [move, end_sequence, instance_id, attach_number] : request.moves) {
+    if (std::ranges::count(row.moves, move) != 0) {
+      continue;
+    }
+    // A copy that has attached since the comparison may have sent these messages.
+    if (previous->ownership.epoch == 0 ||
+        (is_latest_owner && previous->instance_id == instance_id &&
+         previous->attach_number == attach_number)) {
+      row.moves.push_back(move);
+    } else {
+      abandoned.insert({move.sequence, end_sequence});
+    }
+  }
+  row.moves.erase(
+      row.moves.begin(),
+      row.moves.end() - std::min<std::ptrdiff_t>(std::ssize(row.moves), kMaxStreamMoveCount));
+  return abandoned;
+}
+
+/// Whether the attach is a start of a named outbox in memory, whose earlier starts may still own
+/// connections at other receivers.
+bool needs_start_fence(const AttachOperation& operation) {
+  return !operation.request.has_durable_outbox && !operation.is_only_receiver &&
+         !operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
+}
+
+/// Takes one row of a connection of the outbox of `operation`.
+void add_outbox_connection(const AttachOperation& operation, const StoredRow& stored,
+                           AttachRows& rows) {
+  if (needs_start_fence(operation)) {
+    rows.outbox_connections.push_back(&rows.cache->request_locked_row(stored.key));
+  }
+  const std::string& group_name = operation.request.group_name;
+  const std::string name = get_key_connection_name(stored.key);
+  if (const std::optional<RowContent> content = decode_row(stored.key, stored);
+      content && !group_name.empty() &&
+      std::get<ConnectionRow>(*content).group_name == group_name &&
+      rows.group_connections.size() < kMaxGroupConnectionCount &&
+      std::ranges::count(rows.group_connections, name) == 0) {
+    rows.group_connections.push_back(name);
+  }
+}
+
+/// Requests `AttachRows::outbox_connections`, and fills `AttachRows::group_connections`. Call it
+/// before the transaction locks any row, so that all locks are taken in the order of their keys.
+Status list_outbox_connections(ReceiptTransaction& transaction,
+                               std::span<const AttachOperation> operations,
+                               std::span<AttachRows> rows) {
+  std::vector<RowRange> ranges;
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    const AttachRequest& request = operations[index].request;
+    if (request.is_first_attach && !request.is_diagnostic &&
+        (needs_start_fence(operations[index]) || !request.group_name.empty())) {
+      // A new outbox without a name may be the successor of any other.
+      const ConnectionKey& key = operations[index].key;
+      const bool is_new_unnamed =
+          key.outbox_name.starts_with(kUnnamedOutboxPrefix) && !request.owner_token;
+      ranges.push_back(make_prefix_range(
+          is_new_unnamed ? make_unnamed_prefix(key) : make_outbox_prefix(key), INT32_MAX));
+      indexes.push_back(index);
+    }
+  }
+  const auto stored = list_ranges(transaction, ranges);
+  if (!stored) {
+    return stored.error();
+  }
+  for (std::size_t position = 0; position < indexes.size(); ++position) {
+    for (const StoredRow& row : (*stored)[position]) {
+      add_outbox_connection(operations[indexes[position]], row, rows[indexes[position]]);
+    }
+  }
+  return {};
+}
+
+/// Ends the ownerships of the outbox's earlier starts, which fences their queues and their claims.
+void fence_earlier_starts(const AttachOperation& operation, const AttachRows& rows) {
+  for (CachedRow* cached : rows.outbox_connections) {
+    auto* row = cached->find_content<ConnectionRow>();
+    if (row != nullptr && row->instance_id != operation.request.instance_id &&
+        !row->drained_sequences) {
+      // No sender has this token, so none takes the row for that of a drain.
+      row->ownership = {row->ownership.epoch + 1, {}, row->ownership.incarnation};
+      row->drained_sequences.emplace();
+      cached->is_changed = true;
+    }
+  }
+}
+
+/// Gives a stream the outbox name of `key` and `index`, and moves its index row accordingly.
+void move_stream(const ConnectionKey& key, const CachedStream& stream, std::uint64_t index,
+                 IndexChanges& index_changes) {
+  auto& row = stream.cached->change_content<StreamRow>();
+  if (row.receipts.settled_end != 0) {
+    const ConnectionKey former_key{key.sender_name, row.outbox_name, key.connection_name};
+    index_changes[make_index_key(former_key, row.index, stream.id)] = false;
+    index_changes[make_index_key(key, index, stream.id)] = true;
+  }
+  row.outbox_name = key.outbox_name;
+  row.index = index;
+}
+
+Status apply_index_changes(RowCache& cache, const IndexChanges& changes) {
+  for (const auto& [key, exists] : changes) {
+    cache.request_row(key);
+  }
+  Status status = cache.load_rows();
+  for (const auto& [key, exists] : changes) {
+    if (exists) {
+      cache.request_row(key).change_content<IndexRow>();
+    } else {
+      cache.request_row(key).delete_content();
+    }
+  }
+  return status;
+}
+
+/// Creates the missing rows of the listed streams. A new stream precedes the next listed one that
+/// has a row, or else follows all others. A stream that can still get receipts follows those of its
+/// outbox name that the request does not list, but hides no later one of another name.
+void register_streams(const AttachOperation& operation, const AttachRows& rows, bool is_returning,
+                      IndexChanges& index_changes) {
+  std::uint64_t max_index = 0;
+  std::uint64_t max_own_index = 0;
+  for (const auto* streams : {&rows.listed_streams, &rows.other_streams}) {
+    for (const CachedStream& stream : *streams) {
+      max_index = std::max(max_index, stream.get_index());
+      if (stream.find_row() != nullptr &&
+          stream.find_row()->outbox_name == operation.key.outbox_name) {
+        max_own_index = std::max(max_own_index, stream.get_index());
+      }
+    }
+  }
+  std::uint64_t index = max_index + rows.listed_streams.size() + 1;
+  for (std::size_t position = rows.listed_streams.size(); position-- > 0;) {
+    const CachedStream& stream = rows.listed_streams[position];
+    if (stream.find_row() == nullptr) {
+      stream.cached->change_content<StreamRow>() = {.sender_name = operation.key.sender_name,
+                                                    .index = std::max<std::uint64_t>(index, 2) - 1};
+    }
+    if (stream.find_row()->outbox_name != operation.key.outbox_name) {
+      move_stream(operation.key, stream, stream.get_index(), index_changes);
+      stream.cached->change_content<StreamRow>().receipts.first_sequence =
+          operation.request.streams[position].sequences.begin;
+    }
+    index = stream.get_index();
+  }
+  std::uint64_t max_other_index = 0;
+  for (const CachedStream& stream : rows.other_streams) {
+    if (stream.find_row() != nullptr &&
+        stream.find_row()->outbox_name == operation.key.outbox_name) {
+      max_other_index = std::max(max_other_index, stream.get_index());
+    }
+  }
+  bool is_moving = false;
+  for (std::size_t position = 0; position < rows.listed_streams.size(); ++position) {
+    const CachedStream& stream = rows.listed_streams[position];
+    const auto [begin, end] = operation.request.streams[position].sequences;
+    is_moving |= (is_returning && end == kMaxCounter) ||
+                 (stream.get_index() < max_other_index &&
+                  stream.find_row()->receipts.find_unsettled(begin) < end);
+    if (is_moving && stream.get_index() <= max_own_index) {
+      auto& row = stream.cached->change_content<StreamRow>();
+      row.former_position = {row.get_position_index(), row.receipts.settled_end};
+      move_stream(operation.key, stream, ++max_own_index, index_changes);
+    }
+    check_stream_order(*stream.find_row(), {begin, end}, max_other_index);
+  }
+  for (const CachedStream& stream : rows.other_streams) {
+    if (!rows.former_connections.empty() && stream.find_row() != nullptr &&
+        gains_name(*stream.find_row(), operation.key)) {
+      move_stream(operation.key, stream, stream.get_index(), index_changes);
+    }
+  }
+  for (const FormerConnection& former : rows.former_connections) {
+    former.connection->delete_content();
+    move_reports(*former.reports, operation.key, *rows.reports);
+  }
+}
+
+/// Adds the tags that were settled without the tag row: under another outbox name, or by an earlier
+/// release. Returns the row's highest tag.
+std::optional<std::uint64_t> update_tag_row(const AttachRows& rows) {
+  const bool is_new = lacks_tag_row(rows);
+  if (is_new) {
+    const auto* migrated = rows.migrated_tags->find_content<TagRow>();
+    rows.tags->change_content<TagRow>() = migrated != nullptr ? *migrated : TagRow();
+  }
+  const TagRow& tags = std::get<TagRow>(rows.tags->content);
+  // A range from 0 also covers the streams that were evicted, are damaged or were not read.
+  const bool has_all_streams =
+      is_new && rows.horizon->version == 0 && !has_damaged_unlisted_stream(rows) &&
+      rows.other_streams.size() + rows.listed_streams.size() < kTagSeedStreamCount;
+  for (const auto* streams : {&rows.other_streams, &rows.listed_streams}) {
+    for (const CachedStream& stream : *streams) {
+      const StreamRow* row = stream.find_row();
+      const std::uint64_t max_tag = row != nullptr ? row->receipts.max_tag.value_or(0) : 0;
+      if (max_tag != 0 && !tags.covers_tag(stream.id, max_tag)) {
+        rows.tags->change_content<TagRow>().add_range(
+            {stream.id, has_all_streams ? row->receipts.find_min_tag() : 0, max_tag});
+      }
+    }
+  }
+  return tags.find_max_tag();
+}
+
+/// Gives the verdict `forgotten` to those of `sequences` that have none, and returns them.
+IntervalSet forget_sequences(const CachedStream& stream, const IntervalSet& sequences) {
+  IntervalSet missing = sequences.subtract(stream.find_row()->receipts.list_settled());
+  for (const Interval& range : missing) {
+    stream.cached->change_content<StreamRow>().receipts.add_run({range, Verdict::forgotten});
+  }
+  return missing;
+}
+
+/// Returns those of `confirmed` for which the store has no verdict, or not the sender's.
+IntervalSet find_lost_sequences(const AttachRequest& request, const CachedStream& stream,
+                                const IntervalSet& confirmed) {
+  IntervalSet lost = forget_sequences(stream, confirmed);
+  const VerdictSummary& verdicts = request.verdicts;
+  const IntervalSet known =
+      confirmed.intersect({verdicts.first_sequence, kMaxCounter}).subtract(verdicts.unknown);
+  const IntervalSet consumed = known.subtract(verdicts.refused);
+  const IntervalSet refused = known.subtract(consumed);
+  for (const OutcomeRun& run : stream.find_row()->receipts.runs) {
+    if (run.verdict != Verdict::forgotten) {
+      for (const Interval& range :
+           (run.verdict == Verdict::consumed ? refused : consumed).intersect(run.sequences)) {
+        lost.insert(range);
+      }
+    }
+  }
+  // Each is reported once, like the sequences that had no verdict.
+  const IntervalSet undecided = stream.find_row()->undecided_sequences;
+  if (const IntervalSet kept = undecided.subtract(known); kept != undecided) {
+    for (const Interval& range : undecided.subtract(kept)) {
+      lost.insert(range);
+    }
+    stream.cached->change_content<StreamRow>().undecided_sequences = kept;
+  }
+  return lost;
+}
+
+/// Fills `outcomes`, and returns the confirmed ranges that the store lacked.
+std::vector<StreamRange> compare_streams(const AttachOperation& operation, const AttachRows& rows,
+                                         const IntervalSet& abandoned,
+                                         std::vector<OutcomeRun>& outcomes) {
+  const AttachRequest& request = operation.request;
+  const std::uint64_t unlisted_end = request.streams.front().sequences.begin;
+  std::uint64_t gap_end = 0;
+  std::vector<StreamRange> lost_ranges;
+  for (std::size_t index = 0; index < request.streams.size(); ++index) {
+    const StreamRange& listed = request.streams[index];
+    const CachedStream& stream = rows.listed_streams[index];
+    const IntervalSet confirmed = request.confirmed.intersect(listed.sequences);
+    const IntervalSet lost = find_lost_sequences(request, stream, confirmed);
+    // An outbox lists only its latest streams. If a loss reaches its horizon, any earlier message
+    // may be lost too.
+    if (lost_ranges.empty() && !lost.empty() && unlisted_end != 0 &&
+        listed.sequences.begin <= std::max(unlisted_end, request.loss_horizon)) {
+      lost_ranges.push_back({StreamId(), {0, unlisted_end}});
+    }
+    // The streams in a gap had finished before the next listed one that is finished.
+    if (index != 0 && request.streams[index - 1].sequences.end != listed.sequences.begin) {
+      gap_end = listed.sequences.begin;
+    }
+    if (gap_end != 0 && !lost.empty()) {
+      lost_ranges.push_back({StreamId(), {0, gap_end}});
+    }
+    gap_end = confirmed.find_absent(listed.sequences.begin) < listed.sequences.end ? gap_end : 0;
+    for (const Interval& range : lost) {
+      lost_ranges.push_back({listed.stream_id, range});
+    }
+    // Only what a first attach confirms is known to be synced in the outbox.
+    if (request.is_first_attach) {
+      trim_receipts(rows.page_cache, stream.id, *stream.cached, confirmed);
+    }
+    IntervalSet unconfirmed;
+    unconfirmed.insert(listed.sequences);
+    unconfirmed = unconfirmed.subtract(confirmed);
+    if (const auto* horizon = rows.horizon->find_content<HorizonRow>()) {
+      const std::uint64_t end = std::min(request.exposed_sequence,
+                                         find_evicted_end(*horizon, stream.id, *stream.find_row()));
+      forget_sequences(stream, unconfirmed.intersect({0, end}));
+    }
+    if (const IntervalSet forgotten =
+            forget_sequences(stream, abandoned.intersect(listed.sequences).subtract(confirmed));
+        !forgotten.empty()) {
+      stream.cached->change_content<StreamRow>().add_undecided_sequences(forgotten);
+    }
+    check_listed_stream(*stream.find_row(), operation.key, confirmed);
+    StreamReceipts verdicts = rows.trimmed_verdicts[index].verdicts;
+    for (const OutcomeRun& run : stream.find_row()->receipts.runs) {
+      verdicts.add_run(run);
+    }
+    std::vector<OutcomeRun> runs;
+    for (const Interval& range : unconfirmed) {
+      verdicts.append_outcomes(range, runs);
+    }
+    StreamReplies replies(*rows.cache, stream.id, *stream.cached);
+    std::ranges::move(replies.add_to_outcomes(std::move(runs)), std::back_inserter(outcomes));
+    replies.compact_replies(request.is_first_attach
+                                ? std::min(request.confirmed.find_absent(0), listed.sequences.end)
+                                : 0);
+  }
+  return lost_ranges;
+}
+
+/// Oldest first.
+std::vector<StreamPosition> list_positions(const ConnectionKey& key, const AttachRows& rows) {
+  std::vector<CachedStream> streams = rows.other_streams;
+  std::ranges::stable_sort(streams, std::greater(), &CachedStream::get_index);
+  streams.resize(std::min(streams.size(), kLatestStreamCount));
+  streams.insert(streams.end(), rows.listed_streams.begin(), rows.listed_streams.end());
+  std::ranges::stable_sort(streams, {}, [](const CachedStream& stream) {
+    return stream.find_row() != nullptr ? stream.find_row()->get_position_index() : 0;
+  });
+  std::vector<StreamPosition> positions;
+  for (const CachedStream& stream : streams) {
+    if (const StreamRow* row = stream.find_row();
+        row != nullptr && row->receipts.settled_end != 0) {
+      positions.push_back(
+          {.index = row->get_position_index(),
+           .has_same_outbox_name = row->outbox_name.empty() || row->outbox_name == key.outbox_name,
+           .settled_end = row->receipts.settled_end,
+           .max_tag = row->receipts.max_tag,
+           .tags = row->receipts.get_tags(stream.id),
+           .is_migrated = row->outbox_name.empty(),
+           .further_tags = row->receipts.get_further_tags()});
+    }
+  }
+  // A report has only the latest streams, and the tags of all would not fit in a reply.
+  std::size_t settled_count = 0;
+  for (StreamPosition& position : std::views::reverse(positions)) {
+    if (position.settled_end != 0 && ++settled_count > kLatestStreamCount) {
+      position.further_tags = {.is_truncated = position.further_tags.is_truncated ||
+                                               !position.tags.later_tags.empty()};
+      position.tags.later_tags.clear();
+    }
+  }
+  return positions;
+}
+
+Result<AttachResult> attach_connection(const AttachOperation& operation, const AttachRows& rows,
+                                       const LegacyNames& legacy_names, std::uint64_t incarnation,
+                                       IndexChanges& index_changes) {
+  const AttachRequest& request = operation.request;
+  if (const Status status = verify_rows(operation, rows, legacy_names); !status) {
+    return status.error();
+  }
+  AttachResult result;
+  if (request.is_diagnostic) {
+    return result;
+  }
+  const auto* stored = rows.connection->find_content<ConnectionRow>();
+  if (stored != nullptr && stored->instance_id == request.instance_id &&
+      stored->attach_number >= request.attach_number && stored->attach_id != operation.random_id) {
+    return Error{ErrorCode::superseded, kNewerAttachText};
+  }
+  if (stored != nullptr && needs_contest(operation, *stored, incarnation)) {
+    result.contest_mark = mark_contest(operation, *rows.connection);
+    return result;
+  }
+  for (const FormerConnection& former : rows.former_connections) {
+    const auto* former_row = former.connection->find_content<ConnectionRow>();
+    if (former_row != nullptr && needs_contest(operation, *former_row, incarnation)) {
+      result.contest_mark = mark_contest(operation, *former.connection);
+      return result;
+    }
+  }
+  result.is_first_owner =
+      stored == nullptr && std::ranges::all_of(rows.listed_streams, [](const CachedStream& stream) {
+        return stream.cached->version == 0;
+      });
+  const bool is_latest_owner =
+      stored != nullptr && request.owner_token == stored->ownership.owner_token;
+  const bool has_positions = needs_positions(request, rows);
+  const bool is_returning =
+      !request.is_first_attach && stored != nullptr && stored->instance_id != request.instance_id;
+  auto& row = rows.connection->change_content<ConnectionRow>();
+  result.unlisted_tag = update_unlisted_message(operation, row);
+  const IntervalSet abandoned = record_moves(request, rows, row);
+  std::ranges::copy_if(row.moves, std::back_inserter(result.moves), [&](const StreamMove& move) {
+    return move.sequence < request.get_listed_end(move.stream_id);
+  });
+  take_ownership(operation, incarnation, row, result);
+  fence_earlier_starts(operation, rows);
+  register_streams(operation, rows, is_returning, index_changes);
+  update_reports(operation, compare_streams(operation, rows, abandoned, result.outcomes), row,
+                 *rows.reports, result);
+  for (const PagedVerdicts& verdicts : rows.trimmed_verdicts) {
+    for (const Interval& range : verdicts.deferred_sequences) {
+      result.deferred_sequences.insert(range);
+    }
+  }
+  if (has_positions) {
+    result.positions = list_positions(operation.key, rows);
+  }
+  result.max_handed_tag = rows.tags != nullptr ? update_tag_row(rows) : std::nullopt;
+  result.group_connections = rows.group_connections;
+  result.has_damaged_stream = has_damaged_unlisted_stream(rows);
+  if (result.has_damaged_stream && request.is_first_attach && !is_latest_owner) {
+    result.unlisted_tag = std::max(result.unlisted_tag, result.max_handed_tag).value_or(0);
+  }
+  for (std::size_t index = 0; index < request.streams.size(); ++index) {
+    const StreamRow& stream = *rows.listed_streams[index].find_row();
+    stream.fingerprints.append_ranges(request.streams[index].sequences, request.confirmed,
+                                      stream.receipts.list_settled(), result.fingerprints);
+  }
+  for (const FormerConnection& former : rows.former_connections) {
+    result.former_keys.push_back(former.key);
+  }
+  return result;
+}
+
+}  // namespace
+
+Result<std::vector<Result<AttachResult>>> attach_connections(
+    ReceiptStore& store, std::span<const AttachOperation> operations) {
+  std::vector<Result<AttachResult>> results;
+  const Status status = run_transaction(
+      store, TransactionKind::takeover,
+      [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
+        const Result<LegacyNames> legacy_names = migrate_senders(transaction, cache, operations);
+        if (!legacy_names) {
+          return legacy_names.error();
+        }
+        std::vector<AttachRows> rows;
+        for (const auto& operation : operations) {
+          const ConnectionKey& key = operation.key;
+          // A lock of a diagnostic attach could end the owner's transaction.
+          const auto request_row = operation.request.is_diagnostic ? &RowCache::request_row
+                                                                   : &RowCache::request_locked_row;
+          rows.push_back({&cache, &(cache.*request_row)(make_row_key(RowKind::connection, key)),
+                          &(cache.*request_row)(make_row_key(RowKind::report, key)),
+                          &cache.request_row(make_sender_key(RowKind::horizon, key.sender_name))});
+          for (const StreamRange& listed : operation.request.streams) {
+            rows.back().listed_streams.push_back(
+                {listed.stream_id, &cache.request_row(make_stream_key(listed.stream_id))});
+          }
+          if (operation.request.has_increasing_tags) {
+            rows.back().tags = &(cache.*request_row)(make_tag_key(key));
+          }
+          rows.back().page_cache = store.is_durable() ? &cache : nullptr;
+        }
+        Status loaded = list_outbox_connections(transaction, operations, rows);
+        loaded = loaded ? cache.load_rows() : loaded;
+        loaded = loaded ? load_latest_streams(transaction, cache, operations, rows) : loaded;
+        const Result<std::uint64_t> lineage = loaded ? transaction.read_lineage() : loaded.error();
+        if (!lineage) {
+          return lineage.error();
+        }
+        IndexChanges index_changes;
+        for (std::size_t index = 0; index < operations.size(); ++index) {
+          results.push_back(attach_connection(operations[index], rows[index], *legacy_names,
+                                              transaction.get_incarnation(), index_changes));
+          if (results.back()) {
+            results.back()->lineage = *lineage;
+          }
+        }
+        return apply_index_changes(cache, index_changes);
+      });
+  return status ? Result(std::move(results)) : status.error();
+}
+
+}  // namespace pullwire

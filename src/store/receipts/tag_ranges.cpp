@@ -1,0 +1,91 @@
+#include "store/receipts/tag_ranges.hpp"
+
+#include "store/receipts/row_cache.hpp"
+#include "store/receipts/store_requests.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr std::size_t kMaxRangeCount = 16;
+
+void widen_range(TagRange& range, const TagRange& other) {
+  range.min_tag = std::min(range.min_tag, other.min_tag);
+  range.max_tag = std::max(range.max_tag, other.max_tag);
+}
+
+/// Merges the two ranges of the older half that add the fewest tags, so that the gaps between the
+/// tags of different programs remain.
+void merge_nearest_ranges(std::vector<TagRange>& ranges) {
+  std::tuple<std::uint64_t, std::size_t, std::size_t> nearest{UINT64_MAX, 1, 0};
+  for (std::size_t later = 1; later < ranges.size() / 2; ++later) {
+    for (std::size_t earlier = 0; earlier < later; ++earlier) {
+      const std::uint64_t gap_begin = std::min(ranges[earlier].max_tag, ranges[later].max_tag);
+      const std::uint64_t gap_end = std::max(ranges[earlier].min_tag, ranges[later].min_tag);
+      nearest = std::min(nearest, {gap_end - std::min(gap_begin, gap_end), later, earlier});
+    }
+  }
+  const auto [gap, later, earlier] = nearest;
+  widen_range(ranges[earlier], ranges[later]);
+  ranges[earlier].stream_id = {};
+  ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(later));
+}
+
+}  // namespace
+
+void TagRow::add_range(TagRange range) {
+  if (const auto found = std::ranges::find(ranges, range.stream_id, &TagRange::stream_id);
+      found != ranges.end()) {
+    widen_range(range, *found);
+    ranges.erase(found);
+  }
+  ranges.push_back(range);
+  if (ranges.size() > kMaxRangeCount) {
+    merge_nearest_ranges(ranges);
+  }
+}
+
+std::optional<std::uint64_t> TagRow::find_max_tag() const {
+  return ranges.empty() ? std::nullopt
+                        : std::optional(std::ranges::max(ranges, {}, &TagRange::max_tag).max_tag);
+}
+
+bool TagRow::covers_tag(const StreamId& stream_id, std::uint64_t tag) const {
+  return std::ranges::any_of(ranges, [&](const TagRange& range) {
+    return (range.stream_id == stream_id || range.stream_id == StreamId()) &&
+           range.min_tag <= tag && tag <= range.max_tag;
+  });
+}
+
+void ForeignTags::add_row(const TagRow& row, const StreamId& own_stream_id) {
+  for (const TagRange& range : row.ranges) {
+    if (range.stream_id != own_stream_id) {
+      tags_.insert({clamp_tag(range.min_tag), clamp_tag(range.max_tag) + 1});
+    }
+  }
+}
+
+Result<std::vector<std::optional<TagRow>>> write_tags(ReceiptStore& store,
+                                                      std::span<const TagOperation> operations) {
+  std::vector<std::optional<TagRow>> results;
+  // No connection row is locked, so it never waits for a transaction of the application.
+  const Status status = run_transaction(
+      store, TransactionKind::takeover,
+      [&](ReceiptTransaction& /*transaction*/, RowCache& cache) -> Status {
+        std::vector<CachedRow*> rows;
+        for (const TagOperation& operation : operations) {
+          rows.push_back(&cache.request_locked_row(make_tag_key(operation.key)));
+        }
+        Status loaded = cache.load_rows();
+        for (std::size_t index = 0; loaded && index < rows.size(); ++index) {
+          std::optional<TagRow>& result = results.emplace_back();
+          if (auto* row = rows[index]->find_content<TagRow>()) {
+            rows[index]->change_content<TagRow>().add_range(operations[index].range);
+            result = *row;
+          }
+        }
+        return loaded;
+      });
+  return status ? Result(std::move(results)) : status.error();
+}
+
+}  // namespace pullwire
