@@ -77,7 +77,7 @@ bool Gateway::is_finished() const {
     if (connection.next_index < connection.sends.size() || !host_.get_process().is_alive()) {
       return false;
     }
-    const SenderCore::Progress progress = host_.get_core().get_progress(index);
+    const SendProgress progress = host_.get_core().get_progress(index);
     if (progress.completed_sequence < progress.next_sequence) {
       return false;
     }

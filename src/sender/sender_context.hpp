@@ -8,7 +8,7 @@
 #include "base/storage_health.hpp"
 #include "sender/congestion/uplink_controller.hpp"
 #include "sender/messages/outbox_writer.hpp"
-#include "sender/sender_core.hpp"
+#include "sender/sender_config.hpp"
 #include "store/outbox/outbox_clock.hpp"
 
 namespace pullwire {

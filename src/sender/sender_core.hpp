@@ -5,90 +5,15 @@
 #include <memory>
 #include <vector>
 
-#include "base/audit_sink.hpp"
-#include "base/random.hpp"
-#include "handshake/handshake.hpp"
-#include "pullwire/sender.hpp"
-#include "sender/messages/outbox_request.hpp"
+#include "sender/sender_config.hpp"
 
 namespace pullwire {
-
-/// Less than a full packet waits until this long after the previous one, so that a stream of small
-/// messages shares packets. A message after a pause does not wait.
-inline constexpr Duration kCoalescingTime = 100us;
 
 class ConnectionGroup;
 class ReceiverEndpoint;
 class OutboxScheduler;
 class SenderConnection;
 struct SenderContext;
-
-using WallClock = std::function<std::chrono::system_clock::time_point()>;
-
-struct SenderConfig {
-  std::uint64_t max_message_size = 4_MiB;
-  /// Set for a durable outbox.
-  std::optional<RecoveredOutbox> recovered_outbox;
-  /// The name in the sender's certificate.
-  std::string sender_name;
-  /// What a durable outbox has stored. For an outbox in memory only `names.outbox_name` is read.
-  OutboxIdentity outbox_identity;
-  /// See SenderOptions::increasing_tags.
-  bool has_increasing_tags = true;
-  std::uint64_t max_outbox_size = Outbox().max_size;
-  /// Optional.
-  AuditSink* audit = nullptr;
-  /// The clock of `SendOptions::expires_at`.
-  WallClock read_wall_clock = [] { return std::chrono::system_clock::time_point(); };
-  /// The `now` of the construction.
-  Instant start_time;
-};
-
-struct UplinkConfig {
-  bool is_backup = false;
-  /// If set, it replaces `is_backup` for IPv6 destinations.
-  std::optional<bool> is_ipv6_backup;
-  bool supports_ipv4 = true;
-  bool supports_ipv6 = true;
-  /// Returns PathStatistics::uplink for a destination, or nothing if the uplink does not serve it.
-  std::function<std::optional<std::string>(const Address&)> find_name = [](const Address&) {
-    return std::optional(std::string());
-  };
-  /// Describes the TCP connection to a destination. Set for all uplinks, or else for none.
-  std::function<SendState(const Address&)> get_tcp_state;
-
-  bool is_backup_for(const Address& destination) const {
-    return destination.is_ipv4() ? is_backup : is_ipv6_backup.value_or(is_backup);
-  }
-};
-
-struct ResolvedReceiver {
-  std::string name;
-  /// May be empty until `set_addresses`.
-  std::vector<Address> addresses;
-  /// What the addresses are resolved from. Connections share a session to equal receivers.
-  std::vector<std::string> address_texts;
-  bool operator==(const ResolvedReceiver&) const = default;
-};
-
-inline constexpr std::size_t kMaxStandbyCount = 8;
-
-struct ConnectionConfig {
-  /// The primary, whose name is the connection's, then the standbys.
-  std::vector<ResolvedReceiver> receivers;
-  std::uint64_t send_buffer = 16_MiB;
-  /// See ConnectOptions::diagnostic.
-  bool is_diagnostic = false;
-  /// False for a group's removed member, which only gives the connection its name.
-  bool has_primary = true;
-};
-
-struct GroupConfig {
-  std::string name;
-  /// Not empty.
-  std::vector<ResolvedReceiver> members;
-  std::uint64_t send_buffer = 16_MiB;
-};
 
 struct GroupLayout {
   struct Entry {
@@ -167,15 +92,7 @@ class SenderCore {
   /// Whether records are waiting for, or in, a batch.
   bool has_outbox_records() const;
 
-  struct Progress {
-    /// The sequence of the next message to be accepted.
-    std::uint64_t next_sequence = 0;
-    /// Every message below this is stored.
-    std::uint64_t stored_sequence = 0;
-    /// Every message below this has a reported outcome.
-    std::uint64_t completed_sequence = 0;
-  };
-  Progress get_progress(std::uint32_t connection_index) const;
+  SendProgress get_progress(std::uint32_t connection_index) const;
   RecoveredState get_recovered_state(std::uint32_t connection_index) const;
   std::optional<UniqueId> get_receipt_store_id(std::uint32_t connection_index) const;
   SenderStatistics get_statistics(Instant now) const;

@@ -5,6 +5,7 @@
 #include <source_location>
 
 #include "lab/fake_disk/fake_disk.hpp"
+#include "sender/sender_core.hpp"
 #include "tests/store/outbox_helpers.hpp"
 
 namespace pullwire {

@@ -41,7 +41,7 @@ void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) 
   if (const std::optional<UniqueId>& store_id = connection.get_ledger().get_store_id()) {
     store_.add_recovered_id(*store_id, connection.is_report_only());
   }
-  const SenderCore::Progress progress = connection.get_ledger().get_progress();
+  const SendProgress progress = connection.get_ledger().get_progress();
   GroupRecord record = decode_group_record(connection.get_history().get_group_record());
   if (record.group_name != config_.name) {
     record = {config_.name};

@@ -22,7 +22,7 @@ class MessageLedger {
   const RecoveredState& get_recovered_state() const { return recovered_state_; }
   /// Returns the recovered messages whose tags `get_recovered_state` lacks.
   const IntervalSet& get_unlisted_sequences() const { return unlisted_sequences_; }
-  SenderCore::Progress get_progress() const {
+  SendProgress get_progress() const {
     return {next_sequence_, stored_sequence_, queue_.get_first_sequence()};
   }
   std::uint64_t count_pending_messages() const { return meter_.get_message_count(); }

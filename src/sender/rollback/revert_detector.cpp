@@ -169,7 +169,7 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
   }
   if (diverged) {
     // A stream can begin among the stored messages, or after all messages.
-    const SenderCore::Progress progress = ledger_.get_progress();
+    const SendProgress progress = ledger_.get_progress();
     const std::optional<std::uint32_t> fingerprint = ledger_.request_fingerprint(*diverged);
     if (!fingerprint ||
         (*diverged > progress.stored_sequence && *diverged < progress.next_sequence)) {
