@@ -333,6 +333,27 @@ TEST_F(OutboxSchedulerTest, ReportsAWriteThatHangsAndCancelsAMessageWithdrawnDur
   EXPECT_EQ(get_ledger().get_progress().completed_sequence, 2U);
 }
 
+TEST_F(OutboxSchedulerTest, StoredEventOmitsMessagesWithdrawnBeforeOrDuringTheirSync) {
+  for (int count = 0; count < 5; ++count) {
+    require_value(submit_message(100));
+  }
+  get_ledger().withdraw_message(1);
+  const OutboxRequest* request = core_->take_outbox_request(now_);
+  get_ledger().withdraw_message(3);
+  core_->handle_outbox_response(now_, execute_request(*store_, *request));
+  execute_requests(1s);
+  std::vector<Event> events;
+  core_->take_events(events);
+  std::vector<SequenceRange> stored_sequences;
+  for (const Event& event : events) {
+    ASSERT_EQ(event.kind, EventKind::stored);
+    std::ranges::transform(event.ranges, std::back_inserter(stored_sequences),
+                           &StreamRange::sequences);
+  }
+  EXPECT_THAT(stored_sequences,
+              ElementsAre(SequenceRange{0, 1}, SequenceRange{2, 3}, SequenceRange{4, 5}));
+}
+
 TEST_F(OutboxSchedulerTest, LastStoredTagNamesNoCancelledMessageAfterAnyPartOfABatch) {
   for (const std::size_t record_count : {1, 2}) {
     store_messages(1, 100);

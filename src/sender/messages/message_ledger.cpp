@@ -76,8 +76,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       store_id_(recovered.receipt_store_id),
       attach_state_(std::move(recovered.attach_state)),
       recovered_state_{.last_stored_tag = recovered.last_stored_tag},
-      damaged_ranges_(std::move(recovered.damaged_ranges)),
-      reported_stored_sequence_(recovered.next_sequence) {
+      damaged_ranges_(std::move(recovered.damaged_ranges)) {
   queue_.set_unordered_end(recovered.unordered_end);
   queue_.set_accepted_sequence(recovered.next_sequence);
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
@@ -581,8 +580,11 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
     if (is_withdrawn) {
       withdrawn_.erase(sequences);
       stored_withdrawals_.insert(sequences);
-    } else if (!context_.has_increasing_tags || last_stored_tag_ < message->tag) {
-      last_stored_tag_ = message->tag;
+    } else {
+      append_id(stored_ranges_, get_accepted_id(message->sequence));
+      if (!context_.has_increasing_tags || last_stored_tag_ < message->tag) {
+        last_stored_tag_ = message->tag;
+      }
     }
     handle_stored_sequence(now, is_withdrawn ? nullptr : message);
   } else if (cancellation != nullptr && cancellation->sequences.begin == stored_sequence_) {
@@ -627,12 +629,10 @@ void MessageLedger::finish_commit(Instant now) {
   for (const Interval& sequences : std::exchange(stored_withdrawals_, {})) {
     context_.outbox.add_record(now, connection_index_, {name_, StoredCancellation{sequences}});
   }
-  Event event{.kind = EventKind::stored, .peer_name = name_};
-  for (; reported_stored_sequence_ < stored_sequence_; ++reported_stored_sequence_) {
-    append_id(event.ranges, get_accepted_id(reported_stored_sequence_));
-  }
-  if (!event.ranges.empty()) {
-    context_.events.push_back(std::move(event));
+  if (!stored_ranges_.empty()) {
+    context_.events.push_back({.kind = EventKind::stored,
+                               .peer_name = name_,
+                               .ranges = std::exchange(stored_ranges_, {})});
   }
   signal_writable();
 }

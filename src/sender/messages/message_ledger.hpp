@@ -206,6 +206,8 @@ class MessageLedger {
   IntervalSet doubtful_withdrawals_;
   /// Withdrawn messages that the latest commit has stored, until `finish_commit`.
   IntervalSet stored_withdrawals_;
+  /// The other messages that it has stored, until `finish_commit` reports them.
+  std::vector<StreamRange> stored_ranges_;
   /// The charge of the backlog's first message, if a read has shown it.
   std::uint64_t next_read_charge_ = 0;
   /// Oldest first; the last takes new messages.
@@ -231,7 +233,6 @@ class MessageLedger {
   std::vector<StreamRange> damaged_ranges_;
   /// The sequences that this run has reported as damaged.
   IntervalSet reported_damage_;
-  std::uint64_t reported_stored_sequence_ = 0;
   ConnectionStatistics statistics_;
 };
 
