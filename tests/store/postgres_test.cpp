@@ -319,7 +319,7 @@ TEST_F(PostgresStore, ARestartKeepsEveryConfirmedReceiptAndEndsEveryOwnership) {
   run_write(*store_, connection_.make_write({{1, 2}}));
   backend_.server.crash_server();
   backend_.server.start_server();
-  EXPECT_FALSE(connection_.check_ownership(*store_));
+  EXPECT_TRUE(connection_.is_fenced(*store_));
   EXPECT_EQ(connection_.read_outcomes(*store_), "0-2 consumed");
 }
 

@@ -1,0 +1,229 @@
+#include "sql_connection_pool.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "scoped_signal_mask.hpp"
+#include "sql_store_schema.hpp"
+#include "sql_transaction.hpp"
+
+namespace pullwire::sql {
+namespace {
+
+constexpr std::chrono::seconds kIdleConnectionTimeout{10};
+/// A pooled connection checks again after this long that it leads to the complete store.
+constexpr std::chrono::seconds kVerificationInterval{1};
+constexpr std::chrono::seconds kGrowthRetryInterval{1};
+/// Exceeds the time between two attempts of a worker to connect.
+constexpr std::chrono::seconds kWorkerPriorityTime{2};
+
+}  // namespace
+
+ConnectionPool::Lease::~Lease() {
+  if (verified_.connection) {
+    pool_.end_lease(*this);
+  }
+}
+
+Status ConnectionPool::add_connection(std::unique_ptr<Connection> connection) {
+  Result<VerifiedConnection> verified = adopt_connection(std::move(connection));
+  if (!verified) {
+    return verified.error();
+  }
+  const std::scoped_lock lock(mutex_);
+  idle_connections_.push_back(std::move(*verified));
+  ++open_count_;
+  return {};
+}
+
+Result<ConnectionPool::Lease> ConnectionPool::take_connection(TransactionKind kind,
+                                                              Duration timeout) {
+  const Clock::time_point deadline =
+      Clock::now() + std::min<Duration>(timeout, std::chrono::years(1));
+  std::size_t& user_count = user_counts_.at(static_cast<std::size_t>(kind));
+  Error error{ErrorCode::storage,
+              "no database connection of the receipt store became free within statement_timeout"};
+  std::unique_lock lock(mutex_);
+  while (true) {
+    const Clock::time_point now = Clock::now();
+    const Clock::time_point open_time =
+        open_count_ == 0 ? now : std::max(growth_time_, worker_priority_end_time_);
+    if (user_count >= database_.max_connections_per_kind ||
+        (idle_connections_.empty() && now < open_time)) {
+      if (now >= deadline) {
+        return error;
+      }
+      changed_.wait_until(lock, now < open_time ? std::min(open_time, deadline) : deadline);
+      continue;
+    }
+    ++user_count;
+    if (!idle_connections_.empty()) {
+      {
+        Lease lease(*this, kind, std::move(idle_connections_.back()));
+        idle_connections_.pop_back();
+        lock.unlock();
+        if (check_idle_connection(lease.verified_)) {
+          return lease;
+        }
+        lease.mark_failed();
+      }
+      lock.lock();
+      continue;
+    }
+    lock.unlock();
+    auto connection = database_.open_connection(ConnectionPurpose::receipts);
+    const bool is_refused = !connection && database_.has_connection_limit();
+    auto verified = connection ? adopt_connection(std::move(*connection)) : connection.error();
+    lock.lock();
+    if (verified) {
+      growth_time_ = {};
+      ++open_count_;
+      return Lease(*this, kind, std::move(*verified));
+    }
+    --user_count;
+    changed_.notify_all();
+    if (!is_refused || open_count_ == 0) {
+      return verified.error();
+    }
+    error = verified.error();
+    growth_time_ = Clock::now() + kGrowthRetryInterval;
+  }
+}
+
+void ConnectionPool::end_lease(Lease& lease) {
+  const Clock::time_point now = Clock::now();
+  if (lease.ending_ != Lease::Ending::reuse) {
+    // The checkpoint of a stale idle connection would wait for this one's lock.
+    lease.verified_.connection.reset();
+  }
+  if (lease.ending_ == Lease::Ending::close_all) {
+    close_idle_connections(0);
+  }
+  const std::scoped_lock lock(mutex_);
+  open_count_ -= std::erase_if(idle_connections_, [&](const VerifiedConnection& idle) {
+    return now > idle.use_time + kIdleConnectionTimeout;
+  });
+  if (lease.verified_.connection && (open_count_ == 1 || now >= worker_priority_end_time_)) {
+    lease.verified_.use_time = now;
+    idle_connections_.push_back(std::move(lease.verified_));
+  } else {
+    lease.verified_.connection.reset();
+    --open_count_;
+  }
+  --user_counts_.at(static_cast<std::size_t>(lease.kind_));
+  changed_.notify_all();
+}
+
+Result<VerifiedConnection> ConnectionPool::open_worker_connection() {
+  auto connection = database_.open_connection(ConnectionPurpose::apply);
+  if (database_.has_connection_limit()) {
+    const auto set_priority_end_time = [this](Clock::time_point time) {
+      const std::scoped_lock lock(mutex_);
+      worker_priority_end_time_ = time;
+      changed_.notify_all();
+    };
+    if (!connection) {
+      set_priority_end_time(Clock::now() + kWorkerPriorityTime);
+      if (close_idle_connections(1)) {
+        connection = database_.open_connection(ConnectionPurpose::apply);
+      }
+    }
+    if (connection) {
+      set_priority_end_time({});
+    }
+  }
+  return connection ? adopt_connection(std::move(*connection)) : connection.error();
+}
+
+bool ConnectionPool::close_idle_connections(std::size_t max_count) {
+  // Destroyed after the mutex is released, because closing may wait for a checkpoint.
+  std::vector<VerifiedConnection> closed;
+  const std::scoped_lock lock(mutex_);
+  for (; open_count_ > max_count && !idle_connections_.empty(); --open_count_) {
+    closed.push_back(std::move(idle_connections_.front()));
+    idle_connections_.erase(idle_connections_.begin());
+  }
+  return !closed.empty();
+}
+
+Result<VerifiedConnection> ConnectionPool::adopt_connection(
+    std::unique_ptr<Connection> connection) {
+  VerifiedConnection verified{.connection = std::move(connection), .use_time = Clock::now()};
+  const Status status = verify_connection(verified);
+  const char* query = database_.dialect.get_process_id;
+  const auto rows =
+      status ? verified.connection->run_statement({query != nullptr ? query : "SELECT 0"})
+             : status.error();
+  if (!rows) {
+    return rows.error();
+  }
+  verified.process_id = std::get<std::int64_t>(rows->at(0).at(0));
+  activity_.mark_idle(verified.process_id);
+  return verified;
+}
+
+bool ConnectionPool::check_idle_connection(VerifiedConnection& verified) const {
+  // The verification also finds a connection that a proxy has dropped without notice.
+  return !verified.connection->is_closed_by_server() &&
+         (Clock::now() <= verified.verification_time + kVerificationInterval ||
+          verify_connection(verified));
+}
+
+Status ConnectionPool::verify_connection(VerifiedConnection& verified) const {
+  const Dialect& dialect = database_.dialect;
+  std::vector<Statement> statements{{dialect.verify_schema}};
+  if (dialect.verify_location != nullptr) {
+    // The predicate locks of a serializable read could fail the application's transactions.
+    statements = {{dialect.begin_write},
+                  {dialect.verify_schema},
+                  {dialect.record_location},
+                  {dialect.verify_location},
+                  {"COMMIT"}};
+  }
+  const Result<StoreRow> store = read_store_row(*verified.connection, std::move(statements));
+  if (!store) {
+    return store.error();
+  }
+  if (store->id != store_id_) {
+    return Error{ErrorCode::store_mismatch, "the database now holds receipt store " +
+                                                to_string(store->id) + ", not " +
+                                                to_string(store_id_)};
+  }
+  // A reload of the server's configuration may change it.
+  const Result<IsolationLevel> level = read_isolation_level(dialect, *verified.connection);
+  if (!level) {
+    return level.error();
+  }
+  verified.isolation_level = *level;
+  verified.has_legacy_tables = store->has_legacy_tables;
+  verified.verification_time = Clock::now();
+  return {};
+}
+
+Status ConnectionPool::start_stale_connection_closer() {
+  const ScopedSignalMask scope(make_full_signal_set());
+  try {
+    stale_connection_closer_ =
+        std::jthread([this](const std::stop_token& token) { close_stale_connections(token); });
+  } catch (const std::system_error& error) {
+    return Error{ErrorCode::limit_exceeded, std::string("cannot start a thread: ") + error.what()};
+  }
+  return {};
+}
+
+void ConnectionPool::close_stale_connections(const std::stop_token& stop_token) {
+  constexpr std::chrono::milliseconds kCheckInterval{250};
+  std::condition_variable_any stopped;
+  std::unique_lock lock(mutex_);
+  while (!stopped.wait_for(lock, stop_token, kCheckInterval,
+                           [&] { return stop_token.stop_requested(); })) {
+    open_count_ -= std::erase_if(idle_connections_, [](const VerifiedConnection& idle) {
+      return idle.connection->is_stale() && Clock::now() > idle.use_time + kVerificationInterval;
+    });
+    lock.unlock();
+    database_.maintain_files();
+    lock.lock();
+  }
+}
+
+}  // namespace pullwire::sql

@@ -1,0 +1,106 @@
+// The database connections of one SQL receipt store in one process.
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "sql_activity.hpp"
+#include "sql_connection.hpp"
+
+namespace pullwire::sql {
+
+/// A connection that leads to the complete store, and not to a copy of it.
+struct VerifiedConnection {
+  std::unique_ptr<Connection> connection;
+  /// As the server knows it. A connection pooler shows its clients another one.
+  std::int64_t process_id = 0;
+  bool has_legacy_tables = false;
+  /// The session's default.
+  IsolationLevel isolation_level = IsolationLevel::read_committed;
+  std::chrono::steady_clock::time_point use_time;
+  std::chrono::steady_clock::time_point verification_time;
+};
+
+/// Has at most `Database::max_connections_per_kind` connections for each TransactionKind, so that
+/// writes that wait for locks delay neither a read nor the takeover that frees those locks. If the
+/// server allows fewer, callers share the ones that it has allowed. Thread-safe.
+class ConnectionPool {
+ public:
+  /// The exclusive use of a connection. Unless it is marked reusable, its end closes the
+  /// connection, which rolls its transaction back.
+  class Lease {
+   public:
+    Lease(Lease&& other) noexcept = default;
+    Lease& operator=(Lease&&) = delete;
+    ~Lease();
+
+    const VerifiedConnection* operator->() const { return &verified_; }
+    /// The connection has no open transaction and has had no error.
+    void mark_reusable() { ending_ = Ending::reuse; }
+    /// The idle connections are closed too, because a restart of the server breaks all of them.
+    void mark_failed() { ending_ = Ending::close_all; }
+
+   private:
+    friend ConnectionPool;
+    enum class Ending : std::uint8_t { close, close_all, reuse };
+
+    Lease(ConnectionPool& pool, TransactionKind kind, VerifiedConnection verified)
+        : pool_(pool), kind_(kind), verified_(std::move(verified)) {}
+
+    ConnectionPool& pool_;
+    TransactionKind kind_;
+    VerifiedConnection verified_;
+    Ending ending_ = Ending::close;
+  };
+
+  /// `database` and `activity` outlive the pool.
+  ConnectionPool(const Database& database, const UniqueId& store_id, StoreActivity& activity)
+      : database_(database), store_id_(store_id), activity_(activity) {}
+
+  /// Adds the connection that has opened the store.
+  Status add_connection(std::unique_ptr<Connection> connection);
+  /// Waits up to `timeout` while other callers use all connections that `kind` may have.
+  Result<Lease> take_connection(TransactionKind kind, Duration timeout);
+  /// Opens a connection outside the pool. If the server refuses it, the pool closes all but one of
+  /// its own, because the server may have no free slot.
+  Result<VerifiedConnection> open_worker_connection();
+  /// For a database that is a file. While any process has a stale connection, even an idle one,
+  /// none can open the database again.
+  Status start_stale_connection_closer();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Result<VerifiedConnection> adopt_connection(std::unique_ptr<Connection> connection);
+  Status verify_connection(VerifiedConnection& verified) const;
+  /// Returns whether an idle connection can still be used.
+  bool check_idle_connection(VerifiedConnection& verified) const;
+  void end_lease(Lease& lease);
+  /// Closes the oldest idle connections until the pool has at most `max_count` connections or no
+  /// idle one. Returns whether it has closed any.
+  bool close_idle_connections(std::size_t max_count);
+  void close_stale_connections(const std::stop_token& stop_token);
+
+  const Database& database_;
+  const UniqueId store_id_;
+  StoreActivity& activity_;
+
+  /// Guards the members below.
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  /// The most recently used one is last.
+  std::vector<VerifiedConnection> idle_connections_;
+  /// The idle and the leased connections.
+  std::size_t open_count_ = 0;
+  /// By TransactionKind, the callers that have a lease or are opening a connection for one.
+  std::array<std::size_t, 3> user_counts_{};
+  /// After a refusal, the pool opens no connection before this time unless it has none.
+  Clock::time_point growth_time_;
+  /// After a refusal of a worker, the pool keeps only one connection until this time.
+  Clock::time_point worker_priority_end_time_;
+  std::jthread stale_connection_closer_;
+};
+
+}  // namespace pullwire::sql

@@ -1,0 +1,109 @@
+// PostgreSQL: how many connections a store has, and who gets them.
+#include <future>
+
+#include "tests/store/consumer_fixture.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr const char* kCountSessions =
+    "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'pullwire'";
+
+using PostgresPool = StoreTest<PostgresBackend>;
+
+TEST_F(PostgresPool, ConcurrentCallersShareSixConnections) {
+  ASSERT_TRUE(backend_.execute_sql("BEGIN; LOCK TABLE pullwire_rows"));
+  std::vector<std::future<bool>> callers;
+  std::atomic<int> caller_count = 0;
+  for (int index = 0; index < 24; ++index) {
+    callers.push_back(std::async(std::launch::async, [&, index] {
+      ++caller_count;
+      const auto transaction = store_->begin_transaction(static_cast<TransactionKind>(index % 3));
+      return transaction && (*transaction)->read_rows(std::vector<std::string>{"key"}) &&
+             (index % 3 == 0 || (*transaction)->commit());
+    }));
+  }
+  wait_until([&] {
+    return caller_count == 24 &&
+           std::stoi(backend_.query_value("SELECT count(*) FROM pg_locks WHERE NOT granted")) >= 6;
+  });
+  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
+  for (std::future<bool>& caller : callers) {
+    EXPECT_TRUE(caller.get());
+  }
+  EXPECT_EQ(backend_.query_value(kCountSessions), "6");
+}
+
+TEST_F(PostgresPool, OpenWritesDelayNeitherAReadNorATakeover) {
+  const auto first = require_value(store_->begin_transaction(TransactionKind::write));
+  const auto second = require_value(store_->begin_transaction(TransactionKind::write));
+  TestConnection connection;
+  connection.attach(*store_);
+  EXPECT_FALSE(connection.is_fenced(*store_));
+}
+
+TEST_F(PostgresPool, ACallerWaitsForAConnectionIfTheServerRefusesAnother) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE ROLE aggregator LOGIN CONNECTION LIMIT 1;
+    GRANT ALL ON ALL TABLES IN SCHEMA public TO aggregator)"));
+  store_ = require_value(
+      postgres::open_receipt_store({backend_.server.get_connection_string() + " user=aggregator"}));
+  auto read = require_value(store_->begin_transaction(TransactionKind::read));
+  auto attach = std::async([&] { return TestConnection().try_attach(*store_); });
+  EXPECT_EQ(attach.wait_for(200ms), std::future_status::timeout);
+  read.reset();
+  EXPECT_THAT(attach.get(), IsOk());
+}
+
+TEST_F(PostgresPool, AnIdleConnectionThatTheServerClosedIsReplacedWithoutAnError) {
+  TestConnection connection;
+  connection.attach(*store_);
+  backend_.query_value(R"(SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+                          WHERE application_name = 'pullwire')");
+  EXPECT_THAT(connection.check_ownership(*store_), IsOk());
+}
+
+using PostgresConsumerPool = ConsumerTest<PostgresBackend>;
+
+TEST_F(PostgresConsumerPool, AWorkerGetsAConnectionAlthoughTheStoreHadAllOfThem) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE ROLE aggregator LOGIN;
+    GRANT ALL ON SCHEMA public TO aggregator)"));
+  ConsumerOptions options{.apply = [](sql::Transaction&, Messages) { return Status(); }};
+  options.receiver.credentials = issue_credentials(kReceiverName);
+  options.receiver.listen = {get_private_address()};
+  consumer_ = require_value(postgres::open_consumer(
+      {backend_.server.get_connection_string() + " user=aggregator"}, std::move(options)));
+  wait_until([&] { return sender_.get_statistics().connections.at(0).connected; });
+  // An ownership check and an attach wait, each on a connection of its own.
+  ASSERT_TRUE(backend_.execute_sql("BEGIN; LOCK TABLE pullwire_rows"));
+  Sender other_sender = open_sender({.credentials = issue_credentials("other.test")});
+  connect_sender(other_sender, {get_private_address()});
+  wait_until([&] {
+    return std::stoi(backend_.query_value("SELECT count(*) FROM pg_locks WHERE NOT granted")) >= 2;
+  });
+  ASSERT_TRUE(backend_.execute_sql("ALTER ROLE aggregator CONNECTION LIMIT 2; COMMIT"));
+  const auto start = std::chrono::steady_clock::now();
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  // After this time the pool would have closed a connection because it was idle.
+  EXPECT_LT(std::chrono::steady_clock::now() - start, 9s);
+}
+
+TEST_F(PostgresConsumerPool, AWorkerReplacesItsClosedConnectionWithoutAWarning) {
+  std::atomic<std::int64_t> process_id = 0;
+  open_consumer({.apply = [&](sql::Transaction& transaction, Messages /*messages*/) {
+    process_id = PQbackendPID(static_cast<PGconn*>(*transaction.get_native_handle()));
+    return Status();
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  query_value(fmt::format("SELECT pg_terminate_backend({}, 60000)", process_id.load()).c_str());
+  send_message(connection_, 2);
+  expect_delivered(sender_, 1);
+  consumer_.reset();
+  EXPECT_FALSE(log_.contains("cannot use its database"));
+}
+
+}  // namespace
+}  // namespace pullwire
