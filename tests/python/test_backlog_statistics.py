@@ -163,6 +163,17 @@ class SpoolTest(EndpointCase):
         [silent_view] = self.wait_for_backlogs(receiver, 1, silent_count=1)
         self.assertGreater(silent_view.oldest_unconfirmed_age, view.oldest_unconfirmed_age)
 
+    def test_gateway_counts_once_after_a_change_to_a_directory_outbox(self) -> None:
+        receiver = self.open_receiver()
+        self.write_files(range(20))
+        gateway = self.start_gateway()
+        self.wait_for_backlogs(receiver, 1, silent_count=0)
+        gateway.kill()
+        self.wait_for_backlogs(receiver, 1, silent_count=1)
+        self.start_gateway("--outbox=outbox")
+        self.wait_for_backlogs(receiver, 1, silent_count=0)
+        self.assertEqual(len(receiver.get_statistics(True).connections), 2)
+
     def test_silent_program_keeps_its_backlog_beside_another_of_its_name(self) -> None:
         receiver = self.open_receiver()
         self.write_files(range(20))

@@ -168,7 +168,11 @@ Result<AttachReply> ConnectionAcceptor::add_connection(Instant now, ReceiverSess
     // newer messages. A group's next start may give a key to another connection. An outbox with
     // another name is no predecessor.
     const ConnectionKey& key = other->get_source().key;
-    if (request.is_first_attach && !request.has_durable_outbox && other != &*accepted.record &&
+    // A start with a directory outbox can succeed only one that had its outbox in memory.
+    const bool may_succeed =
+        !request.has_durable_outbox ||
+        (other->get_connection() != nullptr && !other->get_connection()->has_durable_outbox());
+    if (request.is_first_attach && may_succeed && other != &*accepted.record &&
         (key.outbox_name == request.outbox_name ||
          (key.connection_name == request.connection_name &&
           key.outbox_name.starts_with(kUnnamedOutboxPrefix)))) {
