@@ -104,6 +104,14 @@ class SenderCore {
   void close(Instant now, TransmitQueue& output);
 
  private:
+  /// A former member of a group that the application has connected directly. Its group record keeps
+  /// the keys in order until the messages below `end_sequence` have outcomes.
+  struct LeavingConnection {
+    SenderConnection* connection;
+    std::uint64_t end_sequence = 0;
+  };
+
+  void remove_drained_group_records(Instant now);
   Status check_new_connection(const std::string& name, std::uint64_t send_buffer) const;
   SenderConnection& open_connection(Instant now, const ConnectionConfig& config);
   std::unique_ptr<SenderConnection> make_connection(Instant now, std::uint32_t index,
@@ -130,6 +138,7 @@ class SenderCore {
   /// Their sessions refer to the connections' queues, so they are destroyed first.
   std::vector<std::unique_ptr<ReceiverEndpoint>> endpoints_;
   std::vector<std::unique_ptr<ConnectionGroup>> groups_;
+  std::vector<LeavingConnection> leaving_connections_;
   std::unique_ptr<OutboxScheduler> outbox_;
   std::size_t next_endpoint_index_ = 0;
 };

@@ -225,6 +225,52 @@ TEST_F(GroupTest, RemovedMemberDrainsIntoTheNewStoreOfTheOthers) {
   flush_sender(sender);
 }
 
+TEST_F(GroupTest, DirectConnectKeepsTheKeyOrderOfPendingMessages) {
+  std::uint64_t moved_key = 0;
+  {
+    Sender sender = open_durable_sender();
+    Group group = connect_group(sender);
+    while (group.get_member_index(moved_key) != 2) {
+      ++moved_key;
+    }
+    ASSERT_LT(moved_key, kKeyCount);
+    send_tags(group, 1, 37);
+  }
+  {
+    Sender sender = open_durable_sender();
+    Connection connection = unwrap_result(sender.connect({"c.test", members_[2].addresses}));
+    unwrap_result(connection.send(make_payload(37, 100), {.tag = 37}, kTestTimeout));
+  }
+  receivers_.pop_back();
+  Sender sender = open_durable_sender();
+  Group group = connect_group(sender, 2);
+  ASSERT_EQ(group.get_connections().size(), 3U);
+  EXPECT_THAT(group.try_send(make_payload(0, 1), {.key = moved_key}),
+              IsError(ErrorCode::would_block, "former connection"));
+  expect_key_order(consume_tags(37));
+  finish_sender(sender, 37);
+}
+
+TEST_F(GroupTest, DirectConnectLeavesTheGroupOnceItsMessagesHaveOutcomes) {
+  const auto connect_directly = [&](Sender& sender) {
+    return sender.connect({"c.test", members_[2].addresses});
+  };
+  {
+    Sender sender = open_durable_sender();
+    Connection connection = connect_group(sender).get_connections().at(2);
+    unwrap_result(connection.send(make_payload(1, 100), {.tag = 1}, kTestTimeout));
+  }
+  {
+    Sender sender = open_durable_sender();
+    Connection connection = unwrap_result(connect_directly(sender));
+    finish_sender(sender, 1);
+    unwrap_result(connection.send(make_payload(2, 100), {.tag = 2}, kTestTimeout));
+  }
+  Sender sender = open_durable_sender();
+  EXPECT_EQ(connect_group(sender, 2).get_connections().size(), 2U);
+  EXPECT_TRUE(connect_directly(sender));
+}
+
 TEST_F(GroupTest, KeyOfARemovedMemberWaitsForItsRecoveredMessages) {
   std::uint64_t moved_key = 0;
   {

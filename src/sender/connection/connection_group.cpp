@@ -46,12 +46,9 @@ void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) 
   if (record.group_name != config_.name) {
     record = {config_.name};
   }
-  for (GroupRecord::Route& route : record.routes) {
-    route.end_sequence = route.end_sequence.value_or(progress.next_sequence);
-  }
+  close_routes(record, progress.next_sequence, progress.completed_sequence);
   std::erase_if(record.routes, [&](const GroupRecord::Route& route) {
-    return route.end_sequence <= progress.completed_sequence ||
-           std::ranges::is_permutation(route.members, members_);
+    return std::ranges::is_permutation(route.members, members_);
   });
   for (const auto& [former_members, end_sequence] : record.routes) {
     former_routes_.push_back({&connection.get_ledger(), *end_sequence,

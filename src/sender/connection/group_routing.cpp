@@ -52,6 +52,16 @@ std::vector<std::size_t> rank_standbys(const Membership& members, std::uint64_t 
   return indexes;
 }
 
+void close_routes(GroupRecord& record, std::uint64_t next_sequence,
+                  std::uint64_t completed_sequence) {
+  for (GroupRecord::Route& route : record.routes) {
+    route.end_sequence = route.end_sequence.value_or(next_sequence);
+  }
+  std::erase_if(record.routes, [&](const GroupRecord::Route& route) {
+    return route.end_sequence <= completed_sequence;
+  });
+}
+
 std::vector<std::byte> encode_group_record(const GroupRecord& record) {
   ParameterWriter<RecordType> writer;
   writer.add_parameter(RecordType::group_name, record.group_name);

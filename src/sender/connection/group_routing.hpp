@@ -37,6 +37,11 @@ struct GroupRecord {
   std::vector<Route> routes;
 };
 
+/// Ends the latest start's route at `next_sequence`, and removes the routes whose messages are all
+/// below `completed_sequence`.
+void close_routes(GroupRecord& record, std::uint64_t next_sequence,
+                  std::uint64_t completed_sequence);
+
 std::vector<std::byte> encode_group_record(const GroupRecord& record);
 /// An empty input gives an empty name.
 GroupRecord decode_group_record(std::span<const std::byte> bytes);

@@ -302,15 +302,12 @@ void AttachHistory::store_lease_extension(Instant now, Duration extension) {
 
 void AttachHistory::join_group(Instant now, std::string group_name, std::vector<std::byte> record) {
   group_name_ = std::move(group_name);
-  state_.group_record = std::move(record);
-  store_state(now);
+  store_group_record(now, std::move(record));
 }
 
-void AttachHistory::leave_group(Instant now) {
-  if (!state_.group_record.empty()) {
-    state_.group_record.clear();
-    store_state(now);
-  }
+void AttachHistory::store_group_record(Instant now, std::vector<std::byte> record) {
+  state_.group_record = std::move(record);
+  store_state(now);
 }
 
 bool AttachHistory::flags_resubmissions() const {

@@ -79,8 +79,8 @@ class AttachHistory {
   /// The record is opaque here, and empty for a connection outside a group.
   const std::vector<std::byte>& get_group_record() const { return state_.group_record; }
   void join_group(Instant now, std::string group_name, std::vector<std::byte> record);
-  /// No later start takes the connection for that of a removed member.
-  void leave_group(Instant now);
+  /// After an empty `record`, no later start takes the connection for that of a removed member.
+  void store_group_record(Instant now, std::vector<std::byte> record);
   /// Returns, once, the `AttachReply::group_connections` of the latest first reply.
   std::vector<std::string> take_group_connections() {
     return std::exchange(group_connections_, {});
