@@ -55,7 +55,7 @@ A member of a group shows only the connections that it serves. If each showed th
 
 Each start with an unnamed outbox in memory is a connection of its own, so a receiver showed 3,200 files for a restarted gateway's 1,600. It already asks such a connection
 for a status when a possible successor attaches, to keep the order. While that request has no answer and the connection is silent, its backlog is now left out.
-A connection that has answered since, one without a successor, and one with a directory outbox keep theirs. Leaving out every silent connection beside a live one
+The successor may have either kind of outbox. A connection that has answered since, one without a successor, and one with a directory outbox keep theirs. Leaving out every silent connection beside a live one
 of the same name would hide the second program of a gateway when it is cut off.
 
 ## The spool

@@ -28,12 +28,9 @@ Developers found those without a test, as the limits of their fixes:
 | Bug | Cause, and any attempt |
 | --- | --- |
 | A repeat after over 64 moves | `record_moves` drops the oldest [move](stream-moves.md) and leaves no trace of it. 66 further reverts booked 3 messages twice on real processes, and 10 booked none. Untried: keep a stream's moves in a row of that stream that only an attach reads, and delete it with the stream. |
-| Key order after a direct `connect` | A regression of `21d76a5`: `AttachHistory::leave_group` clears the whole group record, although its routes have pending messages. 258 of 3,060 rows were out of order, and none at `639a5f2`. In a trial, `SenderCore::add_connection` called it only if no route ends above `completed_sequence`; that gave 0 rows out of order, and the group tests passed. It is not applied yet, and needs a test. |
 | `unknown` after a destroyed segment | A regression of [the fingerprints](fingerprints.md), not traced. The receiver keeps only samples of a run, and the sender has lost every fingerprint after the last sample that it can compare. 23 of 280 intact messages were `unknown` in 4 of 4 runs, and none at `639a5f2`. No fix was tried. |
 | Seeds 1000091008800 and 1000091000645 | The two failures of 10,000 revert histories at `1f4124a`. In the first, a restore removes the receipt of a delivered message, and a third revert returns to a snapshot in which it is pending; later messages are delivered, and it is not. Neither is traced. |
-| Needless flags with SQLite | 3 of 105 recorded histories at `b905ae3` flagged first hand-overs where their checker allows none, at a load average near 100. Nothing was lost. Not traced. |
 | A removed member that only 0.2.0 has attached | Its connection row has no group name, so the attach reply does not list it. Untried: list such rows for any group of that outbox name, which would also open its direct connections. |
-| A backlog that counts twice | Found by reading. The rule that omits a silent connection's report needs a successor with an outbox in memory. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 

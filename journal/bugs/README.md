@@ -300,6 +300,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [`outbox_behind` listed only 1,024 batches after an expired one](expiry-truncates-settled-tags.md) | `SettledTagsTest` |
 | [A receipt that was extended over later messages hid a memory revert](extended-receipt-hides-revert.md) | `ExtendedReceiptTest` |
 | [Each new connection of an upgraded sender was reported as behind](false-outbox-behind-after-upgrade.md) | `KeptReceipts.MigratedStreamsBelongToTheConnectionThatListsThem` |
+| [Flags in three recorded histories had a documented cause](flags-after-a-paused-receiver.md) | None; no code changed |
 | [`receive` misjudged the age of a file, and so its flag](flags-follow-wrong-clock.md) | `test_new_file_is_not_flagged_for_the_backlog_of_another_run` |
 | [Messages were flagged long after a pause of their receiver](flags-outlast-check-gap.md) | `CheckGapTest.PendingMessageKeepsNoLaterOneFlagged` |
 | [Messages that were always released without a delay filled the budget](immediate-releases-fill-budget.md) | `ReleaseOrderTest.MessageThatIsAlwaysReleasedWithoutADelayIsEvictedToo` |
