@@ -303,8 +303,7 @@ std::unique_ptr<StoreRequest> ReceiverShard::take_store_request(Instant now) {
   // An attach may wait for its connection's writes to end, so it is asked before a new one begins.
   std::unique_ptr<StoreRequest> request = attaches_->take_request(now);
   request = request ? std::move(request)
-                    : context_->receipt_writer.take_request(now, context_->records.size(),
-                                                            context_->events);
+                    : context_->receipt_writer.take_request(now, context_->records.size());
   request = request ? std::move(request) : context_->tag_writer.take_request(now);
   request = request ? std::move(request)
                     : context_->reports.take_request(now, context_->queue.is_store_shared());

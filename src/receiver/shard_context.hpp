@@ -68,7 +68,7 @@ struct ShardContext {
   std::vector<Event> events;
   /// Optional.
   AuditSink* audit = nullptr;
-  ReceiptWriter receipt_writer{queue};
+  ReceiptWriter receipt_writer{queue, events};
   TagWriter tag_writer{*this};
   FencedVerdicts fenced_verdicts;
   ReportTracker reports{[this](const std::string& sender_name) {

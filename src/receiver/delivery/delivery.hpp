@@ -159,4 +159,12 @@ struct Delivery {
 
 using DeliveryList = std::vector<std::unique_ptr<Delivery>>;
 
+/// Erases `sequences` of one stream from an ordered set or map whose keys are message ids.
+void erase_messages(auto& messages, const StreamId& stream_id, SequenceRange sequences) {
+  if (!messages.empty()) {
+    messages.erase(messages.lower_bound({stream_id, sequences.begin}),
+                   messages.lower_bound({stream_id, sequences.end}));
+  }
+}
+
 }  // namespace pullwire

@@ -12,18 +12,8 @@ namespace {
 
 constexpr std::size_t kMaxIdentityCount = 16;
 constexpr std::size_t kMaxSpareDeliveryCount = 2048;
-/// What a settled message still counts until its receipt is stored, so that a failing store
-/// becomes back-pressure.
-constexpr std::uint64_t kReceiptCharge = 256;
 /// With four round trips, how long a sender has to answer after another program's start.
 constexpr Duration kSuccessorTimeout = 1s;
-constexpr Duration kMaxPullPause = 5s;
-/// Replaces that while bytes keep arriving.
-constexpr Duration kMaxBusyPullPause = 20s;
-/// The successors of a message that was pulled alone follow once it has been held for this long.
-constexpr Duration kMaxHeadHoldTime = 2s;
-/// A window lists the ranges between those of a pull, and of the incomplete messages.
-constexpr std::size_t kMaxPulledRanges = kMaxKeptRanges / 2;
 /// A retry takes about this long, after which the message has an outcome or a new due time.
 constexpr Duration kRetryMargin = 1s;
 /// A message that is ordered behind a released one is parked within this time of its arrival,
@@ -35,10 +25,6 @@ constexpr std::size_t kMaxRetainedStreamCount = 32;
 
 std::pair<std::uint64_t, Instant> sample_retries(const DeliverySource& source) {
   return {source.delayed_count.load(), source.retry_time.load()};
-}
-
-bool is_cancelled(const Delivery& delivery) {
-  return delivery.stream->cancelled.contains(delivery.id.sequence);
 }
 
 Interval get_sequences(const Delivery& delivery) {
@@ -64,57 +50,6 @@ void count_settlement(const Delivery& delivery, SenderRecord& sender, ReceiverSt
   ++(is_consumed ? sender.consumed_count : sender.rejected_count);
   ++(is_consumed ? totals.consumed_messages : totals.rejected_messages);
   sender.consumed_bytes += is_consumed ? delivery.payload.get_bytes().size() : 0;
-}
-
-/// Settles each of `lookups` for which `result` has a verdict of the application.
-void apply_found_verdicts(const DeliveryList& lookups, const WriteOperation& operation,
-                          const WriteResult& result) {
-  std::map<MessageId, Delivery*> deliveries;
-  for (const auto& delivery : lookups) {
-    deliveries[delivery->id] = delivery.get();
-  }
-  for (std::size_t index = 0; !deliveries.empty() && index < operation.streams.size(); ++index) {
-    const StreamId& id = operation.streams[index].stream_id;
-    for (const OutcomeRun& run : result.outcomes[index]) {
-      if (run.verdict != Verdict::consumed && run.verdict != Verdict::rejected) {
-        continue;
-      }
-      const auto end = deliveries.lower_bound({id, run.sequences.end});
-      for (auto entry = deliveries.lower_bound({id, run.sequences.begin}); entry != end; ++entry) {
-        entry->second->settle(Settlement::committed, run.verdict, run.rejection_code);
-      }
-    }
-  }
-}
-
-/// The store keeps no code and no reason with Verdict::forgotten. Returns the stored `outcomes` of
-/// `write` with those that its entries have.
-std::vector<OutcomeRun> restore_refusal_reasons(std::vector<OutcomeRun> outcomes,
-                                                const StreamWrite& write) {
-  std::map<std::uint64_t, const OutcomeRun*> refusals;
-  for (const StreamWrite::Entry& entry : write.entries) {
-    if (entry.run.verdict == Verdict::forgotten && entry.run.has_rejection()) {
-      refusals.emplace(entry.run.sequences.begin, &entry.run);
-    }
-  }
-  if (refusals.empty()) {
-    return outcomes;
-  }
-  std::vector<OutcomeRun> result;
-  for (OutcomeRun& run : outcomes) {
-    for (auto refusal = refusals.lower_bound(run.sequences.begin);
-         run.verdict == Verdict::forgotten && refusal != refusals.end() &&
-         refusal->first < run.sequences.end;
-         ++refusal) {
-      result.push_back({{run.sequences.begin, refusal->first}, Verdict::forgotten});
-      result.push_back(*refusal->second);
-      run.sequences.begin = refusal->first + 1;
-    }
-    result.push_back(std::move(run));
-  }
-  std::erase_if(result,
-                [](const OutcomeRun& run) { return run.sequences.begin == run.sequences.end; });
-  return result;
 }
 
 }  // namespace
@@ -225,10 +160,7 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   delivery->completed_sequence = completed_sequence_;
   delivery->generation = source_.generation;
   // A sender that has restarted before its cancellation was synced transmits the message again.
-  if (delivery->has_pending_cancellation()) {
-    const std::scoped_lock lock(source_.cancelled_ids_mutex);
-    source_.cancelled_ids.erase(delivery->id);
-  }
+  cancellations_.remove_cancellations(delivery->id.stream_id, get_sequences(*delivery));
   if (context_.audit != nullptr) {
     delivery->queue_time = context_.audit->read_time();
     discarded_audit_fields_.erase(delivery->id);
@@ -278,46 +210,25 @@ void ConnectionRecord::audit_unqueued_message(std::uint64_t sequence, AuditRecor
 }
 
 void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
-  if (evicted_.find_first(frame.sequences)) {
-    evicted_.erase(frame.sequences);
-    if (evicted_.empty()) {
-      evicted_unordered_.clear();
-    }
-    if (evicted_.empty() && source_.delayed_count == 0) {
-      source_.retry_time = now;
-    }
+  if (evictions_.remove_messages(frame.sequences) && source_.delayed_count == 0) {
+    source_.retry_time = now;
   }
-  for (Interval range = frame.sequences; range.begin < range.end;) {
-    StreamRecord& stream = streams_.find_stream(range.begin);
-    const std::uint64_t sequence = stream.decided.find_absent(range.begin);
-    range.begin = std::min(sequence + 1, stream.sequences.end);
-    if (sequence >= std::min(range.end, stream.sequences.end)) {
-      continue;
-    }
-    if (!stream.outstanding.contains(sequence)) {
-      const bool was_dequeued = dropped_.contains({stream.write.stream_id, sequence});
+  for (const Interval& range :
+       cancellations_.add_cancellation(frame, streams_, completed_sequence_)) {
+    for (std::uint64_t sequence = range.begin; sequence < range.end; ++sequence) {
+      const bool was_dequeued =
+          dropped_.contains({streams_.find_stream(sequence).write.stream_id, sequence});
       const bool may_be_handed_over =
           frame.may_repeat || was_dequeued || follows_check_gap(now, sequence);
       audit_unqueued_message(
           sequence, {.outcome = may_be_handed_over ? Outcome::unknown : Outcome::not_delivered});
       add_verdict({{sequence, sequence + 1},
                    context_.queue.get_traits().judge_cancellation(may_be_handed_over)});
-      continue;
     }
-    if (frame.may_repeat) {
-      stream.cancelled_with_flag.insert_value(sequence);
-    }
-    if (stream.cancelled.insert({sequence, sequence + 1}) != 0) {
-      source_.cancelled_end = std::max(source_.cancelled_end.load(), sequence + 1);
-      // The queue is searched once for each write, however many cancellations arrive.
-      has_new_cancellations_ = true;
-      schedule_write();
-      const StreamId& id = stream.write.stream_id;
-      const std::scoped_lock lock(source_.cancelled_ids_mutex);
-      std::set<MessageId>& ids = source_.cancelled_ids;
-      ids.erase(ids.lower_bound({id, 0}), ids.lower_bound({id, completed_sequence_}));
-      ids.insert({id, sequence});
-    }
+  }
+  // The queue is searched once for each write, however many cancellations arrive.
+  if (cancellations_.has_new_cancellations()) {
+    schedule_write();
   }
 }
 
@@ -330,8 +241,8 @@ bool ConnectionRecord::follows_check_gap(Instant now, std::uint64_t sequence) co
 void ConnectionRecord::cancel_queued_deliveries(Instant now) {
   context_.push_deliveries();
   DeliveryList removed;
-  context_.queue.remove_selected(source_, is_cancelled, removed);
-  context_.tag_writer.remove_selected(*this, is_cancelled, removed);
+  context_.queue.remove_selected(source_, CancellationHandler::is_cancelled, removed);
+  context_.tag_writer.remove_selected(*this, CancellationHandler::is_cancelled, removed);
   context_.has_queue_changed = true;
   for (auto& delivery : removed) {
     cancel_delivery(now, std::move(delivery));
@@ -340,8 +251,7 @@ void ConnectionRecord::cancel_queued_deliveries(Instant now) {
 
 void ConnectionRecord::cancel_delivery(Instant now, std::unique_ptr<Delivery> delivery) {
   StreamRecord& stream = *delivery->stream;
-  const bool may_be_handed_over = delivery->retry.delivery_count != 0 || delivery->is_redelivered ||
-                                  stream.cancelled_with_flag.contains(delivery->id.sequence) ||
+  const bool may_be_handed_over = CancellationHandler::may_be_handed_over(*delivery) ||
                                   follows_check_gap(now, delivery->id.sequence);
   const Verdict verdict = context_.queue.get_traits().judge_cancellation(may_be_handed_over);
   // The store may hold an earlier verdict of a message that was handed over.
@@ -359,7 +269,7 @@ void ConnectionRecord::add_entry(StreamRecord& stream, OutcomeRun run,
 }
 
 void ConnectionRecord::schedule_write() {
-  if (!std::exchange(is_write_due_, true)) {
+  if (receipts_.mark_due()) {
     context_.receipt_writer.add_record(shared_from_this());
   }
 }
@@ -374,8 +284,7 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
   }
   if (delivery->settlement == Settlement::released) {
     if (delivery->is_in_doubt && is_active()) {
-      streams_.add_lookup(stream, delivery->id.sequence);
-      lookups_.push_back(std::move(delivery));
+      receipts_.add_lookup(std::move(delivery));
       schedule_write();
     } else {
       finish_release(now, std::move(delivery));
@@ -406,14 +315,9 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
     report_outcome(now, stream, std::move(run));
     free_delivery(std::move(delivery));
   } else {
-    const std::uint64_t charge =
-        std::min(kReceiptCharge + run.reply.size(), delivery->get_charge());
+    const std::uint64_t charge = receipts_.add_settlement(*delivery, run.reply.size());
     add_entry(stream, std::move(run), delivery->tag);
     stream.write.fingerprints.emplace_back(get_sequences(*delivery), delivery->fingerprint);
-    if (delivery->is_at_delivery_limit) {
-      blocker_tickets_.push_back(delivery->retry.ticket);
-    }
-    receipt_charge_ += charge;
     free_delivery(std::move(delivery), charge);
   }
 }
@@ -423,21 +327,10 @@ void ConnectionRecord::report_outcome(Instant now, StreamRecord& stream, Outcome
   stream.fingerprints.trim_runs(completed_sequence_);
   stream.needs_trim |= run.verdict == Verdict::rejected || !run.reply.empty();
   const StreamId& id = stream.write.stream_id;
-  if (evicted_head_id_ && evicted_head_id_->stream_id == id &&
-      evicted_head_id_->sequence >= run.sequences.begin &&
-      evicted_head_id_->sequence < run.sequences.end) {
-    evicted_head_id_.reset();
-    evicted_head_->due_time = now;
-  }
-  if (run.sequences.begin < source_.cancelled_end) {
-    const std::scoped_lock lock(source_.cancelled_ids_mutex);
-    std::set<MessageId>& ids = source_.cancelled_ids;
-    ids.erase(ids.lower_bound({id, run.sequences.begin}), ids.lower_bound({id, run.sequences.end}));
-  }
-  dropped_.erase(dropped_.lower_bound({id, run.sequences.begin}),
-                 dropped_.lower_bound({id, run.sequences.end}));
-  discarded_audit_fields_.erase(discarded_audit_fields_.lower_bound({id, run.sequences.begin}),
-                                discarded_audit_fields_.lower_bound({id, run.sequences.end}));
+  evictions_.record_verdicts(now, id, run.sequences);
+  cancellations_.remove_cancellations(id, run.sequences);
+  erase_messages(dropped_, id, run.sequences);
+  erase_messages(discarded_audit_fields_, id, run.sequences);
   if (connection_ != nullptr) {
     // A restored outbox has given the stream's unlisted sequences to new messages.
     run.sequences = {std::max(run.sequences.begin, stream.sequences.begin),
@@ -466,7 +359,7 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
     audit_delivery(context_.audit, *delivery, Outcome::unknown);
   }
   check_replaced_sender(now);
-  if (is_active() && is_cancelled(*delivery)) {
+  if (is_active() && CancellationHandler::is_cancelled(*delivery)) {
     context_.queue.remove_blocker(source_, delivery->retry.ticket);
     context_.has_queue_changed = true;
     cancel_delivery(now, std::move(delivery));
@@ -538,14 +431,7 @@ void ConnectionRecord::free_delivery(std::unique_ptr<Delivery> delivery,
 }
 
 void ConnectionRecord::evict_delivery(std::unique_ptr<Delivery> delivery) {
-  const RetryState& retry = delivery->retry;
-  if (!delivery->is_ordered) {
-    evicted_unordered_.emplace(retry.due_time, delivery->id.sequence);
-  } else if (!evicted_head_ || retry.ticket <= evicted_head_->ticket) {
-    evicted_head_ = retry;
-    evicted_head_id_ = delivery->id;
-  }
-  evicted_.insert_value(delivery->id.sequence);
+  evictions_.add_message(*delivery);
   discard_delivery(std::move(delivery));
 }
 
@@ -553,7 +439,7 @@ void ConnectionRecord::drop_queue(Instant now) {
   source_.may_have_dropped_messages = true;
   context_.push_deliveries();
   DeliveryList removed;
-  if (has_evicted_messages() || streams_.has_outstanding_messages()) {
+  if (evictions_.has_messages() || streams_.has_outstanding_messages()) {
     context_.queue.remove_deliveries({&source_}, removed);
     context_.tag_writer.remove_selected(
         *this, [](const Delivery& /*delivery*/) { return true; }, removed);
@@ -563,70 +449,42 @@ void ConnectionRecord::drop_queue(Instant now) {
 
 void ConnectionRecord::pull_due_messages(Instant now) {
   // A head that is not on its way, for lack of memory or of a sender, ends in a pull of everything.
-  if (connection_ != nullptr && is_head_pulled() &&
-      (dropped_.contains(*evicted_head_id_)
-           ? connection_->get_admitted_sequence() > evicted_head_id_->sequence
-           : context_.queue.is_blocker(source_, evicted_head_->ticket))) {
-    evicted_head_->due_time = now + kMaxHeadHoldTime;
+  if (const auto head = evictions_.find_pulled_head();
+      connection_ != nullptr && head &&
+      (dropped_.contains(*head)
+           ? connection_->get_admitted_sequence() > head->sequence
+           : context_.queue.is_blocker(source_, *evictions_.get_head_ticket()))) {
+    evictions_.postpone_successors(now);
   }
-  const bool is_head_due = evicted_head_ && now >= evicted_head_->due_time;
-  const auto has_due_unordered = [&] {
-    return !evicted_unordered_.empty() && now >= evicted_unordered_.begin()->first;
-  };
-  // Admission starts at the lowest sequence, so new messages get memory only between two pulls.
-  // A held message can stall a pull indefinitely, so kMaxPullPause counts from the last progress.
-  const bool is_paused =
-      now < std::min(next_pull_time_, pull_progress_time_ + kMaxPullPause) &&
-      (!is_head_due || (has_waiting_unordered() && is_long_blocker(now, *evicted_head_)));
-  if (is_paused || !(is_head_due || has_due_unordered())) {
+  if (!evictions_.has_due_messages(now)) {
     return;
   }
-  // A pull restarts the partial messages behind the first evicted one, so one completes before it.
-  const auto partial = connection_ != nullptr ? connection_->find_oldest_partial() : std::nullopt;
-  if (partial && partial <= std::exchange(awaited_sequence_, partial).value_or(*partial)) {
+  const auto kind = evictions_.select_pull(
+      now, has_waiting_unordered(),
+      connection_ != nullptr ? connection_->find_oldest_partial() : std::nullopt);
+  if (!kind) {
     return;
   }
-  IntervalSet sequences;
-  // Only a message that has been handed over keeps its ticket, and so passes the eviction's
-  // blocker.
-  if (is_head_due && evicted_head_id_ && !is_head_pulled() && evicted_head_->delivery_count != 0 &&
-      is_long_blocker(now, *evicted_head_) && evicted_.count_values() > 1) {
+  DeliveryList removed;
+  if (kind == EvictionTracker::PullKind::head) {
     // The successors that have arrived since its eviction may hold the memory that it needs.
     context_.push_deliveries();
-    DeliveryList removed;
-    context_.queue.remove_selected(source_, select_ordered_after(evicted_head_->ticket), removed);
-    for (auto& delivery : removed) {
-      evict_delivery(std::move(delivery));
-    }
-    sequences.insert_value(evicted_head_id_->sequence);
-    evicted_head_->due_time = now + kMaxHeadHoldTime;
-  } else if (is_head_due) {
-    DeliveryList removed;
+    context_.queue.remove_selected(source_, select_ordered_after(*evictions_.get_head_ticket()),
+                                   removed);
+  } else if (kind == EvictionTracker::PullKind::all_ordered) {
     remove_evicted_successors(removed);
-    for (auto& delivery : removed) {
-      evict_delivery(std::move(delivery));
-    }
-    evicted_head_.reset();
-    evicted_head_id_.reset();
-    sequences = evicted_;
-    for (const auto& [due_time, sequence] : evicted_unordered_) {
-      sequences.erase({sequence, sequence + 1});
-    }
   }
-  while (has_due_unordered() && sequences.size() < kMaxPulledRanges) {
-    const std::uint64_t sequence = evicted_unordered_.extract(evicted_unordered_.begin()).mapped();
-    if (evicted_.contains(sequence)) {
-      sequences.insert_value(sequence);
-    }
+  for (auto& delivery : removed) {
+    evict_delivery(std::move(delivery));
   }
-  pull_messages(now, sequences);
+  pull_messages(now, evictions_.take_due_sequences(now, *kind));
 }
 
 void ConnectionRecord::remove_evicted_successors(DeliveryList& removed) {
   source_.may_have_dropped_messages = true;
   context_.push_deliveries();
-  if (evicted_head_) {
-    context_.queue.remove_behind_evicted(source_, evicted_head_->ticket, removed);
+  if (const auto ticket = evictions_.get_head_ticket()) {
+    context_.queue.remove_behind_evicted(source_, *ticket, removed);
     context_.tag_writer.remove_selected(*this, &Delivery::is_ordered, removed);
   }
 }
@@ -635,20 +493,14 @@ void ConnectionRecord::pull_evicted_messages(Instant now, DeliveryList removed) 
   for (auto& delivery : removed) {
     evict_delivery(std::move(delivery));
   }
-  evicted_head_.reset();
-  evicted_head_id_.reset();
-  evicted_unordered_.clear();
-  pull_messages(now, evicted_);
+  pull_messages(now, evictions_.take_all_sequences());
 }
 
 void ConnectionRecord::pull_messages(Instant now, const IntervalSet& sequences) {
   if (connection_ != nullptr && !sequences.empty()) {
-    pull_time_ = pull_progress_time_ = now;
-    pulled_end_sequence_ = connection_->get_admitted_sequence();
+    evictions_.record_pull(now, connection_->get_admitted_sequence());
     connection_->pull_again(now, sequences);
   }
-  evicted_ = evicted_.subtract(sequences);
-  awaited_sequence_.reset();
 }
 
 void ConnectionRecord::revoke_messages(Instant now) {
@@ -657,7 +509,7 @@ void ConnectionRecord::revoke_messages(Instant now) {
 }
 
 void ConnectionRecord::drop_queue_end(Instant now, DeliveryList removed) {
-  if (has_evicted_messages()) {
+  if (evictions_.has_messages()) {
     remove_evicted_successors(removed);
   }
   context_.tag_writer.remove_selected(*this, &Delivery::is_ordered, removed);
@@ -705,7 +557,7 @@ void ConnectionRecord::check_replaced_sender(Instant now) {
 void ConnectionRecord::prepare_attach(Instant now) {
   if (identities_.size() == kMaxIdentityCount) {
     revoke_messages(now);
-  } else if (has_evicted_messages()) {
+  } else if (evictions_.has_messages()) {
     drop_queue(now);
   }
   if (identities_.size() == kMaxIdentityCount || !streams_.has_outstanding_messages()) {
@@ -738,7 +590,7 @@ bool ConnectionRecord::has_waiting_unordered() const {
 bool ConnectionRecord::waits_for_retry(Instant now) const {
   const Instant retry_time = source_.retry_time;
   const bool has_retry = now - kRetryMargin < retry_time;
-  if (!has_retry && !has_evicted_messages()) {
+  if (!has_retry && !evictions_.has_messages()) {
     return false;
   }
   return (has_retry && now >= retry_time) || retry_sample_ != sample_retries(source_) ||
@@ -753,17 +605,12 @@ void ConnectionRecord::trim_streams() {
 
 void ConnectionRecord::run_timers(Instant now) {
   check_replaced_sender(now);
-  const std::uint64_t received_bytes =
-      connection_ != nullptr ? connection_->get_received_bytes() : 0;
-  if (std::exchange(pull_received_bytes_, received_bytes) != received_bytes) {
-    pull_progress_time_ = now;
-  }
-  if (connection_ != nullptr &&
-      std::min(connection_->get_admitted_sequence(),
-               connection_->find_oldest_partial().value_or(kMaxCounter)) < pulled_end_sequence_) {
-    next_pull_time_ = now + std::min(2 * (now - pull_time_), kMaxBusyPullPause);
+  if (connection_ == nullptr) {
+    evictions_.record_progress(now, 0, kMaxCounter);
   } else {
-    pulled_end_sequence_ = 0;
+    evictions_.record_progress(now, connection_->get_received_bytes(),
+                               std::min(connection_->get_admitted_sequence(),
+                                        connection_->find_oldest_partial().value_or(kMaxCounter)));
   }
   pull_due_messages(now);
   const std::pair sample = sample_retries(source_);
@@ -849,18 +696,15 @@ void ConnectionRecord::record_check_gap(Instant now) {
 }
 
 void ConnectionRecord::refute_contest(const UniqueId& mark) {
-  refuted_mark_ = mark;
+  receipts_.refute_contest(mark);
   schedule_write();
 }
 
 WriteOperation ConnectionRecord::take_write(Instant now) {
-  if (std::exchange(has_new_cancellations_, false) && is_active()) {
+  if (cancellations_.take_new_cancellations() && is_active()) {
     cancel_queued_deliveries(now);
   }
-  WriteOperation operation{.key = source_.key,
-                           .ownership = source_.ownership,
-                           .refuted_contest_mark = std::exchange(refuted_mark_, {})};
-  streams_.take_writes(completed_sequence_, operation);
+  WriteOperation operation = receipts_.take_write(source_, completed_sequence_);
   if (state_ == State::draining) {
     IntervalSet& sequences = operation.drained_sequences.emplace();
     for (const auto& [id, stream] : streams_.get_streams()) {
@@ -872,31 +716,17 @@ WriteOperation ConnectionRecord::take_write(Instant now) {
       sequences.insert_value(id.sequence);
     }
   }
-  written_lookups_.swap(lookups_);
-  written_blocker_tickets_.swap(blocker_tickets_);
-  written_receipt_charge_ = std::exchange(receipt_charge_, 0);
-  is_write_due_ = false;
-  is_write_out_ = true;
   return operation;
 }
 
 void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation,
                                     WriteResult& result) {
-  is_write_out_ = false;
-  context_.memory.release_fetched(std::exchange(written_receipt_charge_, 0));
-  streams_.finish_writes(operation);
-  if (!result.is_fenced) {
-    apply_found_verdicts(written_lookups_, operation, result);
-  }
-  for (std::size_t index = 0; index < operation.streams.size(); ++index) {
-    sender_.unstored_entry_count -= operation.streams[index].entries.size();
-    if (!result.is_fenced) {
-      StreamRecord& stream = streams_.get_stream(operation.streams[index].stream_id);
-      for (OutcomeRun& run :
-           restore_refusal_reasons(std::move(result.outcomes[index]), operation.streams[index])) {
-        report_outcome(now, stream, std::move(run));
-      }
-    }
+  PendingReceipts::FinishedWrite write = receipts_.finish_write(operation, result);
+  context_.memory.release_fetched(write.waiters.charge);
+  sender_.unstored_entry_count -= write.entry_count;
+  sender_.row_growth += result.row_growth;
+  for (auto& [stream_id, run] : write.outcomes) {
+    report_outcome(now, streams_.get_stream(stream_id), std::move(run));
   }
   if (result.is_fenced || operation.drained_sequences) {
     handle_end(now);
@@ -904,11 +734,11 @@ void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation
   for (std::size_t index = 0; result.is_fenced && index < operation.streams.size(); ++index) {
     keep_fenced_write(now, operation.streams[index]);
   }
-  for (const std::uint64_t ticket : std::exchange(written_blocker_tickets_, {})) {
+  for (const std::uint64_t ticket : write.waiters.blocker_tickets) {
     context_.queue.remove_blocker(source_, ticket);
     context_.has_queue_changed = true;
   }
-  for (auto& delivery : std::exchange(written_lookups_, {})) {
+  for (auto& delivery : write.waiters.lookups) {
     if (delivery->stream->decided.contains(delivery->id.sequence)) {
       if (delivery->settlement == Settlement::committed) {
         audit_delivery(context_.audit, *delivery, get_settled_outcome(*delivery));
@@ -921,11 +751,6 @@ void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation
       finish_release(now, std::move(delivery));
     }
   }
-}
-
-void ConnectionRecord::discard_lookups() {
-  lookups_.clear();
-  written_lookups_.clear();
 }
 
 }  // namespace pullwire

@@ -7,10 +7,11 @@
 #include <optional>
 
 #include "pullwire/audit.hpp"
-#include "receiver/delivery/delivery.hpp"
+#include "receiver/delivery/cancellation_handler.hpp"
+#include "receiver/delivery/eviction_tracker.hpp"
 #include "receiver/ownership/check_gap_tracker.hpp"
 #include "receiver/ownership/ownership_retention.hpp"
-#include "receiver/receipts/stream_table.hpp"
+#include "receiver/receipts/pending_receipts.hpp"
 
 namespace pullwire {
 
@@ -132,7 +133,6 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   bool is_drain_requested() const { return is_drain_requested_; }
   bool has_loss_report() const { return is_held_; }
   void set_held(bool is_held);
-  bool has_evicted_messages() const { return !evicted_.empty() || evicted_head_; }
   bool has_waiting_unordered() const;
   /// Returns whether the waits of its messages may all be due to released ones.
   bool waits_for_retry(Instant now) const;
@@ -156,12 +156,12 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   /// Flags the messages that the sender has accepted by `now`. See CheckGapTracker.
   void record_check_gap(Instant now);
   void refute_contest(const UniqueId& mark);
-  /// Whether a write is due or out.
-  bool is_writing() const { return is_write_due_ || is_write_out_; }
+  /// Whether a write is due or in flight.
+  bool is_writing() const { return receipts_.is_writing(); }
   WriteOperation take_write(Instant now);
   void finish_write(Instant now, const WriteOperation& operation, WriteResult& result);
   /// Frees the deliveries that wait for a lookup. Each keeps this object alive.
-  void discard_lookups();
+  void discard_lookups() { receipts_.discard_lookups(); }
 
  private:
   enum class State : std::uint8_t { active, draining, ended };
@@ -184,12 +184,6 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void report_outcome(Instant now, StreamRecord& stream, OutcomeRun run);
   /// Returns whether a message that was handed over before `delivery` has yet to arrive again.
   bool follows_dropped_message(const Delivery& delivery) const;
-  /// Returns whether the first evicted ordered message was pulled alone, and has no verdict yet.
-  bool is_head_pulled() const {
-    return evicted_head_id_ && !evicted_.contains(evicted_head_id_->sequence);
-  }
-  /// Pulls the evicted messages that are due again. What is ordered behind a message that has
-  /// been released for long follows only once that is settled or held.
   void pull_due_messages(Instant now);
   void pull_messages(Instant now, const IntervalSet& sequences);
   /// Frees `removed`, and pulls those and the evicted messages again.
@@ -216,30 +210,15 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   std::vector<std::shared_ptr<const PeerIdentity>> identities_;
 
   StreamTable streams_{*this};
+  PendingReceipts receipts_{streams_};
+  EvictionTracker evictions_;
+  CancellationHandler cancellations_{source_};
   /// Stored while an attach was pending, so that its read of the store may lack them.
   std::vector<StoredRun> recent_outcomes_;
   /// The messages that the application has had, and that were dropped without a verdict.
   std::map<MessageId, RetryState> dropped_;
   /// With an audit log, what the record of a cancellation needs of each discarded delivery.
   std::map<MessageId, AuditFields> discarded_audit_fields_;
-  /// The sequences that the sender takes for received, but that are not in memory.
-  IntervalSet evicted_;
-  /// When the first evicted ordered message is due, and each unordered one's sequence by due time.
-  /// An entry whose sequence has left `evicted_` was cancelled.
-  std::optional<RetryState> evicted_head_;
-  std::multimap<Instant, std::uint64_t> evicted_unordered_;
-  /// The message of `evicted_head_`, until it has a verdict. Once it has been pulled alone, the due
-  /// time is that of its successors.
-  std::optional<MessageId> evicted_head_id_;
-  /// The partial message whose completion the due evicted ones wait for.
-  std::optional<std::uint64_t> awaited_sequence_;
-  /// When the latest pull began, and what had been admitted then; 0 once that is complete again.
-  Instant pull_time_;
-  std::uint64_t pulled_end_sequence_ = 0;
-  /// The connection's received bytes, and when they last changed.
-  std::uint64_t pull_received_bytes_ = 0;
-  Instant pull_progress_time_;
-  Instant next_pull_time_ = Instant::min();
   /// The deliveries that are in memory.
   std::uint64_t delivery_count_ = 0;
   /// `DeliverySource::delayed_count` and `retry_time` at the latest `run_timers`, and when they
@@ -251,17 +230,6 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
 
   /// The sender has durable outcomes below this.
   std::uint64_t completed_sequence_ = 0;
-  bool is_write_due_ = false;
-  bool is_write_out_ = false;
-  bool has_new_cancellations_ = false;
-  std::optional<UniqueId> refuted_mark_;
-  /// Each of these is for the next write, then for the one that is out.
-  DeliveryList lookups_;
-  DeliveryList written_lookups_;
-  std::vector<std::uint64_t> blocker_tickets_;
-  std::vector<std::uint64_t> written_blocker_tickets_;
-  std::uint64_t receipt_charge_ = 0;
-  std::uint64_t written_receipt_charge_ = 0;
 };
 
 }  // namespace pullwire

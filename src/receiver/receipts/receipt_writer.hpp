@@ -1,58 +1,42 @@
-// Groups the writes of a shard's connections into transactions.
+// Commits the verdicts of a shard's connections.
 #pragma once
 
 #include <map>
 #include <memory>
-#include <vector>
 
-#include "base/storage_health.hpp"
-#include "receiver/store_request.hpp"
+#include "receiver/receipts/commit_queue.hpp"
 #include "store/receipts/store_requests.hpp"
 
 namespace pullwire {
 
-class ConnectionRecord;
-class DeliveryQueue;
-
-/// One transaction is out at a time, and one that fails is repeated until it succeeds.
 class ReceiptWriter {
  public:
-  explicit ReceiptWriter(const DeliveryQueue& queue) : queue_(queue) {}
+  ReceiptWriter(const DeliveryQueue& queue, std::vector<Event>& events)
+      : queue_(queue), commits_(queue, events) {}
   ReceiptWriter(const ReceiptWriter&) = delete;
   ReceiptWriter& operator=(const ReceiptWriter&) = delete;
   ~ReceiptWriter();
 
   /// `record` gets a call of `take_write`, and later one of `finish_write`.
   void add_record(std::shared_ptr<ConnectionRecord> record) {
-    due_records_.push_back(std::move(record));
+    commits_.add_record(std::move(record));
   }
-  /// Returns null if nothing is due. The request's completion may append to `events`.
-  /// `record_count` is the number of the shard's connections.
-  std::unique_ptr<StoreRequest> take_request(Instant now, std::size_t record_count,
-                                             std::vector<Event>& events);
+  /// Returns null if nothing is due. `record_count` is the number of the shard's connections.
+  std::unique_ptr<StoreRequest> take_request(Instant now, std::size_t record_count);
   /// Returns when a failed transaction or a deferred write is due again, if that is after `now`.
   Instant get_deadline(Instant now) const;
-  bool empty() const { return due_records_.empty() && written_records_.empty(); }
+  bool empty() const { return commits_.empty(); }
   /// Whether the latest transaction has failed.
-  bool has_failed() const { return has_failed_; }
+  bool has_failed() const { return commits_.has_failed(); }
 
  private:
-  using RecordList = std::vector<std::shared_ptr<ConnectionRecord>>;
-
   /// Returns whether the write of `record` would wait for the application, and so stays due.
   bool defer_write(Instant now, ConnectionRecord& record);
 
   const DeliveryQueue& queue_;
-  RecordList due_records_;
-  /// When each deferred one of `due_records_` was first deferred.
+  CommitQueue<WriteOperation, write_receipts> commits_;
+  /// When each deferred record was first deferred.
   std::map<const ConnectionRecord*, Instant> deferral_times_;
-  /// Those of the transaction that is out, or that must be repeated with `failed_operations_`.
-  RecordList written_records_;
-  std::vector<WriteOperation> failed_operations_;
-  bool is_request_out_ = false;
-  bool has_failed_ = false;
-  Instant retry_time_ = Instant::min();
-  StorageHealth storage_health_;
 };
 
 }  // namespace pullwire
