@@ -27,7 +27,6 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| A repeat after over 64 moves | `record_moves` drops the oldest [move](stream-moves.md) and leaves no trace of it. 66 further reverts booked 3 messages twice on real processes, and 10 booked none. Untried: keep a stream's moves in a row of that stream that only an attach reads, and delete it with the stream. |
 | `unknown` after a destroyed segment | A regression of [the fingerprints](fingerprints.md), not traced. The receiver keeps only samples of a run, and the sender has lost every fingerprint after the last sample that it can compare. 23 of 280 intact messages were `unknown` in 4 of 4 runs, and none at `639a5f2`. No fix was tried. |
 | Seeds 1000091008800 and 1000091000645 | The two failures of 10,000 revert histories at `1f4124a`. In the first, a restore removes the receipt of a delivered message, and a third revert returns to a snapshot in which it is pending; later messages are delivered, and it is not. Neither is traced. |
 | A removed member that only 0.2.0 has attached | Its connection row has no group name, so the attach reply does not list it. Untried: list such rows for any group of that outbox name, which would also open its direct connections. |

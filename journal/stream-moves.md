@@ -22,8 +22,8 @@ what the receiver showed by then, and a message took effect under two ids. The o
 ## The rule
 
 1. A move is a stream, a sequence and that message's fingerprint. These determine the new stream's id.
-2. The connection's row takes a move only if its last attach is still the one whose reply caused the move. Otherwise a copy may have sent the messages since, and the store *abandons* them: they get
-   the verdict `forgotten`. A store without that row has had no attach of any copy, and takes the move.
+2. The row of the former stream takes a move only if the connection's last attach is still the one whose reply caused the move. Otherwise a copy may have sent the messages since, and the store *abandons* them: they get
+   the verdict `forgotten`. A store with neither the connection's row nor the stream's has had no attach of any copy, and takes the move.
 3. A reply has the recorded moves. A sender with the same fingerprint repeats the move before it transmits, unless the former stream may have one of its messages from there on. In that case, or
    if it cannot compare the fingerprint, it abandons its messages.
 
@@ -63,13 +63,34 @@ Each case has two executions that leave both ends in the same state, and only on
 - **Two separate stores.** One copy gives a message to the first store under its old id. Another copy, from before that, finds the discarded run in the second store. It has seen what a sender without a copy sees, which must
   move the message or give `unknown` for every message after every revert.
 
-The oracle exempts a repeat only in the last case: two stores granted the two ownerships, and the message has had a copy. The row keeps 64 moves, because every write reads it, and the simulator makes at most a few.
-On real processes, a snapshot whose move was followed by 66 others had three messages applied twice in PostgreSQL. After 10 others, it had none.
+The oracle exempts a repeat only in the last case: two stores granted the two ownerships, and the message has had a copy.
 
 Two of the next 10,000 histories repeated a message whose receipt a fence or a restore had removed, after which the store gave its id to another history's message. The oracle had taken that message's
 receipt for the first one's, and now does not count a receipt that two handed messages could own. Such a repeat is flagged and needs a new id. A sender that remembered its transmission could answer `unknown`
 instead, which was not built: a copy from before the transmission cannot. A transactional receiver applies such a repeat once, since the first effect was lost with its receipt.
 The exemption covers both messages although one of them owns the receipt. So it applies to no `not_delivered`, and the simulator's database refuses a second effect of a message under any id.
+
+## No limit drops a move
+
+At first the connection's row kept the latest 64 moves, because every write reads that row. On real processes, a snapshot whose move was followed by 66 others had three messages applied twice in PostgreSQL.
+After 10 others, it had none. The random histories make at most a few moves, and missed it.
+
+| Option | Result |
+| --- | --- |
+| The connection's row keeps the range of the dropped moves' sequences | Not built. The range names no stream, so every later stream with those sequences would abandon its pending messages at each attach. |
+| A stream keeps its latest moves, and the lowest dropped sequence | Not built. No later history can rule out a dropped move, so it abandons as much as the chosen rule, and the old snapshot's messages too. |
+| A row of its own for each stream's moves | Not built. Every attach would read one more row for each stream, and that row would need its own rules for damage. |
+| **The former stream's row keeps its moves, and a full row abandons a further one** | Chosen. An attach reads that row anyway, and the history that has left the stream no longer writes it. |
+
+The proof needs no new case: a move is either recorded for ever, or its messages are `forgotten` in the new stream before one is transmitted. The limit is 1,024, since each revert to one snapshot
+adds a move to the same stream. A reply has all moves that concern it. If they exceed its size, which takes seven full rows with unconfirmed messages, the attach is refused.
+
+The same code lost evidence in four more ways. A directed test showed a repeat for the first two.
+
+- **A purge deleted the moves** with the connection's row. A stream's tombstone now keeps them.
+- **After a purge, the store took a stale move,** because it took the missing connection row for proof that no copy had attached. The stream's row must now be missing too.
+- **The outbox dropped the oldest of 64 pending moves,** which a restored store would then not get again. The sender now abandons the messages of a 65th.
+- **An abandoned message could still move,** and only the sender's memory had the abandonment. Such a message now keeps its id. Two moves without a fingerprint also counted as one, although each draws its own stream.
 
 ## Cost
 

@@ -6,8 +6,12 @@
 
 namespace pullwire {
 
-/// A receipt store keeps this many of a connection's latest moves.
-inline constexpr std::size_t kMaxStreamMoveCount = 64;
+// No move is ever dropped. A move beyond either limit is not made, and its messages are abandoned.
+
+/// A receipt store records at most this many moves out of one stream.
+inline constexpr std::size_t kMaxRecordedMoveCount = 1024;
+/// A connection has at most this many moves with pending messages.
+inline constexpr std::size_t kMaxPendingMoveCount = 64;
 
 /// The messages of one history have left a stream, from `sequence` on. These fields determine the
 /// id of the new stream.

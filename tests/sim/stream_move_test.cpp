@@ -3,7 +3,8 @@
 #include "sender/messages/outbox_scheduler.hpp"
 #include "store/backends/directory_receipts.hpp"
 #include "tests/sim/revert_fixture.hpp"
-#include "tests/store/store_helpers.hpp"
+#include "tests/store/receipt_helpers.hpp"
+#include "wire/parameters.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -39,6 +40,50 @@ lab::DiskImage replace_store(Deployment& deployment, const lab::DiskImage& image
   return former_image;
 }
 
+/// Calls `function` while the receiver is stopped.
+void edit_store(Deployment& deployment, const std::function<void(ReceiptStore&)>& function) {
+  deployment.receiver.kill_process();
+  SystemRandom random;
+  function(
+      *require_value(open_directory_receipts(deployment.receiver.get_disk(), random, "receipts")));
+  ASSERT_TRUE(deployment.receiver.start_process());
+}
+
+void purge_sender(ReceiptStore& store) {
+  require_value(purge_receipts(store, make_sender_name(0)));
+}
+
+/// Records the moves of `count` other histories, each from `id` on. Returns how many were
+/// abandoned.
+std::size_t record_other_moves(ReceiptStore& store, const MessageId& id, std::size_t count) {
+  const RowRange range =
+      make_prefix_range(std::string(1, static_cast<char>(RowKind::connection)), 1);
+  const StoredRow row =
+      require_value(
+          require_value(store.begin_transaction(TransactionKind::read))->list_rows({&range, 1}))
+          .at(0)
+          .at(0);
+  ByteReader names(std::as_bytes(std::span(row.key)).subspan(sizeof(RowKind)));
+  TestConnection copy;
+  copy.key = {std::string(names.read_string(SIZE_MAX)), std::string(names.read_string(SIZE_MAX)),
+              std::string(names.read_string(SIZE_MAX))};
+  copy.request.has_durable_outbox = true;
+  copy.request.confirmed.insert({0, id.sequence});
+  std::size_t abandoned_count = 0;
+  for (std::uint32_t fingerprint = 1; fingerprint <= count; ++fingerprint) {
+    copy.request.streams = {{id.stream_id, {0, kMaxCounter}}};
+    copy.request.moves.clear();
+    copy.request.owner_token = copy.attach(store).ownership.owner_token;
+    copy.request.moves = {{{id.stream_id, id.sequence, fingerprint},
+                           id.sequence + 1,
+                           copy.request.instance_id,
+                           copy.request.attach_number}};
+    copy.restart_sender(id.sequence);
+    abandoned_count += copy.attach(store).outcomes.size();
+  }
+  return abandoned_count;
+}
+
 /// Claims one extended receipt for each series of consecutive held messages, and restarts the
 /// receiver.
 void claim_held_messages(Deployment& deployment) {
@@ -52,17 +97,12 @@ void claim_held_messages(Deployment& deployment) {
     }
     receipts.push_back(receipt);
   }
-  deployment.receiver.kill_process();
-  {
-    SystemRandom random;
-    const auto store =
-        require_value(open_directory_receipts(deployment.receiver.get_disk(), random, "receipts"));
-    const auto transaction = require_value(store->begin_transaction(TransactionKind::write));
+  edit_store(deployment, [&](ReceiptStore& store) {
+    const auto transaction = require_value(store.begin_transaction(TransactionKind::write));
     ASSERT_THAT(require_value(claim_receipts(*transaction, receipts)),
                 testing::Contains(ClaimResult::granted));
     require_success(transaction->commit());
-  }
-  ASSERT_TRUE(deployment.receiver.start_process());
+  });
 }
 
 /// The receiver holds three messages of the discarded run, and forgets them when it restarts.
@@ -158,6 +198,66 @@ TEST_P(StreamMoveTest, BackupThatCannotRepeatAMoveAbandonsItsMessages) {
     EXPECT_EQ(sending_->outcomes.at(tag), Outcome::unknown);
     EXPECT_EQ(receiving_->flags[tag].size(), 2U);
   }
+}
+
+TEST_P(StreamMoveTest, LaterMovesDisplaceNone) {
+  run_until_move();
+  drop_discarded_messages();
+  expect_delivered(101, 3);
+  edit_store(original_, [&](ReceiptStore& store) {
+    // The limit of a stream's row abandons the last two.
+    EXPECT_EQ(record_other_moves(store, sending_->ids[101], 1025), 2U);
+  });
+  restore_outbox(*sending_, unmoved_backup_);
+  run_for(10s);
+  expect_delivered(101, 3);
+}
+
+TEST_P(StreamMoveTest, PurgeKeepsAMove) {
+  run_until_move();
+  drop_discarded_messages();
+  expect_delivered(101, 3);
+  edit_store(original_, purge_sender);
+  restore_outbox(*sending_, unmoved_backup_);
+  run_for(10s);
+  expect_true_outcomes(101, 3);
+}
+
+TEST_P(StreamMoveTest, PurgeHidesNoAttachOfACopy) {
+  const StreamId stream_id = run_until_move();
+  const lab::DiskImage moved_backup = sending_->sender.get_disk().take_snapshot();
+  restore_outbox(*sending_, unmoved_backup_);
+  drop_discarded_messages();
+  expect_delivered(101, 3);
+  edit_store(original_, purge_sender);
+  expect_stream(stream_id);
+  restore_outbox(*sending_, moved_backup);
+  run_for(10s);
+  expect_true_outcomes(101, 3);
+}
+
+TEST_P(StreamMoveTest, MoveBeyondThePendingLimitIsAbandoned) {
+  // The attach state gets 64 moves of message 101. 31 is their parameter type.
+  const std::uint64_t sequence = sending_->ids[101].sequence;
+  ParameterWriter<std::byte> writer;
+  for (std::uint8_t index = 1; index <= 64; ++index) {
+    writer.add_parameter(std::byte{31},
+                         encode_pending_move({{{{index}}, sequence, 1}, sequence + 1}));
+  }
+  std::vector<std::byte> state = get_ledger(*sending_).get_attach_state();
+  std::ranges::copy(writer.take_bytes(), std::back_inserter(state));
+  is_link_up_ = false;
+  get_ledger(*sending_).store_attach_state(sending_->sender.read_clock(), state);
+  restart_sender(true);
+  is_link_up_ = true;
+  run_for(10s);
+  drop_discarded_messages();
+  for (const std::uint64_t tag : {101, 102, 103}) {
+    EXPECT_EQ(sending_->outcomes.at(tag), Outcome::unknown);
+    EXPECT_THAT(receiving_->flags[tag], testing::IsEmpty());
+  }
+  sending_->send_messages(104, 1);
+  expect_delivered(104, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, StreamMoveTest, testing::Values(true));

@@ -283,8 +283,8 @@ void AttachHistory::add_ambiguous_sequences(Instant now, const IntervalSet& sequ
 
 void AttachHistory::add_move(Instant now, const StreamMove& move, std::uint64_t end_sequence,
                              const UniqueId& instance_id) {
+  PW_CHECK(can_add_move());
   state_.moves.push_back({move, end_sequence, instance_id, request_.attach_number});
-  keep_last_elements(state_.moves, kMaxStreamMoveCount);
   store_state(now);
 }
 

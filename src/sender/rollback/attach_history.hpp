@@ -47,6 +47,7 @@ class AttachHistory {
   /// Adds to the ledger's ambiguous sequences, and stores them: a later attach must not take the
   /// outcome of one for a proof. `check_report_synced` also waits for that record.
   void add_ambiguous_sequences(Instant now, const IntervalSet& sequences);
+  bool can_add_move() const { return state_.moves.size() < kMaxPendingMoveCount; }
   /// Stores a move that follows from the latest reply. Call it before the ledger makes the move.
   /// Each request has it until its messages are completed.
   void add_move(Instant now, const StreamMove& move, std::uint64_t end_sequence,

@@ -56,6 +56,21 @@ RevertDetector::StreamComparison RevertDetector::compare_stream(
   return comparison;
 }
 
+std::optional<std::uint64_t> RevertDetector::plan_move(SequenceRange sequences, bool is_allowed,
+                                                       IntervalSet& abandoned) const {
+  const std::uint64_t next_sequence = ledger_.get_progress().next_sequence;
+  // A restart of the sender keeps a move, and forgets which of its messages were to be abandoned.
+  if (is_allowed && history_.can_add_move() && !abandoned.find_first(sequences)) {
+    return std::min(sequences.begin, next_sequence);
+  }
+  // New messages must not be abandoned too, so they first get a stream of their own.
+  if (sequences.end > next_sequence) {
+    return next_sequence;
+  }
+  abandoned.insert(sequences);
+  return std::nullopt;
+}
+
 std::optional<std::uint64_t> RevertDetector::compare_moves(const AttachReply& reply,
                                                            std::span<const Origin> origins,
                                                            const IntervalSet& confirmed,
@@ -74,22 +89,19 @@ std::optional<std::uint64_t> RevertDetector::compare_moves(const AttachReply& re
                       : confirmed.contains(sequence) && !ledger_.is_ambiguous(sequence)) {
       continue;
     }
-    if (is_comparable &&
-        compare_stream(listed, reply.fingerprints, origins, confirmed).own_end <= sequence) {
-      return sequence;
+    const bool is_repeatable =
+        is_comparable &&
+        compare_stream(listed, reply.fingerprints, origins, confirmed).own_end <= sequence;
+    if (const auto first_sequence = plan_move({sequence, listed.end}, is_repeatable, abandoned)) {
+      return first_sequence;
     }
-    // New messages must not be abandoned too, so they first get a stream of their own.
-    if (listed.end > next_sequence) {
-      return next_sequence;
-    }
-    abandoned.insert({sequence, listed.end});
   }
   return std::nullopt;
 }
 
 std::optional<std::uint64_t> RevertDetector::find_diverged_sequence(
     std::span<const FingerprintRange> ranges, std::span<const Origin> origins,
-    const IntervalSet& confirmed) const {
+    const IntervalSet& confirmed, IntervalSet& abandoned) const {
   if (std::ranges::find(origins, Origin::foreign) == origins.end()) {
     return std::nullopt;
   }
@@ -107,7 +119,9 @@ std::optional<std::uint64_t> RevertDetector::find_diverged_sequence(
       }
     }
     if (const std::uint64_t sequence = std::max(foreign_sequence, own_end); sequence < listed.end) {
-      return std::min(sequence, next_sequence);
+      if (const auto first_sequence = plan_move({sequence, listed.end}, true, abandoned)) {
+        return first_sequence;
+      }
     }
   }
   return std::nullopt;
@@ -161,7 +175,7 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
   const std::vector<Origin> origins = classify_ranges(ranges, confirmed);
   IntervalSet abandoned;
   std::optional<std::uint64_t> diverged = compare_moves(reply, origins, confirmed, abandoned);
-  diverged = diverged ? diverged : find_diverged_sequence(ranges, origins, confirmed);
+  diverged = diverged ? diverged : find_diverged_sequence(ranges, origins, confirmed, abandoned);
   add_foreign_neighbors(ranges, origins, confirmed,
                         diverged.value_or(ledger_.get_progress().next_sequence), abandoned);
   if (!history_.abandon_sequences(abandoned)) {

@@ -63,15 +63,21 @@ class RevertDetector {
   StreamComparison compare_stream(SequenceRange listed, std::span<const FingerprintRange> ranges,
                                   std::span<const Origin> origins,
                                   const IntervalSet& confirmed) const;
+  /// `sequences` are the rest of a stream, and must not be transmitted in it. Returns the first
+  /// sequence of a new stream, or else adds them to `abandoned`.
+  std::optional<std::uint64_t> plan_move(SequenceRange sequences, bool is_allowed,
+                                         IntervalSet& abandoned) const;
   /// Returns the sequence of the first move of `reply` that this outbox must repeat. Adds to
   /// `abandoned` the messages of the earlier moves that it can neither repeat nor rule out.
   std::optional<std::uint64_t> compare_moves(const AttachReply& reply,
                                              std::span<const Origin> origins,
                                              const IntervalSet& confirmed, IntervalSet& abandoned);
-  /// Returns the first message that needs a new id, if there is one.
+  /// Returns the first message that needs a new id, if there is one. Adds to `abandoned` the
+  /// earlier messages that need one and cannot move.
   std::optional<std::uint64_t> find_diverged_sequence(std::span<const FingerprintRange> ranges,
                                                       std::span<const Origin> origins,
-                                                      const IntervalSet& confirmed) const;
+                                                      const IntervalSet& confirmed,
+                                                      IntervalSet& abandoned) const;
   /// Adds to `abandoned` the messages below `end_sequence` that the receiver lacks and that adjoin
   /// another history's. One extended receipt could otherwise prove both.
   void add_foreign_neighbors(std::span<const FingerprintRange> ranges,

@@ -49,6 +49,8 @@ struct AttachRows {
   std::vector<CachedStream> listed_streams;
   /// The latest streams that the request does not list.
   std::vector<CachedStream> other_streams;
+  /// For each move of the request, its former stream.
+  std::vector<CachedStream> former_streams;
   std::vector<FormerConnection> former_connections;
   /// Null unless the request has increasing tags.
   CachedRow* tags = nullptr;
@@ -73,6 +75,11 @@ Result<LegacyNames> migrate_senders(ReceiptTransaction& transaction, RowCache& c
       std::ranges::copy_if(
           operation.request.streams | std::views::transform(&StreamRange::stream_id),
           std::back_inserter(stream_ids), is_legacy_stream_id);
+      for (const PendingMove& pending : operation.request.moves) {
+        if (is_legacy_stream_id(pending.move.stream_id)) {
+          stream_ids.push_back(pending.move.stream_id);
+        }
+      }
     }
   }
   auto receipts =
@@ -232,7 +239,7 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
       return status;
     }
     if (needs_positions(operation.request, rows[index]) || lacks_tag_row(rows[index]) ||
-        !std::ranges::all_of(listed, &CachedStream::find_row)) {
+        !std::ranges::all_of(listed, &CachedStream::get_index)) {
       for (const ConnectionKey& key : {operation.key, ConnectionKey{operation.key.sender_name}}) {
         ranges.push_back(make_prefix_range(make_index_prefix(key),
                                            count_index_rows(operation.request, rows[index])));
@@ -291,7 +298,9 @@ Status verify_rows(const AttachOperation& operation, const AttachRows& rows,
       (!operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix) || lacks_tag_row(rows))) {
     return make_damage_error("row for one of the latest streams");
   }
-  for (const CachedStream& stream : rows.listed_streams) {
+  std::vector<CachedStream> streams = rows.listed_streams;
+  streams.insert(streams.end(), rows.former_streams.begin(), rows.former_streams.end());
+  for (const CachedStream& stream : streams) {
     if (stream.cached->is_damaged && may_hide_verdicts(operation.request, rows, stream.id)) {
       return make_damage_error("row for stream " + to_string(stream.id));
     }
@@ -378,13 +387,25 @@ std::optional<std::uint64_t> update_unlisted_message(const AttachOperation& oper
   return message ? std::optional(message->max_tag) : std::nullopt;
 }
 
-/// Adds the request's moves to `row`, whose other fields are still those of the previous attach.
-/// Returns the sequences that a copy of the outbox may deliver under other ids.
-IntervalSet record_moves(const AttachRequest& request, const AttachRows& rows, ConnectionRow& row) {
+bool has_move(const CachedStream& former_stream, const PendingMove& pending) {
+  const auto is_same_move = [&](const RecordedMove& move) {
+    // Without a fingerprint, each comparison has drawn another stream.
+    return move.sequence == pending.move.sequence && move.fingerprint == pending.move.fingerprint &&
+           (move.fingerprint != 0 || (move.instance_id == pending.instance_id &&
+                                      move.attach_number == pending.attach_number));
+  };
+  const StreamRow* row = former_stream.find_row();
+  return row != nullptr && std::ranges::any_of(row->moves, is_same_move);
+}
+
+/// Adds the request's moves to the rows of their former streams. `row` still has the previous
+/// attach. Returns the sequences that a copy of the outbox may deliver under other ids.
+IntervalSet record_moves(const AttachOperation& operation, const AttachRows& rows,
+                         const ConnectionRow& row) {
+  const AttachRequest& request = operation.request;
   const ConnectionRow* previous = &row;
   for (const FormerConnection& former : rows.former_connections) {
     if (const auto* former_row = former.connection->find_content<ConnectionRow>()) {
-      row.moves.insert(row.moves.begin(), former_row->moves.begin(), former_row->moves.end());
       previous = row.ownership.epoch == 0 ? former_row : previous;
     }
   }
@@ -392,23 +413,43 @@ IntervalSet record_moves(const AttachRequest& request, const AttachRows& rows, C
   const UniqueId& token = previous->ownership.owner_token;
   const bool is_latest_owner = token == request.owner_token || token == UniqueId();
   IntervalSet abandoned = request.abandoned_sequences;
-  for (const auto& [move, end_sequence, instance_id, attach_number] : request.moves) {
-    if (std::ranges::count(row.moves, move) != 0) {
+  for (std::size_t index = 0; index < request.moves.size(); ++index) {
+    const auto& [move, end_sequence, instance_id, attach_number] = request.moves[index];
+    const CachedStream& stream = rows.former_streams[index];
+    if (has_move(stream, request.moves[index])) {
       continue;
     }
-    // A copy that has attached since the comparison may have sent these messages.
-    if (previous->ownership.epoch == 0 ||
-        (is_latest_owner && previous->instance_id == instance_id &&
-         previous->attach_number == attach_number)) {
-      row.moves.push_back(move);
+    // A copy that has attached since the comparison may have sent these messages. A purge deletes
+    // the connection's row, and keeps the stream's.
+    const bool is_current = previous->ownership.epoch == 0
+                                ? stream.cached->version == 0
+                                : is_latest_owner && previous->instance_id == instance_id &&
+                                      previous->attach_number == attach_number;
+    const bool is_full =
+        stream.find_row() != nullptr && stream.find_row()->moves.size() >= kMaxRecordedMoveCount;
+    if (is_current && !is_full) {
+      auto& stream_row = stream.cached->change_content<StreamRow>();
+      stream_row.sender_name = operation.key.sender_name;
+      stream_row.moves.push_back({move.sequence, move.fingerprint, instance_id, attach_number});
     } else {
       abandoned.insert({move.sequence, end_sequence});
     }
   }
-  row.moves.erase(
-      row.moves.begin(),
-      row.moves.end() - std::min<std::ptrdiff_t>(std::ssize(row.moves), kMaxStreamMoveCount));
   return abandoned;
+}
+
+/// Returns `AttachReply::moves`. Requires that every listed stream has a row.
+std::vector<StreamMove> list_moves(const AttachRequest& request, const AttachRows& rows) {
+  std::vector<StreamMove> moves;
+  for (std::size_t index = 0; index < request.streams.size(); ++index) {
+    const auto& [stream_id, listed] = request.streams[index];
+    for (const RecordedMove& move : rows.listed_streams[index].find_row()->moves) {
+      if (request.confirmed.find_absent(move.sequence) < listed.end) {
+        moves.push_back({stream_id, move.sequence, move.fingerprint});
+      }
+    }
+  }
+  return moves;
 }
 
 /// Whether the attach is a start of a named outbox in memory, whose earlier starts may still own
@@ -528,9 +569,10 @@ void register_streams(const AttachOperation& operation, const AttachRows& rows, 
   std::uint64_t index = max_index + rows.listed_streams.size() + 1;
   for (std::size_t position = rows.listed_streams.size(); position-- > 0;) {
     const CachedStream& stream = rows.listed_streams[position];
-    if (stream.find_row() == nullptr) {
-      stream.cached->change_content<StreamRow>() = {.sender_name = operation.key.sender_name,
-                                                    .index = std::max<std::uint64_t>(index, 2) - 1};
+    if (stream.get_index() == 0) {
+      auto& row = stream.cached->change_content<StreamRow>();
+      row.sender_name = operation.key.sender_name;
+      row.index = std::max<std::uint64_t>(index, 2) - 1;
     }
     if (stream.find_row()->outbox_name != operation.key.outbox_name) {
       move_stream(operation.key, stream, stream.get_index(), index_changes);
@@ -773,13 +815,11 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
       !request.is_first_attach && stored != nullptr && stored->instance_id != request.instance_id;
   auto& row = rows.connection->change_content<ConnectionRow>();
   result.unlisted_tag = update_unlisted_message(operation, row);
-  const IntervalSet abandoned = record_moves(request, rows, row);
-  std::ranges::copy_if(row.moves, std::back_inserter(result.moves), [&](const StreamMove& move) {
-    return move.sequence < request.get_listed_end(move.stream_id);
-  });
+  const IntervalSet abandoned = record_moves(operation, rows, row);
   take_ownership(operation, incarnation, row, result);
   fence_earlier_starts(operation, rows);
   register_streams(operation, rows, is_returning, index_changes);
+  result.moves = list_moves(request, rows);
   update_reports(operation, compare_streams(operation, rows, abandoned, result.outcomes), row,
                  *rows.reports, result);
   for (const PagedVerdicts& verdicts : rows.trimmed_verdicts) {
@@ -831,6 +871,10 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
           for (const StreamRange& listed : operation.request.streams) {
             rows.back().listed_streams.push_back(
                 {listed.stream_id, &cache.request_row(make_stream_key(listed.stream_id))});
+          }
+          for (const PendingMove& pending : operation.request.moves) {
+            const StreamId& id = pending.move.stream_id;
+            rows.back().former_streams.push_back({id, &cache.request_row(make_stream_key(id))});
           }
           if (operation.request.has_increasing_tags) {
             rows.back().tags = &(cache.*request_row)(make_tag_key(key));

@@ -52,15 +52,15 @@ void visit_fields(auto& visit, Is<StreamReceipts::Tag> auto& tag) {
 void visit_fields(auto& visit, Is<UnlistedMessage> auto& message) {
   visit(message.id.stream_id, message.id.sequence, message.max_tag);
 }
-void visit_fields(auto& visit, Is<StreamMove> auto& move) {
-  visit(move.stream_id, move.sequence, move.fingerprint);
+void visit_fields(auto& visit, Is<RecordedMove> auto& move) {
+  visit(move.sequence, move.fingerprint, move.instance_id, move.attach_number);
 }
 
 void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
   visit(row.ownership.epoch, row.ownership.owner_token, row.ownership.incarnation, row.instance_id,
         row.attach_number, row.attach_id, row.contest_mark, row.drained_sequences,
         row.outbox_behind_id, row.unlisted_message);
-  visit.visit_trailing(row.group_name, row.moves);
+  visit.visit_trailing(row.group_name);
 }
 void visit_fields(auto& visit, Is<StoredReply> auto& reply) {
   visit(reply.sequence, reply.bytes);
@@ -84,7 +84,7 @@ void visit_fields(auto& visit, Is<StreamRow> auto& row) {
         row.replies.dropped, row.receipts.withdrawn_sequence, row.completed_sequence);
   std::vector<PendingMark> pending_marks;
   visit.visit_trailing(pending_marks, row.fingerprints.entries, row.former_position,
-                       row.receipts.untagged_sequences, row.undecided_sequences);
+                       row.receipts.untagged_sequences, row.undecided_sequences, row.moves);
 }
 void visit_fields(auto& visit, Is<TagRange> auto& range) {
   visit(range.stream_id, range.min_tag, range.max_tag);

@@ -50,8 +50,6 @@ struct ConnectionRow {
   std::optional<UnlistedMessage> unlisted_message;
   /// As in the last accepted attach.
   std::string group_name;
-  /// Oldest first.
-  std::vector<StreamMove> moves;
 };
 
 struct StoredReply {
@@ -82,7 +80,15 @@ struct FormerPosition {
   std::uint64_t settled_end = 0;
 };
 
-/// Created by the first accepted attach that lists the stream.
+/// A PendingMove that the row of its former stream has taken.
+struct RecordedMove {
+  std::uint64_t sequence = 0;
+  std::uint32_t fingerprint = 0;
+  UniqueId instance_id;
+  std::uint64_t attach_number = 0;
+};
+
+/// Created by the first accepted attach that lists the stream, or that has a move out of it.
 struct StreamRow {
   /// Returns StreamPosition::index.
   std::uint64_t get_position_index() const {
@@ -93,9 +99,10 @@ struct StreamRow {
 
   /// Empty if an earlier release stored the stream under several names.
   std::string sender_name;
-  /// Empty for a migrated stream until an attach lists it.
+  /// Empty until an attach lists the stream.
   std::string outbox_name;
   /// Follows the order in which the outbox lists its streams, whichever gets a receipt first.
+  /// 0 while the row has only `moves`.
   std::uint64_t index = 0;
   /// No earlier release has evicted a receipt at or above this sequence.
   std::uint64_t trusted_sequence = kMaxCounter;
@@ -109,6 +116,8 @@ struct StreamRow {
   /// The latest sequences that got the verdict `forgotten` while they were pending at a sender, as
   /// by a withdrawal. Another copy of the outbox may have had their true verdicts before a restore.
   IntervalSet undecided_sequences;
+  /// Oldest first. None is ever removed, not even by a purge.
+  std::vector<RecordedMove> moves;
 
   void add_undecided_sequences(const IntervalSet& sequences) {
     for (const Interval& range : sequences) {
