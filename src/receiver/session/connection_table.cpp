@@ -53,6 +53,17 @@ void ConnectionTable::handle_detach(Instant now, const DetachFrame& frame) {
   });
 }
 
+bool ConnectionTable::proves_sender_revert(const ConnectionStatusFrame& status) const {
+  if (ReceiverConnection* connection = find_connection(status.connection_id)) {
+    return status.outcome_index < connection->get_outcome_log().get_first_index();
+  }
+  const auto detached = std::ranges::find(
+      detached_, status.connection_id, [](const auto& entry) { return entry.frame.connection_id; });
+  // The packet of a sender's detach frame has a status, so no later status names that connection.
+  return detached == detached_.end() ||
+         status.outcome_index < detached->outcome_log.get_first_index();
+}
+
 Status ConnectionTable::handle_status(Instant now, const StatusFrame& session_status,
                                       const ConnectionStatusFrame& status) {
   if (ReceiverConnection* connection = find_connection(status.connection_id)) {

@@ -19,6 +19,9 @@ class ConnectionTable {
   /// Destroys the connection. Its outcomes and a detach frame are repeated until `handle_detach`.
   void detach_connection(Instant now, ConnectionId id, const Error& error);
   void handle_detach(Instant now, const DetachFrame& frame);
+  /// Returns whether the sender of `status` lacks outcomes or a detach that it has acknowledged.
+  /// Requires that the session has had no status with a higher number.
+  bool proves_sender_revert(const ConnectionStatusFrame& status) const;
   /// An error ends the session.
   Status handle_status(Instant now, const StatusFrame& session_status,
                        const ConnectionStatusFrame& status);

@@ -33,6 +33,8 @@ class OutcomeLog {
   std::size_t size() const { return runs_.size(); }
   /// Returns what the log counts toward kMaxEntryCount.
   std::size_t count_entries() const { return runs_.size() + reply_bytes_ / kBytesPerEntry; }
+  /// The runs below this index were acknowledged, and are never sent again.
+  std::uint64_t get_first_index() const { return first_index_; }
   std::uint64_t get_end_index() const { return first_index_ + runs_.size(); }
   /// Returns false while the allowance is spent.
   bool has_unsent_runs() const {

@@ -99,10 +99,6 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
   if (session_status.number <= status_number_) {
     return {};
   }
-  // A reverted sender would wait for the outcomes that its discarded run has acknowledged.
-  if (status.outcome_index < status_.outcome_index) {
-    return make_violation("has lost outcomes that it had acknowledged");
-  }
   const ConnectionStatusFrame previous = std::exchange(status_, status);
   // While a message is being sent, a status may omit the report.
   const std::uint64_t completed_count = status.completed_sequence - previous.completed_sequence;

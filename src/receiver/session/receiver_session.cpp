@@ -19,6 +19,8 @@ constexpr int kMaxPacketsPerControl = 8;
 constexpr Duration kWindowRepeatInterval = 500ms;
 /// A session that was heard this recently shares its sender name's weight and allowance.
 constexpr Duration kActiveTime = 1s;
+/// A status that arrives this long after one with a higher number is rarely just reordered.
+constexpr Duration kOutdatedStatusTimeout = 1s;
 
 }  // namespace
 
@@ -100,6 +102,8 @@ Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
     return {};
   }
   if (window_.is_sender_reverted) {
+    // The reply path is the discarded run's choice, and may be down.
+    probed_paths_ |= is_new_path ? 0 : 1U << header.path_index;
     schedule_control(now);
     return {};
   }
@@ -211,7 +215,14 @@ Status ReceiverSession::handle_frames(Instant now, const Datagram& datagram,
     return make_violation("spent more link credit than it was granted");
   }
   if (packet.status && packet.status->number > status_.number) {
+    if (std::ranges::any_of(packet.connection_statuses, [this](const auto& frame) {
+          return connections_.proves_sender_revert(frame);
+        })) {
+      window_.is_sender_reverted = true;
+      return {};
+    }
     status_ = *packet.status;
+    status_time_ = now;
     // Credit expires from the echo on, so after a slow path's it could expire before it arrives.
     const Duration echo_age = datagram.arrival_time - echo_.arrival_time;
     if (path_index == echo_.path_index || status_.timestamp > echo_.timestamp + echo_age ||
@@ -220,6 +231,11 @@ Status ReceiverSession::handle_frames(Instant now, const Datagram& datagram,
     }
     credit_.handle_status(now, status_);
     mark_changed();
+  } else if (packet.status && now > status_time_ + kOutdatedStatusTimeout) {
+    // A reverted sender's statuses are outdated until their numbers pass its discarded run's. The
+    // ack of the path that this run used shows the revert.
+    std::ranges::for_each(paths_, &ReceiverPath::repeat_ack);
+    status_.reply_path = path_index;
   }
   if (packet.path_response) {
     paths_[path_index].handle_response(*packet.path_response);

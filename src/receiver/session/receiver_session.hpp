@@ -115,6 +115,8 @@ class ReceiverSession {
 
   /// The newest status.
   StatusFrame status_;
+  /// When `status_` arrived.
+  Instant status_time_;
   /// The status whose timestamp the windows echo: the newest one of the fastest path.
   struct Echo {
     Instant arrival_time;
